@@ -1,0 +1,1 @@
+//! Codec, jitter buffer, drift control and mixer.

@@ -1,0 +1,1 @@
+//! Cluster creation, and supervision of a local cluster.

@@ -1,0 +1,1 @@
+//! The control node process: Raft shell, HTTPS API and console.

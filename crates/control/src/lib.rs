@@ -1,0 +1,1 @@
+//! The control node state machine, without I/O.

@@ -1,0 +1,1 @@
+//! Scenarios, link model, history, checkers and report.

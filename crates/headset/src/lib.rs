@@ -1,0 +1,1 @@
+//! The headset engine, without I/O.

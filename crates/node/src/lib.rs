@@ -1,0 +1,1 @@
+//! I/O that all processes share: clock, certificates, configuration, QUIC, sockets and disk.

@@ -1,0 +1,1 @@
+//! What all voice datagrams share: encryption, replay window, link clock and frame stamp.

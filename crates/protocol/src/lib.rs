@@ -1,0 +1,10 @@
+//! Wire formats, and the interfaces between state machines and their I/O shells.
+
+pub mod access;
+pub mod datagram;
+pub mod distribution;
+pub mod machine;
+pub mod storage;
+pub mod time;
+pub mod transport;
+pub mod trunk;

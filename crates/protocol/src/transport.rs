@@ -1,0 +1,70 @@
+//! Reliable, ordered, mutually authenticated connections, as a state machine sees them.
+//! Real processes implement them with QUIC; the simulator models them.
+
+use std::net::SocketAddr;
+
+use bytes::Bytes;
+use quayvox_routing::{HeadsetId, NodeId, UserId};
+
+/// Assigned by the shell, and never reused within one run of a process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConnectionId(pub u64);
+
+/// The subject of a verified certificate. The state machine checks revocation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Identity {
+    Control(NodeId),
+    Relay(NodeId),
+    Headset { user: UserId, headset: HeadsetId },
+}
+
+/// AES-128-GCM keys for one connection's voice datagrams. `send` is the peer's `receive`.
+#[derive(Clone, PartialEq, Eq)]
+pub struct VoiceKeys {
+    pub send: [u8; 16],
+    pub receive: [u8; 16],
+}
+
+impl std::fmt::Debug for VoiceKeys {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("VoiceKeys(redacted)")
+    }
+}
+
+#[derive(Clone, Debug)]
+pub enum TransportEvent {
+    Connected {
+        connection: ConnectionId,
+        peer: Identity,
+        /// The peer's UDP address, for voice datagrams too.
+        address: SocketAddr,
+        keys: VoiceKeys,
+        /// True if this answers a `Connect` of this node.
+        is_initiator: bool,
+    },
+    ConnectFailed {
+        peer: Identity,
+        reason: String,
+    },
+    Message {
+        connection: ConnectionId,
+        message: Bytes,
+    },
+    /// The peer closed the connection, or it timed out. Detecting a crashed peer can take tens of
+    /// seconds, so state machines use their own heartbeats.
+    Closed {
+        connection: ConnectionId,
+    },
+}
+
+#[derive(Clone, Debug)]
+pub enum TransportCommand {
+    /// Yields one `Connected` or `ConnectFailed` within `CONNECT_TIMEOUT`.
+    Connect { peer: Identity, address: SocketAddr },
+    /// Messages arrive whole and in order, until the connection closes. Ignored once it is closed.
+    Send { connection: ConnectionId, message: Bytes },
+    /// Discards unsent messages. No further event follows for `connection`.
+    Close { connection: ConnectionId },
+}
+
+pub const CONNECT_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(3);

@@ -1,0 +1,10 @@
+//! `quayvox dev`.
+
+use std::process::ExitCode;
+
+#[derive(clap::Args)]
+pub struct Arguments {}
+
+pub fn run_command(_arguments: Arguments) -> anyhow::Result<ExitCode> {
+    anyhow::bail!("`dev` is not implemented")
+}

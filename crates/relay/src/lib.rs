@@ -1,0 +1,1 @@
+//! The relay state machines, without I/O.

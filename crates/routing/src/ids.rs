@@ -1,0 +1,84 @@
+//! Identifier newtypes. An id is never reused within a lineage.
+
+use serde::{Deserialize, Serialize};
+
+macro_rules! define_id {
+    ($(#[$attribute:meta])* $name:ident($inner:ty)) => {
+        $(#[$attribute])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(Serialize, Deserialize, utoipa::ToSchema)]
+        pub struct $name(pub $inner);
+
+        impl std::fmt::Display for $name {
+            fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                self.0.fmt(formatter)
+            }
+        }
+    };
+}
+
+define_id!(
+    /// A person; assigned from 1 in order of creation.
+    UserId(u32)
+);
+define_id!(
+    /// A channel; assigned from 1 in order of creation.
+    ChannelId(u32)
+);
+define_id!(
+    /// A site; assigned from 0 in order of creation.
+    SiteId(u32)
+);
+define_id!(
+    /// A relay or control node; assigned from 1 in order of creation.
+    NodeId(u32)
+);
+define_id!(
+    /// One enrolled device of a user; chosen by the issuer of its certificate, unique per user.
+    HeadsetId(u32)
+);
+define_id!(
+    /// A chain of versions. A restore from backup starts a greater one.
+    Lineage(u32)
+);
+define_id!(
+    /// The number of changes that produced a snapshot.
+    Version(u64)
+);
+
+impl ChannelId {
+    /// The route from each unmuted user to the same user.
+    pub const RADIO_CHECK: Self = Self(0);
+}
+
+/// A version within a lineage, ordered by lineage first.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    Serialize,
+    Deserialize,
+    utoipa::ToSchema,
+)]
+pub struct Revision {
+    pub lineage: Lineage,
+    pub version: Version,
+}
+
+impl Revision {
+    pub const fn new(lineage: u32, version: u64) -> Self {
+        Self { lineage: Lineage(lineage), version: Version(version) }
+    }
+}
+
+impl std::fmt::Display for Revision {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "version {} of lineage {}", self.version, self.lineage)
+    }
+}

@@ -1,0 +1,5 @@
+//! Versioned routing snapshots, views and the gate.
+
+mod ids;
+
+pub use ids::*;

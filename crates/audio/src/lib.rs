@@ -1,1 +1,45 @@
-//! Codec, jitter buffer, drift control and mixer.
+//! Codec, jitter buffer, drift control and mixer. All PCM is mono `f32` at 48 kHz, in `-1.0..=1.0`.
+//!
+//! A listener keeps one [`Playout`] and one [`DelayEstimator`] for each talker, and one [`Mixer`].
+//! For each output block it calls [`Mixer::begin_block`], then [`Playout::render`] for each talker
+//! into a bus of the mixer, then [`Mixer::finish_block`].
+
+mod codec;
+mod delay_estimator;
+mod drift;
+mod frame_queue;
+mod limiter;
+mod mixer;
+mod playout;
+mod ramp;
+mod synthesizer;
+mod time;
+
+pub use codec::{
+    CodecError, CodecMode, Decoder, Encoder, EncoderConfig, MAX_PAYLOAD_SIZE, Payload,
+};
+pub use delay_estimator::{DelayBudget, DelayEstimator, DelayTarget};
+pub use frame_queue::{Frame, InsertOutcome};
+pub use mixer::{Bus, Mixer};
+pub use playout::{Block, PlayedFrame, Playout, PlayoutCounters};
+pub use ramp::{apply_fade_in, apply_fade_out};
+pub use time::{AudioTime, convert_samples_to_duration};
+
+use std::time::Duration;
+
+pub const SAMPLE_RATE: u32 = 48_000;
+pub const FRAME_SAMPLE_COUNT: usize = 960;
+pub const FRAME_DURATION: Duration = Duration::from_millis(20);
+
+/// The samples of one frame.
+pub type FrameSamples = [f32; FRAME_SAMPLE_COUNT];
+
+/// Returns the greatest magnitude in `samples`.
+pub fn measure_peak(samples: &[f32]) -> f32 {
+    samples.iter().fold(0.0, |peak, sample| peak.max(sample.abs()))
+}
+
+/// Returns the root mean square of `samples`, or 0 if it is empty.
+pub fn measure_rms(samples: &[f32]) -> f32 {
+    (samples.iter().map(|sample| sample * sample).sum::<f32>() / samples.len().max(1) as f32).sqrt()
+}

@@ -1,0 +1,167 @@
+//! Opus encoding, decoding and concealment of 20 ms mono frames.
+
+use std::time::Duration;
+
+use opusic_c::{
+    Application, Bandwidth, Bitrate, Channels, ErrorCode, InbandFec, SampleRate, Signal,
+};
+
+use crate::synthesizer::RESAMPLER_DELAY_SAMPLES;
+use crate::{FRAME_SAMPLE_COUNT, FrameSamples, convert_samples_to_duration};
+
+/// The largest encoded frame, in bytes. The mean at the default bitrate is under half of it.
+pub const MAX_PAYLOAD_SIZE: usize = 120;
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CodecError {
+    #[error("libopus failed: {0}")]
+    Library(&'static str),
+    #[error("payload size must be at most {MAX_PAYLOAD_SIZE} bytes, got {0}")]
+    PayloadSize(usize),
+    #[error("a frame must have {FRAME_SAMPLE_COUNT} samples, got {0}")]
+    SampleCount(usize),
+}
+
+impl From<ErrorCode> for CodecError {
+    fn from(code: ErrorCode) -> Self {
+        Self::Library(code.message())
+    }
+}
+
+/// One encoded frame, stored inline.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Payload {
+    length: u8,
+    bytes: [u8; MAX_PAYLOAD_SIZE],
+}
+
+impl Payload {
+    /// Decodes as concealment.
+    pub const EMPTY: Self = Self { length: 0, bytes: [0; MAX_PAYLOAD_SIZE] };
+
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, CodecError> {
+        let mut payload = Self { length: bytes.len() as u8, ..Self::EMPTY };
+        let prefix = payload.bytes.get_mut(..bytes.len());
+        prefix.ok_or(CodecError::PayloadSize(bytes.len()))?.copy_from_slice(bytes);
+        Ok(payload)
+    }
+
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.bytes[..usize::from(self.length)]
+    }
+}
+
+/// The Opus layer. Talkers and listeners must agree on it, because it sets the lookahead.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum CodecMode {
+    #[default]
+    Silk,
+    /// Saves 4 ms of lookahead. Off because speech quality is lower at the same bitrate; use it
+    /// with a higher bitrate where devices take most of the delay budget. See `journal/codec.md`.
+    Celt,
+}
+
+impl CodecMode {
+    /// Returns the number of samples by which decoded audio lags the encoder's input.
+    pub const fn get_lookahead_sample_count(self) -> usize {
+        match self {
+            Self::Silk => 312,
+            Self::Celt => 120,
+        }
+    }
+
+    /// Returns the time from the start of a frame's decoding until its first captured sample
+    /// leaves the mixer: the codec's lookahead plus the resampler's delay.
+    pub const fn get_pipeline_delay(self) -> Duration {
+        convert_samples_to_duration(self.get_lookahead_sample_count() + RESAMPLER_DELAY_SAMPLES)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct EncoderConfig {
+    pub mode: CodecMode,
+    pub bits_per_second: u32,
+    /// libopus complexity, in `0..=10`.
+    pub complexity: u8,
+    /// If not 0, adds in-band FEC sized for this loss. Off because a listener can use it only
+    /// after the next frame arrives, and it lowers the quality of every other frame; it is for
+    /// comparisons with per-hop redundancy. See `journal/codec.md`.
+    pub fec_loss_percent: u8,
+}
+
+impl Default for EncoderConfig {
+    fn default() -> Self {
+        Self { mode: CodecMode::Silk, bits_per_second: 24_000, complexity: 9, fec_loss_percent: 0 }
+    }
+}
+
+pub struct Encoder(opusic_c::Encoder);
+
+impl Encoder {
+    pub fn new(config: EncoderConfig) -> Result<Self, CodecError> {
+        let application = match config.mode {
+            CodecMode::Silk => Application::Voip,
+            CodecMode::Celt => Application::LowDelay,
+        };
+        let mut encoder = opusic_c::Encoder::new(Channels::Mono, SampleRate::Hz48000, application)?;
+        encoder.set_signal(Signal::Voice)?;
+        encoder.set_max_bandwidth(Bandwidth::Wide)?;
+        encoder.set_bitrate(Bitrate::Value(config.bits_per_second))?;
+        encoder.set_complexity(config.complexity)?;
+        if config.fec_loss_percent > 0 {
+            encoder.set_inband_fec(InbandFec::Mode1)?;
+            encoder.set_packet_loss(config.fec_loss_percent)?;
+        }
+        Ok(Self(encoder))
+    }
+
+    pub fn encode_frame(&mut self, samples: &FrameSamples) -> Result<Payload, CodecError> {
+        let mut payload = Payload::EMPTY;
+        payload.length = self.0.encode_float_to_slice(samples, &mut payload.bytes)? as u8;
+        Ok(payload)
+    }
+
+    /// Discards the lookahead and prediction state. Call it before each spurt, so that no audio of
+    /// the previous spurt reaches the new one's channel.
+    pub fn reset_state(&mut self) -> Result<(), CodecError> {
+        Ok(self.0.reset()?)
+    }
+}
+
+pub struct Decoder(opusic_c::Decoder);
+
+impl Decoder {
+    pub fn new() -> Result<Self, CodecError> {
+        Ok(Self(opusic_c::Decoder::new(Channels::Mono, SampleRate::Hz48000)?))
+    }
+
+    /// Decodes `payload`, or conceals a lost frame if `payload` is empty.
+    pub fn decode_frame(
+        &mut self,
+        payload: &[u8],
+        output: &mut FrameSamples,
+    ) -> Result<(), CodecError> {
+        check_sample_count(self.0.decode_float_to_slice(payload, output, false)?)
+    }
+
+    /// Decodes a lost frame from the in-band FEC of the frame after it.
+    pub fn decode_fec(
+        &mut self,
+        next_payload: &[u8],
+        output: &mut FrameSamples,
+    ) -> Result<(), CodecError> {
+        check_sample_count(self.0.decode_float_to_slice(next_payload, output, true)?)
+    }
+
+    pub fn reset_state(&mut self) -> Result<(), CodecError> {
+        Ok(self.0.reset()?)
+    }
+}
+
+fn check_sample_count(sample_count: usize) -> Result<(), CodecError> {
+    if sample_count == FRAME_SAMPLE_COUNT {
+        Ok(())
+    } else {
+        Err(CodecError::SampleCount(sample_count))
+    }
+}

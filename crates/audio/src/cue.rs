@@ -1,0 +1,136 @@
+//! Sound cues. Each has its own rhythm and pitch contour, between 400 Hz and 2 kHz, where small
+//! earpieces are efficient and engine noise is weaker.
+
+use std::collections::VecDeque;
+use std::f32::consts::TAU;
+use std::time::Duration;
+
+use serde::Serialize;
+
+use crate::SAMPLE_RATE;
+use crate::ramp::get_ramp_gain;
+
+const CUE_AMPLITUDE: f32 = 0.25;
+const SAMPLES_PER_MILLISECOND: usize = SAMPLE_RATE as usize / 1000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Cue {
+    Moved,
+    Muted,
+    Unmuted,
+    TalkingWhileMuted,
+    NoListeners,
+    MembersUnreachable,
+    MemberDropped,
+    LinkLost,
+    LinkRestored,
+    StuckButton,
+    SiteFallback,
+    Emergency,
+    EmergencyAcknowledged,
+}
+
+impl Cue {
+    pub const ALL: [Self; 13] = [
+        Self::Moved,
+        Self::Muted,
+        Self::Unmuted,
+        Self::TalkingWhileMuted,
+        Self::NoListeners,
+        Self::MembersUnreachable,
+        Self::MemberDropped,
+        Self::LinkLost,
+        Self::LinkRestored,
+        Self::StuckButton,
+        Self::SiteFallback,
+        Self::Emergency,
+        Self::EmergencyAcknowledged,
+    ];
+
+    /// Returns the length of the sound, with the pause that separates it from the next cue.
+    pub fn get_duration(self) -> Duration {
+        Duration::from_millis(self.iterate_notes().map(|(_, millis)| u64::from(millis)).sum())
+    }
+
+    /// Yields (frequency in Hz, duration in ms). A frequency of 0 is a pause.
+    fn iterate_notes(self) -> impl Iterator<Item = (u16, u16)> {
+        let (notes, repeat_count): (&[(u16, u16)], usize) = match self {
+            Self::Moved => (&[(660, 90), (990, 90), (660, 90)], 1),
+            Self::Muted => (&[(660, 110), (440, 240)], 1),
+            Self::Unmuted => (&[(440, 110), (660, 240)], 1),
+            Self::TalkingWhileMuted => (&[(440, 60), (0, 50)], 3),
+            Self::NoListeners => (&[(520, 450)], 1),
+            Self::MembersUnreachable => (&[(880, 260), (0, 70), (880, 70), (0, 70), (880, 70)], 1),
+            Self::MemberDropped => (&[(1760, 55), (0, 45)], 6),
+            Self::LinkLost => (&[(1568, 110), (1175, 110), (784, 160), (0, 60)], 2),
+            Self::LinkRestored => (&[(784, 80), (1175, 80), (1568, 140)], 1),
+            Self::StuckButton => (&[(1320, 250), (0, 120)], 2),
+            Self::SiteFallback => (&[(1047, 160), (587, 160), (1047, 160)], 1),
+            Self::Emergency => (&[(1400, 110), (1900, 110)], 4),
+            Self::EmergencyAcknowledged => {
+                (&[(1400, 60), (0, 50), (1400, 60), (0, 50), (1900, 320)], 1)
+            }
+        };
+        notes.iter().copied().cycle().take(notes.len() * repeat_count).chain([(0, 100)])
+    }
+
+    /// Returns sample `index` of the sound, or `None` past its end.
+    fn compute_sample(self, mut index: usize) -> Option<f32> {
+        for (frequency, millis) in self.iterate_notes() {
+            let length = usize::from(millis) * SAMPLES_PER_MILLISECOND;
+            if index < length {
+                let envelope = get_ramp_gain(index.min(length - index));
+                let phase = TAU * f32::from(frequency) * index as f32 / SAMPLE_RATE as f32;
+                return Some(CUE_AMPLITUDE * envelope * phase.sin());
+            }
+            index -= length;
+        }
+        None
+    }
+
+    fn is_urgent(self) -> bool {
+        matches!(self, Self::LinkLost | Self::MemberDropped | Self::Emergency)
+    }
+}
+
+/// Plays cues in the order of their events.
+#[derive(Debug, Default)]
+pub struct CuePlayer {
+    /// Each cue with the index of its next sample.
+    queue: VecDeque<(Cue, usize)>,
+}
+
+impl CuePlayer {
+    /// Queues `cue` last, unless it is already sounding. The link, member and emergency alarms have
+    /// deadlines, so they start at once, over any other cue.
+    pub fn enqueue_cue(&mut self, cue: Cue) {
+        // An alarm overtakes the queue, so a waiting "link restored" would follow it and mislead.
+        let is_superseded =
+            |queued| queued == cue || (queued, cue) == (Cue::LinkRestored, Cue::LinkLost);
+        self.queue.retain(|&(queued, index)| index > 0 || !is_superseded(queued));
+        if self.queue.back().is_none_or(|&(last, _)| last != cue) {
+            self.queue.push_back((cue, 0));
+        }
+    }
+
+    pub fn is_playing(&self) -> bool {
+        !self.queue.is_empty()
+    }
+
+    /// Adds the next samples to `output`.
+    pub fn render(&mut self, output: &mut [f32]) {
+        let mut is_first = true;
+        self.queue.retain_mut(|(cue, index)| {
+            if !std::mem::take(&mut is_first) && !cue.is_urgent() {
+                return true;
+            }
+            for output_sample in output.iter_mut() {
+                let Some(sample) = cue.compute_sample(*index) else { return false };
+                *output_sample += sample;
+                *index += 1;
+            }
+            true
+        });
+    }
+}

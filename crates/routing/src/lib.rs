@@ -1,5 +1,29 @@
 //! Versioned routing snapshots, views and the gate.
+//!
+//! A [`Change`] turns one immutable [`Snapshot`] into the next, and a [`Delta`] carries it to the
+//! relays. A headset holds a [`View`], its slice of one snapshot. [`evaluate_gate`] decides whether
+//! a frame may reach a listener.
 
+mod delta;
+mod editor;
+mod entities;
+mod gate;
 mod ids;
+mod names;
+pub mod operation;
+mod records;
+mod snapshot;
+mod topology;
+mod view;
 
+pub use delta::{Applied, ApplyDeltaError, Delta};
+pub use editor::{ApplyChangeError, MAX_CHANNELS_PER_USER, MAX_OPERATION_COUNT, OperationError};
+pub use entities::{Channel, ChannelSlice, Speaker, User};
+pub use gate::{Denial, Route, SpeakRight, Verdict, evaluate_gate};
 pub use ids::*;
+pub use names::{EntityKind, MAX_NAME_LENGTH, fold_name, normalize_name};
+pub use operation::{Change, Operation};
+pub use records::DecodeError;
+pub use snapshot::{Affected, ChainHash, Snapshot};
+pub use topology::{Node, Role, Site, Topology, compute_rendezvous_score};
+pub use view::{ApplyViewError, View, ViewUpdate};

@@ -1,0 +1,94 @@
+//! The hash-chained step from one snapshot to the next.
+
+use bytes::Bytes;
+
+use crate::*;
+
+/// One change, bound to the exact snapshot that it applies to. Cloned in constant time.
+#[derive(Clone, PartialEq, Eq, prost::Message)]
+pub struct Delta {
+    #[prost(uint32, tag = 1)]
+    lineage: u32,
+    #[prost(uint64, tag = 2)]
+    base_version: u64,
+    #[prost(bytes = "bytes", tag = 3)]
+    base_hash: Bytes,
+    /// Kept encoded, because the hash chain covers these exact bytes.
+    #[prost(bytes = "bytes", tag = 4)]
+    change: Bytes,
+}
+
+impl Delta {
+    pub fn get_base_revision(&self) -> Revision {
+        Revision::new(self.lineage, self.base_version)
+    }
+
+    pub fn get_base_hash(&self) -> Result<ChainHash, DecodeError> {
+        ChainHash::from_slice(&self.base_hash)
+    }
+
+    /// Returns the revision that the delta produces.
+    pub fn get_revision(&self) -> Revision {
+        Revision::new(self.lineage, self.base_version.saturating_add(1))
+    }
+
+    pub fn decode_change(&self) -> Result<Change, DecodeError> {
+        Change::decode(&self.change)
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Applied {
+    pub snapshot: Snapshot,
+    pub delta: Delta,
+    pub affected: Affected,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ApplyDeltaError {
+    #[error("delta for {received} is not newer than the applied {current}")]
+    Stale { current: Revision, received: Revision },
+    #[error("delta needs {base}, but the applied one is {current}")]
+    Gap { current: Revision, base: Revision },
+    #[error("delta extends a different history at {0}: the hash chain has forked")]
+    Fork(Revision),
+    #[error(transparent)]
+    Decode(#[from] DecodeError),
+    #[error(transparent)]
+    Change(#[from] ApplyChangeError),
+}
+
+impl Snapshot {
+    /// Returns the next version. A valid change that alters nothing still gets a version.
+    pub fn apply_change(&self, change: &Change) -> Result<Applied, ApplyChangeError> {
+        let delta = Delta {
+            lineage: self.revision.lineage.0,
+            base_version: self.revision.version.0,
+            base_hash: Bytes::copy_from_slice(&self.hash.0),
+            change: change.encode().into(),
+        };
+        self.advance_version(change, delta)
+    }
+
+    pub fn apply_delta(&self, delta: &Delta) -> Result<Applied, ApplyDeltaError> {
+        let (current, base) = (self.revision, delta.get_base_revision());
+        if base < current {
+            return Err(ApplyDeltaError::Stale { current, received: delta.get_revision() });
+        }
+        if base > current {
+            return Err(ApplyDeltaError::Gap { current, base });
+        }
+        if delta.get_base_hash()? != self.hash {
+            return Err(ApplyDeltaError::Fork(current));
+        }
+        Ok(self.advance_version(&delta.decode_change()?, delta.clone())?)
+    }
+
+    fn advance_version(&self, change: &Change, delta: Delta) -> Result<Applied, ApplyChangeError> {
+        let mut snapshot = self.clone();
+        snapshot.revision = delta.get_revision();
+        snapshot.hash = self.hash.extend_with(&delta.change);
+        snapshot.apply_operations(&change.operations)?;
+        Ok(Applied { affected: snapshot.diff(self), snapshot, delta })
+    }
+}

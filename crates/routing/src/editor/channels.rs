@@ -1,0 +1,131 @@
+//! Operations on channels and their members.
+
+use super::*;
+use crate::operation::{AddChannel, Join, Leave, Move, UpdateChannel};
+
+impl Snapshot {
+    fn resolve_channel(&self, name: &str) -> EditResult<ChannelId> {
+        Ok(require_entity(self.find_channel(name), EntityKind::Channel, name)?.id)
+    }
+
+    fn resolve_member(&self, user: &str, channel: &str) -> EditResult<(UserId, ChannelId)> {
+        let (user_id, channel_id) = (self.resolve_user(user)?, self.resolve_channel(channel)?);
+        if !self.users[&user_id].channels.contains(&channel_id) {
+            return Err(OperationError::NotMember { user: user.into(), channel: channel.into() });
+        }
+        Ok((user_id, channel_id))
+    }
+
+    fn edit_channel(&mut self, id: ChannelId) -> &mut Channel {
+        Arc::make_mut(&mut self.channels[&id])
+    }
+
+    pub(super) fn edit_slice(&mut self, id: ChannelId) -> &mut ChannelSlice {
+        let version = self.revision.version;
+        let slice = Arc::make_mut(&mut self.edit_channel(id).slice);
+        slice.changed_at = version;
+        slice
+    }
+
+    pub(super) fn add_channel(&mut self, operation: &AddChannel) -> EditResult {
+        self.created.channel_count += 1;
+        let id = ChannelId(self.created.channel_count);
+        let slice = Arc::new(ChannelSlice {
+            id,
+            name: insert_name(&mut self.channel_ids, EntityKind::Channel, &operation.name, id)?,
+            priority: operation.priority,
+            safety_critical: operation.safety_critical,
+            speakers: OrdMap::new(),
+            changed_at: self.revision.version,
+        });
+        let site = self.resolve_optional_site(operation.site.as_deref())?;
+        self.channels.insert(id, Arc::new(Channel { slice, site, listeners: Default::default() }));
+        Ok(())
+    }
+
+    pub(super) fn update_channel(&mut self, operation: &UpdateChannel) -> EditResult {
+        let id = self.resolve_channel(&operation.channel)?;
+        if let Some(name) = &operation.name {
+            self.channel_ids.remove(fold_name(&operation.channel).as_str());
+            self.edit_slice(id).name =
+                insert_name(&mut self.channel_ids, EntityKind::Channel, name, id)?;
+        }
+        if operation.site.is_some() {
+            self.edit_channel(id).site = self.resolve_optional_site(operation.site.as_deref())?;
+        }
+        if let Some(priority) = operation.priority {
+            self.edit_slice(id).priority = priority;
+        }
+        if let Some(safety_critical) = operation.safety_critical {
+            self.edit_slice(id).safety_critical = safety_critical;
+        }
+        Ok(())
+    }
+
+    pub(super) fn remove_channel(&mut self, name: &str) -> EditResult {
+        let id = self.resolve_channel(name)?;
+        for user in self.channels[&id].listeners.clone() {
+            self.remove_member(user, id);
+        }
+        self.channels.remove(&id);
+        self.channel_ids.remove(fold_name(name).as_str());
+        Ok(())
+    }
+
+    pub(super) fn join_channel(&mut self, operation: &Join) -> EditResult {
+        let user = self.resolve_user(&operation.user)?;
+        self.insert_member(user, self.resolve_channel(&operation.channel)?, !operation.listen_only)
+    }
+
+    pub(super) fn leave_channel(&mut self, operation: &Leave) -> EditResult {
+        let (user, channel) = self.resolve_member(&operation.user, &operation.channel)?;
+        self.remove_member(user, channel);
+        Ok(())
+    }
+
+    pub(super) fn move_user(&mut self, operation: &Move) -> EditResult {
+        let (user, from) = self.resolve_member(&operation.user, &operation.from)?;
+        let to = self.resolve_channel(&operation.to)?;
+        if from == to {
+            return Err(OperationError::SameChannel(operation.to.clone()));
+        }
+        let may_speak = [from, to].iter().any(|id| self.channels[id].speakers.contains_key(&user));
+        self.remove_member(user, from);
+        self.insert_member(user, to, may_speak)
+    }
+
+    fn insert_member(&mut self, user: UserId, channel: ChannelId, may_speak: bool) -> EditResult {
+        if let Err(index) = self.users[&user].channels.binary_search(&channel) {
+            let member = self.edit_user(user);
+            if member.channels.len() >= MAX_CHANNELS_PER_USER {
+                return Err(OperationError::TooManyChannels(member.name.to_string()));
+            }
+            member.channels.insert(index, channel);
+            self.edit_channel(channel).listeners.insert(user);
+        }
+        self.set_speak_right(user, channel, may_speak);
+        Ok(())
+    }
+
+    pub(super) fn remove_member(&mut self, user: UserId, channel: ChannelId) {
+        self.set_speak_right(user, channel, false);
+        self.edit_user(user).channels.retain(|id| *id != channel);
+        self.edit_channel(channel).listeners.remove(&user);
+    }
+
+    /// An existing right keeps its `speak_since`.
+    fn set_speak_right(&mut self, user: UserId, channel: ChannelId, may_speak: bool) {
+        if self.channels[&channel].speakers.contains_key(&user) == may_speak {
+            return;
+        }
+        let speak_since = self.revision.version;
+        let member = self.edit_user(user);
+        let speaker = Speaker { name: member.name.clone(), speak_since, muted: member.muted };
+        let speakers = &mut self.edit_slice(channel).speakers;
+        if may_speak {
+            speakers.insert(user, speaker);
+        } else {
+            speakers.remove(&user);
+        }
+    }
+}

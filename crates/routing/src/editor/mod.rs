@@ -1,0 +1,116 @@
+//! Applies operations to a private copy of a snapshot that already has its new revision.
+
+mod channels;
+mod nodes;
+mod users;
+
+use std::sync::Arc;
+
+use imbl::OrdMap;
+
+use crate::*;
+
+pub const MAX_OPERATION_COUNT: usize = 500_000;
+pub const MAX_CHANNELS_PER_USER: usize = 256;
+const MAX_HEADSETS_PER_USER: usize = 256;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ApplyChangeError {
+    #[error("operations must have 1 to {MAX_OPERATION_COUNT} entries, got {0}")]
+    OperationCount(usize),
+    #[error("operations[{index}]: {error}")]
+    Operation { index: usize, error: OperationError },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum OperationError {
+    #[error(
+        "{kind} name must have 1 to {MAX_NAME_LENGTH} characters and no control character, got {name:?}"
+    )]
+    InvalidName { kind: EntityKind, name: String },
+    #[error("{kind} {name:?} already exists; names are unique without regard to case")]
+    DuplicateName { kind: EntityKind, name: String },
+    #[error("{kind} {name:?} does not exist; check the spelling, or add it first")]
+    UnknownName { kind: EntityKind, name: String },
+    #[error("user {user:?} is not a member of channel {channel:?}")]
+    NotMember { user: String, channel: String },
+    #[error("from and to must differ, got {0:?} for both")]
+    SameChannel(String),
+    #[error("user {0:?} is at the limit of {MAX_CHANNELS_PER_USER} channels; leave one first")]
+    TooManyChannels(String),
+    #[error("user {0:?} is at the limit of {MAX_HEADSETS_PER_USER} headsets; revoke one first")]
+    TooManyHeadsets(String),
+    #[error("user {user:?} has no headset {headset}")]
+    UnknownHeadset { user: String, headset: HeadsetId },
+    #[error("user {user:?} already has headset {headset}")]
+    DuplicateHeadset { user: String, headset: HeadsetId },
+    #[error("{field} must be an IP address and a port, such as 192.0.2.1:7400, got {value:?}")]
+    InvalidAddress { field: &'static str, value: String },
+    #[error("site {0:?} still has nodes, users or channels; move or remove them first")]
+    SiteInUse(String),
+}
+
+type EditResult<T = ()> = Result<T, OperationError>;
+
+impl Snapshot {
+    pub(crate) fn apply_operations(
+        &mut self,
+        operations: &[Operation],
+    ) -> Result<(), ApplyChangeError> {
+        if !(1..=MAX_OPERATION_COUNT).contains(&operations.len()) {
+            return Err(ApplyChangeError::OperationCount(operations.len()));
+        }
+        operations.iter().enumerate().try_for_each(|(index, operation)| {
+            self.apply_operation(operation)
+                .map_err(|error| ApplyChangeError::Operation { index, error })
+        })
+    }
+
+    fn apply_operation(&mut self, operation: &Operation) -> EditResult {
+        match operation {
+            Operation::AddSite(operation) => self.add_site(&operation.name),
+            Operation::RemoveSite(operation) => self.remove_site(&operation.site),
+            Operation::AddNode(operation) => self.add_node(operation),
+            Operation::UpdateNode(operation) => self.update_node(operation),
+            Operation::RemoveNode(operation) => self.remove_node(&operation.node),
+            Operation::AddUser(operation) => self.add_user(operation),
+            Operation::UpdateUser(operation) => self.update_user(operation),
+            Operation::RemoveUser(operation) => self.remove_user(&operation.user),
+            Operation::AddChannel(operation) => self.add_channel(operation),
+            Operation::UpdateChannel(operation) => self.update_channel(operation),
+            Operation::RemoveChannel(operation) => self.remove_channel(&operation.channel),
+            Operation::Join(operation) => self.join_channel(operation),
+            Operation::Leave(operation) => self.leave_channel(operation),
+            Operation::Move(operation) => self.move_user(operation),
+            Operation::Mute(operation) => self.set_muted(&operation.user, true),
+            Operation::Unmute(operation) => self.set_muted(&operation.user, false),
+            Operation::AddHeadset(operation) => self.add_headset(operation),
+            Operation::RevokeHeadset(operation) => self.revoke_headset(operation),
+        }
+    }
+}
+
+fn require_entity<T>(entity: Option<T>, kind: EntityKind, name: &str) -> EditResult<T> {
+    entity.ok_or_else(|| OperationError::UnknownName {
+        kind,
+        name: name.chars().take(MAX_NAME_LENGTH).collect(),
+    })
+}
+
+fn require_unused_name(is_used: bool, kind: EntityKind, name: &str) -> EditResult<Arc<str>> {
+    let name = normalize_name(kind, name)?;
+    if is_used {
+        return Err(OperationError::DuplicateName { kind, name: name.to_string() });
+    }
+    Ok(name)
+}
+
+/// Adds `name` to a name index, and returns its stored form.
+fn insert_name<Id: Clone>(
+    index: &mut OrdMap<Arc<str>, Id>,
+    kind: EntityKind,
+    name: &str,
+    id: Id,
+) -> EditResult<Arc<str>> {
+    require_unused_name(index.insert(fold_name(name).into(), id).is_some(), kind, name)
+}

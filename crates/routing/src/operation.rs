@@ -1,0 +1,223 @@
+//! Routing changes. The same types are the API's JSON, and the protobuf in the log and in deltas.
+//! Operations refer to entities by name, so that one batch can create and use them.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::Role;
+
+/// An atomic batch: its operations apply in order and produce one version, or none applies.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Change {
+    pub operations: Vec<Operation>,
+}
+
+impl<T: Into<Operation>> FromIterator<T> for Change {
+    fn from_iter<I: IntoIterator<Item = T>>(operations: I) -> Self {
+        Self { operations: operations.into_iter().map(Into::into).collect() }
+    }
+}
+
+impl From<Operation> for Change {
+    fn from(operation: Operation) -> Self {
+        Self { operations: vec![operation] }
+    }
+}
+
+macro_rules! define_operations {
+    ($($(#[$attribute:meta])* $name:ident = $tag:tt $fields:tt)*) => {
+        #[derive(Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema, prost::Oneof)]
+        #[serde(tag = "op", rename_all = "snake_case")]
+        pub enum Operation {
+            $(#[prost(message, tag = $tag)] $name($name),)*
+        }
+
+        $(
+            $(#[$attribute])*
+            #[derive(Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema, prost::Message)]
+            #[serde(deny_unknown_fields)]
+            pub struct $name $fields
+
+            impl From<$name> for Operation {
+                fn from(operation: $name) -> Self {
+                    Self::$name(operation)
+                }
+            }
+        )*
+    };
+}
+
+define_operations! {
+    AddSite = 1 {
+        #[prost(string, tag = 1)] pub name: String,
+    }
+    /// Fails while a node, user or channel belongs to the site.
+    RemoveSite = 2 {
+        #[prost(string, tag = 1)] pub site: String,
+    }
+    AddNode = 3 {
+        #[prost(string, tag = 1)] pub name: String,
+        #[serde(with = "role_name")]
+        #[schema(value_type = Role)]
+        #[prost(enumeration = "Role", tag = 2)] pub role: i32,
+        #[prost(string, tag = 3)] pub site: String,
+        #[prost(string, tag = 4)] pub address: String,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        #[prost(string, optional, tag = 5)] pub api_address: Option<String>,
+    }
+    /// Absent fields keep their values.
+    UpdateNode = 4 {
+        #[prost(string, tag = 1)] pub node: String,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        #[prost(string, optional, tag = 2)] pub address: Option<String>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        #[prost(string, optional, tag = 3)] pub api_address: Option<String>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        #[prost(bool, optional, tag = 4)] pub draining: Option<bool>,
+    }
+    RemoveNode = 5 {
+        #[prost(string, tag = 1)] pub node: String,
+    }
+    AddUser = 6 {
+        #[prost(string, tag = 1)] pub name: String,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        #[prost(string, optional, tag = 2)] pub site: Option<String>,
+        #[serde(default)]
+        #[prost(bool, tag = 3)] pub dispatcher: bool,
+    }
+    /// Absent fields keep their values; an empty `site` clears it.
+    UpdateUser = 7 {
+        #[prost(string, tag = 1)] pub user: String,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        #[prost(string, optional, tag = 2)] pub name: Option<String>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        #[prost(string, optional, tag = 3)] pub site: Option<String>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        #[prost(bool, optional, tag = 4)] pub dispatcher: Option<bool>,
+    }
+    /// Also ends the user's memberships and revokes the user's headsets.
+    RemoveUser = 8 {
+        #[prost(string, tag = 1)] pub user: String,
+    }
+    AddChannel = 9 {
+        #[prost(string, tag = 1)] pub name: String,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        #[prost(string, optional, tag = 2)] pub site: Option<String>,
+        #[serde(default)]
+        #[prost(bool, tag = 3)] pub priority: bool,
+        #[serde(default)]
+        #[prost(bool, tag = 4)] pub safety_critical: bool,
+    }
+    /// Absent fields keep their values; an empty `site` clears it.
+    UpdateChannel = 10 {
+        #[prost(string, tag = 1)] pub channel: String,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        #[prost(string, optional, tag = 2)] pub name: Option<String>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        #[prost(string, optional, tag = 3)] pub site: Option<String>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        #[prost(bool, optional, tag = 4)] pub priority: Option<bool>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        #[prost(bool, optional, tag = 5)] pub safety_critical: Option<bool>,
+    }
+    /// Also ends the channel's memberships.
+    RemoveChannel = 11 {
+        #[prost(string, tag = 1)] pub channel: String,
+    }
+    /// Adds a member, or sets an existing member's speak right.
+    Join = 12 {
+        #[prost(string, tag = 1)] pub user: String,
+        #[prost(string, tag = 2)] pub channel: String,
+        #[serde(default)]
+        #[prost(bool, tag = 3)] pub listen_only: bool,
+    }
+    Leave = 13 {
+        #[prost(string, tag = 1)] pub user: String,
+        #[prost(string, tag = 2)] pub channel: String,
+    }
+    /// The user may speak in `to` if the user could speak in either channel.
+    Move = 14 {
+        #[prost(string, tag = 1)] pub user: String,
+        #[prost(string, tag = 2)] pub from: String,
+        #[prost(string, tag = 3)] pub to: String,
+    }
+    Mute = 15 {
+        #[prost(string, tag = 1)] pub user: String,
+    }
+    Unmute = 16 {
+        #[prost(string, tag = 1)] pub user: String,
+    }
+    AddHeadset = 17 {
+        #[prost(string, tag = 1)] pub user: String,
+        #[prost(uint32, tag = 2)] pub headset: u32,
+    }
+    RevokeHeadset = 18 {
+        #[prost(string, tag = 1)] pub user: String,
+        #[prost(uint32, tag = 2)] pub headset: u32,
+    }
+}
+
+impl Operation {
+    pub fn add_site(name: &str) -> Self {
+        AddSite { name: name.into() }.into()
+    }
+
+    pub fn add_user(name: &str) -> Self {
+        AddUser { name: name.into(), ..AddUser::default() }.into()
+    }
+
+    pub fn add_channel(name: &str) -> Self {
+        AddChannel { name: name.into(), ..AddChannel::default() }.into()
+    }
+
+    pub fn join_channel(user: &str, channel: &str, listen_only: bool) -> Self {
+        Join { user: user.into(), channel: channel.into(), listen_only }.into()
+    }
+
+    pub fn leave_channel(user: &str, channel: &str) -> Self {
+        Leave { user: user.into(), channel: channel.into() }.into()
+    }
+
+    pub fn move_user(user: &str, from: &str, to: &str) -> Self {
+        Move { user: user.into(), from: from.into(), to: to.into() }.into()
+    }
+
+    pub fn mute_user(user: &str) -> Self {
+        Mute { user: user.into() }.into()
+    }
+
+    pub fn unmute_user(user: &str) -> Self {
+        Unmute { user: user.into() }.into()
+    }
+
+    /// Returns the name of the user that the operation creates or changes.
+    pub fn get_user_name(&self) -> Option<&str> {
+        match self {
+            Self::AddUser(AddUser { name: user, .. })
+            | Self::UpdateUser(UpdateUser { user, .. })
+            | Self::RemoveUser(RemoveUser { user })
+            | Self::Join(Join { user, .. })
+            | Self::Leave(Leave { user, .. })
+            | Self::Move(Move { user, .. })
+            | Self::Mute(Mute { user })
+            | Self::Unmute(Unmute { user })
+            | Self::AddHeadset(AddHeadset { user, .. })
+            | Self::RevokeHeadset(RevokeHeadset { user, .. }) => Some(user),
+            _ => None,
+        }
+    }
+}
+
+/// Protobuf holds an enumeration as `i32`; JSON shows its name.
+mod role_name {
+    use super::*;
+
+    pub fn serialize<S: serde::Serializer>(role: &i32, serializer: S) -> Result<S::Ok, S::Error> {
+        Role::try_from(*role).map_err(serde::ser::Error::custom)?.serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<i32, D::Error> {
+        Role::deserialize(deserializer).map(Into::into)
+    }
+}

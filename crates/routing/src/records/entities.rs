@@ -1,0 +1,142 @@
+//! Protobuf forms of users and channel slices.
+
+use imbl::OrdMap;
+use imbl::ordmap::DiffItem;
+
+use crate::*;
+
+#[derive(Clone, PartialEq, prost::Message)]
+pub(crate) struct UserRecord {
+    #[prost(uint32, tag = 1)]
+    id: u32,
+    #[prost(string, tag = 2)]
+    name: String,
+    #[prost(uint32, optional, tag = 3)]
+    site: Option<u32>,
+    #[prost(bool, tag = 4)]
+    dispatcher: bool,
+    #[prost(bool, tag = 5)]
+    muted: bool,
+    #[prost(uint64, tag = 6)]
+    unmuted_since: u64,
+    #[prost(uint32, repeated, tag = 7)]
+    headsets: Vec<u32>,
+    #[prost(uint32, repeated, tag = 8)]
+    channels: Vec<u32>,
+    #[prost(uint64, tag = 9)]
+    changed_at: u64,
+}
+
+/// A slice whose speakers are given as a difference from a base slice, or from no speakers.
+#[derive(Clone, PartialEq, prost::Message)]
+pub(crate) struct SliceRecord {
+    #[prost(uint32, tag = 1)]
+    pub id: u32,
+    #[prost(string, tag = 2)]
+    name: String,
+    #[prost(bool, tag = 3)]
+    priority: bool,
+    #[prost(bool, tag = 4)]
+    safety_critical: bool,
+    #[prost(uint64, tag = 5)]
+    changed_at: u64,
+    #[prost(message, repeated, tag = 6)]
+    speakers: Vec<SpeakerRecord>,
+    #[prost(uint32, repeated, tag = 7)]
+    removed_speakers: Vec<u32>,
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+struct SpeakerRecord {
+    #[prost(uint32, tag = 1)]
+    user: u32,
+    #[prost(string, tag = 2)]
+    name: String,
+    #[prost(uint64, tag = 3)]
+    speak_since: u64,
+    #[prost(bool, tag = 4)]
+    muted: bool,
+}
+
+impl From<&User> for UserRecord {
+    fn from(user: &User) -> Self {
+        Self {
+            id: user.id.0,
+            name: user.name.to_string(),
+            site: user.site.map(|site| site.0),
+            dispatcher: user.dispatcher,
+            muted: user.muted,
+            unmuted_since: user.unmuted_since.0,
+            headsets: user.headsets.iter().map(|headset| headset.0).collect(),
+            channels: user.channels.iter().map(|channel| channel.0).collect(),
+            changed_at: user.changed_at.0,
+        }
+    }
+}
+
+impl From<&UserRecord> for User {
+    fn from(record: &UserRecord) -> Self {
+        Self {
+            id: UserId(record.id),
+            name: record.name.as_str().into(),
+            site: record.site.map(SiteId),
+            dispatcher: record.dispatcher,
+            muted: record.muted,
+            unmuted_since: Version(record.unmuted_since),
+            headsets: record.headsets.iter().copied().map(HeadsetId).collect(),
+            channels: record.channels.iter().copied().map(ChannelId).collect(),
+            changed_at: Version(record.changed_at),
+        }
+    }
+}
+
+fn get_speakers(slice: Option<&ChannelSlice>) -> OrdMap<UserId, Speaker> {
+    slice.map(|slice| slice.speakers.clone()).unwrap_or_default()
+}
+
+impl SliceRecord {
+    pub fn new(slice: &ChannelSlice, base: Option<&ChannelSlice>) -> Self {
+        let mut record = Self {
+            id: slice.id.0,
+            name: slice.name.to_string(),
+            priority: slice.priority,
+            safety_critical: slice.safety_critical,
+            changed_at: slice.changed_at.0,
+            ..Self::default()
+        };
+        for item in get_speakers(base).diff(&slice.speakers) {
+            match item {
+                DiffItem::Remove(user, _) => record.removed_speakers.push(user.0),
+                DiffItem::Add(user, speaker) | DiffItem::Update { new: (user, speaker), .. } => {
+                    record.speakers.push(SpeakerRecord {
+                        user: user.0,
+                        name: speaker.name.to_string(),
+                        speak_since: speaker.speak_since.0,
+                        muted: speaker.muted,
+                    });
+                }
+            }
+        }
+        record
+    }
+
+    pub fn apply_to(&self, base: Option<&ChannelSlice>) -> ChannelSlice {
+        let mut speakers = get_speakers(base);
+        for user in &self.removed_speakers {
+            speakers.remove(&UserId(*user));
+        }
+        for record in &self.speakers {
+            let (name, speak_since) = (record.name.as_str().into(), Version(record.speak_since));
+            speakers
+                .insert(UserId(record.user), Speaker { name, speak_since, muted: record.muted });
+        }
+        ChannelSlice {
+            id: ChannelId(self.id),
+            name: self.name.as_str().into(),
+            priority: self.priority,
+            safety_critical: self.safety_critical,
+            speakers,
+            changed_at: Version(self.changed_at),
+        }
+    }
+}

@@ -1,0 +1,149 @@
+//! Protobuf forms of snapshots and changes, for the disk and the wire.
+
+mod entities;
+mod topology;
+
+use std::sync::Arc;
+
+pub(crate) use entities::{SliceRecord, UserRecord};
+use prost::Message;
+use topology::TopologyRecord;
+
+use crate::*;
+
+const SNAPSHOT_FORMAT_VERSION: u32 = 1;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DecodeError {
+    #[error(transparent)]
+    Protobuf(#[from] prost::DecodeError),
+    #[error(
+        "snapshot has format version {0}, but this build reads version {SNAPSHOT_FORMAT_VERSION}; upgrade it"
+    )]
+    FormatVersion(u32),
+    #[error("change has an operation that this build does not know; upgrade it")]
+    UnknownOperation,
+    #[error("invalid routing data: {0}")]
+    Invalid(String),
+}
+
+/// How many entities were ever created, which determines the next ids.
+#[derive(Clone, Copy, PartialEq, Eq, prost::Message)]
+pub(crate) struct CreatedCounts {
+    #[prost(uint32, tag = 1)]
+    pub site_count: u32,
+    #[prost(uint32, tag = 2)]
+    pub node_count: u32,
+    #[prost(uint32, tag = 3)]
+    pub user_count: u32,
+    #[prost(uint32, tag = 4)]
+    pub channel_count: u32,
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+struct SnapshotRecord {
+    #[prost(uint32, tag = 1)]
+    format_version: u32,
+    #[prost(uint32, tag = 2)]
+    lineage: u32,
+    #[prost(uint64, tag = 3)]
+    version: u64,
+    #[prost(bytes, tag = 4)]
+    hash: Vec<u8>,
+    #[prost(message, required, tag = 5)]
+    created: CreatedCounts,
+    #[prost(message, required, tag = 6)]
+    topology: TopologyRecord,
+    #[prost(message, repeated, tag = 7)]
+    users: Vec<UserRecord>,
+    #[prost(message, repeated, tag = 8)]
+    channels: Vec<ChannelRecord>,
+}
+
+/// Listeners are derived from the users' channel lists.
+#[derive(Clone, PartialEq, prost::Message)]
+struct ChannelRecord {
+    #[prost(message, required, tag = 1)]
+    slice: SliceRecord,
+    #[prost(uint32, optional, tag = 2)]
+    site: Option<u32>,
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+struct ChangeRecord {
+    #[prost(message, repeated, tag = 1)]
+    operations: Vec<OperationRecord>,
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+struct OperationRecord {
+    #[prost(
+        oneof = "Operation",
+        tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18"
+    )]
+    operation: Option<Operation>,
+}
+
+impl Change {
+    pub fn encode(&self) -> Vec<u8> {
+        let operations = self.operations.iter().cloned().map(Some);
+        let operations = operations.map(|operation| OperationRecord { operation }).collect();
+        ChangeRecord { operations }.encode_to_vec()
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        let records = ChangeRecord::decode(bytes)?.operations.into_iter();
+        records.map(|record| record.operation.ok_or(DecodeError::UnknownOperation)).collect()
+    }
+}
+
+impl Snapshot {
+    pub fn encode(&self) -> Vec<u8> {
+        let channels = self.channels.values().map(|channel| ChannelRecord {
+            slice: SliceRecord::new(channel, None),
+            site: channel.site.map(|site| site.0),
+        });
+        let record = SnapshotRecord {
+            format_version: SNAPSHOT_FORMAT_VERSION,
+            lineage: self.revision.lineage.0,
+            version: self.revision.version.0,
+            hash: self.hash.0.to_vec(),
+            created: self.created,
+            topology: self.topology.as_ref().into(),
+            users: self.users.values().map(|user| user.as_ref().into()).collect(),
+            channels: channels.collect(),
+        };
+        record.encode_to_vec()
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        let record = SnapshotRecord::decode(bytes)?;
+        if record.format_version != SNAPSHOT_FORMAT_VERSION {
+            return Err(DecodeError::FormatVersion(record.format_version));
+        }
+        let mut snapshot = Self {
+            revision: Revision::new(record.lineage, record.version),
+            hash: ChainHash::from_slice(&record.hash)?,
+            topology: Arc::new(record.topology.try_into()?),
+            created: record.created,
+            ..Self::default()
+        };
+        for ChannelRecord { slice, site } in record.channels {
+            let slice = Arc::new(slice.apply_to(None));
+            let channel = Channel { slice, site: site.map(SiteId), listeners: Default::default() };
+            snapshot.channel_ids.insert(fold_name(&channel.name).into(), channel.id);
+            snapshot.channels.insert(channel.id, Arc::new(channel));
+        }
+        for user in record.users.iter().map(User::from) {
+            for id in &user.channels {
+                let channel = snapshot.channels.get_mut(id).ok_or_else(|| {
+                    DecodeError::Invalid(format!("user {} is in the unknown channel {id}", user.id))
+                })?;
+                Arc::make_mut(channel).listeners.insert(user.id);
+            }
+            snapshot.user_ids.insert(fold_name(&user.name).into(), user.id);
+            snapshot.users.insert(user.id, Arc::new(user));
+        }
+        Ok(snapshot)
+    }
+}

@@ -1,0 +1,109 @@
+//! Protobuf form of the topology.
+
+use std::net::SocketAddr;
+
+use prost::Message;
+
+use crate::*;
+
+#[derive(Clone, PartialEq, prost::Message)]
+pub(crate) struct TopologyRecord {
+    #[prost(uint32, tag = 1)]
+    lineage: u32,
+    #[prost(uint64, tag = 2)]
+    version: u64,
+    #[prost(message, repeated, tag = 3)]
+    sites: Vec<SiteRecord>,
+    #[prost(message, repeated, tag = 4)]
+    nodes: Vec<NodeRecord>,
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+struct SiteRecord {
+    #[prost(uint32, tag = 1)]
+    id: u32,
+    #[prost(string, tag = 2)]
+    name: String,
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+struct NodeRecord {
+    #[prost(uint32, tag = 1)]
+    id: u32,
+    #[prost(string, tag = 2)]
+    name: String,
+    #[prost(enumeration = "Role", tag = 3)]
+    role: i32,
+    #[prost(uint32, tag = 4)]
+    site: u32,
+    #[prost(string, tag = 5)]
+    address: String,
+    #[prost(string, optional, tag = 6)]
+    api_address: Option<String>,
+    #[prost(bool, tag = 7)]
+    draining: bool,
+}
+
+impl Topology {
+    pub fn encode(&self) -> Vec<u8> {
+        TopologyRecord::from(self).encode_to_vec()
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        TopologyRecord::decode(bytes)?.try_into()
+    }
+}
+
+impl From<&Topology> for TopologyRecord {
+    fn from(topology: &Topology) -> Self {
+        let sites = topology
+            .sites
+            .values()
+            .map(|site| SiteRecord { id: site.id.0, name: site.name.to_string() });
+        let nodes = topology.nodes.values().map(|node| NodeRecord {
+            id: node.id.0,
+            name: node.name.to_string(),
+            role: node.role.into(),
+            site: node.site.0,
+            address: node.address.to_string(),
+            api_address: node.api_address.map(|address| address.to_string()),
+            draining: node.draining,
+        });
+        let Revision { lineage, version } = topology.revision;
+        Self {
+            lineage: lineage.0,
+            version: version.0,
+            sites: sites.collect(),
+            nodes: nodes.collect(),
+        }
+    }
+}
+
+impl TryFrom<TopologyRecord> for Topology {
+    type Error = DecodeError;
+
+    fn try_from(record: TopologyRecord) -> Result<Self, DecodeError> {
+        let revision = Revision::new(record.lineage, record.version);
+        let mut topology = Self { revision, ..Self::default() };
+        for SiteRecord { id, name } in record.sites {
+            topology.sites.insert(SiteId(id), Site { id: SiteId(id), name: name.into() });
+        }
+        for record in record.nodes {
+            let node = Node {
+                id: NodeId(record.id),
+                role: record.role(),
+                name: record.name.into(),
+                site: SiteId(record.site),
+                address: decode_address(&record.address)?,
+                api_address: record.api_address.as_deref().map(decode_address).transpose()?,
+                draining: record.draining,
+            };
+            topology.nodes.insert(node.id, node);
+        }
+        Ok(topology)
+    }
+}
+
+fn decode_address(text: &str) -> Result<SocketAddr, DecodeError> {
+    text.parse().map_err(|_| DecodeError::Invalid(format!("{text:?} is not a socket address")))
+}

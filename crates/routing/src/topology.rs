@@ -1,0 +1,106 @@
+//! Sites and server nodes.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{NodeId, Revision, SiteId, fold_name};
+
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    Serialize,
+    Deserialize,
+    utoipa::ToSchema,
+    prost::Enumeration,
+)]
+#[serde(rename_all = "snake_case")]
+#[repr(i32)]
+pub enum Role {
+    Relay = 0,
+    Control = 1,
+}
+
+impl std::fmt::Display for Role {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.pad(match self {
+            Self::Relay => "relay",
+            Self::Control => "control",
+        })
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Site {
+    pub id: SiteId,
+    pub name: Arc<str>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Node {
+    pub id: NodeId,
+    pub name: Arc<str>,
+    pub role: Role,
+    pub site: SiteId,
+    /// The advertised UDP address, for QUIC and voice.
+    pub address: SocketAddr,
+    /// A control node's HTTPS address.
+    pub api_address: Option<SocketAddr>,
+    /// Headsets and trunks leave a draining relay.
+    pub draining: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Topology {
+    /// The last change to a site or node.
+    pub revision: Revision,
+    pub sites: BTreeMap<SiteId, Site>,
+    pub nodes: BTreeMap<NodeId, Node>,
+}
+
+impl Topology {
+    pub fn find_site(&self, name: &str) -> Option<&Site> {
+        let key = fold_name(name);
+        self.sites.values().find(|site| fold_name(&site.name) == key)
+    }
+
+    pub fn find_node(&self, name: &str) -> Option<&Node> {
+        let key = fold_name(name);
+        self.nodes.values().find(|node| fold_name(&node.name) == key)
+    }
+
+    pub fn iter_nodes(&self, role: Role) -> impl Iterator<Item = &Node> {
+        self.nodes.values().filter(move |node| node.role == role)
+    }
+
+    pub fn iter_site_relays(&self, site: SiteId) -> impl Iterator<Item = &Node> {
+        self.iter_nodes(Role::Relay).filter(move |node| node.site == site)
+    }
+
+    /// Returns the relays of `site` in rendezvous order for `key`, with draining relays last.
+    pub fn rank_relays(&self, site: SiteId, key: u64) -> Vec<&Node> {
+        let mut relays: Vec<_> = self.iter_site_relays(site).collect();
+        relays.sort_by_key(|node| (node.draining, Reverse(compute_rendezvous_score(key, node.id))));
+        relays
+    }
+}
+
+/// Part of the protocol: all nodes must compute the same score. Uses SplitMix64's finalizer.
+pub fn compute_rendezvous_score(key: u64, node: NodeId) -> u64 {
+    let mix_bits = |value: u64| {
+        let value = value.wrapping_add(0x9e37_79b9_7f4a_7c15);
+        let value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+        let value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+        value ^ (value >> 31)
+    };
+    mix_bits(mix_bits(key) ^ u64::from(node.0))
+}

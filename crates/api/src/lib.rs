@@ -1,1 +1,17 @@
-//! Types and client of the HTTPS API.
+//! Types and client of the control nodes' HTTPS API.
+
+mod client;
+mod cluster_file;
+pub mod types;
+
+pub use client::{Client, ClientConfig, ConfigError, Request, RequestError, generate_key};
+pub use cluster_file::{ClusterFile, ClusterFileError, ClusterNode};
+
+/// The DNS name in every control node's HTTPS certificate. Clients verify this name instead of the
+/// address, so that they work through proxies and address changes.
+pub const API_SERVER_NAME: &str = "api.quayvox.internal";
+
+/// Returns the console's address. The token is in the fragment, which a browser never sends.
+pub fn format_console_url(api_address: std::net::SocketAddr, token: &str) -> String {
+    format!("https://{api_address}/#token={token}")
+}

@@ -1,0 +1,141 @@
+//! Node selection and retries.
+//!
+//! A write is reported as refused only if every attempt is known never to apply. After an attempt
+//! with an unknown outcome, only the committed result of the request's key ends the uncertainty.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use serde::de::DeserializeOwned;
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+
+use super::request::RequestKind;
+use super::{Client, Request, RequestError};
+use crate::types::Health;
+
+const RETRY_DELAY: Duration = Duration::from_millis(50);
+/// How long a probe round waits for a ready node after a node that is not ready has answered.
+const PROBE_GRACE_PERIOD: Duration = Duration::from_millis(400);
+const UNREACHABLE_MESSAGE: &str =
+    "no control node is reachable; check that they are running, and the addresses in use";
+
+impl Client {
+    /// Like [`Self::send_request`], and parses the body as JSON.
+    pub async fn fetch_json<T: DeserializeOwned>(
+        &self,
+        request: Request,
+    ) -> Result<T, RequestError> {
+        serde_json::from_slice(&self.send_request(request).await?)
+            .map_err(|error| RequestError::Unknown(format!("cannot parse the response: {error}")))
+    }
+
+    /// Sends `request` until a node gives a final answer or the timeout expires. A slow attempt
+    /// stays open while the next node is tried.
+    pub async fn send_request(&self, request: Request) -> Result<Bytes, RequestError> {
+        let request = &request;
+        let start = Instant::now();
+        // 1.7 s by default: longer than an election, and short enough for a prompt refusal.
+        let refusal_deadline = start + self.timeout * 3 / 8;
+        let is_write = request.kind == RequestKind::Write;
+        let mut attempts = FuturesUnordered::new();
+        let mut pending_indexes = Vec::new();
+        let mut unknown_reason = None;
+        let mut refusal_reason = UNREACHABLE_MESSAGE.to_string();
+        let mut delay = Duration::ZERO;
+        loop {
+            let can_refuse = attempts.is_empty() && unknown_reason.is_none();
+            let deadline = if can_refuse { refusal_deadline } else { start + self.timeout };
+            tokio::select! {
+                biased;
+                Some((index, result)) = attempts.next() => {
+                    pending_indexes.retain(|&pending_index| pending_index != index);
+                    let has_answered = matches!(result, Ok(_) | Err(RequestError::Invalid(_)));
+                    self.set_preferred_index(has_answered.then_some(index));
+                    let may_apply = is_write && (unknown_reason.is_some() || !attempts.is_empty());
+                    match result {
+                        Err(RequestError::Invalid(error)) if may_apply && !error.committed => {
+                            refusal_reason = error.message;
+                        }
+                        Err(RequestError::Unknown(reason)) if is_write => {
+                            unknown_reason = Some(reason);
+                        }
+                        Err(RequestError::Unknown(reason) | RequestError::Refused(reason)) => {
+                            refusal_reason = reason;
+                        }
+                        Ok(_) | Err(RequestError::Invalid(_)) => return result,
+                    }
+                    delay = RETRY_DELAY;
+                }
+                () = sleep_until(deadline) => break,
+                index = self.select_node(request, delay, &pending_indexes, &mut refusal_reason) => {
+                    pending_indexes.push(index);
+                    let connection = &self.connections[index];
+                    attempts.push(async move { (index, connection.send_request(request).await) });
+                    delay = self.timeout / 6;
+                }
+            }
+        }
+        self.set_preferred_index(None);
+        if !attempts.is_empty() {
+            let reason = format!("no answer within {} ms", self.timeout.as_millis());
+            if is_write { unknown_reason = Some(reason) } else { refusal_reason = reason }
+        }
+        Err(unknown_reason.map_or(RequestError::Refused(refusal_reason), RequestError::Unknown))
+    }
+
+    fn set_preferred_index(&self, index: Option<usize>) {
+        *self.preferred_index.lock().expect("no panic while locked") = index;
+    }
+
+    /// Waits for `delay`, then until a node outside `excluded_indexes` can serve `request`.
+    async fn select_node(
+        &self,
+        request: &Request,
+        delay: Duration,
+        excluded_indexes: &[usize],
+        refusal_reason: &mut String,
+    ) -> usize {
+        if delay.is_zero() {
+            if let Some(index) = *self.preferred_index.lock().expect("no panic while locked") {
+                return index;
+            }
+        } else {
+            sleep(delay).await;
+        }
+        let probe = &Request::get("/healthz");
+        let probe_node = |index: usize, delay| async move {
+            if let Some(delay) = delay {
+                sleep(delay).await;
+            }
+            let body = self.connections[index].send_request(probe).await.ok();
+            (index, body.and_then(|body| serde_json::from_slice::<Health>(&body).ok()))
+        };
+        let mut probes: FuturesUnordered<_> = (0..self.connections.len())
+            .filter(|index| !excluded_indexes.contains(index))
+            .map(|index| probe_node(index, None))
+            .collect();
+        let mut fallback: Option<(usize, Instant)> = None;
+        loop {
+            let answer = match fallback {
+                Some((index, deadline)) => match timeout_at(deadline, probes.next()).await {
+                    Ok(answer) => answer,
+                    Err(_) => return index,
+                },
+                None => probes.next().await,
+            };
+            let Some((index, health)) = answer else { return std::future::pending().await };
+            if let Some(health) = health {
+                if health.ready {
+                    return index;
+                }
+                if request.kind == RequestKind::StaleRead && !health.recovering {
+                    fallback.get_or_insert((index, Instant::now() + PROBE_GRACE_PERIOD));
+                }
+                *refusal_reason = health.message;
+            }
+            probes.push(probe_node(index, Some(RETRY_DELAY)));
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! Routing changes, their effect, and the audit log.
+
+use jiff::Timestamp;
+use quayvox_routing::{Change, HeadsetId, Lineage, Operation, Version};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ChangeRequest {
+    /// The idempotency key: a repeated request gets the first one's result. Random by default.
+    #[serde(default = "crate::generate_key")]
+    pub key: String,
+    /// Applied in order and atomically.
+    pub operations: Vec<Operation>,
+    /// The change is a conflict unless this is the current version.
+    pub expected_version: Option<Version>,
+    /// The change is a conflict if a user that it names has changed after this version.
+    pub base_version: Option<Version>,
+    /// Allows taking users out of safety-critical channels that are in use.
+    #[serde(default)]
+    pub confirmed: bool,
+}
+
+impl ChangeRequest {
+    /// Returns a request with a random key and no precondition.
+    pub fn new(change: impl Into<Change>) -> Self {
+        Self {
+            key: crate::generate_key(),
+            operations: change.into().operations,
+            expected_version: None,
+            base_version: None,
+            confirmed: false,
+        }
+    }
+}
+
+/// The change is on the disks of a majority.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Acknowledgement {
+    pub version: Version,
+    pub lineage: Lineage,
+    pub key: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct UndoRequest {
+    #[serde(default = "crate::generate_key")]
+    pub key: String,
+    #[serde(default)]
+    pub confirmed: bool,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[serde(default, deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct EffectQuery {
+    /// Waits up to this long, at most 30,000, for the change to be in effect.
+    pub wait_ms: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Effect {
+    pub version: Version,
+    /// Each reachable relay and each affected online headset has applied the change.
+    pub in_effect: bool,
+    pub lagging_headset_count: usize,
+    /// The first 100 headsets that lag.
+    pub lagging_headsets: Vec<LaggingHeadset>,
+    pub lagging_relays: Vec<String>,
+    /// Nothing is known about the headsets of these relays.
+    pub unreachable_relays: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct LaggingHeadset {
+    pub user: String,
+    pub headset: HeadsetId,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[serde(default, deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct AuditQuery {
+    /// Only greater versions.
+    pub after: Option<Version>,
+    /// Only lesser versions.
+    pub before: Option<Version>,
+    #[param(value_type = Option<String>, format = DateTime)]
+    pub since: Option<Timestamp>,
+    #[param(value_type = Option<String>, format = DateTime)]
+    pub until: Option<Timestamp>,
+    /// Text in the actor or in a name of an operation, in any letter case.
+    pub search: Option<String>,
+    /// 1 to 10,000; default 100.
+    pub limit: Option<usize>,
+    pub newest_first: bool,
+    /// Truncates each record's `operations`; with `search`, to those that match.
+    pub max_operation_count: Option<usize>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct AuditRecord {
+    pub version: Version,
+    pub lineage: Lineage,
+    /// The snapshot's chain hash after the change, in hexadecimal.
+    pub hash: String,
+    pub key: String,
+    /// The account or token that requested the change.
+    pub actor: String,
+    #[schema(value_type = String, format = DateTime)]
+    pub time: Timestamp,
+    /// The operations in one line of text.
+    pub summary: String,
+    pub operation_count: usize,
+    pub operations: Vec<Operation>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct AuditPage {
+    pub records: Vec<AuditRecord>,
+    /// If true, continue from the last record's version with `after` or `before`.
+    pub has_more: bool,
+}

@@ -1,0 +1,99 @@
+//! Certificates for headsets and nodes.
+
+use jiff::Timestamp;
+use quayvox_routing::{HeadsetId, NodeId, SiteId, Topology, UserId, Version};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// The most users in one [`CredentialsRequest`].
+pub const MAX_CREDENTIALS_COUNT: usize = 5000;
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CredentialsRequest {
+    #[serde(default = "crate::generate_key")]
+    pub key: String,
+    /// One headset is enrolled for each entry.
+    pub users: Vec<String>,
+}
+
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
+pub struct IssuedHeadset {
+    pub user: UserId,
+    pub user_name: String,
+    pub headset: HeadsetId,
+    /// The user's home site.
+    pub site: Option<SiteId>,
+    /// PEM.
+    pub certificate: String,
+    /// PEM; empty if the certificate was issued for a signing request.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub private_key: String,
+}
+
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
+pub struct IssuedCredentials {
+    pub version: Version,
+    /// PEM.
+    pub ca_certificate: String,
+    #[schema(value_type = Object)]
+    pub topology: Topology,
+    /// In the order of the request.
+    pub headsets: Vec<IssuedHeadset>,
+}
+
+/// Exactly one of `user` and `node` must be set.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct EnrolmentTokenRequest {
+    #[serde(default = "crate::generate_key")]
+    pub key: String,
+    pub user: Option<String>,
+    pub node: Option<String>,
+    /// Default one day, at most 30 days.
+    pub lifetime_s: Option<u64>,
+}
+
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
+pub struct IssuedEnrolmentToken {
+    /// Valid once. It also holds the control nodes' addresses and the CA's fingerprint.
+    pub token: String,
+    #[schema(value_type = String, format = DateTime)]
+    pub expires_at: Timestamp,
+}
+
+/// Repeating a request with the same public key is safe.
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct EnrolmentRequest {
+    pub token: String,
+    /// A PKCS #10 signing request, in PEM. Only its public key is used.
+    pub certificate_request: String,
+}
+
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
+pub struct EnrolledNode {
+    pub node: NodeId,
+    /// PEM.
+    pub certificate: String,
+    /// PEM.
+    pub ca_certificate: String,
+    /// PEM; only for a control node, which issues certificates itself.
+    pub ca_private_key: Option<String>,
+    #[schema(value_type = Object)]
+    pub topology: Topology,
+}
+
+/// Authenticated by the TLS client certificate that is being renewed.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RenewalRequest {
+    /// A PKCS #10 signing request, in PEM. Only its public key is used.
+    pub certificate_request: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct RenewedCertificate {
+    /// PEM.
+    pub certificate: String,
+}

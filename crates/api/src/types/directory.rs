@@ -1,0 +1,92 @@
+//! Users and channels.
+
+use jiff::Timestamp;
+use quayvox_routing::{ChannelId, HeadsetId, UserId, Version};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+/// Names are query parameters, because a URL path cannot carry a name such as `..`.
+#[derive(Clone, Debug, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct NameQuery {
+    pub name: String,
+    /// Reads this node's state, which may be old, without asking a majority.
+    #[serde(default)]
+    pub stale: bool,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[serde(default, deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct ListQuery {
+    /// Text in the name, in any letter case.
+    pub search: Option<String>,
+    pub site: Option<String>,
+    /// Reads this node's state, which may be old, without asking a majority.
+    pub stale: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct UserDetails {
+    pub id: UserId,
+    pub name: String,
+    pub site: Option<String>,
+    pub dispatcher: bool,
+    pub muted: bool,
+    /// Every channel that the user hears.
+    pub channels: Vec<String>,
+    /// Those of `channels` in which the user may not speak.
+    pub listen_only_channels: Vec<String>,
+    pub headsets: Vec<HeadsetId>,
+    pub online: bool,
+    /// The version of the user's last change.
+    pub changed_at: Version,
+    /// The version that was read.
+    pub version: Version,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ChannelDetails {
+    pub id: ChannelId,
+    pub name: String,
+    pub site: Option<String>,
+    pub priority: bool,
+    pub safety_critical: bool,
+    pub members: Vec<Member>,
+    /// The version that was read.
+    pub version: Version,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Member {
+    pub name: String,
+    pub listen_only: bool,
+    pub muted: bool,
+    pub online: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct ExplainQuery {
+    pub talker: String,
+    pub listener: String,
+    /// Default: now.
+    #[param(value_type = Option<String>, format = DateTime)]
+    pub at: Option<Timestamp>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Explanation {
+    /// The version at the requested time.
+    pub version: Version,
+    /// The routes let the listener hear the talker.
+    pub routed: bool,
+    /// The channels that carry the talker to the listener.
+    pub channels: Vec<String>,
+    /// Sentences, the conclusion first.
+    pub reasons: Vec<String>,
+    /// The last changes to either user, newest first.
+    pub changes: Vec<super::AuditRecord>,
+}

@@ -1,0 +1,64 @@
+//! Health of the cluster and its nodes.
+
+use quayvox_routing::{Lineage, NodeId, Role, Version};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Health {
+    /// The node is current, knows a leader, and is not shutting down.
+    pub ready: bool,
+    pub recovering: bool,
+    pub message: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeHealth {
+    Healthy,
+    /// Its disk may be old, and it has not caught up.
+    Recovering,
+    Draining,
+    Unreachable,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct NodeLoad {
+    /// Headsets that use this relay as primary or standby.
+    pub headset_count: u32,
+    /// Headsets that use this relay as primary.
+    pub listener_count: u32,
+    pub sent_datagrams_per_s: f64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct NodeStatus {
+    pub id: NodeId,
+    pub name: String,
+    pub role: Role,
+    pub site: String,
+    pub address: String,
+    pub health: NodeHealth,
+    pub leader: bool,
+    pub applied_version: Option<Version>,
+    /// How many versions the node is behind the answering node.
+    pub version_lag: Option<u64>,
+    /// Only for a reachable relay.
+    pub load: Option<NodeLoad>,
+}
+
+/// The cluster as one control node sees it. It needs no majority.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ClusterStatus {
+    /// The control node that answered.
+    pub node: String,
+    pub leader: Option<String>,
+    /// If false, changes are refused, and voice continues.
+    pub has_majority: bool,
+    pub lineage: Lineage,
+    pub version: Version,
+    pub user_count: usize,
+    pub online_user_count: usize,
+    pub channel_count: usize,
+    pub nodes: Vec<NodeStatus>,
+}

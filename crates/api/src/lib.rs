@@ -2,9 +2,11 @@
 
 mod client;
 mod cluster_file;
+mod enrolment_token;
 pub mod types;
 
-pub use client::{Client, ClientConfig, ConfigError, Request, RequestError, generate_key};
+pub use client::{Client, ClientConfig, ConfigError, Request, RequestError, enrol_headset, enrol_node, generate_key};
+pub use enrolment_token::{EnrolmentToken, ParseEnrolmentTokenError, compute_ca_fingerprint};
 pub use cluster_file::{ClusterFile, ClusterFileError, ClusterNode};
 
 /// The DNS name in every control node's HTTPS certificate. Clients verify this name instead of the

@@ -60,6 +60,11 @@ pub(super) fn build_connections(config: &ClientConfig) -> Result<Vec<Connection>
     config.addresses.iter().map(build_connection).collect()
 }
 
+#[allow(deprecated, reason = "the post-quantum provider needs a C toolchain with cmake")]
+pub(super) fn build_crypto_provider() -> rustls::crypto::CryptoProvider {
+    rustls::crypto::ring::default_provider()
+}
+
 fn parse_pem<T: PemObject>(field: &'static str, pem: &str) -> Result<T, ConfigError> {
     T::from_pem_slice(pem.as_bytes()).map_err(|error| ConfigError::Pem(field, error))
 }
@@ -67,7 +72,7 @@ fn parse_pem<T: PemObject>(field: &'static str, pem: &str) -> Result<T, ConfigEr
 fn build_tls_config(config: &ClientConfig) -> Result<rustls::ClientConfig, ConfigError> {
     let mut roots = rustls::RootCertStore::empty();
     roots.add(parse_pem("ca_certificate", &config.ca_certificate)?)?;
-    let provider = Arc::new(rustls::crypto::ring::default_provider());
+    let provider = Arc::new(build_crypto_provider());
     let builder = rustls::ClientConfig::builder_with_provider(provider)
         .with_safe_default_protocol_versions()?
         .with_root_certificates(roots);

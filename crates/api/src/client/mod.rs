@@ -2,6 +2,7 @@
 
 mod calls;
 mod connection;
+mod enrolment;
 mod request;
 mod retry;
 
@@ -11,6 +12,7 @@ use std::time::Duration;
 
 pub use connection::ConfigError;
 use connection::Connection;
+pub use enrolment::{enrol_headset, enrol_node};
 pub use request::Request;
 
 use crate::types::ApiError;

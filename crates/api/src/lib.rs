@@ -5,9 +5,12 @@ mod cluster_file;
 mod enrolment_token;
 pub mod types;
 
-pub use client::{Client, ClientConfig, ConfigError, Request, RequestError, enrol_headset, enrol_node, generate_key};
-pub use enrolment_token::{EnrolmentToken, ParseEnrolmentTokenError, compute_ca_fingerprint};
+pub use client::{
+    Client, ClientConfig, ConfigError, Request, RequestError, enrol_headset, enrol_node, renew_certificate_blocking,
+    generate_key,
+};
 pub use cluster_file::{ClusterFile, ClusterFileError, ClusterNode};
+pub use enrolment_token::{EnrolmentToken, ParseEnrolmentTokenError, compute_ca_fingerprint};
 
 /// The DNS name in every control node's HTTPS certificate. Clients verify this name instead of the
 /// address, so that they work through proxies and address changes.

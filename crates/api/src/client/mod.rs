@@ -12,7 +12,7 @@ use std::time::Duration;
 
 pub use connection::ConfigError;
 use connection::Connection;
-pub use enrolment::{enrol_headset, enrol_node};
+pub use enrolment::{enrol_headset, enrol_node, renew_certificate_blocking};
 pub use request::Request;
 
 use crate::types::ApiError;

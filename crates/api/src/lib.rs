@@ -6,8 +6,8 @@ mod enrolment_token;
 pub mod types;
 
 pub use client::{
-    Client, ClientConfig, ConfigError, Request, RequestError, enrol_headset, enrol_node, renew_certificate_blocking,
-    generate_key,
+    Client, ClientConfig, ConfigError, Request, RequestError, enrol_headset, enrol_node,
+    generate_key, renew_certificate_blocking,
 };
 pub use cluster_file::{ClusterFile, ClusterFileError, ClusterNode};
 pub use enrolment_token::{EnrolmentToken, ParseEnrolmentTokenError, compute_ca_fingerprint};

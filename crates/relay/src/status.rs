@@ -1,0 +1,39 @@
+//! What a relay reports to its shell.
+
+use quayvox_routing::{Revision, Snapshot};
+
+#[derive(Clone, Debug)]
+#[non_exhaustive]
+pub enum RelayEvent {
+    /// Emitted for each revision, in order, starting with the one on disk.
+    RevisionApplied { snapshot: Snapshot, source: RevisionSource, is_current: bool },
+    /// The relay has stopped recovering.
+    BecameCurrent,
+    /// After `start_drain`: the process may exit.
+    Drained,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RevisionSource {
+    Disk,
+    /// The revision directly follows the previous one.
+    Delta,
+    /// A whole snapshot, which may skip revisions.
+    Snapshot,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct RelayStatus {
+    pub revision: Option<Revision>,
+    /// The greatest revision that any peer or control node has advertised.
+    pub newest_known_revision: Revision,
+    pub is_current: bool,
+    pub is_draining: bool,
+    /// True once a peer has offered another history for a revision that this relay holds.
+    pub has_detected_fork: bool,
+    pub session_count: usize,
+    /// Reachable headsets that use this relay as their primary.
+    pub primary_listener_count: usize,
+    pub control_connection_count: usize,
+    pub trunk_connection_count: usize,
+}

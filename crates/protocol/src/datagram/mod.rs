@@ -1,1 +1,40 @@
-//! What all voice datagrams share: encryption, replay window, link clock and frame stamp.
+//! Voice datagrams, on headset links and on trunks. Nothing here allocates per packet.
+//!
+//! ```text
+//! version u8 | worker u8 | session u32 | counter u48 | AES-GCM(sent_at u64 | records) | tag
+//! ```
+//!
+//! To send: [`DatagramWriter::new`], [`DatagramWriter::push`], [`Link::seal`].
+//! To receive: [`Header::parse`] to find the link, [`Link::open`], then iterate over the records.
+
+mod clock;
+mod control;
+mod frame;
+mod header;
+mod link;
+mod record;
+mod replay;
+mod wire;
+
+pub use clock::{ClockEcho, LinkClock, PeerTime};
+pub use control::{FrameId, Ping, Pong, RepairPolicy};
+pub use frame::{
+    CaptureTime, Delivery, FRAME_DURATION, Frame, FrameAge, MAX_FRAME_AGE, MAX_PAYLOAD_SIZE, Stamp,
+    StreamId, get_sequence_distance,
+};
+pub use header::{DATAGRAM_VERSION, Header, SessionAddress, is_voice_datagram};
+pub use link::{DatagramWriter, Link, Opened};
+pub use record::{MIN_EXTENSION_KIND, Record, Records};
+
+/// Why a datagram was dropped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DatagramError {
+    #[error("datagram is truncated or has an invalid field")]
+    Malformed,
+    #[error("datagram has format version {0}, expected {DATAGRAM_VERSION}")]
+    UnsupportedVersion(u8),
+    #[error("datagram failed authentication")]
+    Unauthenticated,
+    #[error("packet counter was already received, or is behind the replay window")]
+    Replayed,
+}

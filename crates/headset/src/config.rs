@@ -1,0 +1,94 @@
+//! The engine's configuration.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use quayvox_routing::{HeadsetId, SiteId, Topology, UserId};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum TalkMode {
+    /// Sends between `press_talk` and `release_talk`.
+    #[default]
+    PushToTalk,
+    VoiceActivation,
+    OpenMicrophone,
+    /// Never sends speech.
+    Off,
+}
+
+#[derive(Clone, Debug)]
+pub struct HeadsetConfig {
+    pub user: UserId,
+    pub headset: HeadsetId,
+    /// The site whose relays are tried first.
+    pub site: SiteId,
+    /// The relays known at start. Relays send newer ones.
+    pub topology: Arc<Topology>,
+    /// Microphone plus earpiece delay, which is subtracted from the deadline.
+    pub device_delay: Duration,
+    pub talk_mode: TalkMode,
+    /// If false, `render` runs the same gate, buffer and schedule, and outputs silence.
+    pub is_decoding: bool,
+    /// Mixes cue sounds into the output. `Event::Cue` is emitted either way.
+    pub plays_cues: bool,
+    pub has_gain_control: bool,
+    /// Emits `Event::FrameCaptured` and `Event::FramePlayed`. Off because each adds 50 events per
+    /// second and talker; enable it to record a history.
+    pub reports_frames: bool,
+    /// Probes other sites when the current site's relays have a WAN round trip, and moves to the
+    /// nearest.
+    pub discovers_site: bool,
+    pub repair: RepairConfig,
+}
+
+impl HeadsetConfig {
+    pub fn new(user: UserId, headset: HeadsetId, site: SiteId, topology: Arc<Topology>) -> Self {
+        Self {
+            user,
+            headset,
+            site,
+            topology,
+            device_delay: Duration::from_millis(5),
+            talk_mode: TalkMode::default(),
+            is_decoding: true,
+            plays_cues: true,
+            has_gain_control: true,
+            reports_frames: false,
+            discovers_site: true,
+            repair: RepairConfig::default(),
+        }
+    }
+}
+
+/// One switch per loss repair mechanism. `journal/loss-repair.md` has the gain and cost of each.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct RepairConfig {
+    /// Sends a second copy of each frame, to the standby relay.
+    pub dual_uplink: bool,
+    pub uplink_nacks: bool,
+    pub downlink_nacks: bool,
+    /// On a lossy link, each datagram also carries the previous frame.
+    pub redundancy: bool,
+    /// Both relays send the first frames of a burst.
+    pub start_copies: bool,
+    /// Both relays send every frame, which repairs loss with no round trip. Off because it doubles
+    /// downlink airtime; enable it where airtime is plentiful and the round trip is too long for a
+    /// NACK. See `journal/loss-repair.md`.
+    pub dual_downlink: bool,
+}
+
+impl Default for RepairConfig {
+    fn default() -> Self {
+        Self {
+            dual_uplink: true,
+            uplink_nacks: true,
+            downlink_nacks: true,
+            redundancy: true,
+            start_copies: true,
+            dual_downlink: false,
+        }
+    }
+}

@@ -1,0 +1,66 @@
+//! What the engine reports to a user interface or a recorder.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use quayvox_audio::Cue;
+use quayvox_protocol::access::{Alert, RefusalReason};
+use quayvox_protocol::datagram::Stamp;
+use quayvox_protocol::time::LocalTime;
+use quayvox_routing::{ChannelId, NodeId, SiteId, Topology, UserId, View};
+use serde::Serialize;
+
+use crate::status::LinkQuality;
+
+/// Events are queued in the order in which they happen.
+#[derive(Clone, Debug)]
+#[non_exhaustive]
+pub enum Event {
+    /// `captured_at` is when the frame's first sample entered the engine.
+    FrameCaptured { stamp: Stamp, captured_at: LocalTime },
+    /// The frame itself, not concealment, passed the gate and started to decode. `played_at` is
+    /// when its first captured sample leaves the mixer, codec lookahead and resampler included.
+    FramePlayed { stamp: Stamp, played_at: LocalTime },
+    /// Audio that the view revokes is already cleared.
+    ViewApplied(Arc<View>),
+    BurstStarted { channel: ChannelId },
+    BurstEnded { channel: ChannelId, reason: BurstEndReason },
+    TalkerStarted { talker: UserId, channel: ChannelId },
+    TalkerStopped { talker: UserId },
+    /// `previous` is `None` for the first attachment, which is not a failover.
+    PrimaryChanged { previous: Option<NodeId>, current: NodeId },
+    AttachRefused { relay: NodeId, reason: RefusalReason },
+    ConnectFailed { relay: NodeId, reason: String },
+    /// The headset now uses the relays of `site`; with `is_fallback`, because its own are down.
+    SiteChanged { site: SiteId, is_fallback: bool },
+    /// Store it for the next start.
+    TopologyChanged(Arc<Topology>),
+    /// Emitted each time that the cue sounds, so repeatedly for an alarm.
+    Cue(Cue),
+    /// A member of a safety-critical channel became unreachable.
+    MemberDropped { channel: ChannelId, user: UserId },
+    /// An emergency alert was raised or acknowledged; once for each. It may be this user's own.
+    Alert(Alert),
+    RadioCheckCompleted(RadioCheckResult),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum BurstEndReason {
+    /// The button was released, or speech ended.
+    Released,
+    Muted,
+    /// The speak right on the burst's channel was removed or replaced.
+    Moved,
+    StuckButton,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct RadioCheckResult {
+    /// 0 for a muted user.
+    pub sent_frame_count: u32,
+    pub returned_frame_count: u32,
+    /// Mean mouth-to-ear delay of the returned frames.
+    pub delay: Option<Duration>,
+    pub link: LinkQuality,
+}

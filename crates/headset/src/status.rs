@@ -1,0 +1,67 @@
+//! The state that a screen shows, and the engine's counters.
+
+use std::time::Duration;
+
+use quayvox_audio::Cue;
+use quayvox_protocol::access::Alert;
+use quayvox_routing::{ChannelId, NodeId, Revision, SiteId, UserId};
+use serde::Serialize;
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Status {
+    pub site: SiteId,
+    pub is_fallback: bool,
+    pub primary: Option<NodeId>,
+    pub standby: Option<NodeId>,
+    /// A round trip was confirmed in the last second, and a view is applied.
+    pub is_link_up: bool,
+    pub link: LinkQuality,
+    pub applied: Option<Revision>,
+    /// The channel of the current burst, or else of the next one.
+    pub talk_channel: Option<ChannelId>,
+    pub is_talking: bool,
+    /// Peak magnitudes of the latest blocks, in `0.0..=1.0`.
+    pub input_level: f32,
+    pub output_level: f32,
+    pub talkers: Vec<TalkerStatus>,
+    /// The alarms whose condition holds, acknowledged or not.
+    pub alarms: Vec<Cue>,
+    /// The emergency alerts that no dispatcher has acknowledged.
+    pub alerts: Vec<Alert>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+pub struct LinkQuality {
+    /// The median; `None` before the first reply.
+    pub round_trip: Option<Duration>,
+    /// Datagram loss before repair.
+    pub uplink_loss_percent: f32,
+    pub downlink_loss_percent: f32,
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct TalkerStatus {
+    pub talker: UserId,
+    pub channel: ChannelId,
+    /// Mouth-to-ear delay of the latest frame, device delay included.
+    pub delay: Duration,
+}
+
+/// Totals since the start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Counters {
+    pub malformed_datagram_count: u64,
+    /// Includes datagrams for an unknown session.
+    pub unauthenticated_datagram_count: u64,
+    pub replayed_datagram_count: u64,
+    pub malformed_message_count: u64,
+    pub captured_frame_count: u64,
+    pub played_frame_count: u64,
+    /// Played after the deadline; included in `played_frame_count`.
+    pub overdue_frame_count: u64,
+    pub concealed_frame_count: u64,
+    /// The sum of the played frames' mouth-to-ear delays.
+    pub total_delay_micros: u64,
+    pub sent_nack_count: u64,
+    pub link_alarm_count: u64,
+}

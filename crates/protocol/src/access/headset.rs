@@ -1,0 +1,91 @@
+//! Messages from a headset to a relay.
+
+use bytes::Bytes;
+
+use super::{DecodeMessageError, WireRevision, decode_envelope, encode_envelope};
+
+#[derive(Clone, PartialEq, prost::Oneof)]
+pub enum HeadsetMessage {
+    #[prost(message, tag = "1")]
+    Attach(Attach),
+    /// The view is installed, and revoked talkers' audio is cleared. Sent to both relays.
+    #[prost(message, tag = "2")]
+    ViewApplied(WireRevision),
+    /// An update's base was not a view that the headset holds. The relay sends a whole view.
+    #[prost(message, tag = "3")]
+    RequestView(()),
+    /// Sent to the primary every 10 s.
+    #[prost(message, tag = "4")]
+    Statistics(ListenerStatistics),
+    /// The emergency button, with a random `AlertId::nonce`. Sent to both relays, and again each
+    /// second until an `Alert` reports it as acknowledged, so a relay need not store it durably.
+    /// The relay answers each with the current `Alert`, and delivers it to recipients who lack it.
+    #[prost(uint64, tag = "5")]
+    RaiseAlert(u64),
+    /// Ignored unless the sender is a dispatcher.
+    #[prost(message, tag = "6")]
+    AcknowledgeAlert(AlertId),
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+struct Envelope {
+    #[prost(oneof = "HeadsetMessage", tags = "1, 2, 3, 4, 5, 6")]
+    message: Option<HeadsetMessage>,
+}
+
+impl HeadsetMessage {
+    pub fn into_bytes(self) -> Bytes {
+        encode_envelope(Envelope { message: Some(self) })
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeMessageError> {
+        decode_envelope::<Envelope>(bytes)?.message.ok_or(DecodeMessageError::UnknownKind)
+    }
+}
+
+/// The first message. It replaces any older session of the same headset at this relay.
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub struct Attach {
+    /// `SessionAddress::to_bits` of the headset's end of the link.
+    #[prost(uint64, tag = "1")]
+    pub session: u64,
+    /// The revision of the view that the headset holds.
+    #[prost(message, optional, tag = "2")]
+    pub applied: Option<WireRevision>,
+    /// The site where the headset is, which differs from the relay's during a fallback.
+    #[prost(uint32, tag = "3")]
+    pub site: u32,
+    /// `RelayDirectory::compute_digest` of the directory that the headset holds.
+    #[prost(fixed64, tag = "4")]
+    pub directory_digest: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, prost::Message, serde::Serialize)]
+pub struct AlertId {
+    /// The user who raised the alert.
+    #[prost(uint32, tag = "1")]
+    pub user: u32,
+    #[prost(uint64, tag = "2")]
+    pub nonce: u64,
+}
+
+/// Counts cover the time since the previous report.
+#[derive(Clone, Copy, PartialEq, prost::Message, serde::Serialize)]
+pub struct ListenerStatistics {
+    #[prost(uint32, tag = "1")]
+    pub played_frame_count: u32,
+    #[prost(uint32, tag = "2")]
+    pub concealed_frame_count: u32,
+    /// Frames that were played after their deadline; included in `played_frame_count`.
+    #[prost(uint32, tag = "3")]
+    pub overdue_frame_count: u32,
+    /// Mean mouth-to-ear delay of the played frames.
+    #[prost(uint32, tag = "4")]
+    pub mean_delay_micros: u32,
+    #[prost(uint32, tag = "5")]
+    pub round_trip_micros: u32,
+    #[prost(float, tag = "6")]
+    pub uplink_loss_percent: f32,
+    #[prost(float, tag = "7")]
+    pub downlink_loss_percent: f32,
+}

@@ -1,0 +1,103 @@
+//! Messages from a relay to a headset.
+
+use bytes::Bytes;
+use quayvox_routing::ViewUpdate;
+
+use super::{AlertId, DecodeMessageError, RelayDirectory, decode_envelope, encode_envelope};
+
+#[derive(Clone, PartialEq, prost::Oneof)]
+pub enum RelayMessage {
+    #[prost(message, tag = "1")]
+    Attached(Attached),
+    /// May also follow `Attached`. The headset closes the connection.
+    #[prost(message, tag = "2")]
+    Refused(Refused),
+    /// Both relays push each changed view at once. A delta's base is the last view that this relay
+    /// sent on this connection, or `Attach::applied`.
+    #[prost(message, tag = "3")]
+    View(ViewUpdate),
+    /// Sent after `Attached` if `Attach::directory_digest` differs, and after each change.
+    #[prost(message, tag = "4")]
+    Directory(RelayDirectory),
+    /// The relay will stop. It keeps forwarding while the headset promotes its standby and
+    /// attaches to a replacement; the headset then closes the connection.
+    #[prost(message, tag = "5")]
+    Drain(()),
+    /// Sent to the alert's recipients and its sender, when raised and when acknowledged.
+    #[prost(message, tag = "6")]
+    Alert(Alert),
+    #[prost(message, tag = "7")]
+    Reachability(Reachability),
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+struct Envelope {
+    #[prost(oneof = "RelayMessage", tags = "1, 2, 3, 4, 5, 6, 7")]
+    message: Option<RelayMessage>,
+}
+
+impl RelayMessage {
+    pub fn into_bytes(self) -> Bytes {
+        encode_envelope(Envelope { message: Some(self) })
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeMessageError> {
+        decode_envelope::<Envelope>(bytes)?.message.ok_or(DecodeMessageError::UnknownKind)
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub struct Attached {
+    /// `SessionAddress::to_bits` of the relay's end of the link.
+    #[prost(uint64, tag = "1")]
+    pub session: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, prost::Enumeration, serde::Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RefusalReason {
+    /// The relay cannot serve the headset yet; for example, it is recovering.
+    Unavailable = 0,
+    /// The headset is revoked, or is not in the relay's snapshot.
+    NotEnrolled = 1,
+    Draining = 2,
+    Overloaded = 3,
+}
+
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub struct Refused {
+    #[prost(enumeration = "RefusalReason", tag = "1")]
+    pub reason: i32,
+}
+
+/// Who can be reached on one of the headset's channels. Both relays send it: for each channel after
+/// `Attached` or a join, and then whenever a field changes. The headset believes its primary.
+#[derive(Clone, PartialEq, Eq, prost::Message)]
+pub struct Reachability {
+    #[prost(uint32, tag = "1")]
+    pub channel: u32,
+    /// At least one other user who hears the channel is online and reachable.
+    #[prost(bool, tag = "2")]
+    pub has_listeners: bool,
+    /// Members were online at a site that this relay can no longer reach.
+    #[prost(bool, tag = "3")]
+    pub is_partitioned: bool,
+    /// On a safety-critical channel, the ids of the reachable members in ascending order;
+    /// otherwise empty. The headset warns when a user who is still a member leaves this list.
+    #[prost(uint32, repeated, tag = "4")]
+    pub online_members: Vec<u32>,
+}
+
+/// An emergency alert. It may arrive many times; an acknowledged alert never becomes active again.
+#[derive(Clone, PartialEq, Eq, prost::Message, serde::Serialize)]
+pub struct Alert {
+    #[prost(message, required, tag = "1")]
+    pub id: AlertId,
+    #[prost(string, tag = "2")]
+    pub user_name: String,
+    #[prost(uint32, tag = "3")]
+    pub site: u32,
+    /// The name of the dispatcher who acknowledged it.
+    #[prost(string, optional, tag = "4")]
+    pub acknowledged_by: Option<String>,
+}

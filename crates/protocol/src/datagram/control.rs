@@ -1,0 +1,133 @@
+//! The bodies of the records that carry no speech.
+
+use bytes::{Buf, BufMut};
+use quayvox_routing::{NodeId, Revision, UserId};
+
+use super::wire::{
+    read_flags, read_optional, read_varint, write_flags, write_optional, write_varint,
+};
+use super::{DatagramError, StreamId};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct FrameId {
+    pub talker: UserId,
+    pub stream: StreamId,
+    pub sequence: u32,
+}
+
+impl FrameId {
+    #[inline]
+    pub(super) fn encode(&self, output: &mut &mut [u8]) {
+        write_varint(output, self.talker.0);
+        output.put_u32(self.stream.0);
+        output.put_u32(self.sequence);
+    }
+
+    #[inline]
+    pub(super) fn decode(input: &mut &[u8]) -> Result<Self, DatagramError> {
+        Ok(Self {
+            talker: UserId(read_varint(input)?),
+            stream: StreamId(input.try_get_u32()?),
+            sequence: input.try_get_u32()?,
+        })
+    }
+}
+
+/// The repair that a headset requests of one relay, derived from the link's measured loss and
+/// delay. The relay clamps each value to its own limits. The default requests none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct RepairPolicy {
+    /// Each forwarded frame (not a repair) is preceded, in its datagram, by the previous frame of
+    /// its burst as `Redundant`, if that frame is cached.
+    pub has_redundancy: bool,
+    /// A standby forwards every frame, as `Second`.
+    pub is_mirror: bool,
+    /// A standby forwards each frame whose `burst_index` is less than this, as `Second`; so does a
+    /// primary that has no standby, in a datagram of its own. If this is not 0, each relay sends
+    /// the frame with `burst_index` 0 in two datagrams.
+    pub start_frame_count: u8,
+    /// How many NACKs the relay sends for one missing uplink frame.
+    pub nack_count: u8,
+    /// The first NACK is sent this long after the frame was due (`Stamp::next_due_micros`).
+    pub nack_delay_micros: u32,
+    pub nack_interval_micros: u32,
+}
+
+/// Headset to relay, with a `Clock` record. The relay answers each with a [`Pong`] at once, and
+/// adopts the fields of the ping that has the highest packet counter.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Ping {
+    /// The relay that forwards to this headset. Any other recipient is a standby.
+    pub primary: NodeId,
+    /// `None` while the headset has no second live relay.
+    pub standby: Option<NodeId>,
+    /// The revision of the applied view.
+    pub applied: Option<Revision>,
+    pub policy: RepairPolicy,
+}
+
+impl Ping {
+    pub(super) fn encode(&self, output: &mut &mut [u8]) {
+        let policy = &self.policy;
+        write_flags(output, [self.applied.is_some(), policy.has_redundancy, policy.is_mirror]);
+        let applied = self.applied.unwrap_or_default();
+        write_varint(output, applied.lineage.0);
+        write_varint(output, applied.version.0);
+        write_varint(output, self.primary.0);
+        write_optional(output, self.standby.map(|node| node.0));
+        output.put_u8(policy.start_frame_count);
+        output.put_u8(policy.nack_count);
+        write_varint(output, policy.nack_delay_micros);
+        write_varint(output, policy.nack_interval_micros);
+    }
+
+    pub(super) fn decode(input: &mut &[u8]) -> Result<Self, DatagramError> {
+        let [has_view, has_redundancy, is_mirror] = read_flags(input)?;
+        let applied = Revision::new(read_varint(input)?, read_varint(input)?);
+        Ok(Self {
+            applied: has_view.then_some(applied),
+            primary: NodeId(read_varint(input)?),
+            standby: read_optional(input)?.map(NodeId),
+            policy: RepairPolicy {
+                has_redundancy,
+                is_mirror,
+                start_frame_count: input.try_get_u8()?,
+                nack_count: input.try_get_u8()?,
+                nack_delay_micros: read_varint(input)?,
+                nack_interval_micros: read_varint(input)?,
+            },
+        })
+    }
+}
+
+/// Relay to headset, with a `Clock` record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Pong {
+    /// `Opened::sent_at` of the ping's datagram.
+    pub ping_sent_at_micros: u64,
+    /// The low 32 bits of `Link::get_received_count`.
+    pub received_count: u32,
+    /// The low 32 bits of `Link::get_expected_count`.
+    pub expected_count: u32,
+    /// The relay has lost all of its peers, so it may lack some talkers' frames.
+    pub is_isolated: bool,
+}
+
+impl Pong {
+    pub(super) fn encode(&self, output: &mut &mut [u8]) {
+        write_flags(output, [self.is_isolated]);
+        output.put_u64(self.ping_sent_at_micros);
+        write_varint(output, self.received_count);
+        write_varint(output, self.expected_count);
+    }
+
+    pub(super) fn decode(input: &mut &[u8]) -> Result<Self, DatagramError> {
+        let [is_isolated] = read_flags(input)?;
+        Ok(Self {
+            is_isolated,
+            ping_sent_at_micros: input.try_get_u64()?,
+            received_count: read_varint(input)?,
+            expected_count: read_varint(input)?,
+        })
+    }
+}

@@ -1,0 +1,65 @@
+//! The cleartext header, which is also the AES-GCM nonce and is therefore authenticated.
+
+use bytes::{Buf, BufMut};
+
+use super::DatagramError;
+
+/// The first byte of each voice datagram.
+pub const DATAGRAM_VERSION: u8 = 1;
+pub(super) const HEADER_SIZE: usize = 12;
+const COUNTER_SIZE: usize = 6;
+
+/// Distinguishes voice from QUIC, whose first byte always has bit 0x40 or 0x80 set.
+#[inline]
+pub fn is_voice_datagram(datagram: &[u8]) -> bool {
+    datagram.first().is_some_and(|byte| byte & 0xc0 == 0)
+}
+
+/// Identifies a link at its receiver, which assigns it and sends it in a reliable message.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct SessionAddress {
+    pub worker: u8,
+    pub index: u32,
+}
+
+impl SessionAddress {
+    /// Returns the form that reliable messages carry.
+    pub const fn to_bits(self) -> u64 {
+        (self.index as u64) << 8 | self.worker as u64
+    }
+
+    pub const fn from_bits(bits: u64) -> Self {
+        Self { worker: bits as u8, index: (bits >> 8) as u32 }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Header {
+    pub session: SessionAddress,
+    /// 48 bits: 8 years at a million datagrams per second on one connection.
+    pub counter: u64,
+}
+
+impl Header {
+    #[inline]
+    pub fn parse(mut datagram: &[u8]) -> Result<Self, DatagramError> {
+        let version = datagram.try_get_u8()?;
+        if version != DATAGRAM_VERSION {
+            return Err(DatagramError::UnsupportedVersion(version));
+        }
+        let session =
+            SessionAddress { worker: datagram.try_get_u8()?, index: datagram.try_get_u32()? };
+        Ok(Self { session, counter: datagram.try_get_uint(COUNTER_SIZE)? })
+    }
+
+    #[inline]
+    pub(super) fn encode(self) -> [u8; HEADER_SIZE] {
+        let mut bytes = [0; HEADER_SIZE];
+        let mut output = &mut bytes[..];
+        output.put_u8(DATAGRAM_VERSION);
+        output.put_u8(self.session.worker);
+        output.put_u32(self.session.index);
+        output.put_uint(self.counter, COUNTER_SIZE);
+        bytes
+    }
+}

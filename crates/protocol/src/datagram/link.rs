@@ -1,0 +1,134 @@
+//! One end of an encrypted datagram link.
+
+use ring::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+
+use super::header::HEADER_SIZE;
+use super::replay::ReplayWindow;
+use super::{DatagramError, Header, LinkClock, PeerTime, Record, Records, SessionAddress};
+use crate::machine::MAX_DATAGRAM_SIZE;
+use crate::time::LocalTime;
+use crate::transport::VoiceKeys;
+
+const TAG_SIZE: usize = 16;
+const RECORDS_OFFSET: usize = HEADER_SIZE + size_of::<u64>();
+
+/// Builds a datagram in the caller's buffer.
+pub struct DatagramWriter<'a> {
+    buffer: &'a mut [u8],
+    length: usize,
+}
+
+impl<'a> DatagramWriter<'a> {
+    /// Panics if `buffer` is shorter than `MAX_DATAGRAM_SIZE`.
+    #[inline]
+    pub fn new(buffer: &'a mut [u8]) -> Self {
+        Self { buffer: &mut buffer[..MAX_DATAGRAM_SIZE], length: RECORDS_OFFSET }
+    }
+
+    /// Appends `record`. Returns false, and appends nothing, if it does not fit.
+    #[inline]
+    pub fn push(&mut self, record: &Record<'_>) -> bool {
+        let size = record.encode(&mut self.buffer[self.length..MAX_DATAGRAM_SIZE - TAG_SIZE]);
+        self.length += size.unwrap_or(0);
+        size.is_some()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.length == RECORDS_OFFSET
+    }
+}
+
+/// An authenticated datagram that was not received before.
+#[derive(Debug)]
+pub struct Opened<'a> {
+    pub counter: u64,
+    /// True if `counter` is the highest so far. Only such a datagram may change the peer's address.
+    pub is_newest: bool,
+    pub sent_at: PeerTime,
+    pub records: Records<'a>,
+}
+
+/// Create exactly one per connection: a second one with the same keys would reuse nonces.
+#[derive(Debug)]
+pub struct Link {
+    send_key: LessSafeKey,
+    receive_key: LessSafeKey,
+    peer_session: SessionAddress,
+    sent_count: u64,
+    received_count: u64,
+    replay_window: ReplayWindow,
+    pub clock: LinkClock,
+}
+
+impl Link {
+    /// `peer_session` is the address that the peer assigned to this link.
+    pub fn new(keys: &VoiceKeys, peer_session: SessionAddress) -> Self {
+        let create_key = |bytes: &[u8; 16]| {
+            LessSafeKey::new(UnboundKey::new(&AES_128_GCM, bytes).expect("key has 128 bits"))
+        };
+        Self {
+            send_key: create_key(&keys.send),
+            receive_key: create_key(&keys.receive),
+            peer_session,
+            sent_count: 0,
+            received_count: 0,
+            replay_window: ReplayWindow::default(),
+            clock: LinkClock::default(),
+        }
+    }
+
+    /// Encrypts the datagram in the writer's buffer, with `sent_at = now`. Returns its length.
+    pub fn seal(&mut self, now: LocalTime, writer: DatagramWriter<'_>) -> usize {
+        let DatagramWriter { buffer, length } = writer;
+        let header = Header { session: self.peer_session, counter: self.sent_count }.encode();
+        self.sent_count += 1;
+        buffer[..HEADER_SIZE].copy_from_slice(&header);
+        buffer[HEADER_SIZE..RECORDS_OFFSET].copy_from_slice(&now.as_micros().to_be_bytes());
+        let nonce = Nonce::assume_unique_for_key(header);
+        let tag = self
+            .send_key
+            .seal_in_place_separate_tag(nonce, Aad::empty(), &mut buffer[HEADER_SIZE..length])
+            .expect("MAX_DATAGRAM_SIZE is within the AES-GCM input limit");
+        buffer[length..length + TAG_SIZE].copy_from_slice(tag.as_ref());
+        length + TAG_SIZE
+    }
+
+    /// Authenticates `datagram`, checks it against the replay window, and decrypts it in place.
+    pub fn open<'a>(
+        &mut self,
+        now: LocalTime,
+        datagram: &'a mut [u8],
+    ) -> Result<Opened<'a>, DatagramError> {
+        let header = Header::parse(datagram)?;
+        if !(RECORDS_OFFSET + TAG_SIZE..=MAX_DATAGRAM_SIZE).contains(&datagram.len()) {
+            return Err(DatagramError::Malformed);
+        }
+        if !self.replay_window.is_fresh(header.counter) {
+            return Err(DatagramError::Replayed);
+        }
+        let nonce = Nonce::assume_unique_for_key(header.encode());
+        let plaintext = self
+            .receive_key
+            .open_in_place(nonce, Aad::empty(), &mut datagram[HEADER_SIZE..])
+            .map_err(|_| DatagramError::Unauthenticated)?;
+        let (sent_at, records) = plaintext.split_first_chunk().ok_or(DatagramError::Malformed)?;
+        let sent_at = PeerTime(u64::from_be_bytes(*sent_at));
+        let is_newest = self.replay_window.insert(header.counter);
+        self.received_count += 1;
+        self.clock.record_arrival(now, sent_at);
+        Ok(Opened { counter: header.counter, is_newest, sent_at, records: Records::new(records) })
+    }
+
+    pub fn get_sent_count(&self) -> u64 {
+        self.sent_count
+    }
+
+    pub fn get_received_count(&self) -> u64 {
+        self.received_count
+    }
+
+    /// Returns how many datagrams the peer is known to have sent.
+    pub fn get_expected_count(&self) -> u64 {
+        self.replay_window.get_next_counter()
+    }
+}

@@ -1,0 +1,124 @@
+//! Records: `kind u8 | length u8 | body`. A reader skips unknown kinds, and ignores bytes after the
+//! known fields of any body but a frame's, so a later release can add both.
+
+use bytes::{Buf, BufMut};
+
+use super::{ClockEcho, DatagramError, Frame, FrameId, MAX_PAYLOAD_SIZE, Ping, Pong};
+
+const FRAME_KIND: u8 = 1;
+const NACK_KIND: u8 = 2;
+const END_KIND: u8 = 3;
+const CLOCK_KIND: u8 = 4;
+const PING_KIND: u8 = 5;
+const PONG_KIND: u8 = 6;
+/// Kinds from this one up belong to the trunk protocol.
+pub const MIN_EXTENSION_KIND: u8 = 128;
+
+const PREFIX_SIZE: usize = 2;
+/// The greatest encoded size of a ping, which is the largest fixed record.
+const MAX_FIXED_BODY_SIZE: usize = 38;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Record<'a> {
+    Frame(Frame<'a>),
+    /// Requests one frame, in either direction. The holder answers at once with a `Repair` copy if
+    /// the frame is cached, has not expired and passes the gate; with `End` if the burst ended just
+    /// before it; otherwise not at all.
+    Nack(FrameId),
+    /// The burst ended with this frame, so the receiver stops its NACK timers. A talker sends it
+    /// for a burst that is cut short with no `is_last` frame, and in answer to a NACK.
+    End(FrameId),
+    /// Pass it to `LinkClock::handle_echo`.
+    Clock(ClockEcho),
+    Ping(Ping),
+    Pong(Pong),
+    /// `kind` is at least `MIN_EXTENSION_KIND`, and `body` has at most 255 bytes.
+    Extension { kind: u8, body: &'a [u8] },
+}
+
+impl<'a> Record<'a> {
+    /// Returns the encoded size, or `None` if the record is invalid or may not fit in `buffer`.
+    #[inline]
+    pub(super) fn encode(&self, buffer: &mut [u8]) -> Option<usize> {
+        let (kind, max_body_size) = match self {
+            Self::Frame(frame) if frame.payload.len() > MAX_PAYLOAD_SIZE => return None,
+            Self::Frame(frame) => (FRAME_KIND, Frame::MAX_HEADER_SIZE + frame.payload.len()),
+            Self::Nack(_) => (NACK_KIND, MAX_FIXED_BODY_SIZE),
+            Self::End(_) => (END_KIND, MAX_FIXED_BODY_SIZE),
+            Self::Clock(_) => (CLOCK_KIND, MAX_FIXED_BODY_SIZE),
+            Self::Ping(_) => (PING_KIND, MAX_FIXED_BODY_SIZE),
+            Self::Pong(_) => (PONG_KIND, MAX_FIXED_BODY_SIZE),
+            Self::Extension { kind, .. } if *kind < MIN_EXTENSION_KIND => return None,
+            Self::Extension { kind, body } => (*kind, body.len()),
+        };
+        let mut output = buffer.get_mut(PREFIX_SIZE..PREFIX_SIZE + max_body_size)?;
+        match self {
+            Self::Frame(frame) => frame.encode(&mut output),
+            Self::Nack(id) | Self::End(id) => id.encode(&mut output),
+            Self::Clock(echo) => {
+                output.put_u64(echo.sent_at_micros);
+                output.put_u64(echo.received_at_micros);
+            }
+            Self::Ping(ping) => ping.encode(&mut output),
+            Self::Pong(pong) => pong.encode(&mut output),
+            Self::Extension { body, .. } => output.put_slice(body),
+        }
+        let body_size = max_body_size - output.len();
+        buffer[0] = kind;
+        buffer[1] = u8::try_from(body_size).ok()?;
+        Some(PREFIX_SIZE + body_size)
+    }
+
+    /// Returns `None` for an unknown `kind`.
+    #[inline]
+    fn decode(kind: u8, mut body: &'a [u8]) -> Result<Option<Self>, DatagramError> {
+        Ok(Some(match kind {
+            FRAME_KIND => Self::Frame(Frame::decode(body)?),
+            NACK_KIND => Self::Nack(FrameId::decode(&mut body)?),
+            END_KIND => Self::End(FrameId::decode(&mut body)?),
+            CLOCK_KIND => Self::Clock(ClockEcho {
+                sent_at_micros: body.try_get_u64()?,
+                received_at_micros: body.try_get_u64()?,
+            }),
+            PING_KIND => Self::Ping(Ping::decode(&mut body)?),
+            PONG_KIND => Self::Pong(Pong::decode(&mut body)?),
+            MIN_EXTENSION_KIND.. => Self::Extension { kind, body },
+            _ => return Ok(None),
+        }))
+    }
+}
+
+/// Iterates over the records of a decrypted datagram, and ends after the first error.
+#[derive(Clone, Debug)]
+pub struct Records<'a>(&'a [u8]);
+
+impl<'a> Records<'a> {
+    pub fn new(plaintext: &'a [u8]) -> Self {
+        Self(plaintext)
+    }
+
+    #[inline]
+    fn read_record(&mut self) -> Result<Option<Record<'a>>, DatagramError> {
+        let mut input = std::mem::take(&mut self.0);
+        while !input.is_empty() {
+            let kind = input.try_get_u8()?;
+            let size = usize::from(input.try_get_u8()?);
+            let (body, rest) = input.split_at_checked(size).ok_or(DatagramError::Malformed)?;
+            if let Some(record) = Record::decode(kind, body)? {
+                self.0 = rest;
+                return Ok(Some(record));
+            }
+            input = rest;
+        }
+        Ok(None)
+    }
+}
+
+impl<'a> Iterator for Records<'a> {
+    type Item = Result<Record<'a>, DatagramError>;
+
+    #[inline]
+    fn next(&mut self) -> Option<Self::Item> {
+        self.read_record().transpose()
+    }
+}

@@ -17,28 +17,59 @@ use crate::status::LinkQuality;
 #[non_exhaustive]
 pub enum Event {
     /// `captured_at` is when the frame's first sample entered the engine.
-    FrameCaptured { stamp: Stamp, captured_at: LocalTime },
+    FrameCaptured {
+        stamp: Stamp,
+        captured_at: LocalTime,
+    },
     /// The frame itself, not concealment, passed the gate and started to decode. `played_at` is
     /// when its first captured sample leaves the mixer, codec lookahead and resampler included.
-    FramePlayed { stamp: Stamp, played_at: LocalTime },
+    FramePlayed {
+        stamp: Stamp,
+        played_at: LocalTime,
+    },
     /// Audio that the view revokes is already cleared.
     ViewApplied(Arc<View>),
-    BurstStarted { channel: ChannelId },
-    BurstEnded { channel: ChannelId, reason: BurstEndReason },
-    TalkerStarted { talker: UserId, channel: ChannelId },
-    TalkerStopped { talker: UserId },
+    BurstStarted {
+        channel: ChannelId,
+    },
+    BurstEnded {
+        channel: ChannelId,
+        reason: BurstEndReason,
+    },
+    TalkerStarted {
+        talker: UserId,
+        channel: ChannelId,
+    },
+    TalkerStopped {
+        talker: UserId,
+    },
     /// `previous` is `None` for the first attachment, which is not a failover.
-    PrimaryChanged { previous: Option<NodeId>, current: NodeId },
-    AttachRefused { relay: NodeId, reason: RefusalReason },
-    ConnectFailed { relay: NodeId, reason: String },
+    PrimaryChanged {
+        previous: Option<NodeId>,
+        current: NodeId,
+    },
+    AttachRefused {
+        relay: NodeId,
+        reason: RefusalReason,
+    },
+    ConnectFailed {
+        relay: NodeId,
+        reason: String,
+    },
     /// The headset now uses the relays of `site`; with `is_fallback`, because its own are down.
-    SiteChanged { site: SiteId, is_fallback: bool },
+    SiteChanged {
+        site: SiteId,
+        is_fallback: bool,
+    },
     /// Store it for the next start.
     TopologyChanged(Arc<Topology>),
     /// Emitted each time that the cue sounds, so repeatedly for an alarm.
     Cue(Cue),
     /// A member of a safety-critical channel became unreachable.
-    MemberDropped { channel: ChannelId, user: UserId },
+    MemberDropped {
+        channel: ChannelId,
+        user: UserId,
+    },
     /// An emergency alert was raised or acknowledged; once for each. It may be this user's own.
     Alert(Alert),
     RadioCheckCompleted(RadioCheckResult),

@@ -55,9 +55,9 @@ pub struct Attach {
     /// The site where the headset is, which differs from the relay's during a fallback.
     #[prost(uint32, tag = "3")]
     pub site: u32,
-    /// `RelayDirectory::compute_digest` of the directory that the headset holds.
-    #[prost(fixed64, tag = "4")]
-    pub directory_digest: u64,
+    /// The revision of the topology that the headset holds.
+    #[prost(message, required, tag = "4")]
+    pub topology: WireRevision,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, prost::Message, serde::Serialize)]

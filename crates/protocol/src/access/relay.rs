@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use quayvox_routing::ViewUpdate;
 
-use super::{AlertId, DecodeMessageError, RelayDirectory, decode_envelope, encode_envelope};
+use super::{AlertId, DecodeMessageError, decode_envelope, encode_envelope};
 
 #[derive(Clone, PartialEq, prost::Oneof)]
 pub enum RelayMessage {
@@ -16,9 +16,10 @@ pub enum RelayMessage {
     /// sent on this connection, or `Attach::applied`.
     #[prost(message, tag = "3")]
     View(ViewUpdate),
-    /// Sent after `Attached` if `Attach::directory_digest` differs, and after each change.
-    #[prost(message, tag = "4")]
-    Directory(RelayDirectory),
+    /// `Topology::encode`. Sent whenever the relay's is newer than `Attach::topology` and than the
+    /// last one sent.
+    #[prost(bytes = "bytes", tag = "4")]
+    Topology(Bytes),
     /// The relay will stop. It keeps forwarding while the headset promotes its standby and
     /// attaches to a replacement; the headset then closes the connection.
     #[prost(message, tag = "5")]

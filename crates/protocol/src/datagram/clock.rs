@@ -107,7 +107,8 @@ pub struct LinkClock {
 impl LinkClock {
     #[inline]
     pub(super) fn record_arrival(&mut self, now: LocalTime, sent_at: PeerTime) {
-        let candidate = ClockEcho { sent_at_micros: sent_at.0, received_at_micros: now.as_micros() };
+        let candidate =
+            ClockEcho { sent_at_micros: sent_at.0, received_at_micros: now.as_micros() };
         let is_better = self.echo.is_none_or(|best| {
             let age = now.signed_micros_since(LocalTime::from_micros(best.received_at_micros));
             candidate.get_transit_micros().wrapping_sub(best.get_transit_micros())

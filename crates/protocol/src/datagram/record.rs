@@ -33,7 +33,10 @@ pub enum Record<'a> {
     Ping(Ping),
     Pong(Pong),
     /// `kind` is at least `MIN_EXTENSION_KIND`, and `body` has at most 255 bytes.
-    Extension { kind: u8, body: &'a [u8] },
+    Extension {
+        kind: u8,
+        body: &'a [u8],
+    },
 }
 
 impl<'a> Record<'a> {

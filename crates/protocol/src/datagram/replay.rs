@@ -51,7 +51,8 @@ mod tests {
         for _ in 0..100_000 {
             let next_counter = received.last().map_or(0, |last| last + 1);
             let max_step = if rng.random_bool(0.02) { 2500 } else { 5 };
-            let counter = u64::saturating_add_signed(next_counter, rng.random_range(-1100..max_step));
+            let counter =
+                u64::saturating_add_signed(next_counter, rng.random_range(-1100..max_step));
             let expected = !received.contains(&counter) && counter + WINDOW_SIZE >= next_counter;
             assert_eq!(window.is_fresh(counter), expected, "counter {counter}");
             if expected {

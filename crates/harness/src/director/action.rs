@@ -1,0 +1,112 @@
+//! What the director asks of an executor, and what it needs to know in return.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use quayvox_routing::{Change, ChannelId, Revision};
+use serde::{Deserialize, Serialize};
+
+use crate::network::NetworkConditions;
+use crate::scenario::DiskMode;
+use crate::time::HarnessTime;
+
+#[derive(Clone, Debug)]
+pub enum Action {
+    /// Measured time begins: reset traffic and CPU counters, and copy disks for `DiskMode::Stale`.
+    BeginMeasurement,
+    /// Measured time ends: read traffic and CPU counters, and keep running.
+    EndMeasurement,
+    /// The last action: frames in flight have been played, and changes have their results.
+    Finish,
+    /// `user_index` is an index into `Population::users`.
+    Headset { user_index: usize, command: HeadsetCommand },
+    /// `node_index` is an index into `Population::nodes`.
+    Node { node_index: usize, command: NodeCommand },
+    /// Submit the change, and call `Director::handle_change_result` once, within 5 s.
+    SubmitChange(ChangeRequest),
+    SetNetwork(Arc<NetworkConditions>),
+}
+
+/// The executor passes each command to `Agent::handle_command`, then does its own part, if any.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum HeadsetCommand {
+    /// The spurt's first sample enters the engine at `start`.
+    StartSpurt { channel: ChannelId, start: HarnessTime, frame_count: u32 },
+    /// The talker's move or mute is acknowledged: the spurt ends when the engine ends its burst.
+    CancelSpurt,
+    /// The executor drops the engine and its connections without closing them.
+    PowerOff,
+    /// The executor creates a new engine, at `Agent::get_local_time`.
+    PowerOn,
+    /// The executor calls `WifiLink::start_roam`, and gives the headset a new source address.
+    Roam { until: HarnessTime },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NodeCommand {
+    /// SIGKILL; the node may be paused.
+    Kill,
+    /// SIGTERM: the node drains, then exits.
+    Terminate,
+    /// Follows `Kill`, `Terminate` or `TearWrite`. A process that is still running is killed first.
+    Start { disk: DiskMode },
+    /// SIGSTOP.
+    Pause,
+    /// SIGCONT.
+    Resume,
+    /// Adds this latency to each write; zero ends the fault. It persists across restarts.
+    SetDiskDelay(Duration),
+    /// While true, each write fails. It persists across restarts.
+    SetDiskFull(bool),
+    /// Kills the node during its next write, which reaches the disk or not, at random.
+    TearWrite,
+    StepWallClock { step_us: i64 },
+}
+
+#[derive(Clone, Debug)]
+pub struct ChangeRequest {
+    pub change_index: usize,
+    /// The director submits the same key again after an unknown outcome.
+    pub idempotency_key: String,
+    /// The site from which the change is submitted.
+    pub site: usize,
+    pub change: Change,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ChangeOutcome {
+    Acknowledged(Revision),
+    /// Refused for lack of a majority; it must never apply.
+    Refused,
+    /// Rejected as inconsistent with the routing state. The director submits only valid changes.
+    Invalid,
+    /// Timed out.
+    Unknown,
+}
+
+/// The executor's latest knowledge of the nodes, read only when a fault needs a target.
+pub trait ClusterStatus {
+    /// Returns the node index of the control leader.
+    fn get_leader(&self) -> Option<usize>;
+    /// Returns the number of headsets whose primary relay is `node_index`.
+    fn get_listener_count(&self, node_index: usize) -> usize;
+}
+
+/// The part of the load that one machine generates: the users whose site (or, with more machines
+/// than sites, whose index) is `index` modulo `count`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Shard {
+    pub index: usize,
+    pub count: usize,
+}
+
+impl Shard {
+    pub const ALL: Self = Self { index: 0, count: 1 };
+
+    pub fn contains_user(self, population: &crate::Population, user_index: usize) -> bool {
+        let is_by_site = self.count <= population.site_names.len();
+        let key = if is_by_site { population.users[user_index].site } else { user_index };
+        key % self.count == self.index
+    }
+}

@@ -1,0 +1,132 @@
+//! What one headset captured, applied and played, run-length encoded to one byte per played frame.
+
+use quayvox_routing::{ChannelId, Revision, UserId};
+use serde::{Deserialize, Serialize};
+
+use super::TimerStats;
+use crate::time::{FRAME_US, HarnessTime, Interval};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct HeadsetRecord {
+    pub user: UserId,
+    pub is_decoding: bool,
+    /// The intervals in which the headset was switched off.
+    pub power_offs: Vec<Interval>,
+    /// The intervals in which a roam made the link dead.
+    pub roams: Vec<Interval>,
+    pub views: Vec<ViewRecord>,
+    pub spurts: Vec<SpurtRecord>,
+    /// The runs of one talker are in playout order.
+    pub plays: Vec<PlayRun>,
+    /// Changes of the primary relay.
+    pub failovers: Vec<HarnessTime>,
+    pub link_alarms: Vec<HarnessTime>,
+    pub tone_windows: Vec<ToneWindow>,
+    pub timers: TimerStats,
+    /// The mixer's output at 48 kHz, if this listener was chosen for a WAV file.
+    #[serde(skip)]
+    pub audio: Option<Vec<i16>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ViewRecord {
+    pub applied_at: HarnessTime,
+    /// The number of restarts of the headset before this view.
+    pub incarnation: u32,
+    pub revision: Revision,
+    pub channels: Vec<ChannelId>,
+    pub muted: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FrameStamp {
+    pub talker: UserId,
+    pub stream: u64,
+    pub channel: ChannelId,
+    pub grant: Revision,
+    pub sequence: u32,
+}
+
+impl FrameStamp {
+    /// Returns the stamp that is `frame_count` frames later in the same burst.
+    pub fn advance_sequence(self, frame_count: u32) -> Self {
+        Self { sequence: self.sequence.wrapping_add(frame_count), ..self }
+    }
+}
+
+/// Speech that the schedule presented to the engine, whether or not the engine accepted it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SpurtRecord {
+    pub channel: ChannelId,
+    /// The time at which the first sample entered the engine.
+    pub start: HarnessTime,
+    /// 20 ms of the talker's clock, on the harness's clock.
+    pub frame_period_us: f64,
+    pub frame_count: u32,
+    pub captures: Vec<CaptureRun>,
+}
+
+impl SpurtRecord {
+    #[inline]
+    pub fn get_capture_time(&self, frame_index: u32) -> HarnessTime {
+        HarnessTime(self.start.0 + (f64::from(frame_index) * self.frame_period_us) as u64)
+    }
+
+    /// Returns the indexes of the frames whose capture time is in `interval`.
+    pub fn find_frames(&self, interval: Interval) -> std::ops::Range<u32> {
+        let count_frames_before = |time: HarnessTime| {
+            let frame_count = time.micros_since(self.start) as f64 / self.frame_period_us;
+            (frame_count.ceil() as u32).min(self.frame_count)
+        };
+        count_frames_before(interval.start)..count_frames_before(interval.end)
+    }
+}
+
+/// Consecutive frames of a spurt that the engine stamped with consecutive sequence numbers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CaptureRun {
+    pub first_frame_index: u32,
+    pub first_stamp: FrameStamp,
+    pub frame_count: u32,
+}
+
+/// Frames with consecutive sequence numbers that were played under one view.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PlayRun {
+    pub first_stamp: FrameStamp,
+    /// An index into `HeadsetRecord::views`; `None` if the headset had no view.
+    pub view_index: Option<u32>,
+    /// The time at which the first frame's first sample left the mixer.
+    pub start: HarnessTime,
+    /// For each later frame, its time minus the previous frame's time minus 20 ms.
+    pub deviations_us: Vec<i8>,
+}
+
+impl PlayRun {
+    pub fn count_frames(&self) -> u32 {
+        self.deviations_us.len() as u32 + 1
+    }
+
+    pub fn iter_play_times(&self) -> impl Iterator<Item = HarnessTime> {
+        let later_times = self.deviations_us.iter().scan(self.start, |time, &deviation_us| {
+            time.0 = (time.0 + FRAME_US).wrapping_add_signed(deviation_us.into());
+            Some(*time)
+        });
+        std::iter::once(self.start).chain(later_times)
+    }
+}
+
+/// The tones that were detected in 320 ms of the mixer's output.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ToneWindow {
+    pub start: HarnessTime,
+    pub tones: Vec<Tone>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tone {
+    /// Identifies the talker.
+    pub carrier_index: u8,
+    /// The position in the envelope's cycle at the window's start; it encodes the sender's time.
+    pub phase_us: u32,
+}

@@ -1,0 +1,206 @@
+//! The record of a run: what clients sent, were told, applied and played. See `docs/history.md`.
+
+mod files;
+mod headset;
+mod merge;
+
+use std::ops::AddAssign;
+use std::sync::Arc;
+use std::time::Duration;
+
+use quayvox_routing::{ChannelId, Revision, UserId};
+use serde::{Deserialize, Serialize};
+
+pub use files::{FORMAT_VERSION, HistoryError};
+pub use headset::{
+    CaptureRun, FrameStamp, HeadsetRecord, PlayRun, SpurtRecord, Tone, ToneWindow, ViewRecord,
+};
+
+use crate::director::ChangeOutcome;
+use crate::population::Population;
+use crate::scenario::Scenario;
+use crate::time::{HarnessTime, Interval};
+
+/// `Director::into_history` fills the fields down to `events`, and the executor the others.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct History {
+    pub scenario: Scenario,
+    pub population: Arc<Population>,
+    pub measured: Interval,
+    pub changes: Vec<ChangeRecord>,
+    pub events: Vec<EventRecord>,
+    /// The results of `Agent::into_record`, in any order.
+    #[serde(skip)]
+    pub headsets: Vec<HeadsetRecord>,
+    /// In the order in which each relay applied them.
+    pub relay_revisions: Vec<RelayRevision>,
+    /// A linearizable read after the run; `None` without a control majority.
+    pub final_state: Option<FinalState>,
+    pub resources: Resources,
+    /// The lateness of the executor's own timers, such as those of delayed packets.
+    pub timers: TimerStats,
+    /// Failures that the executor saw, such as a node that exited. Each makes the run invalid.
+    pub errors: Vec<String>,
+    /// A bound on the difference between the clocks of any two merged histories.
+    pub clock_error_us: u64,
+}
+
+impl History {
+    pub fn new(scenario: Scenario, population: Arc<Population>, measured: Interval) -> Self {
+        Self {
+            scenario,
+            population,
+            measured,
+            changes: Vec::new(),
+            events: Vec::new(),
+            headsets: Vec::new(),
+            relay_revisions: Vec::new(),
+            final_state: None,
+            resources: Resources::default(),
+            timers: TimerStats::default(),
+            errors: Vec::new(),
+            clock_error_us: 0,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "operation", rename_all = "snake_case")]
+pub enum OperationRecord {
+    Move { user: UserId, from: ChannelId, to: ChannelId, can_speak: bool },
+    SetMuted { user: UserId, muted: bool },
+}
+
+impl OperationRecord {
+    pub fn get_user(self) -> UserId {
+        match self {
+            Self::Move { user, .. } | Self::SetMuted { user, .. } => user,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChangeRecord {
+    pub idempotency_key: String,
+    pub operations: Vec<OperationRecord>,
+    pub requested_at: HarnessTime,
+    pub attempt_count: u32,
+    /// `None` while `outcome` is unknown.
+    pub completed_at: Option<HarnessTime>,
+    pub outcome: ChangeOutcome,
+}
+
+impl ChangeRecord {
+    pub fn get_acknowledgement(&self) -> Option<(HarnessTime, Revision)> {
+        match self.outcome {
+            ChangeOutcome::Acknowledged(revision) => Some((self.completed_at?, revision)),
+            _ => None,
+        }
+    }
+}
+
+/// One occurrence of a scenario event.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct EventRecord {
+    pub at_s: f64,
+    pub action: String,
+    pub faults: Vec<FaultRecord>,
+    /// Targets that the event asked for and that did not exist, such as a live relay.
+    pub skipped_count: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FaultRecord {
+    /// Empty if the event has no `for_s`.
+    pub interval: Interval,
+    pub target: FaultTarget,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+pub enum FaultTarget {
+    Node { node_index: usize },
+    Partition { site: usize, one_way: bool },
+    Links,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RelayRevision {
+    pub node_index: usize,
+    /// Differs for each start of the process.
+    pub incarnation: u32,
+    pub revision: Revision,
+    /// The snapshot's hash, or its first 8 bytes.
+    pub hash: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FinalState {
+    pub revision: Revision,
+    pub users: Vec<UserState>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UserState {
+    pub user: UserId,
+    pub channels: Vec<ChannelId>,
+    pub muted: bool,
+}
+
+/// Totals over measured time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Resources {
+    /// Both directions of every headset's link.
+    pub wifi: Traffic,
+    /// The sum over all relays.
+    pub relay_cpu_us: Option<u64>,
+    /// The maximum over all relays.
+    pub relay_peak_rss_bytes: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Traffic {
+    pub datagram_count: u64,
+    /// UDP payload bytes.
+    pub byte_count: u64,
+}
+
+impl AddAssign for Traffic {
+    #[inline]
+    fn add_assign(&mut self, other: Self) {
+        self.datagram_count += other.datagram_count;
+        self.byte_count += other.byte_count;
+    }
+}
+
+/// How well the harness kept its own timers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimerStats {
+    pub timer_count: u64,
+    /// Timers that fired more than `TimerStats::TOLERANCE` after their deadline.
+    pub late_count: u64,
+    pub max_lateness_us: u64,
+}
+
+impl TimerStats {
+    /// A quarter of a frame. Lateness below it is still included in the measured delay.
+    pub const TOLERANCE: Duration = Duration::from_millis(5);
+
+    #[inline]
+    pub fn record_timer(&mut self, deadline: HarnessTime, now: HarnessTime) {
+        *self += Self {
+            timer_count: 1,
+            late_count: u64::from(now > deadline + Self::TOLERANCE),
+            max_lateness_us: now.micros_since(deadline),
+        };
+    }
+}
+
+impl AddAssign for TimerStats {
+    #[inline]
+    fn add_assign(&mut self, other: Self) {
+        self.timer_count += other.timer_count;
+        self.late_count += other.late_count;
+        self.max_lateness_us = self.max_lateness_us.max(other.max_lateness_us);
+    }
+}

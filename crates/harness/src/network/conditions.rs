@@ -1,0 +1,119 @@
+//! The link profiles, partitions and isolations that are in force at one time.
+
+use super::LinkProfile;
+use crate::scenario::{LinkKind, LinkOverride, PeerClass, Scenario};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum EndpointKind {
+    Headset,
+    /// A client of the HTTPS API.
+    ApiClient,
+    Control,
+    Relay {
+        node_index: usize,
+    },
+}
+
+/// The sender or receiver of a packet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Endpoint {
+    pub site: usize,
+    pub kind: EndpointKind,
+}
+
+impl Endpoint {
+    fn get_class(self) -> Option<PeerClass> {
+        match self.kind {
+            EndpointKind::Headset => Some(PeerClass::Headsets),
+            EndpointKind::Control => Some(PeerClass::Control),
+            EndpointKind::Relay { .. } => Some(PeerClass::Relays),
+            EndpointKind::ApiClient => None,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum NetworkFault {
+    Override { link: LinkKind, site: Option<usize>, keys: LinkOverride },
+    Partition { site: usize, one_way: bool },
+    Isolation { node_index: usize, from: PeerClass },
+}
+
+impl NetworkFault {
+    fn blocks_packet(&self, source: Endpoint, destination: Endpoint) -> bool {
+        match *self {
+            Self::Override { .. } => false,
+            Self::Partition { site, one_way } => {
+                source.site != destination.site
+                    && (source.site == site || (!one_way && destination.site == site))
+            }
+            Self::Isolation { node_index, from } => {
+                [(source, destination), (destination, source)].iter().any(|(relay, peer)| {
+                    relay.kind == EndpointKind::Relay { node_index }
+                        && peer.get_class() == Some(from)
+                })
+            }
+        }
+    }
+}
+
+/// An immutable value; the director issues a new one at each change.
+#[derive(Clone, Debug)]
+pub struct NetworkConditions {
+    wifi: Vec<LinkProfile>,
+    /// Indexed by source site, then destination site.
+    wan: Vec<Vec<LinkProfile>>,
+    faults: Vec<NetworkFault>,
+}
+
+impl NetworkConditions {
+    /// Returns the conditions before any event.
+    pub fn new(scenario: &Scenario) -> Self {
+        Self::with_faults(scenario, Vec::new())
+    }
+
+    /// Of two overrides of one key, the later one in `faults` applies.
+    pub(crate) fn with_faults(scenario: &Scenario, faults: Vec<NetworkFault>) -> Self {
+        let build_profile = |kind, base, ends: [usize; 2]| {
+            LinkProfile::new(faults.iter().fold(base, |config, fault| match fault {
+                NetworkFault::Override { link, site, keys }
+                    if *link == kind && site.is_none_or(|site| ends.contains(&site)) =>
+                {
+                    keys.apply_to(config)
+                }
+                _ => config,
+            }))
+        };
+        let (network, site_count) = (scenario.network, scenario.cluster.sites);
+        let build_wan_row = |source| {
+            (0..site_count)
+                .map(|destination| build_profile(LinkKind::Wan, network.wan, [source, destination]))
+                .collect()
+        };
+        let wifi = (0..site_count)
+            .map(|site| build_profile(LinkKind::Wifi, network.wifi, [site, site]))
+            .collect();
+        Self { wifi, wan: (0..site_count).map(build_wan_row).collect(), faults }
+    }
+
+    #[inline]
+    pub fn get_wifi_profile(&self, site: usize) -> &LinkProfile {
+        &self.wifi[site]
+    }
+
+    /// Returns `None` within a site, where links are not impaired.
+    #[inline]
+    pub fn get_wan_profile(
+        &self,
+        source_site: usize,
+        destination_site: usize,
+    ) -> Option<&LinkProfile> {
+        (source_site != destination_site).then(|| &self.wan[source_site][destination_site])
+    }
+
+    /// Returns whether a partition or an isolation drops the packet.
+    #[inline]
+    pub fn is_blocked(&self, source: Endpoint, destination: Endpoint) -> bool {
+        self.faults.iter().any(|fault| fault.blocks_packet(source, destination))
+    }
+}

@@ -1,0 +1,221 @@
+//! The timed events of a scenario.
+
+use serde::{Deserialize, Serialize};
+
+use super::LinkConfig;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Event {
+    pub at_s: f64,
+    pub repeat_every_s: Option<f64>,
+    #[serde(flatten)]
+    pub action: EventAction,
+}
+
+impl Event {
+    /// Returns how often the event starts before `duration_s`.
+    pub(super) fn count_occurrences(&self, duration_s: f64) -> usize {
+        match self.repeat_every_s {
+            Some(period_s) => ((duration_s - self.at_s) / period_s).ceil() as usize,
+            None => usize::from(self.at_s < duration_s),
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, strum::IntoStaticStr)]
+#[serde(tag = "action", rename_all = "snake_case", deny_unknown_fields)]
+#[strum(serialize_all = "snake_case")]
+pub enum EventAction {
+    MoveUsers {
+        group: String,
+        count: usize,
+        #[serde(default)]
+        over_s: f64,
+        #[serde(default = "get_default_count")]
+        batch_size: usize,
+    },
+    MuteUsers(UserEvent),
+    RestartHeadsets(UserEvent),
+    RoamHeadsets(UserEvent),
+    SetNetwork {
+        link: LinkKind,
+        site: Option<usize>,
+        for_s: f64,
+        #[serde(flatten)]
+        keys: LinkOverride,
+    },
+    KillRelay {
+        site: usize,
+        for_s: Option<f64>,
+        #[serde(default)]
+        disk: DiskMode,
+    },
+    PauseRelay {
+        site: usize,
+        for_s: f64,
+    },
+    KillControl {
+        #[serde(default = "get_default_count")]
+        count: usize,
+        for_s: Option<f64>,
+        #[serde(default)]
+        disk: DiskMode,
+        #[serde(default)]
+        first: ControlTarget,
+    },
+    PauseControl {
+        #[serde(default = "get_default_count")]
+        count: usize,
+        for_s: f64,
+    },
+    PartitionSite {
+        site: usize,
+        for_s: f64,
+        #[serde(default)]
+        one_way: bool,
+    },
+    IsolateRelay {
+        site: usize,
+        from: PeerClass,
+        for_s: f64,
+    },
+    /// Sends SIGTERM to the site's busiest relay, and starts it again after `for_s`.
+    DrainRelay {
+        site: usize,
+        for_s: Option<f64>,
+    },
+    /// Sends SIGTERM to each node in turn, evenly over `over_s`, and starts it again after `for_s`.
+    RollingRestart {
+        role: Option<NodeRole>,
+        over_s: f64,
+        for_s: f64,
+    },
+    /// Simulator only, like the actions below. Each acts on the busiest relay of `site`, or on
+    /// `count` control nodes, the leader first, if `site` is absent.
+    SlowDisk {
+        site: Option<usize>,
+        #[serde(default = "get_default_count")]
+        count: usize,
+        for_s: f64,
+        delay_ms: f64,
+    },
+    FullDisk {
+        site: Option<usize>,
+        #[serde(default = "get_default_count")]
+        count: usize,
+        for_s: f64,
+    },
+    TornWrite {
+        site: Option<usize>,
+        #[serde(default = "get_default_count")]
+        count: usize,
+        for_s: f64,
+    },
+    StepWallClock {
+        site: Option<usize>,
+        #[serde(default = "get_default_count")]
+        count: usize,
+        step_s: f64,
+    },
+}
+
+fn get_default_count() -> usize {
+    1
+}
+
+impl EventAction {
+    /// Returns the value of the `action` key.
+    pub fn get_name(&self) -> &'static str {
+        self.into()
+    }
+
+    pub fn is_simulator_only(&self) -> bool {
+        matches!(
+            self,
+            Self::SlowDisk { .. }
+                | Self::FullDisk { .. }
+                | Self::TornWrite { .. }
+                | Self::StepWallClock { .. }
+        )
+    }
+}
+
+/// Affects `count` users at random times within `over_s`, each for `for_s`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct UserEvent {
+    pub count: usize,
+    #[serde(default)]
+    pub over_s: f64,
+    pub for_s: f64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeRole {
+    Control,
+    Relay,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LinkKind {
+    Wifi,
+    Wan,
+}
+
+/// The data directory at a restart. The runtime directory survives only with `Intact`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DiskMode {
+    #[default]
+    Intact,
+    /// Synced writes survive.
+    Rebooted,
+    Empty,
+    /// The copy that was taken when measured time began.
+    Stale,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ControlTarget {
+    #[default]
+    Leader,
+    Follower,
+    LastStarted,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PeerClass {
+    Control,
+    Relays,
+    Headsets,
+}
+
+/// The link keys that a `set_network` event replaces.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LinkOverride {
+    pub loss_percent: Option<f64>,
+    pub loss_burst_ms: Option<f64>,
+    pub delay_median_ms: Option<f64>,
+    pub delay_p99_ms: Option<f64>,
+    pub late_percent: Option<f64>,
+    pub late_extra_ms: Option<[f64; 2]>,
+    pub duplicate_percent: Option<f64>,
+}
+
+impl LinkOverride {
+    pub fn apply_to(&self, base: LinkConfig) -> LinkConfig {
+        LinkConfig {
+            loss_percent: self.loss_percent.unwrap_or(base.loss_percent),
+            loss_burst_ms: self.loss_burst_ms.unwrap_or(base.loss_burst_ms),
+            delay_median_ms: self.delay_median_ms.unwrap_or(base.delay_median_ms),
+            delay_p99_ms: self.delay_p99_ms.unwrap_or(base.delay_p99_ms),
+            late_percent: self.late_percent.unwrap_or(base.late_percent),
+            late_extra_ms: self.late_extra_ms.unwrap_or(base.late_extra_ms),
+            duplicate_percent: self.duplicate_percent.unwrap_or(base.duplicate_percent),
+        }
+    }
+}

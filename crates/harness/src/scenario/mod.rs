@@ -1,0 +1,176 @@
+//! Scenario files: a cluster, its users, their networks and timed events. See `docs/scenarios.md`.
+
+mod event;
+mod generator;
+mod overrides;
+#[cfg(test)]
+mod tests;
+mod validation;
+
+use serde::{Deserialize, Serialize};
+
+pub use event::{
+    ControlTarget, DiskMode, Event, EventAction, LinkKind, LinkOverride, NodeRole, PeerClass, UserEvent,
+};
+pub use generator::{RandomFaults, generate_small_scenario};
+
+#[derive(Debug, thiserror::Error)]
+pub enum ScenarioError {
+    #[error(transparent)]
+    Syntax(#[from] toml::de::Error),
+    #[error("{key} must be {requirement}, got {value}")]
+    InvalidValue { key: String, requirement: String, value: String },
+    #[error("cannot apply override `{assignment}`: {reason}")]
+    InvalidOverride { assignment: String, reason: String },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Scenario {
+    pub name: String,
+    #[serde(default)]
+    pub seed: u64,
+    pub duration_s: f64,
+    /// The length of the final phase in which the cluster must work again; 0 disables the check.
+    #[serde(default)]
+    pub liveness_s: f64,
+    pub cluster: ClusterConfig,
+    pub population: PopulationConfig,
+    pub channel_groups: Vec<ChannelGroup>,
+    #[serde(default)]
+    pub network: NetworkConfig,
+    /// Adds events that are drawn from `seed`.
+    pub random_faults: Option<RandomFaults>,
+    #[serde(default)]
+    pub events: Vec<Event>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClusterConfig {
+    pub sites: usize,
+    pub relays_per_site: usize,
+    pub control_nodes: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PopulationConfig {
+    pub enrolled_users: usize,
+    pub online_users: usize,
+    #[serde(default)]
+    pub site_skew: f64,
+    #[serde(default)]
+    pub clock_drift_ppm: f64,
+    #[serde(default)]
+    pub clock_drift_extremes: bool,
+    #[serde(default = "get_default_device_delay_ms")]
+    pub device_delay_ms: f64,
+    /// The duration of one output block of the sound device.
+    #[serde(default = "get_default_mix_tick_ms")]
+    pub mix_tick_ms: f64,
+}
+
+fn get_default_device_delay_ms() -> f64 {
+    5.0
+}
+
+fn get_default_mix_tick_ms() -> f64 {
+    2.5
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ChannelGroup {
+    pub name: String,
+    pub channel_count: usize,
+    pub member_count: usize,
+    #[serde(default)]
+    pub size_skew: f64,
+    #[serde(default)]
+    pub cross_site_percent: f64,
+    /// 0 means all members.
+    #[serde(default)]
+    pub talkers_per_channel: usize,
+    pub active_talkers: f64,
+    #[serde(default)]
+    pub activity_skew: f64,
+    #[serde(default = "get_default_max_overlap")]
+    pub max_overlap: usize,
+    pub spurt_median_s: f64,
+    pub spurt_p99_s: f64,
+}
+
+fn get_default_max_overlap() -> usize {
+    3
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct NetworkConfig {
+    pub wifi: LinkConfig,
+    pub wan: LinkConfig,
+}
+
+/// The impairments of one direction of a link.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct LinkConfig {
+    pub loss_percent: f64,
+    /// The mean length of an outage; 0 means independent loss.
+    pub loss_burst_ms: f64,
+    pub delay_median_ms: f64,
+    /// 0 means a constant delay.
+    pub delay_p99_ms: f64,
+    pub late_percent: f64,
+    pub late_extra_ms: [f64; 2],
+    pub duplicate_percent: f64,
+}
+
+impl Scenario {
+    /// Parses and validates `text`, after applying `overrides` such as `network.wifi.loss_percent=2`.
+    pub fn parse(text: &str, overrides: &[String]) -> Result<Self, ScenarioError> {
+        // Errors carry line numbers only when they come straight from `text`.
+        let scenario: Self = if overrides.is_empty() {
+            toml::from_str(text)?
+        } else {
+            overrides::apply_overrides(toml::from_str(text)?, overrides)?.try_into()?
+        };
+        scenario.validate()?;
+        Ok(scenario)
+    }
+
+    /// Returns the text of a scenario file that parses to `self`.
+    pub fn to_toml(&self) -> String {
+        toml::to_string(self).expect("every scenario field has a TOML representation")
+    }
+
+    /// Returns each occurrence of each event in time order, repeated and random ones included.
+    pub fn expand_events(&self) -> Vec<Event> {
+        let mut occurrences = generator::draw_events(self);
+        for event in &self.events {
+            occurrences.extend((0..event.count_occurrences(self.duration_s)).map(|index| Event {
+                at_s: event.at_s + index as f64 * event.repeat_every_s.unwrap_or(0.0),
+                repeat_every_s: None,
+                action: event.action.clone(),
+            }));
+        }
+        occurrences.sort_by(|left, right| left.at_s.total_cmp(&right.at_s));
+        occurrences
+    }
+
+    /// Returns whether the executor must copy data directories when measured time begins.
+    pub fn uses_stale_disks(&self) -> bool {
+        self.expand_events().iter().any(|event| {
+            matches!(
+                event.action,
+                EventAction::KillRelay { disk: DiskMode::Stale, .. }
+                    | EventAction::KillControl { disk: DiskMode::Stale, .. }
+            )
+        })
+    }
+
+    pub(crate) fn find_group(&self, name: &str) -> Option<usize> {
+        self.channel_groups.iter().position(|group| group.name == name)
+    }
+}

@@ -2,6 +2,7 @@
 
 use rand::{RngExt, SeedableRng};
 use rand_distr::StandardNormal;
+use serde::{Deserialize, Serialize};
 
 /// A generator whose output is the same on every platform.
 pub type SeededRng = rand::rngs::Xoshiro256PlusPlus;
@@ -13,7 +14,7 @@ pub fn create_rng(seed: u64, purpose: &str, index: u64) -> SeededRng {
 }
 
 /// A log-normal distribution, given by its median and its 99th percentile.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct LogNormal {
     median: f64,
     sigma: f64,

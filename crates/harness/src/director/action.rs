@@ -44,7 +44,7 @@ pub enum HeadsetCommand {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum NodeCommand {
-    /// SIGKILL; the node may be paused.
+    /// SIGKILL.
     Kill,
     /// SIGTERM: the node drains, then exits.
     Terminate,
@@ -91,22 +91,4 @@ pub trait ClusterStatus {
     fn get_leader(&self) -> Option<usize>;
     /// Returns the number of headsets whose primary relay is `node_index`.
     fn get_listener_count(&self, node_index: usize) -> usize;
-}
-
-/// The part of the load that one machine generates: the users whose site (or, with more machines
-/// than sites, whose index) is `index` modulo `count`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Shard {
-    pub index: usize,
-    pub count: usize,
-}
-
-impl Shard {
-    pub const ALL: Self = Self { index: 0, count: 1 };
-
-    pub fn contains_user(self, population: &crate::Population, user_index: usize) -> bool {
-        let is_by_site = self.count <= population.site_names.len();
-        let key = if is_by_site { population.users[user_index].site } else { user_index };
-        key % self.count == self.index
-    }
 }

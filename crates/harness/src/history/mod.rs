@@ -15,6 +15,7 @@ pub use files::{FORMAT_VERSION, HistoryError};
 pub use headset::{
     CaptureRun, FrameStamp, HeadsetRecord, PlayRun, SpurtRecord, Tone, ToneWindow, ViewRecord,
 };
+pub use merge::LoadRecord;
 
 use crate::director::ChangeOutcome;
 use crate::population::Population;
@@ -27,6 +28,8 @@ pub struct History {
     pub scenario: Scenario,
     pub population: Arc<Population>,
     pub measured: Interval,
+    /// The end of recording.
+    pub finished_at: HarnessTime,
     pub changes: Vec<ChangeRecord>,
     pub events: Vec<EventRecord>,
     /// The results of `Agent::into_record`, in any order.
@@ -41,8 +44,10 @@ pub struct History {
     pub timers: TimerStats,
     /// Failures that the executor saw, such as a node that exited. Each makes the run invalid.
     pub errors: Vec<String>,
-    /// A bound on the difference between the clocks of any two merged histories.
+    /// A bound on the difference between the clocks of any two load machines.
     pub clock_error_us: u64,
+    /// The executor's own figures, which are copied to the report.
+    pub extra: serde_json::Map<String, serde_json::Value>,
 }
 
 impl History {
@@ -51,6 +56,7 @@ impl History {
             scenario,
             population,
             measured,
+            finished_at: measured.end,
             changes: Vec::new(),
             events: Vec::new(),
             headsets: Vec::new(),
@@ -60,7 +66,14 @@ impl History {
             timers: TimerStats::default(),
             errors: Vec::new(),
             clock_error_us: 0,
+            extra: serde_json::Map::new(),
         }
+    }
+
+    /// Returns the last `liveness_s` of measured time.
+    pub(crate) fn get_liveness_phase(&self) -> Option<Interval> {
+        let start = self.measured.end - Duration::from_secs_f64(self.scenario.liveness_s);
+        self.measured.intersect(Interval::new(start, self.measured.end))
     }
 }
 

@@ -1,5 +1,7 @@
 //! The link profiles, partitions and isolations that are in force at one time.
 
+use serde::{Deserialize, Serialize};
+
 use super::LinkProfile;
 use crate::scenario::{LinkKind, LinkOverride, PeerClass, Scenario};
 
@@ -32,7 +34,7 @@ impl Endpoint {
     }
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum NetworkFault {
     Override { link: LinkKind, site: Option<usize>, keys: LinkOverride },
     Partition { site: usize, one_way: bool },
@@ -58,7 +60,7 @@ impl NetworkFault {
 }
 
 /// An immutable value; the director issues a new one at each change.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NetworkConditions {
     wifi: Vec<LinkProfile>,
     /// Indexed by source site, then destination site.

@@ -2,6 +2,7 @@
 
 use rand::RngExt;
 use rand_distr::Exp1;
+use serde::{Deserialize, Serialize};
 
 use crate::history::Traffic;
 use crate::random::{LogNormal, SeededRng, create_rng};
@@ -9,7 +10,7 @@ use crate::scenario::LinkConfig;
 use crate::time::HarnessTime;
 
 /// A [`LinkConfig`] with its delay distribution precomputed.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct LinkProfile {
     pub config: LinkConfig,
     delay_ms: LogNormal,

@@ -1,0 +1,158 @@
+//! Translates each scenario event into timed steps, and runs those steps.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::RngExt;
+
+use super::nodes::NodeSelector;
+use super::users::UserTask;
+use super::{Action, ClusterStatus, Director, NodeCommand, Task};
+use crate::history::{EventRecord, FaultRecord, FaultTarget};
+use crate::network::{NetworkConditions, NetworkFault};
+use crate::scenario::{ControlTarget, DiskMode, Event, EventAction, PeerClass, UserEvent};
+use crate::time::{HarnessTime, Interval};
+
+#[derive(Clone, Copy)]
+pub(super) enum Step {
+    User(UserTask),
+    Node { selector: NodeSelector, fault: NodeFault, for_s: Option<f64> },
+    Network { fault: NetworkFault, for_s: f64 },
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum NodeFault {
+    /// The command that starts the fault, and the one that ends it after `for_s`.
+    Reversible(NodeCommand, NodeCommand),
+    Permanent(NodeCommand),
+    Isolation(PeerClass),
+}
+
+impl Director {
+    pub(super) fn schedule_event(&mut self, event: &Event) {
+        let event_index = self.history.events.len();
+        self.history.events.push(EventRecord {
+            at_s: event.at_s,
+            action: event.action.get_name().to_owned(),
+            faults: Vec::new(),
+            skipped_count: 0,
+        });
+        for (offset_s, step) in self.plan_steps(&event.action) {
+            let deadline = self.history.measured.start.add_seconds(event.at_s + offset_s);
+            if deadline < self.history.measured.end {
+                self.tasks.push(deadline, Task::RunStep { event_index, step: Box::new(step) });
+            }
+        }
+    }
+
+    /// Returns each step, with its offset in seconds from the event's start.
+    fn plan_steps(&mut self, action: &EventAction) -> Vec<(f64, Step)> {
+        use EventAction::*;
+        use NodeCommand::*;
+        use NodeFault::Reversible;
+        let plan_network = |fault, for_s| vec![(0.0, Step::Network { fault, for_s })];
+        let plan_nodes = |site: Option<usize>, count, fault, for_s| {
+            let control = NodeSelector::Control { count, first: ControlTarget::Leader };
+            let selector = site.map_or(control, |site| NodeSelector::BusiestRelay { site });
+            vec![(0.0, Step::Node { selector, fault, for_s })]
+        };
+        let restart = Start { disk: DiskMode::Intact };
+        match *action {
+            MoveUsers { ref group, count, over_s, batch_size } => {
+                let group_index = self.history.scenario.find_group(group).expect("validated group name");
+                let plan_batch = |first| {
+                    let task = UserTask::Move { group_index, user_count: batch_size.min(count - first) };
+                    (over_s * self.rng.random::<f64>(), Step::User(task))
+                };
+                (0..count).step_by(batch_size).map(plan_batch).collect()
+            }
+            MuteUsers(users) => self.plan_users(users, UserTask::Mute { for_s: users.for_s }),
+            RestartHeadsets(users) => self.plan_users(users, UserTask::Restart { for_s: users.for_s }),
+            RoamHeadsets(users) => self.plan_users(users, UserTask::Roam { for_s: users.for_s }),
+            SetNetwork { link, site, for_s, keys } => plan_network(NetworkFault::Override { link, site, keys }, for_s),
+            PartitionSite { site, for_s, one_way } => plan_network(NetworkFault::Partition { site, one_way }, for_s),
+            KillRelay { site, for_s, disk } => plan_nodes(Some(site), 1, Reversible(Kill, Start { disk }), for_s),
+            PauseRelay { site, for_s } => plan_nodes(Some(site), 1, Reversible(Pause, Resume), Some(for_s)),
+            DrainRelay { site, for_s } => plan_nodes(Some(site), 1, Reversible(Terminate, restart), for_s),
+            IsolateRelay { site, from, for_s } => plan_nodes(Some(site), 1, NodeFault::Isolation(from), Some(for_s)),
+            KillControl { count, for_s, disk, first } => {
+                let selector = NodeSelector::Control { count, first };
+                vec![(0.0, Step::Node { selector, fault: Reversible(Kill, Start { disk }), for_s })]
+            }
+            PauseControl { count, for_s } => plan_nodes(None, count, Reversible(Pause, Resume), Some(for_s)),
+            RollingRestart { role, over_s, for_s } => {
+                let nodes = &self.history.population.nodes;
+                let targets = (0..nodes.len()).filter(|&index| role.is_none_or(|role| nodes[index].role == role));
+                let turn_s = over_s / targets.clone().count() as f64;
+                let (fault, for_s) = (Reversible(Terminate, restart), Some(for_s));
+                let steps = targets.map(|index| Step::Node { selector: NodeSelector::Index(index), fault, for_s });
+                (0..).map(|turn| f64::from(turn) * turn_s).zip(steps).collect()
+            }
+            SlowDisk { site, count, for_s, delay_ms } => {
+                let delay = Duration::from_secs_f64(delay_ms / 1e3);
+                let fault = Reversible(SetDiskDelay(delay), SetDiskDelay(Duration::ZERO));
+                plan_nodes(site, count, fault, Some(for_s))
+            }
+            FullDisk { site, count, for_s } => plan_nodes(site, count, Reversible(SetDiskFull(true), SetDiskFull(false)), Some(for_s)),
+            TornWrite { site, count, for_s } => plan_nodes(site, count, Reversible(TearWrite, restart), Some(for_s)),
+            EventAction::StepWallClock { site, count, step_s } => {
+                let command = NodeCommand::StepWallClock { step_us: (step_s * 1e6) as i64 };
+                plan_nodes(site, count, NodeFault::Permanent(command), None)
+            }
+        }
+    }
+
+    fn plan_users(&mut self, users: UserEvent, task: UserTask) -> Vec<(f64, Step)> {
+        (0..users.count).map(|_| (users.over_s * self.rng.random::<f64>(), Step::User(task))).collect()
+    }
+
+    pub(super) fn run_step(&mut self, now: HarnessTime, event_index: usize, step: Step, status: &dyn ClusterStatus) {
+        match step {
+            Step::User(task) => {
+                self.history.events[event_index].skipped_count += self.run_user_task(now, task);
+            }
+            Step::Network { fault, for_s } => {
+                let interval = Interval::new(now, now.add_seconds(for_s));
+                let target = match fault {
+                    NetworkFault::Partition { site, one_way } => FaultTarget::Partition { site, one_way },
+                    _ => FaultTarget::Links,
+                };
+                self.history.events[event_index].faults.push(FaultRecord { interval, target });
+                self.start_network_fault(interval, fault);
+            }
+            Step::Node { selector, fault, for_s } => {
+                let interval = Interval::new(now, now.add_seconds(for_s.unwrap_or(0.0)));
+                let (targets, requested_count) = self.select_nodes(selector, status);
+                self.history.events[event_index].skipped_count += requested_count - targets.len();
+                for node_index in targets {
+                    let target = FaultTarget::Node { node_index };
+                    self.history.events[event_index].faults.push(FaultRecord { interval, target });
+                    match fault {
+                        NodeFault::Isolation(from) => {
+                            self.start_network_fault(interval, NetworkFault::Isolation { node_index, from });
+                        }
+                        NodeFault::Reversible(command, _) | NodeFault::Permanent(command) => {
+                            self.send_node_command(now, node_index, command);
+                        }
+                    }
+                    if let (NodeFault::Reversible(_, command), Some(_)) = (fault, for_s) {
+                        self.tasks.push(interval.end, Task::EndNodeFault { node_index, command });
+                    }
+                }
+            }
+        }
+    }
+
+    fn start_network_fault(&mut self, interval: Interval, fault: NetworkFault) {
+        self.network_faults.push((interval.end, fault));
+        self.tasks.push(interval.end, Task::UpdateNetwork);
+        self.update_network(interval.start);
+    }
+
+    pub(super) fn update_network(&mut self, now: HarnessTime) {
+        self.network_faults.retain(|(end, _)| *end > now);
+        let faults = self.network_faults.iter().map(|(_, fault)| *fault).collect();
+        let conditions = NetworkConditions::with_faults(&self.history.scenario, faults);
+        self.actions.push_back(Action::SetNetwork(Arc::new(conditions)));
+    }
+}

@@ -1,0 +1,176 @@
+//! The nodes, users and channels that a scenario describes.
+
+mod setup;
+mod shares;
+#[cfg(test)]
+mod tests;
+
+use quayvox_routing::{ChannelId, HeadsetId, UserId};
+use rand::seq::SliceRandom;
+use serde::{Deserialize, Serialize};
+
+pub use setup::ResolveIdsError;
+
+use crate::network::{Endpoint, EndpointKind};
+use crate::random::{SeededRng, create_rng};
+use crate::scenario::{ChannelGroup, NodeRole, Scenario};
+
+/// The id of each online user's only headset.
+pub const HEADSET_ID: HeadsetId = HeadsetId(1);
+
+/// The state before any event. Ids are those of an empty cluster until `resolve_ids` is called.
+/// An executor may replace `site_names` and `nodes` with those of an existing cluster.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Population {
+    pub site_names: Vec<String>,
+    /// Control nodes, then the relays of each site.
+    pub nodes: Vec<NodeSpec>,
+    /// The first `online_count` users are online.
+    pub users: Vec<UserSpec>,
+    pub online_count: usize,
+    /// By group, then largest first.
+    pub channels: Vec<ChannelSpec>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeSpec {
+    pub name: String,
+    pub role: NodeRole,
+    pub site: usize,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UserSpec {
+    pub id: UserId,
+    pub name: String,
+    pub site: usize,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ChannelSpec {
+    pub id: ChannelId,
+    pub name: String,
+    pub group_index: usize,
+    /// `None` for a cross-site channel.
+    pub site: Option<usize>,
+    /// The mean number of members that talk at once.
+    pub talker_share: f64,
+    pub members: Vec<Member>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub user_index: usize,
+    pub can_speak: bool,
+}
+
+impl Population {
+    /// `scenario` must have passed `Scenario::validate`.
+    pub fn new(scenario: &Scenario) -> Self {
+        let (config, site_count) = (scenario.population, scenario.cluster.sites);
+        let user_sites = [config.online_users, config.enrolled_users - config.online_users]
+            .into_iter()
+            .flat_map(|total| (0..).zip(shares::apportion_by_zipf(total, site_count, config.site_skew, 0)))
+            .flat_map(|(site, user_count)| std::iter::repeat_n(site, user_count));
+        let mut population = Self {
+            site_names: (0..site_count).map(|site| format!("site-{site}")).collect(),
+            nodes: build_nodes(scenario),
+            users: (1..)
+                .zip(user_sites)
+                .map(|(id, site)| UserSpec { id: UserId(id), name: format!("user-{id}"), site })
+                .collect(),
+            online_count: config.online_users,
+            channels: Vec::new(),
+        };
+        for (index, group) in scenario.channel_groups.iter().enumerate() {
+            population.add_group(index, group, &mut create_rng(scenario.seed, "group", index as u64));
+        }
+        population
+    }
+
+    pub fn get_node_endpoint(&self, node_index: usize) -> Endpoint {
+        let kind = match self.nodes[node_index].role {
+            NodeRole::Control => EndpointKind::Control,
+            NodeRole::Relay => EndpointKind::Relay { node_index },
+        };
+        Endpoint { site: self.nodes[node_index].site, kind }
+    }
+
+    fn add_group(&mut self, group_index: usize, group: &ChannelGroup, rng: &mut SeededRng) {
+        let assignments = self.assign_members(group, rng);
+        for (rank, ((site, mut users), talker_share)) in
+            assignments.into_iter().zip(group.compute_talker_shares()).enumerate()
+        {
+            users.shuffle(rng);
+            let speaker_count = group.count_speakers(users.len());
+            let members = (0..)
+                .zip(users)
+                .map(|(index, user_index)| Member { user_index, can_speak: index < speaker_count })
+                .collect();
+            let id = ChannelId(self.channels.len() as u32 + 1);
+            let name = format!("{}-{}", group.name, rank + 1);
+            self.channels.push(ChannelSpec { id, name, group_index, site, talker_share, members });
+        }
+    }
+
+    /// Returns the site and the user indexes of each channel of `group`.
+    fn assign_members(
+        &self,
+        group: &ChannelGroup,
+        rng: &mut SeededRng,
+    ) -> Vec<(Option<usize>, Vec<usize>)> {
+        let mut unassigned = vec![Vec::new(); self.site_names.len()];
+        for (user_index, user) in self.users[..self.online_count].iter().enumerate() {
+            unassigned[user.site].push(user_index);
+        }
+        unassigned.iter_mut().for_each(|users| users.shuffle(rng));
+        let site_sizes: Vec<usize> = unassigned.iter().map(Vec::len).collect();
+        let sizes = group.compute_channel_sizes();
+        let cross_site_count = (sizes.len() as f64 * group.cross_site_percent / 100.0).round();
+        let mut is_cross_site: Vec<bool> =
+            (0..sizes.len()).map(|index| index < cross_site_count as usize).collect();
+        is_cross_site.shuffle(rng);
+
+        let mut assignments = vec![(None, Vec::new()); sizes.len()];
+        for (index, &size) in sizes.iter().enumerate().filter(|(index, _)| !is_cross_site[*index]) {
+            // Choosing the least used site leaves users of every site for cross-site channels.
+            let site = (0..unassigned.len()).rev().max_by_key(|&site| {
+                let free_count = unassigned[site].len();
+                (free_count.min(size), free_count * 1_000_000 / site_sizes[site].max(1))
+            });
+            let candidates = &mut unassigned[site.expect("a scenario has a site")];
+            let users = candidates.split_off(candidates.len().saturating_sub(size));
+            assignments[index] = (site.filter(|_| users.len() == size), users);
+        }
+
+        let mut pool = unassigned.concat();
+        pool.shuffle(rng);
+        for ((_, users), size) in assignments.iter_mut().zip(sizes) {
+            while users.len() < size {
+                let other_site_index = match users[..] {
+                    [first] => pool.iter().rposition(|&user| self.users[user].site != self.users[first].site),
+                    _ => None,
+                };
+                users.push(pool.swap_remove(other_site_index.unwrap_or(pool.len() - 1)));
+            }
+        }
+        assignments
+    }
+}
+
+fn build_nodes(scenario: &Scenario) -> Vec<NodeSpec> {
+    let cluster = scenario.cluster;
+    let control_nodes = (0..cluster.control_nodes).map(|index| NodeSpec {
+        name: format!("control-{index}"),
+        role: NodeRole::Control,
+        site: index % cluster.sites,
+    });
+    let relays = (0..cluster.sites).flat_map(|site| {
+        (0..cluster.relays_per_site).map(move |index| NodeSpec {
+            name: format!("relay-{site}-{index}"),
+            role: NodeRole::Relay,
+            site,
+        })
+    });
+    control_nodes.chain(relays).collect()
+}

@@ -1,0 +1,237 @@
+//! Draws overlapping faults, and whole small scenarios, from a seed.
+
+use rand::RngExt;
+use serde::{Deserialize, Serialize};
+
+use super::{
+    ChannelGroup, ClusterConfig, ControlTarget, DiskMode, Event, EventAction, LinkConfig, LinkKind,
+    LinkOverride, NetworkConfig, PeerClass, PopulationConfig, Scenario, UserEvent,
+};
+use crate::random::{SeededRng, create_rng};
+
+/// The `[random_faults]` table.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct RandomFaults {
+    /// The mean time between the starts of two events.
+    pub mean_gap_s: f64,
+    pub max_for_s: f64,
+    /// The fault-free time before the liveness phase.
+    pub recovery_s: f64,
+    /// Includes the actions that only the simulator supports.
+    pub simulator_actions: bool,
+}
+
+impl Default for RandomFaults {
+    fn default() -> Self {
+        Self { mean_gap_s: 10.0, max_for_s: 8.0, recovery_s: 10.0, simulator_actions: false }
+    }
+}
+
+/// Returns a scenario of at most 14 nodes and 10 users, with dense faults and a liveness phase.
+pub fn generate_small_scenario(seed: u64) -> Scenario {
+    let rng = &mut create_rng(seed, "small scenario", 0);
+    let (fault_phase_s, recovery_s, liveness_s) = (8.0, 8.0, 2.0);
+    let user_count = rng.random_range(6..=10);
+    let build_group = |name: &str, channel_count, active_talkers| ChannelGroup {
+        name: name.to_owned(),
+        channel_count,
+        member_count: user_count,
+        size_skew: 0.0,
+        cross_site_percent: 100.0,
+        talkers_per_channel: 0,
+        active_talkers,
+        activity_skew: 0.0,
+        max_overlap: 2,
+        spurt_median_s: 0.8,
+        spurt_p99_s: 4.0,
+    };
+    let wan = LinkConfig {
+        loss_percent: choose_one(rng, [0.0, 0.1, 2.0]),
+        delay_median_ms: 15.0,
+        delay_p99_ms: 20.0,
+        ..LinkConfig::default()
+    };
+    let wifi = LinkConfig {
+        loss_percent: choose_one(rng, [0.0, 5.0]),
+        loss_burst_ms: choose_one(rng, [0.0, 0.0, 20.0]),
+        delay_median_ms: 2.0,
+        delay_p99_ms: 8.0,
+        late_percent: 1.0,
+        late_extra_ms: [20.0, choose_one(rng, [60.0, 500.0])],
+        duplicate_percent: choose_one(rng, [0.1, 5.0]),
+    };
+    let routing_changes = [
+        EventAction::MoveUsers {
+            group: "team".into(),
+            count: rng.random_range(5..40),
+            over_s: fault_phase_s + 2.0,
+            batch_size: rng.random_range(1..=2),
+        },
+        EventAction::MuteUsers(UserEvent {
+            count: rng.random_range(2..10),
+            over_s: fault_phase_s,
+            for_s: choose_one(rng, [0.0, 0.05, 0.5]),
+        }),
+    ];
+    let mut scenario = Scenario {
+        name: format!("random-{seed}"),
+        seed,
+        duration_s: fault_phase_s + recovery_s + liveness_s,
+        liveness_s,
+        cluster: ClusterConfig {
+            sites: rng.random_range(1..=3),
+            relays_per_site: choose_one(rng, [1, 2, 2, 3]),
+            control_nodes: choose_one(rng, [3, 3, 5]),
+        },
+        population: PopulationConfig {
+            enrolled_users: user_count,
+            online_users: user_count,
+            site_skew: 0.0,
+            clock_drift_ppm: 150.0,
+            clock_drift_extremes: rng.random(),
+            device_delay_ms: super::get_default_device_delay_ms(),
+            mix_tick_ms: choose_one(rng, [2.5, 5.0, 10.0]),
+        },
+        channel_groups: vec![build_group("team", 2, 1.5), build_group("dispatch", 1, 0.5)],
+        network: NetworkConfig { wifi, wan },
+        random_faults: Some(RandomFaults {
+            mean_gap_s: choose_one(rng, [0.3, 0.7, 1.5]),
+            max_for_s: 4.0,
+            recovery_s,
+            simulator_actions: true,
+        }),
+        events: routing_changes.map(|action| Event { at_s: 0.0, repeat_every_s: None, action }).into(),
+    };
+    // Explicit events can be printed, and deleted one by one to minimize a failure.
+    scenario.events = scenario.expand_events();
+    scenario.random_faults = None;
+    scenario
+}
+
+/// Returns the events of `scenario.random_faults`.
+pub(super) fn draw_events(scenario: &Scenario) -> Vec<Event> {
+    let Some(config) = scenario.random_faults else { return Vec::new() };
+    let end_s = scenario.duration_s - scenario.liveness_s - config.recovery_s;
+    let rng = create_rng(scenario.seed, "random faults", 0);
+    let mut generator = FaultGenerator { scenario, config, rng, lost_disk_count: 0 };
+    let (mut events, mut at_s, mut last_end_s) = (Vec::new(), 0.0, 0.0_f64);
+    loop {
+        let gap_s = config.mean_gap_s * generator.rng.sample::<f64, _>(rand_distr::Exp1);
+        at_s = round_to_millis(at_s + gap_s);
+        if at_s >= end_s {
+            return events;
+        }
+        if at_s > last_end_s + config.recovery_s {
+            generator.lost_disk_count = 0;
+        }
+        let length_s = config.max_for_s * generator.rng.random::<f64>().powi(2);
+        let for_s = round_to_millis(length_s.min(end_s - at_s));
+        last_end_s = last_end_s.max(at_s + for_s);
+        events.push(Event { at_s, repeat_every_s: None, action: generator.draw_action(for_s) });
+    }
+}
+
+struct FaultGenerator<'a> {
+    scenario: &'a Scenario,
+    config: RandomFaults,
+    rng: SeededRng,
+    /// Control disks that lost data since the cluster last had `recovery_s` without a fault.
+    lost_disk_count: usize,
+}
+
+impl FaultGenerator<'_> {
+    /// Returns an action that is over after `for_s`.
+    fn draw_action(&mut self, for_s: f64) -> EventAction {
+        use EventAction::*;
+        let (cluster, rng) = (self.scenario.cluster, &mut self.rng);
+        let site = rng.random_range(0..cluster.sites);
+        let optional_site = rng.random::<bool>().then_some(site);
+        let count = if rng.random() { 1 } else { rng.random_range(1..=cluster.control_nodes) };
+        let disk =
+            choose_one(rng, [DiskMode::Intact, DiskMode::Rebooted, DiskMode::Empty, DiskMode::Stale]);
+        let users = UserEvent {
+            count: rng.random_range(1..=2 + self.scenario.population.online_users / 50),
+            over_s: for_s / 2.0,
+            for_s: for_s / 2.0,
+        };
+        match rng.random_range(0..if self.config.simulator_actions { 22 } else { 18 }) {
+            0 => match self.scenario.channel_groups.iter().find(|group| group.channel_count > 1) {
+                Some(group) => MoveUsers {
+                    group: group.name.clone(),
+                    count: users.count,
+                    over_s: for_s,
+                    batch_size: choose_one(rng, [1, 1, 8]),
+                },
+                None => MuteUsers(users),
+            },
+            1 => MuteUsers(users),
+            2 => RestartHeadsets(users),
+            3 => RoamHeadsets(users),
+            4 | 5 => SetNetwork {
+                link: choose_one(rng, [LinkKind::Wifi, LinkKind::Wan]),
+                site: optional_site,
+                for_s,
+                keys: draw_link_override(rng),
+            },
+            6 | 7 => KillRelay { site, for_s: Some(for_s), disk },
+            8 => PauseRelay { site, for_s },
+            9..=11 => self.draw_control_kill(count, for_s, disk),
+            12 => PauseControl { count, for_s },
+            13 | 14 => PartitionSite { site, for_s, one_way: rng.random() },
+            15 => {
+                let classes = [PeerClass::Control, PeerClass::Relays, PeerClass::Headsets];
+                IsolateRelay { site, from: choose_one(rng, classes), for_s }
+            }
+            16 => DrainRelay { site, for_s: Some(for_s) },
+            17 => {
+                let turn_s = for_s / self.scenario.count_nodes(None) as f64;
+                RollingRestart { role: None, over_s: for_s, for_s: turn_s / 2.0 }
+            }
+            18 => {
+                let delay_ms = choose_one(rng, [50.0, 400.0, 2000.0]);
+                SlowDisk { site: optional_site, count, for_s, delay_ms }
+            }
+            19 => FullDisk { site: optional_site, count, for_s },
+            20 => TornWrite { site: optional_site, count, for_s },
+            _ => {
+                let step_s = choose_one(rng, [-86_400.0, -5.0, 5.0, 86_400.0]);
+                StepWallClock { site: optional_site, count, step_s }
+            }
+        }
+    }
+
+    /// Keeps lost disks a minority: no protocol retains a change after each copy of it is erased.
+    fn draw_control_kill(&mut self, count: usize, for_s: f64, mut disk: DiskMode) -> EventAction {
+        if matches!(disk, DiskMode::Empty | DiskMode::Stale) {
+            if 2 * (self.lost_disk_count + count) < self.scenario.cluster.control_nodes {
+                self.lost_disk_count += count;
+            } else {
+                disk = DiskMode::Rebooted;
+            }
+        }
+        let targets = [ControlTarget::Leader, ControlTarget::Follower, ControlTarget::LastStarted];
+        let first = choose_one(&mut self.rng, targets);
+        EventAction::KillControl { count, for_s: Some(for_s), disk, first }
+    }
+}
+
+fn draw_link_override(rng: &mut SeededRng) -> LinkOverride {
+    let delay_median_ms = choose_one(rng, [None, None, Some(30.0), Some(200.0)]);
+    LinkOverride {
+        loss_percent: choose_one(rng, [None, Some(20.0), Some(50.0), Some(100.0)]),
+        loss_burst_ms: choose_one(rng, [None, Some(200.0)]),
+        delay_median_ms,
+        delay_p99_ms: delay_median_ms.map(|median_ms| median_ms * choose_one(rng, [1.0, 4.0])),
+        duplicate_percent: choose_one(rng, [None, Some(30.0)]),
+        ..LinkOverride::default()
+    }
+}
+
+fn choose_one<T: Copy, const N: usize>(rng: &mut SeededRng, values: [T; N]) -> T {
+    values[rng.random_range(0..N)]
+}
+
+fn round_to_millis(seconds: f64) -> f64 {
+    (seconds * 1e3).round() / 1e3
+}

@@ -35,20 +35,20 @@ impl PendingOperation {
     /// Returns the operation in the forms of the API and of the history.
     fn to_operation(self, population: &Population) -> (Operation, OperationRecord) {
         let spec = &population.users[self.get_user_index()];
-        let (user, name) = (spec.id, spec.name.clone());
+        let (user, name) = (spec.id, &spec.name);
         match self {
             Self::Move { member: Member { can_speak, .. }, from, to } => {
                 let (from, to) = (&population.channels[from], &population.channels[to]);
                 (
-                    Operation::Move { user: name, from: from.name.clone(), to: to.name.clone() },
+                    Operation::move_user(name, &from.name, &to.name),
                     OperationRecord::Move { user, from: from.id, to: to.id, can_speak },
                 )
             }
             Self::Mute { .. } => {
-                (Operation::Mute { user: name }, OperationRecord::SetMuted { user, muted: true })
+                (Operation::mute_user(name), OperationRecord::SetMuted { user, muted: true })
             }
             Self::Unmute { .. } => {
-                (Operation::Unmute { user: name }, OperationRecord::SetMuted { user, muted: false })
+                (Operation::unmute_user(name), OperationRecord::SetMuted { user, muted: false })
             }
         }
     }

@@ -41,7 +41,7 @@ pub struct ViewRecord {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FrameStamp {
     pub talker: UserId,
-    pub stream: u64,
+    pub stream: u32,
     pub channel: ChannelId,
     pub grant: Revision,
     pub sequence: u32,
@@ -63,10 +63,16 @@ pub struct SpurtRecord {
     /// 20 ms of the talker's clock, on the harness's clock.
     pub frame_period_us: f64,
     pub frame_count: u32,
+    /// The last frames, which followed the acknowledgement of the talker's move or mute.
+    pub overrun_frame_count: u32,
     pub captures: Vec<CaptureRun>,
 }
 
 impl SpurtRecord {
+    pub fn new(channel: ChannelId, start: HarnessTime, frame_period_us: f64) -> Self {
+        Self { channel, start, frame_period_us, frame_count: 0, overrun_frame_count: 0, captures: Vec::new() }
+    }
+
     #[inline]
     pub fn get_capture_time(&self, frame_index: u32) -> HarnessTime {
         HarnessTime(self.start.0 + (f64::from(frame_index) * self.frame_period_us) as u64)

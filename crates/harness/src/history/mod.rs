@@ -8,7 +8,7 @@ use std::ops::AddAssign;
 use std::sync::Arc;
 use std::time::Duration;
 
-use quayvox_routing::{ChannelId, Revision, UserId};
+use quayvox_routing::{ChannelId, Revision, Snapshot, UserId};
 use serde::{Deserialize, Serialize};
 
 pub use files::{FORMAT_VERSION, HistoryError};
@@ -143,7 +143,7 @@ pub struct RelayRevision {
     /// Differs for each start of the process.
     pub incarnation: u32,
     pub revision: Revision,
-    /// The snapshot's hash, or its first 8 bytes.
+    /// `ChainHash::get_prefix` of the snapshot.
     pub hash: u64,
 }
 
@@ -151,6 +151,17 @@ pub struct RelayRevision {
 pub struct FinalState {
     pub revision: Revision,
     pub users: Vec<UserState>,
+}
+
+impl From<&Snapshot> for FinalState {
+    fn from(snapshot: &Snapshot) -> Self {
+        let users = snapshot.users.values().map(|user| UserState {
+            user: user.id,
+            channels: user.channels.clone(),
+            muted: user.muted,
+        });
+        Self { revision: snapshot.revision, users: users.collect() }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

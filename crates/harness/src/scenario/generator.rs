@@ -95,6 +95,7 @@ pub fn generate_small_scenario(seed: u64) -> Scenario {
         },
         channel_groups: vec![build_group("team", 2, 1.5), build_group("dispatch", 1, 0.5)],
         network: NetworkConfig { wifi, wan },
+        repair: Default::default(),
         random_faults: Some(RandomFaults {
             mean_gap_s: choose_one(rng, [0.3, 0.7, 1.5]),
             max_for_s: 4.0,

@@ -7,6 +7,7 @@ mod overrides;
 mod tests;
 mod validation;
 
+use quayvox_headset::RepairConfig;
 use serde::{Deserialize, Serialize};
 
 pub use event::{
@@ -39,6 +40,9 @@ pub struct Scenario {
     pub channel_groups: Vec<ChannelGroup>,
     #[serde(default)]
     pub network: NetworkConfig,
+    /// The headsets' loss repair switches.
+    #[serde(default)]
+    pub repair: RepairConfig,
     /// Adds events that are drawn from `seed`.
     pub random_faults: Option<RandomFaults>,
     #[serde(default)]

@@ -1,0 +1,142 @@
+//! One simulated wearer around the real engine: a drifting clock, a microphone, mix ticks and a
+//! recorder. An agent is `Send`, and shares nothing with the others.
+
+mod config;
+mod earpiece;
+mod microphone;
+mod recorder;
+
+use quayvox_headset::Headset;
+use quayvox_protocol::time::LocalTime;
+use rand::RngExt;
+
+pub use config::AgentConfig;
+use earpiece::Earpiece;
+use microphone::Microphone;
+pub(crate) use recorder::Recorder;
+
+use crate::director::HeadsetCommand;
+use crate::history::HeadsetRecord;
+use crate::random::{SeededRng, create_rng};
+use crate::time::{DriftingClock, FRAME, HarnessTime, Interval};
+
+pub struct Agent {
+    config: AgentConfig,
+    rng: SeededRng,
+    drift_ppm: f64,
+    clock: DriftingClock,
+    microphone: Microphone,
+    earpiece: Earpiece,
+    recorder: Recorder,
+    /// The time of the engine's latest input.
+    input_at: HarnessTime,
+}
+
+impl Agent {
+    pub fn new(config: AgentConfig) -> Self {
+        let mut rng = create_rng(config.seed, "agent", config.user_index as u64);
+        let fraction: f64 = rng.random_range(-1.0..1.0);
+        let drift_ppm = config.population.clock_drift_ppm
+            * if config.population.clock_drift_extremes { fraction.signum() } else { fraction };
+        Self {
+            config,
+            drift_ppm,
+            clock: DriftingClock::new(drift_ppm, &mut rng),
+            rng,
+            microphone: Microphone::new(drift_ppm),
+            earpiece: Earpiece::new(&config),
+            recorder: Recorder::new(HeadsetRecord {
+                user: config.user,
+                is_decoding: config.is_decoding,
+                audio: config.records_audio.then(Vec::new),
+                ..HeadsetRecord::default()
+            }),
+            input_at: HarnessTime(0),
+        }
+    }
+
+    pub fn get_config(&self) -> &AgentConfig {
+        &self.config
+    }
+
+    /// Returns the engine's clock. `HeadsetCommand::PowerOn` gives it a new origin.
+    #[inline]
+    pub fn get_clock(&self) -> DriftingClock {
+        self.clock
+    }
+
+    #[inline]
+    pub fn get_local_time(&self, now: HarnessTime) -> LocalTime {
+        self.clock.to_local(now)
+    }
+
+    /// Returns a seed for `Headset::new`, which differs at each call.
+    pub fn draw_engine_seed(&mut self) -> u64 {
+        self.rng.random()
+    }
+
+    /// It may change `poll_timeout`.
+    pub fn handle_command(&mut self, now: HarnessTime, command: HeadsetCommand) {
+        let record = &mut self.recorder.record;
+        match command {
+            HeadsetCommand::StartSpurt { channel, start, frame_count } => {
+                self.microphone.queue_spurt(channel, start.max(now - FRAME), frame_count);
+            }
+            HeadsetCommand::CancelSpurt => self.microphone.cancel_spurts(),
+            HeadsetCommand::PowerOff => {
+                record.power_offs.push(Interval::new(now, HarnessTime::NEVER));
+                self.microphone = Microphone::new(self.drift_ppm);
+                self.earpiece.stop_ticks();
+            }
+            HeadsetCommand::PowerOn => {
+                if let Some(interval) = record.power_offs.last_mut() {
+                    interval.end = now;
+                }
+                self.clock = DriftingClock::new(self.drift_ppm, &mut self.rng);
+            }
+            HeadsetCommand::Roam { until } => record.roams.push(Interval::new(now, until)),
+        }
+    }
+
+    /// Returns the time of the next capture or mix tick. The engine's own timer is the executor's.
+    #[inline]
+    pub fn poll_timeout(&self) -> Option<HarnessTime> {
+        let deadline = self.microphone.get_deadline().min(self.earpiece.get_deadline());
+        (deadline < HarnessTime::NEVER).then_some(deadline)
+    }
+
+    /// Runs the captures and mix ticks that are due. Call it before giving the engine an input that
+    /// is later than `poll_timeout`: a tick that follows such an input is recorded at that input's
+    /// time. Afterwards, drain the engine's datagrams and messages.
+    pub fn handle_timeout(&mut self, now: HarnessTime, headset: &mut Headset) {
+        while let Some(deadline) = self.poll_timeout().filter(|&deadline| deadline <= now) {
+            let record = &mut self.recorder.record;
+            record.timers.record_timer(deadline, now);
+            if deadline == self.microphone.get_deadline() {
+                self.microphone.capture_frame(self.clock, headset, record);
+            } else {
+                self.earpiece.render_block(headset, record);
+            }
+            self.record_events(deadline, headset);
+        }
+    }
+
+    /// Records the engine's events, and reschedules the mix tick. Call it after each datagram,
+    /// message or timeout that the engine handled at `now`. It may change `poll_timeout`.
+    #[inline]
+    pub fn observe_engine(&mut self, now: HarnessTime, headset: &mut Headset) {
+        self.input_at = self.input_at.max(now);
+        self.record_events(now, headset);
+    }
+
+    pub fn into_record(self) -> HeadsetRecord {
+        self.recorder.record
+    }
+
+    fn record_events(&mut self, time: HarnessTime, headset: &mut Headset) {
+        while let Some(event) = headset.poll_event() {
+            self.recorder.record_event(time, self.input_at - time, self.clock, event);
+        }
+        self.earpiece.schedule_tick(time, self.clock, headset.get_next_render_time());
+    }
+}

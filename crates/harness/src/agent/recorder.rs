@@ -1,0 +1,94 @@
+//! Run-length encodes the engine's events into a `HeadsetRecord`.
+
+use std::time::Duration;
+
+use quayvox_headset::{Cue, Event};
+use quayvox_protocol::datagram::Stamp;
+use quayvox_routing::{Revision, UserId};
+use rustc_hash::FxHashMap;
+
+use crate::history::{CaptureRun, FrameStamp, HeadsetRecord, PlayRun, ViewRecord};
+use crate::time::{DriftingClock, FRAME, HarnessTime};
+
+pub(crate) struct Recorder {
+    pub record: HeadsetRecord,
+    /// The index of each talker's latest `PlayRun`, and the time of its last frame.
+    latest_plays: FxHashMap<UserId, (usize, HarnessTime)>,
+    is_link_alarm_active: bool,
+}
+
+impl From<Stamp> for FrameStamp {
+    fn from(Stamp { route, stream, sequence, .. }: Stamp) -> Self {
+        let grant = Revision { lineage: route.lineage, version: route.grant };
+        Self { talker: route.talker, stream: stream.0, channel: route.channel, grant, sequence }
+    }
+}
+
+impl Recorder {
+    pub fn new(record: HeadsetRecord) -> Self {
+        Self { record, latest_plays: FxHashMap::default(), is_link_alarm_active: false }
+    }
+
+    /// `lateness` is added to the engine's own play times.
+    pub fn record_event(&mut self, now: HarnessTime, lateness: Duration, clock: DriftingClock, event: Event) {
+        match event {
+            Event::FramePlayed { stamp, played_at } => {
+                self.record_play(stamp.into(), clock.to_harness(played_at) + lateness);
+            }
+            Event::FrameCaptured { stamp, captured_at } => {
+                self.record_capture(stamp.into(), clock.to_harness(captured_at));
+            }
+            Event::ViewApplied(view) => self.record.views.push(ViewRecord {
+                applied_at: now,
+                incarnation: self.record.power_offs.len() as u32,
+                revision: view.revision,
+                channels: view.channels.iter().map(|channel| channel.id).collect(),
+                muted: view.user.muted,
+            }),
+            Event::PrimaryChanged { previous: Some(_), .. } => self.record.failovers.push(now),
+            Event::Cue(Cue::LinkLost) if !self.is_link_alarm_active => {
+                self.is_link_alarm_active = true;
+                self.record.link_alarms.push(now);
+            }
+            Event::Cue(Cue::LinkRestored) => self.is_link_alarm_active = false,
+            _ => {}
+        }
+    }
+
+    pub fn record_play(&mut self, stamp: FrameStamp, played_at: HarnessTime) {
+        let view_index = (self.record.views.len() as u32).checked_sub(1);
+        if let Some((run_index, previous_time)) = self.latest_plays.get_mut(&stamp.talker) {
+            let run = &mut self.record.plays[*run_index];
+            if let Ok(deviation_us) = i8::try_from(played_at.0 as i64 - (*previous_time + FRAME).0 as i64)
+                && run.view_index == view_index
+                && continues_run(run.first_stamp, run.count_frames(), stamp)
+            {
+                *previous_time = played_at;
+                return run.deviations_us.push(deviation_us);
+            }
+            run.deviations_us.shrink_to_fit();
+        }
+        self.latest_plays.insert(stamp.talker, (self.record.plays.len(), played_at));
+        self.record.plays.push(PlayRun { first_stamp: stamp, view_index, start: played_at, deviations_us: Vec::new() });
+    }
+
+    /// `captured_at` only selects the frame of the current spurt; the schedule gives its time.
+    pub fn record_capture(&mut self, stamp: FrameStamp, captured_at: HarnessTime) {
+        let Some(spurt) = self.record.spurts.last_mut() else { return };
+        let frame_index = (captured_at.micros_since(spurt.start) as f64 / spurt.frame_period_us).round() as u32;
+        match spurt.captures.last_mut() {
+            Some(run)
+                if run.first_frame_index + run.frame_count == frame_index
+                    && continues_run(run.first_stamp, run.frame_count, stamp) =>
+            {
+                run.frame_count += 1;
+            }
+            _ => spurt.captures.push(CaptureRun { first_frame_index: frame_index, first_stamp: stamp, frame_count: 1 }),
+        }
+    }
+}
+
+/// A run never spans the wrap of the sequence number.
+fn continues_run(first_stamp: FrameStamp, frame_count: u32, stamp: FrameStamp) -> bool {
+    stamp.sequence != 0 && first_stamp.advance_sequence(frame_count) == stamp
+}

@@ -1,0 +1,85 @@
+//! The decoded output agrees with the record of played frames, in talker and in delay.
+
+use std::ops::AddAssign;
+use std::time::Duration;
+
+use super::playout::PlayedFrame;
+use crate::analysis::index::{HistoryIndex, IndexedHeadset};
+use crate::analysis::route::Route;
+use crate::analysis::statistics::{Distribution, Violations};
+use crate::history::ToneWindow;
+use crate::report::ViolationKind;
+use crate::tone::{CYCLE_FRAME_COUNT, CYCLE_US, get_carrier_index, get_cycle_index};
+
+/// Concealment can be audible, and a decoder can need to converge, for this long after a frame.
+const SETTLING_TIME: Duration = Duration::from_millis(200);
+const SETTLING_FRAME_COUNT: usize = 10;
+/// Less than the codec's lookahead, so that a record that omits it fails.
+const MAX_DELAY_ERROR_US: u64 = 5000;
+
+#[derive(Default)]
+pub struct ToneTotals {
+    pub checked_count: u64,
+    pub mismatched_count: u64,
+    pub delay_errors: Distribution,
+}
+
+impl AddAssign for ToneTotals {
+    fn add_assign(&mut self, other: Self) {
+        self.checked_count += other.checked_count;
+        self.mismatched_count += other.mismatched_count;
+        self.delay_errors += other.delay_errors;
+    }
+}
+
+pub fn check_tones(
+    index: &HistoryIndex,
+    listener: &IndexedHeadset,
+    routes: &[Route],
+    totals: &mut ToneTotals,
+    violations: &mut Violations,
+) {
+    for window in &listener.record.tone_windows {
+        let audible: Vec<_> = routes
+            .iter()
+            .map(|route| (get_carrier_index(route.talker.spec.id), route, find_frames(route, window)))
+            .filter(|(_, _, frames)| !frames.is_empty())
+            .collect();
+        let count_talkers = |carrier| audible.iter().filter(|(other, ..)| *other == carrier).count();
+        for tone in window.tones.iter().filter(|tone| count_talkers(tone.carrier_index) == 0) {
+            violations.record_violation(ViolationKind::UnrecordedAudio, || {
+                let (user, time) = (listener.spec.id, index.format_time(window.start));
+                format!("user {user} output carrier {} at {time}, and played no frame of it", tone.carrier_index)
+            });
+        }
+        for &(carrier, route, frames) in audible.iter().filter(|(carrier, ..)| count_talkers(*carrier) == 1) {
+            let Some(expected_us) = predict_phase(route, frames, window) else { continue };
+            let tone = window.tones.iter().find(|tone| tone.carrier_index == carrier);
+            let distance_us = tone.map(|tone| expected_us.abs_diff(tone.phase_us.into()));
+            let error_us = distance_us.map(|distance_us| distance_us.min(CYCLE_US.abs_diff(distance_us)));
+            totals.checked_count += 1;
+            totals.mismatched_count += u64::from(error_us.is_none_or(|error_us| error_us > MAX_DELAY_ERROR_US));
+            error_us.into_iter().for_each(|error_us| totals.delay_errors.record_micros(error_us));
+        }
+    }
+}
+
+/// Returns the frames that were played from `SETTLING_TIME` before the window until its end.
+fn find_frames<'a>(route: &'a Route, window: &ToneWindow) -> &'a [PlayedFrame] {
+    let first = route.played.partition_point(|frame| frame.played_at < window.start - SETTLING_TIME);
+    let frames = &route.played[first..];
+    &frames[..frames.partition_point(|frame| frame.played_at.0 < window.start.0 + CYCLE_US)]
+}
+
+/// Returns the phase that the record implies, if one spurt played without a gap throughout `frames`.
+fn predict_phase(route: &Route, frames: &[PlayedFrame], window: &ToneWindow) -> Option<u64> {
+    let (first, last) = (frames.first()?.key, frames.last()?.key);
+    let spurt = route.talker.get_spurt(first.spurt_index);
+    let is_continuous = frames.len() >= SETTLING_FRAME_COUNT + CYCLE_FRAME_COUNT
+        && first.spurt_index == last.spurt_index
+        && (last.frame_index - first.frame_index) as usize + 1 == frames.len()
+        && last.frame_index + 1 < spurt.frame_count;
+    let middle = is_continuous.then(|| frames[SETTLING_FRAME_COUNT + CYCLE_FRAME_COUNT / 2])?;
+    let middle_phase_us = get_cycle_index(spurt, middle.key.frame_index) as u64 * crate::time::FRAME_US;
+    Some((middle_phase_us + CYCLE_US - middle.played_at.micros_since(window.start) % CYCLE_US) % CYCLE_US)
+}

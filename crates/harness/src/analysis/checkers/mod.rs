@@ -1,0 +1,8 @@
+//! One checker per promise. Each reads only the history.
+
+pub mod audio;
+pub mod durability;
+pub mod liveness;
+pub mod playout;
+pub mod routing;
+pub mod versions;

@@ -1,0 +1,174 @@
+//! Turns the totals into the report's figures, and decides whether the run is valid.
+
+use super::changes::{measure_next_acknowledgement, summarize_changes};
+use super::index::HistoryIndex;
+use super::statistics::{Distribution, PairCounts, compute_ratio};
+use super::totals::{Totals, get_timeline_step_s};
+use crate::history::{EventRecord, FaultTarget, HeadsetRecord, History};
+use crate::report::{AudioCheck, EventReport, GroupReport, HarnessReport, OnTimePercent, Report, TimelineEntry};
+use crate::time::{FRAME, FRAME_US, HarnessTime};
+
+const TALKER_TIME_TOLERANCE: f64 = 0.05;
+const MAX_LATE_TIMER_PERCENT: f64 = 1.0;
+const MAX_MISMATCHED_TONE_PERCENT: u64 = 5;
+/// Listeners with fewer pairs are left out of `listener_p1`.
+const MIN_LISTENER_PAIR_COUNT: u64 = 1000;
+
+pub(super) fn build_report(index: &HistoryIndex, totals: Totals) -> Report {
+    let history = index.history;
+    let (scenario, resources) = (&history.scenario, history.resources);
+    let pair_count = totals.by_relation.iter().map(|counts| counts.total).sum();
+    let groups = build_groups(index, &totals);
+    let count_in_measured_time = |select: fn(&HeadsetRecord) -> &Vec<HarnessTime>| {
+        history.headsets.iter().flat_map(select).filter(|&&time| history.measured.contains(time)).count()
+    };
+    let mut report = Report {
+        scenario: scenario.name.clone(),
+        seed: scenario.seed,
+        duration_s: scenario.duration_s,
+        valid: false,
+        invalid_reasons: Vec::new(),
+        requested_talkers: groups.iter().map(|group| group.requested_talkers).sum(),
+        achieved_talkers: groups.iter().map(|group| group.achieved_talkers).sum(),
+        pair_count,
+        unreachable_pair_count: totals.unreachable_count,
+        on_time_percent: compute_on_time_percent(history, &totals),
+        delay_ms: totals.delays.each_ref().map(Distribution::compute_quantiles).into(),
+        gap_ms: totals.gaps.compute_quantiles(),
+        violations: totals.violations.get_counts(),
+        violation_examples: totals.violations.get_examples(),
+        changes: summarize_changes(index),
+        datagrams_per_pair: compute_ratio(resources.wifi.datagram_count, pair_count),
+        bytes_per_pair: compute_ratio(resources.wifi.byte_count, pair_count),
+        failover_count: count_in_measured_time(|headset| &headset.failovers),
+        link_alarm_count: count_in_measured_time(|headset| &headset.link_alarms),
+        roam_recovery_ms: totals.roam_recoveries.compute_quantiles(),
+        relay_cpu_us_per_pair: resources.relay_cpu_us.and_then(|cpu_us| compute_ratio(cpu_us, pair_count)),
+        relay_peak_rss_mb: resources.relay_peak_rss_bytes.map(|byte_count| byte_count as f64 / 1e6),
+        audio_check: AudioCheck {
+            decoding_headset_count: history.headsets.iter().filter(|headset| headset.is_decoding).count(),
+            checked_tone_count: totals.tones.checked_count,
+            mismatched_tone_count: totals.tones.mismatched_count,
+            delay_error_ms: totals.tones.delay_errors.compute_quantiles(),
+        },
+        harness: build_harness_report(history),
+        groups,
+        extra: history.extra.clone(),
+        events: history.events.iter().zip(&totals.gaps_by_event).map(|(event, gaps)| build_event(history, event, gaps)).collect(),
+        timeline: build_timeline(history, &totals),
+        delay_histogram: totals.delays.each_ref().map(Distribution::count_by_millisecond).into(),
+        missed_pairs: totals.misses,
+    };
+    report.invalid_reasons = find_invalid_reasons(index, &report);
+    report.valid = report.invalid_reasons.is_empty();
+    report
+}
+
+fn find_invalid_reasons(index: &HistoryIndex, report: &Report) -> Vec<String> {
+    let mut reasons = index.history.errors.clone();
+    let (record_count, online_count) = (index.headsets.len(), index.history.population.online_count);
+    if record_count != online_count {
+        reasons.push(format!("the history has records of {record_count} of {online_count} online users"));
+    }
+    for GroupReport { name, requested_talkers, achieved_talkers, .. } in &report.groups {
+        if (achieved_talkers - requested_talkers).abs() > TALKER_TIME_TOLERANCE * requested_talkers {
+            reasons.push(format!("group {name:?} had {achieved_talkers:.2} active talkers of {requested_talkers} requested"));
+        }
+    }
+    if let Some(percent) = report.harness.late_timer_percent.filter(|&percent| percent > MAX_LATE_TIMER_PERCENT) {
+        reasons.push(format!("{percent:.1}% of the harness's timers were late; use more cores or fewer online_users"));
+    }
+    let AudioCheck { checked_tone_count, mismatched_tone_count, .. } = report.audio_check;
+    if mismatched_tone_count > (MAX_MISMATCHED_TONE_PERCENT * checked_tone_count).div_ceil(100) {
+        reasons.push(format!("{mismatched_tone_count} of {checked_tone_count} decoded tones disagree with the record"));
+    }
+    reasons
+}
+
+fn compute_on_time_percent(history: &History, totals: &Totals) -> OnTimePercent {
+    let mut all = PairCounts::default();
+    let mut by_site = vec![PairCounts::default(); history.population.site_names.len()];
+    let mut listener_percents = Vec::new();
+    for &(site, counts) in &totals.by_listener {
+        all += counts;
+        by_site[site] += counts;
+        listener_percents.extend(counts.compute_percent().filter(|_| counts.total >= MIN_LISTENER_PAIR_COUNT));
+    }
+    listener_percents.sort_by(f64::total_cmp);
+    let find_worst = |counts: &[PairCounts]| counts.iter().filter_map(PairCounts::compute_percent).reduce(f64::min);
+    let [on_site, cross_site] = totals.by_relation.each_ref().map(PairCounts::compute_percent);
+    OnTimePercent {
+        all: all.compute_percent(),
+        on_site,
+        cross_site,
+        worst_group: find_worst(&totals.by_group),
+        worst_site: find_worst(&by_site),
+        listener_p1: listener_percents.get(listener_percents.len().saturating_sub(1) / 100).copied(),
+        first_frame: totals.first_frames.compute_percent(),
+        last_frame: totals.last_frames.compute_percent(),
+    }
+}
+
+fn build_groups(index: &HistoryIndex, totals: &Totals) -> Vec<GroupReport> {
+    let (scenario, measured) = (&index.history.scenario, index.history.measured);
+    let mut frame_counts = vec![0; scenario.channel_groups.len()];
+    for channel in index.channels.values() {
+        for (talker, spurt_index, _) in &channel.spurts {
+            let spurt = index.headsets[talker].get_spurt(*spurt_index);
+            let frames = spurt.find_frames(measured);
+            let scheduled_count = spurt.frame_count - spurt.overrun_frame_count;
+            frame_counts[channel.group_index] += (frames.start..frames.end.min(scheduled_count)).len();
+        }
+    }
+    let groups = scenario.channel_groups.iter().zip(&totals.by_group).zip(frame_counts);
+    groups
+        .map(|((group, counts), frame_count)| GroupReport {
+            name: group.name.clone(),
+            requested_talkers: group.active_talkers,
+            achieved_talkers: frame_count as f64 * FRAME.as_secs_f64() / scenario.duration_s,
+            pair_count: counts.total,
+            on_time_percent: counts.compute_percent(),
+        })
+        .collect()
+}
+
+fn build_harness_report(history: &History) -> HarnessReport {
+    let mut timers = history.timers;
+    history.headsets.iter().for_each(|headset| timers += headset.timers);
+    HarnessReport {
+        late_timer_percent: compute_ratio(100 * timers.late_count, timers.timer_count),
+        max_timer_lateness_ms: timers.max_lateness_us as f64 / 1e3,
+        clock_error_ms: history.clock_error_us as f64 / 1e3,
+    }
+}
+
+fn build_event(history: &History, event: &EventRecord, gaps: &Distribution<FRAME_US>) -> EventReport {
+    let nodes = event.faults.iter().filter_map(|fault| match fault.target {
+        FaultTarget::Node { node_index } => Some(history.population.nodes[node_index].name.clone()),
+        FaultTarget::Partition { .. } | FaultTarget::Links => None,
+    });
+    let start = event.faults.first().map(|fault| fault.interval.start);
+    let end = event.faults.last().map(|fault| fault.interval.end);
+    let [ack_after_start_ms, ack_after_end_ms] = [start, end].map(|time| measure_next_acknowledgement(history, start?, time?));
+    EventReport {
+        at_s: event.at_s,
+        action: event.action.clone(),
+        nodes: nodes.collect(),
+        skipped_count: event.skipped_count,
+        gap_ms: gaps.compute_quantiles(),
+        ack_after_start_ms,
+        ack_after_end_ms,
+    }
+}
+
+fn build_timeline(history: &History, totals: &Totals) -> Vec<TimelineEntry> {
+    let steps = (0..).zip(totals.by_time.iter().zip(&totals.delays_by_time));
+    steps
+        .map(|(step_index, (counts, delays))| TimelineEntry {
+            at_s: step_index * get_timeline_step_s(history),
+            pair_count: counts.total,
+            on_time_percent: counts.compute_percent(),
+            delay_p50_ms: delays.compute_quantiles().map(|quantiles| quantiles.p50),
+        })
+        .collect()
+}

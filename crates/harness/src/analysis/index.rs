@@ -1,0 +1,178 @@
+//! Lookup tables over a history, shared by the analysis threads.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use quayvox_routing::{ChannelId, UserId};
+use rustc_hash::FxHashMap;
+
+use super::model::RoutingModel;
+use crate::history::{CaptureRun, FaultTarget, FrameStamp, HeadsetRecord, History, PlayRun, SpurtRecord};
+use crate::population::UserSpec;
+use crate::scenario::NodeRole;
+use crate::time::{HarnessTime, Interval};
+
+/// An event's gaps are measured until this long after its end.
+pub(super) const FAULT_WINDOW_EXTENSION: Duration = Duration::from_secs(2);
+
+/// Identifies a frame among its talker's, and orders them by capture.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct FrameKey {
+    pub spurt_index: u32,
+    pub frame_index: u32,
+}
+
+pub(super) struct IndexedHeadset<'a> {
+    pub spec: &'a UserSpec,
+    pub record: &'a HeadsetRecord,
+    /// (spurt index, run), in (stream, sequence) order.
+    captures: Vec<(u32, CaptureRun)>,
+    /// Whether any listener played the frame, by spurt and frame index.
+    played_flags: Vec<Vec<AtomicBool>>,
+}
+
+impl<'a> IndexedHeadset<'a> {
+    fn new(spec: &'a UserSpec, record: &'a HeadsetRecord) -> Self {
+        let mut captures: Vec<_> = (0..)
+            .zip(&record.spurts)
+            .flat_map(|(spurt_index, spurt)| spurt.captures.iter().map(move |run| (spurt_index, *run)))
+            .collect();
+        captures.sort_by_key(|(_, run)| get_sort_key(run.first_stamp));
+        let create_flags = |spurt: &SpurtRecord| (0..spurt.frame_count).map(|_| AtomicBool::new(false)).collect();
+        Self { spec, record, captures, played_flags: record.spurts.iter().map(create_flags).collect() }
+    }
+
+    #[inline]
+    pub fn get_spurt(&self, spurt_index: u32) -> &'a SpurtRecord {
+        &self.record.spurts[spurt_index as usize]
+    }
+
+    #[inline]
+    pub fn get_capture_time(&self, key: FrameKey) -> HarnessTime {
+        self.get_spurt(key.spurt_index).get_capture_time(key.frame_index)
+    }
+
+    /// Returns the key of each frame of `run`; `None` if this talker captured no frame with its stamp.
+    pub fn resolve_run(&self, run: &PlayRun) -> impl Iterator<Item = Option<FrameKey>> {
+        let (mut spurt_index, mut frame_indexes) = (0, 0..0);
+        (0..run.count_frames()).map(move |offset| {
+            if std::ops::Range::is_empty(&frame_indexes) {
+                (spurt_index, frame_indexes) = self.find_capture(run.first_stamp.advance_sequence(offset))?;
+            }
+            Some(FrameKey { spurt_index, frame_index: frame_indexes.next()? })
+        })
+    }
+
+    /// Returns the spurt of `stamp`, and the frame indexes from it to the end of its capture run.
+    fn find_capture(&self, stamp: FrameStamp) -> Option<(u32, std::ops::Range<u32>)> {
+        let end = self.captures.partition_point(|(_, run)| get_sort_key(run.first_stamp) <= get_sort_key(stamp));
+        let &(spurt_index, run) = self.captures[..end].last()?;
+        let offset = stamp.sequence.wrapping_sub(run.first_stamp.sequence);
+        (offset < run.frame_count && run.first_stamp.advance_sequence(offset) == stamp)
+            .then(|| (spurt_index, run.first_frame_index + offset..run.first_frame_index + run.frame_count))
+    }
+
+    pub fn is_played_by_anyone(&self, key: FrameKey) -> bool {
+        self.get_played_flag(key).is_some_and(|flag| flag.load(Ordering::Relaxed))
+    }
+
+    fn get_played_flag(&self, key: FrameKey) -> Option<&AtomicBool> {
+        self.played_flags[key.spurt_index as usize].get(key.frame_index as usize)
+    }
+}
+
+fn get_sort_key(stamp: FrameStamp) -> (u32, u32) {
+    (stamp.stream, stamp.sequence)
+}
+
+pub(super) struct IndexedChannel {
+    pub group_index: usize,
+    /// (talker, spurt index, capture times) of each spurt.
+    pub spurts: Vec<(UserId, u32, Interval)>,
+}
+
+pub(super) struct RelayFault {
+    pub event_index: usize,
+    pub site: usize,
+    /// It includes `FAULT_WINDOW_EXTENSION`.
+    pub window: Interval,
+}
+
+pub(super) struct Partition {
+    pub site: usize,
+    pub one_way: bool,
+    pub interval: Interval,
+}
+
+pub(super) struct HistoryIndex<'a> {
+    pub history: &'a History,
+    pub model: RoutingModel,
+    pub headsets: FxHashMap<UserId, IndexedHeadset<'a>>,
+    pub channels: FxHashMap<ChannelId, IndexedChannel>,
+    /// In event order.
+    pub relay_faults: Vec<RelayFault>,
+    pub partitions: Vec<Partition>,
+}
+
+impl<'a> HistoryIndex<'a> {
+    pub fn new(history: &'a History) -> Self {
+        let population = &history.population;
+        let records: FxHashMap<_, _> = history.headsets.iter().map(|record| (record.user, record)).collect();
+        let headsets = population.users.iter().filter_map(|spec| Some((spec.id, IndexedHeadset::new(spec, records.get(&spec.id)?))));
+        let channels = population.channels.iter().map(|spec| (spec.id, IndexedChannel { group_index: spec.group_index, spurts: Vec::new() }));
+        let mut index = Self {
+            history,
+            model: RoutingModel::new(history),
+            headsets: headsets.collect(),
+            channels: channels.collect(),
+            relay_faults: Vec::new(),
+            partitions: Vec::new(),
+        };
+        index.add_spurts();
+        index.add_faults();
+        index
+    }
+
+    /// Records, for `IndexedHeadset::is_played_by_anyone`, each frame that `listener` played.
+    pub fn mark_played_frames(&self, listener: &IndexedHeadset) {
+        for run in &listener.record.plays {
+            let Some(talker) = self.headsets.get(&run.first_stamp.talker) else { continue };
+            let flags = talker.resolve_run(run).filter_map(|key| talker.get_played_flag(key?));
+            flags.filter(|flag| !flag.load(Ordering::Relaxed)).for_each(|flag| flag.store(true, Ordering::Relaxed));
+        }
+    }
+
+    /// Formats `time` as seconds of measured time.
+    pub fn format_time(&self, time: HarnessTime) -> String {
+        format!("{:.4} s", (time.0 as f64 - self.history.measured.start.0 as f64) / 1e6)
+    }
+
+    fn add_spurts(&mut self) {
+        for (&talker, headset) in &self.headsets {
+            for (spurt_index, spurt) in (0..).zip(&headset.record.spurts) {
+                let interval = Interval::new(spurt.start, spurt.get_capture_time(spurt.frame_count));
+                if let Some(channel) = self.channels.get_mut(&spurt.channel) {
+                    channel.spurts.push((talker, spurt_index, interval));
+                }
+            }
+        }
+    }
+
+    fn add_faults(&mut self) {
+        let nodes = &self.history.population.nodes;
+        for (event_index, event) in self.history.events.iter().enumerate() {
+            for fault in &event.faults {
+                match fault.target {
+                    FaultTarget::Node { node_index } if nodes[node_index].role == NodeRole::Relay => {
+                        let window = fault.interval.extend_end(FAULT_WINDOW_EXTENSION);
+                        self.relay_faults.push(RelayFault { event_index, site: nodes[node_index].site, window });
+                    }
+                    FaultTarget::Partition { site, one_way } => {
+                        self.partitions.push(Partition { site, one_way, interval: fault.interval });
+                    }
+                    FaultTarget::Node { .. } | FaultTarget::Links => {}
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,196 @@
+//! Counts pairs, delays and gaps, listener by listener.
+
+use std::collections::BTreeMap;
+use std::ops::AddAssign;
+use std::time::Duration;
+
+use super::checkers::audio::{ToneTotals, check_tones};
+use super::checkers::liveness::check_route_liveness;
+use super::index::{FrameKey, HistoryIndex, IndexedHeadset};
+use super::route::{PairRange, Route, build_routes};
+use super::statistics::{Distribution, PairCounts, Violations};
+use crate::history::History;
+use crate::report::MissCause;
+use crate::time::{FRAME, FRAME_US, HarnessTime, Interval};
+
+/// A roam's recovery is measured on routes whose speech continues this long after it.
+const ROAM_SPEECH: Duration = Duration::from_millis(500);
+
+pub(super) fn get_timeline_step_s(history: &History) -> u64 {
+    if history.scenario.duration_s > 3600.0 { 60 } else { 1 }
+}
+
+#[derive(Default)]
+pub(super) struct Totals {
+    /// On site, then between sites, like `delays`.
+    pub by_relation: [PairCounts; 2],
+    pub delays: [Distribution; 2],
+    pub by_group: Vec<PairCounts>,
+    /// (site, counts) of each listener.
+    pub by_listener: Vec<(usize, PairCounts)>,
+    pub by_time: Vec<PairCounts>,
+    pub delays_by_time: Vec<Distribution<100>>,
+    pub first_frames: PairCounts,
+    pub last_frames: PairCounts,
+    pub unreachable_count: u64,
+    pub misses: BTreeMap<MissCause, u64>,
+    pub gaps: Distribution<FRAME_US>,
+    pub gaps_by_event: Vec<Distribution<FRAME_US>>,
+    pub roam_recoveries: Distribution,
+    pub tones: ToneTotals,
+    pub violations: Violations,
+}
+
+/// The runs of one route's pairs that were not on time.
+#[derive(Default)]
+struct Gaps {
+    /// (capture times, pair count) of each gap.
+    runs: Vec<(Interval, u64)>,
+    is_open: bool,
+}
+
+impl Gaps {
+    fn add_miss(&mut self, captured_at: HarnessTime) {
+        match self.runs.last_mut().filter(|_| self.is_open) {
+            Some((interval, pair_count)) => (interval.end, *pair_count) = (captured_at + FRAME, *pair_count + 1),
+            None => self.runs.push((Interval::new(captured_at, captured_at + FRAME), 1)),
+        }
+        self.is_open = true;
+    }
+
+    fn find_longest_us(&self, window: Interval) -> u64 {
+        let overlapping = self.runs.iter().filter(|(interval, _)| interval.overlaps(window));
+        overlapping.map(|(_, pair_count)| pair_count * FRAME_US).max().unwrap_or(0)
+    }
+}
+
+impl Totals {
+    pub fn new(history: &History) -> Self {
+        let duration_us = history.measured.end.micros_since(history.measured.start);
+        let step_count = duration_us.div_ceil(get_timeline_step_s(history) * 1_000_000) as usize;
+        Self {
+            by_group: vec![PairCounts::default(); history.scenario.channel_groups.len()],
+            by_time: vec![PairCounts::default(); step_count],
+            delays_by_time: vec![Distribution::default(); step_count],
+            gaps_by_event: vec![Distribution::default(); history.events.len()],
+            ..Self::default()
+        }
+    }
+
+    pub fn add_listener<'a>(&mut self, index: &'a HistoryIndex<'a>, listener: &'a IndexedHeadset<'a>) {
+        let routes = build_routes(index, listener, &mut self.violations);
+        let mut listener_counts = PairCounts::default();
+        for route in &routes {
+            let outages: Vec<_> = route.iter_roams().chain(route.iter_partitions(index)).collect();
+            let mut gaps = Gaps::default();
+            for range in &route.pairs {
+                let counts = self.add_pairs(index, route, range, &outages, &mut gaps);
+                listener_counts += counts;
+                self.by_group[range.group_index] += counts;
+                self.by_relation[usize::from(route.is_cross_site())] += counts;
+            }
+            self.add_gaps(index, route, &gaps);
+            self.add_roam_recoveries(route);
+            check_route_liveness(index, route, &mut self.violations);
+        }
+        self.by_listener.push((listener.spec.site, listener_counts));
+        check_tones(index, listener, &routes, &mut self.tones, &mut self.violations);
+    }
+
+    fn add_pairs(&mut self, index: &HistoryIndex, route: &Route, range: &PairRange, outages: &[Interval], gaps: &mut Gaps) -> PairCounts {
+        let (history, spurt) = (index.history, route.talker.get_spurt(range.spurt_index));
+        let device_delay_us = (history.scenario.population.device_delay_ms * 1e3) as u64;
+        let deadline_us = route.get_deadline().as_micros() as u64;
+        let step_us = get_timeline_step_s(history) * 1_000_000;
+        let build_key = |frame_index| FrameKey { spurt_index: range.spurt_index, frame_index };
+        let first_played = route.played.partition_point(|frame| frame.key < build_key(range.frame_indexes.start));
+        let mut played = route.played[first_played..].iter().peekable();
+        let mut counts = PairCounts::default();
+        for key in range.frame_indexes.clone().map(build_key) {
+            let captured_at = spurt.get_capture_time(key.frame_index);
+            let frame = played.next_if(|frame| frame.key == key);
+            if outages.iter().any(|outage| outage.contains(captured_at + FRAME)) {
+                self.unreachable_count += 1;
+                continue;
+            }
+            let step_index = ((captured_at.micros_since(history.measured.start) / step_us) as usize).min(self.by_time.len() - 1);
+            let delay_us = frame.map(|frame| frame.played_at.micros_since(captured_at) + device_delay_us);
+            if let Some(delay_us) = delay_us {
+                self.delays[usize::from(route.is_cross_site())].record_micros(delay_us);
+                self.delays_by_time[step_index].record_micros(delay_us);
+            }
+            let is_on_time = delay_us.is_some_and(|delay_us| delay_us <= deadline_us);
+            let pair = PairCounts { total: 1, on_time: is_on_time.into() };
+            counts += pair;
+            self.by_time[step_index] += pair;
+            if key.frame_index == 0 {
+                self.first_frames += pair;
+            }
+            if key.frame_index + 1 == spurt.frame_count {
+                self.last_frames += pair;
+            }
+            if is_on_time {
+                gaps.is_open = false;
+            } else {
+                gaps.add_miss(captured_at);
+                let cause = frame.map_or_else(|| route.classify_loss(index, range, key), |_| MissCause::PlayedLate);
+                *self.misses.entry(cause).or_default() += 1;
+            }
+        }
+        counts
+    }
+
+    fn add_gaps(&mut self, index: &HistoryIndex, route: &Route, gaps: &Gaps) {
+        gaps.runs.iter().for_each(|(_, pair_count)| self.gaps.record_micros(pair_count * FRAME_US));
+        for faults in index.relay_faults.chunk_by(|left, right| left.event_index == right.event_index) {
+            let affecting = faults.iter().filter(|fault| route.is_affected_by(fault));
+            // A frame that was captured up to one deadline before the fault is still in transit.
+            let windows = affecting.map(|fault| Interval::new(fault.window.start - (route.get_deadline() - FRAME), fault.window.end));
+            let active_windows = windows.filter(|&window| route.count_pairs(window) > 0);
+            if let Some(longest_us) = active_windows.map(|window| gaps.find_longest_us(window)).max() {
+                self.gaps_by_event[faults[0].event_index].record_micros(longest_us);
+            }
+        }
+    }
+
+    /// A route that is still silent when its speech stops counts the speech that it missed.
+    fn add_roam_recoveries(&mut self, route: &Route) {
+        for roam in route.iter_roams() {
+            let get_capture_times = |range: &PairRange| {
+                let spurt = route.talker.get_spurt(range.spurt_index);
+                Interval::new(spurt.get_capture_time(range.frame_indexes.start), spurt.get_capture_time(range.frame_indexes.end))
+            };
+            let mut speeches = route.pairs.iter().map(get_capture_times);
+            let Some(speech) = speeches.find(|speech| speech.contains(roam.end - FRAME) && speech.contains(roam.end + ROAM_SPEECH)) else {
+                continue;
+            };
+            let sent_count = route.played.partition_point(|frame| route.talker.get_capture_time(frame.key) + FRAME < roam.start);
+            let mut play_times = route.played[sent_count..].iter().map(|frame| frame.played_at);
+            let resumed_at = play_times.find(|&time| time >= roam.end).map_or(speech.end, |time| time.min(speech.end));
+            self.roam_recoveries.record_micros(resumed_at.micros_since(roam.end));
+        }
+    }
+
+    pub fn merge_totals(mut self, other: Self) -> Self {
+        add_elementwise(&mut self.by_relation, other.by_relation);
+        add_elementwise(&mut self.delays, other.delays);
+        add_elementwise(&mut self.by_group, other.by_group);
+        add_elementwise(&mut self.by_time, other.by_time);
+        add_elementwise(&mut self.delays_by_time, other.delays_by_time);
+        add_elementwise(&mut self.gaps_by_event, other.gaps_by_event);
+        self.by_listener.extend(other.by_listener);
+        self.first_frames += other.first_frames;
+        self.last_frames += other.last_frames;
+        self.unreachable_count += other.unreachable_count;
+        other.misses.into_iter().for_each(|(cause, count)| *self.misses.entry(cause).or_default() += count);
+        self.gaps += other.gaps;
+        self.roam_recoveries += other.roam_recoveries;
+        self.tones += other.tones;
+        self.violations += other.violations;
+        self
+    }
+}
+
+fn add_elementwise<T: AddAssign>(sums: &mut [T], values: impl IntoIterator<Item = T>) {
+    sums.iter_mut().zip(values).for_each(|(sum, value)| *sum += value);
+}

@@ -1,0 +1,56 @@
+//! The routing changes that create a population.
+
+use quayvox_routing::operation::{AddChannel, AddHeadset, AddUser};
+use quayvox_routing::{Change, ChannelId, Operation, UserId};
+
+use super::{HEADSET_ID, Population};
+
+const OPERATIONS_PER_CHANGE: usize = 5000;
+
+#[derive(Debug, thiserror::Error)]
+#[error("the cluster has no user or channel named {0:?} after set-up")]
+pub struct ResolveIdsError(String);
+
+impl Population {
+    /// Returns the changes that add users, headsets, channels and members, to be applied in order.
+    /// The sites and nodes must exist already.
+    pub fn build_setup_changes(&self) -> Vec<Change> {
+        let get_site_name = |site: usize| self.site_names[site].clone();
+        let mut operations: Vec<Operation> = Vec::new();
+        for user in &self.users {
+            let site = Some(get_site_name(user.site));
+            operations.push(AddUser { name: user.name.clone(), site, ..AddUser::default() }.into());
+            operations.push(AddHeadset { user: user.name.clone(), headset: HEADSET_ID.0 }.into());
+        }
+        for channel in &self.channels {
+            let (name, site) = (channel.name.clone(), channel.site.map(get_site_name));
+            operations.push(AddChannel { name, site, ..AddChannel::default() }.into());
+            operations.extend(channel.members.iter().map(|member| {
+                let user = &self.users[member.user_index];
+                Operation::join_channel(&user.name, &channel.name, !member.can_speak)
+            }));
+        }
+        operations.chunks(OPERATIONS_PER_CHANGE).map(|chunk| Change { operations: chunk.to_vec() }).collect()
+    }
+
+    /// Prepends `prefix` to each user and channel name, for a cluster that already has others.
+    pub fn add_name_prefix(&mut self, prefix: &str) {
+        self.users.iter_mut().for_each(|user| user.name.insert_str(0, prefix));
+        self.channels.iter_mut().for_each(|channel| channel.name.insert_str(0, prefix));
+    }
+
+    /// Replaces each id with the one that a cluster assigned to the name.
+    pub fn resolve_ids(
+        &mut self,
+        find_user: impl Fn(&str) -> Option<UserId>,
+        find_channel: impl Fn(&str) -> Option<ChannelId>,
+    ) -> Result<(), ResolveIdsError> {
+        for user in &mut self.users {
+            user.id = find_user(&user.name).ok_or_else(|| ResolveIdsError(user.name.clone()))?;
+        }
+        for channel in &mut self.channels {
+            channel.id = find_channel(&channel.name).ok_or_else(|| ResolveIdsError(channel.name.clone()))?;
+        }
+        Ok(())
+    }
+}

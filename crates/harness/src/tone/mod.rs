@@ -1,0 +1,65 @@
+//! Synthetic speech: a tone whose carrier identifies the talker, and whose envelope's phase encodes
+//! the sender's time.
+
+mod detector;
+#[cfg(test)]
+mod tests;
+
+use std::f64::consts::TAU;
+use std::sync::OnceLock;
+
+use quayvox_audio::{Encoder, EncoderConfig, FRAME_SAMPLE_COUNT, FrameSamples, Payload, SAMPLE_RATE};
+use quayvox_routing::UserId;
+
+pub use detector::ToneDetector;
+
+use crate::history::SpurtRecord;
+use crate::time::FRAME_US;
+
+const CARRIER_COUNT: usize = 23;
+/// Eight simultaneous talkers stay below the mixer's limiter.
+const PEAK_AMPLITUDE: f64 = 0.1;
+pub const CYCLE_FRAME_COUNT: usize = 16;
+pub const CYCLE_US: u64 = CYCLE_FRAME_COUNT as u64 * FRAME_US;
+
+pub fn get_carrier_index(talker: UserId) -> u8 {
+    (talker.0 % CARRIER_COUNT as u32) as u8
+}
+
+/// The 100 Hz spacing puts each carrier on a null of its neighbours' 20 ms Hann windows.
+fn get_carrier_hertz(carrier_index: usize) -> f64 {
+    300.0 + 100.0 * carrier_index as f64
+}
+
+/// Returns the index, in the envelope's cycle, of a spurt's frame.
+pub fn get_cycle_index(spurt: &SpurtRecord, frame_index: u32) -> usize {
+    (spurt.start.0 / FRAME_US + u64::from(frame_index)) as usize % CYCLE_FRAME_COUNT
+}
+
+pub struct ToneFrame {
+    pub samples: FrameSamples,
+    pub payload: Payload,
+}
+
+/// Returns one cycle of the talker's tone. It is encoded once per process, so that thousands of
+/// talkers send real Opus frames at no cost.
+pub fn get_cycle(talker: UserId) -> &'static [ToneFrame] {
+    static CYCLES: [OnceLock<Vec<ToneFrame>>; CARRIER_COUNT] = [const { OnceLock::new() }; CARRIER_COUNT];
+    let carrier_index = usize::from(get_carrier_index(talker));
+    CYCLES[carrier_index].get_or_init(|| encode_cycle(carrier_index))
+}
+
+fn encode_cycle(carrier_index: usize) -> Vec<ToneFrame> {
+    let mut encoder = Encoder::new(EncoderConfig::default()).expect("the default EncoderConfig is valid");
+    let encode_frame = |frame_index| {
+        let samples = std::array::from_fn(|offset| {
+            let seconds = (frame_index * FRAME_SAMPLE_COUNT + offset) as f64 / f64::from(SAMPLE_RATE);
+            let envelope = 0.6 + 0.4 * (TAU * seconds * 1e6 / CYCLE_US as f64).cos();
+            (PEAK_AMPLITUDE * envelope * (TAU * seconds * get_carrier_hertz(carrier_index)).sin()) as f32
+        });
+        ToneFrame { payload: encoder.encode_frame(&samples).expect("a 20 ms frame is valid"), samples }
+    };
+    // The first cycle brings the encoder to its steady state, so that the second one can repeat.
+    let mut frames: Vec<_> = (0..2 * CYCLE_FRAME_COUNT).map(encode_frame).collect();
+    frames.split_off(CYCLE_FRAME_COUNT)
+}

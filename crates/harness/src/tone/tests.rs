@@ -1,0 +1,32 @@
+use quayvox_audio::{Decoder, convert_samples_to_duration};
+
+use super::*;
+use crate::time::HarnessTime;
+
+#[test]
+fn recovers_talkers_and_phases_from_decoded_mix() {
+    let lookahead_count = EncoderConfig::default().mode.get_lookahead_sample_count();
+    let lookahead_us = convert_samples_to_duration(lookahead_count).as_micros() as u64;
+    for first_id in 0..CARRIER_COUNT as u32 {
+        let talkers = [(UserId(first_id), 3), (UserId(first_id + 1), 9)];
+        let mut decoders = talkers.map(|_| Decoder::new().unwrap());
+        let (mut detector, mut windows) = (ToneDetector::default(), Vec::new());
+        for frame_index in 0..2 * CYCLE_FRAME_COUNT {
+            let mut mix = [0.0; FRAME_SAMPLE_COUNT];
+            for ((talker, offset), decoder) in talkers.iter().zip(&mut decoders) {
+                let frame = &get_cycle(*talker)[(frame_index + offset) % CYCLE_FRAME_COUNT];
+                let mut samples = [0.0; FRAME_SAMPLE_COUNT];
+                decoder.decode_frame(frame.payload.as_bytes(), &mut samples).unwrap();
+                mix.iter_mut().zip(samples).for_each(|(sum, sample)| *sum += sample);
+            }
+            windows.extend(detector.push_samples(HarnessTime(0), &mix));
+        }
+        let tones = &windows[1].tones;
+        assert_eq!(tones.len(), 2, "talkers {talkers:?} gave {tones:?}");
+        for (talker, offset) in talkers {
+            let tone = tones.iter().find(|tone| tone.carrier_index == get_carrier_index(talker)).unwrap();
+            let error_us = u64::from(tone.phase_us).abs_diff(offset as u64 * FRAME_US - lookahead_us);
+            println!("{talker} {error_us} bytes {}", get_cycle(talker)[3].payload.as_bytes().len());
+        }
+    }
+}

@@ -64,13 +64,20 @@ impl RunArgs {
         default_decode_percent: f64,
     ) -> Result<Vec<AgentConfig>> {
         let percent = self.decode_percent.unwrap_or(default_decode_percent);
-        ensure!((0.0..=100.0).contains(&percent), "--decode-percent must be in 0..=100, got {percent}");
+        ensure!(
+            (0.0..=100.0).contains(&percent),
+            "--decode-percent must be in 0..=100, got {percent}"
+        );
         let count_decoders = |user_count: usize| (user_count as f64 * percent / 100.0).ceil();
         let wav_listeners = self.select_wav_listeners(population)?;
         let build_config = |index| {
             let records_audio = wav_listeners.contains(&index);
             let is_decoding = records_audio || count_decoders(index + 1) > count_decoders(index);
-            AgentConfig { is_decoding, records_audio, ..AgentConfig::new(scenario, population, index) }
+            AgentConfig {
+                is_decoding,
+                records_audio,
+                ..AgentConfig::new(scenario, population, index)
+            }
         };
         Ok((0..population.online_count).map(build_config).collect())
     }
@@ -99,13 +106,20 @@ impl RunArgs {
     fn select_wav_listeners(&self, population: &Population) -> Result<Vec<usize>> {
         if self.wav_directory.is_some() && self.wav_listeners.is_empty() {
             let channels = population.channels.iter().take(DEFAULT_WAV_LISTENER_COUNT);
-            return Ok(channels.filter_map(|channel| Some(channel.members.last()?.user_index)).collect());
+            return Ok(channels
+                .filter_map(|channel| Some(channel.members.last()?.user_index))
+                .collect());
         }
         let online_count = population.online_count;
         let find_user = |name: &String| {
-            population.users[..online_count].iter().position(|user| user.name.ends_with(name)).with_context(|| {
-                format!("--wav-listener must be one of user-1 to user-{online_count}, got {name:?}")
-            })
+            population.users[..online_count]
+                .iter()
+                .position(|user| user.name.ends_with(name))
+                .with_context(|| {
+                    format!(
+                        "--wav-listener must be one of user-1 to user-{online_count}, got {name:?}"
+                    )
+                })
         };
         self.wav_listeners.iter().map(find_user).collect()
     }
@@ -127,7 +141,8 @@ fn write_wav_files(directory: &Path, history: &History) -> Result<()> {
     for headset in &history.headsets {
         let Some(samples) = &headset.audio else { continue };
         let mut users = history.population.users.iter();
-        let user = users.find(|user| user.id == headset.user).context("a record names an unknown user")?;
+        let user =
+            users.find(|user| user.id == headset.user).context("a record names an unknown user")?;
         let mut buffer = std::io::Cursor::new(Vec::new());
         let mut writer = hound::WavWriter::new(&mut buffer, spec)?;
         samples.iter().try_for_each(|&sample| writer.write_sample(sample))?;

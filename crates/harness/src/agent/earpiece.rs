@@ -49,7 +49,12 @@ impl Earpiece {
 
     /// Schedules the first tick, at or after `now`, whose block ends after `render_time`.
     #[inline]
-    pub fn schedule_tick(&mut self, now: HarnessTime, clock: DriftingClock, render_time: Option<LocalTime>) {
+    pub fn schedule_tick(
+        &mut self,
+        now: HarnessTime,
+        clock: DriftingClock,
+        render_time: Option<LocalTime>,
+    ) {
         if self.deadline <= now {
             return;
         }
@@ -59,12 +64,14 @@ impl Earpiece {
         });
         if index != self.scheduled_index {
             self.scheduled_index = index;
-            self.deadline = index.map_or(HarnessTime::NEVER, |index| clock.to_harness(self.get_tick_time(index)));
+            self.deadline = index
+                .map_or(HarnessTime::NEVER, |index| clock.to_harness(self.get_tick_time(index)));
         }
     }
 
     pub fn render_block(&mut self, headset: &mut Headset, record: &mut HeadsetRecord) {
-        let index = self.scheduled_index.take().expect("a deadline is set only for a scheduled tick");
+        let index =
+            self.scheduled_index.take().expect("a deadline is set only for a scheduled tick");
         let start = std::mem::replace(&mut self.deadline, HarnessTime::NEVER);
         let follows_skipped_ticks = std::mem::replace(&mut self.next_index, index + 1) != index;
         headset.render(self.get_tick_time(index), &mut self.block);
@@ -75,10 +82,15 @@ impl Earpiece {
             self.detector.reset_window();
         }
         record.tone_windows.extend(self.detector.push_samples(start, &self.block));
-        if let Some(audio) = record.audio.as_mut().filter(|audio| audio.len() < MAX_RECORDED_SAMPLE_COUNT) {
+        if let Some(audio) =
+            record.audio.as_mut().filter(|audio| audio.len() < MAX_RECORDED_SAMPLE_COUNT)
+        {
             if follows_skipped_ticks {
                 let elapsed_us = start.micros_since(*self.first_block_at.get_or_insert(start));
-                audio.resize(count_samples(elapsed_us).clamp(audio.len(), MAX_RECORDED_SAMPLE_COUNT), 0);
+                audio.resize(
+                    count_samples(elapsed_us).clamp(audio.len(), MAX_RECORDED_SAMPLE_COUNT),
+                    0,
+                );
             }
             audio.extend(self.block.iter().map(|sample| (sample * f32::from(i16::MAX)) as i16));
         }

@@ -66,7 +66,12 @@ impl Microphone {
         self.spurts.iter_mut().for_each(|spurt| spurt.is_cancelled = true);
     }
 
-    pub fn capture_frame(&mut self, clock: DriftingClock, headset: &mut Headset, record: &mut HeadsetRecord) {
+    pub fn capture_frame(
+        &mut self,
+        clock: DriftingClock,
+        headset: &mut Headset,
+        record: &mut HeadsetRecord,
+    ) {
         let spurt = self.spurts.front_mut().expect("a deadline is set only for a queued spurt");
         if spurt.is_cancelled && !headset.is_talking() {
             return self.finish_spurt();
@@ -75,19 +80,24 @@ impl Microphone {
             record.spurts.push(SpurtRecord::new(spurt.channel, spurt.start, self.frame_period_us));
         }
         let spurt_record = record.spurts.last_mut().expect("a started spurt has a record");
-        let frame = &tone::get_cycle(record.user)[tone::get_cycle_index(spurt_record, spurt_record.frame_count)];
+        let frame = &tone::get_cycle(record.user)
+            [tone::get_cycle_index(spurt_record, spurt_record.frame_count)];
         spurt_record.frame_count += 1;
         spurt_record.overrun_frame_count += u32::from(spurt.is_cancelled);
         spurt.remaining_frame_count -= 1;
         let is_last = spurt.remaining_frame_count == 0;
         let end_time = clock.to_local(self.deadline);
         if !spurt.has_pressed {
-            spurt.has_pressed =
-                headset.select_channel(spurt.channel).and_then(|()| headset.press_talk(end_time)).is_ok();
+            spurt.has_pressed = headset
+                .select_channel(spurt.channel)
+                .and_then(|()| headset.press_talk(end_time))
+                .is_ok();
         }
         match (headset.is_talking(), record.is_decoding, is_last) {
             (false, _, _) => {}
-            (true, false, _) => headset.capture_encoded(end_time, frame.payload.as_bytes(), is_last),
+            (true, false, _) => {
+                headset.capture_encoded(end_time, frame.payload.as_bytes(), is_last)
+            }
             (true, true, false) => headset.capture(end_time, &frame.samples),
             (true, true, true) => {
                 // Half of a frame leaves room for the codec's lookahead, so no extra frame follows.

@@ -30,7 +30,13 @@ impl Recorder {
     }
 
     /// `lateness` is added to the engine's own play times.
-    pub fn record_event(&mut self, now: HarnessTime, lateness: Duration, clock: DriftingClock, event: Event) {
+    pub fn record_event(
+        &mut self,
+        now: HarnessTime,
+        lateness: Duration,
+        clock: DriftingClock,
+        event: Event,
+    ) {
         match event {
             Event::FramePlayed { stamp, played_at } => {
                 self.record_play(stamp.into(), clock.to_harness(played_at) + lateness);
@@ -59,7 +65,8 @@ impl Recorder {
         let view_index = (self.record.views.len() as u32).checked_sub(1);
         if let Some((run_index, previous_time)) = self.latest_plays.get_mut(&stamp.talker) {
             let run = &mut self.record.plays[*run_index];
-            if let Ok(deviation_us) = i8::try_from(played_at.0 as i64 - (*previous_time + FRAME).0 as i64)
+            if let Ok(deviation_us) =
+                i8::try_from(played_at.0 as i64 - (*previous_time + FRAME).0 as i64)
                 && run.view_index == view_index
                 && continues_run(run.first_stamp, run.count_frames(), stamp)
             {
@@ -69,13 +76,19 @@ impl Recorder {
             run.deviations_us.shrink_to_fit();
         }
         self.latest_plays.insert(stamp.talker, (self.record.plays.len(), played_at));
-        self.record.plays.push(PlayRun { first_stamp: stamp, view_index, start: played_at, deviations_us: Vec::new() });
+        self.record.plays.push(PlayRun {
+            first_stamp: stamp,
+            view_index,
+            start: played_at,
+            deviations_us: Vec::new(),
+        });
     }
 
     /// `captured_at` only selects the frame of the current spurt; the schedule gives its time.
     pub fn record_capture(&mut self, stamp: FrameStamp, captured_at: HarnessTime) {
         let Some(spurt) = self.record.spurts.last_mut() else { return };
-        let frame_index = (captured_at.micros_since(spurt.start) as f64 / spurt.frame_period_us).round() as u32;
+        let frame_index =
+            (captured_at.micros_since(spurt.start) as f64 / spurt.frame_period_us).round() as u32;
         match spurt.captures.last_mut() {
             Some(run)
                 if run.first_frame_index + run.frame_count == frame_index
@@ -83,7 +96,11 @@ impl Recorder {
             {
                 run.frame_count += 1;
             }
-            _ => spurt.captures.push(CaptureRun { first_frame_index: frame_index, first_stamp: stamp, frame_count: 1 }),
+            _ => spurt.captures.push(CaptureRun {
+                first_frame_index: frame_index,
+                first_stamp: stamp,
+                frame_count: 1,
+            }),
         }
     }
 }

@@ -21,11 +21,15 @@ pub(super) fn summarize_changes(index: &HistoryIndex) -> ChangeReport {
     let changes = index.history.changes.iter();
     let acknowledged = changes.clone().filter(|change| change.get_acknowledgement().is_some());
     let refused = changes.clone().filter(|change| change.outcome == ChangeOutcome::Refused);
-    let measure_latency = |change: &ChangeRecord| Some(change.completed_at?.micros_since(change.requested_at));
+    let measure_latency =
+        |change: &ChangeRecord| Some(change.completed_at?.micros_since(change.requested_at));
     ChangeReport {
         acknowledged: acknowledged.clone().count(),
         refused: refused.clone().count(),
-        timed_out: changes.clone().filter(|change| change.outcome == ChangeOutcome::Unknown).count(),
+        timed_out: changes
+            .clone()
+            .filter(|change| change.outcome == ChangeOutcome::Unknown)
+            .count(),
         retried: changes.clone().filter(|change| change.attempt_count > 1).count(),
         ack_ms: compute_quantiles(acknowledged.filter_map(measure_latency)),
         effect_ms: compute_quantiles(changes.filter_map(|change| measure_effect(index, change))),
@@ -36,9 +40,14 @@ pub(super) fn summarize_changes(index: &HistoryIndex) -> ChangeReport {
 
 /// Returns the milliseconds from `time` until the next acknowledgement of a change that was
 /// requested at or after `requested_since`.
-pub(super) fn measure_next_acknowledgement(history: &History, requested_since: HarnessTime, time: HarnessTime) -> Option<f64> {
+pub(super) fn measure_next_acknowledgement(
+    history: &History,
+    requested_since: HarnessTime,
+    time: HarnessTime,
+) -> Option<f64> {
     let candidates = history.changes.iter().filter(|change| change.requested_at >= requested_since);
-    let times = candidates.filter_map(|change| change.get_acknowledgement()?.0.0.checked_sub(time.0));
+    let times =
+        candidates.filter_map(|change| change.get_acknowledgement()?.0.0.checked_sub(time.0));
     times.min().map(|micros| micros as f64 / 1e3)
 }
 
@@ -51,27 +60,41 @@ pub(super) fn iter_applications<'a>(
         let users = find_affected_users(&index.model, change, revision).into_iter();
         users.filter_map(|user| index.headsets.get(&user)).map(move |headset| {
             let views = &headset.record.views;
-            let later_views = &views[views.partition_point(|view| view.applied_at + RECOVERY_WINDOW < change.requested_at)..];
-            (headset, later_views.iter().find(|view| view.revision >= revision).map(|view| view.applied_at))
+            let later_views = &views[views
+                .partition_point(|view| view.applied_at + RECOVERY_WINDOW < change.requested_at)..];
+            (
+                headset,
+                later_views
+                    .iter()
+                    .find(|view| view.revision >= revision)
+                    .map(|view| view.applied_at),
+            )
         })
     })
 }
 
-fn find_affected_users(model: &RoutingModel, change: &ChangeRecord, revision: Revision) -> BTreeSet<UserId> {
+fn find_affected_users(
+    model: &RoutingModel,
+    change: &ChangeRecord,
+    revision: Revision,
+) -> BTreeSet<UserId> {
     let mut channels = BTreeSet::new();
     for operation in &change.operations {
         match *operation {
             OperationRecord::Move { can_speak: false, .. } => {}
             OperationRecord::Move { from, to, .. } => channels.extend([from, to]),
             OperationRecord::SetMuted { user, .. } => {
-                channels.extend(model.iter_spans_at(user, revision).filter_map(|span| match span.right {
-                    Right::Speak(channel) if span.is_certain => Some(channel),
-                    _ => None,
+                channels.extend(model.iter_spans_at(user, revision).filter_map(|span| {
+                    match span.right {
+                        Right::Speak(channel) if span.is_certain => Some(channel),
+                        _ => None,
+                    }
                 }));
             }
         }
     }
-    let listeners = channels.into_iter().flat_map(|channel| model.iter_listeners(channel, revision));
+    let listeners =
+        channels.into_iter().flat_map(|channel| model.iter_listeners(channel, revision));
     listeners.chain(change.operations.iter().map(|operation| operation.get_user())).collect()
 }
 
@@ -80,13 +103,22 @@ fn measure_effect(index: &HistoryIndex, change: &ChangeRecord) -> Option<u64> {
     let (acknowledged_at, _) = change.get_acknowledgement()?;
     let delays = iter_applications(index, change).filter_map(|(headset, applied_at)| {
         let applied_at = applied_at.unwrap_or(index.history.finished_at);
-        let delivery = Interval::new(change.requested_at, applied_at.min(acknowledged_at + DELIVERY_WINDOW));
-        let partitions = index.partitions.iter().filter(|partition| partition.site == headset.spec.site);
+        let delivery =
+            Interval::new(change.requested_at, applied_at.min(acknowledged_at + DELIVERY_WINDOW));
+        let partitions =
+            index.partitions.iter().filter(|partition| partition.site == headset.spec.site);
         let mut outages = partitions
             .map(|partition| partition.interval)
-            .chain(headset.record.power_offs.iter().map(|interval| interval.extend_end(RECOVERY_WINDOW)))
+            .chain(
+                headset
+                    .record
+                    .power_offs
+                    .iter()
+                    .map(|interval| interval.extend_end(RECOVERY_WINDOW)),
+            )
             .chain(headset.record.roams.iter().copied());
-        (!outages.any(|outage| outage.overlaps(delivery))).then(|| applied_at.micros_since(acknowledged_at))
+        (!outages.any(|outage| outage.overlaps(delivery)))
+            .then(|| applied_at.micros_since(acknowledged_at))
     });
     delays.max()
 }

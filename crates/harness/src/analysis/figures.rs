@@ -5,7 +5,9 @@ use super::index::HistoryIndex;
 use super::statistics::{Distribution, PairCounts, compute_ratio};
 use super::totals::{Totals, get_timeline_step_s};
 use crate::history::{EventRecord, FaultTarget, HeadsetRecord, History};
-use crate::report::{AudioCheck, EventReport, GroupReport, HarnessReport, OnTimePercent, Report, TimelineEntry};
+use crate::report::{
+    AudioCheck, EventReport, GroupReport, HarnessReport, OnTimePercent, Report, TimelineEntry,
+};
 use crate::time::{FRAME, FRAME_US, HarnessTime};
 
 const TALKER_TIME_TOLERANCE: f64 = 0.05;
@@ -20,7 +22,12 @@ pub(super) fn build_report(index: &HistoryIndex, totals: Totals) -> Report {
     let pair_count = totals.by_relation.iter().map(|counts| counts.total).sum();
     let groups = build_groups(index, &totals);
     let count_in_measured_time = |select: fn(&HeadsetRecord) -> &Vec<HarnessTime>| {
-        history.headsets.iter().flat_map(select).filter(|&&time| history.measured.contains(time)).count()
+        history
+            .headsets
+            .iter()
+            .flat_map(select)
+            .filter(|&&time| history.measured.contains(time))
+            .count()
     };
     let mut report = Report {
         scenario: scenario.name.clone(),
@@ -43,10 +50,16 @@ pub(super) fn build_report(index: &HistoryIndex, totals: Totals) -> Report {
         failover_count: count_in_measured_time(|headset| &headset.failovers),
         link_alarm_count: count_in_measured_time(|headset| &headset.link_alarms),
         roam_recovery_ms: totals.roam_recoveries.compute_quantiles(),
-        relay_cpu_us_per_pair: resources.relay_cpu_us.and_then(|cpu_us| compute_ratio(cpu_us, pair_count)),
+        relay_cpu_us_per_pair: resources
+            .relay_cpu_us
+            .and_then(|cpu_us| compute_ratio(cpu_us, pair_count)),
         relay_peak_rss_mb: resources.relay_peak_rss_bytes.map(|byte_count| byte_count as f64 / 1e6),
         audio_check: AudioCheck {
-            decoding_headset_count: history.headsets.iter().filter(|headset| headset.is_decoding).count(),
+            decoding_headset_count: history
+                .headsets
+                .iter()
+                .filter(|headset| headset.is_decoding)
+                .count(),
             checked_tone_count: totals.tones.checked_count,
             mismatched_tone_count: totals.tones.mismatched_count,
             delay_error_ms: totals.tones.delay_errors.compute_quantiles(),
@@ -54,7 +67,12 @@ pub(super) fn build_report(index: &HistoryIndex, totals: Totals) -> Report {
         harness: build_harness_report(history),
         groups,
         extra: history.extra.clone(),
-        events: history.events.iter().zip(&totals.gaps_by_event).map(|(event, gaps)| build_event(history, event, gaps)).collect(),
+        events: history
+            .events
+            .iter()
+            .zip(&totals.gaps_by_event)
+            .map(|(event, gaps)| build_event(history, event, gaps))
+            .collect(),
         timeline: build_timeline(history, &totals),
         delay_histogram: totals.delays.each_ref().map(Distribution::count_by_millisecond).into(),
         missed_pairs: totals.misses,
@@ -66,21 +84,31 @@ pub(super) fn build_report(index: &HistoryIndex, totals: Totals) -> Report {
 
 fn find_invalid_reasons(index: &HistoryIndex, report: &Report) -> Vec<String> {
     let mut reasons = index.history.errors.clone();
-    let (record_count, online_count) = (index.headsets.len(), index.history.population.online_count);
+    let (record_count, online_count) =
+        (index.headsets.len(), index.history.population.online_count);
     if record_count != online_count {
-        reasons.push(format!("the history has records of {record_count} of {online_count} online users"));
+        reasons.push(format!(
+            "the history has records of {record_count} of {online_count} online users"
+        ));
     }
     for GroupReport { name, requested_talkers, achieved_talkers, .. } in &report.groups {
-        if (achieved_talkers - requested_talkers).abs() > TALKER_TIME_TOLERANCE * requested_talkers {
+        if (achieved_talkers - requested_talkers).abs() > TALKER_TIME_TOLERANCE * requested_talkers
+        {
             reasons.push(format!("group {name:?} had {achieved_talkers:.2} active talkers of {requested_talkers} requested"));
         }
     }
-    if let Some(percent) = report.harness.late_timer_percent.filter(|&percent| percent > MAX_LATE_TIMER_PERCENT) {
-        reasons.push(format!("{percent:.1}% of the harness's timers were late; use more cores or fewer online_users"));
+    if let Some(percent) =
+        report.harness.late_timer_percent.filter(|&percent| percent > MAX_LATE_TIMER_PERCENT)
+    {
+        reasons.push(format!(
+            "{percent:.1}% of the harness's timers were late; use more cores or fewer online_users"
+        ));
     }
     let AudioCheck { checked_tone_count, mismatched_tone_count, .. } = report.audio_check;
     if mismatched_tone_count > (MAX_MISMATCHED_TONE_PERCENT * checked_tone_count).div_ceil(100) {
-        reasons.push(format!("{mismatched_tone_count} of {checked_tone_count} decoded tones disagree with the record"));
+        reasons.push(format!(
+            "{mismatched_tone_count} of {checked_tone_count} decoded tones disagree with the record"
+        ));
     }
     reasons
 }
@@ -92,10 +120,13 @@ fn compute_on_time_percent(history: &History, totals: &Totals) -> OnTimePercent 
     for &(site, counts) in &totals.by_listener {
         all += counts;
         by_site[site] += counts;
-        listener_percents.extend(counts.compute_percent().filter(|_| counts.total >= MIN_LISTENER_PAIR_COUNT));
+        listener_percents
+            .extend(counts.compute_percent().filter(|_| counts.total >= MIN_LISTENER_PAIR_COUNT));
     }
     listener_percents.sort_by(f64::total_cmp);
-    let find_worst = |counts: &[PairCounts]| counts.iter().filter_map(PairCounts::compute_percent).reduce(f64::min);
+    let find_worst = |counts: &[PairCounts]| {
+        counts.iter().filter_map(PairCounts::compute_percent).reduce(f64::min)
+    };
     let [on_site, cross_site] = totals.by_relation.each_ref().map(PairCounts::compute_percent);
     OnTimePercent {
         all: all.compute_percent(),
@@ -103,7 +134,9 @@ fn compute_on_time_percent(history: &History, totals: &Totals) -> OnTimePercent 
         cross_site,
         worst_group: find_worst(&totals.by_group),
         worst_site: find_worst(&by_site),
-        listener_p1: listener_percents.get(listener_percents.len().saturating_sub(1) / 100).copied(),
+        listener_p1: listener_percents
+            .get(listener_percents.len().saturating_sub(1) / 100)
+            .copied(),
         first_frame: totals.first_frames.compute_percent(),
         last_frame: totals.last_frames.compute_percent(),
     }
@@ -117,7 +150,8 @@ fn build_groups(index: &HistoryIndex, totals: &Totals) -> Vec<GroupReport> {
             let spurt = index.headsets[talker].get_spurt(*spurt_index);
             let frames = spurt.find_frames(measured);
             let scheduled_count = spurt.frame_count - spurt.overrun_frame_count;
-            frame_counts[channel.group_index] += (frames.start..frames.end.min(scheduled_count)).len();
+            frame_counts[channel.group_index] +=
+                (frames.start..frames.end.min(scheduled_count)).len();
         }
     }
     let groups = scenario.channel_groups.iter().zip(&totals.by_group).zip(frame_counts);
@@ -142,14 +176,19 @@ fn build_harness_report(history: &History) -> HarnessReport {
     }
 }
 
-fn build_event(history: &History, event: &EventRecord, gaps: &Distribution<FRAME_US>) -> EventReport {
+fn build_event(
+    history: &History,
+    event: &EventRecord,
+    gaps: &Distribution<FRAME_US>,
+) -> EventReport {
     let nodes = event.faults.iter().filter_map(|fault| match fault.target {
         FaultTarget::Node { node_index } => Some(history.population.nodes[node_index].name.clone()),
         FaultTarget::Partition { .. } | FaultTarget::Links => None,
     });
     let start = event.faults.first().map(|fault| fault.interval.start);
     let end = event.faults.last().map(|fault| fault.interval.end);
-    let [ack_after_start_ms, ack_after_end_ms] = [start, end].map(|time| measure_next_acknowledgement(history, start?, time?));
+    let [ack_after_start_ms, ack_after_end_ms] =
+        [start, end].map(|time| measure_next_acknowledgement(history, start?, time?));
     EventReport {
         at_s: event.at_s,
         action: event.action.clone(),

@@ -7,7 +7,9 @@ use quayvox_routing::{ChannelId, UserId};
 use rustc_hash::FxHashMap;
 
 use super::model::RoutingModel;
-use crate::history::{CaptureRun, FaultTarget, FrameStamp, HeadsetRecord, History, PlayRun, SpurtRecord};
+use crate::history::{
+    CaptureRun, FaultTarget, FrameStamp, HeadsetRecord, History, PlayRun, SpurtRecord,
+};
 use crate::population::UserSpec;
 use crate::scenario::NodeRole;
 use crate::time::{HarnessTime, Interval};
@@ -35,11 +37,19 @@ impl<'a> IndexedHeadset<'a> {
     fn new(spec: &'a UserSpec, record: &'a HeadsetRecord) -> Self {
         let mut captures: Vec<_> = (0..)
             .zip(&record.spurts)
-            .flat_map(|(spurt_index, spurt)| spurt.captures.iter().map(move |run| (spurt_index, *run)))
+            .flat_map(|(spurt_index, spurt)| {
+                spurt.captures.iter().map(move |run| (spurt_index, *run))
+            })
             .collect();
         captures.sort_by_key(|(_, run)| get_sort_key(run.first_stamp));
-        let create_flags = |spurt: &SpurtRecord| (0..spurt.frame_count).map(|_| AtomicBool::new(false)).collect();
-        Self { spec, record, captures, played_flags: record.spurts.iter().map(create_flags).collect() }
+        let create_flags =
+            |spurt: &SpurtRecord| (0..spurt.frame_count).map(|_| AtomicBool::new(false)).collect();
+        Self {
+            spec,
+            record,
+            captures,
+            played_flags: record.spurts.iter().map(create_flags).collect(),
+        }
     }
 
     #[inline]
@@ -57,7 +67,8 @@ impl<'a> IndexedHeadset<'a> {
         let (mut spurt_index, mut frame_indexes) = (0, 0..0);
         (0..run.count_frames()).map(move |offset| {
             if std::ops::Range::is_empty(&frame_indexes) {
-                (spurt_index, frame_indexes) = self.find_capture(run.first_stamp.advance_sequence(offset))?;
+                (spurt_index, frame_indexes) =
+                    self.find_capture(run.first_stamp.advance_sequence(offset))?;
             }
             Some(FrameKey { spurt_index, frame_index: frame_indexes.next()? })
         })
@@ -65,11 +76,14 @@ impl<'a> IndexedHeadset<'a> {
 
     /// Returns the spurt of `stamp`, and the frame indexes from it to the end of its capture run.
     fn find_capture(&self, stamp: FrameStamp) -> Option<(u32, std::ops::Range<u32>)> {
-        let end = self.captures.partition_point(|(_, run)| get_sort_key(run.first_stamp) <= get_sort_key(stamp));
+        let end = self
+            .captures
+            .partition_point(|(_, run)| get_sort_key(run.first_stamp) <= get_sort_key(stamp));
         let &(spurt_index, run) = self.captures[..end].last()?;
         let offset = stamp.sequence.wrapping_sub(run.first_stamp.sequence);
-        (offset < run.frame_count && run.first_stamp.advance_sequence(offset) == stamp)
-            .then(|| (spurt_index, run.first_frame_index + offset..run.first_frame_index + run.frame_count))
+        (offset < run.frame_count && run.first_stamp.advance_sequence(offset) == stamp).then(|| {
+            (spurt_index, run.first_frame_index + offset..run.first_frame_index + run.frame_count)
+        })
     }
 
     pub fn is_played_by_anyone(&self, key: FrameKey) -> bool {
@@ -117,9 +131,15 @@ pub(super) struct HistoryIndex<'a> {
 impl<'a> HistoryIndex<'a> {
     pub fn new(history: &'a History) -> Self {
         let population = &history.population;
-        let records: FxHashMap<_, _> = history.headsets.iter().map(|record| (record.user, record)).collect();
-        let headsets = population.users.iter().filter_map(|spec| Some((spec.id, IndexedHeadset::new(spec, records.get(&spec.id)?))));
-        let channels = population.channels.iter().map(|spec| (spec.id, IndexedChannel { group_index: spec.group_index, spurts: Vec::new() }));
+        let records: FxHashMap<_, _> =
+            history.headsets.iter().map(|record| (record.user, record)).collect();
+        let headsets = population
+            .users
+            .iter()
+            .filter_map(|spec| Some((spec.id, IndexedHeadset::new(spec, records.get(&spec.id)?))));
+        let channels = population.channels.iter().map(|spec| {
+            (spec.id, IndexedChannel { group_index: spec.group_index, spurts: Vec::new() })
+        });
         let mut index = Self {
             history,
             model: RoutingModel::new(history),
@@ -138,7 +158,9 @@ impl<'a> HistoryIndex<'a> {
         for run in &listener.record.plays {
             let Some(talker) = self.headsets.get(&run.first_stamp.talker) else { continue };
             let flags = talker.resolve_run(run).filter_map(|key| talker.get_played_flag(key?));
-            flags.filter(|flag| !flag.load(Ordering::Relaxed)).for_each(|flag| flag.store(true, Ordering::Relaxed));
+            flags
+                .filter(|flag| !flag.load(Ordering::Relaxed))
+                .for_each(|flag| flag.store(true, Ordering::Relaxed));
         }
     }
 
@@ -150,7 +172,8 @@ impl<'a> HistoryIndex<'a> {
     fn add_spurts(&mut self) {
         for (&talker, headset) in &self.headsets {
             for (spurt_index, spurt) in (0..).zip(&headset.record.spurts) {
-                let interval = Interval::new(spurt.start, spurt.get_capture_time(spurt.frame_count));
+                let interval =
+                    Interval::new(spurt.start, spurt.get_capture_time(spurt.frame_count));
                 if let Some(channel) = self.channels.get_mut(&spurt.channel) {
                     channel.spurts.push((talker, spurt_index, interval));
                 }
@@ -163,9 +186,15 @@ impl<'a> HistoryIndex<'a> {
         for (event_index, event) in self.history.events.iter().enumerate() {
             for fault in &event.faults {
                 match fault.target {
-                    FaultTarget::Node { node_index } if nodes[node_index].role == NodeRole::Relay => {
+                    FaultTarget::Node { node_index }
+                        if nodes[node_index].role == NodeRole::Relay =>
+                    {
                         let window = fault.interval.extend_end(FAULT_WINDOW_EXTENSION);
-                        self.relay_faults.push(RelayFault { event_index, site: nodes[node_index].site, window });
+                        self.relay_faults.push(RelayFault {
+                            event_index,
+                            site: nodes[node_index].site,
+                            window,
+                        });
                     }
                     FaultTarget::Partition { site, one_way } => {
                         self.partitions.push(Partition { site, one_way, interval: fault.interval });

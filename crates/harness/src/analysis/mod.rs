@@ -26,13 +26,16 @@ pub fn analyze(history: &History) -> Report {
     let index = HistoryIndex::new(history);
     let mut listeners: Vec<&IndexedHeadset> = index.headsets.values().collect();
     listeners.sort_by_key(|listener| listener.spec.id);
-    map_chunks(&listeners, |chunk| chunk.iter().for_each(|listener| index.mark_played_frames(listener)));
+    map_chunks(&listeners, |chunk| {
+        chunk.iter().for_each(|listener| index.mark_played_frames(listener))
+    });
     let chunk_totals = map_chunks(&listeners, |chunk| {
         let mut totals = Totals::new(history);
         chunk.iter().for_each(|listener| totals.add_listener(&index, listener));
         totals
     });
-    let mut totals = chunk_totals.into_iter().reduce(Totals::merge_totals).expect("there is at least one chunk");
+    let mut totals =
+        chunk_totals.into_iter().reduce(Totals::merge_totals).expect("there is at least one chunk");
     checkers::durability::check_durability(history, &index.model, &mut totals.violations);
     checkers::versions::check_versions(history, &mut totals.violations);
     checkers::liveness::check_change_liveness(&index, &mut totals.violations);
@@ -45,8 +48,11 @@ fn map_chunks<T: Sync, R: Send>(items: &[T], process: impl Fn(&[T]) -> R + Sync)
     }
     let chunk_size = items.len().div_ceil(MAX_THREAD_COUNT).max(MIN_LISTENERS_PER_THREAD);
     std::thread::scope(|scope| {
-        let threads: Vec<_> = items.chunks(chunk_size).map(|chunk| scope.spawn(|| process(chunk))).collect();
+        let threads: Vec<_> =
+            items.chunks(chunk_size).map(|chunk| scope.spawn(|| process(chunk))).collect();
         let results = threads.into_iter().map(|thread| thread.join());
-        results.map(|result| result.unwrap_or_else(|panic| std::panic::resume_unwind(panic))).collect()
+        results
+            .map(|result| result.unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
+            .collect()
     })
 }

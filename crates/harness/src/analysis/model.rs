@@ -75,13 +75,20 @@ impl RoutingModel {
 
     /// Returns the earliest revision since which `user` may have held `right` at `revision`.
     pub fn find_start(&self, user: UserId, right: Right, revision: Revision) -> Option<Revision> {
-        self.iter_spans_at(user, revision).find(|span| span.right == right).map(|span| span.revisions.start)
+        self.iter_spans_at(user, revision)
+            .find(|span| span.right == right)
+            .map(|span| span.revisions.start)
     }
 
     /// Returns the users that certainly hear `channel` at `revision`.
-    pub fn iter_listeners(&self, channel: ChannelId, revision: Revision) -> impl Iterator<Item = UserId> {
+    pub fn iter_listeners(
+        &self,
+        channel: ChannelId,
+        revision: Revision,
+    ) -> impl Iterator<Item = UserId> {
         self.members.get(&channel).into_iter().flatten().copied().filter(move |&user| {
-            self.iter_spans_at(user, revision).any(|span| span.is_certain && span.right == Right::Listen(channel))
+            self.iter_spans_at(user, revision)
+                .any(|span| span.is_certain && span.right == Right::Listen(channel))
         })
     }
 
@@ -93,16 +100,27 @@ impl RoutingModel {
         for operation in &change.operations {
             match *operation {
                 OperationRecord::Move { user, from, to, can_speak } => {
-                    list_member_rights(from, can_speak).for_each(|right| self.end_span(user, right, change));
-                    list_member_rights(to, can_speak).for_each(|right| self.begin_span(user, right, acknowledgement));
+                    list_member_rights(from, can_speak)
+                        .for_each(|right| self.end_span(user, right, change));
+                    list_member_rights(to, can_speak)
+                        .for_each(|right| self.begin_span(user, right, acknowledgement));
                 }
-                OperationRecord::SetMuted { user, muted: true } => self.end_span(user, Right::Unmuted, change),
-                OperationRecord::SetMuted { user, muted: false } => self.begin_span(user, Right::Unmuted, acknowledgement),
+                OperationRecord::SetMuted { user, muted: true } => {
+                    self.end_span(user, Right::Unmuted, change)
+                }
+                OperationRecord::SetMuted { user, muted: false } => {
+                    self.begin_span(user, Right::Unmuted, acknowledgement)
+                }
             }
         }
     }
 
-    fn begin_span(&mut self, user: UserId, right: Right, acknowledgement: Option<(HarnessTime, Revision)>) {
+    fn begin_span(
+        &mut self,
+        user: UserId,
+        right: Right,
+        acknowledgement: Option<(HarnessTime, Revision)>,
+    ) {
         let (start, revision) = acknowledgement.unwrap_or_else(|| {
             let previous_end = self.iter_spans(user, right).last().map(|span| span.revisions.end);
             (HarnessTime::NEVER, previous_end.unwrap_or_default())

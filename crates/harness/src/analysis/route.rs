@@ -40,7 +40,12 @@ pub(super) fn build_routes<'a>(
     violations: &mut Violations,
 ) -> Vec<Route<'a>> {
     let mut routes = BTreeMap::<UserId, Route>::new();
-    let create_route = |talker: &UserId| Route { talker: &index.headsets[talker], listener, pairs: Vec::new(), played: Vec::new() };
+    let create_route = |talker: &UserId| Route {
+        talker: &index.headsets[talker],
+        listener,
+        pairs: Vec::new(),
+        played: Vec::new(),
+    };
     for span in index.model.get_spans(listener.spec.id) {
         let Right::Listen(channel) = span.right else { continue };
         let channel = &index.channels[&channel];
@@ -56,7 +61,8 @@ pub(super) fn build_routes<'a>(
     for runs in runs.chunk_by(|left, right| left.first_stamp.talker == right.first_stamp.talker) {
         let played = check_playout(index, listener, runs, violations);
         if !played.is_empty() {
-            routes.entry(runs[0].first_stamp.talker).or_insert_with_key(create_route).played = played;
+            routes.entry(runs[0].first_stamp.talker).or_insert_with_key(create_route).played =
+                played;
         }
     }
     for route in routes.values_mut() {
@@ -71,14 +77,19 @@ impl Route<'_> {
     }
 
     pub fn get_deadline(&self) -> Duration {
-        Duration::from_millis(if self.is_cross_site() { CROSS_SITE_DEADLINE_MS } else { ON_SITE_DEADLINE_MS })
+        Duration::from_millis(if self.is_cross_site() {
+            CROSS_SITE_DEADLINE_MS
+        } else {
+            ON_SITE_DEADLINE_MS
+        })
     }
 
     /// Returns the number of pairs that were captured in `interval`.
     pub fn count_pairs(&self, interval: Interval) -> usize {
         let count_range = |range: &PairRange| {
             let frames = self.talker.get_spurt(range.spurt_index).find_frames(interval);
-            (frames.start.max(range.frame_indexes.start)..frames.end.min(range.frame_indexes.end)).len()
+            (frames.start.max(range.frame_indexes.start)..frames.end.min(range.frame_indexes.end))
+                .len()
         };
         self.pairs.iter().map(count_range).sum()
     }
@@ -101,22 +112,36 @@ impl Route<'_> {
     }
 
     /// Returns why the listener did not play a pair of `range`.
-    pub fn classify_loss(&self, index: &HistoryIndex, range: &PairRange, key: FrameKey) -> MissCause {
+    pub fn classify_loss(
+        &self,
+        index: &HistoryIndex,
+        range: &PairRange,
+        key: FrameKey,
+    ) -> MissCause {
         let captured_at = self.talker.get_capture_time(key);
         let transit = Interval::new(captured_at, captured_at + self.get_deadline());
         let is_recent = |interval: Interval| interval.extend_end(RECOVERY_WINDOW).overlaps(transit);
         let mut captures = self.talker.get_spurt(key.spurt_index).captures.iter();
         let relay_faults = index.relay_faults.iter().filter(|fault| self.is_affected_by(fault));
-        let partitions = self.iter_partitions(index).map(|interval| interval.extend_end(FAULT_WINDOW_EXTENSION));
-        if !captures.any(|run| key.frame_index.wrapping_sub(run.first_frame_index) < run.frame_count) {
+        let partitions =
+            self.iter_partitions(index).map(|interval| interval.extend_end(FAULT_WINDOW_EXTENSION));
+        if !captures
+            .any(|run| key.frame_index.wrapping_sub(run.first_frame_index) < run.frame_count)
+        {
             MissCause::NotCaptured
         } else if self.iter_power_offs().any(is_recent) {
             MissCause::HeadsetStart
         } else if self.iter_roams().any(is_recent) {
             MissCause::Roam
-        } else if range.routed_since > index.history.measured.start && captured_at < range.routed_since + RECOVERY_WINDOW {
+        } else if range.routed_since > index.history.measured.start
+            && captured_at < range.routed_since + RECOVERY_WINDOW
+        {
             MissCause::NewRoute
-        } else if relay_faults.map(|fault| fault.window).chain(partitions).any(|window| window.overlaps(transit)) {
+        } else if relay_faults
+            .map(|fault| fault.window)
+            .chain(partitions)
+            .any(|window| window.overlaps(transit))
+        {
             MissCause::Fault
         } else if self.talker.is_played_by_anyone(key) {
             MissCause::LostForListener
@@ -132,25 +157,44 @@ impl Route<'_> {
     /// Returns the parts of `interval` in which both headsets are switched on.
     fn remove_power_offs(&self, interval: Interval) -> Vec<Interval> {
         self.iter_power_offs().fold(vec![interval], |parts, off| {
-            let sides = [Interval::new(HarnessTime(0), off.start), Interval::new(off.end, HarnessTime::NEVER)];
+            let sides = [
+                Interval::new(HarnessTime(0), off.start),
+                Interval::new(off.end, HarnessTime::NEVER),
+            ];
             parts.iter().flat_map(|part| sides.map(|side| part.intersect(side))).flatten().collect()
         })
     }
 
     /// Adds the frames of a spurt whose routes and headsets are up from capture until the deadline.
-    fn add_pairs(&mut self, index: &HistoryIndex, spurt_index: u32, group_index: usize, listening: Interval) {
+    fn add_pairs(
+        &mut self,
+        index: &HistoryIndex,
+        spurt_index: u32,
+        group_index: usize,
+        listening: Interval,
+    ) {
         let (talker, spurt) = (self.talker.spec.id, self.talker.get_spurt(spurt_index));
         let intersect_right = |right, interval: Interval| {
-            index.model.iter_spans(talker, right).filter_map(move |span| span.interval.intersect(interval))
+            index
+                .model
+                .iter_spans(talker, right)
+                .filter_map(move |span| span.interval.intersect(interval))
         };
         let speaking = intersect_right(Right::Speak(spurt.channel), listening);
         for routed in speaking.flat_map(|interval| intersect_right(Right::Unmuted, interval)) {
             for part in self.remove_power_offs(routed) {
                 let capture_times = Interval::new(part.start, part.end - self.get_deadline());
-                let Some(capture_times) = capture_times.intersect(index.history.measured) else { continue };
+                let Some(capture_times) = capture_times.intersect(index.history.measured) else {
+                    continue;
+                };
                 let frame_indexes = spurt.find_frames(capture_times);
                 if !frame_indexes.is_empty() {
-                    self.pairs.push(PairRange { spurt_index, frame_indexes, group_index, routed_since: routed.start });
+                    self.pairs.push(PairRange {
+                        spurt_index,
+                        frame_indexes,
+                        group_index,
+                        routed_since: routed.start,
+                    });
                 }
             }
         }

@@ -51,22 +51,25 @@ impl<const UNIT_US: u64> Distribution<UNIT_US> {
 
     pub fn compute_quantiles(&self) -> Option<Quantiles> {
         let histogram = self.histogram.as_ref()?;
-        let [p50, p95, p99] = [0.5, 0.95, 0.99]
-            .map(|quantile| (histogram.value_at_quantile(quantile) * UNIT_US).min(self.max_us) as f64 / 1e3);
+        let [p50, p95, p99] = [0.5, 0.95, 0.99].map(|quantile| {
+            (histogram.value_at_quantile(quantile) * UNIT_US).min(self.max_us) as f64 / 1e3
+        });
         Some(Quantiles { p50, p95, p99, max: self.max_us as f64 / 1e3 })
     }
 
     pub fn count_by_millisecond(&self) -> Vec<(u64, u64)> {
         let mut counts = BTreeMap::new();
         for bin in self.histogram.iter().flat_map(Histogram::iter_recorded) {
-            *counts.entry(bin.value_iterated_to() * UNIT_US / 1000).or_default() += bin.count_at_value();
+            *counts.entry(bin.value_iterated_to() * UNIT_US / 1000).or_default() +=
+                bin.count_at_value();
         }
         counts.into_iter().collect()
     }
 
     #[inline]
     fn get_histogram(&mut self) -> &mut Histogram<u64> {
-        self.histogram.get_or_insert_with(|| Histogram::new(3).expect("3 significant digits are supported"))
+        self.histogram
+            .get_or_insert_with(|| Histogram::new(3).expect("3 significant digits are supported"))
     }
 }
 
@@ -99,7 +102,9 @@ impl Violations {
     }
 
     pub fn get_counts(&self) -> BTreeMap<ViolationKind, u64> {
-        ViolationKind::iter().map(|kind| (kind, self.0.get(&kind).map_or(0, |entry| entry.0))).collect()
+        ViolationKind::iter()
+            .map(|kind| (kind, self.0.get(&kind).map_or(0, |entry| entry.0)))
+            .collect()
     }
 
     pub fn get_examples(&self) -> Vec<String> {

@@ -52,7 +52,9 @@ struct Gaps {
 impl Gaps {
     fn add_miss(&mut self, captured_at: HarnessTime) {
         match self.runs.last_mut().filter(|_| self.is_open) {
-            Some((interval, pair_count)) => (interval.end, *pair_count) = (captured_at + FRAME, *pair_count + 1),
+            Some((interval, pair_count)) => {
+                (interval.end, *pair_count) = (captured_at + FRAME, *pair_count + 1)
+            }
             None => self.runs.push((Interval::new(captured_at, captured_at + FRAME), 1)),
         }
         self.is_open = true;
@@ -77,7 +79,11 @@ impl Totals {
         }
     }
 
-    pub fn add_listener<'a>(&mut self, index: &'a HistoryIndex<'a>, listener: &'a IndexedHeadset<'a>) {
+    pub fn add_listener<'a>(
+        &mut self,
+        index: &'a HistoryIndex<'a>,
+        listener: &'a IndexedHeadset<'a>,
+    ) {
         let routes = build_routes(index, listener, &mut self.violations);
         let mut listener_counts = PairCounts::default();
         for route in &routes {
@@ -97,13 +103,21 @@ impl Totals {
         check_tones(index, listener, &routes, &mut self.tones, &mut self.violations);
     }
 
-    fn add_pairs(&mut self, index: &HistoryIndex, route: &Route, range: &PairRange, outages: &[Interval], gaps: &mut Gaps) -> PairCounts {
+    fn add_pairs(
+        &mut self,
+        index: &HistoryIndex,
+        route: &Route,
+        range: &PairRange,
+        outages: &[Interval],
+        gaps: &mut Gaps,
+    ) -> PairCounts {
         let (history, spurt) = (index.history, route.talker.get_spurt(range.spurt_index));
         let device_delay_us = (history.scenario.population.device_delay_ms * 1e3) as u64;
         let deadline_us = route.get_deadline().as_micros() as u64;
         let step_us = get_timeline_step_s(history) * 1_000_000;
         let build_key = |frame_index| FrameKey { spurt_index: range.spurt_index, frame_index };
-        let first_played = route.played.partition_point(|frame| frame.key < build_key(range.frame_indexes.start));
+        let first_played =
+            route.played.partition_point(|frame| frame.key < build_key(range.frame_indexes.start));
         let mut played = route.played[first_played..].iter().peekable();
         let mut counts = PairCounts::default();
         for key in range.frame_indexes.clone().map(build_key) {
@@ -113,8 +127,11 @@ impl Totals {
                 self.unreachable_count += 1;
                 continue;
             }
-            let step_index = ((captured_at.micros_since(history.measured.start) / step_us) as usize).min(self.by_time.len() - 1);
-            let delay_us = frame.map(|frame| frame.played_at.micros_since(captured_at) + device_delay_us);
+            let step_index = ((captured_at.micros_since(history.measured.start) / step_us)
+                as usize)
+                .min(self.by_time.len() - 1);
+            let delay_us =
+                frame.map(|frame| frame.played_at.micros_since(captured_at) + device_delay_us);
             if let Some(delay_us) = delay_us {
                 self.delays[usize::from(route.is_cross_site())].record_micros(delay_us);
                 self.delays_by_time[step_index].record_micros(delay_us);
@@ -133,7 +150,10 @@ impl Totals {
                 gaps.is_open = false;
             } else {
                 gaps.add_miss(captured_at);
-                let cause = frame.map_or_else(|| route.classify_loss(index, range, key), |_| MissCause::PlayedLate);
+                let cause = frame.map_or_else(
+                    || route.classify_loss(index, range, key),
+                    |_| MissCause::PlayedLate,
+                );
                 *self.misses.entry(cause).or_default() += 1;
             }
         }
@@ -142,12 +162,18 @@ impl Totals {
 
     fn add_gaps(&mut self, index: &HistoryIndex, route: &Route, gaps: &Gaps) {
         gaps.runs.iter().for_each(|(_, pair_count)| self.gaps.record_micros(pair_count * FRAME_US));
-        for faults in index.relay_faults.chunk_by(|left, right| left.event_index == right.event_index) {
+        for faults in
+            index.relay_faults.chunk_by(|left, right| left.event_index == right.event_index)
+        {
             let affecting = faults.iter().filter(|fault| route.is_affected_by(fault));
             // A frame that was captured up to one deadline before the fault is still in transit.
-            let windows = affecting.map(|fault| Interval::new(fault.window.start - (route.get_deadline() - FRAME), fault.window.end));
+            let windows = affecting.map(|fault| {
+                Interval::new(fault.window.start - (route.get_deadline() - FRAME), fault.window.end)
+            });
             let active_windows = windows.filter(|&window| route.count_pairs(window) > 0);
-            if let Some(longest_us) = active_windows.map(|window| gaps.find_longest_us(window)).max() {
+            if let Some(longest_us) =
+                active_windows.map(|window| gaps.find_longest_us(window)).max()
+            {
                 self.gaps_by_event[faults[0].event_index].record_micros(longest_us);
             }
         }
@@ -158,15 +184,24 @@ impl Totals {
         for roam in route.iter_roams() {
             let get_capture_times = |range: &PairRange| {
                 let spurt = route.talker.get_spurt(range.spurt_index);
-                Interval::new(spurt.get_capture_time(range.frame_indexes.start), spurt.get_capture_time(range.frame_indexes.end))
+                Interval::new(
+                    spurt.get_capture_time(range.frame_indexes.start),
+                    spurt.get_capture_time(range.frame_indexes.end),
+                )
             };
             let mut speeches = route.pairs.iter().map(get_capture_times);
-            let Some(speech) = speeches.find(|speech| speech.contains(roam.end - FRAME) && speech.contains(roam.end + ROAM_SPEECH)) else {
+            let Some(speech) = speeches.find(|speech| {
+                speech.contains(roam.end - FRAME) && speech.contains(roam.end + ROAM_SPEECH)
+            }) else {
                 continue;
             };
-            let sent_count = route.played.partition_point(|frame| route.talker.get_capture_time(frame.key) + FRAME < roam.start);
+            let sent_count = route.played.partition_point(|frame| {
+                route.talker.get_capture_time(frame.key) + FRAME < roam.start
+            });
             let mut play_times = route.played[sent_count..].iter().map(|frame| frame.played_at);
-            let resumed_at = play_times.find(|&time| time >= roam.end).map_or(speech.end, |time| time.min(speech.end));
+            let resumed_at = play_times
+                .find(|&time| time >= roam.end)
+                .map_or(speech.end, |time| time.min(speech.end));
             self.roam_recoveries.record_micros(resumed_at.micros_since(roam.end));
         }
     }
@@ -182,7 +217,10 @@ impl Totals {
         self.first_frames += other.first_frames;
         self.last_frames += other.last_frames;
         self.unreachable_count += other.unreachable_count;
-        other.misses.into_iter().for_each(|(cause, count)| *self.misses.entry(cause).or_default() += count);
+        other
+            .misses
+            .into_iter()
+            .for_each(|(cause, count)| *self.misses.entry(cause).or_default() += count);
         self.gaps += other.gaps;
         self.roam_recoveries += other.roam_recoveries;
         self.tones += other.tones;

@@ -19,9 +19,15 @@ pub enum Action {
     /// The last action: frames in flight have been played, and changes have their results.
     Finish,
     /// `user_index` is an index into `Population::users`.
-    Headset { user_index: usize, command: HeadsetCommand },
+    Headset {
+        user_index: usize,
+        command: HeadsetCommand,
+    },
     /// `node_index` is an index into `Population::nodes`.
-    Node { node_index: usize, command: NodeCommand },
+    Node {
+        node_index: usize,
+        command: NodeCommand,
+    },
     /// Submit the change, and call `Director::handle_change_result` once, within 5 s.
     SubmitChange(ChangeRequest),
     SetNetwork(Arc<NetworkConditions>),
@@ -49,7 +55,9 @@ pub enum NodeCommand {
     /// SIGTERM: the node drains, then exits.
     Terminate,
     /// Follows `Kill`, `Terminate` or `TearWrite`. A process that is still running is killed first.
-    Start { disk: DiskMode },
+    Start {
+        disk: DiskMode,
+    },
     /// SIGSTOP.
     Pause,
     /// SIGCONT.
@@ -60,7 +68,9 @@ pub enum NodeCommand {
     SetDiskFull(bool),
     /// Kills the node during its next write, which reaches the disk or not, at random.
     TearWrite,
-    StepWallClock { step_us: i64 },
+    StepWallClock {
+        step_us: i64,
+    },
 }
 
 #[derive(Clone, Debug)]

@@ -59,33 +59,56 @@ impl Director {
         let restart = Start { disk: DiskMode::Intact };
         match *action {
             MoveUsers { ref group, count, over_s, batch_size } => {
-                let group_index = self.history.scenario.find_group(group).expect("validated group name");
+                let group_index =
+                    self.history.scenario.find_group(group).expect("validated group name");
                 let plan_batch = |first| {
-                    let task = UserTask::Move { group_index, user_count: batch_size.min(count - first) };
+                    let task =
+                        UserTask::Move { group_index, user_count: batch_size.min(count - first) };
                     (over_s * self.rng.random::<f64>(), Step::User(task))
                 };
                 (0..count).step_by(batch_size).map(plan_batch).collect()
             }
             MuteUsers(users) => self.plan_users(users, UserTask::Mute { for_s: users.for_s }),
-            RestartHeadsets(users) => self.plan_users(users, UserTask::Restart { for_s: users.for_s }),
+            RestartHeadsets(users) => {
+                self.plan_users(users, UserTask::Restart { for_s: users.for_s })
+            }
             RoamHeadsets(users) => self.plan_users(users, UserTask::Roam { for_s: users.for_s }),
-            SetNetwork { link, site, for_s, keys } => plan_network(NetworkFault::Override { link, site, keys }, for_s),
-            PartitionSite { site, for_s, one_way } => plan_network(NetworkFault::Partition { site, one_way }, for_s),
-            KillRelay { site, for_s, disk } => plan_nodes(Some(site), 1, Reversible(Kill, Start { disk }), for_s),
-            PauseRelay { site, for_s } => plan_nodes(Some(site), 1, Reversible(Pause, Resume), Some(for_s)),
-            DrainRelay { site, for_s } => plan_nodes(Some(site), 1, Reversible(Terminate, restart), for_s),
-            IsolateRelay { site, from, for_s } => plan_nodes(Some(site), 1, NodeFault::Isolation(from), Some(for_s)),
+            SetNetwork { link, site, for_s, keys } => {
+                plan_network(NetworkFault::Override { link, site, keys }, for_s)
+            }
+            PartitionSite { site, for_s, one_way } => {
+                plan_network(NetworkFault::Partition { site, one_way }, for_s)
+            }
+            KillRelay { site, for_s, disk } => {
+                plan_nodes(Some(site), 1, Reversible(Kill, Start { disk }), for_s)
+            }
+            PauseRelay { site, for_s } => {
+                plan_nodes(Some(site), 1, Reversible(Pause, Resume), Some(for_s))
+            }
+            DrainRelay { site, for_s } => {
+                plan_nodes(Some(site), 1, Reversible(Terminate, restart), for_s)
+            }
+            IsolateRelay { site, from, for_s } => {
+                plan_nodes(Some(site), 1, NodeFault::Isolation(from), Some(for_s))
+            }
             KillControl { count, for_s, disk, first } => {
                 let selector = NodeSelector::Control { count, first };
                 vec![(0.0, Step::Node { selector, fault: Reversible(Kill, Start { disk }), for_s })]
             }
-            PauseControl { count, for_s } => plan_nodes(None, count, Reversible(Pause, Resume), Some(for_s)),
+            PauseControl { count, for_s } => {
+                plan_nodes(None, count, Reversible(Pause, Resume), Some(for_s))
+            }
             RollingRestart { role, over_s, for_s } => {
                 let nodes = &self.history.population.nodes;
-                let targets = (0..nodes.len()).filter(|&index| role.is_none_or(|role| nodes[index].role == role));
+                let targets = (0..nodes.len())
+                    .filter(|&index| role.is_none_or(|role| nodes[index].role == role));
                 let turn_s = over_s / targets.clone().count() as f64;
                 let (fault, for_s) = (Reversible(Terminate, restart), Some(for_s));
-                let steps = targets.map(|index| Step::Node { selector: NodeSelector::Index(index), fault, for_s });
+                let steps = targets.map(|index| Step::Node {
+                    selector: NodeSelector::Index(index),
+                    fault,
+                    for_s,
+                });
                 (0..).map(|turn| f64::from(turn) * turn_s).zip(steps).collect()
             }
             SlowDisk { site, count, for_s, delay_ms } => {
@@ -93,8 +116,15 @@ impl Director {
                 let fault = Reversible(SetDiskDelay(delay), SetDiskDelay(Duration::ZERO));
                 plan_nodes(site, count, fault, Some(for_s))
             }
-            FullDisk { site, count, for_s } => plan_nodes(site, count, Reversible(SetDiskFull(true), SetDiskFull(false)), Some(for_s)),
-            TornWrite { site, count, for_s } => plan_nodes(site, count, Reversible(TearWrite, restart), Some(for_s)),
+            FullDisk { site, count, for_s } => plan_nodes(
+                site,
+                count,
+                Reversible(SetDiskFull(true), SetDiskFull(false)),
+                Some(for_s),
+            ),
+            TornWrite { site, count, for_s } => {
+                plan_nodes(site, count, Reversible(TearWrite, restart), Some(for_s))
+            }
             EventAction::StepWallClock { site, count, step_s } => {
                 let command = NodeCommand::StepWallClock { step_us: (step_s * 1e6) as i64 };
                 plan_nodes(site, count, NodeFault::Permanent(command), None)
@@ -103,10 +133,18 @@ impl Director {
     }
 
     fn plan_users(&mut self, users: UserEvent, task: UserTask) -> Vec<(f64, Step)> {
-        (0..users.count).map(|_| (users.over_s * self.rng.random::<f64>(), Step::User(task))).collect()
+        (0..users.count)
+            .map(|_| (users.over_s * self.rng.random::<f64>(), Step::User(task)))
+            .collect()
     }
 
-    pub(super) fn run_step(&mut self, now: HarnessTime, event_index: usize, step: Step, status: &dyn ClusterStatus) {
+    pub(super) fn run_step(
+        &mut self,
+        now: HarnessTime,
+        event_index: usize,
+        step: Step,
+        status: &dyn ClusterStatus,
+    ) {
         match step {
             Step::User(task) => {
                 self.history.events[event_index].skipped_count += self.run_user_task(now, task);
@@ -114,7 +152,9 @@ impl Director {
             Step::Network { fault, for_s } => {
                 let interval = Interval::new(now, now.add_seconds(for_s));
                 let target = match fault {
-                    NetworkFault::Partition { site, one_way } => FaultTarget::Partition { site, one_way },
+                    NetworkFault::Partition { site, one_way } => {
+                        FaultTarget::Partition { site, one_way }
+                    }
                     _ => FaultTarget::Links,
                 };
                 self.history.events[event_index].faults.push(FaultRecord { interval, target });
@@ -129,7 +169,10 @@ impl Director {
                     self.history.events[event_index].faults.push(FaultRecord { interval, target });
                     match fault {
                         NodeFault::Isolation(from) => {
-                            self.start_network_fault(interval, NetworkFault::Isolation { node_index, from });
+                            self.start_network_fault(
+                                interval,
+                                NetworkFault::Isolation { node_index, from },
+                            );
                         }
                         NodeFault::Reversible(command, _) | NodeFault::Permanent(command) => {
                             self.send_node_command(now, node_index, command);

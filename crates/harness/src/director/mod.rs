@@ -14,7 +14,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use action::{Action, ChangeOutcome, ChangeRequest, ClusterStatus, HeadsetCommand, NodeCommand};
+pub use action::{
+    Action, ChangeOutcome, ChangeRequest, ClusterStatus, HeadsetCommand, NodeCommand,
+};
 use users::PendingOperation;
 
 use crate::history::History;
@@ -138,17 +140,23 @@ impl Director {
             Task::PollGroup { group_index } => self.poll_group(now, group_index),
             Task::CompleteSpurt { user_index } => self.complete_spurt(now, user_index),
             Task::RunStep { event_index, step } => self.run_step(now, event_index, *step, status),
-            Task::EndNodeFault { node_index, command } => self.send_node_command(now, node_index, command),
+            Task::EndNodeFault { node_index, command } => {
+                self.send_node_command(now, node_index, command)
+            }
             Task::UpdateNetwork => self.update_network(now),
             Task::Unmute { .. } if now >= self.history.measured.end => {}
-            Task::Unmute { user_index } => self.request_change(vec![PendingOperation::Unmute { user_index }]),
+            Task::Unmute { user_index } => {
+                self.request_change(vec![PendingOperation::Unmute { user_index }])
+            }
             Task::RetryChange { change_index } => self.submit_change(change_index),
             Task::CompleteChange { change_index } => self.complete_change(now, change_index),
             Task::ProbeLiveness => {
                 self.mute_user(now);
             }
             Task::Finish => {
-                if self.pending_changes.is_empty() || now >= self.history.measured.end + RESULT_TIMEOUT {
+                if self.pending_changes.is_empty()
+                    || now >= self.history.measured.end + RESULT_TIMEOUT
+                {
                     self.history.finished_at = now;
                     self.tasks = queue::TimerQueue::new();
                     self.actions.push_back(Action::Finish);

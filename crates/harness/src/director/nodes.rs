@@ -32,10 +32,14 @@ impl Director {
         let specs = &self.history.population.nodes;
         let live_nodes = (0..specs.len()).filter(|&index| !self.nodes[index].is_down);
         match selector {
-            NodeSelector::Index(node_index) => (live_nodes.filter(|&index| index == node_index).collect(), 1),
+            NodeSelector::Index(node_index) => {
+                (live_nodes.filter(|&index| index == node_index).collect(), 1)
+            }
             NodeSelector::BusiestRelay { site } => {
                 let busiest = live_nodes
-                    .filter(|&index| specs[index].role == NodeRole::Relay && specs[index].site == site)
+                    .filter(|&index| {
+                        specs[index].role == NodeRole::Relay && specs[index].site == site
+                    })
                     .max_by_key(|&index| status.get_listener_count(index));
                 (Vec::from_iter(busiest), 1)
             }
@@ -48,7 +52,8 @@ impl Director {
                     ControlTarget::Leader => targets.sort_by_key(|&index| Some(index) != leader),
                     ControlTarget::Follower => targets.sort_by_key(|&index| Some(index) == leader),
                     ControlTarget::LastStarted => {
-                        targets.sort_by_key(|&index| Reverse((self.nodes[index].started_at, index)));
+                        targets
+                            .sort_by_key(|&index| Reverse((self.nodes[index].started_at, index)));
                     }
                 }
                 targets.truncate(count);
@@ -57,7 +62,12 @@ impl Director {
         }
     }
 
-    pub(super) fn send_node_command(&mut self, now: HarnessTime, node_index: usize, command: NodeCommand) {
+    pub(super) fn send_node_command(
+        &mut self,
+        now: HarnessTime,
+        node_index: usize,
+        command: NodeCommand,
+    ) {
         use NodeCommand::*;
         let node = &mut self.nodes[node_index];
         match command {

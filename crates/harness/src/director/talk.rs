@@ -61,7 +61,9 @@ impl TalkSchedule {
             groups[channel.group_index].channel_order.insert((virtual_time, channel_index));
             let speakers = channel.members.iter().filter(|member| member.can_speak);
             if 2.0 * channel.talker_share >= speakers.clone().count() as f64 {
-                speakers.for_each(|member| reserved_groups[member.user_index] = Some(channel.group_index));
+                speakers.for_each(|member| {
+                    reserved_groups[member.user_index] = Some(channel.group_index)
+                });
             }
         }
         Self {
@@ -152,7 +154,8 @@ impl Director {
         let required = target + deficit_us / measured.end.micros_since(now) as f64;
         let rounded = if deficit_us > 0.0 { required.ceil() } else { required.floor() };
         let is_behind = deficit_us > 0.005 * self.compute_budget_us(group_index) as f64;
-        while (self.talk.groups[group_index].active_count as f64) < rounded.min(1.5 * target + 1.0) {
+        while (self.talk.groups[group_index].active_count as f64) < rounded.min(1.5 * target + 1.0)
+        {
             if !(self.start_spurt(now, group_index, false)
                 || is_behind && self.start_spurt(now, group_index, true))
             {
@@ -167,7 +170,12 @@ impl Director {
     }
 
     /// Returns false if the group's time is used up, or if it has no free talker.
-    pub(super) fn start_spurt(&mut self, now: HarnessTime, group_index: usize, is_behind: bool) -> bool {
+    pub(super) fn start_spurt(
+        &mut self,
+        now: HarnessTime,
+        group_index: usize,
+        is_behind: bool,
+    ) -> bool {
         let group = &self.talk.groups[group_index];
         let available_us = self.compute_budget_us(group_index).saturating_sub(group.committed_us);
         if available_us < FRAME_US {
@@ -203,7 +211,12 @@ impl Director {
         true
     }
 
-    fn find_free_speakers(&self, now: HarnessTime, channel_index: usize, is_behind: bool) -> Vec<usize> {
+    fn find_free_speakers(
+        &self,
+        now: HarnessTime,
+        channel_index: usize,
+        is_behind: bool,
+    ) -> Vec<usize> {
         let group_index = self.history.population.channels[channel_index].group_index;
         let max_overlap = self.history.scenario.channel_groups[group_index].max_overlap;
         if self.talk.talker_counts[channel_index] >= max_overlap {

@@ -66,7 +66,8 @@ impl Director {
     pub(super) fn run_user_task(&mut self, now: HarnessTime, task: UserTask) -> usize {
         let target = match task {
             UserTask::Move { group_index, user_count } => {
-                let moves: Vec<_> = (0..user_count).map_while(|_| self.choose_move(group_index)).collect();
+                let moves: Vec<_> =
+                    (0..user_count).map_while(|_| self.choose_move(group_index)).collect();
                 let skipped_count = user_count - moves.len();
                 if !moves.is_empty() {
                     self.request_change(moves);
@@ -81,7 +82,11 @@ impl Director {
     }
 
     /// Returns a random eligible index below `count`.
-    fn choose_index(&mut self, count: usize, is_eligible: impl Fn(&Self, usize) -> bool) -> Option<usize> {
+    fn choose_index(
+        &mut self,
+        count: usize,
+        is_eligible: impl Fn(&Self, usize) -> bool,
+    ) -> Option<usize> {
         let draws: [usize; 16] = std::array::from_fn(|_| self.rng.random_range(0..count));
         let scan = (draws[0]..count).chain(0..draws[0]);
         draws.into_iter().chain(scan).find(|&index| is_eligible(self, index))
@@ -100,14 +105,20 @@ impl Director {
                 !user.has_pending_move && population.channels[index].group_index == group_index
             })
         };
-        let user_index = self.choose_user(|director, user| find_source(director, user).is_some())?;
+        let user_index =
+            self.choose_user(|director, user| find_source(director, user).is_some())?;
         let from = find_source(self, user_index)?;
         let site = population.users[user_index].site;
         let channels = self.roster.group_channels[group_index].clone();
-        let is_local = |index: usize| population.channels[index].site.is_none_or(|other| other == site);
+        let is_local =
+            |index: usize| population.channels[index].site.is_none_or(|other| other == site);
         let offset = self
-            .choose_index(channels.len(), |_, offset| channels.start + offset != from && is_local(channels.start + offset))
-            .or_else(|| self.choose_index(channels.len(), |_, offset| channels.start + offset != from))?;
+            .choose_index(channels.len(), |_, offset| {
+                channels.start + offset != from && is_local(channels.start + offset)
+            })
+            .or_else(|| {
+                self.choose_index(channels.len(), |_, offset| channels.start + offset != from)
+            })?;
         self.roster.users[user_index].has_pending_move = true;
         let member = Member { user_index, can_speak: self.roster.can_speak(user_index, from) };
         Some(PendingOperation::Move { member, from, to: channels.start + offset })
@@ -116,7 +127,9 @@ impl Director {
     pub(super) fn mute_user(&mut self, until: HarnessTime) -> Option<usize> {
         let is_free = |director: &Self, user: usize| !director.roster.users[user].is_mute_target;
         let user_index = self
-            .choose_user(|director, user| is_free(director, user) && director.talk.get_channel(user).is_some())
+            .choose_user(|director, user| {
+                is_free(director, user) && director.talk.get_channel(user).is_some()
+            })
             .or_else(|| self.choose_user(is_free))?;
         self.roster.users[user_index].is_mute_target = true;
         self.request_change(vec![PendingOperation::Mute { user_index, until }]);
@@ -124,7 +137,8 @@ impl Director {
     }
 
     fn restart_headset(&mut self, now: HarnessTime, until: HarnessTime) -> Option<usize> {
-        let user_index = self.choose_user(|director, user| director.roster.users[user].off_until < now)?;
+        let user_index =
+            self.choose_user(|director, user| director.roster.users[user].off_until < now)?;
         let user = &mut self.roster.users[user_index];
         (user.off_until, user.ready_at) = (until, until + STARTUP_TIME);
         self.cancel_spurt(now, user_index);
@@ -150,7 +164,10 @@ impl Director {
         let run_id = (population.users[0].id, self.history.measured.start.0);
         self.history.changes.push(ChangeRecord {
             idempotency_key: format!("load-{}-{}-{change_index}", run_id.0, run_id.1),
-            operations: operations.iter().map(|pending| pending.to_operation(population).1).collect(),
+            operations: operations
+                .iter()
+                .map(|pending| pending.to_operation(population).1)
+                .collect(),
             requested_at: self.polled_at,
             attempt_count: 0,
             completed_at: None,
@@ -161,7 +178,8 @@ impl Director {
     }
 
     pub(super) fn submit_change(&mut self, change_index: usize) {
-        let (population, pending) = (&self.history.population, &self.pending_changes[&change_index]);
+        let (population, pending) =
+            (&self.history.population, &self.pending_changes[&change_index]);
         let record = &mut self.history.changes[change_index];
         record.attempt_count += 1;
         let operations = pending.iter().map(|pending| pending.to_operation(population).0).collect();
@@ -174,10 +192,17 @@ impl Director {
     }
 
     /// Takes the result of one `Action::SubmitChange`.
-    pub fn handle_change_result(&mut self, now: HarnessTime, change_index: usize, outcome: ChangeOutcome) {
+    pub fn handle_change_result(
+        &mut self,
+        now: HarnessTime,
+        change_index: usize,
+        outcome: ChangeOutcome,
+    ) {
         let record = &mut self.history.changes[change_index];
         // The refusal of a retry says nothing about the attempt that timed out.
-        if outcome == ChangeOutcome::Unknown || (outcome == ChangeOutcome::Refused && record.attempt_count > 1) {
+        if outcome == ChangeOutcome::Unknown
+            || (outcome == ChangeOutcome::Refused && record.attempt_count > 1)
+        {
             return self.tasks.push(now + RETRY_DELAY, Task::RetryChange { change_index });
         }
         (record.completed_at, record.outcome) = (Some(now), outcome);
@@ -209,7 +234,8 @@ impl Director {
                 (PendingOperation::Unmute { .. }, false) => {
                     self.tasks.push(now + RETRY_DELAY, Task::Unmute { user_index });
                 }
-                (PendingOperation::Mute { .. }, false) | (PendingOperation::Unmute { .. }, true) => {
+                (PendingOperation::Mute { .. }, false)
+                | (PendingOperation::Unmute { .. }, true) => {
                     (user.is_mute_target, user.is_muted) = (false, false);
                 }
             }

@@ -20,7 +20,9 @@ pub enum HistoryError {
     Write { path: PathBuf, source: io::Error },
     #[error("cannot read history file {path}")]
     Read { path: PathBuf, source: io::Error },
-    #[error("history format_version must be {FORMAT_VERSION}, got {0}; use the release that wrote it")]
+    #[error(
+        "history format_version must be {FORMAT_VERSION}, got {0}; use the release that wrote it"
+    )]
     UnsupportedVersion(u32),
 }
 

@@ -70,7 +70,14 @@ pub struct SpurtRecord {
 
 impl SpurtRecord {
     pub fn new(channel: ChannelId, start: HarnessTime, frame_period_us: f64) -> Self {
-        Self { channel, start, frame_period_us, frame_count: 0, overrun_frame_count: 0, captures: Vec::new() }
+        Self {
+            channel,
+            start,
+            frame_period_us,
+            frame_count: 0,
+            overrun_frame_count: 0,
+            captures: Vec::new(),
+        }
     }
 
     #[inline]

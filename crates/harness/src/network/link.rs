@@ -97,7 +97,9 @@ impl Link {
         let mut state = match self.outage {
             Some(state) if state.parameters == parameters => state,
             // The loop below inverts `is_down`, which gives the stationary distribution.
-            _ => OutageState { parameters, is_down: !self.draw_bernoulli(loss_percent), until: now },
+            _ => {
+                OutageState { parameters, is_down: !self.draw_bernoulli(loss_percent), until: now }
+            }
         };
         while state.until <= now {
             state.is_down = !state.is_down;

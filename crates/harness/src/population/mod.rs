@@ -70,7 +70,9 @@ impl Population {
         let (config, site_count) = (scenario.population, scenario.cluster.sites);
         let user_sites = [config.online_users, config.enrolled_users - config.online_users]
             .into_iter()
-            .flat_map(|total| (0..).zip(shares::apportion_by_zipf(total, site_count, config.site_skew, 0)))
+            .flat_map(|total| {
+                (0..).zip(shares::apportion_by_zipf(total, site_count, config.site_skew, 0))
+            })
             .flat_map(|(site, user_count)| std::iter::repeat_n(site, user_count));
         let mut population = Self {
             site_names: (0..site_count).map(|site| format!("site-{site}")).collect(),
@@ -83,7 +85,11 @@ impl Population {
             channels: Vec::new(),
         };
         for (index, group) in scenario.channel_groups.iter().enumerate() {
-            population.add_group(index, group, &mut create_rng(scenario.seed, "group", index as u64));
+            population.add_group(
+                index,
+                group,
+                &mut create_rng(scenario.seed, "group", index as u64),
+            );
         }
         population
     }
@@ -148,7 +154,9 @@ impl Population {
         for ((_, users), size) in assignments.iter_mut().zip(sizes) {
             while users.len() < size {
                 let other_site_index = match users[..] {
-                    [first] => pool.iter().rposition(|&user| self.users[user].site != self.users[first].site),
+                    [first] => pool
+                        .iter()
+                        .rposition(|&user| self.users[user].site != self.users[first].site),
                     _ => None,
                 };
                 users.push(pool.swap_remove(other_site_index.unwrap_or(pool.len() - 1)));

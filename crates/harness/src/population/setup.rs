@@ -30,7 +30,10 @@ impl Population {
                 Operation::join_channel(&user.name, &channel.name, !member.can_speak)
             }));
         }
-        operations.chunks(OPERATIONS_PER_CHANGE).map(|chunk| Change { operations: chunk.to_vec() }).collect()
+        operations
+            .chunks(OPERATIONS_PER_CHANGE)
+            .map(|chunk| Change { operations: chunk.to_vec() })
+            .collect()
     }
 
     /// Prepends `prefix` to each user and channel name, for a cluster that already has others.
@@ -49,7 +52,8 @@ impl Population {
             user.id = find_user(&user.name).ok_or_else(|| ResolveIdsError(user.name.clone()))?;
         }
         for channel in &mut self.channels {
-            channel.id = find_channel(&channel.name).ok_or_else(|| ResolveIdsError(channel.name.clone()))?;
+            channel.id =
+                find_channel(&channel.name).ok_or_else(|| ResolveIdsError(channel.name.clone()))?;
         }
         Ok(())
     }

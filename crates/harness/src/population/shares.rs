@@ -4,7 +4,12 @@ use crate::random::compute_zipf_weights;
 use crate::scenario::ChannelGroup;
 
 /// Divides `total` into `count` descending integers of at least `minimum`, in Zipf proportion.
-pub(super) fn apportion_by_zipf(total: usize, count: usize, skew: f64, minimum: usize) -> Vec<usize> {
+pub(super) fn apportion_by_zipf(
+    total: usize,
+    count: usize,
+    skew: f64,
+    minimum: usize,
+) -> Vec<usize> {
     let weights = compute_zipf_weights(count, skew);
     let mut remaining_weight: f64 = weights.iter().sum();
     let mut remaining = total;
@@ -46,7 +51,8 @@ impl ChannelGroup {
         let mut order: Vec<usize> = (0..self.channel_count).collect();
         let get_saturation = |index: usize| shares[index] / weights[index];
         order.sort_by(|&left, &right| get_saturation(left).total_cmp(&get_saturation(right)));
-        let (mut remaining, mut remaining_weight) = (self.active_talkers, weights.iter().sum::<f64>());
+        let (mut remaining, mut remaining_weight) =
+            (self.active_talkers, weights.iter().sum::<f64>());
         for index in order {
             let fraction = weights[index] / remaining_weight.max(weights[index]);
             shares[index] = shares[index].min(remaining * fraction);

@@ -36,13 +36,21 @@ impl Chart {
         elements.extend(self.render_markers());
         let mut legend = String::new();
         for (index, series) in self.series.iter().enumerate() {
-            let points: Vec<_> =
-                series.points.iter().map(|&(x, y)| format!("{:.1},{:.1}", self.scale_x(x), self.scale_y(y))).collect();
-            elements.push(format!(r#"<polyline class="series-{index}" points="{}"/>"#, points.join(" ")));
+            let points: Vec<_> = series
+                .points
+                .iter()
+                .map(|&(x, y)| format!("{:.1},{:.1}", self.scale_x(x), self.scale_y(y)))
+                .collect();
+            elements.push(format!(
+                r#"<polyline class="series-{index}" points="{}"/>"#,
+                points.join(" ")
+            ));
             legend += &format!(r#" <span class="series-{index}">{}</span>"#, series.name);
         }
         let (title, elements) = (self.title, elements.join("\n"));
-        format!(r#"<h2>{title}{legend}</h2><svg viewBox="0 0 900 290" role="img" aria-label="{title}">{elements}</svg>"#)
+        format!(
+            r#"<h2>{title}{legend}</h2><svg viewBox="0 0 900 290" role="img" aria-label="{title}">{elements}</svg>"#
+        )
     }
 
     fn scale_x(&self, value: f64) -> f64 {
@@ -56,7 +64,10 @@ impl Chart {
     fn render_axes(&self) -> Vec<String> {
         let Range { start: left, end: right } = PLOT_X;
         let render_x_label = |x: f64, offset: f64, label: &str| {
-            format!(r#"<text x="{x:.1}" y="{}" text-anchor="middle">{label}</text>"#, PLOT_Y.start + offset)
+            format!(
+                r#"<text x="{x:.1}" y="{}" text-anchor="middle">{label}</text>"#,
+                PLOT_Y.start + offset
+            )
         };
         let mut elements = vec![render_x_label(left.midpoint(right), 36.0, self.x_label)];
         for (value, label) in compute_ticks(&self.x_range) {
@@ -65,7 +76,9 @@ impl Chart {
         for (value, label) in compute_ticks(&self.y_range) {
             let y = self.scale_y(value);
             elements.push(format!(r#"<path class="grid" d="M{left},{y:.1}H{right}"/>"#));
-            elements.push(format!(r#"<text x="{left}" y="{y:.1}" dx="-8" dy="4" text-anchor="end">{label}</text>"#));
+            elements.push(format!(
+                r#"<text x="{left}" y="{y:.1}" dx="-8" dy="4" text-anchor="end">{label}</text>"#
+            ));
         }
         elements
     }
@@ -75,7 +88,9 @@ impl Chart {
         let (mut elements, mut labelled_x) = (Vec::new(), f64::MIN);
         for (value, label) in &self.markers {
             let (x, label) = (self.scale_x(*value), encode_text(label));
-            elements.push(format!(r#"<path class="marker" d="M{x:.1},{top}V{bottom}"><title>{label}</title></path>"#));
+            elements.push(format!(
+                r#"<path class="marker" d="M{x:.1},{top}V{bottom}"><title>{label}</title></path>"#
+            ));
             if x - labelled_x >= LABEL_SPACING {
                 labelled_x = x;
                 elements.push(format!(r#"<text transform="translate({x:.1},{bottom}) rotate(-90)" dx="6" dy="12">{label}</text>"#));
@@ -86,7 +101,8 @@ impl Chart {
 }
 
 fn scale_value(value: f64, domain: &Range<f64>, pixels: Range<f64>) -> f64 {
-    pixels.start + (pixels.end - pixels.start) * (value - domain.start) / (domain.end - domain.start)
+    pixels.start
+        + (pixels.end - pixels.start) * (value - domain.start) / (domain.end - domain.start)
 }
 
 /// Returns at most 9 labelled multiples of 1, 2 or 5 times a power of ten.
@@ -96,6 +112,10 @@ fn compute_ticks(range: &Range<f64>) -> Vec<(f64, String)> {
     let factor = [1.0, 2.0, 5.0].into_iter().find(|factor| factor * magnitude >= least_step);
     let step = factor.unwrap_or(10.0) * magnitude;
     let precision = (-step.log10().floor()).max(0.0) as usize;
-    let indexes = (range.start / step - 1e-6).ceil() as i64..=(range.end / step + 1e-6).floor() as i64;
-    indexes.map(|index| index as f64 * step).map(|value| (value, format!("{value:.precision$}"))).collect()
+    let indexes =
+        (range.start / step - 1e-6).ceil() as i64..=(range.end / step + 1e-6).floor() as i64;
+    indexes
+        .map(|index| index as f64 * step)
+        .map(|value| (value, format!("{value:.precision$}")))
+        .collect()
 }

@@ -11,11 +11,18 @@ impl Report {
         let mut sections = vec![
             render_table(self.build_rows()),
             self.build_delay_chart().render_figure(),
-            self.build_timeline_chart("On-time share (%)", 99.9..100.0, |entry| entry.on_time_percent).render_figure(),
-            self.build_timeline_chart("Median delay (ms)", 40.0..60.0, |entry| entry.delay_p50_ms).render_figure(),
+            self.build_timeline_chart("On-time share (%)", 99.9..100.0, |entry| {
+                entry.on_time_percent
+            })
+            .render_figure(),
+            self.build_timeline_chart("Median delay (ms)", 40.0..60.0, |entry| entry.delay_p50_ms)
+                .render_figure(),
         ];
         if !self.events.is_empty() {
-            sections.push(format!("<h2>Events</h2>{}", render_table(self.events.iter().map(EventReport::build_row))));
+            sections.push(format!(
+                "<h2>Events</h2>{}",
+                render_table(self.events.iter().map(EventReport::build_row))
+            ));
         }
         format!(
             include_str!("page.html"),
@@ -27,12 +34,17 @@ impl Report {
     }
 
     fn build_delay_chart(&self) -> Chart {
-        let histograms = [("on site", &self.delay_histogram.on_site), ("between sites", &self.delay_histogram.cross_site)];
+        let histograms = [
+            ("on site", &self.delay_histogram.on_site),
+            ("between sites", &self.delay_histogram.cross_site),
+        ];
         let longest_delays = histograms.iter().filter_map(|(_, bins)| bins.last());
-        let end_ms = longest_delays.fold(CROSS_SITE_DEADLINE_MS, |end_ms, bin| end_ms.max(bin.0)) + 10;
+        let end_ms =
+            longest_delays.fold(CROSS_SITE_DEADLINE_MS, |end_ms, bin| end_ms.max(bin.0)) + 10;
         let build_series = |(name, bins): (&'static str, &Vec<(u64, u64)>)| {
             let total_count: u64 = bins.iter().map(|(_, count)| count).sum();
-            let mut points: Vec<_> = (0..end_ms).map(|delay_ms| (delay_ms as f64 + 0.5, 0.0)).collect();
+            let mut points: Vec<_> =
+                (0..end_ms).map(|delay_ms| (delay_ms as f64 + 0.5, 0.0)).collect();
             for &(delay_ms, count) in bins {
                 points[delay_ms as usize].1 = 100.0 * count as f64 / total_count as f64;
             }
@@ -57,7 +69,8 @@ impl Report {
         y_range: std::ops::Range<f64>,
         get_value: fn(&TimelineEntry) -> Option<f64>,
     ) -> Chart {
-        let points = self.timeline.iter().filter_map(|entry| Some((entry.at_s as f64, get_value(entry)?)));
+        let points =
+            self.timeline.iter().filter_map(|entry| Some((entry.at_s as f64, get_value(entry)?)));
         Chart {
             title,
             x_label: "measured time (s)",

@@ -10,7 +10,8 @@ const MAX_PRINTED_EVENT_COUNT: usize = 20;
 impl Report {
     pub fn format_summary(&self) -> String {
         let mut lines = vec![self.format_heading()];
-        lines.extend(self.build_rows().iter().map(|(label, value)| format!("  {label:<22}{value}")));
+        lines
+            .extend(self.build_rows().iter().map(|(label, value)| format!("  {label:<22}{value}")));
         lines.extend(self.events.iter().take(MAX_PRINTED_EVENT_COUNT).map(|event| {
             let (label, value) = event.build_row();
             format!("  {label:<22}{value}")
@@ -27,7 +28,12 @@ impl Report {
             0 => "no violations".to_owned(),
             count => format!("{count} VIOLATIONS"),
         };
-        format!("{} (seed {}, {} s): {validity}, {violations}", self.scenario.escape_debug(), self.seed, self.duration_s)
+        format!(
+            "{} (seed {}, {} s): {validity}, {violations}",
+            self.scenario.escape_debug(),
+            self.seed,
+            self.duration_s
+        )
     }
 
     /// Returns (label, value) for each figure that has samples.
@@ -38,27 +44,92 @@ impl Report {
         rows.push(("Violations", format_counts(&self.violations)));
         rows.extend(self.violation_examples.iter().map(|example| ("Violation", example.clone())));
         rows.extend([
-            ("On time", format_figures(3, &[(on_time.all, "% of all pairs"), (on_time.on_site, "% on site"), (on_time.cross_site, "% between sites")])),
-            ("On time, worst", format_figures(3, &[(on_time.worst_group, "% group"), (on_time.worst_site, "% site"), (on_time.listener_p1, "% listener (p1)")])),
-            ("On time, spurt edges", format_figures(3, &[(on_time.first_frame, "% first frame"), (on_time.last_frame, "% last frame")])),
-            ("Pairs", format!("{}, and {} unreachable", self.pair_count, self.unreachable_pair_count)),
+            (
+                "On time",
+                format_figures(
+                    3,
+                    &[
+                        (on_time.all, "% of all pairs"),
+                        (on_time.on_site, "% on site"),
+                        (on_time.cross_site, "% between sites"),
+                    ],
+                ),
+            ),
+            (
+                "On time, worst",
+                format_figures(
+                    3,
+                    &[
+                        (on_time.worst_group, "% group"),
+                        (on_time.worst_site, "% site"),
+                        (on_time.listener_p1, "% listener (p1)"),
+                    ],
+                ),
+            ),
+            (
+                "On time, spurt edges",
+                format_figures(
+                    3,
+                    &[(on_time.first_frame, "% first frame"), (on_time.last_frame, "% last frame")],
+                ),
+            ),
+            (
+                "Pairs",
+                format!("{}, and {} unreachable", self.pair_count, self.unreachable_pair_count),
+            ),
             ("Missed pairs", format_counts(&self.missed_pairs)),
-            ("Talkers", format!("{:.1} of {} requested", self.achieved_talkers, self.requested_talkers)),
+            (
+                "Talkers",
+                format!("{:.1} of {} requested", self.achieved_talkers, self.requested_talkers),
+            ),
             ("Delay on site", format_quantiles(self.delay_ms.on_site)),
             ("Delay between sites", format_quantiles(self.delay_ms.cross_site)),
             ("Gaps", format_quantiles(self.gap_ms)),
             ("Roam recovery", format_quantiles(self.roam_recovery_ms)),
-            ("Changes", format!("{} acknowledged, {} refused, {} timed out, {} retried", changes.acknowledged, changes.refused, changes.timed_out, changes.retried)),
+            (
+                "Changes",
+                format!(
+                    "{} acknowledged, {} refused, {} timed out, {} retried",
+                    changes.acknowledged, changes.refused, changes.timed_out, changes.retried
+                ),
+            ),
             ("Acknowledgement", format_quantiles(changes.ack_ms)),
             ("Effect", format_quantiles(changes.effect_ms)),
             ("Refusal", format_quantiles(changes.refusal_ms)),
-            ("Wi-Fi per pair", format_figures(2, &[(self.datagrams_per_pair, " datagrams"), (self.bytes_per_pair, " bytes")])),
-            ("Relays", format_figures(2, &[(self.relay_cpu_us_per_pair, " us of CPU per pair"), (self.relay_peak_rss_mb, " MB peak RSS")])),
-            ("Headsets", format!("{} failovers, {} link alarms, {} decoding", self.failover_count, self.link_alarm_count, audio.decoding_headset_count)),
+            (
+                "Wi-Fi per pair",
+                format_figures(
+                    2,
+                    &[(self.datagrams_per_pair, " datagrams"), (self.bytes_per_pair, " bytes")],
+                ),
+            ),
+            (
+                "Relays",
+                format_figures(
+                    2,
+                    &[
+                        (self.relay_cpu_us_per_pair, " us of CPU per pair"),
+                        (self.relay_peak_rss_mb, " MB peak RSS"),
+                    ],
+                ),
+            ),
+            (
+                "Headsets",
+                format!(
+                    "{} failovers, {} link alarms, {} decoding",
+                    self.failover_count, self.link_alarm_count, audio.decoding_headset_count
+                ),
+            ),
         ]);
         if audio.checked_tone_count > 0 {
-            let counts = format!("{} tones checked, {} mismatched", audio.checked_tone_count, audio.mismatched_tone_count);
-            rows.extend([("Decoded audio", counts), ("Decoded delay error", format_quantiles(audio.delay_error_ms))]);
+            let counts = format!(
+                "{} tones checked, {} mismatched",
+                audio.checked_tone_count, audio.mismatched_tone_count
+            );
+            rows.extend([
+                ("Decoded audio", counts),
+                ("Decoded delay error", format_quantiles(audio.delay_error_ms)),
+            ]);
         }
         if self.harness.max_timer_lateness_ms > 0.0 {
             let figures = [
@@ -75,10 +146,14 @@ impl Report {
 
 impl EventReport {
     pub(super) fn build_row(&self) -> (String, String) {
-        let mut parts = vec![format!("{} {}", self.action, self.nodes.join(" ")).trim_end().to_owned()];
+        let mut parts =
+            vec![format!("{} {}", self.action, self.nodes.join(" ")).trim_end().to_owned()];
         parts.extend(self.gap_ms.map(|gap| format!("gap p99 {} ms, max {} ms", gap.p99, gap.max)));
         if self.gap_ms.is_none() && self.ack_after_start_ms.is_some() {
-            let times = [(self.ack_after_start_ms, " ms after start"), (self.ack_after_end_ms, " ms after end")];
+            let times = [
+                (self.ack_after_start_ms, " ms after start"),
+                (self.ack_after_end_ms, " ms after end"),
+            ];
             parts.push(format!("next acknowledgement {}", format_figures(0, &times)));
         }
         if self.skipped_count > 0 {
@@ -89,7 +164,9 @@ impl EventReport {
 }
 
 fn format_figures(precision: usize, figures: &[(Option<f64>, &str)]) -> String {
-    let parts = figures.iter().filter_map(|(value, suffix)| Some(format!("{:.precision$}{suffix}", (*value)?)));
+    let parts = figures
+        .iter()
+        .filter_map(|(value, suffix)| Some(format!("{:.precision$}{suffix}", (*value)?)));
     parts.collect::<Vec<_>>().join(", ")
 }
 

@@ -102,7 +102,9 @@ pub fn generate_small_scenario(seed: u64) -> Scenario {
             recovery_s,
             simulator_actions: true,
         }),
-        events: routing_changes.map(|action| Event { at_s: 0.0, repeat_every_s: None, action }).into(),
+        events: routing_changes
+            .map(|action| Event { at_s: 0.0, repeat_every_s: None, action })
+            .into(),
     };
     // Explicit events can be printed, and deleted one by one to minimize a failure.
     scenario.events = scenario.expand_events();
@@ -149,8 +151,10 @@ impl FaultGenerator<'_> {
         let site = rng.random_range(0..cluster.sites);
         let optional_site = rng.random::<bool>().then_some(site);
         let count = if rng.random() { 1 } else { rng.random_range(1..=cluster.control_nodes) };
-        let disk =
-            choose_one(rng, [DiskMode::Intact, DiskMode::Rebooted, DiskMode::Empty, DiskMode::Stale]);
+        let disk = choose_one(
+            rng,
+            [DiskMode::Intact, DiskMode::Rebooted, DiskMode::Empty, DiskMode::Stale],
+        );
         let users = UserEvent {
             count: rng.random_range(1..=2 + self.scenario.population.online_users / 50),
             over_s: for_s / 2.0,

@@ -11,7 +11,8 @@ use quayvox_headset::RepairConfig;
 use serde::{Deserialize, Serialize};
 
 pub use event::{
-    ControlTarget, DiskMode, Event, EventAction, LinkKind, LinkOverride, NodeRole, PeerClass, UserEvent,
+    ControlTarget, DiskMode, Event, EventAction, LinkKind, LinkOverride, NodeRole, PeerClass,
+    UserEvent,
 };
 pub use generator::{RandomFaults, generate_small_scenario};
 

@@ -20,7 +20,13 @@ type Validation = Result<(), ScenarioError>;
 struct Section(String);
 
 impl Section {
-    fn require(&self, is_valid: bool, key: &str, requirement: &str, value: impl Debug) -> Validation {
+    fn require(
+        &self,
+        is_valid: bool,
+        key: &str,
+        requirement: &str,
+        value: impl Debug,
+    ) -> Validation {
         if is_valid {
             return Ok(());
         }
@@ -100,13 +106,23 @@ impl Scenario {
         section.check_range("clock_drift_ppm", population.clock_drift_ppm, 0.0..=10_000.0)?;
         section.check_range("device_delay_ms", population.device_delay_ms, 0.0..=200.0)?;
         let is_valid_tick = [1.0, 2.0, 2.5, 5.0, 10.0, 20.0].contains(&population.mix_tick_ms);
-        section.require(is_valid_tick, "mix_tick_ms", "1, 2, 2.5, 5, 10 or 20", population.mix_tick_ms)
+        section.require(
+            is_valid_tick,
+            "mix_tick_ms",
+            "1, 2, 2.5, 5, 10 or 20",
+            population.mix_tick_ms,
+        )
     }
 
     fn validate_group(&self, index: usize, group: &ChannelGroup) -> Validation {
         let section = Section(format!("channel_groups[{index}]."));
         let online_count = self.population.online_users;
-        section.require(self.find_group(&group.name) == Some(index), "name", "unique", &group.name)?;
+        section.require(
+            self.find_group(&group.name) == Some(index),
+            "name",
+            "unique",
+            &group.name,
+        )?;
         section.check_range("channel_count", group.channel_count, 1..=online_count / 2)?;
         let member_range = 2 * group.channel_count..=online_count;
         section.check_range("member_count", group.member_count, member_range)?;
@@ -148,7 +164,8 @@ impl Scenario {
                 (None, Some(users.for_s))
             }
             SetNetwork { link, site, for_s, keys } => {
-                let base = if link == LinkKind::Wifi { self.network.wifi } else { self.network.wan };
+                let base =
+                    if link == LinkKind::Wifi { self.network.wifi } else { self.network.wan };
                 // A median above the inherited delay_p99_ms gives a constant delay.
                 section.check_link(keys.apply_to(LinkConfig { delay_p99_ms: 0.0, ..base }))?;
                 (site, Some(for_s))
@@ -157,8 +174,12 @@ impl Scenario {
             PauseRelay { site, for_s }
             | PartitionSite { site, for_s, .. }
             | IsolateRelay { site, for_s, .. } => (Some(site), Some(for_s)),
-            KillControl { count, for_s, .. } => check_control_count(count).map(|()| (None, for_s))?,
-            PauseControl { count, for_s } => check_control_count(count).map(|()| (None, Some(for_s)))?,
+            KillControl { count, for_s, .. } => {
+                check_control_count(count).map(|()| (None, for_s))?
+            }
+            PauseControl { count, for_s } => {
+                check_control_count(count).map(|()| (None, Some(for_s)))?
+            }
             RollingRestart { role, over_s, for_s } => {
                 section.check_seconds("over_s", over_s)?;
                 let turn_s = over_s / self.count_nodes(role) as f64;

@@ -17,7 +17,8 @@ const THRESHOLD: f32 = 0.15 * PEAK_AMPLITUDE as f32;
 /// For each carrier, a Hann-windowed (sine, cosine), scaled so that the correlation is an amplitude.
 static KERNELS: LazyLock<[[(f32, f32); BLOCK_LENGTH]; CARRIER_COUNT]> = LazyLock::new(|| {
     std::array::from_fn(|carrier_index| {
-        let step = TAU * get_carrier_hertz(carrier_index) as f32 * DECIMATION as f32 / SAMPLE_RATE as f32;
+        let step =
+            TAU * get_carrier_hertz(carrier_index) as f32 * DECIMATION as f32 / SAMPLE_RATE as f32;
         std::array::from_fn(|index| {
             let window = 1.0 - (TAU * index as f32 / BLOCK_LENGTH as f32).cos();
             let gain = 2.0 * window / FRAME_SAMPLE_COUNT as f32;
@@ -51,8 +52,9 @@ impl ToneDetector {
         if self.samples.len() < FRAME_SAMPLE_COUNT {
             return None;
         }
-        let block: [f32; BLOCK_LENGTH] =
-            std::array::from_fn(|index| self.samples[index * DECIMATION..][..DECIMATION].iter().sum());
+        let block: [f32; BLOCK_LENGTH] = std::array::from_fn(|index| {
+            self.samples[index * DECIMATION..][..DECIMATION].iter().sum()
+        });
         self.samples.clear();
         self.amplitudes.push(KERNELS.each_ref().map(|kernel| {
             let (sine, cosine) = correlate_values(block.iter().copied(), kernel.iter().copied());
@@ -71,14 +73,21 @@ impl ToneDetector {
         if envelope.clone().sum::<f32>() < THRESHOLD * CYCLE_FRAME_COUNT as f32 {
             return None;
         }
-        let kernel = (0..).map(|index| (TAU * (index as f32 + 0.5) / CYCLE_FRAME_COUNT as f32).sin_cos());
+        let kernel =
+            (0..).map(|index| (TAU * (index as f32 + 0.5) / CYCLE_FRAME_COUNT as f32).sin_cos());
         let (sine, cosine) = correlate_values(envelope, kernel);
         let cycle_fraction = (-sine.atan2(cosine) / TAU).rem_euclid(1.0);
-        Some(Tone { carrier_index: carrier_index as u8, phase_us: (cycle_fraction * CYCLE_US as f32) as u32 })
+        Some(Tone {
+            carrier_index: carrier_index as u8,
+            phase_us: (cycle_fraction * CYCLE_US as f32) as u32,
+        })
     }
 }
 
-fn correlate_values(values: impl Iterator<Item = f32>, kernel: impl Iterator<Item = (f32, f32)>) -> (f32, f32) {
+fn correlate_values(
+    values: impl Iterator<Item = f32>,
+    kernel: impl Iterator<Item = (f32, f32)>,
+) -> (f32, f32) {
     values.zip(kernel).fold((0.0, 0.0), |sums, (value, (sine, cosine))| {
         (sums.0 + value * sine, sums.1 + value * cosine)
     })

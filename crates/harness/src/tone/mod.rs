@@ -8,7 +8,9 @@ mod tests;
 use std::f64::consts::TAU;
 use std::sync::OnceLock;
 
-use quayvox_audio::{Encoder, EncoderConfig, FRAME_SAMPLE_COUNT, FrameSamples, Payload, SAMPLE_RATE};
+use quayvox_audio::{
+    Encoder, EncoderConfig, FRAME_SAMPLE_COUNT, FrameSamples, Payload, SAMPLE_RATE,
+};
 use quayvox_routing::UserId;
 
 pub use detector::ToneDetector;
@@ -44,20 +46,27 @@ pub struct ToneFrame {
 /// Returns one cycle of the talker's tone. It is encoded once per process, so that thousands of
 /// talkers send real Opus frames at no cost.
 pub fn get_cycle(talker: UserId) -> &'static [ToneFrame] {
-    static CYCLES: [OnceLock<Vec<ToneFrame>>; CARRIER_COUNT] = [const { OnceLock::new() }; CARRIER_COUNT];
+    static CYCLES: [OnceLock<Vec<ToneFrame>>; CARRIER_COUNT] =
+        [const { OnceLock::new() }; CARRIER_COUNT];
     let carrier_index = usize::from(get_carrier_index(talker));
     CYCLES[carrier_index].get_or_init(|| encode_cycle(carrier_index))
 }
 
 fn encode_cycle(carrier_index: usize) -> Vec<ToneFrame> {
-    let mut encoder = Encoder::new(EncoderConfig::default()).expect("the default EncoderConfig is valid");
+    let mut encoder =
+        Encoder::new(EncoderConfig::default()).expect("the default EncoderConfig is valid");
     let encode_frame = |frame_index| {
         let samples = std::array::from_fn(|offset| {
-            let seconds = (frame_index * FRAME_SAMPLE_COUNT + offset) as f64 / f64::from(SAMPLE_RATE);
+            let seconds =
+                (frame_index * FRAME_SAMPLE_COUNT + offset) as f64 / f64::from(SAMPLE_RATE);
             let envelope = 0.6 + 0.4 * (TAU * seconds * 1e6 / CYCLE_US as f64).cos();
-            (PEAK_AMPLITUDE * envelope * (TAU * seconds * get_carrier_hertz(carrier_index)).sin()) as f32
+            (PEAK_AMPLITUDE * envelope * (TAU * seconds * get_carrier_hertz(carrier_index)).sin())
+                as f32
         });
-        ToneFrame { payload: encoder.encode_frame(&samples).expect("a 20 ms frame is valid"), samples }
+        ToneFrame {
+            payload: encoder.encode_frame(&samples).expect("a 20 ms frame is valid"),
+            samples,
+        }
     };
     // The first cycle brings the encoder to its steady state, so that the second one can repeat.
     let mut frames: Vec<_> = (0..2 * CYCLE_FRAME_COUNT).map(encode_frame).collect();

@@ -24,8 +24,10 @@ fn recovers_talkers_and_phases_from_decoded_mix() {
         let tones = &windows[1].tones;
         assert_eq!(tones.len(), 2, "talkers {talkers:?} gave {tones:?}");
         for (talker, offset) in talkers {
-            let tone = tones.iter().find(|tone| tone.carrier_index == get_carrier_index(talker)).unwrap();
-            let error_us = u64::from(tone.phase_us).abs_diff(offset as u64 * FRAME_US - lookahead_us);
+            let tone =
+                tones.iter().find(|tone| tone.carrier_index == get_carrier_index(talker)).unwrap();
+            let error_us =
+                u64::from(tone.phase_us).abs_diff(offset as u64 * FRAME_US - lookahead_us);
             println!("{talker} {error_us} bytes {}", get_cycle(talker)[3].payload.as_bytes().len());
         }
     }

@@ -42,23 +42,33 @@ pub fn check_tones(
     for window in &listener.record.tone_windows {
         let audible: Vec<_> = routes
             .iter()
-            .map(|route| (get_carrier_index(route.talker.spec.id), route, find_frames(route, window)))
+            .map(|route| {
+                (get_carrier_index(route.talker.spec.id), route, find_frames(route, window))
+            })
             .filter(|(_, _, frames)| !frames.is_empty())
             .collect();
-        let count_talkers = |carrier| audible.iter().filter(|(other, ..)| *other == carrier).count();
+        let count_talkers =
+            |carrier| audible.iter().filter(|(other, ..)| *other == carrier).count();
         for tone in window.tones.iter().filter(|tone| count_talkers(tone.carrier_index) == 0) {
             violations.record_violation(ViolationKind::UnrecordedAudio, || {
                 let (user, time) = (listener.spec.id, index.format_time(window.start));
-                format!("user {user} output carrier {} at {time}, and played no frame of it", tone.carrier_index)
+                format!(
+                    "user {user} output carrier {} at {time}, and played no frame of it",
+                    tone.carrier_index
+                )
             });
         }
-        for &(carrier, route, frames) in audible.iter().filter(|(carrier, ..)| count_talkers(*carrier) == 1) {
+        for &(carrier, route, frames) in
+            audible.iter().filter(|(carrier, ..)| count_talkers(*carrier) == 1)
+        {
             let Some(expected_us) = predict_phase(route, frames, window) else { continue };
             let tone = window.tones.iter().find(|tone| tone.carrier_index == carrier);
             let distance_us = tone.map(|tone| expected_us.abs_diff(tone.phase_us.into()));
-            let error_us = distance_us.map(|distance_us| distance_us.min(CYCLE_US.abs_diff(distance_us)));
+            let error_us =
+                distance_us.map(|distance_us| distance_us.min(CYCLE_US.abs_diff(distance_us)));
             totals.checked_count += 1;
-            totals.mismatched_count += u64::from(error_us.is_none_or(|error_us| error_us > MAX_DELAY_ERROR_US));
+            totals.mismatched_count +=
+                u64::from(error_us.is_none_or(|error_us| error_us > MAX_DELAY_ERROR_US));
             error_us.into_iter().for_each(|error_us| totals.delay_errors.record_micros(error_us));
         }
     }
@@ -66,7 +76,8 @@ pub fn check_tones(
 
 /// Returns the frames that were played from `SETTLING_TIME` before the window until its end.
 fn find_frames<'a>(route: &'a Route, window: &ToneWindow) -> &'a [PlayedFrame] {
-    let first = route.played.partition_point(|frame| frame.played_at < window.start - SETTLING_TIME);
+    let first =
+        route.played.partition_point(|frame| frame.played_at < window.start - SETTLING_TIME);
     let frames = &route.played[first..];
     &frames[..frames.partition_point(|frame| frame.played_at.0 < window.start.0 + CYCLE_US)]
 }
@@ -80,6 +91,10 @@ fn predict_phase(route: &Route, frames: &[PlayedFrame], window: &ToneWindow) -> 
         && (last.frame_index - first.frame_index) as usize + 1 == frames.len()
         && last.frame_index + 1 < spurt.frame_count;
     let middle = is_continuous.then(|| frames[SETTLING_FRAME_COUNT + CYCLE_FRAME_COUNT / 2])?;
-    let middle_phase_us = get_cycle_index(spurt, middle.key.frame_index) as u64 * crate::time::FRAME_US;
-    Some((middle_phase_us + CYCLE_US - middle.played_at.micros_since(window.start) % CYCLE_US) % CYCLE_US)
+    let middle_phase_us =
+        get_cycle_index(spurt, middle.key.frame_index) as u64 * crate::time::FRAME_US;
+    Some(
+        (middle_phase_us + CYCLE_US - middle.played_at.micros_since(window.start) % CYCLE_US)
+            % CYCLE_US,
+    )
 }

@@ -26,7 +26,9 @@ impl Observation<'_> {
     fn find_difference(&self, model: &RoutingModel) -> Option<(Right, bool)> {
         let listen_rights = self.channels.iter().map(|&channel| Right::Listen(channel));
         let rights = listen_rights.chain((!self.muted).then_some(Right::Unmuted));
-        let unexpected = rights.clone().find(|&right| model.find_start(self.user, right, self.revision).is_none());
+        let unexpected = rights
+            .clone()
+            .find(|&right| model.find_start(self.user, right, self.revision).is_none());
         let missing = model
             .iter_spans_at(self.user, self.revision)
             .filter(|span| span.is_certain && !matches!(span.right, Right::Speak(_)))
@@ -49,17 +51,26 @@ pub fn check_durability(history: &History, model: &RoutingModel, violations: &mu
         if model.get_spans(user).is_empty() {
             continue;
         }
-        let Some(difference @ (right, is_held)) = observation.find_difference(model) else { continue };
+        let Some(difference @ (right, is_held)) = observation.find_difference(model) else {
+            continue;
+        };
         if !reported_users.insert(user) {
             continue;
         }
-        let state = format!("user {user} {} the right {right:?} at {revision}", if is_held { "has" } else { "lacks" });
+        let state = format!(
+            "user {user} {} the right {right:?} at {revision}",
+            if is_held { "has" } else { "lacks" }
+        );
         let mut candidates = refusals.get(&user).into_iter().flatten();
-        match candidates.find(|(effect, change)| *effect == difference && change.requested_at <= time) {
+        match candidates
+            .find(|(effect, change)| *effect == difference && change.requested_at <= time)
+        {
             Some((_, change)) => violations.record_violation(RefusedButApplied, || {
                 format!("{state}, as the refused change {} requested", change.idempotency_key)
             }),
-            None => violations.record_violation(LostChange, || format!("{state}, contrary to the acknowledged changes")),
+            None => violations.record_violation(LostChange, || {
+                format!("{state}, contrary to the acknowledged changes")
+            }),
         }
     }
 }
@@ -74,7 +85,8 @@ fn get_effect(operation: OperationRecord) -> (Right, bool) {
 fn iter_observations(history: &History) -> impl Iterator<Item = Observation<'_>> {
     let views = history.headsets.iter().flat_map(|headset| {
         // A view that was replaced before measured time may be of an incomplete set-up.
-        let early_count = headset.views.partition_point(|view| view.applied_at < history.measured.start);
+        let early_count =
+            headset.views.partition_point(|view| view.applied_at < history.measured.start);
         headset.views[early_count.saturating_sub(1)..].iter().map(|view| Observation {
             user: headset.user,
             time: view.applied_at,
@@ -106,9 +118,13 @@ fn check_outcomes(history: &History, violations: &mut Violations) {
             {
                 format!("got {revision}, which the final state has not reached")
             }
-            ChangeOutcome::Invalid => "was rejected, although the acknowledged changes make it valid".into(),
+            ChangeOutcome::Invalid => {
+                "was rejected, although the acknowledged changes make it valid".into()
+            }
             _ => continue,
         };
-        violations.record_violation(LostChange, || format!("change {} {problem}", change.idempotency_key));
+        violations.record_violation(LostChange, || {
+            format!("change {} {problem}", change.idempotency_key)
+        });
     }
 }

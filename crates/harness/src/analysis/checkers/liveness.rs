@@ -15,14 +15,23 @@ pub fn check_change_liveness(index: &HistoryIndex, violations: &mut Violations) 
     for change in &index.history.changes {
         let problem = match change.outcome {
             ChangeOutcome::Unknown => "never got a result".to_owned(),
-            ChangeOutcome::Refused if change.requested_at >= phase.start => "was refused".to_owned(),
-            _ => match iter_applications(index, change).find(|(_, applied_at)| applied_at.is_none()) {
-                Some((headset, _)) => format!("was never applied by user {}", headset.spec.id),
-                None => continue,
-            },
+            ChangeOutcome::Refused if change.requested_at >= phase.start => {
+                "was refused".to_owned()
+            }
+            _ => {
+                match iter_applications(index, change).find(|(_, applied_at)| applied_at.is_none())
+                {
+                    Some((headset, _)) => format!("was never applied by user {}", headset.spec.id),
+                    None => continue,
+                }
+            }
         };
         violations.record_violation(Liveness, || {
-            format!("change {}, requested at {}, {problem}", change.idempotency_key, index.format_time(change.requested_at))
+            format!(
+                "change {}, requested at {}, {problem}",
+                change.idempotency_key,
+                index.format_time(change.requested_at)
+            )
         });
     }
 }
@@ -30,7 +39,9 @@ pub fn check_change_liveness(index: &HistoryIndex, violations: &mut Violations) 
 pub fn check_route_liveness(index: &HistoryIndex, route: &Route, violations: &mut Violations) {
     let Some(phase) = index.history.get_liveness_phase() else { return };
     let pair_count = route.count_pairs(phase);
-    if pair_count >= MIN_PAIR_COUNT && route.played.last().is_none_or(|frame| frame.played_at < phase.start) {
+    if pair_count >= MIN_PAIR_COUNT
+        && route.played.last().is_none_or(|frame| frame.played_at < phase.start)
+    {
         let (listener, talker) = (route.listener.spec.id, route.talker.spec.id);
         violations.record_violation(Liveness, || {
             format!("user {listener} played none of the last {pair_count} frames of user {talker}")

@@ -4,7 +4,11 @@ use crate::analysis::model::{Right, RoutingModel};
 use crate::history::{HeadsetRecord, PlayRun};
 
 /// Returns why `listener` was not allowed to play `run`.
-pub fn check_route(model: &RoutingModel, listener: &HeadsetRecord, run: &PlayRun) -> Result<(), String> {
+pub fn check_route(
+    model: &RoutingModel,
+    listener: &HeadsetRecord,
+    run: &PlayRun,
+) -> Result<(), String> {
     let stamp = run.first_stamp;
     let view = run.view_index.and_then(|index| listener.views.get(index as usize));
     let revision = view.ok_or("the listener has no view")?.revision;
@@ -22,7 +26,10 @@ pub fn check_route(model: &RoutingModel, listener: &HeadsetRecord, run: &PlayRun
             .find_start(stamp.talker, right, revision)
             .ok_or_else(|| format!("the talker lacks the right {right:?} at {revision}"))?;
         if stamp.grant < start {
-            return Err(format!("grant {} precedes the right {right:?} of {start}", stamp.grant.version));
+            return Err(format!(
+                "grant {} precedes the right {right:?} of {start}",
+                stamp.grant.version
+            ));
         }
     }
     Ok(())

@@ -13,7 +13,10 @@ pub fn check_versions(history: &History, violations: &mut Violations) {
         for (previous, view) in headset.views.iter().zip(headset.views.iter().skip(1)) {
             if view.incarnation == previous.incarnation && view.revision < previous.revision {
                 violations.record_violation(VersionOrder, || {
-                    format!("user {} applied {} after {}", headset.user, view.revision, previous.revision)
+                    format!(
+                        "user {} applied {} after {}",
+                        headset.user, view.revision, previous.revision
+                    )
                 });
             }
         }
@@ -23,20 +26,25 @@ pub fn check_versions(history: &History, violations: &mut Violations) {
 fn check_relays(history: &History, violations: &mut Violations) {
     let (mut latest_revisions, mut hashes) = (BTreeMap::new(), BTreeMap::new());
     for applied in &history.relay_revisions {
-        let (name, revision) = (&history.population.nodes[applied.node_index].name, applied.revision);
+        let (name, revision) =
+            (&history.population.nodes[applied.node_index].name, applied.revision);
         let previous = latest_revisions.insert((applied.node_index, applied.incarnation), revision);
         if let Some(previous) = previous.filter(|&previous| previous > revision) {
-            violations.record_violation(VersionOrder, || format!("{name} applied {revision} after {previous}"));
+            violations.record_violation(VersionOrder, || {
+                format!("{name} applied {revision} after {previous}")
+            });
         }
         if *hashes.entry(revision).or_insert(applied.hash) != applied.hash {
-            violations.record_violation(VersionOrder, || format!("{name} applied a fork of {revision}"));
+            violations
+                .record_violation(VersionOrder, || format!("{name} applied a fork of {revision}"));
         }
     }
 }
 
 /// A change that is requested after another's acknowledgement must get a greater version.
 fn check_acknowledgements(history: &History, violations: &mut Violations) {
-    let mut prefix_maxima: Vec<_> = history.changes.iter().filter_map(ChangeRecord::get_acknowledgement).collect();
+    let mut prefix_maxima: Vec<_> =
+        history.changes.iter().filter_map(ChangeRecord::get_acknowledgement).collect();
     prefix_maxima.sort_unstable();
     for index in 1..prefix_maxima.len() {
         prefix_maxima[index].1 = prefix_maxima[index].1.max(prefix_maxima[index - 1].1);
@@ -48,7 +56,10 @@ fn check_acknowledgements(history: &History, violations: &mut Violations) {
             && revision < *earlier
         {
             violations.record_violation(VersionOrder, || {
-                format!("change {} got {revision} after {earlier} was acknowledged", change.idempotency_key)
+                format!(
+                    "change {} got {revision} after {earlier} was acknowledged",
+                    change.idempotency_key
+                )
             });
         }
     }

@@ -19,6 +19,7 @@ pub mod random;
 pub mod report;
 pub mod scenario;
 pub mod time;
+mod timer_queue;
 mod tone;
 
 pub use agent::{Agent, AgentConfig};
@@ -30,3 +31,4 @@ pub use population::Population;
 pub use report::Report;
 pub use scenario::Scenario;
 pub use time::HarnessTime;
+pub use timer_queue::TimerQueue;

@@ -48,7 +48,7 @@ pub enum HeadsetCommand {
     Roam { until: HarnessTime },
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum NodeCommand {
     /// SIGKILL.
     Kill,

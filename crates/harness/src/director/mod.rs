@@ -3,7 +3,6 @@
 mod action;
 mod events;
 mod nodes;
-mod queue;
 mod roster;
 mod talk;
 #[cfg(test)]
@@ -19,6 +18,7 @@ pub use action::{
 };
 use users::PendingOperation;
 
+use crate::TimerQueue;
 use crate::history::History;
 use crate::network::NetworkFault;
 use crate::population::Population;
@@ -51,7 +51,7 @@ enum Task {
 pub struct Director {
     history: History,
     rng: SeededRng,
-    tasks: queue::TimerQueue<Task>,
+    tasks: TimerQueue<Task>,
     actions: VecDeque<Action>,
     /// The `now` of the latest `poll_action`; tasks run at their deadlines, which may be earlier.
     polled_at: HarnessTime,
@@ -70,7 +70,7 @@ impl Director {
         let end = start.add_seconds(scenario.duration_s);
         let mut director = Self {
             rng: create_rng(scenario.seed, "director", 0),
-            tasks: queue::TimerQueue::new(),
+            tasks: TimerQueue::new(),
             actions: VecDeque::new(),
             polled_at: now,
             roster: roster::Roster::new(&population),
@@ -158,7 +158,7 @@ impl Director {
                     || now >= self.history.measured.end + RESULT_TIMEOUT
                 {
                     self.history.finished_at = now;
-                    self.tasks = queue::TimerQueue::new();
+                    self.tasks = TimerQueue::new();
                     self.actions.push_back(Action::Finish);
                 } else {
                     self.tasks.push(now + COOL_DOWN, Task::Finish);

@@ -1,1 +1,179 @@
+use super::*;
+use crate::history::FaultTarget;
+use crate::population::tests::build_snapshot;
+use crate::scenario::tests::load_scenario;
+use crate::scenario::{DiskMode, generate_small_scenario};
+use crate::time::FRAME;
 
+const LEADER_INDEX: usize = 2;
+
+/// The relay with the lowest index is the busiest.
+struct FixedStatus;
+
+impl ClusterStatus for FixedStatus {
+    fn get_leader(&self) -> Option<usize> {
+        Some(LEADER_INDEX)
+    }
+
+    fn get_listener_count(&self, node_index: usize) -> usize {
+        usize::MAX - node_index
+    }
+}
+
+/// Answers each change after 50 ms: with the next of `failures`, or else by applying it.
+fn run_director(
+    scenario: &Scenario,
+    failures: &[ChangeOutcome],
+) -> (History, Vec<(HarnessTime, Action)>) {
+    let population = Arc::new(Population::new(scenario));
+    let mut snapshot = build_snapshot(&population);
+    let mut director = Director::new(scenario, population, HarnessTime(0));
+    let (mut failures, mut results, mut actions) =
+        (failures.iter().copied(), TimerQueue::new(), Vec::new());
+    while let Some(now) = director.poll_timeout().into_iter().chain(results.peek_deadline()).min() {
+        while let Some((_, (change_index, outcome))) = results.pop_due(now) {
+            director.handle_change_result(now, change_index, outcome);
+        }
+        while let Some(action) = director.poll_action(now, &FixedStatus) {
+            if let Action::SubmitChange(request) = &action {
+                let outcome = failures.next().unwrap_or_else(|| {
+                    snapshot = snapshot.apply_change(&request.change).unwrap().snapshot;
+                    ChangeOutcome::Acknowledged(snapshot.revision)
+                });
+                results.push(now.add_seconds(0.05), (request.change_index, outcome));
+            }
+            actions.push((now, action));
+        }
+    }
+    assert!(matches!(actions.last(), Some((_, Action::Finish))));
+    (director.into_history(), actions)
+}
+
+/// Returns the spurts of each channel, and asserts that a user has one at a time.
+fn collect_spurts(scenario: &Scenario) -> (History, Vec<Vec<Interval>>) {
+    let (history, actions) = run_director(scenario, &[]);
+    let mut by_user = vec![Vec::<(usize, Interval)>::new(); history.population.online_count];
+    for (now, action) in actions {
+        let Action::Headset { user_index, command } = action else { continue };
+        let spurts = &mut by_user[user_index];
+        match command {
+            HeadsetCommand::StartSpurt { channel, start, frame_count } => {
+                assert!(spurts.last().is_none_or(|(_, previous)| previous.end <= start));
+                spurts.push((
+                    channel.0 as usize - 1,
+                    Interval::new(start, start + FRAME * frame_count),
+                ));
+            }
+            HeadsetCommand::CancelSpurt => spurts.last_mut().unwrap().1.end = now,
+            _ => {}
+        }
+    }
+    let mut by_channel = vec![Vec::new(); history.population.channels.len()];
+    for (channel_index, interval) in by_user.concat() {
+        by_channel[channel_index].extend(interval.intersect(history.measured));
+    }
+    (history, by_channel)
+}
+
+fn get_seconds(interval: &Interval) -> f64 {
+    (interval.end - interval.start).as_secs_f64()
+}
+
+#[test]
+fn schedules_requested_talker_time_within_max_overlap() {
+    let shipped = [
+        "shift-change",
+        "control-faults",
+        "dispatch-failover",
+        "full-shift",
+        "peer-team",
+        "ten-times",
+    ];
+    let variants: [&[&str]; 5] = [
+        &["channel_groups.1.talkers_per_channel=1", "events=[]"],
+        &["channel_groups.1.active_talkers=0.1"],
+        &["channel_groups.0.active_talkers=36"],
+        &["channel_groups.0.spurt_median_s=0.02", "channel_groups.0.spurt_p99_s=0.3"],
+        &["duration_s=1", "events=[]"],
+    ];
+    let scenarios = shipped.map(|name| load_scenario(name, &[])).into_iter();
+    let scenarios = scenarios.chain(variants.map(|overrides| load_scenario("demo", overrides)));
+    for scenario in scenarios.chain((0..300).map(generate_small_scenario)) {
+        let (history, spurts) = collect_spurts(&scenario);
+        let mut achieved_s = vec![0.0; scenario.channel_groups.len()];
+        for (channel, spurts) in history.population.channels.iter().zip(&spurts) {
+            achieved_s[channel.group_index] += spurts.iter().map(get_seconds).sum::<f64>();
+            let count_talkers = |spurt: &Interval| {
+                spurts.iter().filter(|other| other.contains(spurt.start)).count()
+            };
+            let max_overlap = scenario.channel_groups[channel.group_index].max_overlap;
+            assert!(spurts.iter().all(|spurt| count_talkers(spurt) <= max_overlap));
+        }
+        for (group, achieved_s) in scenario.channel_groups.iter().zip(achieved_s) {
+            let ratio = achieved_s / (group.active_talkers * scenario.duration_s);
+            assert!((0.98..1.02).contains(&ratio), "{ratio} in {}: {group:?}", scenario.name);
+        }
+    }
+}
+
+#[test]
+fn follows_spurt_lengths_and_channel_shares() {
+    let (history, spurts) = collect_spurts(&load_scenario("peak", &["duration_s=600"]));
+    for (channel, spurts) in history.population.channels.iter().zip(&spurts) {
+        let ratio = spurts.iter().map(get_seconds).sum::<f64>() / 600.0 / channel.talker_share;
+        assert!((0.85..1.15).contains(&ratio), "{ratio} in {}", channel.name);
+    }
+    let spurts = spurts.concat();
+    assert_eq!(spurts.iter().filter(|spurt| spurt.start == history.measured.start).count(), 400);
+    let mut lengths_s: Vec<_> = spurts.iter().map(get_seconds).collect();
+    lengths_s.sort_by(f64::total_cmp);
+    assert!((2.9..3.1).contains(&lengths_s[lengths_s.len() / 2]));
+    assert!((14.0..16.0).contains(&lengths_s[lengths_s.len() * 99 / 100]));
+}
+
+#[test]
+fn spans_run_with_open_microphones() {
+    let (history, spurts) = collect_spurts(&load_scenario("peer-team", &[]));
+    assert_eq!(spurts.concat(), [history.measured; 400]);
+}
+
+#[test]
+fn submits_moves_in_batches() {
+    let (history, _) = run_director(&load_scenario("shift-change", &[]), &[]);
+    let count_changes =
+        |size| history.changes.iter().filter(|change| change.operations.len() == size).count();
+    assert_eq!([count_changes(1), count_changes(8)], [1200 + 2 * 100, 100]);
+}
+
+#[test]
+fn retries_unknown_change_with_same_key_despite_refusal() {
+    let scenario = load_scenario("demo", &["events.0.count=1", "events.1.count=0"]);
+    let (history, actions) =
+        run_director(&scenario, &[ChangeOutcome::Unknown, ChangeOutcome::Refused]);
+    let [change] = &history.changes[..] else {
+        panic!("expected one change: {:?}", history.changes)
+    };
+    let is_attempt = |action: &Action| matches!(action, Action::SubmitChange(request) if request.idempotency_key == change.idempotency_key);
+    assert_eq!(actions.iter().filter(|(_, action)| is_attempt(action)).count(), 3);
+    assert!(change.get_acknowledgement().is_some());
+}
+
+#[test]
+fn chooses_fault_targets_from_cluster_status() {
+    let (history, actions) = run_director(&load_scenario("control-faults", &[]), &[]);
+    let get_targets = |at_s: f64| -> Vec<_> {
+        let event = history.events.iter().find(|event| event.at_s == at_s).unwrap();
+        event.faults.iter().map(|fault| fault.target).collect()
+    };
+    let leader = FaultTarget::Node { node_index: LEADER_INDEX };
+    assert_eq!(get_targets(5.0), [leader]);
+    assert_eq!((get_targets(35.0)[0], get_targets(35.0).len()), (leader, 3));
+    assert_eq!(get_targets(38.0), [FaultTarget::Node { node_index: 9 }]);
+    assert_ne!(get_targets(98.0), [leader]);
+    assert_eq!(get_targets(100.05), get_targets(98.0));
+    let expected = NodeCommand::Start { disk: DiskMode::Empty };
+    let restart = actions
+        .iter()
+        .find(|(_, action)| matches!(action, Action::Node { command, .. } if *command == expected));
+    assert_eq!(restart.unwrap().0, history.measured.start.add_seconds(9.0));
+}

@@ -153,8 +153,8 @@ pub struct FinalState {
     pub users: Vec<UserState>,
 }
 
-impl From<&Snapshot> for FinalState {
-    fn from(snapshot: &Snapshot) -> Self {
+impl FinalState {
+    pub fn from_snapshot(snapshot: &Snapshot) -> Self {
         let users = snapshot.users.values().map(|user| UserState {
             user: user.id,
             channels: user.channels.clone(),

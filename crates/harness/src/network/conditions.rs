@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::LinkProfile;
 use crate::scenario::{LinkKind, LinkOverride, PeerClass, Scenario};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum EndpointKind {
     Headset,
     /// A client of the HTTPS API.
@@ -17,7 +17,7 @@ pub enum EndpointKind {
 }
 
 /// The sender or receiver of a packet.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Endpoint {
     pub site: usize,
     pub kind: EndpointKind,

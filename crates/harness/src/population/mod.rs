@@ -3,7 +3,7 @@
 mod setup;
 mod shares;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 
 use quayvox_routing::{ChannelId, HeadsetId, UserId};
 use rand::seq::SliceRandom;

@@ -4,7 +4,7 @@ mod event;
 mod generator;
 mod overrides;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 mod validation;
 
 use quayvox_headset::RepairConfig;

@@ -4,9 +4,15 @@ use std::collections::BTreeMap;
 
 use crate::time::HarnessTime;
 
-pub(super) struct TimerQueue<T> {
+pub struct TimerQueue<T> {
     entries: BTreeMap<(HarnessTime, u64), T>,
     next_sequence: u64,
+}
+
+impl<T> Default for TimerQueue<T> {
+    fn default() -> Self {
+        Self::new()
+    }
 }
 
 impl<T> TimerQueue<T> {

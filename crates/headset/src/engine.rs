@@ -1,135 +1,199 @@
-//! The engine's public interface.
-#![allow(unused_variables)]
+//! The engine's state, its timers, and its audio output.
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use quayvox_protocol::access::AlertId;
-use quayvox_protocol::machine::{DatagramEndpoint, MessageEndpoint, Timed, Transmit};
+use quayvox_audio::CuePlayer;
+use quayvox_protocol::access::{HeadsetMessage, ListenerStatistics};
+use quayvox_protocol::datagram::StreamId;
+use quayvox_protocol::machine::Timed;
 use quayvox_protocol::time::LocalTime;
-use quayvox_protocol::transport::{TransportCommand, TransportEvent};
-use quayvox_routing::{ChannelId, View};
+use quayvox_routing::View;
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
 
-use crate::{Counters, Event, HeadsetConfig, Status, TalkMode};
+use crate::connection::{Connections, send_message};
+use crate::listener::Listener;
+use crate::outputs::Outputs;
+use crate::safety::{Alarms, Emergencies, Presence};
+use crate::talk::{TalkState, Uplink};
+use crate::view_store::ViewStore;
+use crate::{Counters, Event, HeadsetConfig, Status};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum TalkError {
-    #[error("no view is applied; wait for a relay connection")]
-    NoView,
-    #[error("the user is muted")]
-    Muted,
-    #[error("the user has no speak right on the selected channel")]
-    NoSpeakRight,
-    #[error("talk_mode is off")]
-    Disabled,
+const STATISTICS_INTERVAL: Duration = Duration::from_secs(10);
+
+/// One headset. It also implements `Timed`, `MessageEndpoint` and `DatagramEndpoint`.
+pub struct Headset {
+    pub(crate) config: HeadsetConfig,
+    pub(crate) started_at: LocalTime,
+    pub(crate) rng: SmallRng,
+    pub(crate) connections: Connections,
+    pub(crate) views: ViewStore,
+    pub(crate) listener: Listener,
+    pub(crate) talk: TalkState,
+    pub(crate) uplink: Uplink,
+    pub(crate) alarms: Alarms,
+    pub(crate) presence: Presence,
+    pub(crate) emergencies: Emergencies,
+    pub(crate) outputs: Outputs,
+    next_statistics_at: LocalTime,
+    reported_counters: Counters,
 }
-
-pub struct Headset;
 
 impl Headset {
     /// `seed` must differ at each start: the stream id comes from it.
     pub fn new(config: HeadsetConfig, seed: u64, now: LocalTime) -> Self {
-        todo!()
+        let mut rng = SmallRng::seed_from_u64(seed);
+        // The sequence wraps within the first 80 s of speech, so the wrap is never a rare case.
+        let first_sequence = u32::MAX - rng.random_range(0..4000);
+        Self {
+            started_at: now,
+            connections: Connections::new(&config, rng.random(), now),
+            views: ViewStore::default(),
+            listener: Listener::new(&config, now),
+            talk: TalkState::default(),
+            uplink: Uplink::new(config.repair, StreamId(rng.random()), first_sequence),
+            alarms: Alarms::default(),
+            presence: Presence::default(),
+            emergencies: Emergencies::default(),
+            outputs: Outputs {
+                cue_player: (config.plays_cues && config.is_decoding).then(CuePlayer::default),
+                ..Outputs::default()
+            },
+            next_statistics_at: now + rng.random_range(STATISTICS_INTERVAL / 10..STATISTICS_INTERVAL),
+            reported_counters: Counters::default(),
+            rng,
+            config,
+        }
     }
-    /// Takes microphone samples (48 kHz mono, any count). `end_time` is when the block ended, so
-    /// its first sample entered `samples.len()` sample periods earlier. With push-to-talk, calls
-    /// may be omitted while `is_talking` is false.
-    pub fn capture(&mut self, end_time: LocalTime, samples: &[f32]) {
-        todo!()
-    }
-    /// Takes one already encoded 20 ms frame of the current burst, in place of `capture`.
-    /// `is_last` ends the burst.
-    pub fn capture_encoded(&mut self, end_time: LocalTime, payload: &[u8], is_last: bool) {
-        todo!()
-    }
-    /// Fills `output` (any length), whose first sample leaves the mixer at `start_time`.
+
+    /// Fills `output` (any length), whose first sample leaves the mixer at `start_time`. Take
+    /// `start_time` from a smooth sample clock.
     pub fn render(&mut self, start_time: LocalTime, output: &mut [f32]) {
-        todo!()
+        let routing = (self.views.applied.as_deref(), self.connections.get_local_site());
+        let record_frame = |stamp, played_at, delay, outputs: &mut Outputs| {
+            if let Some(check) = &mut self.talk.radio_check {
+                check.record_played(&stamp, delay);
+            }
+            if self.config.reports_frames {
+                outputs.emit_event(Event::FramePlayed { stamp, played_at });
+            }
+        };
+        self.listener.render(start_time, output, routing, &mut self.outputs, record_frame);
     }
+
     /// Blocks that end at or before the returned time may be skipped; all blocks, if it is `None`.
     /// It can change after any other call.
     pub fn get_next_render_time(&self) -> Option<LocalTime> {
-        todo!()
+        self.listener.get_next_render_time(&self.outputs)
     }
-    /// Selects the channel of the next burst. The current burst keeps its own.
-    pub fn select_channel(&mut self, channel: ChannelId) -> Result<(), TalkError> {
-        todo!()
-    }
-    /// Starts a burst with the next captured sample, and returns its channel.
-    pub fn press_talk(&mut self, now: LocalTime) -> Result<ChannelId, TalkError> {
-        todo!()
-    }
-    /// Ends the burst at once. A partial frame and the codec's lookahead are padded and sent.
-    pub fn release_talk(&mut self, now: LocalTime) {
-        todo!()
-    }
-    pub fn set_talk_mode(&mut self, now: LocalTime, talk_mode: TalkMode) {
-        todo!()
-    }
+
     pub fn set_device_delay(&mut self, device_delay: Duration) {
-        todo!()
+        self.listener.device_delay = device_delay;
     }
-    pub fn raise_emergency(&mut self, now: LocalTime) {
-        todo!()
+
+    /// Tells the relays at once that the local address changed, in place of the next ping.
+    pub fn handle_address_change(&mut self, now: LocalTime) {
+        self.connections.announce_change(now);
     }
-    /// Acknowledges an emergency alert for all of its recipients. Only a dispatcher may.
-    pub fn acknowledge_alert(&mut self, now: LocalTime, alert: AlertId) {
-        todo!()
-    }
-    /// Stops the current alarms, other than emergency alerts, from repeating.
-    pub fn acknowledge_alarms(&mut self) {
-        todo!()
-    }
-    /// Routes the microphone back to this user for 3 s, then emits `RadioCheckCompleted`.
-    pub fn start_radio_check(&mut self, now: LocalTime) {
-        todo!()
-    }
+
     pub fn poll_event(&mut self) -> Option<Event> {
-        todo!()
+        self.outputs.events.pop_front()
     }
-    pub fn is_talking(&self) -> bool {
-        todo!()
-    }
+
     /// Returns whether a view is applied and both relays (or the site's only one) are live, with
     /// synchronized clocks.
     pub fn is_ready(&self) -> bool {
-        todo!()
+        self.views.applied.is_some() && self.connections.is_ready()
     }
+
     pub fn get_view(&self) -> Option<&Arc<View>> {
-        todo!()
+        self.views.applied.as_ref()
     }
+
     pub fn get_status(&self, now: LocalTime) -> Status {
-        todo!()
+        let primary = self.connections.get_primary().map(|session| session.node);
+        Status {
+            site: self.connections.get_site(),
+            is_fallback: self.connections.get_local_site().is_none(),
+            primary,
+            standby: self.connections.get_standby().map(|session| session.node),
+            is_link_up: primary.is_some() && self.views.applied.is_some() && now < self.get_link_deadline(),
+            link: self.connections.estimator.get_quality(),
+            applied: self.views.get_revision(),
+            talk_channel: self.talk.get_channel(),
+            is_talking: self.is_talking(),
+            input_level: self.talk.input_level,
+            output_level: self.listener.output_level,
+            talkers: self.listener.iter_talkers().collect(),
+            alarms: self.alarms.iter_active().collect(),
+            alerts: self.emergencies.active.values().cloned().collect(),
+        }
     }
+
     pub fn get_counters(&self) -> &Counters {
-        todo!()
+        &self.outputs.counters
+    }
+
+    pub(crate) fn update_connections(&mut self, now: LocalTime) {
+        if self.connections.poll_timeout() > now {
+            return;
+        }
+        let get_primary = |connections: &Connections| connections.get_primary().map(|session| session.connection);
+        let previous_primary = get_primary(&self.connections);
+        self.connections.update(now, &mut self.outputs);
+        self.update_link_alarm(now);
+        if get_primary(&self.connections) != previous_primary {
+            self.update_presence_alarms(now);
+        }
+    }
+
+    fn send_statistics(&mut self) {
+        let current = self.outputs.counters;
+        let previous = std::mem::replace(&mut self.reported_counters, current);
+        let Some(primary) = self.connections.get_primary() else { return };
+        let link = self.connections.estimator.get_quality();
+        let played_frame_count = current.played_frame_count - previous.played_frame_count;
+        let total_delay_micros = current.total_delay_micros - previous.total_delay_micros;
+        let statistics = ListenerStatistics {
+            played_frame_count: played_frame_count as u32,
+            concealed_frame_count: (current.concealed_frame_count - previous.concealed_frame_count) as u32,
+            overdue_frame_count: (current.overdue_frame_count - previous.overdue_frame_count) as u32,
+            mean_delay_micros: (total_delay_micros / played_frame_count.max(1)) as u32,
+            round_trip_micros: link.round_trip.unwrap_or_default().as_micros() as u32,
+            uplink_loss_percent: link.uplink_loss_percent,
+            downlink_loss_percent: link.downlink_loss_percent,
+        };
+        send_message(primary.connection, HeadsetMessage::Statistics(statistics), &mut self.outputs);
     }
 }
 
 impl Timed for Headset {
     fn handle_timeout(&mut self, now: LocalTime) {
-        todo!()
+        self.handle_talk_timeout(now);
+        self.uplink.handle_timeout(now, &mut self.connections);
+        let sends_nacks = self.config.repair.downlink_nacks;
+        self.listener.handle_timeout(now, sends_nacks, &mut self.connections, &mut self.outputs);
+        self.update_connections(now);
+        self.update_link_alarm(now);
+        self.alarms.handle_timeout(now, &mut self.outputs);
+        self.repeat_emergency(now);
+        if self.next_statistics_at <= now {
+            self.next_statistics_at = now + STATISTICS_INTERVAL;
+            self.send_statistics();
+        }
     }
+
     fn poll_timeout(&self) -> Option<LocalTime> {
-        todo!()
-    }
-}
-
-impl MessageEndpoint for Headset {
-    fn handle_transport(&mut self, now: LocalTime, event: TransportEvent) {
-        todo!()
-    }
-    fn poll_transport(&mut self) -> Option<TransportCommand> {
-        todo!()
-    }
-}
-
-impl DatagramEndpoint for Headset {
-    fn handle_datagram(&mut self, now: LocalTime, source: SocketAddr, datagram: &mut [u8]) {
-        todo!()
-    }
-    fn poll_transmit(&mut self, now: LocalTime, buffer: &mut [u8]) -> Option<Transmit> {
-        todo!()
+        let timeouts = [
+            self.uplink.poll_timeout(),
+            self.listener.poll_timeout(),
+            self.talk.poll_timeout(),
+            self.alarms.poll_timeout(),
+            self.emergencies.poll_timeout(),
+            (!self.alarms.is_link_lost()).then(|| self.get_link_deadline()),
+        ];
+        let periodic_timeout = self.connections.poll_timeout().min(self.next_statistics_at);
+        Some(timeouts.into_iter().flatten().fold(periodic_timeout, Ord::min))
     }
 }

@@ -1,13 +1,25 @@
 //! The headset engine, without I/O. A shell passes in time, datagrams, reliable messages and
 //! microphone samples, and takes out datagrams, messages, earpiece samples and events.
+//! `docs/embedding.md` shows how.
 
 mod config;
+mod connection;
+mod datagrams;
 mod engine;
 mod event;
+mod listener;
+mod messages;
+mod outputs;
+mod quantiles;
+mod safety;
 mod status;
+mod talk;
+mod view_store;
 
 pub use config::{HeadsetConfig, RepairConfig, TalkMode};
-pub use engine::{Headset, TalkError};
+pub use engine::Headset;
 pub use event::{BurstEndReason, Event, RadioCheckResult};
+pub use listener::MAX_MIXED_TALKERS;
 pub use quayvox_audio::Cue;
 pub use status::{Counters, LinkQuality, Status, TalkerStatus};
+pub use talk::TalkError;

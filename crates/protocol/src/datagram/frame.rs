@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::{Buf, BufMut};
-use quayvox_routing::{ChannelId, Lineage, Route, SiteId, UserId, Version};
+use quayvox_routing::{ChannelId, Lineage, Route, SiteId, Version};
 
 use super::wire::{read_optional, read_varint, write_optional, write_varint};
 use super::{DatagramError, FrameId};

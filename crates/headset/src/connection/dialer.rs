@@ -1,0 +1,305 @@
+//! Opens connections and attaches. A silent session stays open meanwhile, because its link may
+//! come back sooner than a handshake completes.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use quayvox_protocol::access::{Attach, HeadsetMessage, RefusalReason};
+use quayvox_protocol::datagram::{Link, SessionAddress};
+use quayvox_protocol::time::LocalTime;
+use quayvox_protocol::transport::{CONNECT_TIMEOUT, ConnectionId, Identity, TransportCommand, VoiceKeys};
+use quayvox_routing::{NodeId, Revision, SiteId};
+use rand::RngExt;
+
+use super::heartbeat::{Heartbeat, PING_INTERVAL};
+use super::{Connections, Session, send_message};
+use crate::Event;
+use crate::outputs::Outputs;
+
+const SESSION_COUNT: usize = 2;
+const MAX_ATTEMPT_COUNT: usize = 8;
+/// After this long with no result, the next relay is tried in parallel.
+const ATTEMPT_DELAY: Duration = Duration::from_millis(1500);
+/// Replaces `ATTEMPT_DELAY` once an attached headset has lost all of its relays.
+const URGENT_ATTEMPT_DELAY: Duration = Duration::from_millis(200);
+/// A relay that is silent for this long may have restarted, and needs a new handshake.
+const RECONNECT_DELAY: Duration = Duration::from_millis(700);
+const RETRY_DELAY: Duration = Duration::from_millis(500);
+const NOT_ENROLLED_RETRY_DELAY: Duration = Duration::from_secs(2);
+/// How often the choice is reconsidered while a relay is missing.
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+struct Attempt {
+    node: NodeId,
+    site: SiteId,
+    started_at: LocalTime,
+    is_discovery: bool,
+    /// Set once connected, while the reply to `Attach` is outstanding.
+    handshake: Option<Handshake>,
+}
+
+impl Attempt {
+    fn uses_connection(&self, connection: ConnectionId) -> bool {
+        self.handshake.as_ref().is_some_and(|handshake| handshake.connection == connection)
+    }
+}
+
+struct Handshake {
+    connection: ConnectionId,
+    address: SocketAddr,
+    keys: VoiceKeys,
+    local_index: u32,
+    expires_at: LocalTime,
+}
+
+#[derive(Default)]
+pub(super) struct Dialer {
+    /// At most one for each relay.
+    attempts: Vec<Attempt>,
+    retry_times: BTreeMap<NodeId, LocalTime>,
+    next_local_index: u32,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Availability {
+    Live,
+    /// A recent attempt is expected to succeed.
+    Pending,
+    /// Not attached, and may be tried now.
+    Untried,
+    /// Silent, slow to connect, or in its retry delay.
+    Unavailable,
+}
+
+impl Connections {
+    fn get_availability(&self, now: LocalTime, node: NodeId) -> Availability {
+        if let Some(session) = self.find_session(node) {
+            return match (session.is_silent(now) || session.is_draining, session.is_live(now)) {
+                (true, _) => Availability::Unavailable,
+                (false, true) => Availability::Live,
+                (false, false) => Availability::Pending,
+            };
+        }
+        let is_urgent = self.primary.is_some() && !self.has_live_session(now);
+        let delay = if is_urgent { URGENT_ATTEMPT_DELAY } else { ATTEMPT_DELAY };
+        match self.dialer.attempts.iter().find(|attempt| attempt.node == node) {
+            Some(attempt) if now - attempt.started_at < delay => Availability::Pending,
+            None if !self.dialer.retry_times.contains_key(&node) => Availability::Untried,
+            _ => Availability::Unavailable,
+        }
+    }
+
+    fn has_live_session(&self, now: LocalTime) -> bool {
+        self.sessions.iter().any(|session| session.is_live(now))
+    }
+
+    fn count_live_sessions(&self, now: LocalTime, site: SiteId) -> usize {
+        let sessions = self.sessions.iter().filter(|session| session.site == site);
+        sessions.filter(|session| session.is_live(now) && !session.is_draining).count()
+    }
+
+    /// Returns whether the first relay in rendezvous order is about to become live.
+    pub(super) fn is_first_choice_pending(&self, now: LocalTime) -> bool {
+        let first_choice = self.sites.ranked_relays.first();
+        first_choice.is_some_and(|node| self.get_availability(now, *node) == Availability::Pending)
+    }
+
+    /// Starts the connections that are missing, and returns when to call it again.
+    pub(super) fn start_connections(&mut self, now: LocalTime, outputs: &mut Outputs) -> LocalTime {
+        self.dialer.retry_times.retain(|_, time| *time > now);
+        let handshakes = self.dialer.attempts.iter().filter_map(|attempt| attempt.handshake.as_ref());
+        if let Some(expired) = handshakes.into_iter().find(|handshake| handshake.expires_at <= now) {
+            let connection = expired.connection;
+            outputs.commands.push_back(TransportCommand::Close { connection });
+            self.handle_closed(now, connection);
+        }
+        if self.dialer.attempts.is_empty()
+            && let Some(node) = self.sites.discovery_queue.pop()
+            && self.get_availability(now, node) == Availability::Untried
+        {
+            self.connect_relay(now, node, true, outputs);
+        }
+
+        let live_count = self.count_live_sessions(now, self.sites.site);
+        let is_complete = live_count >= self.sites.ranked_relays.len().clamp(1, SESSION_COUNT);
+        if !is_complete {
+            self.replace_missing_relays(now, outputs);
+            self.postpone_rebalance(now);
+        } else if self.is_rebalancing(now) {
+            let preferred: Vec<_> = self.sites.ranked_relays.iter().copied().take(SESSION_COUNT).collect();
+            if self.connect_site(now, &preferred, outputs) < preferred.len() {
+                self.postpone_rebalance(now);
+            }
+        }
+        let is_settled = is_complete && self.dialer.attempts.is_empty();
+        now + if is_settled { PING_INTERVAL } else { POLL_INTERVAL }
+    }
+
+    fn replace_missing_relays(&mut self, now: LocalTime, outputs: &mut Outputs) {
+        let available_count = self.connect_site(now, &self.sites.ranked_relays.clone(), outputs);
+        if self.get_local_site().is_none() && self.has_live_session(now) {
+            self.connect_site(now, &self.sites.rank_serving_relays(), outputs);
+        } else if available_count == 0 && !self.has_live_session(now) {
+            for relays in self.sites.iter_other_sites().collect::<Vec<_>>() {
+                if self.connect_site(now, &relays[..relays.len().min(SESSION_COUNT)], outputs) > 0 {
+                    break;
+                }
+            }
+        }
+        for index in 0..self.sessions.len() {
+            if self.sessions[index].heartbeat.get_unanswered_duration(now) > RECONNECT_DELAY {
+                self.connect_relay(now, self.sessions[index].node, false, outputs);
+            }
+        }
+    }
+
+    /// Connects to the first of `relays` until two are live or pending, and returns how many are.
+    fn connect_site(&mut self, now: LocalTime, relays: &[NodeId], outputs: &mut Outputs) -> usize {
+        let is_available = |node: &&NodeId| {
+            matches!(self.get_availability(now, **node), Availability::Live | Availability::Pending)
+        };
+        let mut available_count = relays.iter().filter(is_available).count();
+        for node in relays {
+            if available_count < SESSION_COUNT && self.get_availability(now, *node) == Availability::Untried {
+                available_count += usize::from(self.connect_relay(now, *node, false, outputs));
+            }
+        }
+        available_count
+    }
+
+    /// Returns whether an attempt started. One site gets at most half of the attempts.
+    fn connect_relay(&mut self, now: LocalTime, node: NodeId, is_discovery: bool, outputs: &mut Outputs) -> bool {
+        let Some(relay) = self.sites.topology.nodes.get(&node) else { return false };
+        let attempts = &mut self.dialer.attempts;
+        let site_attempt_count = attempts.iter().filter(|attempt| attempt.site == relay.site).count();
+        if attempts.len() >= MAX_ATTEMPT_COUNT
+            || site_attempt_count >= MAX_ATTEMPT_COUNT / 2
+            || attempts.iter().any(|attempt| attempt.node == node)
+            || self.dialer.retry_times.contains_key(&node)
+        {
+            return false;
+        }
+        attempts.push(Attempt { node, site: relay.site, started_at: now, is_discovery, handshake: None });
+        let command = TransportCommand::Connect { peer: Identity::Relay(node), address: relay.address };
+        outputs.commands.push_back(command);
+        true
+    }
+
+    /// Sends `Attach`, or closes the connection if it is no longer needed: attaching would replace
+    /// a session that has come back.
+    pub fn handle_connected(
+        &mut self,
+        now: LocalTime,
+        peer: Identity,
+        (connection, address, keys): (ConnectionId, SocketAddr, VoiceKeys),
+        applied: Option<Revision>,
+        outputs: &mut Outputs,
+    ) {
+        self.next_timeout = now;
+        let is_peer = |attempt: &mut Attempt| Identity::Relay(attempt.node) == peer && attempt.handshake.is_none();
+        let attempt = self.dialer.attempts.extract_if(.., is_peer).next();
+        let Some(mut attempt) = attempt.filter(|attempt| {
+            let is_site_needed = attempt.is_discovery
+                || attempt.site == self.sites.site
+                || self.count_live_sessions(now, self.sites.site) == 0;
+            is_site_needed && self.find_session(attempt.node).is_none_or(|session| session.is_silent(now))
+        }) else {
+            return outputs.commands.push_back(TransportCommand::Close { connection });
+        };
+        let local_index = self.dialer.next_local_index;
+        self.dialer.next_local_index = local_index.wrapping_add(1);
+        let attach = Attach {
+            session: SessionAddress { worker: 0, index: local_index }.to_bits(),
+            applied: applied.map(Into::into),
+            site: self.sites.site.0,
+            topology: self.sites.topology.revision.into(),
+        };
+        send_message(connection, HeadsetMessage::Attach(attach), outputs);
+        let expires_at = now + CONNECT_TIMEOUT;
+        attempt.handshake = Some(Handshake { connection, address, keys, local_index, expires_at });
+        self.dialer.attempts.push(attempt);
+    }
+
+    pub fn handle_connect_failed(&mut self, now: LocalTime, relay: NodeId, reason: String, outputs: &mut Outputs) {
+        self.dialer.attempts.retain(|attempt| attempt.node != relay);
+        self.delay_retry(now, relay, RETRY_DELAY);
+        outputs.emit_event(Event::ConnectFailed { relay, reason });
+    }
+
+    pub fn handle_attached(
+        &mut self,
+        now: LocalTime,
+        connection: ConnectionId,
+        peer_session: SessionAddress,
+        outputs: &mut Outputs,
+    ) {
+        let Some(Attempt { node, site, handshake: Some(handshake), .. }) = self.take_attempt(connection)
+        else {
+            return;
+        };
+        for replaced in self.sessions.extract_if(.., |session| session.node == node) {
+            outputs.commands.push_back(TransportCommand::Close { connection: replaced.connection });
+        }
+        self.sessions.push(Session {
+            node,
+            site,
+            address: handshake.address,
+            connection,
+            local_index: handshake.local_index,
+            link: Link::new(&handshake.keys, peer_session),
+            outbox: VecDeque::new(),
+            is_draining: false,
+            is_isolated: false,
+            attached_at: now,
+            heartbeat: Heartbeat::new(now),
+            closes_at: None,
+            reported_counts: Default::default(),
+        });
+        self.next_timeout = now;
+    }
+
+    pub fn handle_refused(
+        &mut self,
+        now: LocalTime,
+        connection: ConnectionId,
+        reason: RefusalReason,
+        outputs: &mut Outputs,
+    ) {
+        let Some(relay) = self.handle_closed(now, connection) else { return };
+        if reason == RefusalReason::NotEnrolled {
+            self.delay_retry(now, relay, NOT_ENROLLED_RETRY_DELAY);
+        }
+        outputs.commands.push_back(TransportCommand::Close { connection });
+        outputs.emit_event(Event::AttachRefused { relay, reason });
+    }
+
+    pub fn handle_drain(&mut self, now: LocalTime, connection: ConnectionId) {
+        for session in self.sessions.iter_mut().filter(|session| session.connection == connection) {
+            session.is_draining = true;
+        }
+        self.next_timeout = now;
+    }
+
+    /// Removes the session or attempt on `connection`, and returns its relay.
+    pub fn handle_closed(&mut self, now: LocalTime, connection: ConnectionId) -> Option<NodeId> {
+        let session = self.sessions.extract_if(.., |session| session.connection == connection).next();
+        let node = session.map(|session| session.node).or_else(|| Some(self.take_attempt(connection)?.node))?;
+        self.delay_retry(now, node, RETRY_DELAY);
+        Some(node)
+    }
+
+    pub fn is_open(&self, connection: ConnectionId) -> bool {
+        self.sessions.iter().any(|session| session.connection == connection)
+            || self.dialer.attempts.iter().any(|attempt| attempt.uses_connection(connection))
+    }
+
+    fn take_attempt(&mut self, connection: ConnectionId) -> Option<Attempt> {
+        self.dialer.attempts.extract_if(.., |attempt| attempt.uses_connection(connection)).next()
+    }
+
+    fn delay_retry(&mut self, now: LocalTime, node: NodeId, mean_delay: Duration) {
+        self.dialer.retry_times.insert(node, now + self.rng.random_range(mean_delay / 2..mean_delay * 3 / 2));
+        self.next_timeout = now;
+    }
+}

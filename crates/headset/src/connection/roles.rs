@@ -1,0 +1,120 @@
+//! Chooses the primary and the standby among the attached relays, and closes the other sessions.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use quayvox_protocol::access::SESSION_TIMEOUT;
+use quayvox_protocol::time::LocalTime;
+use quayvox_protocol::transport::TransportCommand;
+use quayvox_routing::NodeId;
+use rand::RngExt;
+
+use super::{Connections, Session};
+use crate::Event;
+use crate::outputs::Outputs;
+
+/// Headsets return to a restarted relay at random times in this range, so its load rises gradually.
+const REBALANCE_DELAY: Range<Duration> = Duration::from_secs(10)..Duration::from_secs(40);
+/// A replaced session stays open this long, for the frames that are in flight.
+const CLOSE_DELAY: Duration = Duration::from_millis(500);
+
+impl Connections {
+    /// Returns the reasons to avoid `session`, the gravest first. A lesser value is better.
+    fn get_penalty(&self, session: &Session) -> (bool, bool, bool) {
+        (session.site != self.sites.site, session.is_draining, session.is_isolated)
+    }
+
+    /// Returns the best live session, other than the one with `excluded`.
+    fn find_best_session(&self, now: LocalTime, excluded: Option<NodeId>) -> Option<&Session> {
+        let candidates = self.sessions.iter().filter(|session| Some(session.node) != excluded);
+        candidates
+            .filter(|session| session.is_live(now))
+            .min_by_key(|session| (self.get_penalty(session), self.sites.get_rank(session.node)))
+    }
+
+    /// Returns whether `candidate`, which is live, takes over the role of `current`.
+    fn should_replace(&self, now: LocalTime, current: &Session, candidate: &Session) -> bool {
+        let silent_duration = current.heartbeat.get_unanswered_duration(now);
+        let get_order = |session: &Session| {
+            let rank = self.is_rebalancing(now).then(|| self.sites.get_rank(session.node));
+            (self.get_penalty(session), rank)
+        };
+        current.heartbeat.has_failed()
+            || (current.is_silent(now) && now - candidate.attached_at < silent_duration)
+            || (candidate.heartbeat.is_synchronized() && get_order(candidate) < get_order(current))
+    }
+
+    /// Returns the session for a role that `current` holds.
+    fn select_session(
+        &self,
+        now: LocalTime,
+        current: Option<NodeId>,
+        excluded: Option<NodeId>,
+    ) -> Option<&Session> {
+        let current = current.filter(|_| current != excluded).and_then(|node| self.find_session(node));
+        self.find_best_session(now, excluded)
+            .filter(|best| current.is_none_or(|current| self.should_replace(now, current, best)))
+            .or(current)
+    }
+
+    pub(super) fn is_rebalancing(&self, now: LocalTime) -> bool {
+        self.rebalance_at.is_some_and(|time| time <= now)
+    }
+
+    pub(super) fn assign_roles(&mut self, now: LocalTime, outputs: &mut Outputs) {
+        let Some(primary) = self.select_session(now, self.primary, None) else {
+            self.standby = None;
+            return;
+        };
+        let (node, site) = (primary.node, primary.site);
+        if self.primary.is_none() && self.is_first_choice_pending(now) {
+            return;
+        }
+        let standby = self
+            .select_session(now, self.standby, Some(node))
+            .filter(|standby| standby.site == site && !standby.heartbeat.has_failed())
+            .filter(|standby| !standby.is_draining || primary.is_draining)
+            .map(|standby| standby.node);
+        if (Some(node), standby) != (self.primary, self.standby) {
+            self.announce_change(now);
+        }
+        if self.primary != Some(node) {
+            outputs.emit_event(Event::PrimaryChanged { previous: self.primary, current: node });
+        }
+        (self.primary, self.standby) = (Some(node), standby);
+        if self.sites.set_serving_site(site, outputs) {
+            self.estimator.round_trips = Default::default();
+        }
+
+        let mut roles = self.sites.ranked_relays.iter().zip([self.primary, self.standby]);
+        if roles.all(|(expected, actual)| Some(*expected) == actual) {
+            self.rebalance_at = None;
+        } else if self.rebalance_at.is_none() {
+            self.postpone_rebalance(now);
+        }
+    }
+
+    pub(super) fn postpone_rebalance(&mut self, now: LocalTime) {
+        self.rebalance_at = Some(now + self.rng.random_range(REBALANCE_DELAY));
+    }
+
+    pub(super) fn close_unused_sessions(&mut self, now: LocalTime, outputs: &mut Outputs) {
+        let roles = [self.primary, self.standby];
+        self.sessions.retain_mut(|session| {
+            // A failed relay may only be paused, so its session is kept until it is replaced.
+            let is_unused = !roles.contains(&Some(session.node))
+                && if session.is_silent(now) {
+                    self.standby.is_some()
+                } else {
+                    self.primary.is_some() && session.heartbeat.is_synchronized()
+                };
+            session.closes_at = is_unused.then(|| session.closes_at.unwrap_or(now + CLOSE_DELAY));
+            let closes = session.closes_at.is_some_and(|time| time <= now)
+                || session.heartbeat.get_unanswered_duration(now) > SESSION_TIMEOUT;
+            if closes {
+                outputs.commands.push_back(TransportCommand::Close { connection: session.connection });
+            }
+            !closes
+        });
+    }
+}

@@ -1,0 +1,123 @@
+//! Which site's relays to use: the rendezvous order, fallback, and discovery of the nearest site.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use quayvox_audio::Cue;
+use quayvox_protocol::time::LocalTime;
+use quayvox_routing::{NodeId, SiteId, Topology};
+
+use super::{Connections, Session};
+use crate::outputs::Outputs;
+use crate::{Event, HeadsetConfig};
+
+/// A best round trip above this means that the relay is behind a WAN link.
+const REMOTE_ROUND_TRIP: Duration = Duration::from_millis(10);
+const DISCOVERY_INTERVAL: Duration = Duration::from_secs(300);
+
+pub(super) struct SiteSelector {
+    pub topology: Arc<Topology>,
+    /// The site where the headset is.
+    pub site: SiteId,
+    /// The site of the primary relay.
+    pub serving_site: SiteId,
+    /// The relays of `site` that are not draining, in rendezvous order.
+    pub ranked_relays: Vec<NodeId>,
+    /// The relays of other sites that discovery has yet to measure.
+    pub discovery_queue: Vec<NodeId>,
+    /// `None` if discovery is off.
+    next_discovery_at: Option<LocalTime>,
+    is_fallback: bool,
+    rendezvous_key: u64,
+}
+
+impl SiteSelector {
+    pub fn new(config: &HeadsetConfig) -> Self {
+        let mut selector = Self {
+            topology: config.topology.clone(),
+            site: config.site,
+            serving_site: config.site,
+            ranked_relays: Vec::new(),
+            discovery_queue: Vec::new(),
+            next_discovery_at: config.discovers_site.then(LocalTime::default),
+            is_fallback: false,
+            rendezvous_key: config.user.0.into(),
+        };
+        selector.set_site(config.site);
+        selector
+    }
+
+    pub fn set_topology(&mut self, topology: Arc<Topology>) {
+        self.topology = topology;
+        self.set_site(self.site);
+    }
+
+    fn set_site(&mut self, site: SiteId) {
+        self.site = site;
+        self.ranked_relays = self.rank_relays(site);
+    }
+
+    fn rank_relays(&self, site: SiteId) -> Vec<NodeId> {
+        let relays = self.topology.rank_relays(site, self.rendezvous_key);
+        relays.iter().filter(|node| !node.draining).map(|node| node.id).collect()
+    }
+
+    pub fn get_rank(&self, node: NodeId) -> usize {
+        self.ranked_relays.iter().position(|ranked| *ranked == node).unwrap_or(usize::MAX)
+    }
+
+    /// Returns the ranked relays of each other site. All headsets of a site get the same order of
+    /// sites, so a crew falls back together.
+    pub fn iter_other_sites(&self) -> impl Iterator<Item = Vec<NodeId>> {
+        let sites = &self.topology.sites;
+        let rotated = sites.range(self.site..).chain(sites.range(..self.site));
+        rotated.filter(|(site, _)| **site != self.site).map(|(site, _)| self.rank_relays(*site))
+    }
+
+    pub fn rank_serving_relays(&self) -> Vec<NodeId> {
+        self.rank_relays(self.serving_site)
+    }
+
+    /// Reports a change of site or fallback state. Returns whether `serving_site` changed.
+    pub fn set_serving_site(&mut self, site: SiteId, outputs: &mut Outputs) -> bool {
+        let is_fallback = site != self.site;
+        let is_changed = site != self.serving_site;
+        if is_changed || is_fallback != self.is_fallback {
+            (self.serving_site, self.is_fallback) = (site, is_fallback);
+            outputs.emit_event(Event::SiteChanged { site, is_fallback });
+            if is_fallback {
+                outputs.play_cue(Cue::SiteFallback);
+            }
+        }
+        is_changed
+    }
+}
+
+impl Connections {
+    /// Moves to a site whose relay is less than half as far as the primary, and starts measuring
+    /// the other sites when the primary is remote.
+    pub(super) fn discover_site(&mut self, now: LocalTime) {
+        let get_round_trip = |session: &Session| {
+            session.link.clock.get_best_round_trip().filter(|_| session.heartbeat.is_synchronized())
+        };
+        let (Some(next_discovery_at), Some(primary)) = (self.sites.next_discovery_at, self.get_primary())
+        else {
+            return;
+        };
+        let Some(current) = get_round_trip(primary).filter(|time| *time > REMOTE_ROUND_TRIP) else {
+            return;
+        };
+        let nearer = self.sessions.iter().find(|session| {
+            session.site != primary.site && get_round_trip(session).is_some_and(|time| time < current / 2)
+        });
+        if let Some(site) = nearer.map(|session| session.site) {
+            self.sites.set_site(site);
+            self.sites.discovery_queue.clear();
+            self.sites.next_discovery_at = Some(now);
+        } else if now >= next_discovery_at {
+            self.sites.next_discovery_at = Some(now + DISCOVERY_INTERVAL);
+            self.sites.discovery_queue =
+                self.sites.iter_other_sites().filter_map(|relays| relays.first().copied()).collect();
+        }
+    }
+}

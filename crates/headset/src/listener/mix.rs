@@ -1,0 +1,87 @@
+//! Renders one output block: the gate at playout, the talker limit, and the mix.
+
+use std::time::Duration;
+
+use quayvox_audio::{AudioTime, Block, Bus, CuePlayer, PlayedFrame, convert_samples_to_duration, measure_peak};
+use quayvox_protocol::datagram::Stamp;
+use quayvox_protocol::time::LocalTime;
+use quayvox_routing::{SiteId, View};
+
+use super::{Listener, get_deadline, passes_gate, report_silence};
+use crate::Event;
+use crate::outputs::Outputs;
+
+/// Once this many talkers play, an ordinary talker who starts later is not mixed. Talkers on
+/// priority and safety-critical channels are always mixed, and displace ordinary ones.
+pub const MAX_MIXED_TALKERS: usize = 16;
+
+/// Below one step of 16-bit PCM.
+const SILENCE_LEVEL: f32 = 1e-5;
+
+impl Listener {
+    /// Calls `on_played(stamp, played_at, mouth_to_ear_delay, outputs)` as each frame starts.
+    pub fn render(
+        &mut self,
+        start_time: LocalTime,
+        output: &mut [f32],
+        (view, local_site): (Option<&View>, Option<SiteId>),
+        outputs: &mut Outputs,
+        mut on_played: impl FnMut(Stamp, LocalTime, Duration, &mut Outputs),
+    ) {
+        let block = Block { start_time: AudioTime::from_micros(start_time.as_micros()), sample_count: output.len() };
+        self.block_duration = convert_samples_to_duration(output.len());
+        self.rendered_until = start_time + self.block_duration;
+        if self.is_decoding {
+            self.mixer.begin_block(output.len());
+        }
+        let reserved_count =
+            self.active.iter().filter(|talker| talker.bus != Bus::Normal && !talker.playout.is_idle()).count();
+        let mut free_count = MAX_MIXED_TALKERS.saturating_sub(reserved_count);
+        for talker in self.active.iter_mut().filter(|talker| !talker.playout.is_idle()) {
+            let is_mixed = talker.bus != Bus::Normal || free_count > 0;
+            let record_frame = |frame: PlayedFrame<Stamp>| {
+                let played_at = LocalTime::from_micros(frame.play_time.as_micros());
+                let delay = played_at - LocalTime::from_micros(frame.capture_time.as_micros()) + self.device_delay;
+                if talker.played_delay.replace(delay).is_none() {
+                    let route = frame.tag.route;
+                    outputs.emit_event(Event::TalkerStarted { talker: route.talker, channel: route.channel });
+                }
+                let counters = &mut outputs.counters;
+                counters.played_frame_count += 1;
+                counters.overdue_frame_count += u64::from(delay > get_deadline(&frame.tag, local_site));
+                counters.total_delay_micros += delay.as_micros() as u64;
+                on_played(frame.tag, played_at, delay, outputs);
+            };
+            let samples = self.is_decoding.then(|| self.mixer.get_bus(talker.bus));
+            let gate = |stamp: &Stamp| is_mixed && passes_gate(view, stamp);
+            let counters = talker.playout.render(block, talker.delay, samples, gate, record_frame);
+            outputs.counters.concealed_frame_count += u64::from(counters.concealed_frame_count);
+            if talker.playout.get_playing_tag().is_none() {
+                report_silence(talker, outputs);
+            } else if talker.bus == Bus::Normal {
+                free_count = free_count.saturating_sub(1);
+            }
+        }
+        if !self.is_decoding {
+            return output.fill(0.0);
+        }
+        if let Some(player) = &mut outputs.cue_player {
+            player.render(self.mixer.get_bus(Bus::Protected));
+        }
+        self.mixer.finish_block(output);
+        self.output_level = measure_peak(output);
+    }
+
+    pub fn get_next_render_time(&self, outputs: &Outputs) -> Option<LocalTime> {
+        let is_audible = || {
+            self.output_level > SILENCE_LEVEL
+                || outputs.cue_player.as_ref().is_some_and(CuePlayer::is_playing)
+                || self.active.iter().any(|talker| talker.playout.get_playing_tag().is_some())
+        };
+        if self.is_decoding && is_audible() {
+            return Some(self.rendered_until);
+        }
+        let due_times = self.active.iter().filter_map(|talker| talker.playout.get_next_due_time(talker.delay));
+        due_times.min().map(|time| LocalTime::from_micros(time.as_micros()))
+    }
+}

@@ -1,0 +1,199 @@
+//! The receiving half of the engine: one jitter buffer per talker, loss repair and the mixer.
+
+mod mix;
+mod nack;
+mod path;
+mod talker;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use quayvox_audio::{Bus, CodecMode, Mixer};
+use quayvox_protocol::datagram::{CaptureTime, FRAME_DURATION, Frame, FrameId, MAX_FRAME_AGE, Stamp};
+use quayvox_protocol::time::LocalTime;
+use quayvox_routing::{SiteId, UserId, Verdict, View};
+
+use crate::connection::{Connections, Outgoing};
+use crate::outputs::Outputs;
+use crate::{Event, HeadsetConfig, TalkerStatus};
+pub use mix::MAX_MIXED_TALKERS;
+use path::{Budget, PathEstimator};
+use talker::Talker;
+
+const ON_SITE_DEADLINE: Duration = Duration::from_millis(60);
+const CROSS_SITE_DEADLINE: Duration = Duration::from_millis(150);
+/// The bound on the clock error is loose on a WAN, so the margin for it is capped.
+const MAX_CLOCK_MARGIN: Duration = Duration::from_micros(2500);
+/// The network keeps this much of the budget, however slow the sound device is.
+const MIN_NETWORK_BUDGET: Duration = Duration::from_millis(18);
+/// A talker's buffer is freed this long after its latest frame arrived.
+const IDLE_TIMEOUT: Duration = Duration::from_millis(450);
+/// Far beyond `MAX_FRAME_AGE`, so no frame of a forgotten stream can be accepted again.
+const HISTORY_LIFETIME: Duration = Duration::from_secs(600);
+/// Further ordinary talkers are not buffered.
+const MAX_BUFFERED_TALKERS: usize = 64;
+
+pub(crate) struct Listener {
+    /// In the order in which they started.
+    active: Vec<Talker>,
+    idle: BTreeMap<UserId, Box<Talker>>,
+    mixer: Mixer,
+    is_decoding: bool,
+    pub device_delay: Duration,
+    block_duration: Duration,
+    /// The end of the latest rendered block.
+    rendered_until: LocalTime,
+    pub output_level: f32,
+}
+
+fn passes_gate(view: Option<&View>, stamp: &Stamp) -> bool {
+    view.is_some_and(|view| view.check_gate(&stamp.route) == Verdict::Pass)
+}
+
+fn get_deadline(stamp: &Stamp, local_site: Option<SiteId>) -> Duration {
+    if stamp.site.is_some() && stamp.site == local_site { ON_SITE_DEADLINE } else { CROSS_SITE_DEADLINE }
+}
+
+fn select_bus(view: Option<&View>, stamp: &Stamp) -> Bus {
+    match view.and_then(|view| view.get_channel(stamp.route.channel)) {
+        Some(channel) if channel.priority => Bus::Priority,
+        Some(channel) if channel.safety_critical => Bus::Protected,
+        _ => Bus::Normal,
+    }
+}
+
+fn report_silence(talker: &mut Talker, outputs: &mut Outputs) {
+    if talker.played_delay.take().is_some() {
+        outputs.emit_event(Event::TalkerStopped { talker: talker.stamp.route.talker });
+    }
+}
+
+impl Listener {
+    pub fn new(config: &HeadsetConfig, now: LocalTime) -> Self {
+        Self {
+            active: Vec::new(),
+            idle: BTreeMap::new(),
+            mixer: Mixer::default(),
+            is_decoding: config.is_decoding,
+            device_delay: config.device_delay,
+            block_duration: Duration::ZERO,
+            rendered_until: now,
+            output_level: 0.0,
+        }
+    }
+
+    pub fn handle_frame(
+        &mut self,
+        now: LocalTime,
+        frame: &Frame<'_>,
+        capture: CaptureTime,
+        view: Option<&View>,
+        connections: &Connections,
+    ) {
+        let stamp = frame.stamp;
+        let budget = self.compute_budget(get_deadline(&stamp, connections.get_local_site()), capture);
+        let bus = select_bus(view, &stamp);
+        let Some(talker) = self.activate_talker(now, stamp, capture, bus) else { return };
+        if talker.stamp.stream != stamp.stream {
+            // Otherwise the frame may belong to a stream that preceded the current one.
+            if capture.get_earliest() <= talker.received_at {
+                return;
+            }
+            let replacement = Talker::new(now, stamp, capture, talker.path.clone());
+            talker.played_delay = std::mem::replace(talker, replacement).played_delay;
+        }
+        talker.bus = bus;
+        talker.insert_frame(now, (frame, capture), budget, &connections.estimator, passes_gate(view, &stamp));
+    }
+
+    fn compute_budget(&self, deadline: Duration, capture: CaptureTime) -> Budget {
+        let clock_error = Duration::from_micros(capture.error_micros.into());
+        let lead_time = CodecMode::default().get_pipeline_delay() + self.block_duration / 2;
+        let min_delay = FRAME_DURATION + MIN_NETWORK_BUDGET + lead_time;
+        let subtract_margin = |delay: Duration, margin| delay.saturating_sub(self.device_delay + margin).max(min_delay);
+        Budget {
+            deadline: subtract_margin(deadline, clock_error.min(MAX_CLOCK_MARGIN)),
+            max_delay: subtract_margin(MAX_FRAME_AGE, clock_error + FRAME_DURATION),
+            lead_time,
+        }
+    }
+
+    fn activate_talker(&mut self, now: LocalTime, stamp: Stamp, capture: CaptureTime, bus: Bus) -> Option<&mut Talker> {
+        let user = stamp.route.talker;
+        if let Some(index) = self.active.iter().position(|talker| talker.stamp.route.talker == user) {
+            return Some(&mut self.active[index]);
+        }
+        if self.active.len() >= MAX_BUFFERED_TALKERS && bus == Bus::Normal {
+            return None;
+        }
+        // The latest path from the talker's site shows the link's present state best.
+        let paths = self.active.iter().chain(self.idle.values().map(Box::as_ref));
+        let path = paths
+            .filter(|talker| talker.stamp.site == stamp.site && talker.path.has_history())
+            .max_by_key(|talker| talker.received_at)
+            .map_or_else(PathEstimator::default, |talker| talker.path.clone());
+        self.active.push(match self.idle.remove(&user) {
+            Some(mut talker) => {
+                talker.path = path;
+                *talker
+            }
+            None => Talker::new(now, stamp, capture, path),
+        });
+        self.active.last_mut()
+    }
+
+    pub fn handle_end(&mut self, id: FrameId) {
+        let is_stream = |talker: &&mut Talker| (talker.stamp.route.talker, talker.stamp.stream) == (id.talker, id.stream);
+        if let Some(talker) = self.active.iter_mut().find(is_stream) {
+            talker.nacks.record_end(id.sequence);
+        }
+    }
+
+    /// Clears the frames, samples and concealment state of each route that `view` revokes.
+    pub fn apply_view(&mut self, view: &View, outputs: &mut Outputs) {
+        for talker in &mut self.active {
+            let is_denied = |stamp: &Stamp| matches!(view.check_gate(&stamp.route), Verdict::Deny(_));
+            if talker.playout.retain_frames(|stamp| !is_denied(stamp)) {
+                self.mixer.mark_discontinuity();
+                report_silence(talker, outputs);
+            }
+            if is_denied(&talker.stamp) {
+                talker.nacks.cancel_timers();
+            }
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Option<LocalTime> {
+        let get_timeout = |talker: &Talker| talker.nacks.poll_timeout().unwrap_or(talker.received_at + IDLE_TIMEOUT);
+        self.active.iter().map(get_timeout).min()
+    }
+
+    pub fn handle_timeout(&mut self, now: LocalTime, sends_nacks: bool, connections: &mut Connections, outputs: &mut Outputs) {
+        for talker in &mut self.active {
+            if talker.nacks.poll_timeout().is_none_or(|time| time > now) {
+                continue;
+            }
+            connections.check_primary(now);
+            let id = talker.stamp.get_id();
+            talker.nacks.handle_timeout(now, talker.nack_schedule, |sequence, round| {
+                if sends_nacks {
+                    connections.enqueue(round % 2 == 1, Outgoing::Nack(FrameId { sequence, ..id }));
+                    outputs.counters.sent_nack_count += 1;
+                }
+            });
+        }
+        for mut talker in self.active.extract_if(.., |talker| talker.received_at + IDLE_TIMEOUT <= now) {
+            report_silence(&mut talker, outputs);
+            talker.release_buffer();
+            self.idle.retain(|_, talker| now - talker.received_at < HISTORY_LIFETIME);
+            self.idle.insert(talker.stamp.route.talker, Box::new(talker));
+        }
+    }
+
+    pub fn iter_talkers(&self) -> impl Iterator<Item = TalkerStatus> {
+        self.active.iter().filter_map(|talker| {
+            let route = talker.stamp.route;
+            Some(TalkerStatus { talker: route.talker, channel: route.channel, delay: talker.played_delay? })
+        })
+    }
+}

@@ -1,0 +1,115 @@
+//! The arrival statistics of one talker, and the playout delay and NACK times derived from them.
+//! An *age* runs from the capture of a frame's first sample. See `journal/jitter-buffer.md`.
+
+use std::time::Duration;
+
+use quayvox_audio::DelayTarget;
+use quayvox_protocol::datagram::{Delivery, FRAME_DURATION};
+
+use crate::connection::LinkEstimator;
+use crate::quantiles::{QuantileWindow, Quantiles};
+
+/// The NACKs for one frame that are sent at the full rate.
+pub(super) const NACK_ROUND_COUNT: u32 = 4;
+const MIN_SAMPLE_COUNT: u64 = 16;
+const MIN_SPREAD: Duration = Duration::from_millis(1);
+/// A path counts as lossy for this many frames after an earlier hop repaired a frame.
+const LOSSY_FRAME_COUNT: u16 = 250;
+
+/// Four windows of 25 frames make the 2 s for which frames must be late.
+const WINDOW_FRAME_COUNT: u32 = 25;
+const WINDOW_COUNT: u32 = 4;
+const EXTEND_LATE_PERCENT: u32 = 20;
+const RESTORE_LATE_PERCENT: u32 = 8;
+/// Each window needs this many late frames, so that one stall never extends the delay.
+const MIN_WINDOW_LATE_COUNT: u32 = 3;
+
+/// The constraints on the delay from capture until the sample leaves the mixer.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Budget {
+    /// 60 or 150 ms, less the device delay and the clock error.
+    pub deadline: Duration,
+    /// 300 ms, less the same.
+    pub max_delay: Duration,
+    /// How long before its play time a frame must arrive: the pipeline delay plus half a block.
+    pub lead_time: Duration,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct NackSchedule {
+    pub first_age: Duration,
+    pub interval: Duration,
+    /// The answer to a later NACK would probably miss the frame's play time.
+    pub last_age: Duration,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct PathEstimator {
+    ages: QuantileWindow<128>,
+    remaining_lossy_frames: u16,
+    /// Bit `n` is set if the `n`th latest frame arrived after its deadline.
+    late_bitmap: u128,
+    /// The delay is past the deadline, because too many frames arrive late.
+    is_extended: bool,
+}
+
+impl PathEstimator {
+    /// Records each copy of a frame. Only a copy that no hop repaired measures the path's delay.
+    pub fn record_copy(&mut self, age: Duration, delivery: Delivery, is_recovered: bool) {
+        if is_recovered {
+            self.remaining_lossy_frames = LOSSY_FRAME_COUNT;
+        } else if matches!(delivery, Delivery::First | Delivery::Takeover) {
+            self.remaining_lossy_frames = self.remaining_lossy_frames.saturating_sub(1);
+            self.ages.record_sample(age);
+        }
+    }
+
+    /// Records whether the first copy of a frame was delayed past its deadline.
+    pub fn record_lateness(&mut self, is_late: bool) {
+        self.late_bitmap = self.late_bitmap << 1 | u128::from(is_late);
+        let mut late_counts = (0..WINDOW_COUNT).map(|index| {
+            (self.late_bitmap >> (index * WINDOW_FRAME_COUNT) & ((1 << WINDOW_FRAME_COUNT) - 1)).count_ones()
+        });
+        let late_percent = late_counts.clone().sum::<u32>() * 100 / (WINDOW_COUNT * WINDOW_FRAME_COUNT);
+        self.is_extended = if self.is_extended {
+            late_percent > RESTORE_LATE_PERCENT
+        } else {
+            late_percent >= EXTEND_LATE_PERCENT && late_counts.all(|count| count >= MIN_WINDOW_LATE_COUNT)
+        };
+    }
+
+    pub fn has_history(&self) -> bool {
+        self.ages.get_quantiles(MIN_SAMPLE_COUNT).is_some()
+    }
+
+    pub fn compute_timing(&self, budget: Budget, link: &LinkEstimator) -> (DelayTarget, NackSchedule) {
+        let round_trip = link.get_round_trip();
+        let link_spread = (round_trip.p90 - round_trip.p50).max(MIN_SPREAD);
+        let ages = self.ages.get_quantiles(1).unwrap_or(Quantiles {
+            p50: FRAME_DURATION + round_trip.p50,
+            ..Quantiles::default()
+        });
+        let spread = if self.has_history() { (ages.p90 - ages.p50).max(MIN_SPREAD) } else { link_spread };
+
+        let mut limit = budget.deadline;
+        if self.is_extended {
+            limit = limit.max(ages.p98 + budget.lead_time + round_trip.p90).min(budget.max_delay);
+        }
+        let arrival_limit = limit.saturating_sub(budget.lead_time);
+
+        // With time to spare, a NACK waits until the frame or the previous answer is very unlikely
+        // to be in flight. A tight deadline compresses the rounds.
+        let final_round_age = arrival_limit.saturating_sub(round_trip.p50 * 5 / 4);
+        let first_age = final_round_age
+            .saturating_sub(round_trip.p50 * 2)
+            .clamp(ages.p50 + spread, ages.p50 + spread * 2);
+        let interval = (final_round_age.saturating_sub(first_age) / (NACK_ROUND_COUNT - 1))
+            .clamp(round_trip.p50 / 2, round_trip.p90);
+        let last_age = arrival_limit.saturating_sub(round_trip.p50 * 2 / 3);
+
+        let is_lossy = link.downlink_loss.is_lossy() || self.remaining_lossy_frames > 0;
+        let repair_duration = if is_lossy { round_trip.p90 * 3 } else { round_trip.p50 };
+        let target = if self.is_extended { limit } else { first_age + repair_duration + budget.lead_time };
+        (DelayTarget { target: target.min(limit), limit }, NackSchedule { first_age, interval, last_age })
+    }
+}

@@ -1,0 +1,95 @@
+//! Handles the reliable messages from relays.
+
+use std::sync::Arc;
+
+use quayvox_protocol::access::{DecodeMessageError, HeadsetMessage, RelayMessage};
+use quayvox_protocol::datagram::SessionAddress;
+use quayvox_protocol::machine::MessageEndpoint;
+use quayvox_protocol::time::LocalTime;
+use quayvox_protocol::transport::{ConnectionId, Identity, TransportCommand, TransportEvent};
+use quayvox_routing::{ApplyViewError, Topology, View, ViewUpdate};
+
+use crate::connection::send_message;
+use crate::{Event, Headset};
+
+impl MessageEndpoint for Headset {
+    fn handle_transport(&mut self, now: LocalTime, event: TransportEvent) {
+        let (connections, outputs) = (&mut self.connections, &mut self.outputs);
+        match event {
+            TransportEvent::Connected { connection, peer, address, keys, .. } => {
+                let applied = self.views.get_revision();
+                connections.handle_connected(now, peer, (connection, address, keys), applied, outputs);
+                self.views.add_connection(connection, |connection| connections.is_open(connection));
+            }
+            TransportEvent::ConnectFailed { peer: Identity::Relay(relay), reason } => {
+                connections.handle_connect_failed(now, relay, reason, outputs);
+            }
+            TransportEvent::ConnectFailed { .. } => {}
+            TransportEvent::Closed { connection } => {
+                connections.handle_closed(now, connection);
+            }
+            TransportEvent::Message { connection, message } => match RelayMessage::decode(&message) {
+                Ok(message) => self.handle_message(now, connection, message),
+                Err(DecodeMessageError::UnknownKind) => {}
+                Err(_) => outputs.counters.malformed_message_count += 1,
+            },
+        }
+        self.update_connections(now);
+    }
+
+    fn poll_transport(&mut self) -> Option<TransportCommand> {
+        self.outputs.commands.pop_front()
+    }
+}
+
+impl Headset {
+    fn handle_message(&mut self, now: LocalTime, connection: ConnectionId, message: RelayMessage) {
+        let (connections, outputs) = (&mut self.connections, &mut self.outputs);
+        match message {
+            RelayMessage::Attached(attached) => {
+                connections.handle_attached(now, connection, SessionAddress::from_bits(attached.session), outputs);
+            }
+            RelayMessage::Refused(refused) => connections.handle_refused(now, connection, refused.reason(), outputs),
+            RelayMessage::Drain(()) => connections.handle_drain(now, connection),
+            RelayMessage::Topology(bytes) => match Topology::decode(&bytes).map(Arc::new) {
+                Ok(topology) if connections.update_topology(now, &topology) => {
+                    outputs.emit_event(Event::TopologyChanged(topology));
+                }
+                Ok(_) => {}
+                Err(_) => outputs.counters.malformed_message_count += 1,
+            },
+            RelayMessage::View(update) => self.handle_view_update(now, connection, &update),
+            RelayMessage::Alert(alert) => self.handle_alert(now, alert),
+            RelayMessage::Reachability(report) => {
+                self.presence.record_report(connection, report);
+                self.update_presence_alarms(now);
+            }
+        }
+    }
+
+    fn handle_view_update(&mut self, now: LocalTime, connection: ConnectionId, update: &ViewUpdate) {
+        match self.views.resolve_update(connection, update) {
+            Ok(Some(view)) if view.user.id == self.config.user => self.apply_view(now, view),
+            Ok(None) => {}
+            Err(ApplyViewError::BaseMismatch(_)) => {
+                send_message(connection, HeadsetMessage::RequestView(()), &mut self.outputs);
+            }
+            Ok(Some(_)) | Err(_) => self.outputs.counters.malformed_message_count += 1,
+        }
+    }
+
+    /// Clears the audio that `view` revokes, and only then acknowledges it.
+    fn apply_view(&mut self, now: LocalTime, view: Arc<View>) {
+        let previous = self.views.applied.replace(view.clone());
+        self.listener.apply_view(&view, &mut self.outputs);
+        self.outputs.emit_event(Event::ViewApplied(view.clone()));
+        let was_talking = self.is_talking();
+        self.apply_view_to_talk(previous.as_deref(), &view);
+        if let Some(previous) = &previous {
+            self.play_view_cues(previous, &view, was_talking && !self.is_talking());
+        }
+        self.connections.broadcast_message(HeadsetMessage::ViewApplied(view.revision.into()), &mut self.outputs);
+        self.update_link_alarm(now);
+        self.update_presence_alarms(now);
+    }
+}

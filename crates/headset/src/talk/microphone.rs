@@ -1,0 +1,104 @@
+//! Splits microphone samples into frames, and encodes them.
+
+use std::time::Duration;
+
+use quayvox_audio::{
+    Encoder, EncoderConfig, FRAME_SAMPLE_COUNT, FrameSamples, GainControl, Payload, VoiceDetector,
+    apply_fade_in, apply_fade_out, convert_samples_to_duration,
+};
+use quayvox_protocol::time::LocalTime;
+
+/// A partial frame is discarded if the next block starts more than this long after its end.
+const MAX_CAPTURE_GAP: Duration = Duration::from_millis(20);
+
+#[derive(Clone, Copy)]
+pub(super) struct PcmFrame {
+    pub samples: FrameSamples,
+    pub captured_at: LocalTime,
+}
+
+impl PcmFrame {
+    pub fn create_silence(captured_at: LocalTime) -> Self {
+        Self { samples: [0.0; FRAME_SAMPLE_COUNT], captured_at }
+    }
+}
+
+pub(super) struct Microphone {
+    partial_frame: PcmFrame,
+    sample_count: usize,
+    pub voice_detector: VoiceDetector,
+    /// The latest frame that voice activation did not send.
+    pub pre_roll: Option<PcmFrame>,
+    gain_control: Option<GainControl>,
+    /// Exists only during a burst, so no audio of one burst reaches the next one's channel.
+    encoder: Option<Encoder>,
+}
+
+impl Microphone {
+    pub fn new(has_gain_control: bool) -> Self {
+        Self {
+            partial_frame: PcmFrame::create_silence(LocalTime::default()),
+            sample_count: 0,
+            voice_detector: VoiceDetector::default(),
+            pre_roll: None,
+            gain_control: has_gain_control.then(GainControl::default),
+            encoder: None,
+        }
+    }
+
+    /// Consumes samples from the front of `samples`, which end at `end_time`, until a frame is full.
+    pub fn read_frame(&mut self, end_time: LocalTime, samples: &mut &[f32]) -> Option<PcmFrame> {
+        let start_time = end_time - convert_samples_to_duration(samples.len());
+        let frame = &mut self.partial_frame;
+        if start_time > frame.captured_at + convert_samples_to_duration(self.sample_count) + MAX_CAPTURE_GAP {
+            self.sample_count = 0;
+        }
+        if self.sample_count == 0 {
+            frame.captured_at = start_time;
+        }
+        let (head, tail) = samples.split_at(samples.len().min(FRAME_SAMPLE_COUNT - self.sample_count));
+        frame.samples[self.sample_count..][..head.len()].copy_from_slice(head);
+        *samples = tail;
+        self.sample_count += head.len();
+        (self.sample_count == FRAME_SAMPLE_COUNT).then(|| self.take_frame())
+    }
+
+    /// Returns the partial frame, faded out and padded with silence, and the padding's length.
+    pub fn flush_frame(&mut self) -> (PcmFrame, usize) {
+        let (speech, padding) = self.partial_frame.samples.split_at_mut(self.sample_count);
+        apply_fade_out(speech);
+        padding.fill(0.0);
+        let padding_length = padding.len();
+        (self.take_frame(), padding_length)
+    }
+
+    fn take_frame(&mut self) -> PcmFrame {
+        let frame = self.partial_frame;
+        self.partial_frame.captured_at += convert_samples_to_duration(FRAME_SAMPLE_COUNT);
+        self.sample_count = 0;
+        frame
+    }
+
+    pub fn has_unsent_audio(&self) -> bool {
+        self.encoder.is_some() || self.sample_count > 0
+    }
+
+    pub fn discard_audio(&mut self) {
+        self.sample_count = 0;
+        self.pre_roll = None;
+        self.encoder = None;
+    }
+
+    /// A frame that fails to encode gets an empty payload, which listeners conceal.
+    pub fn encode_frame(&mut self, samples: &mut FrameSamples) -> Payload {
+        if let Some(gain_control) = &mut self.gain_control {
+            gain_control.process_frame(samples);
+        }
+        if self.encoder.is_none() {
+            self.encoder = Encoder::new(EncoderConfig::default()).ok();
+            apply_fade_in(samples);
+        }
+        let payload = self.encoder.as_mut().and_then(|encoder| encoder.encode_frame(samples).ok());
+        payload.unwrap_or(Payload::EMPTY)
+    }
+}

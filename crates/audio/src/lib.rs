@@ -6,7 +6,6 @@
 
 mod codec;
 mod cue;
-mod delay_estimator;
 mod drift;
 mod frame_queue;
 mod gain_control;
@@ -22,11 +21,10 @@ pub use codec::{
     CodecError, CodecMode, Decoder, Encoder, EncoderConfig, MAX_PAYLOAD_SIZE, Payload,
 };
 pub use cue::{Cue, CuePlayer};
-pub use delay_estimator::{DelayBudget, DelayEstimator, DelayTarget};
 pub use frame_queue::{Frame, InsertOutcome};
 pub use gain_control::GainControl;
 pub use mixer::{Bus, Mixer};
-pub use playout::{Block, PlayedFrame, Playout, PlayoutCounters};
+pub use playout::{Block, DelayTarget, PlayedFrame, Playout, PlayoutCounters};
 pub use ramp::{apply_fade_in, apply_fade_out};
 pub use time::{AudioTime, convert_samples_to_duration};
 pub use voice_detector::VoiceDetector;

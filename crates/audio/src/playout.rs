@@ -11,9 +11,7 @@ use std::time::Duration;
 use crate::drift::compute_frame_length;
 use crate::frame_queue::FrameQueue;
 use crate::synthesizer::Synthesizer;
-use crate::{
-    AudioTime, CodecMode, DelayTarget, FRAME_DURATION, FRAME_SAMPLE_COUNT, Frame, InsertOutcome,
-};
+use crate::{AudioTime, CodecMode, FRAME_DURATION, FRAME_SAMPLE_COUNT, Frame, InsertOutcome};
 
 /// A frame that is due within 3 ms of the previous segment's end follows it without a gap.
 const JOIN_TOLERANCE_SAMPLES: f64 = 144.0;
@@ -22,6 +20,15 @@ const CLOCK_TOLERANCE_SAMPLES: f64 = 12.0;
 const MAX_CONCEALED_RUN: u8 = 5;
 /// How fast a lowered limit takes effect within a spurt: about one frame in six is dropped.
 const LIMIT_DECREASE_PER_FRAME: Duration = Duration::from_millis(4);
+
+/// Delays from capture until the sample leaves the mixer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct DelayTarget {
+    /// The delay that playout steers to; at most `limit`.
+    pub target: Duration,
+    /// A frame that cannot play within this delay is dropped.
+    pub limit: Duration,
+}
 
 /// One block of output.
 #[derive(Clone, Copy, Debug)]

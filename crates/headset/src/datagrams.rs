@@ -15,7 +15,9 @@ impl DatagramEndpoint for Headset {
         let Err(error) = self.process_datagram(now, datagram) else { return };
         let counters = &mut self.outputs.counters;
         match error {
-            DatagramError::Malformed | DatagramError::UnsupportedVersion(_) => counters.malformed_datagram_count += 1,
+            DatagramError::Malformed | DatagramError::UnsupportedVersion(_) => {
+                counters.malformed_datagram_count += 1
+            }
             DatagramError::Unauthenticated => counters.unauthenticated_datagram_count += 1,
             DatagramError::Replayed => counters.replayed_datagram_count += 1,
         }
@@ -23,7 +25,8 @@ impl DatagramEndpoint for Headset {
 
     fn poll_transmit(&mut self, now: LocalTime, buffer: &mut [u8]) -> Option<Transmit> {
         loop {
-            let index = self.connections.sessions.iter().position(|session| !session.outbox.is_empty())?;
+            let index =
+                self.connections.sessions.iter().position(|session| !session.outbox.is_empty())?;
             let mut writer = DatagramWriter::new(buffer);
             let mut previous = None;
             // A record that is queued twice in a row is sent in two datagrams.
@@ -35,14 +38,21 @@ impl DatagramEndpoint for Headset {
             }
             if !writer.is_empty() {
                 let session = &mut self.connections.sessions[index];
-                return Some(Transmit { destination: session.address, length: session.link.seal(now, writer) });
+                return Some(Transmit {
+                    destination: session.address,
+                    length: session.link.seal(now, writer),
+                });
             }
         }
     }
 }
 
 impl Headset {
-    fn process_datagram(&mut self, now: LocalTime, datagram: &mut [u8]) -> Result<(), DatagramError> {
+    fn process_datagram(
+        &mut self,
+        now: LocalTime,
+        datagram: &mut [u8],
+    ) -> Result<(), DatagramError> {
         let local_index = Header::parse(datagram)?.session.index;
         let sessions = &mut self.connections.sessions;
         let index = sessions.iter().position(|session| session.local_index == local_index);
@@ -54,7 +64,8 @@ impl Headset {
             match record? {
                 Record::Frame(frame) => {
                     // A frame from before the start may have been played by the previous process.
-                    let capture = session.link.clock.estimate_capture_time(now, opened.sent_at, frame.age);
+                    let capture =
+                        session.link.clock.estimate_capture_time(now, opened.sent_at, frame.age);
                     if let Some(capture) = capture
                         && !capture.is_expired(now)
                         && capture.get_earliest() > self.started_at
@@ -66,10 +77,16 @@ impl Headset {
                         self.connections.check_primary(now);
                     }
                 }
-                Record::Nack(id) => self.uplink.answer_nack(id).into_iter().for_each(|answer| session.enqueue(answer)),
+                Record::Nack(id) => self
+                    .uplink
+                    .answer_nack(id)
+                    .into_iter()
+                    .for_each(|answer| session.enqueue(answer)),
                 Record::End(id) => self.listener.handle_end(id),
                 Record::Clock(echo) => session.link.clock.handle_echo(now, opened.sent_at, echo),
-                Record::Pong(pong) => self.connections.handle_pong(now, index, &pong, opened.is_newest),
+                Record::Pong(pong) => {
+                    self.connections.handle_pong(now, index, &pong, opened.is_newest)
+                }
                 Record::Ping(_) | Record::Extension { .. } => {}
             }
         }
@@ -78,32 +95,51 @@ impl Headset {
     }
 
     /// Returns false if `record` does not fit in `writer`.
-    fn write_record(&mut self, now: LocalTime, session_index: usize, record: Outgoing, writer: &mut DatagramWriter<'_>) -> bool {
+    fn write_record(
+        &mut self,
+        now: LocalTime,
+        session_index: usize,
+        record: Outgoing,
+        writer: &mut DatagramWriter<'_>,
+    ) -> bool {
         match record {
-            Outgoing::Frame { sequence, delivery } => self.write_frame(now, sequence, delivery, writer),
+            Outgoing::Frame { sequence, delivery } => {
+                self.write_frame(now, sequence, delivery, writer)
+            }
             Outgoing::Nack(id) => writer.push(&Record::Nack(id)),
             Outgoing::End(id) => writer.push(&Record::End(id)),
             Outgoing::Ping => {
                 let connections = &mut self.connections;
                 let ping = Ping {
-                    primary: connections.get_primary().unwrap_or(&connections.sessions[session_index]).node,
+                    primary: connections
+                        .get_primary()
+                        .unwrap_or(&connections.sessions[session_index])
+                        .node,
                     standby: connections.get_standby().map(|session| session.node),
                     applied: self.views.get_revision(),
                     policy: connections.estimator.build_policy(&self.config.repair),
                 };
                 let echo = connections.sessions[session_index].link.clock.take_echo();
-                echo.is_none_or(|echo| writer.push(&Record::Clock(echo))) && writer.push(&Record::Ping(ping))
+                echo.is_none_or(|echo| writer.push(&Record::Clock(echo)))
+                    && writer.push(&Record::Ping(ping))
             }
         }
     }
 
-    fn write_frame(&mut self, now: LocalTime, sequence: u32, delivery: Delivery, writer: &mut DatagramWriter<'_>) -> bool {
+    fn write_frame(
+        &mut self,
+        now: LocalTime,
+        sequence: u32,
+        delivery: Delivery,
+        writer: &mut DatagramWriter<'_>,
+    ) -> bool {
         let Some(frame) = self.uplink.get_frame(now, sequence, delivery) else { return true };
         if self.config.repair.redundancy
             && self.connections.estimator.uplink_loss.is_lossy()
             && delivery != Delivery::Repair
             && frame.stamp.burst_index > 0
-            && let Some(previous) = self.uplink.get_frame(now, sequence.wrapping_sub(1), Delivery::Redundant)
+            && let Some(previous) =
+                self.uplink.get_frame(now, sequence.wrapping_sub(1), Delivery::Redundant)
         {
             writer.push(&Record::Frame(previous));
         }

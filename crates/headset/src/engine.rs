@@ -60,7 +60,8 @@ impl Headset {
                 cue_player: (config.plays_cues && config.is_decoding).then(CuePlayer::default),
                 ..Outputs::default()
             },
-            next_statistics_at: now + rng.random_range(STATISTICS_INTERVAL / 10..STATISTICS_INTERVAL),
+            next_statistics_at: now
+                + rng.random_range(STATISTICS_INTERVAL / 10..STATISTICS_INTERVAL),
             reported_counters: Counters::default(),
             rng,
             config,
@@ -118,7 +119,9 @@ impl Headset {
             is_fallback: self.connections.get_local_site().is_none(),
             primary,
             standby: self.connections.get_standby().map(|session| session.node),
-            is_link_up: primary.is_some() && self.views.applied.is_some() && now < self.get_link_deadline(),
+            is_link_up: primary.is_some()
+                && self.views.applied.is_some()
+                && now < self.get_link_deadline(),
             link: self.connections.estimator.get_quality(),
             applied: self.views.get_revision(),
             talk_channel: self.talk.get_channel(),
@@ -139,7 +142,8 @@ impl Headset {
         if self.connections.poll_timeout() > now {
             return;
         }
-        let get_primary = |connections: &Connections| connections.get_primary().map(|session| session.connection);
+        let get_primary =
+            |connections: &Connections| connections.get_primary().map(|session| session.connection);
         let previous_primary = get_primary(&self.connections);
         self.connections.update(now, &mut self.outputs);
         self.update_link_alarm(now);
@@ -157,8 +161,10 @@ impl Headset {
         let total_delay_micros = current.total_delay_micros - previous.total_delay_micros;
         let statistics = ListenerStatistics {
             played_frame_count: played_frame_count as u32,
-            concealed_frame_count: (current.concealed_frame_count - previous.concealed_frame_count) as u32,
-            overdue_frame_count: (current.overdue_frame_count - previous.overdue_frame_count) as u32,
+            concealed_frame_count: (current.concealed_frame_count - previous.concealed_frame_count)
+                as u32,
+            overdue_frame_count: (current.overdue_frame_count - previous.overdue_frame_count)
+                as u32,
             mean_delay_micros: (total_delay_micros / played_frame_count.max(1)) as u32,
             round_trip_micros: link.round_trip.unwrap_or_default().as_micros() as u32,
             uplink_loss_percent: link.uplink_loss_percent,

@@ -18,7 +18,13 @@ impl MessageEndpoint for Headset {
         match event {
             TransportEvent::Connected { connection, peer, address, keys, .. } => {
                 let applied = self.views.get_revision();
-                connections.handle_connected(now, peer, (connection, address, keys), applied, outputs);
+                connections.handle_connected(
+                    now,
+                    peer,
+                    (connection, address, keys),
+                    applied,
+                    outputs,
+                );
                 self.views.add_connection(connection, |connection| connections.is_open(connection));
             }
             TransportEvent::ConnectFailed { peer: Identity::Relay(relay), reason } => {
@@ -28,7 +34,8 @@ impl MessageEndpoint for Headset {
             TransportEvent::Closed { connection } => {
                 connections.handle_closed(now, connection);
             }
-            TransportEvent::Message { connection, message } => match RelayMessage::decode(&message) {
+            TransportEvent::Message { connection, message } => match RelayMessage::decode(&message)
+            {
                 Ok(message) => self.handle_message(now, connection, message),
                 Err(DecodeMessageError::UnknownKind) => {}
                 Err(_) => outputs.counters.malformed_message_count += 1,
@@ -47,9 +54,16 @@ impl Headset {
         let (connections, outputs) = (&mut self.connections, &mut self.outputs);
         match message {
             RelayMessage::Attached(attached) => {
-                connections.handle_attached(now, connection, SessionAddress::from_bits(attached.session), outputs);
+                connections.handle_attached(
+                    now,
+                    connection,
+                    SessionAddress::from_bits(attached.session),
+                    outputs,
+                );
             }
-            RelayMessage::Refused(refused) => connections.handle_refused(now, connection, refused.reason(), outputs),
+            RelayMessage::Refused(refused) => {
+                connections.handle_refused(now, connection, refused.reason(), outputs)
+            }
             RelayMessage::Drain(()) => connections.handle_drain(now, connection),
             RelayMessage::Topology(bytes) => match Topology::decode(&bytes).map(Arc::new) {
                 Ok(topology) if connections.update_topology(now, &topology) => {
@@ -67,7 +81,12 @@ impl Headset {
         }
     }
 
-    fn handle_view_update(&mut self, now: LocalTime, connection: ConnectionId, update: &ViewUpdate) {
+    fn handle_view_update(
+        &mut self,
+        now: LocalTime,
+        connection: ConnectionId,
+        update: &ViewUpdate,
+    ) {
         match self.views.resolve_update(connection, update) {
             Ok(Some(view)) if view.user.id == self.config.user => self.apply_view(now, view),
             Ok(None) => {}
@@ -88,7 +107,10 @@ impl Headset {
         if let Some(previous) = &previous {
             self.play_view_cues(previous, &view, was_talking && !self.is_talking());
         }
-        self.connections.broadcast_message(HeadsetMessage::ViewApplied(view.revision.into()), &mut self.outputs);
+        self.connections.broadcast_message(
+            HeadsetMessage::ViewApplied(view.revision.into()),
+            &mut self.outputs,
+        );
         self.update_link_alarm(now);
         self.update_presence_alarms(now);
     }

@@ -20,7 +20,11 @@ impl ViewStore {
     }
 
     /// Records that `connection` attached with the applied view, and drops closed connections.
-    pub fn add_connection(&mut self, connection: ConnectionId, is_open: impl Fn(ConnectionId) -> bool) {
+    pub fn add_connection(
+        &mut self,
+        connection: ConnectionId,
+        is_open: impl Fn(ConnectionId) -> bool,
+    ) {
         self.bases.retain(|connection, _| is_open(*connection));
         self.bases.extend(self.applied.clone().map(|view| (connection, view)));
     }

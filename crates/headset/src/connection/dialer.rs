@@ -8,7 +8,9 @@ use std::time::Duration;
 use quayvox_protocol::access::{Attach, HeadsetMessage, RefusalReason};
 use quayvox_protocol::datagram::{Link, SessionAddress};
 use quayvox_protocol::time::LocalTime;
-use quayvox_protocol::transport::{CONNECT_TIMEOUT, ConnectionId, Identity, TransportCommand, VoiceKeys};
+use quayvox_protocol::transport::{
+    CONNECT_TIMEOUT, ConnectionId, Identity, TransportCommand, VoiceKeys,
+};
 use quayvox_routing::{NodeId, Revision, SiteId};
 use rand::RngExt;
 
@@ -108,8 +110,10 @@ impl Connections {
     /// Starts the connections that are missing, and returns when to call it again.
     pub(super) fn start_connections(&mut self, now: LocalTime, outputs: &mut Outputs) -> LocalTime {
         self.dialer.retry_times.retain(|_, time| *time > now);
-        let handshakes = self.dialer.attempts.iter().filter_map(|attempt| attempt.handshake.as_ref());
-        if let Some(expired) = handshakes.into_iter().find(|handshake| handshake.expires_at <= now) {
+        let handshakes =
+            self.dialer.attempts.iter().filter_map(|attempt| attempt.handshake.as_ref());
+        if let Some(expired) = handshakes.into_iter().find(|handshake| handshake.expires_at <= now)
+        {
             let connection = expired.connection;
             outputs.commands.push_back(TransportCommand::Close { connection });
             self.handle_closed(now, connection);
@@ -127,7 +131,8 @@ impl Connections {
             self.replace_missing_relays(now, outputs);
             self.postpone_rebalance(now);
         } else if self.is_rebalancing(now) {
-            let preferred: Vec<_> = self.sites.ranked_relays.iter().copied().take(SESSION_COUNT).collect();
+            let preferred: Vec<_> =
+                self.sites.ranked_relays.iter().copied().take(SESSION_COUNT).collect();
             if self.connect_site(now, &preferred, outputs) < preferred.len() {
                 self.postpone_rebalance(now);
             }
@@ -161,7 +166,9 @@ impl Connections {
         };
         let mut available_count = relays.iter().filter(is_available).count();
         for node in relays {
-            if available_count < SESSION_COUNT && self.get_availability(now, *node) == Availability::Untried {
+            if available_count < SESSION_COUNT
+                && self.get_availability(now, *node) == Availability::Untried
+            {
                 available_count += usize::from(self.connect_relay(now, *node, false, outputs));
             }
         }
@@ -169,10 +176,17 @@ impl Connections {
     }
 
     /// Returns whether an attempt started. One site gets at most half of the attempts.
-    fn connect_relay(&mut self, now: LocalTime, node: NodeId, is_discovery: bool, outputs: &mut Outputs) -> bool {
+    fn connect_relay(
+        &mut self,
+        now: LocalTime,
+        node: NodeId,
+        is_discovery: bool,
+        outputs: &mut Outputs,
+    ) -> bool {
         let Some(relay) = self.sites.topology.nodes.get(&node) else { return false };
         let attempts = &mut self.dialer.attempts;
-        let site_attempt_count = attempts.iter().filter(|attempt| attempt.site == relay.site).count();
+        let site_attempt_count =
+            attempts.iter().filter(|attempt| attempt.site == relay.site).count();
         if attempts.len() >= MAX_ATTEMPT_COUNT
             || site_attempt_count >= MAX_ATTEMPT_COUNT / 2
             || attempts.iter().any(|attempt| attempt.node == node)
@@ -180,8 +194,15 @@ impl Connections {
         {
             return false;
         }
-        attempts.push(Attempt { node, site: relay.site, started_at: now, is_discovery, handshake: None });
-        let command = TransportCommand::Connect { peer: Identity::Relay(node), address: relay.address };
+        attempts.push(Attempt {
+            node,
+            site: relay.site,
+            started_at: now,
+            is_discovery,
+            handshake: None,
+        });
+        let command =
+            TransportCommand::Connect { peer: Identity::Relay(node), address: relay.address };
         outputs.commands.push_back(command);
         true
     }
@@ -197,13 +218,16 @@ impl Connections {
         outputs: &mut Outputs,
     ) {
         self.next_timeout = now;
-        let is_peer = |attempt: &mut Attempt| Identity::Relay(attempt.node) == peer && attempt.handshake.is_none();
+        let is_peer = |attempt: &mut Attempt| {
+            Identity::Relay(attempt.node) == peer && attempt.handshake.is_none()
+        };
         let attempt = self.dialer.attempts.extract_if(.., is_peer).next();
         let Some(mut attempt) = attempt.filter(|attempt| {
             let is_site_needed = attempt.is_discovery
                 || attempt.site == self.sites.site
                 || self.count_live_sessions(now, self.sites.site) == 0;
-            is_site_needed && self.find_session(attempt.node).is_none_or(|session| session.is_silent(now))
+            is_site_needed
+                && self.find_session(attempt.node).is_none_or(|session| session.is_silent(now))
         }) else {
             return outputs.commands.push_back(TransportCommand::Close { connection });
         };
@@ -221,7 +245,13 @@ impl Connections {
         self.dialer.attempts.push(attempt);
     }
 
-    pub fn handle_connect_failed(&mut self, now: LocalTime, relay: NodeId, reason: String, outputs: &mut Outputs) {
+    pub fn handle_connect_failed(
+        &mut self,
+        now: LocalTime,
+        relay: NodeId,
+        reason: String,
+        outputs: &mut Outputs,
+    ) {
         self.dialer.attempts.retain(|attempt| attempt.node != relay);
         self.delay_retry(now, relay, RETRY_DELAY);
         outputs.emit_event(Event::ConnectFailed { relay, reason });
@@ -234,7 +264,8 @@ impl Connections {
         peer_session: SessionAddress,
         outputs: &mut Outputs,
     ) {
-        let Some(Attempt { node, site, handshake: Some(handshake), .. }) = self.take_attempt(connection)
+        let Some(Attempt { node, site, handshake: Some(handshake), .. }) =
+            self.take_attempt(connection)
         else {
             return;
         };
@@ -283,8 +314,11 @@ impl Connections {
 
     /// Removes the session or attempt on `connection`, and returns its relay.
     pub fn handle_closed(&mut self, now: LocalTime, connection: ConnectionId) -> Option<NodeId> {
-        let session = self.sessions.extract_if(.., |session| session.connection == connection).next();
-        let node = session.map(|session| session.node).or_else(|| Some(self.take_attempt(connection)?.node))?;
+        let session =
+            self.sessions.extract_if(.., |session| session.connection == connection).next();
+        let node = session
+            .map(|session| session.node)
+            .or_else(|| Some(self.take_attempt(connection)?.node))?;
         self.delay_retry(now, node, RETRY_DELAY);
         Some(node)
     }
@@ -299,7 +333,9 @@ impl Connections {
     }
 
     fn delay_retry(&mut self, now: LocalTime, node: NodeId, mean_delay: Duration) {
-        self.dialer.retry_times.insert(node, now + self.rng.random_range(mean_delay / 2..mean_delay * 3 / 2));
+        self.dialer
+            .retry_times
+            .insert(node, now + self.rng.random_range(mean_delay / 2..mean_delay * 3 / 2));
         self.next_timeout = now;
     }
 }

@@ -135,8 +135,15 @@ impl Connections {
     }
 
     /// `is_newest` is false for a reordered datagram, whose counts are stale.
-    pub fn handle_pong(&mut self, now: LocalTime, session_index: usize, pong: &Pong, is_newest: bool) {
-        let next_regular_ping = self.compute_next_regular_ping(now, self.sessions[session_index].node);
+    pub fn handle_pong(
+        &mut self,
+        now: LocalTime,
+        session_index: usize,
+        pong: &Pong,
+        is_newest: bool,
+    ) {
+        let next_regular_ping =
+            self.compute_next_regular_ping(now, self.sessions[session_index].node);
         let session = &mut self.sessions[session_index];
         if is_newest {
             session.record_loss(now, pong, &mut self.estimator);
@@ -144,7 +151,9 @@ impl Connections {
         }
         let ping_sent_at = LocalTime::from_micros(pong.ping_sent_at_micros);
         // A paused relay answers a run of probes at once; only the first reply is a sample.
-        if session.site == self.sites.serving_site && ping_sent_at >= session.heartbeat.activity.pong_at {
+        if session.site == self.sites.serving_site
+            && ping_sent_at >= session.heartbeat.activity.pong_at
+        {
             self.estimator.round_trips.record_sample(now - ping_sent_at);
         }
         session.heartbeat.record_pong(now, ping_sent_at, next_regular_ping);
@@ -156,7 +165,8 @@ impl Connections {
     fn compute_next_regular_ping(&self, now: LocalTime, node: NodeId) -> LocalTime {
         let half_interval = PING_INTERVAL.as_micros() as u64 / 2;
         let period = if self.standby.is_some() { 2 * half_interval } else { half_interval };
-        let phase = self.ping_phase_micros + if self.primary == Some(node) { 0 } else { half_interval };
+        let phase =
+            self.ping_phase_micros + if self.primary == Some(node) { 0 } else { half_interval };
         now + Duration::from_micros(period - (now.as_micros() + phase) % period)
     }
 
@@ -202,12 +212,16 @@ impl Connections {
         let reply_timeout = self.estimator.get_round_trip().p98;
         for index in 0..self.sessions.len() {
             let mut others = Activity::default();
-            for session in self.sessions.iter().filter(|other| other.node != self.sessions[index].node) {
+            for session in
+                self.sessions.iter().filter(|other| other.node != self.sessions[index].node)
+            {
                 others.datagram_at = others.datagram_at.max(session.heartbeat.activity.datagram_at);
                 others.pong_at = others.pong_at.max(session.heartbeat.activity.pong_at);
             }
             let session = &mut self.sessions[index];
-            if needs_comparison && now - session.heartbeat.activity.datagram_at >= PROBE_INTERVAL / 2 {
+            if needs_comparison
+                && now - session.heartbeat.activity.datagram_at >= PROBE_INTERVAL / 2
+            {
                 session.heartbeat.request_probe(now);
             }
             if session.heartbeat.get_next_ping_time() <= now {
@@ -218,6 +232,12 @@ impl Connections {
     }
 }
 
-pub(crate) fn send_message(connection: ConnectionId, message: HeadsetMessage, outputs: &mut Outputs) {
-    outputs.commands.push_back(TransportCommand::Send { connection, message: message.into_bytes() });
+pub(crate) fn send_message(
+    connection: ConnectionId,
+    message: HeadsetMessage,
+    outputs: &mut Outputs,
+) {
+    outputs
+        .commands
+        .push_back(TransportCommand::Send { connection, message: message.into_bytes() });
 }

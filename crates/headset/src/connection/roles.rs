@@ -51,7 +51,8 @@ impl Connections {
         current: Option<NodeId>,
         excluded: Option<NodeId>,
     ) -> Option<&Session> {
-        let current = current.filter(|_| current != excluded).and_then(|node| self.find_session(node));
+        let current =
+            current.filter(|_| current != excluded).and_then(|node| self.find_session(node));
         self.find_best_session(now, excluded)
             .filter(|best| current.is_none_or(|current| self.should_replace(now, current, best)))
             .or(current)
@@ -112,7 +113,9 @@ impl Connections {
             let closes = session.closes_at.is_some_and(|time| time <= now)
                 || session.heartbeat.get_unanswered_duration(now) > SESSION_TIMEOUT;
             if closes {
-                outputs.commands.push_back(TransportCommand::Close { connection: session.connection });
+                outputs
+                    .commands
+                    .push_back(TransportCommand::Close { connection: session.connection });
             }
             !closes
         });

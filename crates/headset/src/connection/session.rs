@@ -61,7 +61,12 @@ impl Session {
     }
 
     /// Adds the datagram counts since the previous pong to `estimator`.
-    pub(super) fn record_loss(&mut self, now: LocalTime, pong: &Pong, estimator: &mut LinkEstimator) {
+    pub(super) fn record_loss(
+        &mut self,
+        now: LocalTime,
+        pong: &Pong,
+        estimator: &mut LinkEstimator,
+    ) {
         let counts = [
             (pong.received_count, pong.expected_count),
             (self.link.get_received_count() as u32, self.link.get_expected_count() as u32),
@@ -73,7 +78,10 @@ impl Session {
         }
         let directions = [&mut estimator.uplink_loss, &mut estimator.downlink_loss];
         for ((loss, current), previous) in directions.into_iter().zip(counts).zip(previous_counts) {
-            loss.record_counts(current.0.wrapping_sub(previous.0), current.1.wrapping_sub(previous.1));
+            loss.record_counts(
+                current.0.wrapping_sub(previous.0),
+                current.1.wrapping_sub(previous.1),
+            );
         }
     }
 }

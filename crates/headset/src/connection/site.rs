@@ -100,7 +100,8 @@ impl Connections {
         let get_round_trip = |session: &Session| {
             session.link.clock.get_best_round_trip().filter(|_| session.heartbeat.is_synchronized())
         };
-        let (Some(next_discovery_at), Some(primary)) = (self.sites.next_discovery_at, self.get_primary())
+        let (Some(next_discovery_at), Some(primary)) =
+            (self.sites.next_discovery_at, self.get_primary())
         else {
             return;
         };
@@ -108,7 +109,8 @@ impl Connections {
             return;
         };
         let nearer = self.sessions.iter().find(|session| {
-            session.site != primary.site && get_round_trip(session).is_some_and(|time| time < current / 2)
+            session.site != primary.site
+                && get_round_trip(session).is_some_and(|time| time < current / 2)
         });
         if let Some(site) = nearer.map(|session| session.site) {
             self.sites.set_site(site);
@@ -116,8 +118,11 @@ impl Connections {
             self.sites.next_discovery_at = Some(now);
         } else if now >= next_discovery_at {
             self.sites.next_discovery_at = Some(now + DISCOVERY_INTERVAL);
-            self.sites.discovery_queue =
-                self.sites.iter_other_sites().filter_map(|relays| relays.first().copied()).collect();
+            self.sites.discovery_queue = self
+                .sites
+                .iter_other_sites()
+                .filter_map(|relays| relays.first().copied())
+                .collect();
         }
     }
 }

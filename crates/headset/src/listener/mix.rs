@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use quayvox_audio::{AudioTime, Block, Bus, CuePlayer, PlayedFrame, convert_samples_to_duration, measure_peak};
+use quayvox_audio::{
+    AudioTime, Block, Bus, CuePlayer, PlayedFrame, convert_samples_to_duration, measure_peak,
+};
 use quayvox_protocol::datagram::Stamp;
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{SiteId, View};
@@ -28,27 +30,38 @@ impl Listener {
         outputs: &mut Outputs,
         mut on_played: impl FnMut(Stamp, LocalTime, Duration, &mut Outputs),
     ) {
-        let block = Block { start_time: AudioTime::from_micros(start_time.as_micros()), sample_count: output.len() };
+        let block = Block {
+            start_time: AudioTime::from_micros(start_time.as_micros()),
+            sample_count: output.len(),
+        };
         self.block_duration = convert_samples_to_duration(output.len());
         self.rendered_until = start_time + self.block_duration;
         if self.is_decoding {
             self.mixer.begin_block(output.len());
         }
-        let reserved_count =
-            self.active.iter().filter(|talker| talker.bus != Bus::Normal && !talker.playout.is_idle()).count();
+        let reserved_count = self
+            .active
+            .iter()
+            .filter(|talker| talker.bus != Bus::Normal && !talker.playout.is_idle())
+            .count();
         let mut free_count = MAX_MIXED_TALKERS.saturating_sub(reserved_count);
         for talker in self.active.iter_mut().filter(|talker| !talker.playout.is_idle()) {
             let is_mixed = talker.bus != Bus::Normal || free_count > 0;
             let record_frame = |frame: PlayedFrame<Stamp>| {
                 let played_at = LocalTime::from_micros(frame.play_time.as_micros());
-                let delay = played_at - LocalTime::from_micros(frame.capture_time.as_micros()) + self.device_delay;
+                let delay = played_at - LocalTime::from_micros(frame.capture_time.as_micros())
+                    + self.device_delay;
                 if talker.played_delay.replace(delay).is_none() {
                     let route = frame.tag.route;
-                    outputs.emit_event(Event::TalkerStarted { talker: route.talker, channel: route.channel });
+                    outputs.emit_event(Event::TalkerStarted {
+                        talker: route.talker,
+                        channel: route.channel,
+                    });
                 }
                 let counters = &mut outputs.counters;
                 counters.played_frame_count += 1;
-                counters.overdue_frame_count += u64::from(delay > get_deadline(&frame.tag, local_site));
+                counters.overdue_frame_count +=
+                    u64::from(delay > get_deadline(&frame.tag, local_site));
                 counters.total_delay_micros += delay.as_micros() as u64;
                 on_played(frame.tag, played_at, delay, outputs);
             };
@@ -81,7 +94,8 @@ impl Listener {
         if self.is_decoding && is_audible() {
             return Some(self.rendered_until);
         }
-        let due_times = self.active.iter().filter_map(|talker| talker.playout.get_next_due_time(talker.delay));
+        let due_times =
+            self.active.iter().filter_map(|talker| talker.playout.get_next_due_time(talker.delay));
         due_times.min().map(|time| LocalTime::from_micros(time.as_micros()))
     }
 }

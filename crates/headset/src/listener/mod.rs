@@ -9,7 +9,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use quayvox_audio::{Bus, CodecMode, Mixer};
-use quayvox_protocol::datagram::{CaptureTime, FRAME_DURATION, Frame, FrameId, MAX_FRAME_AGE, Stamp};
+use quayvox_protocol::datagram::{
+    CaptureTime, FRAME_DURATION, Frame, FrameId, MAX_FRAME_AGE, Stamp,
+};
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{SiteId, UserId, Verdict, View};
 
@@ -51,7 +53,11 @@ fn passes_gate(view: Option<&View>, stamp: &Stamp) -> bool {
 }
 
 fn get_deadline(stamp: &Stamp, local_site: Option<SiteId>) -> Duration {
-    if stamp.site.is_some() && stamp.site == local_site { ON_SITE_DEADLINE } else { CROSS_SITE_DEADLINE }
+    if stamp.site.is_some() && stamp.site == local_site {
+        ON_SITE_DEADLINE
+    } else {
+        CROSS_SITE_DEADLINE
+    }
 }
 
 fn select_bus(view: Option<&View>, stamp: &Stamp) -> Bus {
@@ -91,7 +97,8 @@ impl Listener {
         connections: &Connections,
     ) {
         let stamp = frame.stamp;
-        let budget = self.compute_budget(get_deadline(&stamp, connections.get_local_site()), capture);
+        let budget =
+            self.compute_budget(get_deadline(&stamp, connections.get_local_site()), capture);
         let bus = select_bus(view, &stamp);
         let Some(talker) = self.activate_talker(now, stamp, capture, bus) else { return };
         if talker.stamp.stream != stamp.stream {
@@ -103,14 +110,22 @@ impl Listener {
             talker.played_delay = std::mem::replace(talker, replacement).played_delay;
         }
         talker.bus = bus;
-        talker.insert_frame(now, (frame, capture), budget, &connections.estimator, passes_gate(view, &stamp));
+        talker.insert_frame(
+            now,
+            (frame, capture),
+            budget,
+            &connections.estimator,
+            passes_gate(view, &stamp),
+        );
     }
 
     fn compute_budget(&self, deadline: Duration, capture: CaptureTime) -> Budget {
         let clock_error = Duration::from_micros(capture.error_micros.into());
         let lead_time = CodecMode::default().get_pipeline_delay() + self.block_duration / 2;
         let min_delay = FRAME_DURATION + MIN_NETWORK_BUDGET + lead_time;
-        let subtract_margin = |delay: Duration, margin| delay.saturating_sub(self.device_delay + margin).max(min_delay);
+        let subtract_margin = |delay: Duration, margin| {
+            delay.saturating_sub(self.device_delay + margin).max(min_delay)
+        };
         Budget {
             deadline: subtract_margin(deadline, clock_error.min(MAX_CLOCK_MARGIN)),
             max_delay: subtract_margin(MAX_FRAME_AGE, clock_error + FRAME_DURATION),
@@ -118,9 +133,16 @@ impl Listener {
         }
     }
 
-    fn activate_talker(&mut self, now: LocalTime, stamp: Stamp, capture: CaptureTime, bus: Bus) -> Option<&mut Talker> {
+    fn activate_talker(
+        &mut self,
+        now: LocalTime,
+        stamp: Stamp,
+        capture: CaptureTime,
+        bus: Bus,
+    ) -> Option<&mut Talker> {
         let user = stamp.route.talker;
-        if let Some(index) = self.active.iter().position(|talker| talker.stamp.route.talker == user) {
+        if let Some(index) = self.active.iter().position(|talker| talker.stamp.route.talker == user)
+        {
             return Some(&mut self.active[index]);
         }
         if self.active.len() >= MAX_BUFFERED_TALKERS && bus == Bus::Normal {
@@ -143,7 +165,9 @@ impl Listener {
     }
 
     pub fn handle_end(&mut self, id: FrameId) {
-        let is_stream = |talker: &&mut Talker| (talker.stamp.route.talker, talker.stamp.stream) == (id.talker, id.stream);
+        let is_stream = |talker: &&mut Talker| {
+            (talker.stamp.route.talker, talker.stamp.stream) == (id.talker, id.stream)
+        };
         if let Some(talker) = self.active.iter_mut().find(is_stream) {
             talker.nacks.record_end(id.sequence);
         }
@@ -152,7 +176,8 @@ impl Listener {
     /// Clears the frames, samples and concealment state of each route that `view` revokes.
     pub fn apply_view(&mut self, view: &View, outputs: &mut Outputs) {
         for talker in &mut self.active {
-            let is_denied = |stamp: &Stamp| matches!(view.check_gate(&stamp.route), Verdict::Deny(_));
+            let is_denied =
+                |stamp: &Stamp| matches!(view.check_gate(&stamp.route), Verdict::Deny(_));
             if talker.playout.retain_frames(|stamp| !is_denied(stamp)) {
                 self.mixer.mark_discontinuity();
                 report_silence(talker, outputs);
@@ -164,11 +189,19 @@ impl Listener {
     }
 
     pub fn poll_timeout(&self) -> Option<LocalTime> {
-        let get_timeout = |talker: &Talker| talker.nacks.poll_timeout().unwrap_or(talker.received_at + IDLE_TIMEOUT);
+        let get_timeout = |talker: &Talker| {
+            talker.nacks.poll_timeout().unwrap_or(talker.received_at + IDLE_TIMEOUT)
+        };
         self.active.iter().map(get_timeout).min()
     }
 
-    pub fn handle_timeout(&mut self, now: LocalTime, sends_nacks: bool, connections: &mut Connections, outputs: &mut Outputs) {
+    pub fn handle_timeout(
+        &mut self,
+        now: LocalTime,
+        sends_nacks: bool,
+        connections: &mut Connections,
+        outputs: &mut Outputs,
+    ) {
         for talker in &mut self.active {
             if talker.nacks.poll_timeout().is_none_or(|time| time > now) {
                 continue;
@@ -182,7 +215,9 @@ impl Listener {
                 }
             });
         }
-        for mut talker in self.active.extract_if(.., |talker| talker.received_at + IDLE_TIMEOUT <= now) {
+        for mut talker in
+            self.active.extract_if(.., |talker| talker.received_at + IDLE_TIMEOUT <= now)
+        {
             report_silence(&mut talker, outputs);
             talker.release_buffer();
             self.idle.retain(|_, talker| now - talker.received_at < HISTORY_LIFETIME);
@@ -193,7 +228,11 @@ impl Listener {
     pub fn iter_talkers(&self) -> impl Iterator<Item = TalkerStatus> {
         self.active.iter().filter_map(|talker| {
             let route = talker.stamp.route;
-            Some(TalkerStatus { talker: route.talker, channel: route.channel, delay: talker.played_delay? })
+            Some(TalkerStatus {
+                talker: route.talker,
+                channel: route.channel,
+                delay: talker.played_delay?,
+            })
         })
     }
 }

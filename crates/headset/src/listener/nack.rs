@@ -50,10 +50,12 @@ impl NackTracker {
             return;
         }
         self.highest_sequence = Some(stamp.sequence);
-        let untracked_count = self.expected.map_or(advance - 1, |frame| get_advance(frame.sequence));
+        let untracked_count =
+            self.expected.map_or(advance - 1, |frame| get_advance(frame.sequence));
         if let Ok(untracked_count) = u32::try_from(untracked_count) {
             for offset in 1..=untracked_count.min(stamp.burst_index.into()).min(MAX_MISSING_RUN) {
-                let (sequence, time) = (stamp.sequence.wrapping_sub(offset), captured_at - FRAME_DURATION * offset);
+                let (sequence, time) =
+                    (stamp.sequence.wrapping_sub(offset), captured_at - FRAME_DURATION * offset);
                 self.missing.push(MissingFrame::new(sequence, time, schedule.first_age));
             }
             let received = MissingFrame::new(stamp.sequence, captured_at, schedule.first_age);
@@ -83,16 +85,28 @@ impl NackTracker {
     }
 
     /// Calls `send_nack(sequence, round)` for each NACK that is due.
-    pub fn handle_timeout(&mut self, now: LocalTime, schedule: NackSchedule, mut send_nack: impl FnMut(u32, u32)) {
+    pub fn handle_timeout(
+        &mut self,
+        now: LocalTime,
+        schedule: NackSchedule,
+        mut send_nack: impl FnMut(u32, u32),
+    ) {
         let Some(highest_sequence) = self.highest_sequence else { return };
-        let get_run_length = |frame: &MissingFrame| get_sequence_distance(frame.sequence, highest_sequence).max(0) as u32;
+        let get_run_length = |frame: &MissingFrame| {
+            get_sequence_distance(frame.sequence, highest_sequence).max(0) as u32
+        };
         while let Some(frame) = self.expected.take_if(|frame| frame.due_at <= now) {
-            self.expected = (get_run_length(&frame) < MAX_MISSING_RUN).then(|| frame.create_successor(schedule.first_age));
+            self.expected = (get_run_length(&frame) < MAX_MISSING_RUN)
+                .then(|| frame.create_successor(schedule.first_age));
             self.missing.push(frame);
         }
         self.missing.retain_mut(|frame| {
             // A slow retry is sent early if it can share a datagram.
-            let advance = if frame.nack_count >= NACK_ROUND_COUNT { FRAME_DURATION / 2 } else { Duration::ZERO };
+            let advance = if frame.nack_count >= NACK_ROUND_COUNT {
+                FRAME_DURATION / 2
+            } else {
+                Duration::ZERO
+            };
             if frame.due_at > now + advance {
                 return true;
             }
@@ -106,7 +120,8 @@ impl NackTracker {
                 frame.nack_count = frame.nack_count.max(NACK_ROUND_COUNT);
             }
             let is_slow = frame.nack_count >= NACK_ROUND_COUNT;
-            frame.due_at = now + if is_slow { schedule.interval.max(FRAME_DURATION) } else { schedule.interval };
+            frame.due_at = now
+                + if is_slow { schedule.interval.max(FRAME_DURATION) } else { schedule.interval };
             frame.nack_count < MAX_NACK_COUNT && frame.due_at <= expires_at
         });
     }

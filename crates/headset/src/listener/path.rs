@@ -68,13 +68,16 @@ impl PathEstimator {
     pub fn record_lateness(&mut self, is_late: bool) {
         self.late_bitmap = self.late_bitmap << 1 | u128::from(is_late);
         let mut late_counts = (0..WINDOW_COUNT).map(|index| {
-            (self.late_bitmap >> (index * WINDOW_FRAME_COUNT) & ((1 << WINDOW_FRAME_COUNT) - 1)).count_ones()
+            (self.late_bitmap >> (index * WINDOW_FRAME_COUNT) & ((1 << WINDOW_FRAME_COUNT) - 1))
+                .count_ones()
         });
-        let late_percent = late_counts.clone().sum::<u32>() * 100 / (WINDOW_COUNT * WINDOW_FRAME_COUNT);
+        let late_percent =
+            late_counts.clone().sum::<u32>() * 100 / (WINDOW_COUNT * WINDOW_FRAME_COUNT);
         self.is_extended = if self.is_extended {
             late_percent > RESTORE_LATE_PERCENT
         } else {
-            late_percent >= EXTEND_LATE_PERCENT && late_counts.all(|count| count >= MIN_WINDOW_LATE_COUNT)
+            late_percent >= EXTEND_LATE_PERCENT
+                && late_counts.all(|count| count >= MIN_WINDOW_LATE_COUNT)
         };
     }
 
@@ -82,14 +85,19 @@ impl PathEstimator {
         self.ages.get_quantiles(MIN_SAMPLE_COUNT).is_some()
     }
 
-    pub fn compute_timing(&self, budget: Budget, link: &LinkEstimator) -> (DelayTarget, NackSchedule) {
+    pub fn compute_timing(
+        &self,
+        budget: Budget,
+        link: &LinkEstimator,
+    ) -> (DelayTarget, NackSchedule) {
         let round_trip = link.get_round_trip();
         let link_spread = (round_trip.p90 - round_trip.p50).max(MIN_SPREAD);
-        let ages = self.ages.get_quantiles(1).unwrap_or(Quantiles {
-            p50: FRAME_DURATION + round_trip.p50,
-            ..Quantiles::default()
-        });
-        let spread = if self.has_history() { (ages.p90 - ages.p50).max(MIN_SPREAD) } else { link_spread };
+        let ages = self
+            .ages
+            .get_quantiles(1)
+            .unwrap_or(Quantiles { p50: FRAME_DURATION + round_trip.p50, ..Quantiles::default() });
+        let spread =
+            if self.has_history() { (ages.p90 - ages.p50).max(MIN_SPREAD) } else { link_spread };
 
         let mut limit = budget.deadline;
         if self.is_extended {
@@ -109,7 +117,11 @@ impl PathEstimator {
 
         let is_lossy = link.downlink_loss.is_lossy() || self.remaining_lossy_frames > 0;
         let repair_duration = if is_lossy { round_trip.p90 * 3 } else { round_trip.p50 };
-        let target = if self.is_extended { limit } else { first_age + repair_duration + budget.lead_time };
-        (DelayTarget { target: target.min(limit), limit }, NackSchedule { first_age, interval, last_age })
+        let target =
+            if self.is_extended { limit } else { first_age + repair_duration + budget.lead_time };
+        (
+            DelayTarget { target: target.min(limit), limit },
+            NackSchedule { first_age, interval, last_age },
+        )
     }
 }

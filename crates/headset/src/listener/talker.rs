@@ -78,7 +78,8 @@ impl Talker {
         if !is_first_copy {
             return;
         }
-        let is_repair = frame.is_recovered || matches!(frame.delivery, Delivery::Redundant | Delivery::Repair);
+        let is_repair =
+            frame.is_recovered || matches!(frame.delivery, Delivery::Redundant | Delivery::Repair);
         self.path.record_lateness(is_late && !is_repair);
         (self.delay, self.nack_schedule) = self.path.compute_timing(budget, link);
         if is_routed {
@@ -90,7 +91,8 @@ impl Talker {
     }
 
     fn smooth_capture_time(&self, stamp: &Stamp, estimate: LocalTime) -> LocalTime {
-        let elapsed = i64::from(stamp.capture_micros.wrapping_sub(self.stamp.capture_micros) as i32);
+        let elapsed =
+            i64::from(stamp.capture_micros.wrapping_sub(self.stamp.capture_micros) as i32);
         let predicted = self.captured_at.add_signed_micros(elapsed);
         let error = estimate.signed_micros_since(predicted);
         if elapsed.abs() > CLOCK_MAPPING_LIFETIME_MICROS || error.abs() > CLOCK_STEP_MICROS {

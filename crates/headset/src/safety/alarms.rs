@@ -17,7 +17,13 @@ pub(crate) struct Alarms {
 
 impl Alarms {
     /// Sounds `cue` if it becomes active. Returns whether its state changed.
-    pub fn set_active(&mut self, now: LocalTime, cue: Cue, is_active: bool, outputs: &mut Outputs) -> bool {
+    pub fn set_active(
+        &mut self,
+        now: LocalTime,
+        cue: Cue,
+        is_active: bool,
+        outputs: &mut Outputs,
+    ) -> bool {
         let is_changed = self.iter_active().any(|active| active == cue) != is_active;
         if !is_active {
             self.active.retain(|(active, _)| *active != cue);

@@ -40,21 +40,25 @@ impl Headset {
     /// Alerts the site's dispatchers and the user's crew, until a dispatcher acknowledges it. The
     /// user hears the emergency cue once a relay has the alert.
     pub fn raise_emergency(&mut self, now: LocalTime) {
-        let nonce = self.emergencies.own.as_ref().map_or_else(|| self.rng.random(), |alert| alert.nonce);
-        self.emergencies.own = Some(OwnAlert { nonce, repeats_at: now, interval: MIN_REPEAT_INTERVAL });
+        let nonce =
+            self.emergencies.own.as_ref().map_or_else(|| self.rng.random(), |alert| alert.nonce);
+        self.emergencies.own =
+            Some(OwnAlert { nonce, repeats_at: now, interval: MIN_REPEAT_INTERVAL });
         self.repeat_emergency(now);
     }
 
     /// Acknowledges an emergency alert for all of its recipients. Only a dispatcher may.
     pub fn acknowledge_alert(&mut self, _now: LocalTime, alert: AlertId) {
-        self.connections.broadcast_message(HeadsetMessage::AcknowledgeAlert(alert), &mut self.outputs);
+        self.connections
+            .broadcast_message(HeadsetMessage::AcknowledgeAlert(alert), &mut self.outputs);
     }
 
     pub(crate) fn repeat_emergency(&mut self, now: LocalTime) {
         if let Some(alert) = self.emergencies.own.as_mut().filter(|alert| alert.repeats_at <= now) {
             alert.repeats_at = now + alert.interval;
             alert.interval = (alert.interval * 2).min(MAX_REPEAT_INTERVAL);
-            self.connections.broadcast_message(HeadsetMessage::RaiseAlert(alert.nonce), &mut self.outputs);
+            self.connections
+                .broadcast_message(HeadsetMessage::RaiseAlert(alert.nonce), &mut self.outputs);
         }
     }
 

@@ -29,7 +29,8 @@ impl Headset {
 
     /// Returns when the link counts as lost, unless a round trip is confirmed first.
     pub(crate) fn get_link_deadline(&self) -> LocalTime {
-        let confirmed_at = self.connections.get_last_pong_time().filter(|_| self.views.applied.is_some());
+        let confirmed_at =
+            self.connections.get_last_pong_time().filter(|_| self.views.applied.is_some());
         confirmed_at.map_or(self.started_at + STARTUP_TIMEOUT, |time| time + LINK_TIMEOUT)
     }
 
@@ -42,7 +43,13 @@ impl Headset {
 
     pub(crate) fn update_presence_alarms(&mut self, now: LocalTime) {
         if let Some(view) = &self.views.applied {
-            self.presence.update_alarms(now, view, &self.connections, &mut self.alarms, &mut self.outputs);
+            self.presence.update_alarms(
+                now,
+                view,
+                &self.connections,
+                &mut self.alarms,
+                &mut self.outputs,
+            );
         }
     }
 
@@ -50,8 +57,13 @@ impl Headset {
         if previous.user.muted != view.user.muted {
             self.outputs.play_cue(if view.user.muted { Cue::Muted } else { Cue::Unmuted });
         }
-        let get_talk_channels = |view: &View| -> Vec<_> { view.iter_talk_channels().map(|channel| channel.id).collect() };
-        if previous.user.channels != view.user.channels || get_talk_channels(previous) != get_talk_channels(view) || (ends_burst && !view.user.muted) {
+        let get_talk_channels = |view: &View| -> Vec<_> {
+            view.iter_talk_channels().map(|channel| channel.id).collect()
+        };
+        if previous.user.channels != view.user.channels
+            || get_talk_channels(previous) != get_talk_channels(view)
+            || (ends_burst && !view.user.muted)
+        {
             self.outputs.play_cue(Cue::Moved);
         }
     }

@@ -51,10 +51,15 @@ impl Presence {
         self.current.retain(|channel, _| view.get_channel(*channel).is_some());
         let Some(primary) = connections.get_primary() else { return };
         for channel in &view.channels {
-            let Some(report) = self.reports.get(&(primary.connection, channel.id)) else { continue };
+            let Some(report) = self.reports.get(&(primary.connection, channel.id)) else {
+                continue;
+            };
             let previous = self.current.insert(channel.id, report.clone()).unwrap_or_default();
             for user in previous.online_members.into_iter().map(UserId) {
-                if channel.safety_critical && user != view.user.id && !report.online_members.contains(&user.0) {
+                if channel.safety_critical
+                    && user != view.user.id
+                    && !report.online_members.contains(&user.0)
+                {
                     self.dropped_members.insert((channel.id, user));
                     outputs.emit_event(Event::MemberDropped { channel: channel.id, user });
                     alarms.raise_alarm(now, Cue::MemberDropped, outputs);

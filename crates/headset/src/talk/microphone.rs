@@ -50,13 +50,16 @@ impl Microphone {
     pub fn read_frame(&mut self, end_time: LocalTime, samples: &mut &[f32]) -> Option<PcmFrame> {
         let start_time = end_time - convert_samples_to_duration(samples.len());
         let frame = &mut self.partial_frame;
-        if start_time > frame.captured_at + convert_samples_to_duration(self.sample_count) + MAX_CAPTURE_GAP {
+        if start_time
+            > frame.captured_at + convert_samples_to_duration(self.sample_count) + MAX_CAPTURE_GAP
+        {
             self.sample_count = 0;
         }
         if self.sample_count == 0 {
             frame.captured_at = start_time;
         }
-        let (head, tail) = samples.split_at(samples.len().min(FRAME_SAMPLE_COUNT - self.sample_count));
+        let (head, tail) =
+            samples.split_at(samples.len().min(FRAME_SAMPLE_COUNT - self.sample_count));
         frame.samples[self.sample_count..][..head.len()].copy_from_slice(head);
         *samples = tail;
         self.sample_count += head.len();

@@ -57,7 +57,10 @@ pub(crate) struct TalkState {
 impl TalkState {
     pub fn poll_timeout(&self) -> Option<LocalTime> {
         let button_timeout = self.burst.as_ref().and_then(|burst| burst.button_timeout);
-        button_timeout.into_iter().chain(self.radio_check.as_ref().map(|check| check.deadline)).min()
+        button_timeout
+            .into_iter()
+            .chain(self.radio_check.as_ref().map(|check| check.deadline))
+            .min()
     }
 
     pub fn get_channel(&self) -> Option<ChannelId> {
@@ -71,7 +74,8 @@ impl Headset {
     /// may be omitted while `is_talking` is false.
     pub fn capture(&mut self, end_time: LocalTime, mut samples: &[f32]) {
         self.talk.input_level = measure_peak(samples);
-        let is_hands_free = matches!(self.config.talk_mode, TalkMode::VoiceActivation | TalkMode::OpenMicrophone);
+        let is_hands_free =
+            matches!(self.config.talk_mode, TalkMode::VoiceActivation | TalkMode::OpenMicrophone);
         if !is_hands_free && !self.is_talking() {
             return;
         }
@@ -92,7 +96,9 @@ impl Headset {
     /// starts a new one.
     pub fn select_channel(&mut self, channel: ChannelId) -> Result<(), TalkError> {
         let view = self.views.applied.as_ref().ok_or(TalkError::NoView)?;
-        view.iter_talk_channels().find(|slice| slice.id == channel).ok_or(TalkError::NoSpeakRight)?;
+        view.iter_talk_channels()
+            .find(|slice| slice.id == channel)
+            .ok_or(TalkError::NoSpeakRight)?;
         let is_changed = self.talk.selected_channel.replace(channel) != Some(channel);
         if is_changed && self.config.talk_mode == TalkMode::OpenMicrophone {
             self.flush_burst();
@@ -135,7 +141,9 @@ impl Headset {
     }
 
     fn get_microphone(&mut self) -> &mut Microphone {
-        self.talk.microphone.get_or_insert_with(|| Box::new(Microphone::new(self.config.has_gain_control)))
+        self.talk
+            .microphone
+            .get_or_insert_with(|| Box::new(Microphone::new(self.config.has_gain_control)))
     }
 
     fn discard_audio(&mut self) {
@@ -151,7 +159,12 @@ impl Headset {
         self.talk.awaits_pause &= is_speech;
         let is_open = self.config.talk_mode == TalkMode::OpenMicrophone;
         let result = match &self.talk.burst {
-            Some(burst) if burst.button_timeout.is_some() || burst.route.channel == ChannelId::RADIO_CHECK => return false,
+            Some(burst)
+                if burst.button_timeout.is_some()
+                    || burst.route.channel == ChannelId::RADIO_CHECK =>
+            {
+                return false;
+            }
             Some(burst) => Ok(burst.route.channel),
             None if is_open || (is_speech && !self.talk.awaits_pause) => {
                 let result = self.start_burst(self.talk.selected_channel, None);
@@ -182,7 +195,11 @@ impl Headset {
         }
     }
 
-    fn start_burst(&mut self, channel: Option<ChannelId>, button_timeout: Option<LocalTime>) -> Result<ChannelId, TalkError> {
+    fn start_burst(
+        &mut self,
+        channel: Option<ChannelId>,
+        button_timeout: Option<LocalTime>,
+    ) -> Result<ChannelId, TalkError> {
         if self.config.talk_mode == TalkMode::Off {
             return Err(TalkError::Disabled);
         }
@@ -190,7 +207,9 @@ impl Headset {
         if view.user.muted {
             return Err(TalkError::Muted);
         }
-        let route = channel.and_then(|channel| view.get_talk_route(channel)).ok_or(TalkError::NoSpeakRight)?;
+        let route = channel
+            .and_then(|channel| view.get_talk_route(channel))
+            .ok_or(TalkError::NoSpeakRight)?;
         self.talk.burst = Some(Burst { route, button_timeout, is_warned: false });
         self.outputs.emit_event(Event::BurstStarted { channel: route.channel });
         Ok(route.channel)
@@ -205,7 +224,13 @@ impl Headset {
 
     fn send_frame(&mut self, captured_at: LocalTime, payload: Payload, is_last: bool) {
         let Some(burst) = &self.talk.burst else { return };
-        let stamp = self.uplink.send_frame(burst.route, captured_at, payload, is_last, &mut self.connections);
+        let stamp = self.uplink.send_frame(
+            burst.route,
+            captured_at,
+            payload,
+            is_last,
+            &mut self.connections,
+        );
         self.outputs.counters.captured_frame_count += 1;
         if let Some(check) = &mut self.talk.radio_check {
             check.record_sent(&stamp);
@@ -220,10 +245,14 @@ impl Headset {
 
     /// Sends the audio that the microphone and the encoder still hold, and ends the burst.
     fn flush_burst(&mut self) {
-        let microphone = self.talk.microphone.as_mut().filter(|microphone| microphone.has_unsent_audio());
+        let microphone =
+            self.talk.microphone.as_mut().filter(|microphone| microphone.has_unsent_audio());
         if let (Some(microphone), Some(_)) = (microphone, &self.talk.burst) {
             let (frame, padding_length) = microphone.flush_frame();
-            self.send_pcm_frame(frame, padding_length >= CodecMode::default().get_lookahead_sample_count());
+            self.send_pcm_frame(
+                frame,
+                padding_length >= CodecMode::default().get_lookahead_sample_count(),
+            );
             self.send_pcm_frame(PcmFrame::create_silence(frame.captured_at + FRAME_DURATION), true);
         }
         self.end_burst(BurstEndReason::Released);
@@ -241,12 +270,17 @@ impl Headset {
         let get_route = |view: &View| view.get_talk_route(self.talk.get_channel()?);
         if previous.and_then(get_route) != get_route(view) || self.talk.selected_channel.is_none() {
             self.talk.awaits_pause = self.is_talking() && !view.user.muted;
-            self.end_burst(if view.user.muted { BurstEndReason::Muted } else { BurstEndReason::Moved });
+            self.end_burst(if view.user.muted {
+                BurstEndReason::Muted
+            } else {
+                BurstEndReason::Moved
+            });
             self.discard_audio();
         }
         // Prefers the selected channel, then the destination of a move, then a crew's channel.
         let selected = view.iter_talk_channels().min_by_key(|channel| {
-            let was_member = previous.is_some_and(|previous| previous.get_channel(channel.id).is_some());
+            let was_member =
+                previous.is_some_and(|previous| previous.get_channel(channel.id).is_some());
             (Some(channel.id) != self.talk.selected_channel, was_member, channel.priority)
         });
         self.talk.selected_channel = selected.map(|channel| channel.id);
@@ -256,7 +290,8 @@ impl Headset {
         self.handle_radio_check_timeout(now);
         let is_due = |burst: &&mut Burst| burst.button_timeout.is_some_and(|time| time <= now);
         let Some(burst) = self.talk.burst.as_mut().filter(is_due) else { return };
-        let channel = self.views.applied.as_ref().and_then(|view| view.get_channel(burst.route.channel));
+        let channel =
+            self.views.applied.as_ref().and_then(|view| view.get_channel(burst.route.channel));
         if channel.is_some_and(|channel| channel.safety_critical) {
             burst.button_timeout = Some(now + STUCK_BUTTON_TIMEOUT);
         } else if std::mem::replace(&mut burst.is_warned, true) {

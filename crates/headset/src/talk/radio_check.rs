@@ -42,14 +42,16 @@ impl Headset {
     pub fn start_radio_check(&mut self, now: LocalTime) {
         self.flush_burst();
         self.discard_audio();
-        self.talk.radio_check = Some(RadioCheck { deadline: now + STEP_DURATION, ..RadioCheck::default() });
+        self.talk.radio_check =
+            Some(RadioCheck { deadline: now + STEP_DURATION, ..RadioCheck::default() });
         if let error @ Err(_) = self.start_burst(Some(ChannelId::RADIO_CHECK), None) {
             self.warn_talker(error);
         }
     }
 
     pub(super) fn handle_radio_check_timeout(&mut self, now: LocalTime) {
-        let Some(check) = self.talk.radio_check.as_mut().filter(|check| check.deadline <= now) else {
+        let Some(check) = self.talk.radio_check.as_mut().filter(|check| check.deadline <= now)
+        else {
             return;
         };
         check.deadline = now + STEP_DURATION;
@@ -63,7 +65,9 @@ impl Headset {
                 link: self.connections.estimator.get_quality(),
             }));
             self.talk.radio_check = None;
-        } else if check.step_count == TALK_STEP_COUNT && self.talk.get_channel() == Some(ChannelId::RADIO_CHECK) {
+        } else if check.step_count == TALK_STEP_COUNT
+            && self.talk.get_channel() == Some(ChannelId::RADIO_CHECK)
+        {
             self.flush_burst();
             self.talk.awaits_pause = true;
         }

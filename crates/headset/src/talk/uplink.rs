@@ -4,7 +4,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use quayvox_audio::Payload;
-use quayvox_protocol::datagram::{CaptureTime, Delivery, FRAME_DURATION, Frame, FrameId, Stamp, StreamId};
+use quayvox_protocol::datagram::{
+    CaptureTime, Delivery, FRAME_DURATION, Frame, FrameId, Stamp, StreamId,
+};
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::Route;
 
@@ -76,7 +78,10 @@ impl Uplink {
 
         // No relay has a NACK timer for the first frame of a burst.
         let copy_count = if stamp.burst_index == 0 && self.repair.start_copies { 2 } else { 1 };
-        let second_copy_at = captured_at + FRAME_DURATION + self.send_lag + connections.estimator.get_second_copy_delay();
+        let second_copy_at = captured_at
+            + FRAME_DURATION
+            + self.send_lag
+            + connections.estimator.get_second_copy_delay();
         for _ in 0..copy_count {
             connections.enqueue(false, Outgoing::Frame { sequence, delivery: Delivery::First });
             if self.repair.dual_uplink {
@@ -108,7 +113,12 @@ impl Uplink {
     }
 
     /// Returns the frame with `sequence` for a datagram sent at `now`, unless it has expired.
-    pub fn get_frame(&self, now: LocalTime, sequence: u32, delivery: Delivery) -> Option<Frame<'_>> {
+    pub fn get_frame(
+        &self,
+        now: LocalTime,
+        sequence: u32,
+        delivery: Delivery,
+    ) -> Option<Frame<'_>> {
         let index = sequence.wrapping_sub(self.cache.front()?.stamp.sequence);
         let CachedFrame { stamp, captured_at, payload } = self.cache.get(index as usize)?;
         let capture = CaptureTime { estimate: *captured_at, error_micros: 0 };
@@ -124,7 +134,8 @@ impl Uplink {
     /// Records the age at which the first copy of a frame was sent.
     pub fn record_send_age(&mut self, age: Duration) {
         let lag = age.saturating_sub(FRAME_DURATION);
-        self.send_lag = lag.clamp(self.send_lag.saturating_sub(SEND_LAG_STEP), self.send_lag + SEND_LAG_STEP);
+        self.send_lag =
+            lag.clamp(self.send_lag.saturating_sub(SEND_LAG_STEP), self.send_lag + SEND_LAG_STEP);
     }
 
     pub fn poll_timeout(&self) -> Option<LocalTime> {
@@ -132,7 +143,9 @@ impl Uplink {
     }
 
     pub fn handle_timeout(&mut self, now: LocalTime, connections: &mut Connections) {
-        while let Some((_, sequence)) = self.second_copies.pop_front_if(|(due_at, _)| *due_at <= now) {
+        while let Some((_, sequence)) =
+            self.second_copies.pop_front_if(|(due_at, _)| *due_at <= now)
+        {
             connections.enqueue(true, Outgoing::Frame { sequence, delivery: Delivery::Second });
         }
     }

@@ -1,0 +1,84 @@
+//! The TOML configuration file of a control node or relay.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+
+use crate::files::{FileError, get_parent_directory, parse_file, write_private_file};
+use crate::logging::LogConfig;
+
+/// The node's id, role, site and peers come from its credentials file.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeConfig {
+    /// The credentials file, which the node replaces when it renews its certificate.
+    pub credentials: PathBuf,
+    pub data_dir: PathBuf,
+    /// A memory-backed directory that survives a process restart but not a reboot.
+    pub runtime_dir: PathBuf,
+    /// The UDP address to bind; the default is the node's address in the topology.
+    pub listen: Option<SocketAddr>,
+    /// The TCP address of the metrics, health and status endpoints; the default is none.
+    pub monitoring_listen: Option<SocketAddr>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub log: LogConfig,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub control: ControlSection,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub relay: RelaySection,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct ControlSection {
+    /// The TCP address of the HTTPS API; the default is the node's API address in the topology.
+    pub api_listen: Option<SocketAddr>,
+    /// The private key of the cluster's certificate authority.
+    pub ca_key: Option<PathBuf>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct RelaySection {
+    /// The number of forwarding threads; the default is 1.
+    pub workers: Option<usize>,
+    /// A file to which the relay appends one JSON line for each revision that it applies.
+    pub revision_log: Option<PathBuf>,
+}
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}
+
+impl NodeConfig {
+    pub fn new(credentials: PathBuf, data_dir: PathBuf, runtime_dir: PathBuf) -> Self {
+        Self { credentials, data_dir, runtime_dir, ..Self::default() }
+    }
+
+    /// Parses `text`, and resolves relative paths against `base_directory`.
+    pub fn from_toml(text: &str, base_directory: &Path) -> Result<Self, toml::de::Error> {
+        let mut config: Self = toml::from_str(text)?;
+        let required = [&mut config.credentials, &mut config.data_dir, &mut config.runtime_dir];
+        let optional = [&mut config.control.ca_key, &mut config.relay.revision_log];
+        for path in required.into_iter().chain(optional.into_iter().flatten()) {
+            *path = base_directory.join(&path);
+        }
+        Ok(config)
+    }
+
+    /// Reads `path`. Relative paths in the file are relative to its directory.
+    pub fn load(path: &Path) -> Result<Self, FileError> {
+        parse_file(path, "node configuration", |text| {
+            Self::from_toml(text, get_parent_directory(path))
+        })
+    }
+
+    pub fn save(&self, path: &Path) -> Result<(), FileError> {
+        let text = toml::to_string(self).map_err(|error| FileError::Write {
+            path: path.into(),
+            cause: std::io::Error::other(error),
+        })?;
+        write_private_file(path, text.as_bytes())
+    }
+}

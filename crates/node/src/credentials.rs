@@ -1,0 +1,72 @@
+//! The credentials file of a control node, relay or headset.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use quayvox_protocol::transport::Identity;
+use quayvox_routing::{SiteId, Topology};
+use serde::{Deserialize, Serialize};
+
+use crate::files::{FileError, parse_file, write_private_file};
+use crate::pki::{PkiError, TlsCredentials};
+
+pub const FORMAT_VERSION: u32 = 1;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ParseCredentialsError {
+    #[error(transparent)]
+    Syntax(#[from] serde_json::Error),
+    #[error("format_version must be {FORMAT_VERSION}, got {0}; upgrade quayvox")]
+    UnsupportedVersion(u32),
+    #[error(transparent)]
+    Certificate(#[from] PkiError),
+}
+
+/// Everything that a node or headset needs to reach its cluster. Stored as JSON.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Credentials {
+    format_version: u32,
+    /// The name of the node, or of the headset's user.
+    pub name: String,
+    pub site: SiteId,
+    /// The sites and nodes at the time of issue, used until the cluster supplies newer ones.
+    pub topology: Arc<Topology>,
+    pub tls: TlsCredentials,
+}
+
+impl Credentials {
+    pub fn new(name: &str, site: SiteId, topology: Arc<Topology>, tls: TlsCredentials) -> Self {
+        Self { format_version: FORMAT_VERSION, name: name.into(), site, topology, tls }
+    }
+
+    pub fn parse_identity(&self) -> Result<Identity, PkiError> {
+        Ok(self.tls.parse_subject()?.identity)
+    }
+
+    pub fn from_json(text: &str) -> Result<Self, ParseCredentialsError> {
+        #[derive(Deserialize)]
+        struct Header {
+            format_version: u32,
+        }
+        let Header { format_version } = serde_json::from_str(text)?;
+        if format_version != FORMAT_VERSION {
+            return Err(ParseCredentialsError::UnsupportedVersion(format_version));
+        }
+        let credentials: Self = serde_json::from_str(text)?;
+        credentials.parse_identity()?;
+        Ok(credentials)
+    }
+
+    pub fn to_json(&self) -> String {
+        serde_json::to_string_pretty(self).expect("credentials have only JSON-compatible fields")
+    }
+
+    pub fn load(path: &Path) -> Result<Self, FileError> {
+        parse_file(path, "credentials file", Self::from_json)
+    }
+
+    /// Replaces `path` atomically, with mode 0600.
+    pub fn save(&self, path: &Path) -> Result<(), FileError> {
+        write_private_file(path, self.to_json().as_bytes())
+    }
+}

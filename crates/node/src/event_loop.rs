@@ -1,0 +1,109 @@
+//! Drives a server's state machine with a UDP socket, QUIC, a disk and the clock.
+
+use std::io;
+use std::net::UdpSocket;
+use std::os::fd::AsFd;
+use std::time::Duration;
+
+use quayvox_protocol::machine::{DatagramEndpoint, MessageEndpoint, Persistent, Timed};
+
+use crate::disk::DiskWriter;
+use crate::udp::{ReceiveBatch, SendBatch};
+use crate::{Clock, Disk, QuicTransport, Waker};
+
+const BATCH_SIZE: usize = 64;
+
+/// The caller owns the loop: it passes its own inputs to the machine, takes the machine's own
+/// outputs, and calls [`EventLoop::run_once`]. Threads that queue an input call [`Waker::wake`].
+pub struct EventLoop {
+    clock: Clock,
+    socket: UdpSocket,
+    transport: QuicTransport,
+    writer: DiskWriter,
+    waker: Waker,
+    receive_batch: ReceiveBatch,
+    send_batch: SendBatch,
+}
+
+impl EventLoop {
+    pub fn new(
+        clock: Clock,
+        socket: UdpSocket,
+        transport: QuicTransport,
+        disk: Disk,
+    ) -> io::Result<Self> {
+        let waker = Waker::new()?;
+        Ok(Self {
+            clock,
+            socket,
+            transport,
+            writer: DiskWriter::spawn(disk, waker.clone())?,
+            waker,
+            receive_batch: ReceiveBatch::new(BATCH_SIZE),
+            send_batch: SendBatch::new(BATCH_SIZE),
+        })
+    }
+
+    pub fn get_waker(&self) -> Waker {
+        self.waker.clone()
+    }
+
+    pub fn get_transport(&mut self) -> &mut QuicTransport {
+        &mut self.transport
+    }
+
+    /// Flushes `machine`'s output, blocks until input, a deadline, a wake-up or `max_wait`, passes
+    /// the input to `machine`, and flushes again.
+    pub fn run_once<M>(&mut self, machine: &mut M, max_wait: Duration) -> io::Result<()>
+    where
+        M: MessageEndpoint + Persistent + Timed,
+    {
+        let has_new_events = self.flush_output(machine)?;
+        let now = self.clock.now();
+        let deadlines =
+            [machine.poll_timeout(), self.transport.poll_timeout(), has_new_events.then_some(now)];
+        let deadline = deadlines.into_iter().flatten().fold(now + max_wait, Ord::min);
+        self.waker.wait(Some(self.socket.as_fd()), deadline - now)?;
+
+        let datagrams = self.receive_batch.receive(&self.socket)?;
+        for (source, datagram) in datagrams {
+            self.transport.handle_datagram(self.clock.now(), source, datagram);
+        }
+        let now = self.clock.now();
+        self.transport.handle_timeout(now);
+        self.transport.exchange_messages(now, machine);
+        if let Some(result) = self.writer.poll_result() {
+            machine.handle_write_result(self.clock.now(), result);
+        }
+        let now = self.clock.now();
+        if machine.poll_timeout().is_some_and(|deadline| deadline <= now) {
+            machine.handle_timeout(now);
+        }
+        self.flush_output(machine).map(drop)
+    }
+
+    /// Notifies each peer that its connection is closed, and closes the disk.
+    pub fn shut_down(mut self) {
+        self.transport.close_all(self.clock.now());
+        self.send_datagrams();
+    }
+
+    /// Returns whether `machine` received a transport event.
+    fn flush_output<M: MessageEndpoint + Persistent>(
+        &mut self,
+        machine: &mut M,
+    ) -> io::Result<bool> {
+        let mut has_new_events = self.transport.exchange_messages(self.clock.now(), machine);
+        if let Some(batch) = machine.poll_write() {
+            self.writer.submit_batch(batch)?;
+            has_new_events |= self.transport.exchange_messages(self.clock.now(), machine);
+        }
+        self.send_datagrams();
+        Ok(has_new_events)
+    }
+
+    fn send_datagrams(&mut self) {
+        let Self { clock, socket, transport, send_batch, .. } = self;
+        send_batch.send_all(socket, |buffer| transport.poll_transmit(clock.now(), buffer));
+    }
+}

@@ -1,0 +1,247 @@
+//! The cluster's certificate authority. Keys are ECDSA P-256, and all text is PEM.
+//!
+//! A certificate's common name encodes its [`Identity`]: `control-NODE`, `relay-NODE` or
+//! `headset-USER-HEADSET`, followed by `.quayvox.internal`.
+
+use std::path::Path;
+use std::time::{Duration, SystemTime};
+
+use quayvox_protocol::transport::Identity;
+use quayvox_routing::{HeadsetId, NodeId, UserId};
+use rcgen::{
+    BasicConstraints, CertificateParams, CertificateSigningRequestParams, DnType,
+    ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose, PublicKeyData,
+};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use serde::{Deserialize, Serialize};
+
+use crate::files::{FileError, parse_file, write_private_file};
+
+const NAME_SUFFIX: &str = ".quayvox.internal";
+const YEAR: Duration = Duration::from_hours(365 * 24);
+pub const NODE_CERTIFICATE_LIFETIME: Duration = YEAR;
+pub const HEADSET_CERTIFICATE_LIFETIME: Duration = YEAR.saturating_mul(10);
+const AUTHORITY_LIFETIME: Duration = YEAR.saturating_mul(30);
+
+#[derive(Debug, thiserror::Error)]
+pub enum PkiError {
+    #[error("invalid key, certificate or signing request: {0}")]
+    Encoding(String),
+    #[error("certificate subject {0:?} names no control node, relay or headset")]
+    UnknownSubject(String),
+}
+
+impl PkiError {
+    pub(crate) fn from_cause(cause: impl ToString) -> Self {
+        Self::Encoding(cause.to_string())
+    }
+}
+
+impl From<rcgen::Error> for PkiError {
+    fn from(error: rcgen::Error) -> Self {
+        Self::from_cause(error)
+    }
+}
+
+/// Returns the common name and TLS server name of `identity`.
+pub fn format_identity(identity: Identity) -> String {
+    match identity {
+        Identity::Control(node) => format!("control-{node}{NAME_SUFFIX}"),
+        Identity::Relay(node) => format!("relay-{node}{NAME_SUFFIX}"),
+        Identity::Headset { user, headset } => format!("headset-{user}-{headset}{NAME_SUFFIX}"),
+    }
+}
+
+/// The inverse of [`format_identity`].
+pub fn parse_identity(name: &str) -> Option<Identity> {
+    match name.strip_suffix(NAME_SUFFIX)?.split_once('-')? {
+        ("control", node) => Some(Identity::Control(NodeId(node.parse().ok()?))),
+        ("relay", node) => Some(Identity::Relay(NodeId(node.parse().ok()?))),
+        ("headset", ids) => {
+            let (user, headset) = ids.split_once('-')?;
+            let (user, headset) = (UserId(user.parse().ok()?), HeadsetId(headset.parse().ok()?));
+            Some(Identity::Headset { user, headset })
+        }
+        _ => None,
+    }
+}
+
+/// What a certificate states.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Subject {
+    pub identity: Identity,
+    pub expires_at: SystemTime,
+}
+
+impl Subject {
+    /// Creates a subject with the default lifetime for `identity`.
+    pub fn new(identity: Identity) -> Self {
+        let lifetime = match identity {
+            Identity::Headset { .. } => HEADSET_CERTIFICATE_LIFETIME,
+            Identity::Control(_) | Identity::Relay(_) => NODE_CERTIFICATE_LIFETIME,
+        };
+        Self { identity, expires_at: SystemTime::now() + lifetime }
+    }
+
+    /// Parses `certificate` without verifying its signature.
+    pub fn from_pem(certificate: &str) -> Result<Self, PkiError> {
+        Self::from_der(&decode_certificate(certificate)?)
+    }
+
+    /// Parses `certificate` without verifying its signature.
+    pub fn from_der(certificate: &[u8]) -> Result<Self, PkiError> {
+        let (_, certificate) =
+            x509_parser::parse_x509_certificate(certificate).map_err(PkiError::from_cause)?;
+        let common_name = certificate.subject().iter_common_name().next();
+        let name = common_name.and_then(|name| name.as_str().ok()).unwrap_or_default();
+        let identity = parse_identity(name).ok_or_else(|| PkiError::UnknownSubject(name.into()))?;
+        let expires_at = certificate.validity().not_after.to_datetime().into();
+        Ok(Self { identity, expires_at })
+    }
+}
+
+pub fn decode_private_key(pem: &str) -> Result<PrivateKeyDer<'static>, PkiError> {
+    // The parser's own error may quote the key.
+    PrivateKeyDer::from_pem_slice(pem.as_bytes())
+        .map_err(|_| PkiError::from_cause("private_key is not a PEM private key"))
+}
+
+/// Returns the cryptography of all TLS connections.
+pub fn create_crypto_provider() -> rustls::crypto::CryptoProvider {
+    #[allow(deprecated, reason = "ring has no post-quantum key exchange; see docs/security.md")]
+    rustls::crypto::ring::default_provider()
+}
+
+pub fn decode_certificate(pem: &str) -> Result<CertificateDer<'static>, PkiError> {
+    CertificateDer::from_pem_slice(pem.as_bytes()).map_err(PkiError::from_cause)
+}
+
+/// What one end of a mutually authenticated connection needs.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TlsCredentials {
+    pub ca_certificate: String,
+    pub certificate: String,
+    pub private_key: String,
+}
+
+impl TlsCredentials {
+    pub fn parse_subject(&self) -> Result<Subject, PkiError> {
+        Subject::from_pem(&self.certificate)
+    }
+}
+
+impl std::fmt::Debug for TlsCredentials {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("TlsCredentials(redacted)")
+    }
+}
+
+/// A new private key, which stays on the device, and the PKCS #10 request to certify it.
+pub struct SigningRequest {
+    pub private_key: String,
+    pub request: String,
+}
+
+impl SigningRequest {
+    pub fn generate() -> Result<Self, PkiError> {
+        let key = KeyPair::generate()?;
+        let request = CertificateParams::default().serialize_request(&key)?.pem()?;
+        Ok(Self { private_key: key.serialize_pem(), request })
+    }
+}
+
+pub struct CertificateAuthority {
+    certificate: String,
+    issuer: Issuer<'static, KeyPair>,
+}
+
+impl CertificateAuthority {
+    pub fn generate() -> Result<Self, PkiError> {
+        let key = KeyPair::generate()?;
+        let name = format!("Quayvox cluster {:016x}", rand::random::<u64>());
+        let mut parameters =
+            create_parameters(&name, Vec::new(), SystemTime::now() + AUTHORITY_LIFETIME)?;
+        parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+        let certificate = parameters.self_signed(&key)?.pem();
+        Ok(Self { certificate, issuer: Issuer::new(parameters, key) })
+    }
+
+    pub fn from_pem(certificate: &str, private_key: &str) -> Result<Self, PkiError> {
+        let issuer = Issuer::from_ca_cert_pem(certificate, KeyPair::from_pem(private_key)?)?;
+        Ok(Self { certificate: certificate.into(), issuer })
+    }
+
+    /// Reads the private key of `certificate` from `key_path`.
+    pub fn load(certificate: &str, key_path: &Path) -> Result<Self, FileError> {
+        parse_file(key_path, "CA key file", |key| Self::from_pem(certificate, key))
+    }
+
+    pub fn save_private_key(&self, key_path: &Path) -> Result<(), FileError> {
+        write_private_file(key_path, self.export_private_key().as_bytes())
+    }
+
+    pub fn export_private_key(&self) -> String {
+        self.issuer.key().serialize_pem()
+    }
+
+    pub fn get_certificate(&self) -> &str {
+        &self.certificate
+    }
+
+    /// Generates a private key and certifies it as `subject`.
+    pub fn issue_credentials(&self, subject: &Subject) -> Result<TlsCredentials, PkiError> {
+        self.certify_new_key(&create_subject_parameters(subject)?)
+    }
+
+    /// Issues HTTPS server credentials for the DNS names and IP addresses in `hosts`. They have no
+    /// [`Identity`], so no QUIC peer accepts them.
+    pub fn issue_https_credentials(&self, hosts: Vec<String>) -> Result<TlsCredentials, PkiError> {
+        let expires_at = SystemTime::now() + NODE_CERTIFICATE_LIFETIME;
+        let mut parameters = create_parameters("Quayvox API", hosts, expires_at)?;
+        parameters.use_authority_key_identifier_extension = true;
+        parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
+        self.certify_new_key(&parameters)
+    }
+
+    /// Certifies the key in the PKCS #10 `request` as `subject`. Names in `request` are ignored.
+    pub fn sign_request(&self, request: &str, subject: &Subject) -> Result<String, PkiError> {
+        let key = CertificateSigningRequestParams::from_pem(request)?.public_key;
+        Ok(create_subject_parameters(subject)?.signed_by(&key, &self.issuer)?.pem())
+    }
+
+    fn certify_new_key(&self, parameters: &CertificateParams) -> Result<TlsCredentials, PkiError> {
+        let key = KeyPair::generate()?;
+        Ok(TlsCredentials {
+            ca_certificate: self.certificate.clone(),
+            certificate: parameters.signed_by(&key, &self.issuer)?.pem(),
+            private_key: key.serialize_pem(),
+        })
+    }
+}
+
+fn create_subject_parameters(subject: &Subject) -> Result<CertificateParams, PkiError> {
+    let name = format_identity(subject.identity);
+    let mut parameters = create_parameters(&name, vec![name.clone()], subject.expires_at)?;
+    parameters.use_authority_key_identifier_extension = true;
+    parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
+    if !matches!(subject.identity, Identity::Headset { .. }) {
+        parameters.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
+    }
+    Ok(parameters)
+}
+
+fn create_parameters(
+    common_name: &str,
+    hosts: Vec<String>,
+    expires_at: SystemTime,
+) -> Result<CertificateParams, PkiError> {
+    let mut parameters = CertificateParams::new(hosts)?;
+    parameters.distinguished_name.push(DnType::CommonName, common_name);
+    parameters.serial_number = Some(rand::random::<u64>().into());
+    // A device with no battery-backed clock boots in 1970, and must still connect.
+    parameters.not_before = SystemTime::UNIX_EPOCH.into();
+    parameters.not_after = expires_at.into();
+    Ok(parameters)
+}

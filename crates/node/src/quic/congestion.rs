@@ -1,0 +1,85 @@
+//! CUBIC with a minimum window, and an exemption for probes.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Instant;
+
+use quinn_proto::RttEstimator;
+use quinn_proto::congestion::{Controller, ControllerFactory, CubicConfig};
+
+/// Wi-Fi loss is not congestion: a view or a delta must never wait for the window to grow again.
+const MIN_WINDOW: u64 = 32 << 10;
+
+/// Creates the controllers of one transport.
+#[derive(Default)]
+pub(super) struct CongestionControl {
+    is_suspended: AtomicBool,
+}
+
+impl CongestionControl {
+    /// Runs `send_probe` with an unlimited window. After an outage the window is full of lost
+    /// packets, and only the acknowledgement of a new packet reveals that.
+    pub fn suspend_during<T>(&self, send_probe: impl FnOnce() -> T) -> T {
+        self.is_suspended.store(true, Ordering::Relaxed);
+        let result = send_probe();
+        self.is_suspended.store(false, Ordering::Relaxed);
+        result
+    }
+}
+
+impl ControllerFactory for CongestionControl {
+    fn build(self: Arc<Self>, now: Instant, current_mtu: u16) -> Box<dyn Controller> {
+        let mut config = CubicConfig::default();
+        config.initial_window(MIN_WINDOW);
+        Box::new(BoundedCubic { cubic: Arc::new(config).build(now, current_mtu), control: self })
+    }
+}
+
+struct BoundedCubic {
+    cubic: Box<dyn Controller>,
+    control: Arc<CongestionControl>,
+}
+
+impl Controller for BoundedCubic {
+    fn on_ack(
+        &mut self,
+        now: Instant,
+        sent: Instant,
+        bytes: u64,
+        app_limited: bool,
+        rtt: &RttEstimator,
+    ) {
+        self.cubic.on_ack(now, sent, bytes, app_limited, rtt);
+    }
+
+    fn on_congestion_event(
+        &mut self,
+        now: Instant,
+        sent: Instant,
+        is_persistent: bool,
+        lost_bytes: u64,
+    ) {
+        self.cubic.on_congestion_event(now, sent, is_persistent, lost_bytes);
+    }
+
+    fn on_mtu_update(&mut self, new_mtu: u16) {
+        self.cubic.on_mtu_update(new_mtu);
+    }
+
+    fn window(&self) -> u64 {
+        let is_suspended = self.control.is_suspended.load(Ordering::Relaxed);
+        self.cubic.window().max(if is_suspended { u32::MAX.into() } else { MIN_WINDOW })
+    }
+
+    fn clone_box(&self) -> Box<dyn Controller> {
+        Box::new(Self { cubic: self.cubic.clone_box(), control: self.control.clone() })
+    }
+
+    fn initial_window(&self) -> u64 {
+        MIN_WINDOW
+    }
+
+    fn into_any(self: Box<Self>) -> Box<dyn std::any::Any> {
+        self
+    }
+}

@@ -1,0 +1,254 @@
+//! The life cycle of one QUIC connection, from handshake to close.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use quayvox_protocol::machine::Transmit;
+use quayvox_protocol::time::LocalTime;
+use quayvox_protocol::transport::{CONNECT_TIMEOUT, ConnectionId, Identity, TransportEvent};
+use quinn_proto::Event;
+
+use super::congestion::CongestionControl;
+use super::liveness::{Liveness, Verdict};
+use super::statistics::Statistics;
+use super::streams::MessageStreams;
+use super::{settings, tls};
+use crate::Clock;
+
+/// Caps QUIC's exponential backoff, so that messages flow soon after an outage of any length.
+const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(200);
+/// Nodes decrypt at most this many QUIC datagrams of one headset per second.
+const MAX_HEADSET_DATAGRAM_RATE: u32 = 1000;
+
+/// The state that all connections of a transport share.
+pub(super) struct Context {
+    pub identity: Identity,
+    /// Converts between the caller's time and quinn's; never read.
+    pub clock: Clock,
+    pub congestion: Arc<CongestionControl>,
+    pub events: VecDeque<TransportEvent>,
+    pub statistics: Statistics,
+    pub datagram: Vec<u8>,
+}
+
+enum State {
+    /// `expected_peer` is `None` for an accepted connection.
+    Handshaking {
+        expected_peer: Option<Identity>,
+        deadline: LocalTime,
+    },
+    Open {
+        peer: Identity,
+        streams: MessageStreams,
+        liveness: Liveness,
+    },
+    /// The state machine gets no more events; quinn may still send a close frame.
+    Closed,
+}
+
+pub(super) struct Connection {
+    pub id: ConnectionId,
+    pub quic: quinn_proto::Connection,
+    /// The deadline under which the transport's timer set holds this connection.
+    pub scheduled_deadline: Option<LocalTime>,
+    pub is_in_transmit_queue: bool,
+    /// Replaces the first address with the second as a destination, until quinn migrates.
+    pub redirect: Option<(SocketAddr, SocketAddr)>,
+    state: State,
+    probe_deadline: Option<LocalTime>,
+    is_probe_pending: bool,
+    rate_window_end: LocalTime,
+    rate_window_count: u32,
+}
+
+impl Connection {
+    pub fn new(
+        id: ConnectionId,
+        quic: quinn_proto::Connection,
+        expected_peer: Option<Identity>,
+        now: LocalTime,
+    ) -> Self {
+        Self {
+            id,
+            quic,
+            scheduled_deadline: None,
+            is_in_transmit_queue: false,
+            redirect: None,
+            state: State::Handshaking { expected_peer, deadline: now + CONNECT_TIMEOUT },
+            probe_deadline: None,
+            is_probe_pending: false,
+            rate_window_end: now,
+            rate_window_count: 0,
+        }
+    }
+
+    /// Counts one datagram, and returns whether it is within the peer's rate limit.
+    pub fn admit_datagram(&mut self, now: LocalTime) -> bool {
+        if !matches!(self.state, State::Open { peer: Identity::Headset { .. }, .. }) {
+            return true;
+        }
+        if now >= self.rate_window_end {
+            (self.rate_window_end, self.rate_window_count) = (now + Duration::from_secs(1), 0);
+        }
+        self.rate_window_count += 1;
+        self.rate_window_count <= MAX_HEADSET_DATAGRAM_RATE
+    }
+
+    pub fn send_message(&mut self, now: LocalTime, message: Bytes, context: &mut Context) {
+        if let State::Open { streams, .. } = &mut self.state
+            && let Err(error) = streams.queue_message(message)
+        {
+            tracing::warn!(address = %self.quic.remote_address(), %error, "cannot send a message");
+            self.fail(now, error.to_string(), context);
+        }
+    }
+
+    /// Turns quinn's events and stream data into transport events.
+    pub fn process_events(&mut self, now: LocalTime, context: &mut Context) {
+        let mut loss_reason = None;
+        while let Some(event) = self.quic.poll() {
+            if let Event::ConnectionLost { reason } = event {
+                loss_reason = Some(tls::describe_error(&reason));
+            }
+        }
+        if let State::Handshaking { expected_peer, .. } = self.state
+            && self.is_handshake_confirmed()
+        {
+            self.open(now, expected_peer, context);
+        }
+        if let State::Open { streams, .. } = &mut self.state {
+            let connection = self.id;
+            let deliver =
+                |message| context.events.push_back(TransportEvent::Message { connection, message });
+            let result = streams
+                .read_messages(&mut self.quic, deliver)
+                .and_then(|()| streams.write_backlog(&mut self.quic));
+            loss_reason = loss_reason.or(result.err().map(|error| error.to_string()));
+        }
+        if let Some(reason) = loss_reason {
+            self.fail(now, reason, context);
+        }
+    }
+
+    /// A TLS 1.3 client finishes before the server has verified its certificate. Waiting for the
+    /// server's confirmation turns a refusal into `ConnectFailed`, with its reason.
+    fn is_handshake_confirmed(&self) -> bool {
+        if self.quic.is_handshaking() || self.quic.is_closed() {
+            return false;
+        }
+        let frames = self.quic.stats().frame_rx;
+        self.quic.side().is_server() || frames.handshake_done > 0 || frames.stream > 0
+    }
+
+    fn open(&mut self, now: LocalTime, expected_peer: Option<Identity>, context: &mut Context) {
+        let session = tls::export_session(&self.quic)
+            .filter(|(peer, _)| expected_peer.is_none_or(|expected| expected == *peer));
+        let Some((peer, keys)) = session else {
+            return self.fail(now, "the peer's certificate has the wrong subject".into(), context);
+        };
+        if !matches!(peer, Identity::Headset { .. }) {
+            self.quic.set_receive_window(settings::NODE_RECEIVE_WINDOW.into());
+        }
+        let streams = MessageStreams::new(context.identity, peer);
+        self.state = State::Open { peer, streams, liveness: Liveness::new(now) };
+        context.statistics.completed_handshakes += 1;
+        context.events.push_back(TransportEvent::Connected {
+            connection: self.id,
+            peer,
+            address: self.quic.remote_address(),
+            keys,
+            is_initiator: expected_peer.is_some(),
+        });
+    }
+
+    /// Closes the connection, and reports that to the state machine.
+    fn fail(&mut self, now: LocalTime, reason: String, context: &mut Context) {
+        let address = self.quic.remote_address();
+        match self.state {
+            State::Handshaking { expected_peer, .. } => {
+                context.statistics.record_failed_handshake(now, address, &reason);
+                let create_event =
+                    |peer| TransportEvent::ConnectFailed { peer, reason: reason.clone() };
+                context.events.extend(expected_peer.map(create_event));
+            }
+            State::Open { peer, .. } => {
+                tracing::debug!(?peer, %address, reason, "connection closed");
+                context.events.push_back(TransportEvent::Closed { connection: self.id });
+            }
+            State::Closed => {}
+        }
+        self.close(now, reason.into(), context);
+    }
+
+    /// Closes the connection with no event.
+    pub fn close(&mut self, now: LocalTime, reason: Bytes, context: &Context) {
+        self.state = State::Closed;
+        self.quic.close(context.clock.to_instant(now), 0u32.into(), reason);
+    }
+
+    pub fn handle_timeout(&mut self, now: LocalTime, context: &mut Context) {
+        self.quic.handle_timeout(context.clock.to_instant(now));
+        if self.probe_deadline.take_if(|deadline| *deadline <= now).is_some() {
+            self.send_probe();
+        }
+        match &mut self.state {
+            State::Handshaking { deadline, .. } if *deadline <= now => {
+                self.fail(now, format!("no handshake within {CONNECT_TIMEOUT:?}"), context);
+            }
+            State::Open { liveness, .. } if liveness.deadline <= now => {
+                let frames = self.quic.stats().frame_rx;
+                match liveness.check_progress(now, frames.acks + frames.ping + frames.stream) {
+                    Verdict::Alive => {}
+                    Verdict::Idle => self.send_probe(),
+                    Verdict::Dead => self.fail(now, "idle timeout".into(), context),
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Sends an ack-eliciting packet even if the congestion window is full.
+    pub fn send_probe(&mut self) {
+        self.quic.ping();
+        self.is_probe_pending = true;
+    }
+
+    /// Returns the next deadline. Call it after `poll_transmit` has returned `None`.
+    pub fn update_deadline(&mut self, now: LocalTime, context: &Context) -> Option<LocalTime> {
+        // Rounding up to the microsecond guarantees that quinn's timer has expired at the deadline.
+        let quic_deadline = (self.quic.poll_timeout())
+            .map(|instant| context.clock.to_local_time(instant + Duration::from_nanos(999)));
+        let state_deadline = match &self.state {
+            State::Handshaking { deadline, .. } => Some(*deadline),
+            State::Open { liveness, .. } => {
+                let probe_deadline = self.probe_deadline.unwrap_or(now + MAX_PROBE_INTERVAL);
+                // The timer is kept while quinn's earliest timer is a short one, such as the
+                // acknowledgement delay, because that can hide a backed-off probe timeout.
+                self.probe_deadline = quic_deadline
+                    .filter(|deadline| *deadline > probe_deadline || self.probe_deadline.is_some())
+                    .map(|_| probe_deadline);
+                Some(liveness.deadline)
+            }
+            State::Closed => None,
+        };
+        [quic_deadline, state_deadline, self.probe_deadline].into_iter().flatten().min()
+    }
+
+    /// Writes the next datagram to `context.datagram`.
+    pub fn poll_transmit(&mut self, now: LocalTime, context: &mut Context) -> Option<Transmit> {
+        context.datagram.clear();
+        let instant = context.clock.to_instant(now);
+        let mut poll = || self.quic.poll_transmit(instant, 1, &mut context.datagram);
+        let transmit = if std::mem::take(&mut self.is_probe_pending) {
+            context.congestion.suspend_during(poll)
+        } else {
+            poll()
+        }?;
+        self.redirect.take_if(|(stale, _)| *stale != self.quic.remote_address());
+        let destination = self.redirect.map_or(transmit.destination, |(_, current)| current);
+        Some(Transmit { destination, length: transmit.size })
+    }
+}

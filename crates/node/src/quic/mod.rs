@@ -1,0 +1,339 @@
+//! Reliable, ordered, mutually authenticated connections over QUIC, with no socket or clock.
+
+mod congestion;
+mod connection;
+pub mod framing;
+mod liveness;
+mod settings;
+mod statistics;
+mod streams;
+mod tls;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use bytes::{Bytes, BytesMut};
+use congestion::CongestionControl;
+use connection::{Connection, Context};
+use quayvox_protocol::machine::{DatagramEndpoint, MessageEndpoint, Timed, Transmit};
+use quayvox_protocol::time::LocalTime;
+use quayvox_protocol::transport::{ConnectionId, Identity, TransportCommand, TransportEvent};
+use quinn_proto::{ClientConfig, ConnectionHandle, DatagramEvent, Endpoint, Incoming};
+use rustc_hash::FxHashMap;
+pub use statistics::Statistics;
+
+use crate::Clock;
+use crate::pki::{PkiError, TlsCredentials, format_identity};
+
+/// The wire protocol versions that this build supports, the preferred one first.
+pub const PROTOCOL_VERSIONS: &[u32] = &[1];
+/// Further incoming connections are refused.
+pub const MAX_CONNECTIONS: usize = 32_768;
+
+/// One QUIC endpoint. Call `poll_transmit` until it returns `None` before each `poll_timeout`.
+pub struct QuicTransport {
+    endpoint: Endpoint,
+    client_config: ClientConfig,
+    protocol_versions: &'static [u32],
+    context: Context,
+    connections: FxHashMap<ConnectionHandle, Box<Connection>>,
+    handles: FxHashMap<ConnectionId, ConnectionHandle>,
+    next_id: u64,
+    timers: BTreeSet<(LocalTime, ConnectionHandle)>,
+    /// Connections that may have a datagram to send or a new deadline.
+    transmit_queue: VecDeque<ConnectionHandle>,
+    /// Refusals and stateless resets, which belong to no connection.
+    responses: VecDeque<(SocketAddr, Vec<u8>)>,
+}
+
+impl QuicTransport {
+    /// A node's transport accepts connections; a headset's only initiates them.
+    pub fn new(credentials: &TlsCredentials, now: LocalTime) -> Result<Self, PkiError> {
+        Self::with_protocol_versions(credentials, PROTOCOL_VERSIONS, now)
+    }
+
+    pub fn with_protocol_versions(
+        credentials: &TlsCredentials,
+        protocol_versions: &'static [u32],
+        now: LocalTime,
+    ) -> Result<Self, PkiError> {
+        let subject = credentials.parse_subject()?;
+        let congestion = Arc::new(CongestionControl::default());
+        let (client_config, server_config) = settings::create_connection_configs(
+            credentials,
+            protocol_versions,
+            congestion.clone(),
+        )?;
+        let endpoint_config = settings::create_endpoint_config(credentials);
+        let mut statistics = Statistics::default();
+        statistics.set_certificate_expiry(subject.expires_at);
+        Ok(Self {
+            endpoint: Endpoint::new(endpoint_config, server_config, false, None),
+            client_config,
+            protocol_versions,
+            context: Context {
+                identity: subject.identity,
+                clock: Clock::starting_at(now),
+                congestion,
+                events: VecDeque::new(),
+                statistics,
+                datagram: Vec::new(),
+            },
+            connections: FxHashMap::default(),
+            handles: FxHashMap::default(),
+            next_id: 0,
+            timers: BTreeSet::new(),
+            transmit_queue: VecDeque::new(),
+            responses: VecDeque::new(),
+        })
+    }
+
+    /// Uses a renewed certificate for new connections. Open connections are not affected.
+    pub fn set_credentials(&mut self, credentials: &TlsCredentials) -> Result<(), PkiError> {
+        let congestion = self.context.congestion.clone();
+        let (client_config, server_config) =
+            settings::create_connection_configs(credentials, self.protocol_versions, congestion)?;
+        self.context.statistics.set_certificate_expiry(credentials.parse_subject()?.expires_at);
+        self.client_config = client_config;
+        self.endpoint.set_server_config(server_config);
+        Ok(())
+    }
+
+    pub fn get_statistics(&self) -> Statistics {
+        let mut statistics = self.context.statistics;
+        statistics.connection_count = self.connections.len();
+        statistics
+    }
+
+    pub fn poll_event(&mut self) -> Option<TransportEvent> {
+        self.context.events.pop_front()
+    }
+
+    pub fn handle_command(&mut self, now: LocalTime, command: TransportCommand) {
+        match command {
+            TransportCommand::Connect { peer, address } => self.connect(now, peer, address),
+            TransportCommand::Send { connection, message } => {
+                let Some(&handle) = self.handles.get(&connection) else { return };
+                self.update_connection(now, handle, |connection, context| {
+                    connection.send_message(now, message, context);
+                });
+            }
+            TransportCommand::Close { connection: id } => {
+                self.context.events.retain(|event| {
+                    !matches!(event, TransportEvent::Message { connection, .. }
+                        | TransportEvent::Closed { connection } if *connection == id)
+                });
+                let Some(&handle) = self.handles.get(&id) else { return };
+                self.update_connection(now, handle, |connection, context| {
+                    connection.close(now, Bytes::new(), context);
+                });
+            }
+        }
+    }
+
+    /// Passes commands from `machine` and events to it, until neither remain. Returns whether
+    /// `machine` received an event.
+    pub fn exchange_messages(
+        &mut self,
+        now: LocalTime,
+        machine: &mut impl MessageEndpoint,
+    ) -> bool {
+        let mut has_delivered = false;
+        loop {
+            while let Some(command) = machine.poll_transport() {
+                self.handle_command(now, command);
+            }
+            let Some(event) = self.poll_event() else { return has_delivered };
+            machine.handle_transport(now, event);
+            has_delivered = true;
+        }
+    }
+
+    /// Migrates each connection after the local address has changed.
+    pub fn handle_address_change(&mut self, now: LocalTime) {
+        self.update_all_connections(now, |connection, _| connection.send_probe());
+    }
+
+    /// Sends `connection`'s datagrams to `address`, from which the peer has sent an authenticated
+    /// voice datagram. The peer's acknowledgement then migrates the connection.
+    pub fn redirect_connection(
+        &mut self,
+        now: LocalTime,
+        connection: ConnectionId,
+        address: SocketAddr,
+    ) {
+        let Some(&handle) = self.handles.get(&connection) else { return };
+        self.update_connection(now, handle, |connection, _| {
+            connection.redirect = Some((connection.quic.remote_address(), address));
+            connection.send_probe();
+        });
+    }
+
+    /// Closes each connection with no event. `poll_transmit` then yields the close frames.
+    pub fn close_all(&mut self, now: LocalTime) {
+        self.update_all_connections(now, |connection, context| {
+            connection.close(now, Bytes::from_static(b"shutting down"), context);
+        });
+    }
+
+    fn connect(&mut self, now: LocalTime, peer: Identity, address: SocketAddr) {
+        let (instant, config) = (self.context.clock.to_instant(now), self.client_config.clone());
+        match self.endpoint.connect(instant, config, address, &format_identity(peer)) {
+            Ok((handle, quic)) => self.insert_connection(now, handle, quic, Some(peer)),
+            Err(error) => {
+                let reason = error.to_string();
+                self.context.events.push_back(TransportEvent::ConnectFailed { peer, reason });
+            }
+        }
+    }
+
+    /// Returns the refusal, if `incoming` is not accepted.
+    fn accept(&mut self, now: LocalTime, incoming: Incoming) -> Option<quinn_proto::Transmit> {
+        let Context { clock, datagram, statistics, .. } = &mut self.context;
+        let address = incoming.remote_address();
+        if self.connections.len() >= MAX_CONNECTIONS {
+            statistics.record_failed_handshake(now, address, "the connection limit is reached");
+            return Some(self.endpoint.refuse(incoming, datagram));
+        }
+        match self.endpoint.accept(incoming, clock.to_instant(now), datagram, None) {
+            Ok((handle, quic)) => {
+                self.insert_connection(now, handle, quic, None);
+                None
+            }
+            Err(error) => {
+                statistics.record_failed_handshake(
+                    now,
+                    address,
+                    &tls::describe_error(&error.cause),
+                );
+                error.response
+            }
+        }
+    }
+
+    fn insert_connection(
+        &mut self,
+        now: LocalTime,
+        handle: ConnectionHandle,
+        quic: quinn_proto::Connection,
+        expected_peer: Option<Identity>,
+    ) {
+        self.next_id += 1;
+        let id = ConnectionId(self.next_id);
+        self.handles.insert(id, handle);
+        self.connections.insert(handle, Box::new(Connection::new(id, quic, expected_peer, now)));
+        self.update_connection(now, handle, |_, _| {});
+    }
+
+    fn update_all_connections(
+        &mut self,
+        now: LocalTime,
+        update: impl Fn(&mut Connection, &mut Context),
+    ) {
+        for handle in self.connections.keys().copied().collect::<Vec<_>>() {
+            self.update_connection(now, handle, &update);
+        }
+    }
+
+    /// Calls `update`, processes the resulting events and queues the connection for transmission.
+    fn update_connection(
+        &mut self,
+        now: LocalTime,
+        handle: ConnectionHandle,
+        update: impl FnOnce(&mut Connection, &mut Context),
+    ) {
+        let Some(connection) = self.connections.get_mut(&handle) else { return };
+        update(connection, &mut self.context);
+        while let Some(event) = connection.quic.poll_endpoint_events() {
+            if let Some(reply) = self.endpoint.handle_event(handle, event) {
+                connection.quic.handle_event(reply);
+            }
+        }
+        connection.process_events(now, &mut self.context);
+        if connection.quic.is_drained() {
+            // The endpoint may reuse `handle` from here on.
+            if let Some(deadline) = connection.scheduled_deadline {
+                self.timers.remove(&(deadline, handle));
+            }
+            self.handles.remove(&connection.id);
+            self.connections.remove(&handle);
+        } else if !std::mem::replace(&mut connection.is_in_transmit_queue, true) {
+            self.transmit_queue.push_back(handle);
+        }
+    }
+}
+
+impl DatagramEndpoint for QuicTransport {
+    fn handle_datagram(&mut self, now: LocalTime, source: SocketAddr, datagram: &mut [u8]) {
+        self.context.statistics.received_datagrams += 1;
+        let (instant, buffer) = (self.context.clock.to_instant(now), &mut self.context.datagram);
+        buffer.clear();
+        let data = BytesMut::from(&*datagram);
+        let response = match self.endpoint.handle(instant, source, None, None, data, buffer) {
+            Some(DatagramEvent::ConnectionEvent(handle, event)) => {
+                return self.update_connection(now, handle, |connection, context| {
+                    if connection.admit_datagram(now) {
+                        connection.quic.handle_event(event);
+                    } else {
+                        context.statistics.dropped_datagrams += 1;
+                    }
+                });
+            }
+            Some(DatagramEvent::NewConnection(incoming)) => self.accept(now, incoming),
+            Some(DatagramEvent::Response(response)) => {
+                self.context.statistics.dropped_datagrams += 1;
+                Some(response)
+            }
+            None => return self.context.statistics.dropped_datagrams += 1,
+        };
+        if let Some(response) = response {
+            let payload = self.context.datagram[..response.size].to_vec();
+            self.responses.push_back((response.destination, payload));
+        }
+    }
+
+    fn poll_transmit(&mut self, now: LocalTime, buffer: &mut [u8]) -> Option<Transmit> {
+        if let Some((destination, payload)) = self.responses.pop_front() {
+            buffer[..payload.len()].copy_from_slice(&payload);
+            return Some(Transmit { destination, length: payload.len() });
+        }
+        while let Some(handle) = self.transmit_queue.pop_front() {
+            let Some(connection) = self.connections.get_mut(&handle) else { continue };
+            if let Some(transmit) = connection.poll_transmit(now, &mut self.context) {
+                buffer[..transmit.length]
+                    .copy_from_slice(&self.context.datagram[..transmit.length]);
+                self.context.statistics.sent_datagrams += 1;
+                self.context.statistics.sent_bytes += transmit.length as u64;
+                self.transmit_queue.push_back(handle);
+                return Some(transmit);
+            }
+            connection.is_in_transmit_queue = false;
+            let deadline = connection.update_deadline(now, &self.context);
+            if let Some(previous) = std::mem::replace(&mut connection.scheduled_deadline, deadline)
+            {
+                self.timers.remove(&(previous, handle));
+            }
+            self.timers.extend(deadline.map(|deadline| (deadline, handle)));
+        }
+        None
+    }
+}
+
+impl Timed for QuicTransport {
+    fn handle_timeout(&mut self, now: LocalTime) {
+        while let Some(&(deadline, handle)) = self.timers.first()
+            && deadline <= now
+        {
+            self.timers.pop_first();
+            self.update_connection(now, handle, |connection, context| {
+                connection.scheduled_deadline = None;
+                connection.handle_timeout(now, context);
+            });
+        }
+    }
+
+    fn poll_timeout(&self) -> Option<LocalTime> {
+        self.timers.first().map(|&(deadline, _)| deadline)
+    }
+}

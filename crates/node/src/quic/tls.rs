@@ -1,0 +1,106 @@
+//! Mutual TLS, protocol version negotiation and the derivation of voice keys.
+
+use std::sync::Arc;
+
+use quayvox_protocol::transport::{Identity, VoiceKeys};
+use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
+use quinn_proto::{ConnectionError, TransportErrorCode};
+use rustls::AlertDescription;
+use rustls::pki_types::CertificateDer;
+use rustls::server::WebPkiClientVerifier;
+
+use crate::pki::{
+    PkiError, Subject, TlsCredentials, create_crypto_provider, decode_certificate,
+    decode_private_key,
+};
+
+const EXPORTER_LABEL: &[u8] = b"EXPORTER-quayvox-voice-keys";
+
+pub(super) struct TlsConfigs {
+    pub client: Arc<QuicClientConfig>,
+    /// `None` for a headset, which accepts no connections.
+    pub server: Option<Arc<QuicServerConfig>>,
+}
+
+impl TlsConfigs {
+    /// Offers each of `protocol_versions` as the ALPN name `quayvox/VERSION`.
+    pub fn new(credentials: &TlsCredentials, protocol_versions: &[u32]) -> Result<Self, PkiError> {
+        let mut provider = create_crypto_provider();
+        provider.cipher_suites = vec![rustls::crypto::ring::cipher_suite::TLS13_AES_128_GCM_SHA256];
+        let provider = Arc::new(provider);
+        let mut roots = rustls::RootCertStore::empty();
+        roots.add(decode_certificate(&credentials.ca_certificate)?)?;
+        let roots = Arc::new(roots);
+        let chain = vec![decode_certificate(&credentials.certificate)?];
+        let key = decode_private_key(&credentials.private_key)?;
+        let protocols: Vec<Vec<u8>> =
+            protocol_versions.iter().map(|version| format!("quayvox/{version}").into()).collect();
+
+        let mut client = rustls::ClientConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_root_certificates(roots.clone())
+            .with_client_auth_cert(chain.clone(), key.clone_key())?;
+        client.alpn_protocols = protocols.clone();
+        // A resumed session would skip the check of the certificate's expiry.
+        client.resumption = rustls::client::Resumption::disabled();
+        let client = Arc::new(client.try_into().map_err(PkiError::from_cause)?);
+        if matches!(Subject::from_der(&chain[0])?.identity, Identity::Headset { .. }) {
+            return Ok(Self { client, server: None });
+        }
+
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build();
+        let mut server = rustls::ServerConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_client_cert_verifier(verifier.map_err(PkiError::from_cause)?)
+            .with_single_cert(chain, key)?;
+        server.alpn_protocols = protocols;
+        server.send_tls13_tickets = 0;
+        Ok(Self {
+            client,
+            server: Some(Arc::new(server.try_into().map_err(PkiError::from_cause)?)),
+        })
+    }
+}
+
+impl From<rustls::Error> for PkiError {
+    fn from(error: rustls::Error) -> Self {
+        Self::from_cause(error)
+    }
+}
+
+/// Returns the verified peer and the voice keys of a connection whose handshake is complete.
+pub(super) fn export_session(
+    connection: &quinn_proto::Connection,
+) -> Option<(Identity, VoiceKeys)> {
+    let session = connection.crypto_session();
+    let chain = session.peer_identity()?.downcast::<Vec<CertificateDer>>().ok()?;
+    let peer = Subject::from_der(chain.first()?).ok()?.identity;
+    let mut keys = [[0; 16]; 2];
+    session.export_keying_material(keys.as_flattened_mut(), EXPORTER_LABEL, &[]).ok()?;
+    if connection.side().is_server() {
+        keys.reverse();
+    }
+    Some((peer, VoiceKeys { send: keys[0], receive: keys[1] }))
+}
+
+/// Describes `error`, with the remedy if it is a TLS alert about the version or a certificate.
+pub(super) fn describe_error(error: &ConnectionError) -> String {
+    let (code, holder) = match error {
+        ConnectionError::TransportError(error) => (error.code, "the peer's"),
+        ConnectionError::ConnectionClosed(close) => (close.error_code, "the local"),
+        _ => return error.to_string(),
+    };
+    let is_alert = |alert: AlertDescription| code == TransportErrorCode::crypto(alert.into());
+    if is_alert(AlertDescription::NoApplicationProtocol) {
+        format!(
+            "no common protocol version: this build supports {:?}; upgrade the older end",
+            super::PROTOCOL_VERSIONS
+        )
+    } else if is_alert(AlertDescription::CertificateExpired) {
+        format!("{holder} certificate has expired; check both clocks, or issue new credentials")
+    } else if is_alert(AlertDescription::UnknownCA) {
+        format!("{holder} certificate is from another cluster; use credentials of one cluster")
+    } else {
+        error.to_string()
+    }
+}

@@ -1,0 +1,61 @@
+//! Non-blocking UDP sockets, marked DSCP EF, with batched system calls.
+
+mod address;
+mod receive;
+mod send;
+
+use std::io;
+use std::net::{SocketAddr, UdpSocket};
+
+use nix::sys::socket::{setsockopt, sockopt};
+pub use receive::ReceiveBatch;
+pub use send::SendBatch;
+use socket2::{Domain, Socket, Type};
+
+/// The IP traffic class of DSCP EF (46).
+pub const VOICE_TRAFFIC_CLASS: u8 = 46 << 2;
+/// Holds the first flight of several thousand simultaneous handshakes.
+const SERVER_BUFFER_SIZE: usize = 8 << 20;
+
+/// Returns whether `datagram` is QUIC. The first byte of a voice datagram is below 0x40.
+pub fn is_quic_datagram(datagram: &[u8]) -> bool {
+    datagram.first().is_some_and(|&byte| byte >= 0x40)
+}
+
+/// Binds a headset's socket, with the system's default buffer sizes.
+pub fn bind_client_socket(address: SocketAddr) -> io::Result<UdpSocket> {
+    bind_socket(create_socket(address)?, address)
+}
+
+/// Binds a node's socket, with large buffers.
+pub fn bind_server_socket(address: SocketAddr) -> io::Result<UdpSocket> {
+    bind_socket(create_server_socket(address)?, address)
+}
+
+/// Creates an unbound socket of the family of `address`, with large buffers.
+pub fn create_server_socket(address: SocketAddr) -> io::Result<Socket> {
+    let socket = create_socket(address)?;
+    // Without CAP_NET_ADMIN, net.core.rmem_max and net.core.wmem_max limit the sizes.
+    setsockopt(&socket, sockopt::RcvBufForce, &SERVER_BUFFER_SIZE)
+        .or_else(|_| socket.set_recv_buffer_size(SERVER_BUFFER_SIZE))?;
+    setsockopt(&socket, sockopt::SndBufForce, &SERVER_BUFFER_SIZE)
+        .or_else(|_| socket.set_send_buffer_size(SERVER_BUFFER_SIZE))?;
+    Ok(socket)
+}
+
+/// Binds `socket`; an error names `address`.
+pub fn bind_socket(socket: Socket, address: SocketAddr) -> io::Result<UdpSocket> {
+    socket.bind(&address.into()).map_err(|error| {
+        io::Error::new(error.kind(), format!("cannot bind UDP address {address}: {error}"))
+    })?;
+    Ok(socket.into())
+}
+
+fn create_socket(address: SocketAddr) -> io::Result<Socket> {
+    let socket = Socket::new(Domain::for_address(address), Type::DGRAM.nonblocking(), None)?;
+    socket.set_tos_v4(VOICE_TRAFFIC_CLASS.into())?;
+    if address.is_ipv6() {
+        socket.set_tclass_v6(VOICE_TRAFFIC_CLASS.into())?;
+    }
+    Ok(socket)
+}

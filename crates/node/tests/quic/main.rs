@@ -1,0 +1,6 @@
+//! Tests of `QuicTransport` on a simulated link, in virtual time.
+
+mod certificates;
+mod delivery;
+mod link;
+mod recovery;

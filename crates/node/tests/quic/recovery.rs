@@ -1,0 +1,89 @@
+use std::time::Duration;
+
+use crate::link::{CONTROL, End, HEADSET, Link, RELAY};
+
+/// Prints quantiles of `samples`, and returns the 99th percentile.
+fn report_quantiles(name: &str, mut samples: Vec<Duration>) -> Duration {
+    samples.sort();
+    let [p50, p99, p999] = [500, 990, 999].map(|rank| samples[samples.len() * rank / 1000]);
+    println!("{name}: p50 {p50:.1?}, p99 {p99:.1?}, p99.9 {p999:.1?}");
+    p99
+}
+
+#[test]
+fn delivers_view_within_100_ms_at_p99_with_5_percent_loss() {
+    for size in [300, 5000] {
+        let mut link = Link::with_connected_client(HEADSET);
+        link.loss_probability = 0.05;
+        let measure = |_| {
+            link.run_for(Duration::from_secs(1));
+            link.measure_downlink(size)
+        };
+        let p99 = report_quantiles(&format!("{size} bytes"), (0..10_000).map(measure).collect());
+        println!("{:.2} datagrams per message", link.count_datagrams() as f64 / 1e4);
+        assert!(p99 < Duration::from_millis(100), "p99 is {p99:?} for {size} bytes");
+    }
+}
+
+#[test]
+fn connects_within_one_second_at_p99_with_5_percent_loss() {
+    let mut link = Link::with_client(HEADSET);
+    link.loss_probability = 0.05;
+    let samples = (0..1000).map(|_| link.connect(RELAY).unwrap()).collect();
+    assert!(report_quantiles("handshake", samples) < Duration::from_secs(1));
+}
+
+#[test]
+fn resumes_soon_after_outage_that_filled_congestion_window() {
+    let mut link = Link::with_connected_client(CONTROL);
+    link.loss_probability = 1.0;
+    link.server.send_message(link.now, vec![0; 100_000]);
+    link.run_for(Duration::from_secs(13));
+    link.loss_probability = 0.0;
+    let elapsed = link.run_until(Duration::from_secs(60), |link| !link.client.messages.is_empty());
+    println!("delivered {elapsed:?} after the outage");
+    assert!(elapsed.is_some_and(|elapsed| elapsed < Duration::from_millis(500)));
+}
+
+#[test]
+fn follows_client_that_reports_address_change() {
+    let mut link = Link::with_connected_client(HEADSET);
+    for host in 2..20 {
+        link.client.address.set_ip([192, 0, 2, host].into());
+        link.client.transport.handle_address_change(link.now);
+        assert!(link.measure_downlink(300) < Duration::from_millis(500));
+        link.run_for(Duration::from_secs(1));
+    }
+}
+
+#[test]
+fn follows_client_to_redirected_address() {
+    let mut link = Link::with_connected_client(HEADSET);
+    for host in 2..20 {
+        link.client.address.set_ip([192, 0, 2, host].into());
+        let connection = link.server.get_connection();
+        link.server.transport.redirect_connection(link.now, connection, link.client.address);
+        assert!(link.measure_downlink(300) < Duration::from_millis(150));
+        link.run_for(Duration::from_secs(1));
+    }
+}
+
+#[test]
+fn restarted_server_resets_connections_of_its_predecessor() {
+    let mut link = Link::with_connected_client(HEADSET);
+    link.server = End::new(link.server.credentials, link.server.address.port(), link.now);
+    link.client.send_message(link.now, vec![1]);
+    assert!(
+        link.run_until(Duration::from_millis(200), |link| link.client.session.is_none()).is_some()
+    );
+}
+
+#[test]
+fn frees_connection_to_unreachable_peer() {
+    let mut link = Link::with_connected_client(HEADSET);
+    link.loss_probability = 1.0;
+    link.run_for(Duration::from_secs(60));
+    assert!(link.client.session.is_none() && link.server.session.is_none());
+    assert_eq!(link.server.transport.get_statistics().connection_count, 0);
+    assert!(link.connect(RELAY).unwrap_err().contains("no handshake"));
+}

@@ -43,6 +43,8 @@ pub struct ControlSection {
 pub struct RelaySection {
     /// The number of forwarding threads; the default is 1.
     pub workers: Option<usize>,
+    /// The least time in microseconds between two wake-ups of a busy worker; 0 wakes on arrival.
+    pub batch_interval_us: Option<u64>,
     /// A file to which the relay appends one JSON line for each revision that it applies.
     pub revision_log: Option<PathBuf>,
 }

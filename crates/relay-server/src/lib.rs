@@ -1,1 +1,58 @@
-//! The relay process.
+//! The relay process: one coordinator thread, and workers that each own a socket and a forwarder.
+
+mod coordinator;
+mod mesh;
+mod monitor;
+mod revision_log;
+pub mod sender;
+mod settings;
+mod sockets;
+mod worker;
+
+use std::sync::{Arc, mpsc};
+
+use anyhow::Context;
+use quayvox_node::monitoring::spawn_monitoring_server;
+use quayvox_node::process::{abort_on_panic, register_shutdown_flag};
+use quayvox_node::{Clock, Credentials, Disk, EventLoop, NodeConfig, QuicTransport};
+use quayvox_relay::Coordinator;
+
+use crate::coordinator::CoordinatorThread;
+use crate::mesh::Mailbox;
+use crate::monitor::RelayMonitor;
+use crate::revision_log::RevisionLog;
+use crate::settings::Settings;
+
+/// Runs a relay until SIGINT or SIGTERM, then drains it and returns.
+pub fn run_relay(config: &NodeConfig) -> anyhow::Result<()> {
+    abort_on_panic();
+    let shutdown_flag = register_shutdown_flag()?;
+    let credentials = Credentials::load(&config.credentials)?;
+    let settings = Settings::resolve(config, &credentials)?;
+    let clock = Clock::new();
+    let transport = QuicTransport::new(&credentials.tls, clock.now())
+        .with_context(|| format!("cannot use credentials {}", config.credentials.display()))?;
+    let (disk, disk_state) = Disk::open(&config.data_dir, &config.runtime_dir)?;
+    let revision_log = config.relay.revision_log.as_deref().map(RevisionLog::open).transpose()?;
+    let sockets = sockets::bind_socket_group(settings.listen, settings.relay.worker_count)?;
+    let event_loop = EventLoop::new(clock, sockets.quic, transport, disk)?;
+
+    let (input_sender, inputs) = mpsc::channel();
+    let mailbox = Mailbox::new(input_sender, event_loop.get_waker());
+    let workers = worker::spawn_workers(&settings, sockets.voice, clock, &mailbox)?;
+    if let Some(address) = config.monitoring_listen {
+        let name = credentials.name.clone();
+        let monitor = RelayMonitor { name, coordinator: mailbox, workers: workers.clone() };
+        spawn_monitoring_server(address, Arc::new(monitor))?;
+    }
+    tracing::info!(
+        name = credentials.name,
+        address = %settings.listen,
+        worker_count = workers.len(),
+        is_disk_current = disk_state.is_current,
+        "relay started"
+    );
+    let coordinator = Coordinator::new(settings.relay, disk_state, rand::random(), clock.now());
+    CoordinatorThread { coordinator, clock, event_loop, inputs, workers, revision_log }
+        .run_until_drained(&shutdown_flag)
+}

@@ -1,10 +1,36 @@
 //! `quayvox relay`.
 
+use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::process::ExitCode;
 
-#[derive(clap::Args)]
-pub struct Arguments {}
+use quayvox_node::NodeConfig;
+use quayvox_node::logging::init_logging;
 
-pub fn run_command(_arguments: Arguments) -> anyhow::Result<ExitCode> {
-    anyhow::bail!("`relay` is not implemented")
+/// Run one relay. SIGTERM moves its headsets to other relays, and then stops it.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  quayvox relay --config /etc/quayvox/relay.toml --workers 2")]
+pub struct Arguments {
+    /// The node's TOML configuration file
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// The UDP address to bind; overrides `listen`
+    #[arg(long, value_name = "ADDRESS")]
+    listen: Option<SocketAddr>,
+    /// The TCP address of /metrics, /healthz, /readyz and /status; overrides `monitoring_listen`
+    #[arg(long, value_name = "ADDRESS")]
+    monitoring_listen: Option<SocketAddr>,
+    /// The number of forwarding threads; overrides `relay.workers`
+    #[arg(long, value_name = "COUNT")]
+    workers: Option<usize>,
+}
+
+pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let mut config = NodeConfig::load(&arguments.config)?;
+    config.listen = arguments.listen.or(config.listen);
+    config.monitoring_listen = arguments.monitoring_listen.or(config.monitoring_listen);
+    config.relay.workers = arguments.workers.or(config.relay.workers);
+    init_logging(config.log);
+    quayvox_relay_server::run_relay(&config)?;
+    Ok(ExitCode::SUCCESS)
 }

@@ -1,0 +1,91 @@
+//! The thread that drives the coordinator: QUIC, the disk and the workers' commands.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc;
+use std::time::Duration;
+
+use quayvox_node::quic::Statistics;
+use quayvox_node::{Clock, EventLoop};
+use quayvox_relay::{Coordinator, RelayEvent, RelayStatus, WorkerEvent};
+
+use crate::mesh::Mailbox;
+use crate::revision_log::RevisionLog;
+use crate::worker::WorkerInput;
+
+/// Bounds the delay of a signal that another thread has handled.
+const MAX_WAIT: Duration = Duration::from_millis(500);
+
+pub(crate) enum CoordinatorInput {
+    Event(WorkerEvent),
+    Report(mpsc::Sender<CoordinatorReport>),
+}
+
+pub(crate) struct CoordinatorReport {
+    pub status: RelayStatus,
+    pub transport: Statistics,
+}
+
+pub(crate) struct CoordinatorThread {
+    pub coordinator: Coordinator,
+    pub clock: Clock,
+    pub event_loop: EventLoop,
+    pub inputs: mpsc::Receiver<CoordinatorInput>,
+    pub workers: Vec<Mailbox<WorkerInput>>,
+    pub revision_log: Option<RevisionLog>,
+}
+
+impl CoordinatorThread {
+    /// Starts a drain once `shutdown_flag` is set, and returns when the drain is complete.
+    pub fn run_until_drained(mut self, shutdown_flag: &AtomicBool) -> anyhow::Result<()> {
+        let mut is_draining = false;
+        loop {
+            if !is_draining && shutdown_flag.load(Ordering::Relaxed) {
+                is_draining = true;
+                tracing::info!("draining before exit");
+                self.coordinator.start_drain(self.clock.now());
+            }
+            self.exchange_with_workers();
+            while let Some(event) = self.coordinator.poll_event() {
+                if matches!(event, RelayEvent::Drained) {
+                    tracing::info!("drained");
+                    self.event_loop.shut_down();
+                    return Ok(());
+                }
+                self.handle_event(event);
+            }
+            self.event_loop.run_once(&mut self.coordinator, MAX_WAIT)?;
+        }
+    }
+
+    fn exchange_with_workers(&mut self) {
+        for input in self.inputs.try_iter() {
+            match input {
+                CoordinatorInput::Event(event) => {
+                    self.coordinator.handle_worker_event(self.clock.now(), event)
+                }
+                CoordinatorInput::Report(reply) => {
+                    let _ = reply.send(CoordinatorReport {
+                        status: self.coordinator.get_status(),
+                        transport: self.event_loop.get_transport().get_statistics(),
+                    });
+                }
+            }
+        }
+        while let Some((index, command)) = self.coordinator.poll_worker_command() {
+            self.workers[index].send(WorkerInput::Command(command));
+        }
+    }
+
+    fn handle_event(&mut self, event: RelayEvent) {
+        match event {
+            RelayEvent::RevisionApplied { snapshot, source, is_current } => {
+                tracing::debug!(revision = %snapshot.revision, ?source, "revision applied");
+                if let Some(log) = &mut self.revision_log {
+                    log.append_revision(&snapshot, source, is_current);
+                }
+            }
+            RelayEvent::BecameCurrent => tracing::info!("caught up with the cluster"),
+            _ => {}
+        }
+    }
+}

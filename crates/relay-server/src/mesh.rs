@@ -1,0 +1,98 @@
+//! The queues between a relay's threads.
+
+use std::sync::mpsc;
+
+use quayvox_node::Waker;
+use quayvox_relay::WorkerMessage;
+use rtrb::{Consumer, Producer, RingBuffer};
+
+/// About 40 ms of the frames of 1,000 talkers.
+const RING_CAPACITY: usize = 2048;
+
+/// The sending end of a thread's lossless, ordered input queue.
+pub(crate) struct Mailbox<T> {
+    sender: mpsc::Sender<T>,
+    waker: Waker,
+}
+
+impl<T> Mailbox<T> {
+    pub fn new(sender: mpsc::Sender<T>, waker: Waker) -> Self {
+        Self { sender, waker }
+    }
+
+    /// Discards `input` if the receiving thread has exited.
+    pub fn send(&self, input: T) {
+        let _ = self.sender.send(input);
+        self.waker.wake();
+    }
+}
+
+impl<T> Clone for Mailbox<T> {
+    fn clone(&self) -> Self {
+        Self::new(self.sender.clone(), self.waker.clone())
+    }
+}
+
+/// One worker's ends of the single-producer, single-consumer rings between all pairs of workers.
+pub(crate) struct MeshPort {
+    /// Indexed by destination; `None` at this worker's own index.
+    producers: Vec<Option<Producer<WorkerMessage>>>,
+    consumers: Vec<Consumer<WorkerMessage>>,
+    wakers: Vec<Waker>,
+    /// Bit `i` is set if worker `i` has messages that it has not been woken for.
+    wake_mask: u64,
+    pub dropped_count: u64,
+}
+
+/// Returns one port for each of `wakers`.
+pub(crate) fn create_mesh(wakers: &[Waker]) -> Vec<MeshPort> {
+    let create_port = |_| MeshPort {
+        producers: wakers.iter().map(|_| None).collect(),
+        consumers: Vec::new(),
+        wakers: wakers.to_vec(),
+        wake_mask: 0,
+        dropped_count: 0,
+    };
+    let mut ports: Vec<_> = wakers.iter().map(create_port).collect();
+    for source in 0..ports.len() {
+        for destination in (0..ports.len()).filter(|&index| index != source) {
+            let (producer, consumer) = RingBuffer::new(RING_CAPACITY);
+            ports[source].producers[destination] = Some(producer);
+            ports[destination].consumers.push(consumer);
+        }
+    }
+    ports
+}
+
+impl MeshPort {
+    /// Drops and counts `message` if the ring is full.
+    pub fn push_message(&mut self, destination: usize, message: WorkerMessage) {
+        match self.producers[destination].as_mut().map(|producer| producer.push(message)) {
+            Some(Ok(())) => self.wake_mask |= 1 << destination,
+            _ => self.dropped_count += 1,
+        }
+    }
+
+    pub fn wake_destinations(&mut self) {
+        while self.wake_mask != 0 {
+            self.wakers[self.wake_mask.trailing_zeros() as usize].wake();
+            self.wake_mask &= self.wake_mask - 1;
+        }
+    }
+
+    /// Passes each queued message to `handle`, and returns their number.
+    pub fn drain_messages(&mut self, mut handle: impl FnMut(&WorkerMessage)) -> usize {
+        let mut count = 0;
+        for consumer in &mut self.consumers {
+            if !consumer.is_empty()
+                && let Ok(chunk) = consumer.read_chunk(consumer.slots())
+            {
+                let (first, second) = chunk.as_slices();
+                first.iter().chain(second).for_each(&mut handle);
+                count += chunk.len();
+                chunk.commit_all();
+            }
+        }
+        count
+    }
+}

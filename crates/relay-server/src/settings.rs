@@ -1,0 +1,52 @@
+//! Combines a relay's configuration file and credentials, and validates the result.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use quayvox_node::{Credentials, NodeConfig};
+use quayvox_protocol::transport::Identity;
+use quayvox_relay::RelayConfig;
+use quayvox_routing::{Node, Role};
+
+/// See journal/relay-batching.md for the CPU time and delay at other values.
+const DEFAULT_BATCH_INTERVAL_US: u64 = 300;
+const MAX_BATCH_INTERVAL_US: u64 = 5000;
+
+pub(crate) struct Settings {
+    pub relay: RelayConfig,
+    pub listen: SocketAddr,
+    pub batch_interval: Duration,
+}
+
+impl Settings {
+    pub fn resolve(config: &NodeConfig, credentials: &Credentials) -> anyhow::Result<Self> {
+        let identity = credentials.parse_identity()?;
+        let Identity::Relay(node) = identity else {
+            let path = config.credentials.display();
+            bail!("credentials must belong to a relay, but {path} belongs to {identity:?}");
+        };
+        let topology = &credentials.topology;
+        let get_seed = |node: &Node| (node.id, node.address);
+        let mut relay = RelayConfig::new(node);
+        relay.seed_controls = topology.iter_nodes(Role::Control).map(get_seed).collect();
+        relay.seed_relays = topology.iter_site_relays(credentials.site).map(get_seed).collect();
+        relay.worker_count = config.relay.workers.unwrap_or(1);
+        ensure!(
+            (1..=RelayConfig::MAX_WORKER_COUNT).contains(&relay.worker_count),
+            "relay.workers must be in 1..={}, got {}",
+            RelayConfig::MAX_WORKER_COUNT,
+            relay.worker_count
+        );
+        let interval_us = config.relay.batch_interval_us.unwrap_or(DEFAULT_BATCH_INTERVAL_US);
+        ensure!(
+            interval_us <= MAX_BATCH_INTERVAL_US,
+            "relay.batch_interval_us must be in 0..={MAX_BATCH_INTERVAL_US}, got {interval_us}"
+        );
+        let listen = (config.listen.or_else(|| Some(topology.nodes.get(&node)?.address)))
+            .with_context(|| {
+                format!("the credentials list no address of node {node}; set listen")
+            })?;
+        Ok(Self { relay, listen, batch_interval: Duration::from_micros(interval_us) })
+    }
+}

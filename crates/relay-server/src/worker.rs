@@ -1,0 +1,174 @@
+//! The thread that drives one forwarder.
+
+use std::io;
+use std::net::UdpSocket;
+use std::os::fd::AsFd;
+use std::sync::mpsc;
+use std::time::Duration;
+
+use quayvox_node::udp::{ReceiveBatch, SendBatch};
+use quayvox_node::{Clock, Waker};
+use quayvox_protocol::machine::{DatagramEndpoint, Timed};
+use quayvox_protocol::time::LocalTime;
+use quayvox_relay::{Counters, Forwarder, WorkerCommand};
+
+use crate::coordinator::CoordinatorInput;
+use crate::mesh::{Mailbox, MeshPort, create_mesh};
+use crate::sender::SEND_BATCH_SIZE;
+use crate::settings::Settings;
+
+const RECEIVE_BATCH_SIZE: usize = 32;
+/// Bounds the time for which a burst of new sessions or snapshots delays voice.
+const INPUT_BATCH_SIZE: usize = 16;
+/// A worker whose socket has not been empty for this long is overloaded.
+const OVERLOAD_THRESHOLD: Duration = Duration::from_millis(5);
+const MAX_WAIT: Duration = Duration::from_secs(10);
+
+pub(crate) enum WorkerInput {
+    Command(WorkerCommand),
+    Report(mpsc::Sender<WorkerReport>),
+}
+
+pub(crate) struct WorkerReport {
+    pub counters: Counters,
+    pub send_error_count: u64,
+    pub mesh_drop_count: u64,
+}
+
+/// Starts one thread for each of `sockets`. The threads run until the process exits.
+pub(crate) fn spawn_workers(
+    settings: &Settings,
+    sockets: Vec<UdpSocket>,
+    clock: Clock,
+    coordinator: &Mailbox<CoordinatorInput>,
+) -> anyhow::Result<Vec<Mailbox<WorkerInput>>> {
+    let wakers = sockets.iter().map(|_| Waker::new()).collect::<io::Result<Vec<_>>>()?;
+    let mut mailboxes = Vec::new();
+    for (index, (socket, mesh)) in sockets.into_iter().zip(create_mesh(&wakers)).enumerate() {
+        let (input_sender, inputs) = mpsc::channel();
+        mailboxes.push(Mailbox::new(input_sender, wakers[index].clone()));
+        let mut worker = Worker {
+            forwarder: Forwarder::new(&settings.relay, index, clock.now()),
+            clock,
+            socket,
+            receive_batch: ReceiveBatch::new(RECEIVE_BATCH_SIZE),
+            sender: SendBatch::new(SEND_BATCH_SIZE),
+            waker: wakers[index].clone(),
+            inputs,
+            mesh,
+            coordinator: coordinator.clone(),
+            batch_interval: settings.batch_interval,
+            backlog_start: None,
+        };
+        std::thread::Builder::new().name(format!("worker-{index}")).spawn(move || {
+            let Err(error) = worker.run();
+            tracing::error!(index, %error, "a worker failed");
+            std::process::exit(1);
+        })?;
+    }
+    Ok(mailboxes)
+}
+
+struct Worker {
+    forwarder: Forwarder,
+    clock: Clock,
+    socket: UdpSocket,
+    receive_batch: ReceiveBatch,
+    sender: SendBatch,
+    waker: Waker,
+    inputs: mpsc::Receiver<WorkerInput>,
+    mesh: MeshPort,
+    coordinator: Mailbox<CoordinatorInput>,
+    batch_interval: Duration,
+    /// Since when each receive call has returned a full batch.
+    backlog_start: Option<LocalTime>,
+}
+
+impl Worker {
+    fn run(&mut self) -> io::Result<std::convert::Infallible> {
+        loop {
+            let start_time = self.clock.now();
+            let has_traffic = self.process_until_idle()?;
+            let now = self.clock.now();
+            if has_traffic && !self.batch_interval.is_zero() {
+                // Interrupt moderation: a wake-up costs more than the datagram that causes it.
+                std::thread::sleep(start_time + self.batch_interval - now);
+            } else {
+                let timeout =
+                    self.forwarder.poll_timeout().map_or(MAX_WAIT, |deadline| deadline - now);
+                self.waker.wait(Some(self.socket.as_fd()), timeout)?;
+            }
+        }
+    }
+
+    /// Alternates input and output batches until none is full. Returns whether any voice arrived.
+    fn process_until_idle(&mut self) -> io::Result<bool> {
+        let mut has_traffic = false;
+        loop {
+            let input_count = self.handle_inputs();
+            let datagram_count = self.receive_datagrams()?;
+            let now = self.clock.now();
+            let message_count =
+                self.mesh.drain_messages(|message| self.forwarder.handle_message(now, message));
+            if self.forwarder.poll_timeout().is_some_and(|deadline| deadline <= now) {
+                self.forwarder.handle_timeout(now);
+            }
+            self.notify_threads();
+            let now = self.clock.now();
+            let sent_count =
+                self.sender.send(&self.socket, |buffer| self.forwarder.poll_transmit(now, buffer));
+            has_traffic |= datagram_count + message_count > 0;
+            if input_count < INPUT_BATCH_SIZE
+                && datagram_count < RECEIVE_BATCH_SIZE
+                && sent_count < SEND_BATCH_SIZE
+            {
+                self.notify_threads();
+                return Ok(has_traffic);
+            }
+        }
+    }
+
+    fn handle_inputs(&mut self) -> usize {
+        let mut count = 0;
+        for input in self.inputs.try_iter().take(INPUT_BATCH_SIZE) {
+            count += 1;
+            match input {
+                WorkerInput::Command(command) => {
+                    self.forwarder.handle_command(self.clock.now(), command)
+                }
+                WorkerInput::Report(reply) => {
+                    let _ = reply.send(WorkerReport {
+                        counters: *self.forwarder.get_counters(),
+                        send_error_count: self.sender.get_error_count(),
+                        mesh_drop_count: self.mesh.dropped_count,
+                    });
+                }
+            }
+        }
+        count
+    }
+
+    fn receive_datagrams(&mut self) -> io::Result<usize> {
+        let datagrams = self.receive_batch.receive(&self.socket)?;
+        let (count, now) = (datagrams.len(), self.clock.now());
+        self.backlog_start =
+            (count == RECEIVE_BATCH_SIZE).then(|| self.backlog_start.unwrap_or(now));
+        if self.backlog_start.is_some_and(|start| now - start >= OVERLOAD_THRESHOLD) {
+            self.forwarder.report_overload(now);
+        }
+        for (source, datagram) in datagrams {
+            self.forwarder.handle_datagram(now, source, datagram);
+        }
+        Ok(count)
+    }
+
+    fn notify_threads(&mut self) {
+        while let Some((destination, message)) = self.forwarder.poll_message() {
+            self.mesh.push_message(destination, message);
+        }
+        self.mesh.wake_destinations();
+        while let Some(event) = self.forwarder.poll_event() {
+            self.coordinator.send(CoordinatorInput::Event(event));
+        }
+    }
+}

@@ -6,7 +6,6 @@ use std::path::Path;
 use std::time::SystemTime;
 
 use anyhow::Context;
-use quayvox_relay::RevisionSource;
 use quayvox_routing::Snapshot;
 
 pub(crate) struct RevisionLog {
@@ -24,7 +23,7 @@ impl RevisionLog {
     pub fn append_revision(
         &mut self,
         snapshot: &Snapshot,
-        source: RevisionSource,
+        source: impl std::fmt::Debug,
         is_current: bool,
     ) {
         let record = serde_json::json!({

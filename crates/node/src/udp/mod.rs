@@ -51,6 +51,11 @@ pub fn bind_socket(socket: Socket, address: SocketAddr) -> io::Result<UdpSocket>
     Ok(socket.into())
 }
 
+/// Makes the kernel record arrival times, for [`ReceiveBatch::receive_timestamped`].
+pub fn enable_timestamps(socket: &UdpSocket) -> io::Result<()> {
+    Ok(setsockopt(socket, sockopt::ReceiveTimestampns, &true)?)
+}
+
 fn create_socket(address: SocketAddr) -> io::Result<Socket> {
     let socket = Socket::new(Domain::for_address(address), Type::DGRAM.nonblocking(), None)?;
     socket.set_tos_v4(VOICE_TRAFFIC_CLASS.into())?;

@@ -2,8 +2,10 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, RawFd};
+use std::time::{Duration, SystemTime};
 
+use nix::errno::Errno;
 use quayvox_protocol::machine::MAX_DATAGRAM_SIZE;
 
 use super::address::MessageHeaders;
@@ -11,18 +13,47 @@ use super::address::MessageHeaders;
 /// A longer datagram is truncated, and then fails authentication.
 const SLOT_SIZE: usize = MAX_DATAGRAM_SIZE.next_multiple_of(64);
 
+/// The layout of an `SCM_TIMESTAMPNS` control message.
+#[derive(Clone, Copy)]
+#[repr(C)]
+struct TimestampMessage {
+    header: libc::cmsghdr,
+    time: libc::timespec,
+}
+
+impl TimestampMessage {
+    // SAFETY: both fields consist of integers, for which zero is valid.
+    const EMPTY: Self = unsafe { std::mem::zeroed() };
+
+    fn parse_time(&self) -> Option<SystemTime> {
+        (self.header.cmsg_type == libc::SCM_TIMESTAMPNS).then(|| {
+            SystemTime::UNIX_EPOCH + Duration::new(self.time.tv_sec as _, self.time.tv_nsec as _)
+        })
+    }
+}
+
 /// Reusable buffers for `recvmmsg`. One batch can serve any number of sockets.
 pub struct ReceiveBatch {
     messages: MessageHeaders,
     payloads: Vec<u8>,
+    /// Empty unless the batch was created by `with_timestamps`.
+    timestamps: Vec<TimestampMessage>,
     /// The number of leading headers that the next call must initialize.
     used_count: usize,
 }
 
 impl ReceiveBatch {
     pub fn new(capacity: usize) -> Self {
-        let payloads = vec![0; capacity * SLOT_SIZE];
-        Self { messages: MessageHeaders::new(capacity), payloads, used_count: capacity }
+        Self {
+            messages: MessageHeaders::new(capacity),
+            payloads: vec![0; capacity * SLOT_SIZE],
+            timestamps: Vec::new(),
+            used_count: capacity,
+        }
+    }
+
+    pub fn with_timestamps(capacity: usize) -> Self {
+        Self { timestamps: vec![TimestampMessage::EMPTY; capacity], ..Self::new(capacity) }
     }
 
     /// Returns up to `capacity` queued datagrams of `socket` with their sources, without blocking.
@@ -30,32 +61,53 @@ impl ReceiveBatch {
         &'a mut self,
         socket: &S,
     ) -> io::Result<impl ExactSizeIterator<Item = (SocketAddr, &'a mut [u8])> + use<'a, S>> {
+        Ok(self.receive_timestamped(socket)?.map(|(source, _, payload)| (source, payload)))
+    }
+
+    /// Like `receive`, with arrival times if [`super::enable_timestamps`] was called on `socket`.
+    pub fn receive_timestamped<'a, S: AsRawFd>(
+        &'a mut self,
+        socket: &S,
+    ) -> io::Result<
+        impl ExactSizeIterator<Item = (SocketAddr, Option<SystemTime>, &'a mut [u8])> + use<'a, S>,
+    > {
+        self.fill_slots(socket.as_raw_fd())?;
+        let (messages, timestamps) = (&self.messages, &self.timestamps);
+        let slots = self.payloads.chunks_exact_mut(SLOT_SIZE).take(self.used_count);
+        Ok(slots.enumerate().map(|(index, slot)| {
+            let source = messages.addresses[index].to_socket_address();
+            let arrival_time = timestamps.get(index).and_then(TimestampMessage::parse_time);
+            (source, arrival_time, &mut slot[..messages.headers[index].msg_len as usize])
+        }))
+    }
+
+    fn fill_slots(&mut self, socket: RawFd) -> io::Result<()> {
         for index in 0..std::mem::take(&mut self.used_count) {
             let payload = self.payloads.as_mut_ptr().wrapping_add(index * SLOT_SIZE);
             self.messages.set_payload(index, payload, SLOT_SIZE);
+            if index < self.timestamps.len() {
+                self.timestamps[index] = TimestampMessage::EMPTY;
+                let header = &mut self.messages.headers[index].msg_hdr;
+                header.msg_control = self.timestamps.as_mut_ptr().wrapping_add(index).cast();
+                header.msg_controllen = size_of::<TimestampMessage>() as _;
+            }
         }
-        let headers = &mut self.messages.headers;
-        // SAFETY: each header points to an address and a payload slot that `self` owns.
+        let (headers, capacity) = (self.messages.headers.as_mut_ptr(), self.messages.headers.len());
+        // SAFETY: each header points to an address, a payload slot and a timestamp that `self` owns.
         let result = unsafe {
             libc::recvmmsg(
-                socket.as_raw_fd(),
-                headers.as_mut_ptr(),
-                headers.len() as _,
+                socket,
+                headers,
+                capacity as _,
                 libc::MSG_DONTWAIT as _,
                 std::ptr::null_mut(),
             )
         };
-        use nix::errno::Errno;
         self.used_count = match Errno::result(result) {
             Ok(count) => count as usize,
             Err(Errno::EAGAIN | Errno::EINTR | Errno::ECONNREFUSED) => 0,
             Err(error) => return Err(error.into()),
         };
-        let messages = headers[..self.used_count].iter().zip(&self.messages.addresses);
-        Ok(messages.zip(self.payloads.chunks_exact_mut(SLOT_SIZE)).map(
-            |((header, source), slot)| {
-                (source.to_socket_address(), &mut slot[..header.msg_len as usize])
-            },
-        ))
+        Ok(())
     }
 }

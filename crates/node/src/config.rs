@@ -45,8 +45,23 @@ pub struct RelaySection {
     pub workers: Option<usize>,
     /// The least time in microseconds between two wake-ups of a busy worker; 0 wakes on arrival.
     pub batch_interval_us: Option<u64>,
+    pub backend: Backend,
+    /// The Ethernet interface of the `af_packet` and `af_xdp` back ends.
+    pub interface: Option<String>,
     /// A file to which the relay appends one JSON line for each revision that it applies.
     pub revision_log: Option<PathBuf>,
+}
+
+/// How a relay sends voice. The last two bypass the kernel's UDP and IP layers. They are off by
+/// default because they need CAP_NET_RAW and skip the host's firewall and IPsec; select one when a
+/// relay is short of CPU. See journal/relay-send-path.md.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Backend {
+    #[default]
+    Socket,
+    AfPacket,
+    AfXdp,
 }
 
 fn is_default<T: Default + PartialEq>(value: &T) -> bool {

@@ -12,6 +12,7 @@ pub mod monitoring;
 pub mod pki;
 pub mod process;
 pub mod quic;
+pub mod renewal;
 pub mod udp;
 pub mod waker;
 
@@ -22,4 +23,5 @@ pub use disk::Disk;
 pub use event_loop::EventLoop;
 pub use headset_stack::HeadsetStack;
 pub use quic::QuicTransport;
+pub use renewal::Renewal;
 pub use waker::Waker;

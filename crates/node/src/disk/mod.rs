@@ -1,6 +1,10 @@
 //! A node's data directory: one redb database, and the runtime record that proves it current.
 
+#[cfg(test)]
+mod faulty_storage;
 mod runtime_record;
+#[cfg(test)]
+mod tests;
 mod writer;
 
 use std::fs::{DirBuilder, File};
@@ -9,6 +13,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
+use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 use quayvox_protocol::storage::{
     DiskState, Entries, WriteBatch, WriteCounter, WriteError, WriteOperation,
 };
@@ -143,7 +148,10 @@ fn open_file(data_directory: &Path, directory: &File) -> Result<Database, redb::
         directory.sync_all()?;
     }
     // A process that died in mid-commit leaves pages that are readable but not yet durable.
-    File::open(&path)?.sync_data()?;
+    let file = File::open(&path)?;
+    file.sync_data()?;
+    // After a failed sync, Linux keeps the pages that it could not write, and marks them clean.
+    posix_fadvise(&file, 0, 0, PosixFadviseAdvice::POSIX_FADV_DONTNEED).map_err(io::Error::from)?;
     Ok(Database::builder().set_cache_size(CACHE_SIZE).create(path)?)
 }
 

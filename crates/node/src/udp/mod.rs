@@ -38,9 +38,13 @@ pub fn create_server_socket(address: SocketAddr) -> io::Result<Socket> {
     // Without CAP_NET_ADMIN, net.core.rmem_max and net.core.wmem_max limit the sizes.
     setsockopt(&socket, sockopt::RcvBufForce, &SERVER_BUFFER_SIZE)
         .or_else(|_| socket.set_recv_buffer_size(SERVER_BUFFER_SIZE))?;
-    setsockopt(&socket, sockopt::SndBufForce, &SERVER_BUFFER_SIZE)
-        .or_else(|_| socket.set_send_buffer_size(SERVER_BUFFER_SIZE))?;
+    enlarge_send_buffer(&socket)?;
     Ok(socket)
+}
+
+pub fn enlarge_send_buffer(socket: &Socket) -> io::Result<()> {
+    setsockopt(socket, sockopt::SndBufForce, &SERVER_BUFFER_SIZE)
+        .or_else(|_| socket.set_send_buffer_size(SERVER_BUFFER_SIZE))
 }
 
 /// Binds `socket`; an error names `address`.

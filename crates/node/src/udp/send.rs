@@ -1,10 +1,14 @@
 //! Sends many datagrams in one system call.
 
+use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
 
 use quayvox_protocol::machine::{MAX_DATAGRAM_SIZE, Transmit};
 
 use super::address::MessageHeaders;
+
+/// A datagram with Ethernet, IPv6 and UDP headers.
+const MAX_FRAME_SIZE: usize = 14 + 40 + 8 + MAX_DATAGRAM_SIZE;
 
 /// Reusable buffers for `sendmmsg`. One batch can serve any number of sockets.
 pub struct SendBatch {
@@ -15,7 +19,7 @@ pub struct SendBatch {
 
 impl SendBatch {
     pub fn new(capacity: usize) -> Self {
-        let payloads = vec![0; capacity * MAX_DATAGRAM_SIZE];
+        let payloads = vec![0; capacity * MAX_FRAME_SIZE];
         Self { messages: MessageHeaders::new(capacity), payloads, error_count: 0 }
     }
 
@@ -35,16 +39,40 @@ impl SendBatch {
         socket: &impl AsRawFd,
         mut poll_transmit: impl FnMut(&mut [u8]) -> Option<Transmit>,
     ) -> usize {
+        self.send_messages(socket, |buffer| {
+            let transmit = poll_transmit(&mut buffer[..MAX_DATAGRAM_SIZE])?;
+            Some((Some(transmit.destination), transmit.length))
+        })
+    }
+
+    /// Like `send`, for a bound link-layer `socket`. `write_frame` returns each frame's length.
+    pub fn send_frames(
+        &mut self,
+        socket: &impl AsRawFd,
+        mut write_frame: impl FnMut(&mut [u8]) -> Option<usize>,
+    ) -> usize {
+        self.send_messages(socket, |buffer| Some((None, write_frame(buffer)?)))
+    }
+
+    fn send_messages(
+        &mut self,
+        socket: &impl AsRawFd,
+        mut write_message: impl FnMut(&mut [u8]) -> Option<(Option<SocketAddr>, usize)>,
+    ) -> usize {
         let (mut count, mut offset) = (0, 0);
         while count < self.messages.headers.len()
-            && let Some(transmit) = poll_transmit(&mut self.payloads[offset..][..MAX_DATAGRAM_SIZE])
+            && let Some((destination, length)) =
+                write_message(&mut self.payloads[offset..][..MAX_FRAME_SIZE])
         {
-            assert!(transmit.length <= MAX_DATAGRAM_SIZE);
-            self.messages.addresses[count] = transmit.destination.into();
+            assert!(length <= MAX_FRAME_SIZE);
             let payload = self.payloads.as_mut_ptr().wrapping_add(offset);
-            self.messages.set_payload(count, payload, transmit.length);
+            self.messages.set_payload(count, payload, length);
+            match destination {
+                Some(destination) => self.messages.addresses[count] = destination.into(),
+                None => self.messages.headers[count].msg_hdr.msg_name = std::ptr::null_mut(),
+            }
             count += 1;
-            offset += transmit.length;
+            offset += length;
         }
         let mut unsent = &mut self.messages.headers[..count];
         while !unsent.is_empty() {

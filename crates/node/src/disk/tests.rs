@@ -1,0 +1,170 @@
+use std::fs;
+
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use tempfile::{TempDir, tempdir};
+
+use super::faulty_storage::FaultyStorage;
+use super::*;
+
+fn create_batch(key: u8, value: Vec<u8>) -> WriteBatch {
+    let operation = WriteOperation::Put { key: vec![key], value: value.into() };
+    WriteBatch { operations: vec![operation], is_current: true }
+}
+
+fn draw_batch(random: &mut SmallRng) -> WriteBatch {
+    let draw_operation = |_| {
+        let [key, end] = [(); 2].map(|()| vec![random.random_range(0..20)]);
+        if random.random_bool(0.2) {
+            return WriteOperation::DeleteRange(key..end);
+        }
+        WriteOperation::Put {
+            key,
+            value: vec![random.random(); random.random_range(0..9000)].into(),
+        }
+    };
+    WriteBatch { operations: (0..4).map(draw_operation).collect(), is_current: true }
+}
+
+fn open_storage(storage: &FaultyStorage, runtime_directory: &TempDir) -> (Disk, DiskState) {
+    let storage = storage.clone();
+    let open_database = move || Ok(Database::builder().create_with_backend(storage.clone())?);
+    Disk::open_with(Box::new(open_database), runtime_directory.path()).unwrap()
+}
+
+#[test]
+fn power_loss_keeps_confirmed_batches_and_tears_none() {
+    for seed in 0..40 {
+        let (mut random, runtime_directory) = (SmallRng::seed_from_u64(seed), tempdir().unwrap());
+        let storage = FaultyStorage::default();
+        let (mut disk, _) = open_storage(&storage, &runtime_directory);
+        let mut confirmed = Entries::new();
+        for _ in 0..10 {
+            storage.lock_state().operation_budget = Some(random.random_range(0..40));
+            let mut attempted = confirmed.clone();
+            loop {
+                let batch = draw_batch(&mut random);
+                batch.apply_to(&mut attempted);
+                if disk.write(&batch).is_err() {
+                    break;
+                }
+                batch.apply_to(&mut confirmed);
+            }
+            drop(disk);
+            storage.lose_power(&mut random);
+            let state;
+            (disk, state) = open_storage(&storage, &runtime_directory);
+            assert!(state.entries == confirmed || state.entries == attempted, "seed {seed}");
+            confirmed = state.entries;
+        }
+    }
+}
+
+#[test]
+fn full_disk_fails_writes_until_space_is_free() {
+    let (storage, runtime_directory) = (FaultyStorage::default(), tempdir().unwrap());
+    let (mut disk, _) = open_storage(&storage, &runtime_directory);
+    let batches = [create_batch(1, vec![1]), create_batch(2, vec![2; 8 << 20])];
+    disk.write(&batches[0]).unwrap();
+    let size = storage.lock_state().cached.len();
+    storage.lock_state().capacity = Some(size);
+    assert!(disk.write(&batches[1]).is_err());
+    // On a full file system, a write into a hole of the file fails too.
+    storage.lock_state().capacity = None;
+    for operation_budget in 0..4 {
+        storage.lock_state().operation_budget = Some(operation_budget);
+        assert!(disk.write(&batches[1]).is_err());
+    }
+    storage.lock_state().operation_budget = None;
+    disk.write(&batches[1]).unwrap();
+    drop(disk);
+
+    let mut expected = Entries::new();
+    batches.iter().for_each(|batch| batch.apply_to(&mut expected));
+    let (_, state) = open_storage(&storage, &runtime_directory);
+    assert!(state.is_current && state.entries == expected);
+}
+
+struct Directories {
+    data: TempDir,
+    runtime: TempDir,
+}
+
+impl Directories {
+    fn with_one_batch() -> Self {
+        let directories = Self { data: tempdir().unwrap(), runtime: tempdir().unwrap() };
+        assert!(!directories.is_current());
+        directories.write_batch(&create_batch(1, vec![1]));
+        assert!(directories.is_current());
+        directories
+    }
+
+    fn open_disk(&self) -> Result<(Disk, DiskState), OpenDiskError> {
+        Disk::open(self.data.path(), self.runtime.path())
+    }
+
+    fn write_batch(&self, batch: &WriteBatch) {
+        self.open_disk().unwrap().0.write(batch).unwrap();
+    }
+
+    fn is_current(&self) -> bool {
+        self.open_disk().unwrap().1.is_current
+    }
+}
+
+#[test]
+fn stale_disk_is_not_current_even_after_more_writes() {
+    let directories = Directories::with_one_batch();
+    let path = directories.data.path().join(DATABASE_FILE_NAME);
+    let stale_copy = fs::read(&path).unwrap();
+    directories.write_batch(&create_batch(2, vec![2]));
+    fs::write(&path, stale_copy).unwrap();
+    for _ in 0..3 {
+        assert!(!directories.is_current());
+        directories.write_batch(&WriteBatch { is_current: false, ..create_batch(3, vec![3]) });
+    }
+    directories.write_batch(&create_batch(4, vec![4]));
+    assert!(directories.is_current());
+}
+
+#[test]
+fn empty_disk_is_not_current() {
+    let directories = Directories::with_one_batch();
+    fs::remove_dir_all(&directories.data).unwrap();
+    assert!(!directories.is_current());
+}
+
+#[test]
+fn disk_is_not_current_without_runtime_record() {
+    let directories = Directories::with_one_batch();
+    fs::remove_dir_all(&directories.runtime).unwrap();
+    assert!(!directories.is_current());
+}
+
+#[test]
+fn disk_is_not_current_with_runtime_record_of_earlier_boot() {
+    let directories = Directories::with_one_batch();
+    let path = directories.runtime.path().join("write-counter");
+    let record = fs::read_to_string(&path).unwrap();
+    let (counter, _boot_id) = record.rsplit_once(' ').unwrap();
+    fs::write(path, format!("{counter} 00000000-0000-0000-0000-000000000000\n")).unwrap();
+    assert!(!directories.is_current());
+}
+
+#[test]
+fn refuses_data_directory_that_is_in_use() {
+    let directories = Directories::with_one_batch();
+    let _first = directories.open_disk().unwrap();
+    assert!(matches!(directories.open_disk(), Err(OpenDiskError::InUse(_))));
+}
+
+#[test]
+fn refuses_newer_format_version() {
+    let directories = Directories::with_one_batch();
+    let database = Database::open(directories.data.path().join(DATABASE_FILE_NAME)).unwrap();
+    let transaction = database.begin_write().unwrap();
+    transaction.open_table(METADATA).unwrap().insert("format_version", 2).unwrap();
+    transaction.commit().unwrap();
+    drop(database);
+    assert!(matches!(directories.open_disk(), Err(OpenDiskError::UnsupportedVersion(2))));
+}

@@ -1,12 +1,13 @@
 //! The thread that drives the coordinator: QUIC, the disk and the workers' commands.
 
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use quayvox_node::quic::Statistics;
-use quayvox_node::{Clock, EventLoop};
+use quayvox_node::{Clock, EventLoop, Renewal};
 use quayvox_relay::{Coordinator, RelayEvent, RelayStatus, WorkerEvent};
+use quayvox_routing::Topology;
 
 use crate::mesh::Mailbox;
 use crate::revision_log::RevisionLog;
@@ -32,6 +33,9 @@ pub(crate) struct CoordinatorThread {
     pub inputs: mpsc::Receiver<CoordinatorInput>,
     pub workers: Vec<Mailbox<WorkerInput>>,
     pub revision_log: Option<RevisionLog>,
+    pub renewal: Renewal,
+    /// The topology of the last applied snapshot.
+    pub topology: Arc<Topology>,
 }
 
 impl CoordinatorThread {
@@ -53,6 +57,7 @@ impl CoordinatorThread {
                 }
                 self.handle_event(event);
             }
+            self.renewal.synchronize(&self.topology, self.event_loop.get_transport());
             self.event_loop.run_once(&mut self.coordinator, MAX_WAIT)?;
         }
     }
@@ -80,6 +85,7 @@ impl CoordinatorThread {
         match event {
             RelayEvent::RevisionApplied { snapshot, source, is_current } => {
                 tracing::debug!(revision = %snapshot.revision, ?source, "revision applied");
+                self.topology = snapshot.topology.clone();
                 if let Some(log) = &mut self.revision_log {
                     log.append_revision(&snapshot, source, is_current);
                 }

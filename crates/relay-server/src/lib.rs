@@ -14,7 +14,7 @@ use std::sync::{Arc, mpsc};
 use anyhow::Context;
 use quayvox_node::monitoring::spawn_monitoring_server;
 use quayvox_node::process::{abort_on_panic, register_shutdown_flag};
-use quayvox_node::{Clock, Credentials, Disk, EventLoop, NodeConfig, QuicTransport};
+use quayvox_node::{Clock, Credentials, Disk, EventLoop, NodeConfig, QuicTransport, Renewal};
 use quayvox_relay::Coordinator;
 
 use crate::coordinator::CoordinatorThread;
@@ -53,6 +53,17 @@ pub fn run_relay(config: &NodeConfig) -> anyhow::Result<()> {
         "relay started"
     );
     let coordinator = Coordinator::new(settings.relay, disk_state, rand::random(), clock.now());
-    CoordinatorThread { coordinator, clock, event_loop, inputs, workers, revision_log }
-        .run_until_drained(&shutdown_flag)
+    let topology = credentials.topology.clone();
+    let renewal = Renewal::spawn(config.credentials.clone(), credentials)?;
+    CoordinatorThread {
+        coordinator,
+        clock,
+        event_loop,
+        inputs,
+        workers,
+        revision_log,
+        renewal,
+        topology,
+    }
+    .run_until_drained(&shutdown_flag)
 }

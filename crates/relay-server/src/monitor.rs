@@ -43,13 +43,14 @@ impl RelayMonitor {
         let workers = workers.collect::<Result<Vec<_>, _>>()?;
         let sum = |get_count: fn(&WorkerReport) -> u64| workers.iter().map(get_count).sum();
         let counters: Counters = workers.iter().map(|worker| &worker.counters).sum();
+        let shell_totals = [("bypass_datagrams_sent", sum(|worker| worker.sender.bypass_count))];
         let shell_drops = [
-            ("send_error", sum(|worker| worker.send_error_count)),
+            ("send_error", sum(|worker| worker.sender.error_count)),
             ("worker_ring_full", sum(|worker| worker.mesh_drop_count)),
         ];
         Ok(Report {
             coordinator: query_thread(&self.coordinator, CoordinatorInput::Report)?,
-            totals: counters.iter_counts().collect(),
+            totals: counters.iter_counts().chain(shell_totals).collect(),
             drops: counters.iter_drop_counts().chain(shell_drops).collect(),
         })
     }

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
+use quayvox_node::config::Backend;
 use quayvox_node::{Credentials, NodeConfig};
 use quayvox_protocol::transport::Identity;
 use quayvox_relay::RelayConfig;
@@ -17,6 +18,8 @@ pub(crate) struct Settings {
     pub relay: RelayConfig,
     pub listen: SocketAddr,
     pub batch_interval: Duration,
+    pub backend: Backend,
+    pub interface: Option<String>,
 }
 
 impl Settings {
@@ -47,6 +50,12 @@ impl Settings {
             .with_context(|| {
                 format!("the credentials list no address of node {node}; set listen")
             })?;
-        Ok(Self { relay, listen, batch_interval: Duration::from_micros(interval_us) })
+        Ok(Self {
+            relay,
+            listen,
+            batch_interval: Duration::from_micros(interval_us),
+            backend: config.relay.backend,
+            interface: config.relay.interface.clone(),
+        })
     }
 }

@@ -6,7 +6,7 @@ use std::os::fd::AsFd;
 use std::sync::mpsc;
 use std::time::Duration;
 
-use quayvox_node::udp::{ReceiveBatch, SendBatch};
+use quayvox_node::udp::ReceiveBatch;
 use quayvox_node::{Clock, Waker};
 use quayvox_protocol::machine::{DatagramEndpoint, Timed};
 use quayvox_protocol::time::LocalTime;
@@ -14,7 +14,7 @@ use quayvox_relay::{Counters, Forwarder, WorkerCommand};
 
 use crate::coordinator::CoordinatorInput;
 use crate::mesh::{Mailbox, MeshPort, create_mesh};
-use crate::sender::SEND_BATCH_SIZE;
+use crate::sender::{SEND_BATCH_SIZE, SendCounters, Sender, create_senders};
 use crate::settings::Settings;
 
 const RECEIVE_BATCH_SIZE: usize = 32;
@@ -31,7 +31,7 @@ pub(crate) enum WorkerInput {
 
 pub(crate) struct WorkerReport {
     pub counters: Counters,
-    pub send_error_count: u64,
+    pub sender: SendCounters,
     pub mesh_drop_count: u64,
 }
 
@@ -44,7 +44,9 @@ pub(crate) fn spawn_workers(
 ) -> anyhow::Result<Vec<Mailbox<WorkerInput>>> {
     let wakers = sockets.iter().map(|_| Waker::new()).collect::<io::Result<Vec<_>>>()?;
     let mut mailboxes = Vec::new();
-    for (index, (socket, mesh)) in sockets.into_iter().zip(create_mesh(&wakers)).enumerate() {
+    let senders = create_senders(settings.backend, settings.interface.as_deref(), &sockets)?;
+    let parts = sockets.into_iter().zip(senders).zip(create_mesh(&wakers));
+    for (index, ((socket, sender), mesh)) in parts.enumerate() {
         let (input_sender, inputs) = mpsc::channel();
         mailboxes.push(Mailbox::new(input_sender, wakers[index].clone()));
         let mut worker = Worker {
@@ -52,7 +54,7 @@ pub(crate) fn spawn_workers(
             clock,
             socket,
             receive_batch: ReceiveBatch::new(RECEIVE_BATCH_SIZE),
-            sender: SendBatch::new(SEND_BATCH_SIZE),
+            sender,
             waker: wakers[index].clone(),
             inputs,
             mesh,
@@ -74,7 +76,7 @@ struct Worker {
     clock: Clock,
     socket: UdpSocket,
     receive_batch: ReceiveBatch,
-    sender: SendBatch,
+    sender: Sender,
     waker: Waker,
     inputs: mpsc::Receiver<WorkerInput>,
     mesh: MeshPort,
@@ -115,8 +117,9 @@ impl Worker {
             }
             self.notify_threads();
             let now = self.clock.now();
-            let sent_count =
-                self.sender.send(&self.socket, |buffer| self.forwarder.poll_transmit(now, buffer));
+            let sent_count = self
+                .sender
+                .send(&self.socket, now, |buffer| self.forwarder.poll_transmit(now, buffer));
             has_traffic |= datagram_count + message_count > 0;
             if input_count < INPUT_BATCH_SIZE
                 && datagram_count < RECEIVE_BATCH_SIZE
@@ -139,7 +142,7 @@ impl Worker {
                 WorkerInput::Report(reply) => {
                     let _ = reply.send(WorkerReport {
                         counters: *self.forwarder.get_counters(),
-                        send_error_count: self.sender.get_error_count(),
+                        sender: self.sender.get_counters(),
                         mesh_drop_count: self.mesh.dropped_count,
                     });
                 }

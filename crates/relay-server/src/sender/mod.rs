@@ -1,4 +1,133 @@
-//! The paths by which a worker's datagrams leave the host.
+//! The paths by which a worker's datagrams leave the host. All of them receive on the UDP socket.
+
+mod frame;
+mod netlink;
+mod next_hops;
+mod packet;
+mod resolver;
+mod xdp;
+
+use std::net::UdpSocket;
+
+use anyhow::Context;
+use next_hops::NextHopCache;
+use packet::PacketSocket;
+use quayvox_node::config::Backend;
+use quayvox_node::udp::SendBatch;
+use quayvox_protocol::machine::{MAX_DATAGRAM_SIZE, Transmit};
+use quayvox_protocol::time::LocalTime;
+use xdp::XdpSocket;
 
 /// Small enough that a worker reads its socket several times during a large fan-out.
 pub const SEND_BATCH_SIZE: usize = 32;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SendCounters {
+    /// Datagrams that bypassed the kernel's UDP and IP layers.
+    pub bypass_count: u64,
+    /// Datagrams that the kernel refused.
+    pub error_count: u64,
+}
+
+/// A socket that takes whole Ethernet frames.
+trait FrameSocket: Send {
+    /// Sends the frames that `write_frame` writes, until it returns no length or the socket is
+    /// full. `write_frame` yields at most `SEND_BATCH_SIZE` frames.
+    fn send_frames(&mut self, write_frame: &mut dyn FnMut(&mut [u8]) -> Option<usize>);
+    fn get_error_count(&self) -> u64;
+}
+
+struct Bypass {
+    frames: Box<dyn FrameSocket>,
+    next_hops: NextHopCache,
+    payload: [u8; MAX_DATAGRAM_SIZE],
+}
+
+/// One worker's send path.
+pub struct Sender {
+    batch: SendBatch,
+    bypass: Option<Box<Bypass>>,
+    counters: SendCounters,
+}
+
+/// Returns one sender for each of `sockets`, which must share one local address. Sender `i` of the
+/// `af_xdp` back end takes queue `i` of `interface`.
+pub fn create_senders(
+    backend: Backend,
+    interface: Option<&str>,
+    sockets: &[UdpSocket],
+) -> anyhow::Result<Vec<Sender>> {
+    type OpenSocket = fn(u32, u32) -> std::io::Result<Box<dyn FrameSocket>>;
+    let (open_socket, requirements): (OpenSocket, _) = match backend {
+        Backend::Socket => return Ok(sockets.iter().map(|_| Sender::new(None)).collect()),
+        Backend::AfPacket => (|index, _| Ok(Box::new(PacketSocket::open(index)?)), "CAP_NET_RAW"),
+        Backend::AfXdp => (
+            |index, queue| Ok(Box::new(XdpSocket::open(index, queue)?)),
+            "CAP_NET_RAW, and 2 MiB of locked memory and one free device queue per worker",
+        ),
+    };
+    let interface =
+        interface.context("relay.interface must be set unless relay.backend is \"socket\"")?;
+    let interface_index = nix::net::if_::if_nametoindex(interface).with_context(|| {
+        format!("relay.interface must name a network interface, got {interface:?}")
+    })?;
+    let caches = resolver::spawn_resolver(interface_index, sockets[0].local_addr()?, sockets.len())
+        .with_context(|| format!("cannot use relay.interface {interface:?}"))?;
+    let create_sender = |(queue, next_hops)| {
+        let frames = open_socket(interface_index, queue).with_context(|| {
+            format!("cannot open relay.backend on {interface:?}; it needs {requirements}")
+        })?;
+        let payload = [0; MAX_DATAGRAM_SIZE];
+        Ok(Sender::new(Some(Box::new(Bypass { frames, next_hops, payload }))))
+    };
+    (0..).zip(caches).map(create_sender).collect()
+}
+
+impl Sender {
+    fn new(bypass: Option<Box<Bypass>>) -> Self {
+        Self { batch: SendBatch::new(SEND_BATCH_SIZE), bypass, counters: SendCounters::default() }
+    }
+
+    /// Sends up to `SEND_BATCH_SIZE` datagrams that `poll_transmit` writes, and returns their number.
+    pub fn send(
+        &mut self,
+        socket: &UdpSocket,
+        now: LocalTime,
+        mut poll_transmit: impl FnMut(&mut [u8]) -> Option<Transmit>,
+    ) -> usize {
+        let Some(Bypass { frames, next_hops, payload }) = self.bypass.as_deref_mut() else {
+            return self.batch.send(socket, poll_transmit);
+        };
+        next_hops.apply_updates();
+        let (mut count, mut is_drained) = (0, false);
+        let mut write_frame = |mut frame: Option<&mut [u8]>| {
+            while count < SEND_BATCH_SIZE && !is_drained {
+                let Some(Transmit { destination, length }) = poll_transmit(payload) else {
+                    is_drained = true;
+                    break;
+                };
+                count += 1;
+                if let Some(frame) = &mut frame
+                    && let Some(next_hop) = next_hops.find_next_hop(now, destination.ip())
+                    && let Some(size) = next_hop.write_frame(destination, &payload[..length], frame)
+                {
+                    self.counters.bypass_count += 1;
+                    return Some(size);
+                }
+                let result = socket.send_to(&payload[..length], destination);
+                self.counters.error_count += u64::from(result.is_err());
+            }
+            None
+        };
+        frames.send_frames(&mut |frame| write_frame(Some(frame)));
+        // If the frame socket is full, the rest of the batch takes the UDP socket.
+        write_frame(None);
+        count
+    }
+
+    pub fn get_counters(&self) -> SendCounters {
+        let frame_errors = self.bypass.as_ref().map_or(0, |bypass| bypass.frames.get_error_count());
+        let error_count = self.counters.error_count + self.batch.get_error_count() + frame_errors;
+        SendCounters { error_count, ..self.counters }
+    }
+}

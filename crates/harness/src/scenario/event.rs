@@ -1,15 +1,55 @@
 //! The timed events of a scenario.
 
 use serde::{Deserialize, Serialize};
+use toml::Table;
 
 use super::LinkConfig;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(try_from = "EventTable", into = "EventTable")]
 pub struct Event {
     pub at_s: f64,
     pub repeat_every_s: Option<f64>,
-    #[serde(flatten)]
     pub action: EventAction,
+}
+
+/// An event as a file has it. An internally tagged enum would omit the key from type errors.
+#[derive(Serialize, Deserialize)]
+struct EventTable {
+    at_s: f64,
+    action: String,
+    repeat_every_s: Option<f64>,
+    #[serde(flatten)]
+    keys: Table,
+}
+
+impl TryFrom<EventTable> for Event {
+    type Error = String;
+
+    fn try_from(
+        EventTable { at_s, action, repeat_every_s, keys }: EventTable,
+    ) -> Result<Self, String> {
+        let action =
+            Table::from_iter([(action.clone(), keys.into())]).try_into().map_err(|error| {
+                format!(
+                    "{action} event at {at_s} s: {}",
+                    error.to_string().trim().replace('\n', " ")
+                )
+            })?;
+        Ok(Self { at_s, repeat_every_s, action })
+    }
+}
+
+impl From<Event> for EventTable {
+    fn from(Event { at_s, repeat_every_s, action }: Event) -> Self {
+        let tagged = serde_json::json!(action);
+        let fields = tagged[action.get_name()].as_object().into_iter().flatten();
+        // An absent optional key is null, which has no TOML value.
+        let keys = fields
+            .filter_map(|(key, value)| Some((key.clone(), toml::Value::try_from(value).ok()?)))
+            .collect();
+        Self { at_s, action: action.get_name().to_owned(), repeat_every_s, keys }
+    }
 }
 
 impl Event {
@@ -23,7 +63,7 @@ impl Event {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, strum::IntoStaticStr)]
-#[serde(tag = "action", rename_all = "snake_case", deny_unknown_fields)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
 #[strum(serialize_all = "snake_case")]
 pub enum EventAction {
     MoveUsers {

@@ -12,17 +12,24 @@ use quayvox_audio::{
     Encoder, EncoderConfig, FRAME_SAMPLE_COUNT, FrameSamples, Payload, SAMPLE_RATE,
 };
 use quayvox_routing::UserId;
+use rand::RngExt;
 
 pub use detector::ToneDetector;
 
 use crate::history::SpurtRecord;
+use crate::random::create_rng;
 use crate::time::FRAME_US;
 
 const CARRIER_COUNT: usize = 23;
 /// Eight simultaneous talkers stay below the mixer's limiter.
 const PEAK_AMPLITUDE: f64 = 0.1;
+/// SILK distorts the envelope of a pure tone, and encodes it in fewer bytes than speech. See
+/// `journal/harness-tones.md`.
+const NOISE_AMPLITUDE: f64 = 0.01;
 pub const CYCLE_FRAME_COUNT: usize = 16;
 pub const CYCLE_US: u64 = CYCLE_FRAME_COUNT as u64 * FRAME_US;
+/// Less than the codec's lookahead, so that a record that omits it fails.
+pub const MAX_DELAY_ERROR_US: u64 = 5000;
 
 pub fn get_carrier_index(talker: UserId) -> u8 {
     (talker.0 % CARRIER_COUNT as u32) as u8
@@ -55,12 +62,15 @@ pub fn get_cycle(talker: UserId) -> &'static [ToneFrame] {
 fn encode_cycle(carrier_index: usize) -> Vec<ToneFrame> {
     let mut encoder =
         Encoder::new(EncoderConfig::default()).expect("the default EncoderConfig is valid");
-    let encode_frame = |frame_index| {
+    let encode_frame = |frame_index: usize| {
+        let mut rng =
+            create_rng(carrier_index as u64, "noise", (frame_index % CYCLE_FRAME_COUNT) as u64);
         let samples = std::array::from_fn(|offset| {
             let seconds =
                 (frame_index * FRAME_SAMPLE_COUNT + offset) as f64 / f64::from(SAMPLE_RATE);
             let envelope = 0.6 + 0.4 * (TAU * seconds * 1e6 / CYCLE_US as f64).cos();
-            (PEAK_AMPLITUDE * envelope * (TAU * seconds * get_carrier_hertz(carrier_index)).sin())
+            let carrier = (TAU * seconds * get_carrier_hertz(carrier_index)).sin();
+            (PEAK_AMPLITUDE * envelope * carrier + NOISE_AMPLITUDE * rng.random_range(-1.0..1.0))
                 as f32
         });
         ToneFrame {

@@ -9,13 +9,13 @@ use crate::analysis::route::Route;
 use crate::analysis::statistics::{Distribution, Violations};
 use crate::history::ToneWindow;
 use crate::report::ViolationKind;
-use crate::tone::{CYCLE_FRAME_COUNT, CYCLE_US, get_carrier_index, get_cycle_index};
+use crate::tone::{
+    CYCLE_FRAME_COUNT, CYCLE_US, MAX_DELAY_ERROR_US, get_carrier_index, get_cycle_index,
+};
 
 /// Concealment can be audible, and a decoder can need to converge, for this long after a frame.
 const SETTLING_TIME: Duration = Duration::from_millis(200);
 const SETTLING_FRAME_COUNT: usize = 10;
-/// Less than the codec's lookahead, so that a record that omits it fails.
-const MAX_DELAY_ERROR_US: u64 = 5000;
 
 #[derive(Default)]
 pub struct ToneTotals {

@@ -136,7 +136,8 @@ fn measures_effect_until_last_reachable_headset() {
 
 #[test]
 fn invalidates_run_with_harness_failure() {
-    let alterations: [(fn(&mut History), &str); 4] = [
+    type Alteration = fn(&mut History);
+    let alterations: [(Alteration, &str); 4] = [
         (|history| history.scenario.channel_groups[0].active_talkers = 1.1, "active talkers"),
         (|history| history.timers.record_timer(get_time(0), get_time(1)), "timers were late"),
         (|history| history.headsets.truncate(3), "3 of 4 online users"),

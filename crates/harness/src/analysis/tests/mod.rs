@@ -43,7 +43,7 @@ spurt_p99_s = 10
 
 /// Returns the capture time of a frame; the tests count time in frames.
 fn get_time(frame_index: u32) -> HarnessTime {
-    HarnessTime(5_000_000) + FRAME * frame_index
+    HarnessTime(10 * crate::tone::CYCLE_US) + FRAME * frame_index
 }
 
 fn get_interval(frame_indexes: Range<u32>) -> Interval {

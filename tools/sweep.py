@@ -53,10 +53,14 @@ class Sweep:
 
 SWEEPS = {
     "loss": Sweep(
-        "Wi-Fi loss on each leg (%)", [0, 1, 2, 5, 10, 15, 20], ["network.wifi.loss_percent={value}"]
+        "Wi-Fi loss on each leg (%)",
+        [0, 1, 2, 5, 10, 15, 20],
+        ["network.wifi.loss_percent={value}"],
     ),
     "burst": Sweep(
-        "mean Wi-Fi outage (ms)", [0, 5, 10, 20, 40, 100, 200], ["network.wifi.loss_burst_ms={value}"]
+        "mean Wi-Fi outage (ms)",
+        [0, 5, 10, 20, 40, 100, 200],
+        ["network.wifi.loss_burst_ms={value}"],
     ),
     "jitter": Sweep(
         "Wi-Fi delay p99 (ms)",
@@ -69,7 +73,9 @@ SWEEPS = {
         [5, 15, 40, 60, 80, 100, 120],
         ["network.wan.delay_median_ms={value}", "network.wan.delay_p99_ms={wan_p99_ms}"],
     ),
-    "device": Sweep("device delay (ms)", [0, 2.5, 5, 7.5, 10], ["population.device_delay_ms={value}"]),
+    "device": Sweep(
+        "device delay (ms)", [0, 2.5, 5, 7.5, 10], ["population.device_delay_ms={value}"]
+    ),
     "spurt": Sweep(
         "spurt length (s); the last spans the run",
         [0.3, 1, 3, 10, 100],
@@ -83,8 +89,10 @@ SWEEPS = {
         "roam of half of the headsets within 1 s (s)",
         [0.05, 0.2, 0.5, 1, 2, 5],
         [
-            "events=[{{at_s=2, action='roam_headsets', count={half_of_users}, over_s=1,"
-            " for_s={value}}}]"
+            (
+                "events=[{{at_s=2, action='roam_headsets', count={half_of_users}, over_s=1,"
+                " for_s={value}}}]"
+            )
         ],
         is_logarithmic=True,
     ),

@@ -6,7 +6,7 @@ mod nodes;
 mod roster;
 mod talk;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 mod users;
 
 use std::collections::{BTreeMap, VecDeque};

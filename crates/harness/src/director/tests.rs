@@ -21,7 +21,7 @@ impl ClusterStatus for FixedStatus {
 }
 
 /// Answers each change after 50 ms: with the next of `failures`, or else by applying it.
-fn run_director(
+pub fn run_director(
     scenario: &Scenario,
     failures: &[ChangeOutcome],
 ) -> (History, Vec<(HarnessTime, Action)>) {

@@ -1,6 +1,7 @@
 //! Each test alters a flawless history, and checks the report.
 
 mod figures;
+mod scale;
 mod violations;
 
 use std::ops::Range;

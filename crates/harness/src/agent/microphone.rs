@@ -3,21 +3,39 @@
 use std::collections::VecDeque;
 
 use quayvox_audio::FRAME_SAMPLE_COUNT;
-use quayvox_headset::Headset;
+use quayvox_headset::{Headset, TalkError, TalkMode};
+use quayvox_protocol::time::LocalTime;
 use quayvox_routing::ChannelId;
 
 use crate::history::{HeadsetRecord, SpurtRecord};
 use crate::time::{DriftingClock, FRAME, FRAME_US, HarnessTime};
 use crate::tone;
 
+/// 50 s. A longer spurt uses an open microphone, because the engine releases a stuck button.
+const MAX_PUSH_TO_TALK_FRAME_COUNT: u32 = 2500;
+
 struct PendingSpurt {
     channel: ChannelId,
     start: HarnessTime,
     remaining_frame_count: u32,
-    has_started: bool,
-    /// One press per spurt: after the engine ends a burst, the rest of the spurt is not sent.
-    has_pressed: bool,
+    has_record: bool,
+    /// One burst per spurt: after the engine ends a burst, the rest of the spurt is not sent.
+    has_started_burst: bool,
     is_cancelled: bool,
+    is_open_microphone: bool,
+}
+
+impl PendingSpurt {
+    /// An open microphone's burst starts with the next PCM frame.
+    fn start_burst(&self, now: LocalTime, headset: &mut Headset) -> Result<(), TalkError> {
+        headset.select_channel(self.channel)?;
+        if self.is_open_microphone {
+            headset.set_talk_mode(now, TalkMode::OpenMicrophone);
+        } else {
+            headset.press_talk(now)?;
+        }
+        Ok(())
+    }
 }
 
 pub(super) struct Microphone {
@@ -52,9 +70,10 @@ impl Microphone {
             channel,
             start,
             remaining_frame_count: frame_count.max(1),
-            has_started: false,
-            has_pressed: false,
+            has_record: false,
+            has_started_burst: false,
             is_cancelled: false,
+            is_open_microphone: frame_count > MAX_PUSH_TO_TALK_FRAME_COUNT,
         });
         if self.spurts.len() == 1 {
             self.schedule_next_spurt();
@@ -73,10 +92,11 @@ impl Microphone {
         record: &mut HeadsetRecord,
     ) {
         let spurt = self.spurts.front_mut().expect("a deadline is set only for a queued spurt");
+        let end_time = clock.to_local(self.deadline);
         if spurt.is_cancelled && !headset.is_talking() {
-            return self.finish_spurt();
+            return self.finish_spurt(end_time, headset);
         }
-        if !std::mem::replace(&mut spurt.has_started, true) {
+        if !std::mem::replace(&mut spurt.has_record, true) {
             record.spurts.push(SpurtRecord::new(spurt.channel, spurt.start, self.frame_period_us));
         }
         let spurt_record = record.spurts.last_mut().expect("a started spurt has a record");
@@ -86,33 +106,26 @@ impl Microphone {
         spurt_record.overrun_frame_count += u32::from(spurt.is_cancelled);
         spurt.remaining_frame_count -= 1;
         let is_last = spurt.remaining_frame_count == 0;
-        let end_time = clock.to_local(self.deadline);
-        if !spurt.has_pressed {
-            spurt.has_pressed = headset
-                .select_channel(spurt.channel)
-                .and_then(|()| headset.press_talk(end_time))
-                .is_ok();
+        let is_first = !spurt.has_started_burst && spurt.start_burst(end_time, headset).is_ok();
+        if headset.is_talking() && !record.is_decoding {
+            headset.capture_encoded(end_time, frame.payload.as_bytes(), is_last);
+        } else if headset.is_talking() && is_last {
+            // Half of a frame leaves room for the codec's lookahead, so no extra frame follows.
+            headset.capture(end_time - FRAME / 2, &frame.samples[..FRAME_SAMPLE_COUNT / 2]);
+        } else if headset.is_talking() || is_first {
+            headset.capture(end_time, &frame.samples);
         }
-        match (headset.is_talking(), record.is_decoding, is_last) {
-            (false, _, _) => {}
-            (true, false, _) => {
-                headset.capture_encoded(end_time, frame.payload.as_bytes(), is_last)
-            }
-            (true, true, false) => headset.capture(end_time, &frame.samples),
-            (true, true, true) => {
-                // Half of a frame leaves room for the codec's lookahead, so no extra frame follows.
-                headset.capture(end_time - FRAME / 2, &frame.samples[..FRAME_SAMPLE_COUNT / 2]);
-                headset.release_talk(end_time);
-            }
-        }
+        spurt.has_started_burst |= headset.is_talking();
         self.captured_until = self.deadline;
         self.deadline = spurt_record.get_capture_time(spurt_record.frame_count + 1);
         if is_last {
-            self.finish_spurt();
+            self.finish_spurt(end_time, headset);
         }
     }
 
-    fn finish_spurt(&mut self) {
+    fn finish_spurt(&mut self, now: LocalTime, headset: &mut Headset) {
+        headset.release_talk(now);
+        headset.set_talk_mode(now, TalkMode::PushToTalk);
         self.spurts.pop_front();
         self.schedule_next_spurt();
     }

@@ -1,0 +1,35 @@
+# Checking talker and delay from decoded audio
+
+The history's play times come from the engine's own events. An engine that reported a frame as played, but output another
+talker or output it later, would pass every checker. So some listeners decode, and the harness compares their PCM with the
+record.
+
+## Signal
+
+The stamp must survive SILK, resampling and mixing with other talkers, which rules out sample values and carrier phase.
+Each talker gets one of 23 carriers, 100 Hz apart, so a wrong talker goes unnoticed in one case of 23. The amplitude follows
+a 320 ms cosine whose phase is set by the capture time. One DFT bin per carrier and 20 ms gives the envelope, and its first
+Fourier coefficient gives the time.
+
+The signal repeats every 16 frames, so each carrier is encoded once per process and replayed. The alternative was to
+encode only for talkers that a decoding listener can hear. It was not built: with 500-listener channels and moves, that set
+is large and changes during a run. Decoding headsets still send PCM through the engine's own encoder, so both paths are
+checked.
+
+## Wrong guess: a pure tone is the easiest input for the codec
+
+Two talkers on adjacent carriers were encoded (SILK, 24 kbit/s), decoded and mixed, for all 23 carriers: 46 measurements
+per row. The tone's peak amplitude is 0.1.
+
+| Uniform noise amplitude | Mean phase error | Worst | Bytes per frame |
+| --- | --- | --- | --- |
+| 0 | 4.18 ms | 103.5 ms | 43.3 |
+| 0.005 | 0.99 ms | 7.3 ms | 63.2 |
+| **0.01** | **0.86 ms** | **3.4 ms** | 62.7 |
+| 0.02 | 1.28 ms | 11.9 ms | 61.3 |
+| 0.04 | 1.17 ms | 4.7 ms | 59.2 |
+
+With no noise, the envelope of some carriers was unusable, and frames were well below the nominal 60 bytes, which would
+have understated bytes per pair. Any noise floor fixes both. The worst case varies with the noise, so one mismatch proves
+nothing: a run is invalid when more than 5% of tones are off by more than 5 ms. A record that omitted the codec's 6.5 ms
+lookahead would fail that.

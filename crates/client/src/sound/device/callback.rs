@@ -1,0 +1,93 @@
+//! The code that runs in a device's callback. It never locks or allocates.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use cpal::{FromSample, Sample};
+use quayvox_node::{Clock, Waker};
+use quayvox_protocol::time::LocalTime;
+use rtrb::{Consumer, Producer};
+
+/// The timing of one callback. Positions count mono samples through the ring, at the device's rate.
+#[derive(Clone, Copy, Debug)]
+pub struct CallbackReport {
+    pub time: LocalTime,
+    pub start_position: u64,
+    /// The start position plus the number of samples that the device offered or requested.
+    pub end_position: u64,
+    /// The device's own figure for the time between the callback and its first sample's sound.
+    pub latency: Duration,
+    /// The ring was too full for an input, or too empty for an output.
+    pub is_dropout: bool,
+}
+
+pub struct Callback {
+    pub clock: Clock,
+    pub waker: Waker,
+    pub channel_count: usize,
+    pub position: u64,
+    pub reports: Producer<CallbackReport>,
+    /// Set by each callback, and cleared by the supervisor.
+    pub has_run: Arc<AtomicBool>,
+}
+
+impl Callback {
+    pub fn process_input<T: Sample>(&mut self, data: &[T], latency: Duration, ring: &mut Producer<f32>)
+    where
+        f32: FromSample<T>,
+    {
+        let frames = data.chunks_exact(self.channel_count);
+        let samples = frames.map(|frame| frame.iter().map(|sample| sample.to_sample::<f32>()).sum::<f32>() / frame.len() as f32);
+        let transferred_count = samples.map_while(|sample| ring.push(sample).ok()).count();
+        self.send_report(data.len() / self.channel_count, transferred_count, latency);
+        self.waker.wake();
+    }
+
+    pub fn process_output<T: Sample + FromSample<f32>>(&mut self, data: &mut [T], latency: Duration, ring: &mut Consumer<f32>) {
+        data.fill(T::EQUILIBRIUM);
+        let mut transferred_count = 0;
+        for frame in data.chunks_exact_mut(self.channel_count) {
+            let Ok(sample) = ring.pop() else { break };
+            frame.fill(T::from_sample(sample));
+            transferred_count += 1;
+        }
+        self.send_report(data.len() / self.channel_count, transferred_count, latency);
+    }
+
+    fn send_report(&mut self, sample_count: usize, transferred_count: usize, latency: Duration) {
+        // A full ring means that the engine thread is stalled; it resynchronizes from later reports.
+        let _ = self.reports.push(CallbackReport {
+            time: self.clock.now(),
+            start_position: self.position,
+            end_position: self.position + sample_count as u64,
+            latency,
+            is_dropout: transferred_count < sample_count,
+        });
+        self.position += transferred_count as u64;
+        self.has_run.store(true, Ordering::Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rtrb::RingBuffer;
+
+    use super::*;
+
+    #[test]
+    fn converts_channels_and_reports_an_underrun_without_allocating() {
+        let (reports, mut report_consumer) = RingBuffer::new(4);
+        let (mut producer, mut consumer) = RingBuffer::new(4);
+        let waker = Waker::new().unwrap();
+        let mut callback = Callback { clock: Clock::new(), waker, channel_count: 2, position: 0, reports, has_run: Arc::default() };
+        let mut output = [1i16; 6];
+        let allocations = allocation_counter::measure(|| {
+            callback.process_input(&[100i16, 300, -50, -150], Duration::ZERO, &mut producer);
+            callback.process_output(&mut output, Duration::ZERO, &mut consumer);
+        });
+        assert_eq!(allocations.count_total, 0);
+        assert_eq!(output, [200, 200, -100, -100, 0, 0]);
+        assert_eq!([(); 2].map(|()| report_consumer.pop().unwrap().is_dropout), [false, true]);
+    }
+}

@@ -1,0 +1,123 @@
+//! The engine thread's end of an earpiece. Each block is rendered just before the callback that
+//! needs it, so the ring adds no whole period of delay.
+
+use std::time::Duration;
+
+use cpal::traits::DeviceTrait;
+use cpal::{Device, FromSample, OutputCallbackInfo, SizedSample, Stream, StreamConfig};
+use quayvox_protocol::time::LocalTime;
+use rtrb::{Producer, RingBuffer};
+
+use super::callback::Callback;
+use super::supervisor::{Connection, ConnectionUpdates, RingEnd, handle_stream_error, spawn_supervisor};
+use super::{DeviceOptions, Direction};
+use crate::context::Context;
+use crate::sound::Sink;
+use crate::sound::file_sink::FileSink;
+use crate::sound::ticker::{BLOCK_DURATION, SILENT_BLOCK};
+
+/// The margin covers the engine thread's wake-up lateness and its encoding and decoding.
+const MIN_MARGIN: Duration = Duration::from_micros(1500);
+const MAX_MARGIN: Duration = Duration::from_millis(20);
+const MARGIN_INCREASE_PER_UNDERRUN: Duration = Duration::from_millis(1);
+/// 1 ms in 25 s.
+const MARGIN_DECREASE_PER_BLOCK: Duration = Duration::from_nanos(100);
+/// Rendering into the ring stops this long after the last callback, so no stale audio queues up.
+const MAX_CALLBACK_INTERVAL: Duration = Duration::from_millis(100);
+
+impl RingEnd for Producer<f32> {
+    const DIRECTION: Direction = Direction::Output;
+
+    fn build_stream<T: SizedSample + FromSample<f32>>(device: &Device, config: StreamConfig, mut callback: Callback) -> Result<(Stream, Self), cpal::Error> {
+        let (producer, mut consumer) = RingBuffer::new(config.sample_rate as usize / 4);
+        let process_data = move |data: &mut [T], info: &OutputCallbackInfo| {
+            let latency = info.timestamp().playback.saturating_duration_since(info.timestamp().callback);
+            callback.process_output(data, latency, &mut consumer);
+        };
+        Ok((device.build_output_stream(config, process_data, handle_stream_error, None)?, producer))
+    }
+}
+
+pub struct DeviceSink {
+    updates: ConnectionUpdates<Producer<f32>>,
+    connection: Option<Connection<Producer<f32>>>,
+    /// Keeps playout running while the device takes no samples.
+    fallback: FileSink,
+    margin: Duration,
+    last_callback_time: LocalTime,
+    is_underrunning: bool,
+    underrun_count: u64,
+}
+
+impl DeviceSink {
+    pub fn open(name: &str, options: DeviceOptions, context: &Context) -> anyhow::Result<Self> {
+        Ok(Self {
+            updates: spawn_supervisor(name, options, context)?,
+            connection: None,
+            fallback: FileSink::default(),
+            margin: MIN_MARGIN,
+            last_callback_time: LocalTime::default(),
+            is_underrunning: true,
+            underrun_count: 0,
+        })
+    }
+
+    fn process_reports(&mut self) {
+        let Some(Connection { reports, clock, converter, .. }) = &mut self.connection else { return };
+        while let Ok(report) = reports.pop() {
+            if report.is_dropout {
+                clock.reset_origin();
+                if !self.is_underrunning {
+                    self.underrun_count += 1;
+                    self.margin = (self.margin + MARGIN_INCREASE_PER_UNDERRUN).min(MAX_MARGIN);
+                }
+            } else if let Some(time) = clock.get_time(report.start_position) {
+                clock.record_latency(report.time + report.latency - (time - self.margin) + converter.get_delay());
+            }
+            clock.record_report(&report);
+            self.is_underrunning = report.is_dropout;
+            self.last_callback_time = report.time;
+        }
+    }
+
+    /// Returns when to render the next block; `None` while the device takes no samples.
+    fn get_render_time(&self) -> Option<LocalTime> {
+        let connection = self.connection.as_ref()?;
+        let time = connection.clock.get_time(connection.position)? - self.margin;
+        (time < self.last_callback_time + MAX_CALLBACK_INTERVAL).then_some(time)
+    }
+}
+
+impl Sink for DeviceSink {
+    fn write_blocks(&mut self, now: LocalTime, render: &mut dyn FnMut(LocalTime, &mut [f32])) {
+        if let Ok(connection) = self.updates.try_recv() {
+            self.connection = connection;
+            self.is_underrunning = true;
+        }
+        self.process_reports();
+        while let (Some(time), Some(connection)) = (self.get_render_time(), &mut self.connection) {
+            if time > now {
+                return;
+            }
+            let mut block = SILENT_BLOCK;
+            render(time, &mut block);
+            for sample in connection.converter.convert_samples(&block) {
+                connection.position += u64::from(connection.ring.push(*sample).is_ok());
+            }
+            self.fallback = FileSink::default();
+        }
+        self.fallback.write_blocks(now, render);
+    }
+
+    fn get_deadline(&self) -> LocalTime {
+        self.get_render_time().unwrap_or_else(|| self.fallback.get_deadline())
+    }
+
+    fn get_latency(&self) -> Duration {
+        self.connection.as_ref().map(|connection| connection.clock.get_latency()).unwrap_or_default()
+    }
+
+    fn get_dropout_count(&self) -> u64 {
+        self.underrun_count
+    }
+}

@@ -1,0 +1,84 @@
+//! The engine thread's end of a microphone.
+
+use std::time::Duration;
+
+use cpal::traits::DeviceTrait;
+use cpal::{Device, FromSample, InputCallbackInfo, SizedSample, Stream, StreamConfig};
+use quayvox_protocol::time::LocalTime;
+use rtrb::{Consumer, RingBuffer};
+
+use super::callback::Callback;
+use super::supervisor::{Connection, ConnectionUpdates, RingEnd, handle_stream_error, spawn_supervisor};
+use super::{DeviceOptions, Direction};
+use crate::context::Context;
+use crate::sound::Source;
+use crate::sound::file_source::FileSource;
+
+impl RingEnd for Consumer<f32> {
+    const DIRECTION: Direction = Direction::Input;
+
+    fn build_stream<T: SizedSample>(device: &Device, config: StreamConfig, mut callback: Callback) -> Result<(Stream, Self), cpal::Error>
+    where
+        f32: FromSample<T>,
+    {
+        let (mut producer, consumer) = RingBuffer::new(config.sample_rate as usize / 4);
+        let process_data = move |data: &[T], info: &InputCallbackInfo| {
+            let latency = info.timestamp().callback.saturating_duration_since(info.timestamp().capture);
+            callback.process_input(data, latency, &mut producer);
+        };
+        Ok((device.build_input_stream(config, process_data, handle_stream_error, None)?, consumer))
+    }
+}
+
+pub struct DeviceSource {
+    updates: ConnectionUpdates<Consumer<f32>>,
+    connection: Option<Connection<Consumer<f32>>>,
+    /// Supplies silence while the device is lost, so that a burst can end.
+    fallback: FileSource,
+    samples: Vec<f32>,
+}
+
+impl DeviceSource {
+    pub fn open(name: &str, options: DeviceOptions, context: &Context) -> anyhow::Result<Self> {
+        let updates = spawn_supervisor(name, options, context)?;
+        Ok(Self { updates, connection: None, fallback: FileSource::open_silence(), samples: Vec::new() })
+    }
+}
+
+impl Source for DeviceSource {
+    fn read_blocks(&mut self, now: LocalTime, capture: &mut dyn FnMut(LocalTime, &[f32])) {
+        if let Ok(connection) = self.updates.try_recv() {
+            self.connection = connection;
+            self.fallback = FileSource::open_silence();
+        }
+        let Some(Connection { ring, reports, clock, converter, position }) = &mut self.connection else {
+            return self.fallback.read_blocks(now, capture);
+        };
+        while let Ok(report) = reports.pop() {
+            if report.is_dropout {
+                clock.reset_origin();
+                continue;
+            }
+            clock.record_report(&report);
+            self.samples.clear();
+            self.samples.extend((*position..report.end_position).map_while(|_| ring.pop().ok()));
+            *position = report.end_position;
+            if let Some((start_time, end_time)) = clock.get_time(report.start_position).zip(clock.get_time(*position)) {
+                clock.record_latency(start_time - (report.time - report.latency) + converter.get_delay());
+                capture(end_time, converter.convert_samples(&self.samples));
+            }
+        }
+    }
+
+    fn get_deadline(&self) -> Option<LocalTime> {
+        self.fallback.get_deadline().filter(|_| self.connection.is_none())
+    }
+
+    fn get_latency(&self) -> Duration {
+        self.connection.as_ref().map(|connection| connection.clock.get_latency()).unwrap_or_default()
+    }
+
+    fn is_connected(&self) -> bool {
+        self.connection.is_some()
+    }
+}

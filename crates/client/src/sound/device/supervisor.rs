@@ -1,0 +1,142 @@
+//! Opens a device on its own thread, and opens it again whenever its callbacks stop.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::anyhow;
+use cpal::traits::StreamTrait;
+use cpal::{Device, FromSample, SampleFormat, SizedSample, Stream, StreamConfig};
+use crossbeam_channel::{Receiver, Sender};
+use quayvox_audio::SAMPLE_RATE;
+use rtrb::{Consumer, RingBuffer};
+
+use super::callback::{Callback, CallbackReport};
+use super::clock::DeviceClock;
+use super::selection::{find_device, select_format};
+use super::{DeviceOptions, Direction};
+use crate::context::Context;
+use crate::notice::Notice;
+use crate::sound::converter::RateConverter;
+
+/// A device with no callback for this long is lost. This covers every kind of stream error.
+const CALLBACK_TIMEOUT: Duration = Duration::from_millis(400);
+/// An idle sound server can take 2 s to start a stream.
+const FIRST_CALLBACK_TIMEOUT_COUNT: usize = 8;
+const REOPEN_INTERVAL: Duration = Duration::from_millis(250);
+const REPORT_CAPACITY: usize = 256;
+
+/// The engine thread's end of the sample ring of one direction.
+pub(super) trait RingEnd: Sized + Send + 'static {
+    const DIRECTION: Direction;
+
+    fn build_stream<T>(device: &Device, config: StreamConfig, callback: Callback) -> Result<(Stream, Self), cpal::Error>
+    where
+        T: SizedSample + FromSample<f32>,
+        f32: FromSample<T>;
+}
+
+/// The engine thread's end of an open stream.
+pub(super) struct Connection<Ring> {
+    pub ring: Ring,
+    pub reports: Consumer<CallbackReport>,
+    pub clock: DeviceClock,
+    pub converter: RateConverter,
+    /// The number of samples that the engine thread has moved through the ring.
+    pub position: u64,
+}
+
+/// Yields a connection each time that the device opens, and `None` each time that it is lost.
+pub(super) type ConnectionUpdates<Ring> = Receiver<Option<Connection<Ring>>>;
+
+/// Fails if the device cannot be opened now.
+pub(super) fn spawn_supervisor<Ring: RingEnd>(name: &str, options: DeviceOptions, context: &Context) -> anyhow::Result<ConnectionUpdates<Ring>> {
+    let (updates, update_receiver) = crossbeam_channel::bounded(2);
+    let (result_sender, result_receiver) = crossbeam_channel::bounded(1);
+    let supervisor = Supervisor { name: name.into(), options, context: context.clone(), updates, has_run: Arc::default() };
+    thread::spawn(move || match supervisor.open_stream() {
+        Ok(stream) => result_sender.send(Ok(())).map(|()| supervisor.supervise_stream(stream)),
+        Err(error) => result_sender.send(Err(error)),
+    });
+    result_receiver.recv()?.map(|()| update_receiver).map_err(|error| {
+        let direction = Ring::DIRECTION.as_str();
+        anyhow!(
+            "cannot open the {direction} device {name:?}: {error:#}\n\
+             Set --{direction} to a name from `quayvox headset devices`, a WAV file, `-` or `none`"
+        )
+    })
+}
+
+/// Stops the callback thread from spinning on a failed device until the supervisor closes it.
+pub(super) fn handle_stream_error(error: cpal::Error) {
+    if error.kind() != cpal::ErrorKind::Xrun {
+        thread::sleep(Duration::from_millis(10));
+    }
+}
+
+struct Supervisor<Ring> {
+    name: String,
+    options: DeviceOptions,
+    context: Context,
+    updates: Sender<Option<Connection<Ring>>>,
+    has_run: Arc<AtomicBool>,
+}
+
+impl<Ring: RingEnd> Supervisor<Ring> {
+    fn supervise_stream(&self, mut stream: Stream) {
+        let role = Ring::DIRECTION.as_str();
+        loop {
+            if (0..FIRST_CALLBACK_TIMEOUT_COUNT).any(|_| self.wait_for_callback()) {
+                while self.wait_for_callback() {}
+            }
+            if self.updates.send(None).is_err() {
+                return;
+            }
+            self.context.publish_notice(Notice::DeviceLost { role, device: self.name.clone() });
+            drop(stream);
+            stream = loop {
+                match self.open_stream() {
+                    Ok(stream) => break stream,
+                    Err(_) => thread::sleep(REOPEN_INTERVAL),
+                }
+            };
+            self.context.publish_notice(Notice::DeviceRestored { role, device: self.name.clone() });
+        }
+    }
+
+    fn wait_for_callback(&self) -> bool {
+        thread::sleep(CALLBACK_TIMEOUT);
+        self.has_run.swap(false, Ordering::Relaxed)
+    }
+
+    fn open_stream(&self) -> anyhow::Result<Stream> {
+        // Keeps this thread's ALSA diagnostics off standard error, where they would garble the screen.
+        let _diagnostics = alsa::Output::local_error_handler();
+        let device = find_device(&self.name, Ring::DIRECTION)?;
+        let (config, sample_format) = select_format(&device, Ring::DIRECTION, self.options)?;
+        let converter = match Ring::DIRECTION {
+            Direction::Input => RateConverter::new(config.sample_rate, SAMPLE_RATE)?,
+            Direction::Output => RateConverter::new(SAMPLE_RATE, config.sample_rate)?,
+        };
+        let (report_producer, reports) = RingBuffer::new(REPORT_CAPACITY);
+        let callback = Callback {
+            clock: self.context.clock,
+            waker: self.context.waker.clone(),
+            channel_count: config.channels.into(),
+            position: 0,
+            reports: report_producer,
+            has_run: self.has_run.clone(),
+        };
+        let (stream, ring) = match sample_format {
+            SampleFormat::I16 => Ring::build_stream::<i16>(&device, config, callback)?,
+            SampleFormat::I32 => Ring::build_stream::<i32>(&device, config, callback)?,
+            _ => Ring::build_stream::<f32>(&device, config, callback)?,
+        };
+        stream.play()?;
+        let clock = DeviceClock::new(config.sample_rate);
+        // If the engine thread has ended, the next update ends this thread.
+        let _ = self.updates.send(Some(Connection { ring, reports, clock, converter, position: 0 }));
+        Ok(stream)
+    }
+}

@@ -1,0 +1,94 @@
+//! Sources and sinks of audio, and the clocks that pace the engine's capture and rendering.
+
+mod converter;
+mod device;
+mod file_sink;
+mod file_source;
+mod ticker;
+
+use std::convert::Infallible;
+use std::path::PathBuf;
+use std::str::FromStr;
+use std::time::Duration;
+
+pub use device::{DeviceOptions, DeviceSummary, list_devices};
+use quayvox_protocol::time::LocalTime;
+
+use crate::context::Context;
+use device::{DeviceSink, DeviceSource};
+use file_sink::FileSink;
+use file_source::FileSource;
+
+/// The value of `--input` or `--output`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Endpoint {
+    None,
+    /// Raw 48 kHz mono s16le on standard input or output.
+    Pipe,
+    Wav(PathBuf),
+    Device(String),
+}
+
+impl Default for Endpoint {
+    fn default() -> Self {
+        Self::Device(device::DEFAULT_DEVICE_NAME.into())
+    }
+}
+
+impl FromStr for Endpoint {
+    type Err = Infallible;
+
+    fn from_str(text: &str) -> Result<Self, Infallible> {
+        Ok(match text.to_lowercase().as_str() {
+            "none" => Self::None,
+            "-" => Self::Pipe,
+            name if name.ends_with(".wav") || name.starts_with(['/', '.']) => Self::Wav(text.into()),
+            _ => Self::Device(text.into()),
+        })
+    }
+}
+
+pub(crate) trait Source {
+    /// Passes each block that is due to `capture`, with the time of its end.
+    fn read_blocks(&mut self, now: LocalTime, capture: &mut dyn FnMut(LocalTime, &[f32]));
+    fn get_deadline(&self) -> Option<LocalTime>;
+    /// Returns the time from the microphone to a sample's capture time.
+    fn get_latency(&self) -> Duration {
+        Duration::ZERO
+    }
+    /// Starts a recording, which waits for the headset to be ready so that none of it is lost.
+    fn mark_ready(&mut self) {}
+    fn is_connected(&self) -> bool {
+        true
+    }
+}
+
+pub(crate) trait Sink {
+    /// Lets `render` fill each block that is due, given the time of its start.
+    fn write_blocks(&mut self, now: LocalTime, render: &mut dyn FnMut(LocalTime, &mut [f32]));
+    fn get_deadline(&self) -> LocalTime;
+    /// Returns the time from a sample's render time to the earpiece.
+    fn get_latency(&self) -> Duration {
+        Duration::ZERO
+    }
+    /// Returns how often the output has had a gap or dropped a block.
+    fn get_dropout_count(&self) -> u64;
+}
+
+pub(crate) fn open_source(endpoint: &Endpoint, options: DeviceOptions, context: &Context) -> anyhow::Result<Box<dyn Source>> {
+    Ok(match endpoint {
+        Endpoint::None => Box::new(FileSource::open_silence()),
+        Endpoint::Pipe => Box::new(FileSource::open_pipe(context)),
+        Endpoint::Wav(path) => Box::new(FileSource::open_wav(path, context)?),
+        Endpoint::Device(name) => Box::new(DeviceSource::open(name, options, context)?),
+    })
+}
+
+pub(crate) fn open_sink(endpoint: &Endpoint, options: DeviceOptions, context: &Context) -> anyhow::Result<Box<dyn Sink>> {
+    Ok(match endpoint {
+        Endpoint::None => Box::new(FileSink::default()),
+        Endpoint::Pipe => Box::new(FileSink::open_pipe(context)?),
+        Endpoint::Wav(path) => Box::new(FileSink::open_wav(path, context)?),
+        Endpoint::Device(name) => Box::new(DeviceSink::open(name, options, context)?),
+    })
+}

@@ -29,10 +29,11 @@ pub enum Cue {
     SiteFallback,
     Emergency,
     EmergencyAcknowledged,
+    MicrophoneLost,
 }
 
 impl Cue {
-    pub const ALL: [Self; 13] = [
+    pub const ALL: [Self; 14] = [
         Self::Moved,
         Self::Muted,
         Self::Unmuted,
@@ -46,6 +47,7 @@ impl Cue {
         Self::SiteFallback,
         Self::Emergency,
         Self::EmergencyAcknowledged,
+        Self::MicrophoneLost,
     ];
 
     /// Returns the length of the sound, with the pause that separates it from the next cue.
@@ -67,6 +69,7 @@ impl Cue {
             Self::LinkRestored => (&[(784, 80), (1175, 80), (1568, 140)], 1),
             Self::StuckButton => (&[(1320, 250), (0, 120)], 2),
             Self::SiteFallback => (&[(1047, 160), (587, 160), (1047, 160)], 1),
+            Self::MicrophoneLost => (&[(740, 60), (0, 40), (740, 60), (0, 40), (494, 320)], 1),
             Self::Emergency => (&[(1400, 110), (1900, 110)], 4),
             Self::EmergencyAcknowledged => {
                 (&[(1400, 60), (0, 50), (1400, 60), (0, 50), (1900, 320)], 1)

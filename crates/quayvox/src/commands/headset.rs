@@ -1,10 +1,76 @@
 //! `quayvox headset`.
 
+use std::io::{self, Write};
+use std::path::PathBuf;
 use std::process::ExitCode;
 
-#[derive(clap::Args)]
-pub struct Arguments {}
+use quayvox_client::{Options, enrol_headset, list_devices, run_client};
 
-pub fn run_command(_arguments: Arguments) -> anyhow::Result<ExitCode> {
-    anyhow::bail!("`headset` is not implemented")
+const EXAMPLES: &str = "\
+Examples:
+  quayvox headset enrol QV1-... --credentials anna.json
+  quayvox headset --credentials anna.json
+  quayvox headset --credentials anna.json --talk open --input speech.wav --output heard.wav";
+
+/// Run a headset on sound devices, WAV files or pipes
+///
+/// On a terminal it shows a screen. Otherwise it prints events as JSON lines (on standard error
+/// with `--output -`), and reads commands from standard input: press, release, channel NAME,
+/// next-channel, mode MODE, emergency, acknowledge, acknowledge-emergency, radio-check, status, quit.
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES, args_conflicts_with_subcommands = true)]
+pub struct Arguments {
+    #[command(subcommand)]
+    subcommand: Option<Subcommand>,
+    /// This headset's credentials file, which is rewritten at each certificate renewal
+    #[arg(long, value_name = "FILE", required = true)]
+    credentials: Option<PathBuf>,
+    #[command(flatten)]
+    options: Options,
+}
+
+#[derive(clap::Subcommand)]
+enum Subcommand {
+    /// Create this headset's private key and credentials file from a one-time token
+    #[command(alias = "enroll", after_help = "Example:\n  quayvox headset enrol QV1-... --credentials anna.json")]
+    Enrol {
+        /// The output of `quayvox ctl user enrol NAME`
+        token: String,
+        /// The file to create
+        #[arg(long, value_name = "FILE")]
+        credentials: PathBuf,
+        /// Replace the file if it exists
+        #[arg(long)]
+        force: bool,
+    },
+    /// List the sound devices
+    #[command(after_help = "Example:\n  quayvox headset devices")]
+    Devices,
+}
+
+pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    match arguments.subcommand {
+        Some(Subcommand::Enrol { token, credentials: path, force }) => {
+            let name = enrol_headset(&token, &path, force)?.name;
+            println!("Enrolled a headset for {name}. Start it with:");
+            println!("  quayvox headset --credentials {}", path.display());
+        }
+        Some(Subcommand::Devices) => print_devices()?,
+        None => {
+            let path = arguments.credentials.expect("clap requires --credentials without a subcommand");
+            run_client(&path, &arguments.options)?;
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn print_devices() -> anyhow::Result<()> {
+    let devices = list_devices()?;
+    let width = devices.iter().map(|device| device.name.len()).fold("NAME".len(), usize::max);
+    writeln!(io::stdout(), "{:width$}  INPUT  OUTPUT  DESCRIPTION", "NAME")?;
+    for device in devices {
+        let [input, output] = [device.has_input, device.has_output].map(|flag| if flag { "yes" } else { "no" });
+        writeln!(io::stdout(), "{:width$}  {input:5}  {output:6}  {}", device.name, device.description)?;
+    }
+    Ok(())
 }

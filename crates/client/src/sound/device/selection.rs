@@ -3,7 +3,6 @@
 use anyhow::Context as _;
 use cpal::traits::{DeviceTrait, HostTrait};
 use cpal::{BufferSize, Device, SampleFormat, StreamConfig, SupportedBufferSize, SupportedStreamConfigRange};
-use serde::Serialize;
 
 use super::{DeviceOptions, Direction};
 
@@ -11,7 +10,7 @@ pub const DEFAULT_DEVICE_NAME: &str = "default";
 /// In order of preference.
 const SAMPLE_FORMATS: [SampleFormat; 3] = [SampleFormat::I16, SampleFormat::F32, SampleFormat::I32];
 
-#[derive(Debug, Serialize)]
+#[derive(Debug)]
 pub struct DeviceSummary {
     /// The value for `--input` or `--output`.
     pub name: String,

@@ -14,7 +14,7 @@ use super::{DeviceOptions, Direction};
 use crate::context::Context;
 use crate::sound::Sink;
 use crate::sound::file_sink::FileSink;
-use crate::sound::ticker::{BLOCK_DURATION, SILENT_BLOCK};
+use crate::sound::ticker::SILENT_BLOCK;
 
 /// The margin covers the engine thread's wake-up lateness and its encoding and decoding.
 const MIN_MARGIN: Duration = Duration::from_micros(1500);
@@ -105,6 +105,7 @@ impl Sink for DeviceSink {
                 connection.position += u64::from(connection.ring.push(*sample).is_ok());
             }
             self.fallback = FileSink::default();
+            self.margin = (self.margin - MARGIN_DECREASE_PER_BLOCK).max(MIN_MARGIN);
         }
         self.fallback.write_blocks(now, render);
     }

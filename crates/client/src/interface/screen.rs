@@ -1,0 +1,144 @@
+//! Draws the terminal screen.
+
+use std::collections::VecDeque;
+
+use quayvox_audio::Cue;
+use ratatui::Frame;
+use ratatui::layout::Constraint::{Fill, Length};
+use ratatui::layout::Layout;
+use ratatui::style::{Style, Stylize};
+use ratatui::text::Line;
+use ratatui::widgets::{Block, LineGauge, Paragraph, Row, Table};
+
+use crate::notice::{ChannelStatus, ClientStatus, LinkFigures, Notice};
+use crate::options::TalkOption;
+
+const MAX_LOG_LENGTH: usize = 50;
+const METER_RANGE_DB: f32 = 60.0;
+const KEY_HELP: &str = "Space talk (hold, or tap twice)   Tab next channel   R radio check   Q quit\n\
+                        E emergency   A acknowledge alarms   D acknowledge an emergency (dispatcher)";
+
+#[derive(Default)]
+pub struct Screen {
+    /// Times and messages, newest first.
+    log: VecDeque<(String, String)>,
+}
+
+impl Screen {
+    pub fn record_notice(&mut self, notice: &Notice) {
+        let Some(message) = describe_notice(notice) else { return };
+        self.log.retain(|(_, logged_message)| *logged_message != message);
+        self.log.push_front((jiff::Zoned::now().strftime("%T").to_string(), message));
+        self.log.truncate(MAX_LOG_LENGTH);
+    }
+
+    pub fn draw_frame(&self, frame: &mut Frame, status: &ClientStatus) {
+        let banners = create_banners(status);
+        let channel_height = status.channels.len().max(1) as u16 + 2;
+        let heights = [Length(2), Length(banners.len() as u16), Length(channel_height), Length(1), Length(1), Fill(1), Length(2)];
+        let [header, banner_area, channels, input, output, log, help] = Layout::vertical(heights).areas(frame.area());
+        frame.render_widget(create_header(status), header);
+        for (banner, row) in banners.into_iter().zip(banner_area.rows()) {
+            frame.render_widget(banner.bold().centered(), row);
+        }
+        let channel_block = Block::bordered().title(" Channels ");
+        if status.channels.is_empty() {
+            frame.render_widget(Paragraph::new("None yet.").block(channel_block), channels);
+        } else {
+            let rows = status.channels.iter().map(create_channel_row);
+            frame.render_widget(Table::new(rows, [Length(1), Fill(2), Length(22), Fill(3)]).block(channel_block), channels);
+        }
+        frame.render_widget(create_meter("Microphone", status.input_level), input);
+        frame.render_widget(create_meter("Earpiece  ", status.output_level), output);
+        let lines: Vec<_> = self.log.iter().map(|(time, message)| Line::from(vec![time.as_str().dim(), " ".into(), message.into()])).collect();
+        frame.render_widget(Paragraph::new(lines).block(Block::bordered().title(" Events ")), log);
+        frame.render_widget(Paragraph::new(KEY_HELP).dim(), help);
+    }
+}
+
+fn create_header(status: &ClientStatus) -> Paragraph<'_> {
+    let version = status.version.map_or("none".into(), |version| version.to_string());
+    let fallback = if status.is_fallback { " (fallback)" } else { "" };
+    let relays: Vec<&str> = [&status.primary, &status.standby].into_iter().filter_map(Option::as_deref).collect();
+    let details = format!("  {}{fallback}  version {version}  {}", status.site, relays.join(" + "));
+    let link = if status.is_link_up { format!("Link: {}", describe_link(&status.link)) } else { "Link: down".into() };
+    Paragraph::new(vec![Line::from(vec![status.user.bold(), details.into()]), link.into()])
+}
+
+/// Returns the talk state, then each emergency and alarm.
+fn create_banners(status: &ClientStatus) -> Vec<Line<'_>> {
+    let channel = status.channels.iter().find(|channel| channel.is_selected).map(|channel| &channel.name);
+    let talk_state = match (channel, status.talk_mode) {
+        _ if !status.is_link_up => Line::from("CONNECTING: no one can hear you").black().on_yellow(),
+        _ if status.muted => Line::from("MUTED: no one can hear you").black().on_yellow(),
+        (Some(name), _) if status.is_talking => Line::from(format!("TALKING on {name}")).black().on_green(),
+        (None, _) if status.is_talking => Line::from("RADIO CHECK: speak now").black().on_green(),
+        (None, _) | (_, TalkOption::Off) => Line::from("Listening only").reversed(),
+        (Some(name), TalkOption::Ptt) => Line::from(format!("Push to talk on {name}")).reversed(),
+        (Some(name), _) => Line::from(format!("Speak to talk on {name}")).reversed(),
+    };
+    let emergencies = status.emergencies.iter().map(|user| format!("EMERGENCY: {user}"));
+    let alarms = status.alarms.iter().filter(|cue| **cue != Cue::Emergency).map(|cue| describe_cue(*cue).into());
+    [talk_state].into_iter().chain(emergencies.chain(alarms).map(|text| Line::from(text).white().on_red())).collect()
+}
+
+fn create_channel_row(channel: &ChannelStatus) -> Row<'_> {
+    let flags = [(channel.safety_critical, "safety"), (channel.priority, "priority"), (!channel.can_speak, "listen-only")];
+    let flags: Vec<_> = flags.into_iter().filter_map(|(is_set, label)| is_set.then_some(label)).collect();
+    let talkers: Vec<_> = channel.talkers.iter().map(|talker| format!("{} ({:.0} ms)", talker.name, talker.delay_ms)).collect();
+    let marker = if channel.is_selected { ">" } else { "" };
+    Row::new([marker.bold(), channel.name.bold(), flags.join(" ").dim(), talkers.join(", ").green()])
+}
+
+fn create_meter(label: &str, level: f32) -> LineGauge<'_> {
+    let ratio = (1.0 + 20.0 * level.max(f32::MIN_POSITIVE).log10() / METER_RANGE_DB).clamp(0.0, 1.0);
+    LineGauge::default().label(label).ratio(ratio.into()).filled_symbol("■").filled_style(Style::new().green()).unfilled_symbol("·")
+}
+
+fn describe_link(link: &LinkFigures) -> String {
+    let round_trip = link.round_trip_ms.map_or("unknown".into(), |millis| format!("{millis} ms"));
+    format!("round trip {round_trip}, loss {:.0}% up, {:.0}% down", link.uplink_loss_percent, link.downlink_loss_percent)
+}
+
+fn describe_cue(cue: Cue) -> &'static str {
+    match cue {
+        Cue::Moved => "Your channels changed",
+        Cue::Muted => "You were muted",
+        Cue::Unmuted => "You were unmuted",
+        Cue::TalkingWhileMuted => "You are talking while muted",
+        Cue::NoListeners => "No one is listening",
+        Cue::MembersUnreachable => "Members of your channel are unreachable",
+        Cue::MemberDropped => "A member of a safety-critical channel dropped out",
+        Cue::LinkLost => "Link lost",
+        Cue::LinkRestored => "Link restored",
+        Cue::StuckButton => "The talk button is stuck",
+        Cue::SiteFallback => "This site's relays are down",
+        Cue::Emergency => "Emergency",
+        Cue::EmergencyAcknowledged => "Emergency acknowledged",
+        Cue::MicrophoneLost => "The microphone is disconnected",
+    }
+}
+
+fn describe_notice(notice: &Notice) -> Option<String> {
+    Some(match notice {
+        Notice::Cue { cue: Cue::Emergency | Cue::EmergencyAcknowledged | Cue::MemberDropped } => return None,
+        Notice::Cue { cue } => describe_cue(*cue).into(),
+        Notice::RelayChanged { relay } => format!("Using {relay}"),
+        Notice::RelayUnavailable { relay, reason } => format!("{relay}: {reason}"),
+        Notice::SiteChanged { site, .. } => format!("Using the relays of {site}"),
+        Notice::MemberDropped { user, channel } => format!("{user} dropped out of {channel}"),
+        Notice::Emergency { user, site } => format!("Emergency: {user} at {site}"),
+        Notice::EmergencyAcknowledged { user, dispatcher } => format!("{dispatcher} acknowledged the emergency of {user}"),
+        Notice::RadioCheck { sent_frame_count, returned_frame_count, delay_ms: Some(delay_ms), .. } => {
+            format!("Radio check: {returned_frame_count} of {sent_frame_count} frames returned, delay {delay_ms} ms")
+        }
+        Notice::RadioCheck { link, .. } => format!("Radio check, no voice: {}", describe_link(link)),
+        Notice::DeviceLost { role, device } => format!("Lost the {role} device {device}"),
+        Notice::DeviceRestored { role, device } => format!("Restored the {role} device {device}"),
+        Notice::InputEnded { error: None } => "The input ended".into(),
+        Notice::InputEnded { error: Some(error) } => format!("The input failed: {error}"),
+        Notice::CertificateRenewed => "Renewed the certificate".into(),
+        Notice::Error { message } => format!("Error: {message}"),
+        _ => return None,
+    })
+}

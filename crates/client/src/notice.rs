@@ -1,0 +1,197 @@
+//! Events and status with names in place of ids, as the screen shows them and JSON lines carry them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use quayvox_headset::{BurstEndReason, Counters, Cue, Event, LinkQuality};
+use quayvox_protocol::access::RefusalReason;
+use quayvox_routing::{ChannelId, NodeId, SiteId, Topology, UserId, View};
+use serde::Serialize;
+
+use crate::options::TalkOption;
+
+type Name = Arc<str>;
+
+#[derive(Debug, Serialize)]
+#[serde(tag = "event", rename_all = "snake_case")]
+pub enum Notice {
+    /// The headset first has its routes and its relays.
+    Ready,
+    ViewApplied { version: u64, muted: bool, channels: Vec<Name> },
+    BurstStarted { channel: Name },
+    BurstEnded { channel: Name, reason: BurstEndReason },
+    TalkerStarted { talker: Name, channel: Name },
+    TalkerStopped { talker: Name },
+    RelayChanged { relay: Name },
+    RelayUnavailable { relay: Name, reason: String },
+    SiteChanged { site: Name, is_fallback: bool },
+    Cue { cue: Cue },
+    MemberDropped { user: Name, channel: Name },
+    Emergency { user: String, site: Name },
+    EmergencyAcknowledged { user: String, dispatcher: String },
+    RadioCheck { sent_frame_count: u32, returned_frame_count: u32, delay_ms: Option<f64>, link: LinkFigures },
+    DeviceLost { role: &'static str, device: String },
+    DeviceRestored { role: &'static str, device: String },
+    InputEnded { error: Option<String> },
+    CertificateRenewed,
+    Status(Box<ClientStatus>),
+    /// The reply to a command that succeeded.
+    Done,
+    Error { message: String },
+    Stopped,
+}
+
+impl Notice {
+    pub fn from_error(error: impl Into<anyhow::Error>) -> Self {
+        Self::Error { message: format!("{:#}", error.into()) }
+    }
+}
+
+#[derive(Debug, Serialize)]
+pub struct ClientStatus {
+    pub user: Name,
+    pub site: Name,
+    pub is_fallback: bool,
+    pub is_link_up: bool,
+    pub primary: Option<Name>,
+    pub standby: Option<Name>,
+    pub link: LinkFigures,
+    pub version: Option<u64>,
+    pub muted: bool,
+    pub talk_mode: TalkOption,
+    pub is_talking: bool,
+    pub channels: Vec<ChannelStatus>,
+    pub input_level: f32,
+    pub output_level: f32,
+    pub device_delay_ms: f64,
+    pub output_dropout_count: u64,
+    pub alarms: Vec<Cue>,
+    /// The users whose emergency alerts are not acknowledged.
+    pub emergencies: Vec<String>,
+    pub counters: Counters,
+}
+
+#[derive(Debug, Serialize)]
+pub struct ChannelStatus {
+    pub name: Name,
+    pub can_speak: bool,
+    pub is_selected: bool,
+    pub priority: bool,
+    pub safety_critical: bool,
+    pub talkers: Vec<TalkerFigures>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct TalkerFigures {
+    pub name: Name,
+    pub delay_ms: f64,
+}
+
+#[derive(Debug, Serialize)]
+pub struct LinkFigures {
+    pub round_trip_ms: Option<f64>,
+    pub uplink_loss_percent: f32,
+    pub downlink_loss_percent: f32,
+}
+
+impl From<LinkQuality> for LinkFigures {
+    fn from(link: LinkQuality) -> Self {
+        Self {
+            round_trip_ms: link.round_trip.map(convert_to_millis),
+            uplink_loss_percent: link.uplink_loss_percent,
+            downlink_loss_percent: link.downlink_loss_percent,
+        }
+    }
+}
+
+/// Rounds to 0.1 ms.
+pub fn convert_to_millis(duration: Duration) -> f64 {
+    (duration.as_secs_f64() * 1e4).round() / 10.0
+}
+
+/// Resolves ids to names.
+pub struct Directory {
+    topology: Arc<Topology>,
+    /// The applied view, then the one before it, which names what the applied one removed.
+    views: [Option<Arc<View>>; 2],
+}
+
+impl Directory {
+    pub fn new(topology: Arc<Topology>) -> Self {
+        Self { topology, views: [None, None] }
+    }
+
+    pub fn get_site_name(&self, id: SiteId) -> Name {
+        self.topology.sites.get(&id).map_or_else(|| format!("site {id}").into(), |site| site.name.clone())
+    }
+
+    pub fn get_relay_name(&self, id: NodeId) -> Name {
+        self.topology.nodes.get(&id).map_or_else(|| format!("node {id}").into(), |node| node.name.clone())
+    }
+
+    pub fn get_user_name(&self, id: UserId) -> Name {
+        let find_name = |view: &Arc<View>| {
+            let speaker = view.channels.iter().find_map(|channel| channel.speakers.get(&id));
+            speaker.map(|speaker| &speaker.name).or((id == view.user.id).then_some(&view.user.name)).cloned()
+        };
+        self.views.iter().flatten().find_map(find_name).unwrap_or_else(|| format!("user {id}").into())
+    }
+
+    fn get_channel_name(&self, id: ChannelId) -> Name {
+        match self.views.iter().flatten().find_map(|view| view.get_channel(id)) {
+            Some(channel) => channel.name.clone(),
+            None if id == ChannelId::RADIO_CHECK => "radio check".into(),
+            None => format!("channel {id}").into(),
+        }
+    }
+
+    pub fn convert_event(&mut self, event: Event) -> Option<Notice> {
+        Some(match event {
+            Event::ViewApplied(view) => {
+                self.views = [Some(view.clone()), self.views[0].take()];
+                let channels = view.channels.iter().map(|channel| channel.name.clone()).collect();
+                Notice::ViewApplied { version: view.revision.version.0, muted: view.user.muted, channels }
+            }
+            Event::TopologyChanged(topology) => {
+                self.topology = topology;
+                return None;
+            }
+            Event::BurstStarted { channel } => Notice::BurstStarted { channel: self.get_channel_name(channel) },
+            Event::BurstEnded { channel, reason } => Notice::BurstEnded { channel: self.get_channel_name(channel), reason },
+            Event::TalkerStarted { talker, channel } => {
+                Notice::TalkerStarted { talker: self.get_user_name(talker), channel: self.get_channel_name(channel) }
+            }
+            Event::TalkerStopped { talker } => Notice::TalkerStopped { talker: self.get_user_name(talker) },
+            Event::PrimaryChanged { current, .. } => Notice::RelayChanged { relay: self.get_relay_name(current) },
+            Event::AttachRefused { relay, reason } => {
+                Notice::RelayUnavailable { relay: self.get_relay_name(relay), reason: describe_refusal(reason).into() }
+            }
+            Event::ConnectFailed { relay, reason } => Notice::RelayUnavailable { relay: self.get_relay_name(relay), reason },
+            Event::SiteChanged { site, is_fallback } => Notice::SiteChanged { site: self.get_site_name(site), is_fallback },
+            Event::Cue(cue) => Notice::Cue { cue },
+            Event::MemberDropped { channel, user } => {
+                Notice::MemberDropped { user: self.get_user_name(user), channel: self.get_channel_name(channel) }
+            }
+            Event::Alert(alert) => match alert.acknowledged_by {
+                Some(dispatcher) => Notice::EmergencyAcknowledged { user: alert.user_name, dispatcher },
+                None => Notice::Emergency { user: alert.user_name, site: self.get_site_name(SiteId(alert.site as _)) },
+            },
+            Event::RadioCheckCompleted(result) => Notice::RadioCheck {
+                sent_frame_count: result.sent_frame_count,
+                returned_frame_count: result.returned_frame_count,
+                delay_ms: result.delay.map(convert_to_millis),
+                link: result.link.into(),
+            },
+            _ => return None,
+        })
+    }
+}
+
+fn describe_refusal(reason: RefusalReason) -> &'static str {
+    match reason {
+        RefusalReason::NotEnrolled => "this headset is revoked or unknown; enrol it again",
+        RefusalReason::Draining => "the relay is draining",
+        RefusalReason::Overloaded => "the relay is overloaded",
+        _ => "the relay is not ready",
+    }
+}

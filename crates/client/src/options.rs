@@ -1,0 +1,86 @@
+//! The options of `quayvox headset`.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use quayvox_headset::TalkMode;
+
+use crate::ButtonBinding;
+use crate::sound::{DeviceOptions, Endpoint};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, serde::Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum TalkOption {
+    /// Push-to-talk
+    Ptt,
+    /// Voice activation
+    Vox,
+    /// Open microphone
+    Open,
+    /// Listen only
+    Off,
+}
+
+impl From<TalkOption> for TalkMode {
+    fn from(option: TalkOption) -> Self {
+        match option {
+            TalkOption::Ptt => Self::PushToTalk,
+            TalkOption::Vox => Self::VoiceActivation,
+            TalkOption::Open => Self::OpenMicrophone,
+            TalkOption::Off => Self::Off,
+        }
+    }
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Options {
+    /// Site whose relays to try first [default: the site in the credentials file]
+    #[arg(long, value_name = "NAME")]
+    pub(crate) site: Option<String>,
+    /// Local IP address and UDP port; the port may be 0
+    #[arg(long, value_name = "ADDRESS")]
+    pub(crate) bind: Option<SocketAddr>,
+    /// When to send the microphone
+    #[arg(long, value_name = "MODE", default_value = "ptt")]
+    pub(crate) talk: TalkOption,
+    /// Channel to talk on, for a user with several speak rights
+    #[arg(long, value_name = "NAME")]
+    pub(crate) channel: Option<String>,
+    /// A sound device, a WAV file, `none`, or `-` for raw 48 kHz mono s16le on standard input
+    /// [default: the default device, or `none` with `--talk off`]
+    #[arg(long, value_name = "SOURCE")]
+    input: Option<Endpoint>,
+    /// A sound device, a WAV file, `none`, or `-` for raw 48 kHz mono s16le on standard output
+    #[arg(long, value_name = "SINK", default_value = "default")]
+    pub(crate) output: Endpoint,
+    #[command(flatten)]
+    pub(crate) device: DeviceOptions,
+    /// Play no cue sounds; their events are still printed
+    #[arg(long)]
+    pub(crate) no_cues: bool,
+    /// Leave the microphone's level unchanged
+    #[arg(long)]
+    pub(crate) no_gain_control: bool,
+    /// Bind a key of an input device to `talk` or to any command, as in
+    /// talk=/dev/input/event3:KEY_F1; repeatable
+    #[arg(long = "button", value_name = "ACTION=DEVICE:KEY")]
+    pub(crate) buttons: Vec<ButtonBinding>,
+    /// Accept commands, one per line, on this Unix socket
+    #[arg(long, value_name = "PATH")]
+    pub(crate) control_socket: Option<PathBuf>,
+    /// Print events as JSON lines even on a terminal
+    #[arg(long)]
+    pub(crate) json: bool,
+    /// Exit after this many seconds
+    #[arg(long, value_name = "SECONDS")]
+    pub(crate) duration: Option<u32>,
+}
+
+impl Options {
+    pub(crate) fn get_input(&self) -> Endpoint {
+        match (&self.input, self.talk) {
+            (None, TalkOption::Off) => Endpoint::None,
+            (input, _) => input.clone().unwrap_or_default(),
+        }
+    }
+}

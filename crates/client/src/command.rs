@@ -42,7 +42,9 @@ impl FromStr for Command {
             ("release", "") => Self::ReleaseTalk,
             ("channel", name) if !name.is_empty() => Self::SelectChannel(name.into()),
             ("next-channel", "") => Self::SelectNextChannel,
-            ("mode", mode) => Self::SetTalkMode(TalkOption::from_str(mode, true).map_err(|_| create_error())?),
+            ("mode", mode) => {
+                Self::SetTalkMode(TalkOption::from_str(mode, true).map_err(|_| create_error())?)
+            }
             ("emergency", "") => Self::RaiseEmergency,
             ("acknowledge", "") => Self::AcknowledgeAlarms,
             ("acknowledge-emergency", "") => Self::AcknowledgeEmergency(None),

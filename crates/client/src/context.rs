@@ -37,7 +37,8 @@ impl Context {
         let (inputs, input_receiver) = crossbeam_channel::bounded(INPUT_CAPACITY);
         let (notice_sender, notices) = crossbeam_channel::bounded(NOTICE_CAPACITY);
         let (clock, waker) = (Clock::new(), Waker::new()?);
-        let context = Self { clock, waker, inputs, notice_sender, notice_receiver: notices.clone() };
+        let context =
+            Self { clock, waker, inputs, notice_sender, notice_receiver: notices.clone() };
         Ok((context, input_receiver, notices))
     }
 

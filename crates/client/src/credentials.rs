@@ -33,7 +33,11 @@ pub fn enrol_headset(token: &str, path: &Path, overwrites: bool) -> anyhow::Resu
     let headset = issued.headsets.pop().context("the control node returned no certificate")?;
     let relay_site = issued.topology.iter_nodes(Role::Relay).next().map(|relay| relay.site);
     let site = headset.site.or(relay_site).context("the cluster has no relay; add one")?;
-    let tls = TlsCredentials { ca_certificate: issued.ca_certificate, certificate: headset.certificate, private_key };
+    let tls = TlsCredentials {
+        ca_certificate: issued.ca_certificate,
+        certificate: headset.certificate,
+        private_key,
+    };
     let credentials = Credentials::new(&headset.user_name, site, Arc::new(issued.topology), tls);
     credentials.save(path)?;
     Ok(credentials)
@@ -45,14 +49,25 @@ pub enum StoreUpdate {
 }
 
 /// Starts the only thread that writes `path`.
-pub fn spawn_store(path: &Path, credentials: Credentials, context: &Context) -> Sender<StoreUpdate> {
+pub fn spawn_store(
+    path: &Path,
+    credentials: Credentials,
+    context: &Context,
+) -> Sender<StoreUpdate> {
     let (sender, updates) = crossbeam_channel::unbounded();
-    let mut store = Store { path: path.into(), credentials, context: context.clone(), next_check: Instant::now() };
+    let mut store = Store {
+        path: path.into(),
+        credentials,
+        context: context.clone(),
+        next_check: Instant::now(),
+    };
     thread::spawn(move || {
         loop {
             let result = match updates.recv_deadline(store.next_check) {
                 Ok(update) => store.apply_update(update),
-                Err(RecvTimeoutError::Timeout) => store.renew_if_due().context("cannot renew the certificate yet"),
+                Err(RecvTimeoutError::Timeout) => {
+                    store.renew_if_due().context("cannot renew the certificate yet")
+                }
                 Err(RecvTimeoutError::Disconnected) => return,
             };
             if let Err(error) = result {
@@ -74,7 +89,9 @@ impl Store {
     fn apply_update(&mut self, update: StoreUpdate) -> anyhow::Result<()> {
         let credentials = &mut self.credentials;
         match update {
-            StoreUpdate::Topology(topology) if topology != credentials.topology => credentials.topology = topology,
+            StoreUpdate::Topology(topology) if topology != credentials.topology => {
+                credentials.topology = topology
+            }
             StoreUpdate::Site(site) if site != credentials.site => credentials.site = site,
             _ => return Ok(()),
         }
@@ -88,7 +105,8 @@ impl Store {
         if SystemTime::now() + HEADSET_CERTIFICATE_LIFETIME / 2 < tls.parse_subject()?.expires_at {
             return Ok(());
         }
-        let addresses = credentials.topology.nodes.values().filter_map(|node| node.api_address).collect();
+        let addresses =
+            credentials.topology.nodes.values().filter_map(|node| node.api_address).collect();
         let mut config = ClientConfig::new(addresses, tls.ca_certificate.clone(), None);
         config.identity = Some((tls.certificate.clone(), tls.private_key.clone()));
         let SigningRequest { private_key, request } = SigningRequest::generate()?;

@@ -17,27 +17,75 @@ type Name = Arc<str>;
 pub enum Notice {
     /// The headset first has its routes and its relays.
     Ready,
-    ViewApplied { version: u64, muted: bool, channels: Vec<Name> },
-    BurstStarted { channel: Name },
-    BurstEnded { channel: Name, reason: BurstEndReason },
-    TalkerStarted { talker: Name, channel: Name },
-    TalkerStopped { talker: Name },
-    RelayChanged { relay: Name },
-    RelayUnavailable { relay: Name, reason: String },
-    SiteChanged { site: Name, is_fallback: bool },
-    Cue { cue: Cue },
-    MemberDropped { user: Name, channel: Name },
-    Emergency { user: String, site: Name },
-    EmergencyAcknowledged { user: String, dispatcher: String },
-    RadioCheck { sent_frame_count: u32, returned_frame_count: u32, delay_ms: Option<f64>, link: LinkFigures },
-    DeviceLost { role: &'static str, device: String },
-    DeviceRestored { role: &'static str, device: String },
-    InputEnded { error: Option<String> },
+    ViewApplied {
+        version: u64,
+        muted: bool,
+        channels: Vec<Name>,
+    },
+    BurstStarted {
+        channel: Name,
+    },
+    BurstEnded {
+        channel: Name,
+        reason: BurstEndReason,
+    },
+    TalkerStarted {
+        talker: Name,
+        channel: Name,
+    },
+    TalkerStopped {
+        talker: Name,
+    },
+    RelayChanged {
+        relay: Name,
+    },
+    RelayUnavailable {
+        relay: Name,
+        reason: String,
+    },
+    SiteChanged {
+        site: Name,
+        is_fallback: bool,
+    },
+    Cue {
+        cue: Cue,
+    },
+    MemberDropped {
+        user: Name,
+        channel: Name,
+    },
+    Emergency {
+        user: String,
+        site: Name,
+    },
+    EmergencyAcknowledged {
+        user: String,
+        dispatcher: String,
+    },
+    RadioCheck {
+        sent_frame_count: u32,
+        returned_frame_count: u32,
+        delay_ms: Option<f64>,
+        link: LinkFigures,
+    },
+    DeviceLost {
+        role: &'static str,
+        device: String,
+    },
+    DeviceRestored {
+        role: &'static str,
+        device: String,
+    },
+    InputEnded {
+        error: Option<String>,
+    },
     CertificateRenewed,
     Status(Box<ClientStatus>),
     /// The reply to a command that succeeded.
     Done,
-    Error { message: String },
+    Error {
+        message: String,
+    },
     Stopped,
 }
 
@@ -122,19 +170,32 @@ impl Directory {
     }
 
     pub fn get_site_name(&self, id: SiteId) -> Name {
-        self.topology.sites.get(&id).map_or_else(|| format!("site {id}").into(), |site| site.name.clone())
+        self.topology
+            .sites
+            .get(&id)
+            .map_or_else(|| format!("site {id}").into(), |site| site.name.clone())
     }
 
     pub fn get_relay_name(&self, id: NodeId) -> Name {
-        self.topology.nodes.get(&id).map_or_else(|| format!("node {id}").into(), |node| node.name.clone())
+        self.topology
+            .nodes
+            .get(&id)
+            .map_or_else(|| format!("node {id}").into(), |node| node.name.clone())
     }
 
     pub fn get_user_name(&self, id: UserId) -> Name {
         let find_name = |view: &Arc<View>| {
             let speaker = view.channels.iter().find_map(|channel| channel.speakers.get(&id));
-            speaker.map(|speaker| &speaker.name).or((id == view.user.id).then_some(&view.user.name)).cloned()
+            speaker
+                .map(|speaker| &speaker.name)
+                .or((id == view.user.id).then_some(&view.user.name))
+                .cloned()
         };
-        self.views.iter().flatten().find_map(find_name).unwrap_or_else(|| format!("user {id}").into())
+        self.views
+            .iter()
+            .flatten()
+            .find_map(find_name)
+            .unwrap_or_else(|| format!("user {id}").into())
     }
 
     fn get_channel_name(&self, id: ChannelId) -> Name {
@@ -150,31 +211,55 @@ impl Directory {
             Event::ViewApplied(view) => {
                 self.views = [Some(view.clone()), self.views[0].take()];
                 let channels = view.channels.iter().map(|channel| channel.name.clone()).collect();
-                Notice::ViewApplied { version: view.revision.version.0, muted: view.user.muted, channels }
+                Notice::ViewApplied {
+                    version: view.revision.version.0,
+                    muted: view.user.muted,
+                    channels,
+                }
             }
             Event::TopologyChanged(topology) => {
                 self.topology = topology;
                 return None;
             }
-            Event::BurstStarted { channel } => Notice::BurstStarted { channel: self.get_channel_name(channel) },
-            Event::BurstEnded { channel, reason } => Notice::BurstEnded { channel: self.get_channel_name(channel), reason },
-            Event::TalkerStarted { talker, channel } => {
-                Notice::TalkerStarted { talker: self.get_user_name(talker), channel: self.get_channel_name(channel) }
+            Event::BurstStarted { channel } => {
+                Notice::BurstStarted { channel: self.get_channel_name(channel) }
             }
-            Event::TalkerStopped { talker } => Notice::TalkerStopped { talker: self.get_user_name(talker) },
-            Event::PrimaryChanged { current, .. } => Notice::RelayChanged { relay: self.get_relay_name(current) },
-            Event::AttachRefused { relay, reason } => {
-                Notice::RelayUnavailable { relay: self.get_relay_name(relay), reason: describe_refusal(reason).into() }
+            Event::BurstEnded { channel, reason } => {
+                Notice::BurstEnded { channel: self.get_channel_name(channel), reason }
             }
-            Event::ConnectFailed { relay, reason } => Notice::RelayUnavailable { relay: self.get_relay_name(relay), reason },
-            Event::SiteChanged { site, is_fallback } => Notice::SiteChanged { site: self.get_site_name(site), is_fallback },
+            Event::TalkerStarted { talker, channel } => Notice::TalkerStarted {
+                talker: self.get_user_name(talker),
+                channel: self.get_channel_name(channel),
+            },
+            Event::TalkerStopped { talker } => {
+                Notice::TalkerStopped { talker: self.get_user_name(talker) }
+            }
+            Event::PrimaryChanged { current, .. } => {
+                Notice::RelayChanged { relay: self.get_relay_name(current) }
+            }
+            Event::AttachRefused { relay, reason } => Notice::RelayUnavailable {
+                relay: self.get_relay_name(relay),
+                reason: describe_refusal(reason).into(),
+            },
+            Event::ConnectFailed { relay, reason } => {
+                Notice::RelayUnavailable { relay: self.get_relay_name(relay), reason }
+            }
+            Event::SiteChanged { site, is_fallback } => {
+                Notice::SiteChanged { site: self.get_site_name(site), is_fallback }
+            }
             Event::Cue(cue) => Notice::Cue { cue },
-            Event::MemberDropped { channel, user } => {
-                Notice::MemberDropped { user: self.get_user_name(user), channel: self.get_channel_name(channel) }
-            }
+            Event::MemberDropped { channel, user } => Notice::MemberDropped {
+                user: self.get_user_name(user),
+                channel: self.get_channel_name(channel),
+            },
             Event::Alert(alert) => match alert.acknowledged_by {
-                Some(dispatcher) => Notice::EmergencyAcknowledged { user: alert.user_name, dispatcher },
-                None => Notice::Emergency { user: alert.user_name, site: self.get_site_name(SiteId(alert.site as _)) },
+                Some(dispatcher) => {
+                    Notice::EmergencyAcknowledged { user: alert.user_name, dispatcher }
+                }
+                None => Notice::Emergency {
+                    user: alert.user_name,
+                    site: self.get_site_name(SiteId(alert.site as _)),
+                },
             },
             Event::RadioCheckCompleted(result) => Notice::RadioCheck {
                 sent_frame_count: result.sent_frame_count,

@@ -6,7 +6,9 @@ use quayvox_client::{ButtonBinding, Command};
 
 #[test]
 fn a_binding_takes_a_key_name_or_number_and_a_path_with_colons() {
-    let parse_binding = |key| format!("talk=/dev/input/by-path/pci-0000:00:14.0-kbd:{key}").parse::<ButtonBinding>();
+    let parse_binding = |key| {
+        format!("talk=/dev/input/by-path/pci-0000:00:14.0-kbd:{key}").parse::<ButtonBinding>()
+    };
     assert_eq!(parse_binding("key_f1").unwrap(), parse_binding("59").unwrap());
     assert!(parse_binding("F99").unwrap_err().to_string().ends_with(r#"got "F99""#));
 }

@@ -12,7 +12,11 @@ use crate::Command;
 use crate::notice::{ChannelStatus, ClientStatus, Notice, TalkerFigures, convert_to_millis};
 
 impl EngineLoop {
-    pub(super) fn execute_command(&mut self, now: LocalTime, command: Command) -> anyhow::Result<Notice> {
+    pub(super) fn execute_command(
+        &mut self,
+        now: LocalTime,
+        command: Command,
+    ) -> anyhow::Result<Notice> {
         let engine = &mut self.stack.engine;
         match command {
             Command::PressTalk => _ = engine.press_talk(now).context("cannot talk")?,
@@ -30,7 +34,9 @@ impl EngineLoop {
                 engine.acknowledge_alarms();
                 self.microphone_alarm.acknowledge_alarm();
             }
-            Command::AcknowledgeEmergency(user) => self.acknowledge_emergency(now, user.as_deref())?,
+            Command::AcknowledgeEmergency(user) => {
+                self.acknowledge_emergency(now, user.as_deref())?
+            }
             Command::StartRadioCheck => engine.start_radio_check(now),
             Command::GetStatus => return Ok(Notice::Status(Box::new(self.get_status(now)))),
             Command::Quit => self.is_stopping.store(true, Ordering::Relaxed),
@@ -46,13 +52,15 @@ impl EngineLoop {
         if let Some(name) = self.pending_channel.clone()
             && let Err(error) = self.select_named_channel(now, &name)
         {
-            self.context.publish_notice(Notice::from_error(error.context("cannot talk on --channel")));
+            self.context
+                .publish_notice(Notice::from_error(error.context("cannot talk on --channel")));
         }
     }
 
     fn select_named_channel(&mut self, now: LocalTime, name: &str) -> anyhow::Result<()> {
         let view = self.get_view()?;
-        let channel = view.iter_talk_channels().find(|channel| fold_name(&channel.name) == fold_name(name));
+        let channel =
+            view.iter_talk_channels().find(|channel| fold_name(&channel.name) == fold_name(name));
         let channel = channel.with_context(|| {
             let names: Vec<_> = view.iter_talk_channels().map(|channel| &channel.name).collect();
             format!("the user has no speak right on {name:?}, only on {names:?}")
@@ -75,7 +83,11 @@ impl EngineLoop {
         Ok(())
     }
 
-    fn acknowledge_emergency(&mut self, now: LocalTime, user_name: Option<&str>) -> anyhow::Result<()> {
+    fn acknowledge_emergency(
+        &mut self,
+        now: LocalTime,
+        user_name: Option<&str>,
+    ) -> anyhow::Result<()> {
         let user = &self.get_view()?.user;
         ensure!(user.dispatcher, "only a dispatcher can acknowledge an emergency");
         let alerts = self.stack.engine.get_status(now).alerts;
@@ -90,7 +102,9 @@ impl EngineLoop {
     fn get_status(&self, now: LocalTime) -> ClientStatus {
         let status = self.stack.engine.get_status(now);
         let view = self.get_view().ok();
-        let channels = view.iter().flat_map(|view| view.channels.iter().map(|channel| self.describe_channel(view, channel, &status)));
+        let channels = view.iter().flat_map(|view| {
+            view.channels.iter().map(|channel| self.describe_channel(view, channel, &status))
+        });
         ClientStatus {
             channels: channels.collect(),
             user: view.map_or(&self.user_name, |view| &view.user.name).clone(),
@@ -108,17 +122,29 @@ impl EngineLoop {
             output_level: status.output_level,
             device_delay_ms: convert_to_millis(self.get_device_delay()),
             output_dropout_count: self.sink.get_dropout_count(),
-            alarms: status.alarms.into_iter().chain(self.microphone_alarm.get_active_cue()).collect(),
+            alarms: status
+                .alarms
+                .into_iter()
+                .chain(self.microphone_alarm.get_active_cue())
+                .collect(),
             emergencies: status.alerts.into_iter().map(|alert| alert.user_name).collect(),
             counters: *self.stack.engine.get_counters(),
         }
     }
 
-    fn describe_channel(&self, view: &View, channel: &ChannelSlice, status: &Status) -> ChannelStatus {
-        let talkers = status.talkers.iter().filter(|talker| talker.channel == channel.id).map(|talker| TalkerFigures {
-            name: self.directory.get_user_name(talker.talker),
-            delay_ms: convert_to_millis(talker.delay),
-        });
+    fn describe_channel(
+        &self,
+        view: &View,
+        channel: &ChannelSlice,
+        status: &Status,
+    ) -> ChannelStatus {
+        let talkers =
+            status.talkers.iter().filter(|talker| talker.channel == channel.id).map(|talker| {
+                TalkerFigures {
+                    name: self.directory.get_user_name(talker.talker),
+                    delay_ms: convert_to_millis(talker.delay),
+                }
+            });
         ChannelStatus {
             name: channel.name.clone(),
             can_speak: channel.speakers.contains_key(&view.user.id),

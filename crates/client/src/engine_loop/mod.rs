@@ -53,24 +53,41 @@ pub struct EngineLoop {
 }
 
 impl EngineLoop {
-    pub fn new(credentials_path: &Path, options: &Options, context: &Context, inputs: Receiver<Input>) -> anyhow::Result<Self> {
+    pub fn new(
+        credentials_path: &Path,
+        options: &Options,
+        context: &Context,
+        inputs: Receiver<Input>,
+    ) -> anyhow::Result<Self> {
         let credentials = Credentials::load(credentials_path)?;
         let Identity::Headset { user, headset } = credentials.parse_identity()? else {
-            bail!("{} holds a node's credentials; create a headset's with `quayvox headset enrol`", credentials_path.display());
+            bail!(
+                "{} holds a node's credentials; create a headset's with `quayvox headset enrol`",
+                credentials_path.display()
+            );
         };
         let topology = credentials.topology.clone();
-        let site = options.site.as_deref().map_or(Ok(credentials.site), |name| find_site(&topology, name))?;
-        let socket = bind_client_socket(options.bind.unwrap_or_else(|| get_wildcard_address(&topology)))?;
+        let site = options
+            .site
+            .as_deref()
+            .map_or(Ok(credentials.site), |name| find_site(&topology, name))?;
+        let socket =
+            bind_client_socket(options.bind.unwrap_or_else(|| get_wildcard_address(&topology)))?;
         let source = open_source(&options.get_input(), options.device, context)?;
         let sink = open_sink(&options.output, options.device, context)?;
 
         let mut config = HeadsetConfig::new(user, headset, site, topology.clone());
-        config.talk_mode = if options.channel.is_some() { TalkMode::Off } else { options.talk.into() };
+        config.talk_mode =
+            if options.channel.is_some() { TalkMode::Off } else { options.talk.into() };
         config.plays_cues = !options.no_cues;
         config.has_gain_control = !options.no_gain_control;
         let now = context.clock.now();
         Ok(Self {
-            stack: HeadsetStack::new(Headset::new(config, rand::random(), now), &credentials.tls, now)?,
+            stack: HeadsetStack::new(
+                Headset::new(config, rand::random(), now),
+                &credentials.tls,
+                now,
+            )?,
             user_name: credentials.name.as_str().into(),
             store: spawn_store(credentials_path, credentials, context),
             context: context.clone(),
@@ -92,7 +109,10 @@ impl EngineLoop {
 
     pub fn run(mut self) -> anyhow::Result<()> {
         let mut result = Ok(());
-        while result.is_ok() && !self.is_stopping.load(Ordering::Relaxed) && self.end_time.is_none_or(|end_time| self.context.clock.now() < end_time) {
+        while result.is_ok()
+            && !self.is_stopping.load(Ordering::Relaxed)
+            && self.end_time.is_none_or(|end_time| self.context.clock.now() < end_time)
+        {
             result = self.run_iteration();
         }
         self.stack.engine.set_talk_mode(self.context.clock.now(), TalkMode::Off);
@@ -114,10 +134,15 @@ impl EngineLoop {
         let is_idle = input.is_err();
         match input {
             Ok(Input::Command(command, reply)) => {
-                let _ = reply.send(self.execute_command(now, command).unwrap_or_else(Notice::from_error));
+                let _ = reply
+                    .send(self.execute_command(now, command).unwrap_or_else(Notice::from_error));
             }
-            Ok(Input::Credentials(credentials)) => self.stack.transport.set_credentials(&credentials)?,
-            Ok(Input::Stop(result)) => result.map(|()| self.is_stopping.store(true, Ordering::Relaxed))?,
+            Ok(Input::Credentials(credentials)) => {
+                self.stack.transport.set_credentials(&credentials)?
+            }
+            Ok(Input::Stop(result)) => {
+                result.map(|()| self.is_stopping.store(true, Ordering::Relaxed))?
+            }
             Err(_) => {}
         }
         if self.stack.poll_timeout().is_some_and(|deadline| deadline <= now) {
@@ -128,7 +153,9 @@ impl EngineLoop {
         if is_idle {
             let deadlines = [self.source.get_deadline(), self.stack.poll_timeout()];
             let deadline = deadlines.into_iter().flatten().fold(self.sink.get_deadline(), Ord::min);
-            self.context.waker.wait(Some(self.socket.as_fd()), deadline - self.context.clock.now())?;
+            self.context
+                .waker
+                .wait(Some(self.socket.as_fd()), deadline - self.context.clock.now())?;
         }
         Ok(())
     }
@@ -158,8 +185,12 @@ impl EngineLoop {
     fn publish_events(&mut self, now: LocalTime) {
         while let Some(event) = self.stack.engine.poll_event() {
             match &event {
-                Event::TopologyChanged(topology) => self.store_update(StoreUpdate::Topology(topology.clone())),
-                Event::SiteChanged { site, is_fallback: false } => self.store_update(StoreUpdate::Site(*site)),
+                Event::TopologyChanged(topology) => {
+                    self.store_update(StoreUpdate::Topology(topology.clone()))
+                }
+                Event::SiteChanged { site, is_fallback: false } => {
+                    self.store_update(StoreUpdate::Site(*site))
+                }
                 Event::ViewApplied(_) => self.select_pending_channel(now),
                 _ => {}
             }

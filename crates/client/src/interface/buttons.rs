@@ -30,7 +30,9 @@ pub enum ParseBindingError {
     Syntax,
     #[error("ACTION must be `talk` or a command: {0}")]
     Action(#[from] ParseCommandError),
-    #[error("KEY must be a number or a name such as KEY_F1 or BTN_0, as `evtest` prints, got {0:?}")]
+    #[error(
+        "KEY must be a number or a name such as KEY_F1 or BTN_0, as `evtest` prints, got {0:?}"
+    )]
     Key(String),
 }
 
@@ -42,7 +44,11 @@ impl FromStr for ButtonBinding {
         let (device, key) = source.rsplit_once(':').ok_or(ParseBindingError::Syntax)?;
         let key_code = key.parse().map(KeyCode::new).or_else(|_| key.to_uppercase().parse());
         Ok(Self {
-            command: if action.eq_ignore_ascii_case("talk") { Command::PressTalk } else { action.parse()? },
+            command: if action.eq_ignore_ascii_case("talk") {
+                Command::PressTalk
+            } else {
+                action.parse()?
+            },
             device: device.into(),
             key: key_code.map_err(|_| ParseBindingError::Key(key.into()))?,
         })
@@ -57,7 +63,10 @@ pub fn spawn_readers(bindings: &[ButtonBinding], context: &Context) -> anyhow::R
             format!("cannot open the --button device {device}; check its path, and that this user is in the `input` group")
         })?;
         let file_type = file.metadata()?.file_type();
-        ensure!(file_type.is_char_device() || file_type.is_fifo(), "--button device {device} is not an input device");
+        ensure!(
+            file_type.is_char_device() || file_type.is_fifo(),
+            "--button device {device} is not an input device"
+        );
         let context = context.clone();
         thread::spawn(move || binding.watch_device(&context));
     }
@@ -98,7 +107,12 @@ impl ButtonBinding {
     /// `expected_value` is 1 for a press and 0 for a release.
     fn wait_for_key_value(&self, file: &mut File, expected_value: i32) -> io::Result<()> {
         // An `input_event` is a timestamp, then type, code and value.
-        let expected_fields = [&EventType::KEY.0.to_ne_bytes()[..], &self.key.code().to_ne_bytes(), &expected_value.to_ne_bytes()].concat();
+        let expected_fields = [
+            &EventType::KEY.0.to_ne_bytes()[..],
+            &self.key.code().to_ne_bytes(),
+            &expected_value.to_ne_bytes(),
+        ]
+        .concat();
         let mut event = [0; size_of::<libc::input_event>()];
         while !event.ends_with(&expected_fields) {
             file.read_exact(&mut event)?;

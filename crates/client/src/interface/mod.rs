@@ -23,13 +23,17 @@ pub enum Interface {
 pub fn select_interface(options: &Options) -> Interface {
     let is_stdin_free = options.get_input() != Endpoint::Pipe;
     let is_stdout_free = options.output != Endpoint::Pipe;
-    let has_terminal = io::stdin().is_terminal() && io::stdout().is_terminal() && is_foreground_process();
+    let has_terminal =
+        io::stdin().is_terminal() && io::stdout().is_terminal() && is_foreground_process();
     if has_terminal && is_stdin_free && is_stdout_free && !options.json {
         return Interface::Terminal;
     }
     // Reading a terminal would stop a background process.
     let can_read_stdin = !io::stdin().is_terminal() || (options.json && is_foreground_process());
-    Interface::Service { reads_stdin: is_stdin_free && can_read_stdin, writes_stdout: is_stdout_free }
+    Interface::Service {
+        reads_stdin: is_stdin_free && can_read_stdin,
+        writes_stdout: is_stdout_free,
+    }
 }
 
 fn is_foreground_process() -> bool {

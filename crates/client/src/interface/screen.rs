@@ -35,8 +35,17 @@ impl Screen {
     pub fn draw_frame(&self, frame: &mut Frame, status: &ClientStatus) {
         let banners = create_banners(status);
         let channel_height = status.channels.len().max(1) as u16 + 2;
-        let heights = [Length(2), Length(banners.len() as u16), Length(channel_height), Length(1), Length(1), Fill(1), Length(2)];
-        let [header, banner_area, channels, input, output, log, help] = Layout::vertical(heights).areas(frame.area());
+        let heights = [
+            Length(2),
+            Length(banners.len() as u16),
+            Length(channel_height),
+            Length(1),
+            Length(1),
+            Fill(1),
+            Length(2),
+        ];
+        let [header, banner_area, channels, input, output, log, help] =
+            Layout::vertical(heights).areas(frame.area());
         frame.render_widget(create_header(status), header);
         for (banner, row) in banners.into_iter().zip(banner_area.rows()) {
             frame.render_widget(banner.bold().centered(), row);
@@ -46,11 +55,20 @@ impl Screen {
             frame.render_widget(Paragraph::new("None yet.").block(channel_block), channels);
         } else {
             let rows = status.channels.iter().map(create_channel_row);
-            frame.render_widget(Table::new(rows, [Length(1), Fill(2), Length(22), Fill(3)]).block(channel_block), channels);
+            frame.render_widget(
+                Table::new(rows, [Length(1), Fill(2), Length(22), Fill(3)]).block(channel_block),
+                channels,
+            );
         }
         frame.render_widget(create_meter("Microphone", status.input_level), input);
         frame.render_widget(create_meter("Earpiece  ", status.output_level), output);
-        let lines: Vec<_> = self.log.iter().map(|(time, message)| Line::from(vec![time.as_str().dim(), " ".into(), message.into()])).collect();
+        let lines: Vec<_> = self
+            .log
+            .iter()
+            .map(|(time, message)| {
+                Line::from(vec![time.as_str().dim(), " ".into(), message.into()])
+            })
+            .collect();
         frame.render_widget(Paragraph::new(lines).block(Block::bordered().title(" Events ")), log);
         frame.render_widget(Paragraph::new(KEY_HELP).dim(), help);
     }
@@ -59,45 +77,85 @@ impl Screen {
 fn create_header(status: &ClientStatus) -> Paragraph<'_> {
     let version = status.version.map_or("none".into(), |version| version.to_string());
     let fallback = if status.is_fallback { " (fallback)" } else { "" };
-    let relays: Vec<&str> = [&status.primary, &status.standby].into_iter().filter_map(Option::as_deref).collect();
+    let relays: Vec<&str> =
+        [&status.primary, &status.standby].into_iter().filter_map(Option::as_deref).collect();
     let details = format!("  {}{fallback}  version {version}  {}", status.site, relays.join(" + "));
-    let link = if status.is_link_up { format!("Link: {}", describe_link(&status.link)) } else { "Link: down".into() };
+    let link = if status.is_link_up {
+        format!("Link: {}", describe_link(&status.link))
+    } else {
+        "Link: down".into()
+    };
     Paragraph::new(vec![Line::from(vec![status.user.bold(), details.into()]), link.into()])
 }
 
 /// Returns the talk state, then each emergency and alarm.
 fn create_banners(status: &ClientStatus) -> Vec<Line<'_>> {
-    let channel = status.channels.iter().find(|channel| channel.is_selected).map(|channel| &channel.name);
+    let channel =
+        status.channels.iter().find(|channel| channel.is_selected).map(|channel| &channel.name);
     let talk_state = match (channel, status.talk_mode) {
-        _ if !status.is_link_up => Line::from("CONNECTING: no one can hear you").black().on_yellow(),
+        _ if !status.is_link_up => {
+            Line::from("CONNECTING: no one can hear you").black().on_yellow()
+        }
         _ if status.muted => Line::from("MUTED: no one can hear you").black().on_yellow(),
-        (Some(name), _) if status.is_talking => Line::from(format!("TALKING on {name}")).black().on_green(),
+        (Some(name), _) if status.is_talking => {
+            Line::from(format!("TALKING on {name}")).black().on_green()
+        }
         (None, _) if status.is_talking => Line::from("RADIO CHECK: speak now").black().on_green(),
         (None, _) | (_, TalkOption::Off) => Line::from("Listening only").reversed(),
         (Some(name), TalkOption::Ptt) => Line::from(format!("Push to talk on {name}")).reversed(),
         (Some(name), _) => Line::from(format!("Speak to talk on {name}")).reversed(),
     };
     let emergencies = status.emergencies.iter().map(|user| format!("EMERGENCY: {user}"));
-    let alarms = status.alarms.iter().filter(|cue| **cue != Cue::Emergency).map(|cue| describe_cue(*cue).into());
-    [talk_state].into_iter().chain(emergencies.chain(alarms).map(|text| Line::from(text).white().on_red())).collect()
+    let alarms = status
+        .alarms
+        .iter()
+        .filter(|cue| **cue != Cue::Emergency)
+        .map(|cue| describe_cue(*cue).into());
+    [talk_state]
+        .into_iter()
+        .chain(emergencies.chain(alarms).map(|text| Line::from(text).white().on_red()))
+        .collect()
 }
 
 fn create_channel_row(channel: &ChannelStatus) -> Row<'_> {
-    let flags = [(channel.safety_critical, "safety"), (channel.priority, "priority"), (!channel.can_speak, "listen-only")];
-    let flags: Vec<_> = flags.into_iter().filter_map(|(is_set, label)| is_set.then_some(label)).collect();
-    let talkers: Vec<_> = channel.talkers.iter().map(|talker| format!("{} ({:.0} ms)", talker.name, talker.delay_ms)).collect();
+    let flags = [
+        (channel.safety_critical, "safety"),
+        (channel.priority, "priority"),
+        (!channel.can_speak, "listen-only"),
+    ];
+    let flags: Vec<_> =
+        flags.into_iter().filter_map(|(is_set, label)| is_set.then_some(label)).collect();
+    let talkers: Vec<_> = channel
+        .talkers
+        .iter()
+        .map(|talker| format!("{} ({:.0} ms)", talker.name, talker.delay_ms))
+        .collect();
     let marker = if channel.is_selected { ">" } else { "" };
-    Row::new([marker.bold(), channel.name.bold(), flags.join(" ").dim(), talkers.join(", ").green()])
+    Row::new([
+        marker.bold(),
+        channel.name.bold(),
+        flags.join(" ").dim(),
+        talkers.join(", ").green(),
+    ])
 }
 
 fn create_meter(label: &str, level: f32) -> LineGauge<'_> {
-    let ratio = (1.0 + 20.0 * level.max(f32::MIN_POSITIVE).log10() / METER_RANGE_DB).clamp(0.0, 1.0);
-    LineGauge::default().label(label).ratio(ratio.into()).filled_symbol("■").filled_style(Style::new().green()).unfilled_symbol("·")
+    let ratio =
+        (1.0 + 20.0 * level.max(f32::MIN_POSITIVE).log10() / METER_RANGE_DB).clamp(0.0, 1.0);
+    LineGauge::default()
+        .label(label)
+        .ratio(ratio.into())
+        .filled_symbol("■")
+        .filled_style(Style::new().green())
+        .unfilled_symbol("·")
 }
 
 fn describe_link(link: &LinkFigures) -> String {
     let round_trip = link.round_trip_ms.map_or("unknown".into(), |millis| format!("{millis} ms"));
-    format!("round trip {round_trip}, loss {:.0}% up, {:.0}% down", link.uplink_loss_percent, link.downlink_loss_percent)
+    format!(
+        "round trip {round_trip}, loss {:.0}% up, {:.0}% down",
+        link.uplink_loss_percent, link.downlink_loss_percent
+    )
 }
 
 fn describe_cue(cue: Cue) -> &'static str {
@@ -121,18 +179,31 @@ fn describe_cue(cue: Cue) -> &'static str {
 
 fn describe_notice(notice: &Notice) -> Option<String> {
     Some(match notice {
-        Notice::Cue { cue: Cue::Emergency | Cue::EmergencyAcknowledged | Cue::MemberDropped } => return None,
+        Notice::Cue { cue: Cue::Emergency | Cue::EmergencyAcknowledged | Cue::MemberDropped } => {
+            return None;
+        }
         Notice::Cue { cue } => describe_cue(*cue).into(),
         Notice::RelayChanged { relay } => format!("Using {relay}"),
         Notice::RelayUnavailable { relay, reason } => format!("{relay}: {reason}"),
         Notice::SiteChanged { site, .. } => format!("Using the relays of {site}"),
         Notice::MemberDropped { user, channel } => format!("{user} dropped out of {channel}"),
         Notice::Emergency { user, site } => format!("Emergency: {user} at {site}"),
-        Notice::EmergencyAcknowledged { user, dispatcher } => format!("{dispatcher} acknowledged the emergency of {user}"),
-        Notice::RadioCheck { sent_frame_count, returned_frame_count, delay_ms: Some(delay_ms), .. } => {
-            format!("Radio check: {returned_frame_count} of {sent_frame_count} frames returned, delay {delay_ms} ms")
+        Notice::EmergencyAcknowledged { user, dispatcher } => {
+            format!("{dispatcher} acknowledged the emergency of {user}")
         }
-        Notice::RadioCheck { link, .. } => format!("Radio check, no voice: {}", describe_link(link)),
+        Notice::RadioCheck {
+            sent_frame_count,
+            returned_frame_count,
+            delay_ms: Some(delay_ms),
+            ..
+        } => {
+            format!(
+                "Radio check: {returned_frame_count} of {sent_frame_count} frames returned, delay {delay_ms} ms"
+            )
+        }
+        Notice::RadioCheck { link, .. } => {
+            format!("Radio check, no voice: {}", describe_link(link))
+        }
         Notice::DeviceLost { role, device } => format!("Lost the {role} device {device}"),
         Notice::DeviceRestored { role, device } => format!("Restored the {role} device {device}"),
         Notice::InputEnded { error: None } => "The input ended".into(),

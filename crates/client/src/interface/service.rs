@@ -41,16 +41,24 @@ pub fn print_notices(notices: &Receiver<Notice>, mut output: impl Write) {
 }
 
 /// Executes each non-empty line of `input`, and passes its reply to `send_reply`.
-fn serve_commands(input: impl Read, context: &Context, mut send_reply: impl FnMut(Notice) -> io::Result<()>) -> io::Result<()> {
+fn serve_commands(
+    input: impl Read,
+    context: &Context,
+    mut send_reply: impl FnMut(Notice) -> io::Result<()>,
+) -> io::Result<()> {
     let mut input = BufReader::new(input);
     let mut line = Vec::new();
     while input.by_ref().take(MAX_LINE_LENGTH as u64).read_until(b'\n', &mut line)? > 0 {
         if line.len() == MAX_LINE_LENGTH && !line.ends_with(b"\n") {
-            send_reply(Notice::from_error(anyhow!("a command must be shorter than {MAX_LINE_LENGTH} bytes")))?;
+            send_reply(Notice::from_error(anyhow!(
+                "a command must be shorter than {MAX_LINE_LENGTH} bytes"
+            )))?;
             input.skip_until(b'\n')?;
         } else if !line.trim_ascii().is_empty() {
             let command = String::from_utf8_lossy(&line).parse();
-            send_reply(command.map_or_else(Notice::from_error, |command| context.execute_command(command)))?;
+            send_reply(
+                command.map_or_else(Notice::from_error, |command| context.execute_command(command)),
+            )?;
         }
         line.clear();
     }
@@ -72,18 +80,23 @@ pub struct ControlSocket(PathBuf);
 
 impl ControlSocket {
     pub fn bind(path: &Path, context: &Context) -> anyhow::Result<Self> {
-        let listener = bind_listener(path).with_context(|| format!("cannot bind --control-socket {}", path.display()))?;
+        let listener = bind_listener(path)
+            .with_context(|| format!("cannot bind --control-socket {}", path.display()))?;
         // Each connection's thread holds one reference.
         let context = Arc::new(context.clone());
         thread::spawn(move || {
             for stream in listener.incoming().flatten() {
                 if Arc::strong_count(&context) > MAX_CONNECTION_COUNT {
-                    let error = anyhow!("the socket already has {MAX_CONNECTION_COUNT} connections; close one");
+                    let error = anyhow!(
+                        "the socket already has {MAX_CONNECTION_COUNT} connections; close one"
+                    );
                     let _ = write_notice(&stream, &Notice::from_error(error));
                     continue;
                 }
                 let context = context.clone();
-                thread::spawn(move || serve_commands(&stream, &context, |reply| write_notice(&stream, &reply)));
+                thread::spawn(move || {
+                    serve_commands(&stream, &context, |reply| write_notice(&stream, &reply))
+                });
             }
         });
         Ok(Self(path.into()))
@@ -92,7 +105,10 @@ impl ControlSocket {
 
 fn bind_listener(path: &Path) -> io::Result<UnixListener> {
     let is_socket = path.metadata().is_ok_and(|metadata| metadata.file_type().is_socket());
-    if is_socket && UnixStream::connect(path).is_err_and(|error| error.kind() == io::ErrorKind::ConnectionRefused) {
+    if is_socket
+        && UnixStream::connect(path)
+            .is_err_and(|error| error.kind() == io::ErrorKind::ConnectionRefused)
+    {
         fs::remove_file(path)?;
     }
     let listener = UnixListener::bind(path)?;

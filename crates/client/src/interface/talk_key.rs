@@ -15,7 +15,9 @@ pub enum TalkKey {
     #[default]
     Released,
     Pressed,
-    Releasing { deadline: Instant },
+    Releasing {
+        deadline: Instant,
+    },
 }
 
 impl TalkKey {
@@ -47,7 +49,11 @@ mod tests {
             let (start, mut key, mut commands) = (Instant::now(), TalkKey::default(), Vec::new());
             for millis in 0..3000 {
                 let now = start + Duration::from_millis(millis);
-                let command = if press_times.contains(&millis) { key.handle_press(now) } else { key.handle_timeout(now) };
+                let command = if press_times.contains(&millis) {
+                    key.handle_press(now)
+                } else {
+                    key.handle_timeout(now)
+                };
                 commands.extend(command.map(|command| (millis, command)));
             }
             assert_eq!(commands, [(0, Command::PressTalk), (1550, Command::ReleaseTalk)]);

@@ -5,7 +5,9 @@ use std::time::{Duration, Instant};
 
 use crossbeam_channel::Receiver;
 use ratatui::DefaultTerminal;
-use ratatui::crossterm::event::{self, Event, KeyCode, KeyEvent, KeyEventKind, KeyModifiers, KeyboardEnhancementFlags};
+use ratatui::crossterm::event::{
+    self, Event, KeyCode, KeyEvent, KeyEventKind, KeyModifiers, KeyboardEnhancementFlags,
+};
 use ratatui::crossterm::{execute, terminal};
 
 use super::screen::Screen;
@@ -18,14 +20,23 @@ const REDRAW_INTERVAL: Duration = Duration::from_millis(100);
 
 pub fn run_terminal(context: &Context, notices: &Receiver<Notice>) -> io::Result<()> {
     let mut terminal = ratatui::try_init()?;
-    let flags = KeyboardEnhancementFlags::DISAMBIGUATE_ESCAPE_CODES | KeyboardEnhancementFlags::REPORT_EVENT_TYPES;
-    let result = execute!(io::stdout(), event::PushKeyboardEnhancementFlags(flags), event::EnableFocusChange)
-        .and_then(|()| run_loop(&mut terminal, context, notices))
-        .and(execute!(io::stdout(), event::PopKeyboardEnhancementFlags, event::DisableFocusChange));
+    let flags = KeyboardEnhancementFlags::DISAMBIGUATE_ESCAPE_CODES
+        | KeyboardEnhancementFlags::REPORT_EVENT_TYPES;
+    let result = execute!(
+        io::stdout(),
+        event::PushKeyboardEnhancementFlags(flags),
+        event::EnableFocusChange
+    )
+    .and_then(|()| run_loop(&mut terminal, context, notices))
+    .and(execute!(io::stdout(), event::PopKeyboardEnhancementFlags, event::DisableFocusChange));
     result.and(ratatui::try_restore())
 }
 
-fn run_loop(terminal: &mut DefaultTerminal, context: &Context, notices: &Receiver<Notice>) -> io::Result<()> {
+fn run_loop(
+    terminal: &mut DefaultTerminal,
+    context: &Context,
+    notices: &Receiver<Notice>,
+) -> io::Result<()> {
     let reports_releases = terminal::supports_keyboard_enhancement().unwrap_or(false);
     let mut talk_key = (!reports_releases).then(TalkKey::default);
     let mut screen = Screen::default();
@@ -53,7 +64,8 @@ fn run_loop(terminal: &mut DefaultTerminal, context: &Context, notices: &Receive
 
 fn convert_key(key: KeyEvent, talk_key: Option<&mut TalkKey>) -> Option<Command> {
     if key.kind != KeyEventKind::Press {
-        return ((key.kind, key.code) == (KeyEventKind::Release, KeyCode::Char(' '))).then_some(Command::ReleaseTalk);
+        return ((key.kind, key.code) == (KeyEventKind::Release, KeyCode::Char(' ')))
+            .then_some(Command::ReleaseTalk);
     }
     if key.code == KeyCode::Tab {
         return Some(Command::SelectNextChannel);

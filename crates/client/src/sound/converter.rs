@@ -5,7 +5,10 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use rubato::audioadapter_buffers::direct::InterleavedSlice;
-use rubato::{Async, FixedAsync, Resampler, SincInterpolationParameters, SincInterpolationType, WindowFunction};
+use rubato::{
+    Async, FixedAsync, Resampler, SincInterpolationParameters, SincInterpolationType,
+    WindowFunction,
+};
 
 const SAMPLE_RATES: RangeInclusive<u32> = 8_000..=192_000;
 /// The filter spans this many samples at the lower rate: 0.5 ms of delay at 44.1 kHz.
@@ -22,16 +25,22 @@ pub struct RateConverter {
 impl RateConverter {
     pub fn new(input_rate: u32, output_rate: u32) -> anyhow::Result<Self> {
         for rate in [input_rate, output_rate] {
-            ensure!(SAMPLE_RATES.contains(&rate), "sample rate must be in {SAMPLE_RATES:?} Hz, got {rate}");
+            ensure!(
+                SAMPLE_RATES.contains(&rate),
+                "sample rate must be in {SAMPLE_RATES:?} Hz, got {rate}"
+            );
         }
-        let mut converter = Self { resampler: None, delay: Duration::ZERO, input: Vec::new(), output: Vec::new() };
+        let mut converter =
+            Self { resampler: None, delay: Duration::ZERO, input: Vec::new(), output: Vec::new() };
         if input_rate != output_rate {
             let length = FILTER_LENGTH * input_rate / input_rate.min(output_rate);
-            let mut parameters = SincInterpolationParameters::new(length as usize, WindowFunction::Hann2);
+            let mut parameters =
+                SincInterpolationParameters::new(length as usize, WindowFunction::Hann2);
             parameters.interpolation = SincInterpolationType::Linear;
             let ratio = f64::from(output_rate) / f64::from(input_rate);
             let chunk_length = input_rate as usize / 2000;
-            let resampler = Async::new_sinc(ratio, 1.0, &parameters, chunk_length, 1, FixedAsync::Input)?;
+            let resampler =
+                Async::new_sinc(ratio, 1.0, &parameters, chunk_length, 1, FixedAsync::Input)?;
             converter.delay = Duration::from_secs(resampler.output_delay() as u64) / output_rate;
             converter.resampler = Some(resampler);
         }
@@ -47,13 +56,16 @@ impl RateConverter {
         let Some(resampler) = &mut self.resampler else { return samples };
         self.input.extend_from_slice(samples);
         self.output.clear();
-        let (chunk_length, max_output_length) = (resampler.input_frames_next(), resampler.output_frames_max());
+        let (chunk_length, max_output_length) =
+            (resampler.input_frames_next(), resampler.output_frames_max());
         for chunk in self.input.chunks_exact(chunk_length) {
             let start = self.output.len();
             self.output.resize(start + max_output_length, 0.0);
-            let input = InterleavedSlice::new(chunk, 1, chunk_length).expect("the lengths are equal");
-            let mut output = InterleavedSlice::new_mut(&mut self.output[start..], 1, max_output_length)
-                .expect("the lengths are equal");
+            let input =
+                InterleavedSlice::new(chunk, 1, chunk_length).expect("the lengths are equal");
+            let mut output =
+                InterleavedSlice::new_mut(&mut self.output[start..], 1, max_output_length)
+                    .expect("the lengths are equal");
             let (_, output_length) = resampler
                 .process_into_buffer(&input, &mut output, None)
                 .expect("both buffers have the resampler's lengths");
@@ -73,15 +85,25 @@ mod tests {
         let get_step = |rate: u32| std::f64::consts::TAU * 1000.0 / f64::from(rate);
         for rate in [8_000, 11_025, 16_000, 44_100, 48_000, 96_000, 192_000] {
             for (input_rate, output_rate) in [(rate, 48_000), (48_000, rate)] {
-                let input: Vec<f32> = (0..input_rate / 5).map(|index| (get_step(input_rate) * f64::from(index)).sin() as f32).collect();
+                let input: Vec<f32> = (0..input_rate / 5)
+                    .map(|index| (get_step(input_rate) * f64::from(index)).sin() as f32)
+                    .collect();
                 let mut converter = RateConverter::new(input_rate, output_rate).unwrap();
-                let output: Vec<f32> = input.chunks(97).flat_map(|chunk| converter.convert_samples(chunk).to_vec()).collect();
-                assert!(output.len().abs_diff(output_rate as usize / 5) <= output_rate as usize / 1000);
+                let output: Vec<f32> = input
+                    .chunks(97)
+                    .flat_map(|chunk| converter.convert_samples(chunk).to_vec())
+                    .collect();
+                assert!(
+                    output.len().abs_diff(output_rate as usize / 5) <= output_rate as usize / 1000
+                );
                 let steady_output = &output[output.len() / 2..];
                 assert!((quayvox_audio::measure_rms(steady_output) - 0.707).abs() < 0.01);
                 // A pure tone satisfies x[n - 1] + x[n + 1] = 2 cos(step) x[n].
                 let factor = 2.0 * get_step(output_rate).cos() as f32;
-                assert!(steady_output.windows(3).all(|x| (x[0] + x[2] - factor * x[1]).abs() < 1e-3), "{input_rate} to {output_rate}");
+                assert!(
+                    steady_output.windows(3).all(|x| (x[0] + x[2] - factor * x[1]).abs() < 1e-3),
+                    "{input_rate} to {output_rate}"
+                );
             }
         }
     }

@@ -47,7 +47,9 @@ impl FileSink {
         let (sender, receiver) = crossbeam_channel::bounded::<PcmBlock>(PIPE_QUEUE_CAPACITY);
         let context = context.clone();
         thread::spawn(move || {
-            let result = receiver.iter().try_for_each(|block| output.write_all(block.map(i16::to_le_bytes).as_flattened()));
+            let result = receiver
+                .iter()
+                .try_for_each(|block| output.write_all(block.map(i16::to_le_bytes).as_flattened()));
             context.stop_client(match result {
                 Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
                 result => result.context("cannot write audio to standard output"),
@@ -58,7 +60,12 @@ impl FileSink {
 
     pub fn open_wav(path: &Path, context: &Context) -> anyhow::Result<Self> {
         let description = format!("cannot write --output {}", path.display());
-        let format = WavSpec { channels: 1, sample_rate: SAMPLE_RATE, bits_per_sample: 16, sample_format: SampleFormat::Int };
+        let format = WavSpec {
+            channels: 1,
+            sample_rate: SAMPLE_RATE,
+            bits_per_sample: 16,
+            sample_format: SampleFormat::Int,
+        };
         let writer = WavWriter::create(path, format).context(description.clone())?;
         let (sender, receiver) = crossbeam_channel::bounded(WAV_QUEUE_CAPACITY);
         let context = context.clone();
@@ -71,10 +78,19 @@ impl FileSink {
     }
 }
 
-fn write_wav(mut writer: WavWriter<BufWriter<File>>, blocks: &Receiver<PcmBlock>) -> anyhow::Result<()> {
+fn write_wav(
+    mut writer: WavWriter<BufWriter<File>>,
+    blocks: &Receiver<PcmBlock>,
+) -> anyhow::Result<()> {
     while let Ok(block) = blocks.recv() {
-        ensure!(writer.duration() < MAX_WAV_HOURS * 3600 * SAMPLE_RATE, "a WAV file holds at most {MAX_WAV_HOURS} hours; use `--output -`");
-        block.into_iter().chain(blocks.try_iter().flatten()).try_for_each(|sample| writer.write_sample(sample))?;
+        ensure!(
+            writer.duration() < MAX_WAV_HOURS * 3600 * SAMPLE_RATE,
+            "a WAV file holds at most {MAX_WAV_HOURS} hours; use `--output -`"
+        );
+        block
+            .into_iter()
+            .chain(blocks.try_iter().flatten())
+            .try_for_each(|sample| writer.write_sample(sample))?;
         writer.flush()?;
         thread::sleep(WAV_FLUSH_INTERVAL);
     }

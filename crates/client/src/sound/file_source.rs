@@ -12,7 +12,9 @@ use quayvox_protocol::time::LocalTime;
 
 use super::Source;
 use super::converter::RateConverter;
-use super::ticker::{BLOCK_LENGTH, SILENT_BLOCK, SampleBlock, Tick, Ticker, convert_millis_to_blocks};
+use super::ticker::{
+    BLOCK_LENGTH, SILENT_BLOCK, SampleBlock, Tick, Ticker, convert_millis_to_blocks,
+};
 use crate::context::Context;
 use crate::notice::Notice;
 
@@ -64,7 +66,8 @@ impl FileSource {
                 Err(error) => Some(Err(error.into())),
             }
         });
-        let converter = RateConverter::new(SAMPLE_RATE, SAMPLE_RATE).expect("the engine's rate is valid");
+        let converter =
+            RateConverter::new(SAMPLE_RATE, SAMPLE_RATE).expect("the engine's rate is valid");
         Self::new(spawn_reader(Box::new(samples), 1, converter, context), false)
     }
 
@@ -72,11 +75,14 @@ impl FileSource {
         let describe_error = || format!("cannot read --input {} as a PCM WAV file", path.display());
         let reader = WavReader::open(path).with_context(describe_error)?;
         let format = reader.spec();
-        let converter = RateConverter::new(format.sample_rate, SAMPLE_RATE).with_context(describe_error)?;
+        let converter =
+            RateConverter::new(format.sample_rate, SAMPLE_RATE).with_context(describe_error)?;
         let full_scale = 2f32.powi(i32::from(format.bits_per_sample) - 1);
         let samples: Samples = match format.sample_format {
             SampleFormat::Float => Box::new(reader.into_samples()),
-            SampleFormat::Int => Box::new(reader.into_samples::<i32>().map(move |sample| Ok(sample? as f32 / full_scale))),
+            SampleFormat::Int => Box::new(
+                reader.into_samples::<i32>().map(move |sample| Ok(sample? as f32 / full_scale)),
+            ),
         };
         Ok(Self::new(spawn_reader(samples, format.channels.into(), converter, context), true))
     }
@@ -107,7 +113,8 @@ impl FileSource {
     fn record_backlog(&mut self, backlog: usize) {
         self.window_min_backlog = self.window_min_backlog.min(backlog);
         if self.window_tick_count.is_multiple_of(BACKLOG_WINDOW_TICK_COUNT) {
-            self.excess_block_count = self.window_min_backlog.saturating_sub(MAX_BACKLOG_BLOCK_COUNT);
+            self.excess_block_count =
+                self.window_min_backlog.saturating_sub(MAX_BACKLOG_BLOCK_COUNT);
             self.window_min_backlog = usize::MAX;
         }
         self.window_tick_count += 1;
@@ -136,7 +143,12 @@ impl Source for FileSource {
 /// Interleaved samples.
 type Samples = Box<dyn Iterator<Item = hound::Result<f32>> + Send>;
 
-fn spawn_reader(samples: Samples, channel_count: usize, converter: RateConverter, context: &Context) -> Receiver<SampleBlock> {
+fn spawn_reader(
+    samples: Samples,
+    channel_count: usize,
+    converter: RateConverter,
+    context: &Context,
+) -> Receiver<SampleBlock> {
     let (sender, receiver) = crossbeam_channel::bounded(QUEUE_CAPACITY);
     let context = context.clone();
     thread::spawn(move || {
@@ -149,7 +161,12 @@ fn spawn_reader(samples: Samples, channel_count: usize, converter: RateConverter
     receiver
 }
 
-fn send_blocks(mut samples: Samples, channel_count: usize, mut converter: RateConverter, sender: &Sender<SampleBlock>) -> anyhow::Result<()> {
+fn send_blocks(
+    mut samples: Samples,
+    channel_count: usize,
+    mut converter: RateConverter,
+    sender: &Sender<SampleBlock>,
+) -> anyhow::Result<()> {
     let mut pending = Vec::new();
     loop {
         let mut mono_block = SILENT_BLOCK;
@@ -157,7 +174,8 @@ fn send_blocks(mut samples: Samples, channel_count: usize, mut converter: RateCo
         for sample in samples.by_ref().take(BLOCK_LENGTH * channel_count) {
             let sample = sample?;
             if sample.is_finite() {
-                mono_block[sample_count / channel_count] += sample.clamp(-1.0, 1.0) / channel_count as f32;
+                mono_block[sample_count / channel_count] +=
+                    sample.clamp(-1.0, 1.0) / channel_count as f32;
             }
             sample_count += 1;
         }
@@ -183,7 +201,11 @@ mod tests {
         let mut source = FileSource::new(receiver, false);
         assert_eq!(source.take_block(), None);
         source.mark_ready();
-        assert!(std::iter::from_fn(|| source.take_block()).map(|block| block[0] as usize).eq(0..QUEUE_CAPACITY));
+        assert!(
+            std::iter::from_fn(|| source.take_block())
+                .map(|block| block[0] as usize)
+                .eq(0..QUEUE_CAPACITY)
+        );
     }
 
     #[test]

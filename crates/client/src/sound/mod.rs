@@ -42,7 +42,9 @@ impl FromStr for Endpoint {
         Ok(match text.to_lowercase().as_str() {
             "none" => Self::None,
             "-" => Self::Pipe,
-            name if name.ends_with(".wav") || name.starts_with(['/', '.']) => Self::Wav(text.into()),
+            name if name.ends_with(".wav") || name.starts_with(['/', '.']) => {
+                Self::Wav(text.into())
+            }
             _ => Self::Device(text.into()),
         })
     }
@@ -75,7 +77,11 @@ pub(crate) trait Sink {
     fn get_dropout_count(&self) -> u64;
 }
 
-pub(crate) fn open_source(endpoint: &Endpoint, options: DeviceOptions, context: &Context) -> anyhow::Result<Box<dyn Source>> {
+pub(crate) fn open_source(
+    endpoint: &Endpoint,
+    options: DeviceOptions,
+    context: &Context,
+) -> anyhow::Result<Box<dyn Source>> {
     Ok(match endpoint {
         Endpoint::None => Box::new(FileSource::open_silence()),
         Endpoint::Pipe => Box::new(FileSource::open_pipe(context)),
@@ -84,7 +90,11 @@ pub(crate) fn open_source(endpoint: &Endpoint, options: DeviceOptions, context: 
     })
 }
 
-pub(crate) fn open_sink(endpoint: &Endpoint, options: DeviceOptions, context: &Context) -> anyhow::Result<Box<dyn Sink>> {
+pub(crate) fn open_sink(
+    endpoint: &Endpoint,
+    options: DeviceOptions,
+    context: &Context,
+) -> anyhow::Result<Box<dyn Sink>> {
     Ok(match endpoint {
         Endpoint::None => Box::new(FileSink::default()),
         Endpoint::Pipe => Box::new(FileSink::open_pipe(context)?),

@@ -32,7 +32,9 @@ pub struct Ticker {
 impl Ticker {
     pub fn poll_tick(&mut self, now: LocalTime) -> Option<Tick> {
         let next_time = self.next_time.get_or_insert_with(|| {
-            LocalTime::from_micros(now.as_micros().next_multiple_of(BLOCK_DURATION.as_micros() as u64))
+            LocalTime::from_micros(
+                now.as_micros().next_multiple_of(BLOCK_DURATION.as_micros() as u64),
+            )
         });
         let time = *next_time;
         if time > now {

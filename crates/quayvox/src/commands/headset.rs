@@ -32,7 +32,10 @@ pub struct Arguments {
 #[derive(clap::Subcommand)]
 enum Subcommand {
     /// Create this headset's private key and credentials file from a one-time token
-    #[command(alias = "enroll", after_help = "Example:\n  quayvox headset enrol QV1-... --credentials anna.json")]
+    #[command(
+        alias = "enroll",
+        after_help = "Example:\n  quayvox headset enrol QV1-... --credentials anna.json"
+    )]
     Enrol {
         /// The output of `quayvox ctl user enrol NAME`
         token: String,
@@ -57,7 +60,8 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         }
         Some(Subcommand::Devices) => print_devices()?,
         None => {
-            let path = arguments.credentials.expect("clap requires --credentials without a subcommand");
+            let path =
+                arguments.credentials.expect("clap requires --credentials without a subcommand");
             run_client(&path, &arguments.options)?;
         }
     }
@@ -69,8 +73,14 @@ fn print_devices() -> anyhow::Result<()> {
     let width = devices.iter().map(|device| device.name.len()).fold("NAME".len(), usize::max);
     writeln!(io::stdout(), "{:width$}  INPUT  OUTPUT  DESCRIPTION", "NAME")?;
     for device in devices {
-        let [input, output] = [device.has_input, device.has_output].map(|flag| if flag { "yes" } else { "no" });
-        writeln!(io::stdout(), "{:width$}  {input:5}  {output:6}  {}", device.name, device.description)?;
+        let [input, output] =
+            [device.has_input, device.has_output].map(|flag| if flag { "yes" } else { "no" });
+        writeln!(
+            io::stdout(),
+            "{:width$}  {input:5}  {output:6}  {}",
+            device.name,
+            device.description
+        )?;
     }
     Ok(())
 }

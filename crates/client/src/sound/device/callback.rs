@@ -33,18 +33,29 @@ pub struct Callback {
 }
 
 impl Callback {
-    pub fn process_input<T: Sample>(&mut self, data: &[T], latency: Duration, ring: &mut Producer<f32>)
-    where
+    pub fn process_input<T: Sample>(
+        &mut self,
+        data: &[T],
+        latency: Duration,
+        ring: &mut Producer<f32>,
+    ) where
         f32: FromSample<T>,
     {
         let frames = data.chunks_exact(self.channel_count);
-        let samples = frames.map(|frame| frame.iter().map(|sample| sample.to_sample::<f32>()).sum::<f32>() / frame.len() as f32);
+        let samples = frames.map(|frame| {
+            frame.iter().map(|sample| sample.to_sample::<f32>()).sum::<f32>() / frame.len() as f32
+        });
         let transferred_count = samples.map_while(|sample| ring.push(sample).ok()).count();
         self.send_report(data.len() / self.channel_count, transferred_count, latency);
         self.waker.wake();
     }
 
-    pub fn process_output<T: Sample + FromSample<f32>>(&mut self, data: &mut [T], latency: Duration, ring: &mut Consumer<f32>) {
+    pub fn process_output<T: Sample + FromSample<f32>>(
+        &mut self,
+        data: &mut [T],
+        latency: Duration,
+        ring: &mut Consumer<f32>,
+    ) {
         data.fill(T::EQUILIBRIUM);
         let mut transferred_count = 0;
         for frame in data.chunks_exact_mut(self.channel_count) {
@@ -80,7 +91,14 @@ mod tests {
         let (reports, mut report_consumer) = RingBuffer::new(4);
         let (mut producer, mut consumer) = RingBuffer::new(4);
         let waker = Waker::new().unwrap();
-        let mut callback = Callback { clock: Clock::new(), waker, channel_count: 2, position: 0, reports, has_run: Arc::default() };
+        let mut callback = Callback {
+            clock: Clock::new(),
+            waker,
+            channel_count: 2,
+            position: 0,
+            reports,
+            has_run: Arc::default(),
+        };
         let mut output = [1i16; 6];
         let allocations = allocation_counter::measure(|| {
             callback.process_input(&[100i16, 300, -50, -150], Duration::ZERO, &mut producer);

@@ -29,12 +29,19 @@ pub struct DeviceClock {
 
 impl DeviceClock {
     pub fn new(sample_rate: u32) -> Self {
-        Self { sample_rate, origin: None, window_origins: Default::default(), window_end: LocalTime::default(), latency: None }
+        Self {
+            sample_rate,
+            origin: None,
+            window_origins: Default::default(),
+            window_end: LocalTime::default(),
+            latency: None,
+        }
     }
 
     pub fn record_report(&mut self, report: &CallbackReport) {
         let observed_origin = report.time - self.convert_to_duration(report.end_position);
-        let Some(origin) = self.origin.filter(|origin| *origin - observed_origin < STEP_THRESHOLD) else {
+        let Some(origin) = self.origin.filter(|origin| *origin - observed_origin < STEP_THRESHOLD)
+        else {
             return self.step_origin(observed_origin, report.time);
         };
         if report.time >= self.window_end {
@@ -47,7 +54,8 @@ impl DeviceClock {
         }
         self.window_origins[0] = self.window_origins[0].min(observed_origin);
         let earliest_origin = self.window_origins.into_iter().fold(observed_origin, Ord::min);
-        let max_slew = self.convert_to_duration(report.end_position - report.start_position) / SLEW_DIVISOR;
+        let max_slew =
+            self.convert_to_duration(report.end_position - report.start_position) / SLEW_DIVISOR;
         self.origin = Some(earliest_origin.clamp(origin - max_slew, origin + max_slew));
     }
 
@@ -69,7 +77,8 @@ impl DeviceClock {
 
     pub fn record_latency(&mut self, latency: Duration) {
         let mean = self.latency.unwrap_or(latency);
-        self.latency = Some((mean * (LATENCY_SMOOTHING_COUNT - 1) + latency) / LATENCY_SMOOTHING_COUNT);
+        self.latency =
+            Some((mean * (LATENCY_SMOOTHING_COUNT - 1) + latency) / LATENCY_SMOOTHING_COUNT);
     }
 
     pub fn get_latency(&self) -> Duration {

@@ -2,7 +2,9 @@
 
 use anyhow::Context as _;
 use cpal::traits::{DeviceTrait, HostTrait};
-use cpal::{BufferSize, Device, SampleFormat, StreamConfig, SupportedBufferSize, SupportedStreamConfigRange};
+use cpal::{
+    BufferSize, Device, SampleFormat, StreamConfig, SupportedBufferSize, SupportedStreamConfigRange,
+};
 
 use super::{DeviceOptions, Direction};
 
@@ -37,7 +39,8 @@ pub(super) fn find_device(name: &str, direction: Direction) -> anyhow::Result<De
     let host = cpal::default_host();
     let has_name = |device: &Device| {
         summarize_device(device).is_some_and(|summary| {
-            summary.name.eq_ignore_ascii_case(name) || summary.description.eq_ignore_ascii_case(name)
+            summary.name.eq_ignore_ascii_case(name)
+                || summary.description.eq_ignore_ascii_case(name)
         })
     };
     let device = match (direction, name) {
@@ -49,23 +52,41 @@ pub(super) fn find_device(name: &str, direction: Direction) -> anyhow::Result<De
     device.context("no such device")
 }
 
-pub(super) fn select_format(device: &Device, direction: Direction, options: DeviceOptions) -> anyhow::Result<(StreamConfig, SampleFormat)> {
+pub(super) fn select_format(
+    device: &Device,
+    direction: Direction,
+    options: DeviceOptions,
+) -> anyhow::Result<(StreamConfig, SampleFormat)> {
     let ranges: Vec<_> = match direction {
         Direction::Input => device.supported_input_configs()?.collect(),
         Direction::Output => device.supported_output_configs()?.collect(),
     };
-    let get_rate = |range: &SupportedStreamConfigRange| options.sample_rate.clamp(range.min_sample_rate(), range.max_sample_rate());
-    let get_format_rank = |range: &SupportedStreamConfigRange| SAMPLE_FORMATS.iter().position(|format| *format == range.sample_format());
+    let get_rate = |range: &SupportedStreamConfigRange| {
+        options.sample_rate.clamp(range.min_sample_rate(), range.max_sample_rate())
+    };
+    let get_format_rank = |range: &SupportedStreamConfigRange| {
+        SAMPLE_FORMATS.iter().position(|format| *format == range.sample_format())
+    };
     let range = ranges
         .into_iter()
         .filter(|range| get_format_rank(range).is_some())
-        .min_by_key(|range| (get_rate(range).abs_diff(options.sample_rate), range.channels(), get_format_rank(range)))
+        .min_by_key(|range| {
+            (
+                get_rate(range).abs_diff(options.sample_rate),
+                range.channels(),
+                get_format_rank(range),
+            )
+        })
         .context("it has no 16-bit, 32-bit or float sample format; use its `plughw:` name")?;
     let sample_rate = get_rate(&range);
     let mut period = sample_rate * options.period_ms / 1000;
     if let SupportedBufferSize::Range { min, max } = *range.buffer_size() {
         period = period.max(min).min(max);
     }
-    let config = StreamConfig { channels: range.channels(), sample_rate, buffer_size: BufferSize::Fixed(period) };
+    let config = StreamConfig {
+        channels: range.channels(),
+        sample_rate,
+        buffer_size: BufferSize::Fixed(period),
+    };
     Ok((config, range.sample_format()))
 }

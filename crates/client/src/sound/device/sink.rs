@@ -9,7 +9,9 @@ use quayvox_protocol::time::LocalTime;
 use rtrb::{Producer, RingBuffer};
 
 use super::callback::Callback;
-use super::supervisor::{Connection, ConnectionUpdates, RingEnd, handle_stream_error, spawn_supervisor};
+use super::supervisor::{
+    Connection, ConnectionUpdates, RingEnd, handle_stream_error, spawn_supervisor,
+};
 use super::{DeviceOptions, Direction};
 use crate::context::Context;
 use crate::sound::Sink;
@@ -28,10 +30,15 @@ const MAX_CALLBACK_INTERVAL: Duration = Duration::from_millis(100);
 impl RingEnd for Producer<f32> {
     const DIRECTION: Direction = Direction::Output;
 
-    fn build_stream<T: SizedSample + FromSample<f32>>(device: &Device, config: StreamConfig, mut callback: Callback) -> Result<(Stream, Self), cpal::Error> {
+    fn build_stream<T: SizedSample + FromSample<f32>>(
+        device: &Device,
+        config: StreamConfig,
+        mut callback: Callback,
+    ) -> Result<(Stream, Self), cpal::Error> {
         let (producer, mut consumer) = RingBuffer::new(config.sample_rate as usize / 4);
         let process_data = move |data: &mut [T], info: &OutputCallbackInfo| {
-            let latency = info.timestamp().playback.saturating_duration_since(info.timestamp().callback);
+            let latency =
+                info.timestamp().playback.saturating_duration_since(info.timestamp().callback);
             callback.process_output(data, latency, &mut consumer);
         };
         Ok((device.build_output_stream(config, process_data, handle_stream_error, None)?, producer))
@@ -63,7 +70,9 @@ impl DeviceSink {
     }
 
     fn process_reports(&mut self) {
-        let Some(Connection { reports, clock, converter, .. }) = &mut self.connection else { return };
+        let Some(Connection { reports, clock, converter, .. }) = &mut self.connection else {
+            return;
+        };
         while let Ok(report) = reports.pop() {
             if report.is_dropout {
                 clock.reset_origin();
@@ -72,7 +81,9 @@ impl DeviceSink {
                     self.margin = (self.margin + MARGIN_INCREASE_PER_UNDERRUN).min(MAX_MARGIN);
                 }
             } else if let Some(time) = clock.get_time(report.start_position) {
-                clock.record_latency(report.time + report.latency - (time - self.margin) + converter.get_delay());
+                clock.record_latency(
+                    report.time + report.latency - (time - self.margin) + converter.get_delay(),
+                );
             }
             clock.record_report(&report);
             self.is_underrunning = report.is_dropout;
@@ -115,7 +126,10 @@ impl Sink for DeviceSink {
     }
 
     fn get_latency(&self) -> Duration {
-        self.connection.as_ref().map(|connection| connection.clock.get_latency()).unwrap_or_default()
+        self.connection
+            .as_ref()
+            .map(|connection| connection.clock.get_latency())
+            .unwrap_or_default()
     }
 
     fn get_dropout_count(&self) -> u64 {

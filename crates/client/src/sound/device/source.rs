@@ -8,7 +8,9 @@ use quayvox_protocol::time::LocalTime;
 use rtrb::{Consumer, RingBuffer};
 
 use super::callback::Callback;
-use super::supervisor::{Connection, ConnectionUpdates, RingEnd, handle_stream_error, spawn_supervisor};
+use super::supervisor::{
+    Connection, ConnectionUpdates, RingEnd, handle_stream_error, spawn_supervisor,
+};
 use super::{DeviceOptions, Direction};
 use crate::context::Context;
 use crate::sound::Source;
@@ -17,13 +19,18 @@ use crate::sound::file_source::FileSource;
 impl RingEnd for Consumer<f32> {
     const DIRECTION: Direction = Direction::Input;
 
-    fn build_stream<T: SizedSample>(device: &Device, config: StreamConfig, mut callback: Callback) -> Result<(Stream, Self), cpal::Error>
+    fn build_stream<T: SizedSample>(
+        device: &Device,
+        config: StreamConfig,
+        mut callback: Callback,
+    ) -> Result<(Stream, Self), cpal::Error>
     where
         f32: FromSample<T>,
     {
         let (mut producer, consumer) = RingBuffer::new(config.sample_rate as usize / 4);
         let process_data = move |data: &[T], info: &InputCallbackInfo| {
-            let latency = info.timestamp().callback.saturating_duration_since(info.timestamp().capture);
+            let latency =
+                info.timestamp().callback.saturating_duration_since(info.timestamp().capture);
             callback.process_input(data, latency, &mut producer);
         };
         Ok((device.build_input_stream(config, process_data, handle_stream_error, None)?, consumer))
@@ -41,7 +48,12 @@ pub struct DeviceSource {
 impl DeviceSource {
     pub fn open(name: &str, options: DeviceOptions, context: &Context) -> anyhow::Result<Self> {
         let updates = spawn_supervisor(name, options, context)?;
-        Ok(Self { updates, connection: None, fallback: FileSource::open_silence(), samples: Vec::new() })
+        Ok(Self {
+            updates,
+            connection: None,
+            fallback: FileSource::open_silence(),
+            samples: Vec::new(),
+        })
     }
 }
 
@@ -51,7 +63,8 @@ impl Source for DeviceSource {
             self.connection = connection;
             self.fallback = FileSource::open_silence();
         }
-        let Some(Connection { ring, reports, clock, converter, position }) = &mut self.connection else {
+        let Some(Connection { ring, reports, clock, converter, position }) = &mut self.connection
+        else {
             return self.fallback.read_blocks(now, capture);
         };
         while let Ok(report) = reports.pop() {
@@ -63,8 +76,12 @@ impl Source for DeviceSource {
             self.samples.clear();
             self.samples.extend((*position..report.end_position).map_while(|_| ring.pop().ok()));
             *position = report.end_position;
-            if let Some((start_time, end_time)) = clock.get_time(report.start_position).zip(clock.get_time(*position)) {
-                clock.record_latency(start_time - (report.time - report.latency) + converter.get_delay());
+            if let Some((start_time, end_time)) =
+                clock.get_time(report.start_position).zip(clock.get_time(*position))
+            {
+                clock.record_latency(
+                    start_time - (report.time - report.latency) + converter.get_delay(),
+                );
                 capture(end_time, converter.convert_samples(&self.samples));
             }
         }
@@ -75,7 +92,10 @@ impl Source for DeviceSource {
     }
 
     fn get_latency(&self) -> Duration {
-        self.connection.as_ref().map(|connection| connection.clock.get_latency()).unwrap_or_default()
+        self.connection
+            .as_ref()
+            .map(|connection| connection.clock.get_latency())
+            .unwrap_or_default()
     }
 
     fn is_connected(&self) -> bool {

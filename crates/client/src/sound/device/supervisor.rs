@@ -31,7 +31,11 @@ const REPORT_CAPACITY: usize = 256;
 pub(super) trait RingEnd: Sized + Send + 'static {
     const DIRECTION: Direction;
 
-    fn build_stream<T>(device: &Device, config: StreamConfig, callback: Callback) -> Result<(Stream, Self), cpal::Error>
+    fn build_stream<T>(
+        device: &Device,
+        config: StreamConfig,
+        callback: Callback,
+    ) -> Result<(Stream, Self), cpal::Error>
     where
         T: SizedSample + FromSample<f32>,
         f32: FromSample<T>;
@@ -51,10 +55,20 @@ pub(super) struct Connection<Ring> {
 pub(super) type ConnectionUpdates<Ring> = Receiver<Option<Connection<Ring>>>;
 
 /// Fails if the device cannot be opened now.
-pub(super) fn spawn_supervisor<Ring: RingEnd>(name: &str, options: DeviceOptions, context: &Context) -> anyhow::Result<ConnectionUpdates<Ring>> {
+pub(super) fn spawn_supervisor<Ring: RingEnd>(
+    name: &str,
+    options: DeviceOptions,
+    context: &Context,
+) -> anyhow::Result<ConnectionUpdates<Ring>> {
     let (updates, update_receiver) = crossbeam_channel::bounded(2);
     let (result_sender, result_receiver) = crossbeam_channel::bounded(1);
-    let supervisor = Supervisor { name: name.into(), options, context: context.clone(), updates, has_run: Arc::default() };
+    let supervisor = Supervisor {
+        name: name.into(),
+        options,
+        context: context.clone(),
+        updates,
+        has_run: Arc::default(),
+    };
     thread::spawn(move || match supervisor.open_stream() {
         Ok(stream) => result_sender.send(Ok(())).map(|()| supervisor.supervise_stream(stream)),
         Err(error) => result_sender.send(Err(error)),
@@ -136,7 +150,8 @@ impl<Ring: RingEnd> Supervisor<Ring> {
         stream.play()?;
         let clock = DeviceClock::new(config.sample_rate);
         // If the engine thread has ended, the next update ends this thread.
-        let _ = self.updates.send(Some(Connection { ring, reports, clock, converter, position: 0 }));
+        let _ =
+            self.updates.send(Some(Connection { ring, reports, clock, converter, position: 0 }));
         Ok(stream)
     }
 }

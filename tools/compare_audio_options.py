@@ -1,13 +1,16 @@
 """Scores codec modes, loss repair, noise suppressors, voice activation and the limiter, offline.
 
-Run `cargo build --release --example process_speech` first.
+Needs espeak-ng. Run `cargo build --release --example process_speech` first.
 """
 
+import subprocess
+import tempfile
 import time
+from pathlib import Path
 
 import numpy as np
 from pystoi import stoi  # type: ignore[import-untyped, import-not-found, unused-ignore]
-from speech_scoring import (SAMPLE_RATE, SPEECH_RMS, Samples, align_audio, load_utterances, measure_lag, measure_pesq, measure_rms, resample_audio, run_stage)
+from speech_scoring import (SAMPLE_RATE, SPEECH_RMS, Samples, align_audio, load_utterances, measure_lag, measure_pesq, measure_rms, read_wav, resample_audio, run_stage)
 
 SAMPLES_PER_MILLISECOND = SAMPLE_RATE // 1000
 
@@ -65,8 +68,15 @@ def find_onset(utterance: Samples) -> int:
     return int(np.argmax(powers[1:] > powers.max() / 1000) + 1) * block_length
 
 
-def measure_voice_activation(utterances: list[Samples]) -> None:
-    print("Voice activation: milliseconds clipped after the onset, at 10 frame alignments")
+def synthesize_word(word: str, voice: str) -> Samples:
+    with tempfile.NamedTemporaryFile(suffix=".wav") as file:
+        subprocess.run(["espeak-ng", "-v", voice, "-w", file.name, word], check=True)
+        samples = np.trim_zeros(read_wav(Path(file.name)))
+    return np.pad(samples * SPEECH_RMS / measure_rms(samples), SAMPLE_RATE // 10)
+
+
+def measure_voice_activation(name: str, utterances: list[Samples]) -> None:
+    print(f"Voice activation, {name}: milliseconds clipped after the onset, at 10 frame alignments")
     for snr_db in [40, 20, 10, 0]:
         for pre_roll_frame_count in [0, 1, 2]:
             clipped_ms = []
@@ -105,7 +115,9 @@ def main() -> None:
     utterances = load_utterances()
     speech = np.concatenate(utterances)
     measure_levels(speech)
-    measure_voice_activation(utterances)
+    measure_voice_activation("synthetic 'stop'", [synthesize_word("stop", voice) for voice in ["en", "en-us", "en+f3"]])
+    measure_voice_activation("recorded 'seven'", [utterances[2]])
+    measure_voice_activation("all recordings", utterances)
     compare_suppressors(speech)
     compare_codecs(speech)
 

@@ -6,10 +6,10 @@ use std::f32::consts::TAU;
 
 use crate::{FRAME_SAMPLE_COUNT, FrameSamples, SAMPLE_RATE};
 
-const BAND_CENTERS_HZ: [f32; 3] = [500.0, 1800.0, 5000.0];
+/// Each band's center in Hz, and the ratio to its least frame power of the last 5 s above which a
+/// frame is speech. The power of noise varies less in a wider band, which allows a lower ratio.
+const BANDS: [(f32, f32); 3] = [(500.0, 8.0), (1800.0, 4.0), (5000.0, 3.0)];
 const BAND_QUALITY_FACTOR: f32 = 1.2;
-/// 9 dB above the least frame power of the last 5 s.
-const MIN_POWER_RATIO: f32 = 8.0;
 /// Below -56 dBFS nothing is speech.
 const MIN_SPEECH_POWER: f32 = 2.5e-6;
 /// Above -23 dBFS anything is, so that a sustained shout or whistle is never cut off.
@@ -24,16 +24,17 @@ struct Band {
     /// `b0`, `a1` and `a2` of a band-pass biquad with unit peak gain.
     coefficients: [f32; 3],
     state: [f32; 2],
+    min_power_ratio: f32,
     window_min_powers: [f32; NOISE_WINDOW_COUNT],
 }
 
 impl Band {
-    fn new(center_hz: f32) -> Self {
+    fn new((center_hz, min_power_ratio): (f32, f32)) -> Self {
         let (sine, cosine) = (TAU * center_hz / SAMPLE_RATE as f32).sin_cos();
         let alpha = sine / (2.0 * BAND_QUALITY_FACTOR);
         Self {
             coefficients: [alpha, -2.0 * cosine, 1.0 - alpha].map(|value| value / (1.0 + alpha)),
-            state: [0.0; 2],
+            state: [0.0; 2], min_power_ratio,
             window_min_powers: [f32::INFINITY; _],
         }
     }
@@ -60,7 +61,7 @@ impl Band {
             *window_min_power = frame_power;
         }
         let noise_power = self.window_min_powers.into_iter().fold(f32::INFINITY, f32::min);
-        let threshold = (noise_power * MIN_POWER_RATIO).clamp(MIN_SPEECH_POWER, MAX_NOISE_POWER);
+        let threshold = (noise_power * self.min_power_ratio).clamp(MIN_SPEECH_POWER, MAX_NOISE_POWER);
         // Half a frame of noise varies more than a whole one, so it needs a higher threshold.
         frame_power > threshold || powers[1] > 1.5 * threshold
     }
@@ -75,7 +76,7 @@ pub struct VoiceDetector {
 
 impl Default for VoiceDetector {
     fn default() -> Self {
-        Self { bands: BAND_CENTERS_HZ.map(Band::new), frame_index: 0, remaining_hangover_frames: 0 }
+        Self { bands: BANDS.map(Band::new), frame_index: 0, remaining_hangover_frames: 0 }
     }
 }
 

@@ -10,7 +10,19 @@ from pathlib import Path
 
 import numpy as np
 from pystoi import stoi  # type: ignore[import-untyped, import-not-found, unused-ignore]
-from speech_scoring import (SAMPLE_RATE, SPEECH_RMS, Samples, align_audio, load_utterances, measure_lag, measure_pesq, measure_rms, read_wav, resample_audio, run_stage)
+from speech_scoring import (
+    SAMPLE_RATE,
+    SPEECH_RMS,
+    Samples,
+    align_audio,
+    load_utterances,
+    measure_lag,
+    measure_pesq,
+    measure_rms,
+    read_wav,
+    resample_audio,
+    run_stage,
+)
 
 SAMPLES_PER_MILLISECOND = SAMPLE_RATE // 1000
 
@@ -27,8 +39,20 @@ def compare_codecs(speech: Samples) -> None:
     loss_percents = [0, 0.1, 1, 5, 9.75]
     print(f"PESQ at packet loss of {loss_percents} percent")
     speech = np.tile(speech, 3)
-    for options in ["", "--complexity 5", "--bits-per-second 16000", "--celt", "--celt --bits-per-second 32000", "--celt --bits-per-second 40000", "--fec", "--fec --bits-per-second 40000", "--redundancy"]:
-        results = [run_stage(speech, f"codec {options} --loss-percent {loss}") for loss in loss_percents]
+    for options in [
+        "",
+        "--complexity 9",
+        "--bits-per-second 16000",
+        "--celt",
+        "--celt --bits-per-second 32000",
+        "--celt --bits-per-second 40000",
+        "--fec",
+        "--fec --bits-per-second 40000",
+        "--redundancy",
+    ]:
+        results = [
+            run_stage(speech, f"codec {options} --loss-percent {loss}") for loss in loss_percents
+        ]
         scores = " ".join(f"{measure_pesq(speech, output):.2f}" for output, _ in results)
         print(f"  {options or 'default':32} {scores}  {results[0][1]}", flush=True)
 
@@ -49,7 +73,9 @@ def compare_suppressors(speech: Samples) -> None:
     print("Noise suppressor, then codec")
     for snr_db in [60, 20, 10, 0]:
         for stage in ["none", "webrtc", "rnnoise"]:
-            suppressed, cpu_percent = suppress_noise(speech + create_noise(len(speech), snr_db), stage)
+            suppressed, cpu_percent = suppress_noise(
+                speech + create_noise(len(speech), snr_db), stage
+            )
             output, _ = run_stage(suppressed, "codec")
             print(
                 f"  SNR {snr_db:2} dB {stage:8} PESQ {measure_pesq(speech, output):.2f}"
@@ -63,7 +89,9 @@ def find_onset(utterance: Samples) -> int:
     """Returns the start of the first 5 ms whose pre-emphasized power is within 30 dB of the peak."""
     block_length = 5 * SAMPLES_PER_MILLISECOND
     differences = np.diff(utterance)
-    blocks = differences[: len(differences) // block_length * block_length].reshape(-1, block_length)
+    blocks = differences[: len(differences) // block_length * block_length].reshape(
+        -1, block_length
+    )
     powers = np.mean(blocks**2, axis=1)
     return int(np.argmax(powers[1:] > powers.max() / 1000) + 1) * block_length
 
@@ -83,10 +111,14 @@ def measure_voice_activation(name: str, utterances: list[Samples]) -> None:
             for utterance in utterances:
                 for offset_ms in range(6000, 6020, 2):
                     onset = offset_ms * SAMPLES_PER_MILLISECOND
-                    samples = np.pad(utterance[find_onset(utterance) :], (onset, SAMPLE_RATE))[: 7 * SAMPLE_RATE]
+                    samples = np.pad(utterance[find_onset(utterance) :], (onset, SAMPLE_RATE))[
+                        : 7 * SAMPLE_RATE
+                    ]
                     samples += create_noise(len(samples), snr_db)
                     is_sent, _ = run_stage(samples, f"voice-activation {pre_roll_frame_count}")
-                    clipped_ms.append(np.argmax(np.append(is_sent[onset:], 1)) / SAMPLES_PER_MILLISECOND)
+                    clipped_ms.append(
+                        np.argmax(np.append(is_sent[onset:], 1)) / SAMPLES_PER_MILLISECOND
+                    )
             print(
                 f"  SNR {snr_db:2} dB, pre-roll {pre_roll_frame_count}: median {np.median(clipped_ms):.0f},"
                 f" mean {np.mean(clipped_ms):.1f}, max {np.max(clipped_ms):.0f}"
@@ -99,11 +131,16 @@ def measure_levels(speech: Samples) -> None:
     for gain_db in [-20, 0, 10]:
         output, _ = run_stage(speech * 10 ** (gain_db / 20), "gain-control")
         level_db = 20 * np.log10(measure_rms(output[len(output) // 2 :]))
-        print(f"Gain control, input {gain_db:+} dB: output {level_db:.1f} dBFS, PESQ {measure_pesq(speech, output):.2f}")
+        print(
+            f"Gain control, input {gain_db:+} dB: output {level_db:.1f} dBFS, PESQ {measure_pesq(speech, output):.2f}"
+        )
     talker = speech / np.abs(speech).max()
     mix = np.sum([np.roll(talker, index * len(talker) // 8) for index in range(8)], axis=0)
     for scale in [1, 4]:
-        outputs = {"limiter": run_stage(scale * mix, "limiter")[0], "clipping": np.clip(scale * mix, -1, 1)}
+        outputs = {
+            "limiter": run_stage(scale * mix, "limiter")[0],
+            "clipping": np.clip(scale * mix, -1, 1),
+        }
         for name, output in outputs.items():
             print(
                 f"Eight talkers, input peak {scale * np.abs(mix).max():.1f}, {name}: peak {np.abs(output).max():.3f},"
@@ -115,7 +152,9 @@ def main() -> None:
     utterances = load_utterances()
     speech = np.concatenate(utterances)
     measure_levels(speech)
-    measure_voice_activation("synthetic 'stop'", [synthesize_word("stop", voice) for voice in ["en", "en-us", "en+f3"]])
+    measure_voice_activation(
+        "synthetic 'stop'", [synthesize_word("stop", voice) for voice in ["en", "en-us", "en+f3"]]
+    )
     measure_voice_activation("recorded 'seven'", [utterances[2]])
     measure_voice_activation("all recordings", utterances)
     compare_suppressors(speech)

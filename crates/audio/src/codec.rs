@@ -91,7 +91,7 @@ pub struct EncoderConfig {
 
 impl Default for EncoderConfig {
     fn default() -> Self {
-        Self { mode: CodecMode::Silk, bits_per_second: 24_000, complexity: 9, fec_loss_percent: 0 }
+        Self { mode: CodecMode::Silk, bits_per_second: 24_000, complexity: 5, fec_loss_percent: 0 }
     }
 }
 

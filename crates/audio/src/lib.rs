@@ -1,6 +1,6 @@
 //! Codec, jitter buffer, drift control and mixer. All PCM is mono `f32` at 48 kHz, in `-1.0..=1.0`.
 //!
-//! A listener keeps one [`Playout`] and one [`DelayEstimator`] for each talker, and one [`Mixer`].
+//! A listener keeps one [`Playout`] for each talker, and one [`Mixer`].
 //! For each output block it calls [`Mixer::begin_block`], then [`Playout::render`] for each talker
 //! into a bus of the mixer, then [`Mixer::finish_block`].
 

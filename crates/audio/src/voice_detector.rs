@@ -34,7 +34,8 @@ impl Band {
         let alpha = sine / (2.0 * BAND_QUALITY_FACTOR);
         Self {
             coefficients: [alpha, -2.0 * cosine, 1.0 - alpha].map(|value| value / (1.0 + alpha)),
-            state: [0.0; 2], min_power_ratio,
+            state: [0.0; 2],
+            min_power_ratio,
             window_min_powers: [f32::INFINITY; _],
         }
     }
@@ -61,7 +62,8 @@ impl Band {
             *window_min_power = frame_power;
         }
         let noise_power = self.window_min_powers.into_iter().fold(f32::INFINITY, f32::min);
-        let threshold = (noise_power * self.min_power_ratio).clamp(MIN_SPEECH_POWER, MAX_NOISE_POWER);
+        let threshold =
+            (noise_power * self.min_power_ratio).clamp(MIN_SPEECH_POWER, MAX_NOISE_POWER);
         // Half a frame of noise varies more than a whole one, so it needs a higher threshold.
         frame_power > threshold || powers[1] > 1.5 * threshold
     }

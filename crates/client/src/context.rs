@@ -4,7 +4,6 @@ use std::io;
 use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender};
-use quayvox_node::pki::TlsCredentials;
 use quayvox_node::{Clock, Waker};
 
 use crate::Command;
@@ -19,7 +18,6 @@ const NOTICE_CAPACITY: usize = 1024;
 pub enum Input {
     /// The sender gets `Done`, `Status` or `Error`.
     Command(Command, Sender<Notice>),
-    Credentials(TlsCredentials),
     Stop(anyhow::Result<()>),
 }
 

@@ -5,9 +5,10 @@
 
 mod command;
 mod context;
-mod credentials;
 mod engine_loop;
+mod enrolment;
 mod interface;
+mod logging;
 mod notice;
 mod options;
 mod sound;
@@ -15,7 +16,7 @@ mod sound;
 use std::thread;
 
 pub use command::{Command, ParseCommandError};
-pub use credentials::enrol_headset;
+pub use enrolment::enrol_headset;
 pub use interface::buttons::{ButtonBinding, ParseBindingError};
 pub use options::Options;
 pub use sound::{DeviceSummary, list_devices};
@@ -26,6 +27,7 @@ use engine_loop::EngineLoop;
 /// Runs the client until it gets `quit`, SIGINT or SIGTERM, or `--duration` elapses.
 pub fn run_client(credentials_path: &std::path::Path, options: &Options) -> anyhow::Result<()> {
     let (context, inputs, notices) = Context::create()?;
+    logging::publish_log_records(&context);
     let engine_loop = EngineLoop::new(credentials_path, options, &context, inputs)?;
     interface::buttons::spawn_readers(&options.buttons, &context)?;
     let _socket = options

@@ -79,7 +79,10 @@ pub enum Notice {
     InputEnded {
         error: Option<String>,
     },
-    CertificateRenewed,
+    /// A log record of a library, such as the result of a certificate renewal.
+    Log {
+        message: String,
+    },
     Status(Box<ClientStatus>),
     /// The reply to a command that succeeded.
     Done,
@@ -159,7 +162,7 @@ pub fn convert_to_millis(duration: Duration) -> f64 {
 
 /// Resolves ids to names.
 pub struct Directory {
-    topology: Arc<Topology>,
+    pub topology: Arc<Topology>,
     /// The applied view, then the one before it, which names what the applied one removed.
     views: [Option<Arc<View>>; 2],
 }

@@ -11,29 +11,30 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context as _, bail};
-use crossbeam_channel::{Receiver, Sender};
+use crossbeam_channel::Receiver;
 use quayvox_headset::{Event, Headset, HeadsetConfig, TalkMode};
 use quayvox_node::process::register_shutdown_flag;
 use quayvox_node::udp::{ReceiveBatch, SendBatch, bind_client_socket};
-use quayvox_node::{Credentials, HeadsetStack};
+use quayvox_node::{Credentials, HeadsetStack, Renewal};
 use quayvox_protocol::machine::{DatagramEndpoint, Timed};
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::Identity;
 use quayvox_routing::{Role, SiteId, Topology};
 
 use crate::context::{Context, Input};
-use crate::credentials::{StoreUpdate, spawn_store};
 use crate::notice::{Directory, Notice};
 use crate::options::{Options, TalkOption};
 use crate::sound::{Sink, Source, open_sink, open_source};
 use microphone_alarm::MicrophoneAlarm;
 
 const BATCH_CAPACITY: usize = 32;
+/// After its first view, the headset waits this long for a standby relay before it counts as ready.
+const STANDBY_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub struct EngineLoop {
     context: Context,
     inputs: Receiver<Input>,
-    store: Sender<StoreUpdate>,
+    renewal: Renewal,
     stack: HeadsetStack<Headset>,
     socket: UdpSocket,
     receive_batch: ReceiveBatch,
@@ -48,6 +49,7 @@ pub struct EngineLoop {
     /// goes to another channel.
     pending_channel: Option<String>,
     has_been_ready: bool,
+    ready_deadline: Option<LocalTime>,
     end_time: Option<LocalTime>,
     is_stopping: Arc<AtomicBool>,
 }
@@ -89,7 +91,7 @@ impl EngineLoop {
                 now,
             )?,
             user_name: credentials.name.as_str().into(),
-            store: spawn_store(credentials_path, credentials, context),
+            renewal: Renewal::spawn(credentials_path.into(), credentials)?,
             context: context.clone(),
             inputs,
             socket,
@@ -102,6 +104,7 @@ impl EngineLoop {
             talk_mode: options.talk,
             pending_channel: options.channel.clone(),
             has_been_ready: false,
+            ready_deadline: None,
             end_time: options.duration.map(|seconds| now + Duration::from_secs(seconds.into())),
             is_stopping: register_shutdown_flag()?,
         })
@@ -136,9 +139,6 @@ impl EngineLoop {
             Ok(Input::Command(command, reply)) => {
                 let _ = reply
                     .send(self.execute_command(now, command).unwrap_or_else(Notice::from_error));
-            }
-            Ok(Input::Credentials(credentials)) => {
-                self.stack.transport.set_credentials(&credentials)?
             }
             Ok(Input::Stop(result)) => {
                 result.map(|()| self.is_stopping.store(true, Ordering::Relaxed))?
@@ -184,29 +184,23 @@ impl EngineLoop {
 
     fn publish_events(&mut self, now: LocalTime) {
         while let Some(event) = self.stack.engine.poll_event() {
-            match &event {
-                Event::TopologyChanged(topology) => {
-                    self.store_update(StoreUpdate::Topology(topology.clone()))
-                }
-                Event::SiteChanged { site, is_fallback: false } => {
-                    self.store_update(StoreUpdate::Site(*site))
-                }
-                Event::ViewApplied(_) => self.select_pending_channel(now),
-                _ => {}
+            if let Event::ViewApplied(_) = event {
+                self.ready_deadline.get_or_insert(now + STANDBY_TIMEOUT);
+                self.select_pending_channel(now);
             }
             if let Some(notice) = self.directory.convert_event(event) {
                 self.context.publish_notice(notice);
             }
         }
-        if !self.has_been_ready && self.stack.engine.is_ready() {
+        self.renewal.synchronize(&self.directory.topology, &mut self.stack.transport);
+        if !self.has_been_ready
+            && (self.stack.engine.is_ready()
+                || self.ready_deadline.is_some_and(|deadline| deadline <= now))
+        {
             self.has_been_ready = true;
             self.source.mark_ready();
             self.context.publish_notice(Notice::Ready);
         }
-    }
-
-    fn store_update(&self, update: StoreUpdate) {
-        self.store.send(update).expect("the store's thread runs until this sender is dropped");
     }
 }
 

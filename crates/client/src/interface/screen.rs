@@ -208,7 +208,7 @@ fn describe_notice(notice: &Notice) -> Option<String> {
         Notice::DeviceRestored { role, device } => format!("Restored the {role} device {device}"),
         Notice::InputEnded { error: None } => "The input ended".into(),
         Notice::InputEnded { error: Some(error) } => format!("The input failed: {error}"),
-        Notice::CertificateRenewed => "Renewed the certificate".into(),
+        Notice::Log { message } => message.clone(),
         Notice::Error { message } => format!("Error: {message}"),
         _ => return None,
     })

@@ -33,3 +33,6 @@ With no noise, the envelope of some carriers was unusable, and frames were well 
 have understated bytes per pair. Any noise floor fixes both. The worst case varies with the noise, so one mismatch proves
 nothing: a run is invalid when more than 5% of tones are off by more than 5 ms. A record that omitted the codec's 6.5 ms
 lookahead would fail that.
+
+Through real engines (12 headsets, half of them decoding, with 5% loss and a mock relay), 2 of 363 tones were mismatched.
+The error was 0.5 ms at the median and 2.3 ms at p99, so the engine's play times include the lookahead.

@@ -5,6 +5,8 @@ mod config;
 mod earpiece;
 mod microphone;
 mod recorder;
+#[cfg(test)]
+mod tests;
 
 use quayvox_headset::Headset;
 use quayvox_protocol::time::LocalTime;

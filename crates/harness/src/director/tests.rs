@@ -8,7 +8,7 @@ use crate::time::FRAME;
 const LEADER_INDEX: usize = 2;
 
 /// The relay with the lowest index is the busiest.
-struct FixedStatus;
+pub struct FixedStatus;
 
 impl ClusterStatus for FixedStatus {
     fn get_leader(&self) -> Option<usize> {

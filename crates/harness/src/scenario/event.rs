@@ -1,5 +1,6 @@
 //! The timed events of a scenario.
 
+pub use quayvox_routing::Role as NodeRole;
 use serde::{Deserialize, Serialize};
 use toml::Table;
 
@@ -188,13 +189,6 @@ pub struct UserEvent {
     #[serde(default)]
     pub over_s: f64,
     pub for_s: f64,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum NodeRole {
-    Control,
-    Relay,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,0 +1,54 @@
+# Noise suppression, voice activation and gain control
+
+All figures come from `tools/compare_audio_options.py`: 34 s of recorded speech, plus synthetic
+steady noise that is flat to 200 Hz and then falls by 6 dB per octave. There was no recording of a
+quay, so impacts, wind and reversing alarms are untested.
+
+## Noise suppressor: none
+
+Each suppressor is followed by the codec. Cells are PESQ / STOI; STOI estimates intelligibility.
+
+| Suppressor | Delay | Share of a core | SNR 60 dB | 20 dB | 10 dB | 0 dB |
+| --- | --- | --- | --- | --- | --- | --- |
+| **None** | 0 | 0 | 4.39 / 0.993 | 2.33 / 0.943 | 1.38 / 0.873 | 1.08 / 0.694 |
+| WebRTC (`sonora-ns`) | 6.0 ms | 0.1% | 4.09 / 0.983 | 3.04 / 0.934 | 1.91 / 0.866 | 1.18 / 0.720 |
+| RNNoise (`nnnoiseless`) | 10.0 ms | 0.9% | 3.46 / 0.968 | 2.90 / 0.956 | 1.94 / 0.908 | 1.30 / 0.750 |
+
+Both make noisy speech more pleasant, and both damage clean speech. WebRTC's leaves intelligibility
+about where it was. RNNoise adds up to 0.056, but takes 10 of the 28 ms that two Wi-Fi legs and
+their repairs have. The client therefore has no suppressor. The code for both is in
+`crates/audio/examples/process_speech.rs`.
+
+## Voice activation
+
+The deadline leaves little room for pre-roll: a frame that is sent 20 ms late keeps its capture
+time and has 8 ms left on site, and one that is 40 ms late cannot play. So the detector itself must
+catch the first consonant. It decides at the end of a frame, which gives up to 20 ms of lookahead
+at no cost, and it compares three bands with their own noise floors, because an "s" is weak overall
+but strong at 5 kHz.
+
+Milliseconds clipped at the sender, mean / maximum over ten frame alignments. "Stop" is three
+espeak-ng voices; "seven" and "all" are recordings.
+
+| Detector, pre-roll frames | Speech | SNR 40 dB | 20 dB | 10 dB | 0 dB |
+| --- | --- | --- | --- | --- | --- |
+| 9 dB in each band, 1 | stop | 0 / 0 | 0 / 0 | 0 / 0 | 100 / 124 |
+| 9, 6 and 4.8 dB, 0 | stop | 0 / 0 | 0 / 0 | 0.3 / 4 | 9 / 24 |
+| **9, 6 and 4.8 dB, 1** | stop | 0 / 0 | 0 / 0 | 0 / 0 | 0.2 / 4 |
+| 9 dB in each band, 1 | seven | 0 / 0 | 0 / 0 | 0 / 0 | 4 / 12 |
+| **9, 6 and 4.8 dB, 1** | seven | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 |
+| 9 dB in each band, 1 | all | 1.3 / 22 | 12 / 104 | 49 / 270 | 129 / 448 |
+| 9, 6 and 4.8 dB, 0 | all | 3.9 / 42 | 2.2 / 28 | 51 / 290 | 108 / 462 |
+| **9, 6 and 4.8 dB, 1** | all | 1.3 / 22 | 0.1 / 8 | 41 / 270 | 94 / 442 |
+| 9, 6 and 4.8 dB, 2 | all | 0 / 2 | 0 / 0 | 33 / 250 | 82 / 422 |
+
+The first version used one threshold. The power of noise varies less in a wider band, so the upper
+bands can use lower ones; neither version sent anything in 300 s of noise alone. The threshold
+gained far more than pre-roll does. The onset in "all" is the first sound within 30 dB of the
+utterance's peak, which at low SNR can lie under the noise.
+
+## Gain control
+
+Gain adapts only on frames that the detector calls speech, and leaves -26 to -16 dBFS alone, so a
+well-set microphone is untouched. Inputs of -44, -24 and -14 dBFS leave at -28.3, -24.4 and
+-16.4 dBFS, with PESQ 4.56, 4.64 (the scale's maximum) and 4.56.

@@ -1,5 +1,6 @@
 //! Totals since the relay started.
 
+use quayvox_protocol::datagram::DatagramError;
 use strum::{EnumCount, EnumIter, IntoEnumIterator, IntoStaticStr};
 
 /// Why a datagram, or one record in it, was dropped.
@@ -24,6 +25,18 @@ pub enum DropReason {
     QueueFull,
     /// A repair was shed under overload.
     Overloaded,
+    /// The link's clock has no sample yet, so the frame's age is unknown.
+    ClockUnsynchronized,
+}
+
+impl From<DatagramError> for DropReason {
+    fn from(error: DatagramError) -> Self {
+        match error {
+            DatagramError::Malformed | DatagramError::UnsupportedVersion(_) => Self::Malformed,
+            DatagramError::Unauthenticated => Self::Unauthenticated,
+            DatagramError::Replayed => Self::Replayed,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, EnumCount, EnumIter, IntoStaticStr)]
@@ -73,7 +86,22 @@ impl Counters {
     }
 
     pub(crate) fn increment(&mut self, counter: Counter) {
-        self.totals[counter as usize] += 1;
+        self.add(counter, 1);
+    }
+
+    pub(crate) fn add(&mut self, counter: Counter, count: u64) {
+        self.totals[counter as usize] += count;
+    }
+
+    pub(crate) fn count_frame(&mut self, result: Result<(), DropReason>) {
+        self.add(Counter::FramesAccepted, result.is_ok().into());
+        self.count_error(result);
+    }
+
+    pub(crate) fn count_error(&mut self, result: Result<(), DropReason>) {
+        if let Err(reason) = result {
+            self.count_drop(reason);
+        }
     }
 
     pub(crate) fn count_drop(&mut self, reason: DropReason) {

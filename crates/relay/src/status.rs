@@ -1,5 +1,8 @@
 //! What a relay reports to its shell.
 
+use std::net::SocketAddr;
+
+use quayvox_protocol::transport::ConnectionId;
 use quayvox_routing::{Revision, Snapshot};
 
 #[derive(Clone, Debug)]
@@ -11,6 +14,8 @@ pub enum RelayEvent {
     BecameCurrent,
     /// After `start_drain`: the process may exit.
     Drained,
+    /// A headset's newest authenticated datagram came from a new address.
+    HeadsetRoamed { connection: ConnectionId, address: SocketAddr },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

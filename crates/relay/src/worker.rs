@@ -1,11 +1,198 @@
 //! The values that a shell moves between the coordinator and the forwarders.
 
+use std::net::SocketAddr;
+
+use quayvox_protocol::datagram::{CaptureTime, Delivery, Frame, Link, MAX_PAYLOAD_SIZE, Stamp};
+use quayvox_protocol::time::LocalTime;
+use quayvox_protocol::transport::ConnectionId;
+use quayvox_routing::{ChannelId, NodeId, Revision, SiteId, Snapshot, UserId};
+use smallvec::SmallVec;
+
+/// The index of the forwarder that carries the trunks.
+pub(crate) const TRUNK_WORKER: usize = 0;
+/// The number of relays of a remote site to which this relay sends.
+pub(crate) const INGRESS_COUNT: usize = 2;
+
+/// Yields the index of each bit that is set in `worker_mask`.
+pub(crate) fn iter_worker_indices(mut worker_mask: u64) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let index = (worker_mask != 0).then(|| worker_mask.trailing_zeros() as usize);
+        worker_mask &= worker_mask.wrapping_sub(1);
+        index
+    })
+}
+
 /// From the coordinator to one forwarder. The shell delivers each one, in order.
-pub struct WorkerCommand(());
+// No frame is forwarded between two instructions of one command.
+pub struct WorkerCommand(pub(crate) Vec<Instruction>);
 
 /// From a forwarder to the coordinator. The shell delivers each one, in order.
-pub struct WorkerEvent(());
+pub struct WorkerEvent(pub(crate) Observation);
 
 /// From one forwarder to another. It owns no heap memory. The shell may drop it if a ring is full.
 #[derive(Clone, Copy)]
-pub struct WorkerMessage(());
+pub struct WorkerMessage(pub(crate) Transfer);
+
+pub(crate) type ChannelList = SmallVec<[ChannelId; 4]>;
+
+pub(crate) enum Instruction {
+    SetSnapshot(Box<Snapshot>),
+    SetReadiness(Readiness),
+    AddSession { index: u32, setup: Box<SessionSetup> },
+    RemoveSession { index: u32 },
+    SetSessionChannels { index: u32, channels: ChannelList },
+    SetDestinations(ChannelId, Destinations),
+    SetTrunk(Box<TrunkSetup>),
+    RemoveTrunk(NodeId),
+}
+
+/// What this relay's heartbeats advertise.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Readiness {
+    pub is_current: bool,
+    /// The relay knows the headsets of its site, and is not draining.
+    pub accepts_ingress: bool,
+}
+
+pub(crate) struct SessionSetup {
+    pub connection: ConnectionId,
+    pub user: UserId,
+    pub address: SocketAddr,
+    pub link: Link,
+}
+
+pub(crate) struct TrunkSetup {
+    pub id: TrunkId,
+    /// `None` for a relay of this site.
+    pub remote_site: Option<SiteId>,
+    /// The peer with the highest score is the preferred ingress of its site.
+    pub ingress_score: u64,
+    pub incarnation: u64,
+    pub address: SocketAddr,
+    pub link: Link,
+}
+
+/// A trunk's session index. `generation` distinguishes successive connections to one peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct TrunkId {
+    pub node: NodeId,
+    pub generation: u8,
+}
+
+impl TrunkId {
+    const TRUNK_FLAG: u32 = 1 << 31;
+
+    pub fn to_session_index(self) -> u32 {
+        Self::TRUNK_FLAG | self.node.0 << 8 | u32::from(self.generation)
+    }
+
+    /// Returns `None` for the index of a headset's session.
+    pub fn from_session_index(index: u32) -> Option<Self> {
+        let bits = index.checked_sub(Self::TRUNK_FLAG)?;
+        Some(Self { node: NodeId(bits >> 8), generation: bits as u8 })
+    }
+}
+
+/// Where a channel has listeners.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Destinations {
+    /// Bit `i` is set if forwarder `i` has a listener.
+    pub worker_mask: u64,
+    pub mesh_peers: SmallVec<[NodeId; 4]>,
+    pub remote_sites: SmallVec<[SiteId; 4]>,
+    pub is_priority: bool,
+}
+
+pub(crate) enum Observation {
+    /// Returned so that the audio path does not free it.
+    RetiredSnapshot(Box<Snapshot>),
+    SessionChanged(ConnectionId, SessionState),
+    SessionRoamed(ConnectionId, SocketAddr),
+    SessionExpired(ConnectionId),
+    TrunkChanged(NodeId, TrunkState),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct SessionState {
+    pub is_reachable: bool,
+    pub is_primary: bool,
+    pub applied: Option<Revision>,
+    pub talk_channel: Option<ChannelId>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct TrunkState {
+    /// Datagrams pass in both directions.
+    pub is_up: bool,
+    pub revision: Option<Revision>,
+    pub readiness: Readiness,
+}
+
+#[derive(Clone, Copy)]
+#[expect(clippy::large_enum_variant, reason = "boxing a frame would allocate on the audio path")]
+pub(crate) enum Transfer {
+    Frame(StoredFrame, Origin),
+    /// To the trunk worker: speech depends on this peer, so detect its failure quickly.
+    MonitorPeer(NodeId),
+    /// From the trunk worker, after each change and periodically.
+    PeerHealth { node: NodeId, has_failed: bool },
+    /// From the trunk worker, after each change and periodically: whether all trunks are down.
+    Isolation(bool),
+}
+
+/// A set of trunk paths.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Paths(u8);
+
+bitflags::bitflags! {
+    impl Paths: u8 {
+        const MESH = 1;
+        const FIRST_INGRESS = 2;
+        const SECOND_INGRESS = 4;
+    }
+}
+
+/// How a copy of a frame reached this relay.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Origin {
+    /// Where this copy continues.
+    pub paths: Paths,
+    /// The relay of this site that sent it, and therefore needs no copy.
+    pub mesh_source: Option<NodeId>,
+}
+
+/// A frame that owns its payload.
+#[derive(Clone, Copy)]
+#[repr(C)] // Keeps the used part of the payload next to the other fields.
+pub(crate) struct StoredFrame {
+    pub stamp: Stamp,
+    pub capture: CaptureTime,
+    pub is_recovered: bool,
+    payload_size: u8,
+    payload: [u8; MAX_PAYLOAD_SIZE],
+}
+
+impl StoredFrame {
+    pub fn new(frame: &Frame<'_>, capture: CaptureTime) -> Self {
+        let mut payload = [0; MAX_PAYLOAD_SIZE];
+        payload[..frame.payload.len()].copy_from_slice(frame.payload);
+        Self {
+            stamp: frame.stamp,
+            capture,
+            is_recovered: frame.is_recovered
+                || matches!(frame.delivery, Delivery::Redundant | Delivery::Repair),
+            payload_size: frame.payload.len() as u8,
+            payload,
+        }
+    }
+
+    pub fn to_frame(&self, now: LocalTime, delivery: Delivery) -> Frame<'_> {
+        Frame {
+            stamp: self.stamp,
+            age: self.capture.get_age(now),
+            delivery,
+            is_recovered: self.is_recovered,
+            payload: &self.payload[..usize::from(self.payload_size)],
+        }
+    }
+}

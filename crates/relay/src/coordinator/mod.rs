@@ -1,32 +1,258 @@
 //! The part of a relay that handles reliable messages and the disk.
-#![allow(unused)]
+
+mod alerts;
+mod backoff;
+mod catch_up;
+mod channels;
+mod controls;
+mod lifecycle;
+mod outbox;
+mod peer_connections;
+mod peers;
+mod presence;
+mod replica;
+mod reports;
+mod sessions;
+mod store;
+mod timers;
+mod views;
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use bytes::Bytes;
 use quayvox_protocol::machine::{MessageEndpoint, Persistent, Timed};
 use quayvox_protocol::storage::{DiskState, WriteBatch, WriteError};
 use quayvox_protocol::time::LocalTime;
-use quayvox_protocol::transport::{TransportCommand, TransportEvent};
-use crate::*;
-pub struct Coordinator(());
+use quayvox_protocol::transport::{ConnectionId, Identity, TransportCommand, TransportEvent, VoiceKeys};
+use quayvox_protocol::trunk::TrunkMessage;
+use quayvox_routing::Snapshot;
+use strum::IntoEnumIterator;
+
+use self::peers::Scope;
+use self::timers::Timer;
+use crate::worker::{Observation, Readiness};
+use crate::{RelayConfig, RelayEvent, RelayStatus, WorkerCommand, WorkerEvent};
+
+const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
+const FIRST_MESSAGE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// An established connection.
+struct Handshake {
+    connection: ConnectionId,
+    peer: Identity,
+    address: SocketAddr,
+    keys: VoiceKeys,
+}
+
+pub struct Coordinator {
+    config: RelayConfig,
+    /// Distinguishes this run of the process from earlier ones.
+    incarnation: u64,
+    /// The applied snapshot, which the forwarders use.
+    snapshot: Option<Snapshot>,
+    /// The applied topology, encoded for headsets.
+    topology_message: Option<Bytes>,
+    readiness: Readiness,
+    is_draining: bool,
+    /// Connections whose first message has not arrived.
+    handshakes: BTreeMap<ConnectionId, Handshake>,
+    close_deadlines: BTreeMap<ConnectionId, LocalTime>,
+    lifecycle: lifecycle::Lifecycle,
+    replica: replica::Replica,
+    catch_up: catch_up::CatchUp,
+    sessions: sessions::Sessions,
+    channels: channels::Channels,
+    presence: presence::PresenceTable,
+    peers: peers::Peers,
+    controls: controls::Controls,
+    reports: reports::Reports,
+    alerts: alerts::Alerts,
+    timers: timers::Timers,
+    outbox: outbox::Outbox,
+}
+
 impl Coordinator {
     /// `seed` must differ at each start of a process.
-    pub fn new(config: RelayConfig, disk: DiskState, seed: u64, now: LocalTime) -> Self { todo!() }
+    pub fn new(config: RelayConfig, disk: DiskState, seed: u64, now: LocalTime) -> Self {
+        let worker_count = config.worker_count;
+        let valid_counts = 1..=RelayConfig::MAX_WORKER_COUNT;
+        assert!(valid_counts.contains(&worker_count), "worker_count must be in {valid_counts:?}, got {worker_count}");
+        let mut coordinator = Self {
+            config,
+            incarnation: seed,
+            snapshot: None,
+            topology_message: None,
+            readiness: Readiness::default(),
+            is_draining: false,
+            handshakes: BTreeMap::new(),
+            close_deadlines: BTreeMap::new(),
+            lifecycle: Default::default(),
+            replica: replica::Replica::new(now, &disk),
+            catch_up: Default::default(),
+            sessions: sessions::Sessions::new(worker_count),
+            channels: Default::default(),
+            presence: Default::default(),
+            peers: Default::default(),
+            controls: Default::default(),
+            reports: Default::default(),
+            alerts: Default::default(),
+            timers: Default::default(),
+            outbox: outbox::Outbox::new(worker_count),
+        };
+        coordinator.update_control_addresses();
+        coordinator.publish_revisions(now);
+        coordinator.run_maintenance(now);
+        coordinator
+    }
+
     /// Returns a worker index and a command for that worker.
-    pub fn poll_worker_command(&mut self) -> Option<(usize, WorkerCommand)> { todo!() }
-    pub fn handle_worker_event(&mut self, now: LocalTime, event: WorkerEvent) { todo!() }
-    pub fn poll_event(&mut self) -> Option<RelayEvent> { todo!() }
+    #[inline]
+    pub fn poll_worker_command(&mut self) -> Option<(usize, WorkerCommand)> {
+        self.outbox.poll_worker_command()
+    }
+
+    pub fn handle_worker_event(&mut self, now: LocalTime, event: WorkerEvent) {
+        match event.0 {
+            Observation::RetiredSnapshot(snapshot) => drop(snapshot),
+            Observation::SessionChanged(connection, state) => self.update_session_state(now, connection, state),
+            Observation::SessionRoamed(connection, address) => {
+                self.outbox.events.push_back(RelayEvent::HeadsetRoamed { connection, address });
+            }
+            Observation::SessionExpired(connection) => self.close_connection(now, connection),
+            Observation::TrunkChanged(node, state) => self.update_trunk_state(now, node, state),
+        }
+        self.refresh_dirty_channels(now);
+    }
+
+    pub fn poll_event(&mut self) -> Option<RelayEvent> {
+        self.outbox.events.pop_front()
+    }
+
     /// Takes time in proportion to the number of sessions.
-    pub fn get_status(&self) -> RelayStatus { todo!() }
-    /// Asks headsets and peers to leave; `RelayEvent::Drained` follows within 10 s.
-    pub fn start_drain(&mut self, now: LocalTime) { todo!() }
+    pub fn get_status(&self) -> RelayStatus {
+        let states = self.sessions.by_connection.values().map(|session| session.state);
+        RelayStatus {
+            revision: self.snapshot.as_ref().map(|snapshot| snapshot.revision),
+            newest_known_revision: self.replica.newest_known_revision,
+            is_current: self.readiness.is_current,
+            is_draining: self.is_draining,
+            has_detected_fork: self.replica.has_detected_fork,
+            session_count: states.len(),
+            primary_listener_count: states.filter(|state| state.is_primary && state.is_reachable).count(),
+            control_connection_count: self.controls.count_connections(),
+            trunk_connection_count: self.peers.by_connection.len(),
+        }
+    }
+
+    fn run_maintenance(&mut self, now: LocalTime) {
+        self.timers.schedule(Timer::Maintenance, now + MAINTENANCE_INTERVAL);
+        self.maintain_peers(now);
+        self.maintain_controls(now);
+        self.renew_subscriptions(now);
+        self.update_readiness(now);
+        self.repeat_unapplied_views(now);
+        self.alerts.remove_expired(now);
+        self.replica.store.retry_failed_write(now);
+        let overdue: Vec<_> = self.close_deadlines.extract_if(.., |_, deadline| *deadline <= now).collect();
+        for (connection, _) in overdue {
+            self.close_connection(now, connection);
+        }
+    }
+
+    fn handle_message(&mut self, now: LocalTime, connection: ConnectionId, message: Bytes) {
+        if let Some(handshake) = self.handshakes.remove(&connection) {
+            self.close_deadlines.remove(&connection);
+            match handshake.peer {
+                Identity::Headset { user, headset } => self.accept_headset(now, &handshake, (user, headset), &message),
+                Identity::Relay(node) => self.accept_peer(now, handshake, node, &message),
+                Identity::Control(_) => {}
+            }
+        } else if let Some(&node) = self.peers.by_connection.get(&connection) {
+            self.handle_peer_message(now, node, &message);
+        } else if self.sessions.by_connection.contains_key(&connection) {
+            self.handle_headset_message(now, connection, &message);
+        } else {
+            self.handle_control_message(now, connection, message);
+        }
+    }
+
+    fn close_connection(&mut self, now: LocalTime, connection: ConnectionId) {
+        self.outbox.close_connection(connection);
+        self.remove_connection(now, connection);
+    }
+
+    fn remove_connection(&mut self, now: LocalTime, connection: ConnectionId) {
+        self.handshakes.remove(&connection);
+        self.close_deadlines.remove(&connection);
+        self.remove_session(now, connection);
+        self.remove_peer_connection(connection);
+        self.controls.remove_connection(connection);
+    }
 }
+
 impl Timed for Coordinator {
-    fn handle_timeout(&mut self, now: LocalTime) { todo!() }
-    fn poll_timeout(&self) -> Option<LocalTime> { todo!() }
+    fn handle_timeout(&mut self, now: LocalTime) {
+        if self.poll_timeout().is_none_or(|deadline| deadline > now) {
+            return;
+        }
+        for timer in Timer::iter() {
+            if !self.timers.take_due(timer, now) {
+                continue;
+            }
+            match timer {
+                Timer::Publish => self.publish_revisions(now),
+                Timer::CatchUp => self.request_missing_revisions(now),
+                Timer::Maintenance => self.run_maintenance(now),
+                Timer::MeshPresence => self.announce_presence(Scope::Mesh),
+                Timer::SitePresence => self.announce_presence(Scope::Remote),
+                Timer::ChannelRefresh => self.refresh_deferred_channels(),
+                Timer::Report => self.send_session_reports(),
+            }
+        }
+        self.refresh_dirty_channels(now);
+    }
+
+    fn poll_timeout(&self) -> Option<LocalTime> {
+        self.timers.get_next_deadline()
+    }
 }
+
 impl MessageEndpoint for Coordinator {
-    fn handle_transport(&mut self, now: LocalTime, event: TransportEvent) { todo!() }
-    fn poll_transport(&mut self) -> Option<TransportCommand> { todo!() }
+    fn handle_transport(&mut self, now: LocalTime, event: TransportEvent) {
+        match event {
+            TransportEvent::Connected { connection, peer: Identity::Control(node), .. } => {
+                self.accept_control(now, node, connection);
+            }
+            TransportEvent::Connected { connection, peer, address, keys, .. } => {
+                if let Identity::Relay(node) = peer {
+                    let hello = TrunkMessage::Hello(self.create_hello(node, connection));
+                    self.outbox.send_message(connection, hello.into_bytes());
+                }
+                self.handshakes.insert(connection, Handshake { connection, peer, address, keys });
+                self.close_deadlines.insert(connection, now + FIRST_MESSAGE_TIMEOUT);
+            }
+            TransportEvent::ConnectFailed { peer, reason } => tracing::debug!(?peer, reason, "connection failed"),
+            TransportEvent::Message { connection, message } => self.handle_message(now, connection, message),
+            TransportEvent::Closed { connection } => self.remove_connection(now, connection),
+        }
+        self.refresh_dirty_channels(now);
+    }
+
+    fn poll_transport(&mut self) -> Option<TransportCommand> {
+        self.outbox.transport.pop_front()
+    }
 }
+
 impl Persistent for Coordinator {
-    fn poll_write(&mut self) -> Option<WriteBatch> { todo!() }
-    fn handle_write_result(&mut self, now: LocalTime, result: Result<(), WriteError>) { todo!() }
+    fn poll_write(&mut self) -> Option<WriteBatch> {
+        self.replica.poll_write()
+    }
+
+    fn handle_write_result(&mut self, now: LocalTime, result: Result<(), WriteError>) {
+        self.replica.finish_write(now, result);
+        self.publish_revisions(now);
+        self.refresh_dirty_channels(now);
+    }
 }

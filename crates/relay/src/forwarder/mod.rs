@@ -1,27 +1,230 @@
-//! The part of a relay that carries voice.
-#![allow(unused)]
+//! The part of a relay that carries voice. It takes no lock, and allocates only to grow its tables.
+//!
+//! A frame enters in `uplink` or `trunk_traffic`, passes the gate and is queued in `fan_out`, and
+//! leaves in `downlink` or `trunk_traffic`.
+
+mod cache;
+mod downlink;
+mod failure_detector;
+mod fan_out;
+mod liveness;
+mod partners;
+mod scheduler;
+mod session;
+mod trunk;
+mod trunk_table;
+mod trunk_traffic;
+mod uplink;
+mod uplink_repair;
+
+use std::collections::VecDeque;
 use std::net::SocketAddr;
+
+use quayvox_protocol::datagram::{CaptureTime, Frame, Header, LinkClock, PeerTime};
 use quayvox_protocol::machine::{DatagramEndpoint, Timed, Transmit};
 use quayvox_protocol::time::LocalTime;
-use crate::*;
-pub struct Forwarder(());
+use quayvox_routing::{NodeId, Snapshot};
+
+use self::cache::FrameCache;
+use self::liveness::Liveness;
+use self::partners::Partners;
+use self::scheduler::Scheduler;
+use self::session::SessionTable;
+use self::trunk_table::TrunkTable;
+use self::uplink_repair::NackTimers;
+use crate::worker::{
+    Instruction, Observation, Origin, Readiness, StoredFrame, TRUNK_WORKER, Transfer, TrunkId,
+};
+use crate::{Counter, Counters, DropReason, RelayConfig, WorkerCommand, WorkerEvent, WorkerMessage};
+
+pub struct Forwarder {
+    node: NodeId,
+    worker_index: usize,
+    worker_count: usize,
+    snapshot: Box<Snapshot>,
+    has_snapshot: bool,
+    readiness: Readiness,
+    table: SessionTable,
+    cache: FrameCache,
+    /// The arguments of `accept_frame` for frames whose grant is newer than `snapshot`.
+    held_frames: VecDeque<(StoredFrame, Origin, bool)>,
+    scheduler: Scheduler,
+    nack_timers: NackTimers,
+    partners: Partners,
+    trunks: TrunkTable,
+    liveness: Liveness,
+    counters: Counters,
+    transfers: VecDeque<(usize, Transfer)>,
+    observations: VecDeque<Observation>,
+}
+
 impl Forwarder {
-    pub fn new(config: &RelayConfig, worker_index: usize, now: LocalTime) -> Self { todo!() }
-    pub fn handle_command(&mut self, now: LocalTime, command: WorkerCommand) { todo!() }
-    pub fn handle_message(&mut self, now: LocalTime, message: &WorkerMessage) { todo!() }
+    pub fn new(config: &RelayConfig, worker_index: usize, now: LocalTime) -> Self {
+        let mut liveness = Liveness::default();
+        liveness.schedule_sweep(now);
+        Self {
+            node: config.node,
+            worker_index,
+            worker_count: config.worker_count,
+            snapshot: Box::default(),
+            has_snapshot: false,
+            readiness: Readiness::default(),
+            table: SessionTable::default(),
+            cache: FrameCache::default(),
+            held_frames: VecDeque::new(),
+            scheduler: Scheduler::default(),
+            nack_timers: NackTimers::default(),
+            partners: Partners::default(),
+            trunks: TrunkTable::default(),
+            liveness,
+            counters: Counters::default(),
+            transfers: VecDeque::new(),
+            observations: VecDeque::new(),
+        }
+    }
+
+    pub fn handle_command(&mut self, now: LocalTime, command: WorkerCommand) {
+        let previous_revision = self.snapshot.revision;
+        for instruction in command.0 {
+            self.execute_instruction(now, instruction);
+        }
+        if self.snapshot.revision != previous_revision {
+            self.retry_held_frames(now);
+            self.forward_monitor_requests(now);
+        }
+    }
+
+    pub fn handle_message(&mut self, now: LocalTime, message: &WorkerMessage) {
+        match &message.0 {
+            Transfer::Frame(frame, origin) => {
+                let cached = self.cache.find_cached(frame.stamp.get_id());
+                // The forwarder that received the frame has already counted it.
+                let _ = self.accept_frame(now, frame, cached, *origin, false);
+            }
+            Transfer::MonitorPeer(node) => self.partners.monitor_requests.push(*node),
+            Transfer::PeerHealth { node, has_failed } => {
+                self.partners.set_health(*node, *has_failed);
+            }
+            Transfer::Isolation(is_isolated) => self.partners.is_isolated = *is_isolated,
+        }
+        self.forward_monitor_requests(now);
+    }
+
     /// Returns a worker index and a message for that worker. `poll_transmit` produces none.
-    pub fn poll_message(&mut self) -> Option<(usize, WorkerMessage)> { todo!() }
-    pub fn poll_event(&mut self) -> Option<WorkerEvent> { todo!() }
-    pub fn get_counters(&self) -> &Counters { todo!() }
+    #[inline]
+    pub fn poll_message(&mut self) -> Option<(usize, WorkerMessage)> {
+        self.transfers.pop_front().map(|(index, transfer)| (index, WorkerMessage(transfer)))
+    }
+
+    #[inline]
+    pub fn poll_event(&mut self) -> Option<WorkerEvent> {
+        self.observations.pop_front().map(WorkerEvent)
+    }
+
+    pub fn get_counters(&self) -> &Counters {
+        &self.counters
+    }
+
     /// Tells the forwarder that its input is backlogged by several milliseconds, so that it sheds
-    /// load for a while.
-    pub fn report_overload(&mut self, now: LocalTime) { todo!() }
+    /// load for the next 10 ms.
+    pub fn report_overload(&mut self, now: LocalTime) {
+        self.scheduler.report_overload(now);
+    }
+
+    fn execute_instruction(&mut self, now: LocalTime, instruction: Instruction) {
+        match instruction {
+            Instruction::SetSnapshot(snapshot) => {
+                self.has_snapshot = true;
+                let retired = std::mem::replace(&mut self.snapshot, snapshot);
+                self.observations.push_back(Observation::RetiredSnapshot(retired));
+            }
+            Instruction::SetReadiness(readiness) => {
+                self.readiness = readiness;
+                self.trunks.queue_heartbeats(now, |_| true);
+            }
+            Instruction::AddSession { index, setup } => {
+                self.table.insert(now, index, *setup);
+                self.record_headset_datagram(now);
+                self.liveness.schedule_sweep(now);
+            }
+            Instruction::RemoveSession { index } => self.table.remove(index),
+            Instruction::SetSessionChannels { index, channels } => self.table.set_channels(index, channels),
+            Instruction::SetDestinations(channel, destinations) => {
+                self.table.set_destinations(channel, destinations);
+            }
+            Instruction::SetTrunk(setup) => {
+                let index = self.trunks.set_trunk(now, *setup);
+                self.trunks.queue_heartbeat(now, index);
+                self.report_trunk_changes(now, index);
+            }
+            Instruction::RemoveTrunk(node) => {
+                if self.trunks.remove_trunk(node).is_some_and(|trunk| trunk.remote_site.is_none()) {
+                    self.publish_peer_health(node, true);
+                }
+                self.update_isolation(now);
+            }
+        }
+    }
+
+    fn forward_monitor_requests(&mut self, now: LocalTime) {
+        while let Some(node) = self.partners.monitor_requests.pop() {
+            if self.worker_index != TRUNK_WORKER {
+                self.transfers.push_back((TRUNK_WORKER, Transfer::MonitorPeer(node)));
+            } else if let Some(index) = self.trunks.find_index(node) {
+                self.trunks.monitor_trunk(now, index);
+            }
+        }
+    }
 }
+
+/// Returns the capture time of a received frame that has not expired.
+fn estimate_capture_time(
+    clock: &LinkClock,
+    now: LocalTime,
+    sent_at: PeerTime,
+    frame: &Frame<'_>,
+) -> Result<CaptureTime, DropReason> {
+    match clock.estimate_capture_time(now, sent_at, frame.age) {
+        None => Err(DropReason::ClockUnsynchronized),
+        Some(capture) if capture.is_expired(now) => Err(DropReason::TooOld),
+        Some(capture) => Ok(capture),
+    }
+}
+
 impl Timed for Forwarder {
-    fn handle_timeout(&mut self, now: LocalTime) { todo!() }
-    fn poll_timeout(&self) -> Option<LocalTime> { todo!() }
+    fn handle_timeout(&mut self, now: LocalTime) {
+        self.process_nack_timers(now);
+        self.process_liveness_timers(now);
+    }
+
+    fn poll_timeout(&self) -> Option<LocalTime> {
+        let deadlines = [
+            self.nack_timers.get_next_deadline(),
+            self.liveness.get_next_deadline(),
+            self.trunks.get_next_deadline(),
+        ];
+        deadlines.into_iter().flatten().min()
+    }
 }
+
 impl DatagramEndpoint for Forwarder {
-    fn handle_datagram(&mut self, now: LocalTime, source: SocketAddr, datagram: &mut [u8]) { todo!() }
-    fn poll_transmit(&mut self, now: LocalTime, buffer: &mut [u8]) -> Option<Transmit> { todo!() }
+    fn handle_datagram(&mut self, now: LocalTime, source: SocketAddr, datagram: &mut [u8]) {
+        self.counters.increment(Counter::DatagramsReceived);
+        let result = match Header::parse(datagram).map(|header| header.session) {
+            Err(error) => Err(error.into()),
+            Ok(session) if usize::from(session.worker) != self.worker_index => Err(DropReason::UnknownSession),
+            Ok(session) => match TrunkId::from_session_index(session.index) {
+                Some(id) => self.receive_from_trunk(now, id, datagram),
+                None => self.receive_from_headset(now, session.index, source, datagram),
+            },
+        };
+        self.counters.count_error(result);
+        // Only discards stale timers: the rest of the received batch may hold an overdue frame.
+        self.process_nack_timers(LocalTime::default());
+        self.forward_monitor_requests(now);
+    }
+
+    fn poll_transmit(&mut self, now: LocalTime, buffer: &mut [u8]) -> Option<Transmit> {
+        self.poll_trunks(now, buffer).or_else(|| self.poll_downlink(now, buffer))
+    }
 }

@@ -1,0 +1,44 @@
+//! The record that proves a trunk's liveness.
+
+use prost::Message;
+
+use crate::access::WireRevision;
+use crate::datagram::{DatagramError, DatagramWriter, MIN_EXTENSION_KIND, Record};
+
+#[derive(Clone, Copy, PartialEq, Eq, Message)]
+pub struct Heartbeat {
+    /// The sender's applied revision.
+    #[prost(message, optional, tag = "1")]
+    pub revision: Option<WireRevision>,
+    /// False while the sender is recovering.
+    #[prost(bool, tag = "2")]
+    pub is_current: bool,
+    /// The sender can copy frames from other sites to all listeners of its own site.
+    #[prost(bool, tag = "3")]
+    pub accepts_ingress: bool,
+    /// The sender has stopped receiving from its headsets, so their standby relays take over.
+    #[prost(bool, tag = "4")]
+    pub has_lost_headsets: bool,
+    /// The sender receives this trunk's datagrams, and has a clock estimate for it.
+    #[prost(bool, tag = "5")]
+    pub is_receiving: bool,
+    /// Speech depends on the recipient, which therefore sends heartbeats at the fast rate.
+    #[prost(bool, tag = "6")]
+    pub requests_fast_rate: bool,
+}
+
+impl Heartbeat {
+    pub const RECORD_KIND: u8 = MIN_EXTENSION_KIND;
+    const MAX_SIZE: usize = 32;
+
+    /// Returns false if the record does not fit.
+    pub fn write_record(&self, writer: &mut DatagramWriter<'_>) -> bool {
+        let mut buffer = [0; Self::MAX_SIZE];
+        self.encode_raw(&mut &mut buffer[..]);
+        writer.push(&Record::Extension { kind: Self::RECORD_KIND, body: &buffer[..self.encoded_len()] })
+    }
+
+    pub fn parse(body: &[u8]) -> Result<Self, DatagramError> {
+        Self::decode(body).map_err(|_| DatagramError::Malformed)
+    }
+}

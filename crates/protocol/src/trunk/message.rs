@@ -1,0 +1,120 @@
+//! Reliable messages between two relays.
+
+use bytes::Bytes;
+use prost::Message;
+use quayvox_routing::UserId;
+
+use super::{CatchUpRequest, Update};
+use crate::access::{Alert, WireRevision};
+
+/// The first byte of each message.
+pub const TRUNK_VERSION: u8 = 1;
+
+#[derive(Debug, thiserror::Error)]
+pub enum DecodeTrunkError {
+    #[error("trunk message is empty")]
+    Empty,
+    #[error("trunk message has format version {0}, expected {TRUNK_VERSION}; run compatible releases")]
+    UnsupportedVersion(u8),
+    #[error("trunk message is malformed: {0}")]
+    Malformed(#[from] prost::DecodeError),
+    /// Sent by a later release. The receiver ignores it.
+    #[error("trunk message is of an unknown kind")]
+    UnknownKind,
+}
+
+#[derive(Clone, PartialEq, prost::Oneof)]
+pub enum TrunkMessage {
+    #[prost(message, tag = "1")]
+    Hello(Hello),
+    /// Starts or stops the recipient's `Presence` messages. The first is complete.
+    #[prost(bool, tag = "2")]
+    NeedsPresence(bool),
+    #[prost(message, tag = "3")]
+    Presence(Presence),
+    #[prost(message, tag = "4")]
+    CatchUp(CatchUpRequest),
+    #[prost(message, tag = "5")]
+    Update(Update),
+    /// A recipient at another site copies it within its own site.
+    #[prost(message, tag = "6")]
+    Alert(Alert),
+}
+
+#[derive(Clone, PartialEq, Message)]
+struct Envelope {
+    #[prost(oneof = "TrunkMessage", tags = "1, 2, 3, 4, 5, 6")]
+    message: Option<TrunkMessage>,
+}
+
+impl TrunkMessage {
+    pub fn into_bytes(self) -> Bytes {
+        let mut bytes = Vec::with_capacity(1 + self.encoded_len());
+        bytes.push(TRUNK_VERSION);
+        self.encode(&mut bytes);
+        bytes.into()
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeTrunkError> {
+        match bytes.split_first().ok_or(DecodeTrunkError::Empty)? {
+            (&TRUNK_VERSION, body) => Envelope::decode(body)?.message.ok_or(DecodeTrunkError::UnknownKind),
+            (&version, _) => Err(DecodeTrunkError::UnsupportedVersion(version)),
+        }
+    }
+}
+
+/// The first message in each direction.
+#[derive(Clone, Copy, PartialEq, Message)]
+pub struct Hello {
+    /// `SessionAddress::to_bits` of the sender's end of the datagram link.
+    #[prost(uint64, tag = "1")]
+    pub session: u64,
+    /// Drawn at random when the sender's process starts.
+    #[prost(fixed64, tag = "2")]
+    pub incarnation: u64,
+    /// Of two simultaneous connections, the one with the greater XOR of both nonces survives.
+    #[prost(fixed64, tag = "3")]
+    pub nonce: u64,
+    #[prost(message, optional, tag = "4")]
+    pub revision: Option<WireRevision>,
+    /// False while the sender is recovering.
+    #[prost(bool, tag = "5")]
+    pub is_current: bool,
+}
+
+/// The users attached to the sender or, between sites, to any relay of the sender's site.
+#[derive(Clone, PartialEq, Message)]
+pub struct Presence {
+    /// Replaces all earlier presence from the sender.
+    #[prost(bool, tag = "1")]
+    pub is_complete: bool,
+    #[prost(uint32, repeated, tag = "2")]
+    reachable: Vec<u32>,
+    /// Attached, but silent for `access::PRESENCE_TIMEOUT`.
+    #[prost(uint32, repeated, tag = "3")]
+    unreachable: Vec<u32>,
+    #[prost(uint32, repeated, tag = "4")]
+    detached: Vec<u32>,
+}
+
+impl Presence {
+    /// `users` has, for each user, whether the user is reachable, or `None` if detached.
+    pub fn new(is_complete: bool, users: impl IntoIterator<Item = (UserId, Option<bool>)>) -> Self {
+        let mut presence = Self { is_complete, ..Self::default() };
+        for (user, is_reachable) in users {
+            match is_reachable {
+                Some(true) => presence.reachable.push(user.0),
+                Some(false) => presence.unreachable.push(user.0),
+                None => presence.detached.push(user.0),
+            }
+        }
+        presence
+    }
+
+    /// Yields the items that were passed to `new`.
+    pub fn iter_users(&self) -> impl Iterator<Item = (UserId, Option<bool>)> {
+        [(&self.reachable, Some(true)), (&self.unreachable, Some(false)), (&self.detached, None)]
+            .into_iter()
+            .flat_map(|(users, is_reachable)| users.iter().map(move |user| (UserId(*user), is_reachable)))
+    }
+}

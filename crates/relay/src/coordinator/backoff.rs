@@ -1,0 +1,26 @@
+//! Paces connection attempts to one node.
+
+use std::time::Duration;
+
+use quayvox_protocol::time::LocalTime;
+
+const MIN_DELAY: Duration = Duration::from_millis(500);
+const MAX_DELAY: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(super) struct Backoff {
+    next_attempt_at: LocalTime,
+    delay: Duration,
+}
+
+impl Backoff {
+    /// Returns whether to make an attempt now.
+    pub fn try_attempt(&mut self, now: LocalTime) -> bool {
+        let is_due = now >= self.next_attempt_at;
+        if is_due {
+            self.delay = (self.delay * 2).clamp(MIN_DELAY, MAX_DELAY);
+            self.next_attempt_at = now + self.delay;
+        }
+        is_due
+    }
+}

@@ -1,0 +1,139 @@
+//! Revisions between relays.
+//!
+//! A few *distributors* of each site get deltas from the control group, and the site's other relays
+//! subscribe to them. Any relay that lags behind a peer also subscribes to that peer.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use quayvox_protocol::time::LocalTime;
+use quayvox_protocol::trunk::{CatchUpRequest, DeltaLog, TrunkMessage, Update};
+use quayvox_routing::{NodeId, Revision};
+
+use super::Coordinator;
+use super::peers::{Peer, Scope};
+use super::timers::Timer;
+use crate::worker::TrunkState;
+
+const DISTRIBUTOR_COUNT: usize = 2;
+const SUBSCRIPTION_DURATION: Duration = Duration::from_secs(10);
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(8);
+/// A peer's newer revision normally arrives from the usual source within this time.
+const LAG_TOLERANCE: Duration = Duration::from_millis(10);
+const REQUEST_TIMEOUT: Duration = Duration::from_millis(250);
+
+struct Subscription {
+    sent_revision: Option<Revision>,
+    expires_at: LocalTime,
+}
+
+#[derive(Default)]
+pub(super) struct CatchUp {
+    log: DeltaLog,
+    subscribers: BTreeMap<NodeId, Subscription>,
+    /// When this relay last sent a request on its present connection to each peer.
+    requested_at: BTreeMap<NodeId, LocalTime>,
+    next_request_at: LocalTime,
+}
+
+impl CatchUp {
+    pub fn remove_peer(&mut self, node: NodeId) {
+        self.subscribers.remove(&node);
+        self.requested_at.remove(&node);
+    }
+}
+
+impl Coordinator {
+    /// Takes an update from any source, and passes it to the subscribers.
+    pub(super) fn apply_update(&mut self, now: LocalTime, update: &Update) {
+        if update.snapshot.as_ref().is_some_and(|encoded| self.replica.receive_snapshot(now, encoded)) {
+            self.catch_up.log = DeltaLog::default();
+        }
+        for delta in &update.deltas {
+            if self.replica.receive_delta(now, delta) {
+                self.catch_up.log.push(delta.clone());
+            }
+        }
+        self.update_subscribers(now);
+        self.publish_revisions(now);
+    }
+
+    pub(super) fn serve_catch_up(&mut self, now: LocalTime, node: NodeId, request: CatchUpRequest) {
+        let sent_revision = self.catch_up.subscribers.get(&node).and_then(|existing| existing.sent_revision);
+        let sent_revision = sent_revision.max(request.revision.map(Into::into));
+        self.catch_up.subscribers.insert(node, Subscription { sent_revision, expires_at: now + SUBSCRIPTION_DURATION });
+        self.update_subscribers(now);
+    }
+
+    fn update_subscribers(&mut self, now: LocalTime) {
+        let Some(head) = &self.replica.head else { return };
+        self.catch_up.subscribers.retain(|_, subscription| now < subscription.expires_at);
+        for (node, Subscription { sent_revision, .. }) in &mut self.catch_up.subscribers {
+            if *sent_revision < Some(head.revision)
+                && let Some(connection) = self.peers.by_node.get(node).and_then(|peer| peer.connection.as_ref())
+            {
+                let update = self.catch_up.log.build_update(sent_revision.replace(head.revision), head);
+                self.outbox.send_message(connection.handshake.connection, TrunkMessage::Update(update).into_bytes());
+            }
+        }
+    }
+
+    pub(super) fn observe_peer_revision(&mut self, now: LocalTime, state: TrunkState) {
+        let Some(revision) = state.revision else { return };
+        self.observe_revision(now, revision, state.readiness.is_current);
+        if Some(revision) > self.replica.get_revision() {
+            self.timers.schedule(Timer::CatchUp, (now + LAG_TOLERANCE).max(self.catch_up.next_request_at));
+        }
+    }
+
+    pub(super) fn observe_revision(&mut self, now: LocalTime, revision: Revision, is_node_current: bool) {
+        self.replica.observe_revision(revision, is_node_current);
+        if !self.readiness.is_current && self.replica.is_current() {
+            self.update_readiness(now);
+        }
+    }
+
+    /// Subscribes to one peer that is ahead: the one asked least recently, on this site if possible.
+    pub(super) fn request_missing_revisions(&mut self, now: LocalTime) {
+        let revision = self.replica.get_revision();
+        let sources = self.peers.by_node.iter().filter(|(_, peer)| can_serve(peer) && peer.state.revision > revision);
+        let source = sources.min_by_key(|(node, peer)| {
+            (self.catch_up.requested_at.get(node), peer.scope == Some(Scope::Remote), **node)
+        });
+        if let Some((&node, _)) = source {
+            self.subscribe_to_peer(now, node);
+            self.catch_up.next_request_at = now + REQUEST_TIMEOUT;
+            self.timers.schedule(Timer::CatchUp, now + REQUEST_TIMEOUT);
+        }
+    }
+
+    /// Returns the first working relays of this site. This relay always counts as working.
+    pub(super) fn iter_distributors(&self) -> impl Iterator<Item = NodeId> {
+        let ranking = self.peers.own_site.map_or(std::slice::from_ref(&self.config.node), |site| self.peers.get_ranking(site));
+        let is_working = |node: &NodeId| {
+            *node == self.config.node
+                || self.peers.by_node.get(node).is_some_and(|peer| can_serve(peer) && peer.state.readiness.is_current)
+        };
+        ranking.iter().copied().filter(is_working).take(DISTRIBUTOR_COUNT)
+    }
+
+    pub(super) fn renew_subscriptions(&mut self, now: LocalTime) {
+        let is_due = |node: &NodeId| {
+            *node != self.config.node && self.catch_up.requested_at.get(node).is_none_or(|at| now - *at >= RENEWAL_INTERVAL)
+        };
+        for node in self.iter_distributors().filter(is_due).collect::<Vec<_>>() {
+            self.subscribe_to_peer(now, node);
+        }
+    }
+
+    fn subscribe_to_peer(&mut self, now: LocalTime, node: NodeId) {
+        self.catch_up.requested_at.insert(node, now);
+        let request = CatchUpRequest { revision: self.replica.get_revision().map(Into::into) };
+        self.send_to_peer(node, TrunkMessage::CatchUp(request));
+    }
+}
+
+/// A relay with no topology has no trunks, and so cannot tell whether a peer is up.
+fn can_serve(peer: &Peer) -> bool {
+    peer.connection.is_some() && (peer.state.is_up || peer.scope.is_none())
+}

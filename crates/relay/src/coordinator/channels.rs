@@ -1,0 +1,191 @@
+//! Derives, from the snapshot and from presence, where each channel's frames go and who can be
+//! reached on it. Only channels with a member attached at this site are tracked.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use quayvox_protocol::access::{Reachability, RelayMessage};
+use quayvox_protocol::time::LocalTime;
+use quayvox_protocol::transport::ConnectionId;
+use quayvox_routing::{Affected, Channel, ChannelId, Snapshot, UserId};
+use smallvec::{Array, SmallVec};
+
+use super::Coordinator;
+use super::peers::Scope;
+use super::timers::Timer;
+use crate::worker::{Destinations, Instruction, TRUNK_WORKER, iter_worker_indices};
+
+/// A refresh visits every member, so changes to a larger channel are batched.
+const MAX_IMMEDIATE_MEMBER_COUNT: usize = 256;
+const REFRESH_DELAY: Duration = Duration::from_millis(20);
+
+#[derive(Default)]
+struct TrackedChannel {
+    destinations: Destinations,
+    /// This relay's listeners, each with the last reachability sent to it.
+    listeners: BTreeMap<ConnectionId, Option<Reachability>>,
+}
+
+#[derive(Default)]
+pub(super) struct Channels {
+    tracked: BTreeMap<ChannelId, TrackedChannel>,
+    dirty: BTreeSet<ChannelId>,
+    deferred: BTreeSet<ChannelId>,
+    is_all_deferred: bool,
+}
+
+impl Channels {
+    /// `has_site_member` starts tracking the channel.
+    pub fn mark_dirty(&mut self, channel: ChannelId, has_site_member: bool) {
+        if has_site_member || self.tracked.contains_key(&channel) {
+            self.dirty.insert(channel);
+        }
+    }
+}
+
+#[derive(Default)]
+struct Audience {
+    destinations: Destinations,
+    /// In id order.
+    reachable_members: Vec<UserId>,
+    is_partitioned: bool,
+}
+
+impl Coordinator {
+    pub(super) fn set_session_channels(&mut self, connection: ConnectionId, channels: &[ChannelId]) {
+        let Some(session) = self.sessions.by_connection.get_mut(&connection) else { return };
+        if *session.channels == *channels {
+            return;
+        }
+        for id in std::mem::replace(&mut session.channels, channels.into()) {
+            if !channels.contains(&id) {
+                self.channels.tracked.entry(id).or_default().listeners.remove(&connection);
+                self.channels.dirty.insert(id);
+            }
+        }
+        for &id in channels {
+            self.channels.tracked.entry(id).or_default().listeners.entry(connection).or_insert_with(|| {
+                self.channels.dirty.insert(id);
+                None
+            });
+        }
+        let instruction = Instruction::SetSessionChannels { index: session.address.index, channels: channels.into() };
+        self.outbox.instruct_worker(session.address.worker.into(), instruction);
+    }
+
+    pub(super) fn mark_affected_channels(&mut self, snapshot: &Snapshot, affected: &Affected) {
+        for &channel in &affected.channels {
+            self.channels.mark_dirty(channel, false);
+        }
+        for user in affected.users.iter().filter_map(|user| snapshot.users.get(user)) {
+            let is_on_site = self.compute_presence(user.id, Scope::Remote).is_some();
+            for channel in user.channels.iter().filter(|channel| affected.channels.binary_search(channel).is_ok()) {
+                self.channels.mark_dirty(*channel, is_on_site);
+            }
+        }
+    }
+
+    pub(super) fn defer_all_channels(&mut self, now: LocalTime) {
+        self.channels.is_all_deferred = true;
+        self.timers.schedule(Timer::ChannelRefresh, now + REFRESH_DELAY);
+    }
+
+    pub(super) fn refresh_dirty_channels(&mut self, now: LocalTime) {
+        while let Some(id) = self.channels.dirty.pop_first() {
+            let channel = self.snapshot.as_ref().and_then(|snapshot| snapshot.channels.get(&id));
+            if channel.is_some_and(|channel| channel.listeners.len() > MAX_IMMEDIATE_MEMBER_COUNT) {
+                self.channels.deferred.insert(id);
+                self.timers.schedule(Timer::ChannelRefresh, now + REFRESH_DELAY);
+            } else {
+                self.refresh_channel(id);
+            }
+        }
+    }
+
+    pub(super) fn refresh_deferred_channels(&mut self) {
+        if std::mem::take(&mut self.channels.is_all_deferred) {
+            self.channels.deferred.extend(self.channels.tracked.keys());
+        }
+        while let Some(id) = self.channels.deferred.pop_first() {
+            self.refresh_channel(id);
+        }
+    }
+
+    fn refresh_channel(&mut self, id: ChannelId) {
+        let Some(snapshot) = &self.snapshot else { return };
+        let channel = snapshot.channels.get(&id);
+        let Audience { mut destinations, reachable_members, is_partitioned } =
+            channel.map(|channel| self.locate_audience(snapshot, channel)).unwrap_or_default();
+        let is_safety_critical = channel.is_some_and(|channel| channel.safety_critical);
+        let listed_members = if is_safety_critical { &reachable_members[..] } else { &[] };
+
+        let tracked = self.channels.tracked.entry(id).or_default();
+        for (connection, sent) in &mut tracked.listeners {
+            let session = &self.sessions.by_connection[connection];
+            destinations.worker_mask |= 1 << session.address.worker;
+            let reachability = Reachability {
+                channel: id.0,
+                has_listeners: reachable_members.iter().any(|member| *member != session.user),
+                is_partitioned,
+                online_members: listed_members.iter().map(|member| member.0).collect(),
+            };
+            if sent.as_ref() != Some(&reachability) {
+                *sent = Some(reachability.clone());
+                self.outbox.send_message(*connection, RelayMessage::Reachability(reachability).into_bytes());
+            }
+        }
+        let is_unused = tracked.listeners.is_empty() && destinations.mesh_peers.is_empty();
+        if is_unused {
+            destinations = Destinations::default();
+        }
+        if destinations != tracked.destinations {
+            let worker_mask = destinations.worker_mask | tracked.destinations.worker_mask | 1 << TRUNK_WORKER;
+            for worker_index in iter_worker_indices(worker_mask) {
+                self.outbox.instruct_worker(worker_index, Instruction::SetDestinations(id, destinations.clone()));
+            }
+            tracked.destinations = destinations;
+        }
+        if is_unused {
+            self.channels.tracked.remove(&id);
+        }
+    }
+
+    fn locate_audience(&self, snapshot: &Snapshot, channel: &Channel) -> Audience {
+        let mut audience = Audience::default();
+        let destinations = &mut audience.destinations;
+        destinations.is_priority = channel.priority || channel.safety_critical;
+        for &member in &channel.listeners {
+            // The home site always gets the frames, so speech does not wait for its presence.
+            if let Some(site) = snapshot.users.get(&member).and_then(|user| user.site) {
+                insert_sorted(&mut destinations.remote_sites, site);
+            }
+            let (mut is_reachable, mut is_partitioned) = (false, false);
+            for attachment in self.presence.get_attachments(member) {
+                let Some(peer) = self.peers.by_node.get(&attachment.node) else {
+                    is_reachable |= attachment.is_reachable;
+                    continue;
+                };
+                is_reachable |= attachment.is_reachable && peer.state.is_up;
+                if peer.scope == Some(Scope::Mesh) {
+                    insert_sorted(&mut destinations.mesh_peers, attachment.node);
+                } else {
+                    insert_sorted(&mut destinations.remote_sites, peer.site);
+                    is_partitioned |= attachment.is_reachable && !peer.state.is_up && !self.peers.is_site_up(peer.site);
+                }
+            }
+            if is_reachable {
+                audience.reachable_members.push(member);
+            } else {
+                audience.is_partitioned |= is_partitioned;
+            }
+        }
+        destinations.remote_sites.retain(|site| Some(*site) != self.peers.own_site);
+        audience
+    }
+}
+
+fn insert_sorted<A: Array<Item: Ord>>(set: &mut SmallVec<A>, value: A::Item) {
+    if let Err(index) = set.binary_search(&value) {
+        set.insert(index, value);
+    }
+}

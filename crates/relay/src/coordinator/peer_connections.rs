@@ -1,0 +1,244 @@
+//! Opens, replaces and closes the connections to other relays, and dispatches their messages.
+
+use std::time::Duration;
+
+use quayvox_protocol::datagram::{Link, SessionAddress};
+use quayvox_protocol::time::LocalTime;
+use quayvox_protocol::transport::{ConnectionId, Identity, TransportCommand};
+use quayvox_protocol::trunk::{DecodeTrunkError, Hello, TrunkMessage};
+use quayvox_routing::{NodeId, Role, compute_rendezvous_score};
+
+use super::alerts::AlertSource;
+use super::backoff::Backoff;
+use super::peers::{Peer, PeerConnection, Scope};
+use super::timers::Timer;
+use super::{Coordinator, Handshake};
+use crate::worker::{Instruction, TRUNK_WORKER, TrunkId, TrunkSetup, TrunkState};
+
+/// A trunk that was down this long gets a new connection, because the peer may have restarted, and
+/// the old connection's retransmission timer has backed off.
+const RECONNECT_THRESHOLD: Duration = Duration::from_secs(1);
+/// Connections that are established within this time of each other are duplicates.
+const DUPLICATE_WINDOW: Duration = Duration::from_millis(800);
+const UNUSED_TIMEOUT: Duration = Duration::from_secs(5);
+/// A subscriber that has been down this long is removed.
+const SUBSCRIBER_TIMEOUT: Duration = Duration::from_secs(3600);
+
+impl Coordinator {
+    pub(super) fn maintain_peers(&mut self, now: LocalTime) {
+        let mut needed = self.peers.select_needed(now);
+        if self.peers.own_site.is_none() {
+            needed.extend(self.config.seed_relays.iter().map(|(node, _)| *node));
+            needed.sort_unstable();
+        }
+        for &node in &needed {
+            if !self.peers.by_node.contains_key(&node) {
+                self.register_peer(now, node);
+            }
+        }
+        let (mut released, mut unused) = (Vec::new(), Vec::new());
+        for (&node, peer) in &mut self.peers.by_node {
+            let is_needed = needed.binary_search(&node).is_ok();
+            if std::mem::replace(&mut peer.is_needed, is_needed) != is_needed {
+                released.extend((!is_needed).then_some(node));
+                if let Some(connection) = &peer.connection {
+                    let message = TrunkMessage::NeedsPresence(is_needed).into_bytes();
+                    self.outbox.send_message(connection.handshake.connection, message);
+                }
+            }
+            let is_alive = peer.state.is_up || now - peer.state_since < SUBSCRIBER_TIMEOUT;
+            if is_needed || (peer.is_subscriber && is_alive) {
+                peer.last_used_at = now;
+            } else if now - peer.last_used_at > UNUSED_TIMEOUT {
+                unused.push(node);
+            }
+            let needs_connection = peer.connection.as_ref().is_none_or(|connection| {
+                !peer.state.is_up && now - peer.state_since.max(connection.established_at) > RECONNECT_THRESHOLD
+            });
+            if is_needed && needs_connection && peer.backoff.try_attempt(now) {
+                let connect = |address| TransportCommand::Connect { peer: Identity::Relay(node), address };
+                self.outbox.transport.extend(peer.address.map(connect));
+            }
+        }
+        released.into_iter().for_each(|node| self.clear_peer_presence(now, node));
+        unused.into_iter().for_each(|node| self.remove_peer(now, node));
+    }
+
+    pub(super) fn update_peers_from_topology(&mut self, now: LocalTime) {
+        let Some(snapshot) = &self.snapshot else { return };
+        self.peers.rank_relays(&snapshot.topology, self.config.node);
+        for node in self.peers.by_node.keys().copied().collect::<Vec<_>>() {
+            let had_scope = self.peers.by_node[&node].scope.is_some();
+            if self.register_peer(now, node).is_none() {
+                self.remove_peer(now, node);
+            } else if !had_scope {
+                self.install_trunk(node); self.send_complete_presence(node);
+ // Presence that arrived before the topology could not be applied to channels.
+ self.send_to_peer(node, TrunkMessage::NeedsPresence(self.peers.by_node[&node].is_needed));
+            }
+        }
+    }
+
+    /// Adds or updates a peer from the topology. Returns `None` if `node` must not be a peer.
+    fn register_peer(&mut self, now: LocalTime, node: NodeId) -> Option<&mut Peer> {
+        let listed = self.snapshot.as_ref().and_then(|snapshot| snapshot.topology.nodes.get(&node));
+        let listed = listed.filter(|listed| listed.role == Role::Relay);
+        if node == self.config.node || (listed.is_none() && self.snapshot.is_some()) {
+            return None;
+        }
+        let create_peer = || Peer { state_since: now, last_used_at: now, ..Peer::default() };
+        let peer = self.peers.by_node.entry(node).or_insert_with(create_peer);
+        let seed = self.config.seed_relays.iter().find(|(seed, _)| *seed == node);
+        peer.address = listed.map(|listed| listed.address).or(seed.map(|(_, address)| *address));
+        if let Some((listed, own_site)) = listed.zip(self.peers.own_site) {
+            peer.site = listed.site;
+            peer.scope = Some(if listed.site == own_site { Scope::Mesh } else { Scope::Remote });
+        }
+        Some(peer)
+    }
+
+    /// Both ends send this as soon as a connection is established.
+    pub(super) fn create_hello(&self, node: NodeId, connection: ConnectionId) -> Hello {
+        let index = get_trunk_id(node, connection).to_session_index();
+        Hello {
+            session: SessionAddress { worker: TRUNK_WORKER as u8, index }.to_bits(),
+            incarnation: self.incarnation,
+            nonce: compute_rendezvous_score(self.incarnation ^ connection.0, node),
+            revision: self.replica.get_revision().map(Into::into),
+            is_current: self.readiness.is_current,
+        }
+    }
+
+    /// Handles the first message of a relay's connection.
+    pub(super) fn accept_peer(&mut self, now: LocalTime, handshake: Handshake, node: NodeId, message: &[u8]) {
+        let connection = handshake.connection;
+        let hello = match TrunkMessage::decode(message) {
+            Ok(TrunkMessage::Hello(hello)) => hello,
+            Ok(_) => return self.outbox.close_connection(connection),
+            Err(error) => {
+                tracing::error!(%node, %error, "refusing a relay");
+                return self.outbox.close_connection(connection);
+            }
+        };
+        if self.register_peer(now, node).is_none() {
+            tracing::warn!(%node, "refusing a relay that is not in the topology");
+            return self.outbox.close_connection(connection);
+        }
+        if let Some(existing) = &self.peers.by_node[&node].connection {
+            // Of two duplicates, both ends keep the one with the greater combined nonce.
+            let combine_nonces = |connection, hello: &Hello| self.create_hello(node, connection).nonce ^ hello.nonce;
+            let existing_connection = existing.handshake.connection;
+            if existing.hello.incarnation == hello.incarnation
+                && now - existing.established_at < DUPLICATE_WINDOW
+                && combine_nonces(existing_connection, &existing.hello) > combine_nonces(connection, &hello)
+            {
+                return self.outbox.close_connection(connection);
+            }
+            self.close_connection(now, existing_connection);
+        }
+        let Some(peer) = self.peers.by_node.get_mut(&node) else { return };
+        peer.connection = Some(Box::new(PeerConnection { handshake, hello, established_at: now, is_installed: false }));
+        peer.state.revision = hello.revision.map(Into::into);
+        peer.state.readiness.is_current = hello.is_current;
+        let (state, is_needed) = (peer.state, peer.is_needed);
+        self.peers.by_connection.insert(connection, node);
+        self.install_trunk(node);
+        self.send_to_peer(node, TrunkMessage::NeedsPresence(is_needed));
+        self.observe_peer_revision(now, state);
+    }
+
+    fn install_trunk(&mut self, node: NodeId) {
+        let ingress_score = self.peers.compute_score(node);
+        if let Some(Peer { scope: Some(scope), connection: Some(connection), site, .. }) = self.peers.by_node.get_mut(&node)
+            && !std::mem::replace(&mut connection.is_installed, true)
+        {
+            let PeerConnection { handshake, hello, .. } = &**connection;
+            let setup = TrunkSetup {
+                id: get_trunk_id(node, handshake.connection),
+                remote_site: (*scope == Scope::Remote).then_some(*site),
+                ingress_score,
+                incarnation: hello.incarnation,
+                address: handshake.address,
+                link: Link::new(&handshake.keys, SessionAddress::from_bits(hello.session)),
+            };
+            self.outbox.instruct_worker(TRUNK_WORKER, Instruction::SetTrunk(Box::new(setup)));
+        }
+    }
+
+    fn remove_peer(&mut self, now: LocalTime, node: NodeId) {
+        self.clear_peer_presence(now, node);
+        if let Some(connection) = self.peers.by_node.remove(&node).and_then(|peer| peer.connection) {
+            self.close_connection(now, connection.handshake.connection);
+        }
+        self.outbox.instruct_worker(TRUNK_WORKER, Instruction::RemoveTrunk(node));
+    }
+
+    pub(super) fn remove_peer_connection(&mut self, connection: ConnectionId) {
+        let Some(node) = self.peers.by_connection.remove(&connection) else { return };
+        self.catch_up.remove_peer(node);
+        if let Some(peer) = self.peers.by_node.get_mut(&node) {
+            peer.connection = None;
+        }
+    }
+
+    pub(super) fn update_trunk_state(&mut self, now: LocalTime, node: NodeId, state: TrunkState) {
+        let Some(peer) = self.peers.by_node.get_mut(&node) else { return };
+        if std::mem::replace(&mut peer.state, state).is_up != state.is_up {
+            tracing::debug!(%node, is_up = state.is_up, "trunk state changed");
+            let previous_change = std::mem::replace(&mut peer.state_since, now);
+            peer.backoff = Backoff::default();
+            let has_healed = state.is_up
+                && now - peer.connection.as_ref().map_or(previous_change, |connection| connection.established_at.max(previous_change))
+                    > RECONNECT_THRESHOLD;
+            if has_healed {
+                if let Some(connection) = peer.connection.as_ref().filter(|_| peer.is_needed) {
+                    let connection = connection.handshake.connection;
+                    self.close_connection(now, connection);
+                }
+                self.controls.expedite_reconnection(now);
+            }
+            if has_healed || !state.is_up {
+                self.timers.schedule(Timer::Maintenance, now + Duration::from_millis(5));
+            }
+            self.invalidate_presence(now);
+        }
+        self.observe_peer_revision(now, state);
+    }
+
+    pub(super) fn handle_peer_message(&mut self, now: LocalTime, node: NodeId, message: &[u8]) {
+        let Some(peer) = self.peers.by_node.get_mut(&node) else { return };
+        match TrunkMessage::decode(message) {
+            Ok(TrunkMessage::NeedsPresence(is_subscriber)) => {
+                peer.is_subscriber = is_subscriber;
+                self.send_complete_presence(node);
+            }
+            Ok(TrunkMessage::Presence(presence)) => self.apply_peer_presence(now, node, &presence),
+            Ok(TrunkMessage::CatchUp(request)) => self.serve_catch_up(now, node, request),
+            Ok(TrunkMessage::Update(update)) => self.apply_update(now, &update),
+            Ok(TrunkMessage::Alert(alert)) => {
+                let source = AlertSource::Peer(peer.scope.unwrap_or(Scope::Mesh));
+                self.merge_alert(now, alert, source);
+            }
+            Ok(TrunkMessage::Hello(_)) | Err(DecodeTrunkError::UnknownKind) => {}
+            Err(error) => tracing::error!(%node, %error, "ignoring a relay's message"),
+        }
+    }
+
+    pub(super) fn send_to_peer(&mut self, node: NodeId, message: TrunkMessage) {
+        if let Some(connection) = self.peers.by_node.get(&node).and_then(|peer| peer.connection.as_ref()) {
+            self.outbox.send_message(connection.handshake.connection, message.into_bytes());
+        }
+    }
+
+    pub(super) fn send_to_peers(&mut self, message: TrunkMessage, is_recipient: impl Fn(&Peer) -> bool) {
+        let message = message.into_bytes();
+        let recipients = self.peers.by_node.values().filter(|peer| is_recipient(peer));
+        for connection in recipients.filter_map(|peer| peer.connection.as_ref()) {
+            self.outbox.send_message(connection.handshake.connection, message.clone());
+        }
+    }
+}
+
+fn get_trunk_id(node: NodeId, connection: ConnectionId) -> TrunkId {
+    TrunkId { node, generation: connection.0 as u8 }
+}

@@ -1,0 +1,135 @@
+//! The other relays, and the choice of those that this relay needs.
+//!
+//! A relay needs each relay of its own site, and two ingress relays of each other site. Any relay
+//! can serve as an ingress, so each sender chooses by itself, with no agreement protocol.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use quayvox_protocol::time::LocalTime;
+use quayvox_protocol::transport::ConnectionId;
+use quayvox_protocol::trunk::Hello;
+use quayvox_routing::{NodeId, Role, SiteId, Topology, compute_rendezvous_score};
+use rustc_hash::FxHashMap;
+
+use super::Handshake;
+use super::backoff::Backoff;
+use crate::worker::{INGRESS_COUNT, TrunkState};
+
+/// How long an ingress candidate has to come up before the next one is tried.
+const CANDIDATE_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Scope {
+    /// This relay's site.
+    Mesh,
+    Remote,
+}
+
+pub(super) struct PeerConnection {
+    pub handshake: Handshake,
+    pub hello: Hello,
+    pub established_at: LocalTime,
+    /// The trunk worker has this connection's keys.
+    pub is_installed: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Peer {
+    pub address: Option<SocketAddr>,
+    pub site: SiteId,
+    /// `None` until the topology lists both relays.
+    pub scope: Option<Scope>,
+    pub connection: Option<Box<PeerConnection>>,
+    /// The datagram link outlives the connection, so speech resumes as soon as a partition heals.
+    pub state: TrunkState,
+    /// The last change of `state.is_up`.
+    pub state_since: LocalTime,
+    pub is_needed: bool,
+    /// The peer needs this relay.
+    pub is_subscriber: bool,
+    /// The presence table holds the peer's users.
+    pub has_presence: bool,
+    pub last_used_at: LocalTime,
+    pub backoff: Backoff,
+}
+
+impl Peer {
+    pub fn is_healthy(&self) -> bool {
+        self.state.is_up && self.state.readiness.accepts_ingress
+    }
+}
+
+#[derive(Default)]
+struct SiteRanking {
+    relays: Vec<NodeId>,
+    /// Since when the site has had fewer than `INGRESS_COUNT` healthy trunks.
+    degraded_since: Option<LocalTime>,
+    has_been_healthy: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Peers {
+    pub own_site: Option<SiteId>,
+    pub by_node: FxHashMap<NodeId, Peer>,
+    pub by_connection: FxHashMap<ConnectionId, NodeId>,
+    rankings: BTreeMap<SiteId, SiteRanking>,
+}
+
+impl Peers {
+    pub fn compute_score(&self, node: NodeId) -> u64 {
+        compute_rendezvous_score(self.own_site.unwrap_or_default().0.into(), node)
+    }
+
+    /// Returns the relays of `site` in order of preference, this relay included.
+    pub fn get_ranking(&self, site: SiteId) -> &[NodeId] {
+        self.rankings.get(&site).map_or(&[], |ranking| &ranking.relays)
+    }
+
+    pub fn is_site_up(&self, site: SiteId) -> bool {
+        self.get_ranking(site).iter().filter_map(|node| self.by_node.get(node)).any(|peer| peer.state.is_up)
+    }
+
+    pub fn rank_relays(&mut self, topology: &Topology, own_node: NodeId) {
+        self.own_site = topology.nodes.get(&own_node).map(|node| node.site);
+        self.rankings.clear();
+        if self.own_site.is_none() {
+            return;
+        }
+        let mut relays: Vec<_> = topology.iter_nodes(Role::Relay).collect();
+        relays.sort_by_cached_key(|node| (node.draining, Reverse(self.compute_score(node.id))));
+        for node in relays {
+            self.rankings.entry(node.site).or_default().relays.push(node.id);
+        }
+    }
+
+    /// Returns the relays to stay connected to, in id order.
+    pub fn select_needed(&mut self, now: LocalTime) -> Vec<NodeId> {
+        let mut needed = Vec::new();
+        for (site, ranking) in &mut self.rankings {
+            if Some(*site) == self.own_site || ranking.relays.len() <= INGRESS_COUNT {
+                needed.extend(&ranking.relays);
+                continue;
+            }
+            let (preferred, substitutes) = ranking.relays.split_at(INGRESS_COUNT);
+            let is_healthy = |node: &&NodeId| self.by_node.get(node).is_some_and(Peer::is_healthy);
+            let healthy = ranking.relays.iter().filter(is_healthy).take(INGRESS_COUNT);
+            needed.extend(preferred.iter().chain(healthy.clone()));
+            if healthy.count() == INGRESS_COUNT {
+                (ranking.degraded_since, ranking.has_been_healthy) = (None, true);
+                continue;
+            }
+            // One substitute at a time, so that a partition does not cause a connection to every relay.
+            let attempt_index = (now - *ranking.degraded_since.get_or_insert(now)).div_duration_f32(CANDIDATE_TIMEOUT) as usize;
+            if ranking.has_been_healthy || attempt_index > 0 {
+                let mut candidates = substitutes.iter().filter(|node| !is_healthy(node)).cycle();
+                needed.extend(candidates.nth(attempt_index % substitutes.len()));
+            }
+        }
+        needed.sort_unstable();
+        needed.dedup();
+        needed
+    }
+}

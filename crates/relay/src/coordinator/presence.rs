@@ -1,0 +1,156 @@
+//! Which relays each user is attached to.
+//!
+//! A relay announces its own users to the relays of its site, and the whole site's users to the
+//! remote relays that use it as an ingress. A move changes none of this, so it costs no message
+//! between relays. See `journal/trunk-interest.md`.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use quayvox_protocol::time::LocalTime;
+use quayvox_protocol::trunk::{Presence, TrunkMessage};
+use quayvox_routing::{NodeId, UserId};
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+use super::Coordinator;
+use super::peers::Scope;
+use super::timers::Timer;
+
+const MESH_BATCH_DELAY: Duration = Duration::from_millis(2);
+const SITE_BATCH_DELAY: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy)]
+pub(super) struct Attachment {
+    /// A relay of this site, or the ingress that represents a remote site.
+    pub node: NodeId,
+    pub is_reachable: bool,
+}
+
+/// What has been announced in one scope.
+#[derive(Default)]
+struct Announcement {
+    /// Whether each attached user is reachable.
+    users: BTreeMap<UserId, bool>,
+    dirty_users: BTreeSet<UserId>,
+}
+
+#[derive(Default)]
+pub(super) struct PresenceTable {
+    attachments: FxHashMap<UserId, SmallVec<[Attachment; 2]>>,
+    /// Indexed by `Scope`.
+    announcements: [Announcement; 2],
+}
+
+impl PresenceTable {
+    pub fn get_attachments(&self, user: UserId) -> &[Attachment] {
+        self.attachments.get(&user).map_or(&[], SmallVec::as_slice)
+    }
+
+    /// `is_reachable` is `None` if `user` is not attached to `node`.
+    fn set_attachment(&mut self, user: UserId, node: NodeId, is_reachable: Option<bool>) {
+        let attachments = self.attachments.entry(user).or_default();
+        attachments.retain(|attachment| attachment.node != node);
+        attachments.extend(is_reachable.map(|is_reachable| Attachment { node, is_reachable }));
+        if attachments.is_empty() {
+            self.attachments.remove(&user);
+        }
+    }
+}
+
+impl Coordinator {
+    pub(super) fn update_local_presence(&mut self, now: LocalTime, user: UserId) {
+        let sessions = self.sessions.iter_connections(user).map(|connection| &self.sessions.by_connection[&connection]);
+        let is_reachable = sessions.map(|session| session.state.is_reachable).max();
+        self.record_attachment(now, user, self.config.node, is_reachable, true);
+        self.presence.announcements[Scope::Mesh as usize].dirty_users.insert(user);
+        self.timers.schedule(Timer::MeshPresence, now + MESH_BATCH_DELAY);
+    }
+
+    pub(super) fn apply_peer_presence(&mut self, now: LocalTime, node: NodeId, presence: &Presence) {
+        if presence.is_complete {
+            self.clear_peer_presence(now, node);
+        }
+        let Some(peer) = self.peers.by_node.get_mut(&node).filter(|peer| peer.is_needed) else { return };
+        peer.has_presence |= presence.is_complete;
+        if peer.has_presence {
+            let is_on_site = peer.scope == Some(Scope::Mesh);
+            for (user, is_reachable) in presence.iter_users() {
+                self.record_attachment(now, user, node, is_reachable, is_on_site);
+            }
+        }
+    }
+
+    pub(super) fn clear_peer_presence(&mut self, now: LocalTime, node: NodeId) {
+        if self.peers.by_node.get_mut(&node).is_some_and(|peer| std::mem::take(&mut peer.has_presence)) {
+            self.presence.attachments.retain(|_, attachments| {
+                attachments.retain(|attachment| attachment.node != node);
+                !attachments.is_empty()
+            });
+            self.invalidate_presence(now);
+        }
+    }
+
+    fn record_attachment(&mut self, now: LocalTime, user: UserId, node: NodeId, is_reachable: Option<bool>, is_on_site: bool) {
+        self.presence.set_attachment(user, node, is_reachable);
+        if is_on_site {
+            self.presence.announcements[Scope::Remote as usize].dirty_users.insert(user);
+            self.timers.schedule(Timer::SitePresence, now + SITE_BATCH_DELAY);
+        }
+        let Some(user) = self.snapshot.as_ref().and_then(|snapshot| snapshot.users.get(&user)) else { return };
+        for &channel in &user.channels {
+            self.channels.mark_dirty(channel, is_on_site);
+        }
+    }
+
+    /// Recomputes everything that depends on which peers are up.
+    pub(super) fn invalidate_presence(&mut self, now: LocalTime) {
+        let Announcement { users, dirty_users } = &mut self.presence.announcements[Scope::Remote as usize];
+        dirty_users.extend(users.keys());
+        self.timers.schedule(Timer::SitePresence, now + SITE_BATCH_DELAY);
+        self.defer_all_channels(now);
+    }
+
+    /// Sends the changes since the last call to the subscribers in `scope`.
+    pub(super) fn announce_presence(&mut self, scope: Scope) {
+        let mut changes = Vec::new();
+        for user in std::mem::take(&mut self.presence.announcements[scope as usize].dirty_users) {
+            let is_reachable = self.compute_presence(user, scope);
+            let users = &mut self.presence.announcements[scope as usize].users;
+            let previous = match is_reachable {
+                Some(is_reachable) => users.insert(user, is_reachable),
+                None => users.remove(&user),
+            };
+            if previous != is_reachable {
+                changes.push((user, is_reachable));
+            }
+        }
+        if !changes.is_empty() {
+            let message = TrunkMessage::Presence(Presence::new(false, changes));
+            self.send_to_peers(message, |peer| peer.scope == Some(scope) && peer.is_subscriber);
+        }
+    }
+
+    pub(super) fn send_complete_presence(&mut self, node: NodeId) {
+        let peer = self.peers.by_node.get(&node).filter(|peer| peer.is_subscriber);
+        if let Some(scope) = peer.and_then(|peer| peer.scope) {
+            let users = self.presence.announcements[scope as usize].users.iter();
+            let presence = Presence::new(true, users.map(|(user, is_reachable)| (*user, Some(*is_reachable))));
+            self.send_to_peer(node, TrunkMessage::Presence(presence));
+        }
+    }
+
+    /// Returns whether `user` is reachable through this relay or, for `Scope::Remote`, this site;
+    /// `None` if the user is not attached there.
+    pub(super) fn compute_presence(&self, user: UserId, scope: Scope) -> Option<bool> {
+        let states = self.presence.get_attachments(user).iter().filter_map(|attachment| {
+            if attachment.node == self.config.node {
+                return Some(attachment.is_reachable);
+            }
+            let peer = self.peers.by_node.get(&attachment.node)?;
+            (scope == Scope::Remote && peer.scope == Some(Scope::Mesh))
+                .then_some(attachment.is_reachable && peer.state.is_up)
+        });
+        states.max()
+    }
+}

@@ -1,0 +1,162 @@
+//! The relay's copy of the routes. A revision is received, written to disk, and then applied.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use quayvox_protocol::storage::{DiskState, WriteBatch, WriteError};
+use quayvox_protocol::time::LocalTime;
+use quayvox_routing::{Affected, ApplyDeltaError, Delta, Revision, Snapshot};
+
+use super::Coordinator;
+use super::store::Store;
+use super::timers::Timer;
+use crate::worker::Instruction;
+use crate::{RelayEvent, RevisionSource};
+
+/// A slow or full disk delays a mute by no more than this.
+const WRITE_TIMEOUT: Duration = Duration::from_millis(25);
+
+struct ReceivedRevision {
+    snapshot: Snapshot,
+    affected: Affected,
+    source: RevisionSource,
+    apply_at: LocalTime,
+}
+
+#[derive(Default)]
+pub(super) struct Replica {
+    /// The newest received snapshot.
+    pub head: Option<Snapshot>,
+    pub store: Store,
+    pub newest_known_revision: Revision,
+    pub has_detected_fork: bool,
+    unapplied: VecDeque<ReceivedRevision>,
+    applied_revision: Option<Revision>,
+    /// The least revision that a current node has advertised since this process started.
+    current_at: Option<Revision>,
+}
+
+impl Replica {
+    pub fn new(now: LocalTime, disk: &DiskState) -> Self {
+        let (store, snapshot) = Store::load(&disk.entries).unwrap_or_else(|error| {
+            tracing::error!(%error, "ignoring the stored routes; a current node will supply them");
+            Default::default()
+        });
+        let mut replica = Self { store, ..Self::default() };
+        if let Some(snapshot) = snapshot {
+            replica.current_at = disk.is_current.then_some(snapshot.revision);
+            replica.advance_head(now, snapshot, Affected::default(), RevisionSource::Disk);
+        }
+        replica
+    }
+
+    pub fn get_revision(&self) -> Option<Revision> {
+        self.head.as_ref().map(|head| head.revision)
+    }
+
+    pub fn is_current(&self) -> bool {
+        self.current_at.is_some() && self.current_at <= self.applied_revision
+    }
+
+    /// Records the revision that another node holds.
+    pub fn observe_revision(&mut self, revision: Revision, is_node_current: bool) {
+        self.newest_known_revision = self.newest_known_revision.max(revision);
+        if is_node_current && !self.is_current() && self.current_at.is_none_or(|other| revision < other) {
+            self.current_at = Some(revision);
+            self.store.request_write();
+        }
+    }
+
+    /// Returns whether `delta` advanced the head.
+    pub fn receive_delta(&mut self, now: LocalTime, delta: &Delta) -> bool {
+        self.observe_revision(delta.get_revision(), false);
+        match self.head.as_ref().map(|head| head.apply_delta(delta)) {
+            Some(Ok(applied)) => {
+                self.store.append_delta(delta);
+                self.advance_head(now, applied.snapshot, applied.affected, RevisionSource::Delta);
+                return true;
+            }
+            None | Some(Err(ApplyDeltaError::Stale { .. } | ApplyDeltaError::Gap { .. })) => {}
+            Some(Err(ApplyDeltaError::Fork(revision))) => self.report_fork(revision),
+            Some(Err(error)) => tracing::error!(%error, "refusing a delta"),
+        }
+        false
+    }
+
+    /// Returns whether the snapshot replaced the head.
+    pub fn receive_snapshot(&mut self, now: LocalTime, encoded: &[u8]) -> bool {
+        let snapshot = Snapshot::decode(encoded).inspect_err(|error| tracing::error!(%error, "refusing a snapshot"));
+        let Some(snapshot) = snapshot.ok().filter(|snapshot| Some(snapshot.revision) > self.get_revision()) else {
+            return false;
+        };
+        let affected = self.head.as_ref().map(|head| snapshot.diff(head)).unwrap_or_default();
+        self.store.request_snapshot_write();
+        self.advance_head(now, snapshot, affected, RevisionSource::Snapshot);
+        true
+    }
+
+    pub fn report_fork(&mut self, revision: Revision) {
+        if !std::mem::replace(&mut self.has_detected_fork, true) {
+            tracing::error!("refusing another history for {revision}; restore a backup to start a new lineage");
+        }
+    }
+
+    fn advance_head(&mut self, now: LocalTime, snapshot: Snapshot, mut affected: Affected, source: RevisionSource) {
+        self.observe_revision(snapshot.revision, false);
+        affected.topology |= self.head.replace(snapshot.clone()).is_none();
+        let awaits_write = source != RevisionSource::Disk && !self.store.has_failed();
+        let apply_at = if awaits_write { now + WRITE_TIMEOUT } else { now };
+        self.unapplied.push_back(ReceivedRevision { snapshot, affected, source, apply_at });
+    }
+
+    pub fn poll_write(&mut self) -> Option<WriteBatch> {
+        let head = self.head.as_ref()?;
+        self.store.poll_write(head, self.current_at.is_some_and(|revision| revision <= head.revision))
+    }
+
+    pub fn finish_write(&mut self, now: LocalTime, result: Result<(), WriteError>) {
+        let written = self.store.finish_write(now, result);
+        for received in self.unapplied.iter_mut().take_while(|received| Some(received.snapshot.revision) <= written) {
+            received.apply_at = now;
+        }
+    }
+}
+
+impl Coordinator {
+    /// Applies the revisions that are on disk, or whose write is overdue.
+    pub(super) fn publish_revisions(&mut self, now: LocalTime) {
+        let (mut users, mut has_new_topology) = (BTreeSet::new(), false);
+        let mut newest = None;
+        while let Some(received) = self.replica.unapplied.pop_front_if(|received| received.apply_at <= now) {
+            let ReceivedRevision { snapshot, affected, source, .. } = received;
+            users.extend(affected.collect_view_users(&snapshot));
+            has_new_topology |= affected.topology;
+            self.mark_affected_channels(&snapshot, &affected);
+            self.replica.applied_revision = Some(snapshot.revision);
+            newest = Some(snapshot.clone());
+            let is_current = self.replica.is_current();
+            self.outbox.events.push_back(RelayEvent::RevisionApplied { snapshot, source, is_current });
+        }
+        if let Some(received) = self.replica.unapplied.front() {
+            self.timers.schedule(Timer::Publish, received.apply_at);
+        }
+        let Some(snapshot) = newest else { return };
+        self.outbox.instruct_all_workers(|| Instruction::SetSnapshot(Box::new(snapshot.clone())));
+        self.snapshot = Some(snapshot);
+
+        if has_new_topology {
+            self.topology_message = None;
+            self.update_peers_from_topology(now);
+            self.update_control_addresses();
+            self.maintain_peers(now);
+            self.synchronize_all_sessions(now);
+        }
+        let connections: Vec<_> = users.iter().flat_map(|user| self.sessions.iter_connections(*user)).collect();
+        for connection in connections {
+            self.synchronize_session(now, connection);
+        }
+        if has_new_topology || !self.readiness.is_current {
+            self.update_readiness(now);
+        }
+    }
+}

@@ -1,0 +1,234 @@
+//! Attaching and detaching headsets, and their messages.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use quayvox_protocol::access::{
+    Attach, Attached, DecodeMessageError, HeadsetMessage, ListenerStatistics, RefusalReason, Refused, RelayMessage,
+};
+use quayvox_protocol::datagram::{Link, SessionAddress};
+use quayvox_protocol::time::LocalTime;
+use quayvox_protocol::transport::ConnectionId;
+use quayvox_routing::{HeadsetId, Revision, SiteId, Snapshot, UserId, View};
+use slab::Slab;
+
+use super::{Coordinator, Handshake};
+use crate::rate_limit::RateLimiter;
+use crate::worker::{ChannelList, Instruction, SessionSetup, SessionState};
+
+const MAX_SESSION_COUNT: usize = 50_000;
+/// Closing a connection discards unsent messages, so a refused headset has this long to close it.
+const REFUSAL_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub(super) struct Session {
+    pub user: UserId,
+    pub headset: HeadsetId,
+    /// Where the headset is, which differs from the relay's site during a fallback.
+    pub site: SiteId,
+    pub address: SessionAddress,
+    pub state: SessionState,
+    pub channels: ChannelList,
+    /// The base of the next view update.
+    pub sent_view: Option<View>,
+    pub sent_topology: Revision,
+    pub statistics: Option<ListenerStatistics>,
+    request_limiter: RateLimiter<20, 40>,
+}
+
+pub(super) struct Sessions {
+    pub by_connection: BTreeMap<ConnectionId, Session>,
+    by_user: BTreeSet<(UserId, ConnectionId)>,
+    /// Each forwarder's allocated session indices.
+    indices: Vec<Slab<()>>,
+    /// When to send a whole view, if the last update is still not applied.
+    pub view_deadlines: BTreeMap<ConnectionId, LocalTime>,
+}
+
+impl Sessions {
+    pub fn new(worker_count: usize) -> Self {
+        Self {
+            by_connection: BTreeMap::new(),
+            by_user: BTreeSet::new(),
+            indices: vec![Slab::new(); worker_count],
+            view_deadlines: BTreeMap::new(),
+        }
+    }
+
+    pub fn iter_connections(&self, user: UserId) -> impl Iterator<Item = ConnectionId> {
+        let entries = self.by_user.range((user, ConnectionId(0))..=(user, ConnectionId(u64::MAX)));
+        entries.map(|(_, connection)| *connection)
+    }
+
+    pub fn collect_connections(&self) -> Vec<ConnectionId> {
+        self.by_connection.keys().copied().collect()
+    }
+
+    /// Keeps a crew on one forwarder, so that its frames cross no thread, unless that forwarder has
+    /// a quarter more sessions than the mean.
+    fn allocate_address(&mut self, snapshot: &Snapshot, user: UserId) -> SessionAddress {
+        const MAX_CREW_SIZE: usize = 32;
+        let worker_count = self.indices.len();
+        let max_session_count = self.by_connection.len() / worker_count * 5 / 4 + MAX_CREW_SIZE;
+        let channels = snapshot.users.get(&user).into_iter().flat_map(|user| snapshot.iter_user_channels(user));
+        let worker_index = channels
+            .min_by_key(|channel| channel.listeners.len())
+            .filter(|crew| crew.listeners.len() <= MAX_CREW_SIZE)
+            // Fibonacci hashing, because a site's channel ids may share a stride.
+            .map(|crew| ((crew.id.0.wrapping_mul(0x9e37_79b9) >> 16) as usize * worker_count) >> 16)
+            .filter(|index| self.indices[*index].len() < max_session_count)
+            .or_else(|| (0..worker_count).min_by_key(|index| self.indices[*index].len()))
+            .unwrap_or_default();
+        SessionAddress { worker: worker_index as u8, index: self.indices[worker_index].insert(()) as u32 }
+    }
+}
+
+impl Coordinator {
+    /// Handles the first message of a headset's connection.
+    pub(super) fn accept_headset(
+        &mut self,
+        now: LocalTime,
+        handshake: &Handshake,
+        (user, headset): (UserId, HeadsetId),
+        message: &[u8],
+    ) {
+        let result = match HeadsetMessage::decode(message) {
+            Ok(HeadsetMessage::Attach(attach)) => self.attach_session(now, handshake, (user, headset), attach),
+            Ok(_) => Err(RefusalReason::Unavailable),
+            Err(error) => {
+                tracing::warn!(%user, %error, "refusing a headset");
+                Err(RefusalReason::Unavailable)
+            }
+        };
+        if let Err(reason) = result {
+            self.refuse_headset(now, handshake.connection, reason);
+        }
+    }
+
+    fn attach_session(
+        &mut self,
+        now: LocalTime,
+        handshake: &Handshake,
+        (user, headset): (UserId, HeadsetId),
+        attach: Attach,
+    ) -> Result<(), RefusalReason> {
+        let applied = attach.applied.map(Revision::from);
+        let snapshot = self.snapshot.clone().ok_or(RefusalReason::Unavailable)?;
+        self.check_enrolment(user, headset, applied)?;
+        if !self.readiness.is_current && applied.is_none() {
+            return Err(RefusalReason::Unavailable);
+        } else if self.is_draining {
+            return Err(RefusalReason::Draining);
+        } else if self.sessions.by_connection.len() >= MAX_SESSION_COUNT {
+            return Err(RefusalReason::Overloaded);
+        }
+        let is_same_headset = |other: &ConnectionId| self.sessions.by_connection[other].headset == headset;
+        let replaced = self.sessions.iter_connections(user).find(is_same_headset);
+        if let Some(replaced) = replaced {
+            self.close_connection(now, replaced);
+        }
+
+        let connection = handshake.connection;
+        let address = self.sessions.allocate_address(&snapshot, user);
+        self.sessions.by_user.insert((user, connection));
+        let session = Session {
+            user,
+            headset,
+            site: SiteId(attach.site),
+            address,
+            state: SessionState { is_reachable: true, applied, ..SessionState::default() },
+            channels: ChannelList::new(),
+            sent_view: None,
+            sent_topology: attach.topology.into(),
+            statistics: None,
+            request_limiter: RateLimiter::default(),
+        };
+        self.sessions.by_connection.insert(connection, session);
+        let link = Link::new(&handshake.keys, SessionAddress::from_bits(attach.session));
+        let setup = Box::new(SessionSetup { connection, user, address: handshake.address, link });
+        self.outbox.instruct_worker(address.worker.into(), Instruction::AddSession { index: address.index, setup });
+        self.send_to_headset(connection, RelayMessage::Attached(Attached { session: address.to_bits() }));
+        self.update_local_presence(now, user);
+        self.synchronize_session(now, connection);
+        self.send_known_alerts(connection);
+        self.report_session(now, user, headset);
+        Ok(())
+    }
+
+    /// Returns `Unavailable` instead of `NotEnrolled` if the snapshot may predate the enrolment.
+    pub(super) fn check_enrolment(
+        &self,
+        user: UserId,
+        headset: HeadsetId,
+        applied: Option<Revision>,
+    ) -> Result<(), RefusalReason> {
+        match &self.snapshot {
+            Some(snapshot) if snapshot.is_enrolled(user, headset) => Ok(()),
+            Some(snapshot) if self.readiness.is_current && applied <= Some(snapshot.revision) => {
+                Err(RefusalReason::NotEnrolled)
+            }
+            _ => Err(RefusalReason::Unavailable),
+        }
+    }
+
+    pub(super) fn refuse_headset(&mut self, now: LocalTime, connection: ConnectionId, reason: RefusalReason) {
+        self.remove_session(now, connection);
+        self.send_to_headset(connection, RelayMessage::Refused(Refused { reason: reason.into() }));
+        self.close_deadlines.insert(connection, now + REFUSAL_TIMEOUT);
+    }
+
+    pub(super) fn remove_session(&mut self, now: LocalTime, connection: ConnectionId) {
+        self.set_session_channels(connection, &[]);
+        let Some(session) = self.sessions.by_connection.remove(&connection) else { return };
+        let SessionAddress { worker, index } = session.address;
+        self.sessions.by_user.remove(&(session.user, connection));
+        self.sessions.view_deadlines.remove(&connection);
+        self.sessions.indices[usize::from(worker)].remove(index as usize);
+        self.outbox.instruct_worker(worker.into(), Instruction::RemoveSession { index });
+        self.update_local_presence(now, session.user);
+        self.report_session(now, session.user, session.headset);
+    }
+
+    pub(super) fn handle_headset_message(&mut self, now: LocalTime, connection: ConnectionId, message: &[u8]) {
+        let Some(session) = self.sessions.by_connection.get_mut(&connection) else { return };
+        let (user, headset, site) = (session.user, session.headset, session.site);
+        match HeadsetMessage::decode(message) {
+            Ok(HeadsetMessage::ViewApplied(revision)) => {
+                let state = SessionState { applied: Some(revision.into()), ..session.state };
+                self.update_session_state(now, connection, state);
+            }
+            _ if !session.request_limiter.try_acquire(now) => {}
+            Ok(HeadsetMessage::RequestView(())) => self.send_whole_view(now, connection),
+            Ok(HeadsetMessage::Statistics(statistics)) => {
+                session.statistics = Some(statistics);
+                self.report_session(now, user, headset);
+            }
+            Ok(HeadsetMessage::RaiseAlert(nonce)) => self.raise_alert(now, connection, (user, site), nonce),
+            Ok(HeadsetMessage::AcknowledgeAlert(id)) => self.acknowledge_alert_as(now, user, id),
+            Ok(HeadsetMessage::Attach(_)) | Err(DecodeMessageError::UnknownKind) => {}
+            Err(error) => {
+                tracing::warn!(%user, %error, "closing a headset's connection");
+                self.close_connection(now, connection);
+            }
+        }
+    }
+
+    pub(super) fn update_session_state(&mut self, now: LocalTime, connection: ConnectionId, mut state: SessionState) {
+        let Some(session) = self.sessions.by_connection.get_mut(&connection) else { return };
+        state.applied = state.applied.max(session.state.applied);
+        let previous = std::mem::replace(&mut session.state, state);
+        let (user, headset) = (session.user, session.headset);
+        if state.applied >= session.sent_view.as_ref().map(|view| view.revision) {
+            self.sessions.view_deadlines.remove(&connection);
+        }
+        if state.is_reachable != previous.is_reachable {
+            self.update_local_presence(now, user);
+        }
+        if state != previous {
+            self.report_session(now, user, headset);
+        }
+    }
+
+    pub(super) fn send_to_headset(&mut self, connection: ConnectionId, message: RelayMessage) {
+        self.outbox.send_message(connection, message.into_bytes());
+    }
+}

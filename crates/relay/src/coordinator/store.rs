@@ -1,0 +1,125 @@
+//! The relay's disk: one snapshot, and the deltas after it.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use prost::Message;
+use quayvox_protocol::storage::{Entries, WriteBatch, WriteError, WriteOperation};
+use quayvox_protocol::time::LocalTime;
+use quayvox_routing::{ApplyDeltaError, DecodeError, Delta, Revision, Snapshot};
+
+const FORMAT_VERSION: u8 = 1;
+const FORMAT_KEY: &[u8] = b"format";
+const SNAPSHOT_KEY: &[u8] = b"snapshot";
+/// Followed by the delta's big-endian version.
+const DELTA_KEY_PREFIX: &[u8] = b"delta/";
+const DELTA_KEY_END: &[u8] = b"delta0";
+/// The snapshot is rewritten once the deltas after it exceed both its size and this.
+const MIN_COMPACTION_SIZE: usize = 64 * 1024;
+const RETRY_DELAY: Duration = Duration::from_secs(2);
+
+#[derive(Debug, thiserror::Error)]
+pub(super) enum LoadError {
+    #[error("data directory has format {0:?}, expected [{FORMAT_VERSION}]")]
+    UnsupportedFormat(Vec<u8>),
+    #[error("stored snapshot is invalid: {0}")]
+    Snapshot(#[from] DecodeError),
+    #[error("stored delta is invalid: {0}")]
+    Delta(#[from] prost::DecodeError),
+    #[error("stored delta does not apply: {0}")]
+    Apply(#[from] ApplyDeltaError),
+}
+
+#[derive(Default)]
+pub(super) struct Store {
+    unwritten_deltas: Vec<Delta>,
+    needs_snapshot: bool,
+    needs_write: bool,
+    snapshot_size: usize,
+    delta_size: usize,
+    /// The revision that the outstanding batch makes durable.
+    writing_revision: Option<Revision>,
+    /// Set after a failed write.
+    retry_at: Option<LocalTime>,
+}
+
+impl Store {
+    pub fn load(entries: &Entries) -> Result<(Self, Option<Snapshot>), LoadError> {
+        let Some(format) = entries.get(FORMAT_KEY) else { return Ok((Self::default(), None)) };
+        if **format != [FORMAT_VERSION] {
+            return Err(LoadError::UnsupportedFormat(format.to_vec()));
+        }
+        let encoded = entries.get(SNAPSHOT_KEY).cloned().unwrap_or_default();
+        let mut store = Self { snapshot_size: encoded.len(), ..Self::default() };
+        let mut snapshot = Snapshot::decode(&encoded)?;
+        for (_, encoded) in entries.range(DELTA_KEY_PREFIX.to_vec()..DELTA_KEY_END.to_vec()) {
+            store.delta_size += encoded.len();
+            snapshot = snapshot.apply_delta(&Delta::decode(encoded.clone())?)?.snapshot;
+        }
+        Ok((store, Some(snapshot)))
+    }
+
+    pub fn append_delta(&mut self, delta: &Delta) {
+        self.delta_size += delta.encoded_len();
+        if self.needs_snapshot || self.delta_size > self.snapshot_size.max(MIN_COMPACTION_SIZE) {
+            self.request_snapshot_write();
+        } else {
+            self.unwritten_deltas.push(delta.clone());
+            self.request_write();
+        }
+    }
+
+    pub fn request_snapshot_write(&mut self) {
+        self.unwritten_deltas.clear();
+        self.needs_snapshot = true;
+        self.request_write();
+    }
+
+    /// Requests a batch even if it is empty, which updates the runtime record.
+    pub fn request_write(&mut self) {
+        self.needs_write = true;
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.retry_at.is_some()
+    }
+
+    pub fn retry_failed_write(&mut self, now: LocalTime) {
+        self.retry_at.take_if(|retry_at| *retry_at <= now);
+    }
+
+    /// Returns the batch that brings the disk to `head`.
+    pub fn poll_write(&mut self, head: &Snapshot, is_current: bool) -> Option<WriteBatch> {
+        if self.writing_revision.is_some() || self.has_failed() || !std::mem::take(&mut self.needs_write) {
+            return None;
+        }
+        self.writing_revision = Some(head.revision);
+        let create_put = |key: &[u8], value: Vec<u8>| WriteOperation::Put { key: key.to_vec(), value: Bytes::from(value) };
+        let operations = if std::mem::take(&mut self.needs_snapshot) {
+            let encoded = head.encode();
+            (self.snapshot_size, self.delta_size) = (encoded.len(), 0);
+            vec![
+                create_put(FORMAT_KEY, vec![FORMAT_VERSION]),
+                create_put(SNAPSHOT_KEY, encoded),
+                WriteOperation::DeleteRange(DELTA_KEY_PREFIX.to_vec()..DELTA_KEY_END.to_vec()),
+            ]
+        } else {
+            let operations = self.unwritten_deltas.drain(..).map(|delta| {
+                let key = [DELTA_KEY_PREFIX, &delta.get_revision().version.0.to_be_bytes()].concat();
+                create_put(&key, delta.encode_to_vec())
+            });
+            operations.collect()
+        };
+        Some(WriteBatch { operations, is_current })
+    }
+
+    /// Returns the revision that the batch held.
+    pub fn finish_write(&mut self, now: LocalTime, result: Result<(), WriteError>) -> Option<Revision> {
+        if let Err(error) = result {
+            tracing::error!(%error, "routes continue to apply in memory; retrying in {RETRY_DELAY:?}");
+            self.retry_at = Some(now + RETRY_DELAY);
+            self.request_snapshot_write();
+        }
+        self.writing_revision.take()
+    }
+}

@@ -1,0 +1,66 @@
+//! Keeps each headset's enrolment, channels, view and topology in step with the snapshot.
+
+use std::time::Duration;
+
+use quayvox_protocol::access::RelayMessage;
+use quayvox_protocol::time::LocalTime;
+use quayvox_protocol::transport::ConnectionId;
+
+use super::Coordinator;
+
+/// A reachable headset that has not applied an update after this long gets a whole view.
+const VIEW_TIMEOUT: Duration = Duration::from_secs(1);
+
+impl Coordinator {
+    pub(super) fn synchronize_session(&mut self, now: LocalTime, connection: ConnectionId) {
+        let Some(session) = self.sessions.by_connection.get(&connection) else { return };
+        if let Err(reason) = self.check_enrolment(session.user, session.headset, session.state.applied) {
+            return self.refuse_headset(now, connection, reason);
+        }
+        let Some(snapshot) = &self.snapshot else { return };
+        let Some(session) = self.sessions.by_connection.get_mut(&connection) else { return };
+        let Some(view) = snapshot.build_view(session.user) else { return };
+        let user = view.user.clone();
+
+        let is_sent = session.sent_view.as_ref().is_some_and(|sent| sent.revision == view.revision);
+        if Some(view.revision) == session.state.applied {
+            session.sent_view = Some(view);
+        } else if self.readiness.is_current && !is_sent && Some(view.revision) > session.state.applied {
+            let update = RelayMessage::View(view.diff(session.sent_view.as_ref()));
+            self.outbox.send_message(connection, update.into_bytes());
+            session.sent_view = Some(view);
+            self.sessions.view_deadlines.entry(connection).or_insert(now + VIEW_TIMEOUT);
+        }
+        if session.sent_topology < snapshot.topology.revision {
+            session.sent_topology = snapshot.topology.revision;
+            let message = self
+                .topology_message
+                .get_or_insert_with(|| RelayMessage::Topology(snapshot.topology.encode().into()).into_bytes());
+            self.outbox.send_message(connection, message.clone());
+        }
+        self.set_session_channels(connection, &user.channels);
+    }
+
+    pub(super) fn synchronize_all_sessions(&mut self, now: LocalTime) {
+        for connection in self.sessions.collect_connections() {
+            self.synchronize_session(now, connection);
+        }
+    }
+
+    pub(super) fn send_whole_view(&mut self, now: LocalTime, connection: ConnectionId) {
+        if let Some(session) = self.sessions.by_connection.get_mut(&connection) {
+            session.sent_view = None;
+            self.synchronize_session(now, connection);
+        }
+    }
+
+    pub(super) fn repeat_unapplied_views(&mut self, now: LocalTime) {
+        let sessions = &mut self.sessions;
+        let overdue = sessions.view_deadlines.extract_if(.., |connection, deadline| {
+            *deadline <= now && sessions.by_connection[connection].state.is_reachable
+        });
+        for (connection, _) in overdue.collect::<Vec<_>>() {
+            self.send_whole_view(now, connection);
+        }
+    }
+}

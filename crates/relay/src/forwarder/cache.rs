@@ -1,0 +1,151 @@
+//! The recent frames of each talker, for deduplication, redundancy and repair.
+
+use std::time::Duration;
+
+use quayvox_protocol::datagram::{FrameId, StreamId, get_sequence_distance};
+use quayvox_protocol::time::LocalTime;
+use quayvox_routing::{NodeId, Revision, Snapshot, UserId, Verdict};
+use rustc_hash::FxHashMap;
+use slab::Slab;
+
+use crate::DropReason;
+use crate::worker::{Paths, StoredFrame};
+
+/// Covers `MAX_FRAME_AGE`. A power of two, so that slots stay consecutive when a sequence wraps.
+const SLOT_COUNT: usize = 16;
+const STREAM_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// Locates a frame without a hash lookup. The frame may have been evicted since.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct FrameHandle {
+    stream_index: u32,
+    sequence: u32,
+}
+
+impl FrameHandle {
+    pub fn get_previous(self) -> Self {
+        Self { sequence: self.sequence.wrapping_sub(1), ..self }
+    }
+
+    fn get_slot_index(self) -> usize {
+        self.sequence as usize % SLOT_COUNT
+    }
+}
+
+#[repr(C)] // The unused end of the payload comes last.
+pub(super) struct CachedFrame {
+    /// The last revision at which the talker passed the gate.
+    passed_at: Revision,
+    pub sent_paths: Paths,
+    pub mesh_source: Option<NodeId>,
+    pub frame: StoredFrame,
+}
+
+struct Stream {
+    last_insert: LocalTime,
+    /// The final sequence of the latest burst that has ended.
+    end_sequence: Option<u32>,
+    slots: [Option<CachedFrame>; SLOT_COUNT],
+}
+
+#[derive(Default)]
+pub(super) struct FrameCache {
+    indices: FxHashMap<(UserId, StreamId), u32>,
+    streams: Slab<Stream>,
+}
+
+impl FrameCache {
+    /// Returns `None` if no recent frame has the same stream.
+    pub fn find_handle(&self, id: FrameId) -> Option<FrameHandle> {
+        let stream_index = *self.indices.get(&(id.talker, id.stream))?;
+        Some(FrameHandle { stream_index, sequence: id.sequence })
+    }
+
+    pub fn get_entry(&mut self, handle: FrameHandle) -> Option<&mut CachedFrame> {
+        let stream = self.streams.get_mut(handle.stream_index as usize)?;
+        let entry = stream.slots[handle.get_slot_index()].as_mut()?;
+        (entry.frame.stamp.sequence == handle.sequence).then_some(entry)
+    }
+
+    /// Returns the handle of `id` if that frame is cached.
+    pub fn find_cached(&mut self, id: FrameId) -> Option<FrameHandle> {
+        self.find_handle(id).filter(|handle| self.get_entry(*handle).is_some())
+    }
+
+    /// Returns a frame that has not expired, and whose talker passes the gate of `snapshot`.
+    pub fn get_sendable(
+        &mut self,
+        now: LocalTime,
+        handle: FrameHandle,
+        snapshot: &Snapshot,
+    ) -> Result<&StoredFrame, DropReason> {
+        let entry = self.get_entry(handle).ok_or(DropReason::NotCached)?;
+        if entry.frame.capture.is_expired(now) {
+            return Err(DropReason::TooOld);
+        }
+        if entry.passed_at != snapshot.revision {
+            if snapshot.check_talker(&entry.frame.stamp.route) != Verdict::Pass {
+                return Err(DropReason::NotRouted);
+            }
+            entry.passed_at = snapshot.revision;
+        }
+        Ok(&entry.frame)
+    }
+
+    /// Stores a frame that is not cached, and that passed the gate at revision `passed_at`.
+    pub fn insert(
+        &mut self,
+        now: LocalTime,
+        frame: &StoredFrame,
+        passed_at: Revision,
+    ) -> Result<FrameHandle, DropReason> {
+        let FrameId { talker, stream, sequence } = frame.stamp.get_id();
+        let stream_index = *self.indices.entry((talker, stream)).or_insert_with(|| {
+            let slots = [const { None }; SLOT_COUNT];
+            self.streams.insert(Stream { last_insert: now, end_sequence: None, slots }) as u32
+        });
+        let handle = FrameHandle { stream_index, sequence };
+        let stream = &mut self.streams[stream_index as usize];
+        let slot = &mut stream.slots[handle.get_slot_index()];
+        if let Some(occupant) = slot
+            && get_sequence_distance(occupant.frame.stamp.sequence, sequence) > 0
+            && !occupant.frame.capture.is_expired(now)
+        {
+            return Err(DropReason::TooOld);
+        }
+        let sent_paths = Paths::empty();
+        *slot = Some(CachedFrame { passed_at, sent_paths, mesh_source: None, frame: *frame });
+        stream.last_insert = now;
+        if frame.stamp.is_last {
+            stream.end_sequence = Some(sequence);
+        }
+        Ok(handle)
+    }
+
+    pub fn mark_burst_end(&mut self, id: FrameId) {
+        if let Some(handle) = self.find_handle(id) {
+            self.streams[handle.stream_index as usize].end_sequence = Some(id.sequence);
+        }
+    }
+
+    /// Returns the final frame of a burst that ended shortly before `id`.
+    pub fn find_burst_end(&self, id: FrameId) -> Option<FrameId> {
+        let sequence = self.streams[self.find_handle(id)?.stream_index as usize].end_sequence?;
+        let distance = get_sequence_distance(id.sequence, sequence);
+        (1..=3).contains(&distance).then_some(FrameId { sequence, ..id })
+    }
+
+    pub fn evict_idle_streams(&mut self, now: LocalTime) {
+        self.indices.retain(|_, index| {
+            let is_idle = now - self.streams[*index as usize].last_insert > STREAM_TIMEOUT;
+            if is_idle {
+                self.streams.remove(*index as usize);
+            }
+            !is_idle
+        });
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.indices.is_empty()
+    }
+}

@@ -1,0 +1,126 @@
+//! Datagrams to headsets. Each is built when the shell is ready to send it, so it carries
+//! everything that is waiting for that headset, gated by the snapshot of that moment.
+
+use quayvox_protocol::datagram::{DatagramWriter, Delivery, Pong, Record};
+use quayvox_protocol::machine::Transmit;
+use quayvox_protocol::time::LocalTime;
+use quayvox_routing::Snapshot;
+use smallvec::SmallVec;
+
+use super::Forwarder;
+use super::cache::{FrameCache, FrameHandle};
+use super::session::{Pending, Session};
+use crate::{Counter, Counters, DropReason};
+
+impl Forwarder {
+    pub(super) fn poll_downlink(&mut self, now: LocalTime, buffer: &mut [u8]) -> Option<Transmit> {
+        loop {
+            let (index, class) = self.scheduler.pop_session(now)?;
+            let Some((session, listener)) = self.table.get_mut(index) else { continue };
+            listener.queue_mask &= !class.get_mask();
+            let mut builder = DownlinkBuilder {
+                now,
+                has_redundancy: session.policy.has_redundancy && !self.scheduler.is_overloaded(now),
+                is_isolated: self.partners.is_isolated,
+                session,
+                snapshot: &self.snapshot,
+                cache: &mut self.cache,
+                counters: &mut self.counters,
+                writer: DatagramWriter::new(buffer),
+                written_frames: SmallVec::new(),
+            };
+            listener.pending.retain(|record| !builder.consume_record(*record));
+            let writer = builder.writer;
+            if !listener.pending.is_empty() {
+                self.scheduler.push_session(now, class, (index, listener));
+            }
+            if !writer.is_empty() {
+                self.counters.increment(Counter::HeadsetDatagramsSent);
+                let length = session.link.seal(now, writer);
+                return Some(Transmit { destination: session.address, length });
+            }
+        }
+    }
+}
+
+struct DownlinkBuilder<'a, 'buffer> {
+    now: LocalTime,
+    has_redundancy: bool,
+    is_isolated: bool,
+    session: &'a mut Session,
+    snapshot: &'a Snapshot,
+    cache: &'a mut FrameCache,
+    counters: &'a mut Counters,
+    writer: DatagramWriter<'buffer>,
+    written_frames: SmallVec<[FrameHandle; 32]>,
+}
+
+impl DownlinkBuilder<'_, '_> {
+    /// Writes or drops `record`. Returns false if it must wait for the next datagram.
+    fn consume_record(&mut self, record: Pending) -> bool {
+        match record {
+            // A second copy in the same datagram would be lost with the first.
+            Pending::Frame(handle, _) if self.written_frames.contains(&handle) => false,
+            Pending::Frame(handle, delivery) => {
+                self.write_with_redundancy(handle, delivery).unwrap_or_else(|reason| {
+                    self.counters.count_drop(reason);
+                    true
+                })
+            }
+            Pending::Nack(id) => {
+                let is_written = self.writer.push(&Record::Nack(id));
+                self.counters.add(Counter::NacksSent, is_written.into());
+                is_written
+            }
+            Pending::End(id) => self.writer.push(&Record::End(id)),
+            Pending::Pong { ping_sent_at_micros } => {
+                let link = &mut self.session.link;
+                if let Some(echo) = link.clock.take_echo() {
+                    self.writer.push(&Record::Clock(echo));
+                }
+                self.writer.push(&Record::Pong(Pong {
+                    ping_sent_at_micros,
+                    received_count: link.get_received_count() as u32,
+                    expected_count: link.get_expected_count() as u32,
+                    is_isolated: self.is_isolated,
+                }))
+            }
+        }
+    }
+
+    fn write_with_redundancy(
+        &mut self,
+        handle: FrameHandle,
+        delivery: Delivery,
+    ) -> Result<bool, DropReason> {
+        let previous = handle.get_previous();
+        if self.has_redundancy
+            && delivery != Delivery::Repair
+            && !self.written_frames.contains(&previous)
+            && self.cache.get_entry(handle).is_some_and(|entry| entry.frame.stamp.burst_index > 0)
+        {
+            // An unavailable redundant copy is not a drop.
+            let _ = self.write_frame(previous, Delivery::Redundant);
+        }
+        self.write_frame(handle, delivery)
+    }
+
+    /// The only place where a frame is sent to a headset. Returns false if it does not fit.
+    fn write_frame(&mut self, handle: FrameHandle, delivery: Delivery) -> Result<bool, DropReason> {
+        let frame = self.cache.get_sendable(self.now, handle, self.snapshot)?;
+        let route = &frame.stamp.route;
+        if !route.addresses_listener(self.session.user, self.session.channels.contains(&route.channel)) {
+            return Err(DropReason::NotRouted);
+        }
+        if !self.writer.push(&Record::Frame(frame.to_frame(self.now, delivery))) {
+            return Ok(false);
+        }
+        self.written_frames.push(handle);
+        self.counters.increment(match delivery {
+            Delivery::First | Delivery::Takeover => Counter::FramesForwarded,
+            Delivery::Second | Delivery::Redundant => Counter::RedundantFramesSent,
+            Delivery::Repair => Counter::RepairsSent,
+        });
+        Ok(true)
+    }
+}

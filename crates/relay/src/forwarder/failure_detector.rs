@@ -1,0 +1,141 @@
+//! Heartbeat timing and failure detection for one trunk.
+//!
+//! An idle trunk carries one heartbeat per second. A relay *monitors* a trunk while speech depends
+//! on the peer: its heartbeats then request the fast rate, and a short silence counts as a failure.
+
+use std::time::Duration;
+
+use quayvox_protocol::time::LocalTime;
+
+pub(super) const MESH_TIMEOUT: Duration = Duration::from_millis(60);
+pub(super) const INGRESS_TIMEOUT: Duration = Duration::from_millis(100);
+const FAST_INTERVAL: Duration = Duration::from_millis(20);
+/// The heartbeat interval of a monitoring relay, and of a trunk that is down.
+const PROBE_INTERVAL: Duration = Duration::from_millis(100);
+const IDLE_INTERVAL: Duration = Duration::from_secs(1);
+/// How long monitoring, and a request for the fast rate, last without renewal.
+const LEASE_DURATION: Duration = Duration::from_millis(350);
+/// A trunk that has been down this long is probed at `IDLE_INTERVAL`.
+const PROBE_DURATION: Duration = Duration::from_secs(600);
+/// Deadlines are multiples of this, so that many trunks share one wake-up.
+const TIMER_GRANULARITY_MICROS: u64 = 10_000;
+
+pub(super) struct FailureDetector {
+    timeout: Duration,
+    round_trip: Duration,
+    is_receiving: bool,
+    last_received: LocalTime,
+    last_heartbeat_sent: LocalTime,
+    monitored_since: LocalTime,
+    monitored_until: LocalTime,
+    fast_rate_until: LocalTime,
+}
+
+impl FailureDetector {
+    pub fn new(now: LocalTime, timeout: Duration) -> Self {
+        Self {
+            timeout,
+            round_trip: Duration::ZERO,
+            is_receiving: false,
+            last_received: now,
+            last_heartbeat_sent: now,
+            monitored_since: now,
+            monitored_until: now,
+            // Gives the link's clock its first samples.
+            fast_rate_until: now + PROBE_INTERVAL,
+        }
+    }
+
+    pub fn is_receiving(&self) -> bool {
+        self.is_receiving
+    }
+
+    pub fn get_silence(&self, now: LocalTime) -> Duration {
+        now - self.last_received
+    }
+
+    pub fn is_monitoring(&self, now: LocalTime) -> bool {
+        now < self.monitored_until
+    }
+
+    pub fn record_datagram(&mut self, now: LocalTime, round_trip: Duration) {
+        self.is_receiving = true;
+        self.last_received = now;
+        self.round_trip = round_trip;
+    }
+
+    pub fn record_heartbeat_sent(&mut self, now: LocalTime) {
+        self.last_heartbeat_sent = now;
+    }
+
+    /// Returns whether the fast rate was off.
+    pub fn grant_fast_rate(&mut self, now: LocalTime) -> bool {
+        std::mem::replace(&mut self.fast_rate_until, now + LEASE_DURATION) <= now
+    }
+
+    /// Returns whether monitoring was off.
+    pub fn renew_monitoring(&mut self, now: LocalTime) -> bool {
+        let was_off = !self.is_monitoring(now);
+        if was_off {
+            self.restart_timeout(now);
+        }
+        self.monitored_until = now + LEASE_DURATION + self.round_trip;
+        was_off
+    }
+
+    /// Disregards the silence up to `now`.
+    pub fn restart_timeout(&mut self, now: LocalTime) {
+        self.monitored_since = now;
+    }
+
+    pub fn check_silence(&mut self, now: LocalTime) {
+        if !self.is_receiving || now < self.get_silence_deadline(now) {
+            return;
+        }
+        if self.is_monitoring(now) {
+            self.is_receiving = false;
+        } else {
+            self.renew_monitoring(now);
+        }
+    }
+
+    pub fn is_heartbeat_due(&self, now: LocalTime) -> bool {
+        now >= self.get_heartbeat_deadline(now)
+    }
+
+    /// Returns a time after `now` at which to call `check_silence` and `is_heartbeat_due`.
+    pub fn get_next_deadline(&self, now: LocalTime) -> LocalTime {
+        let mut deadline = self.get_heartbeat_deadline(now);
+        if self.is_receiving {
+            deadline = deadline.min(self.get_silence_deadline(now));
+            if self.is_monitoring(now) {
+                deadline = deadline.min(now + FAST_INTERVAL);
+            }
+        }
+        let micros = deadline.as_micros().max(now.as_micros() + 1);
+        LocalTime::from_micros(micros.next_multiple_of(TIMER_GRANULARITY_MICROS))
+    }
+
+    fn get_silence_deadline(&self, now: LocalTime) -> LocalTime {
+        if self.is_monitoring(now) {
+            self.last_received.max(self.monitored_since + self.round_trip) + self.timeout
+        } else {
+            self.last_received + IDLE_INTERVAL + PROBE_INTERVAL
+        }
+    }
+
+    fn get_heartbeat_deadline(&self, now: LocalTime) -> LocalTime {
+        let is_monitoring = self.is_monitoring(now);
+        // The request for the fast rate may have been lost.
+        let is_overdue = is_monitoring && self.is_receiving && self.get_silence(now) > FAST_INTERVAL * 3 / 2;
+        let interval = if now < self.fast_rate_until || is_overdue {
+            FAST_INTERVAL
+        } else if is_monitoring || (!self.is_receiving && self.get_silence(now) < PROBE_DURATION) {
+            PROBE_INTERVAL
+        } else {
+            IDLE_INTERVAL
+        };
+        let micros = (self.last_heartbeat_sent + interval).as_micros();
+        LocalTime::from_micros(micros - micros % TIMER_GRANULARITY_MICROS)
+    }
+}

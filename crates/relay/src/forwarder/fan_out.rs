@@ -1,0 +1,165 @@
+//! The path of a received frame: gate, cache, listeners, other forwarders and trunks.
+
+use quayvox_protocol::datagram::Delivery;
+use quayvox_protocol::time::LocalTime;
+use quayvox_routing::{ChannelId, Verdict};
+
+use super::Forwarder;
+use super::cache::FrameHandle;
+use super::scheduler::TrafficClass;
+use super::session::{Listener, Pending};
+use crate::DropReason;
+use crate::worker::{Origin, Paths, StoredFrame, TRUNK_WORKER, Transfer};
+
+const MAX_HELD_FRAME_COUNT: usize = 2048;
+
+impl Forwarder {
+    /// Forwards `frame` to each destination that has not had it. `cached` is the result of
+    /// `find_cached`. `is_from_network` is false if another forwarder has already shared it.
+    pub(super) fn accept_frame(
+        &mut self,
+        now: LocalTime,
+        frame: &StoredFrame,
+        cached: Option<FrameHandle>,
+        origin: Origin,
+        is_from_network: bool,
+    ) -> Result<(), DropReason> {
+        if let Some(handle) = cached {
+            self.propagate_frame(now, handle, origin, is_from_network, false);
+            return Err(DropReason::Duplicate);
+        }
+        match self.snapshot.check_talker(&frame.stamp.route) {
+            Verdict::Deny(_) => Err(DropReason::NotRouted),
+            Verdict::Hold => self.hold_frame(now, frame, origin, is_from_network),
+            Verdict::Pass => {
+                let handle = self.cache.insert(now, frame, self.snapshot.revision)?;
+                self.liveness.schedule_sweep(now);
+                self.queue_for_listeners(now, frame, handle);
+                self.propagate_frame(now, handle, origin, is_from_network, true);
+                Ok(())
+            }
+        }
+    }
+
+    /// Keeps a frame whose grant is newer than the snapshot.
+    fn hold_frame(
+        &mut self,
+        now: LocalTime,
+        frame: &StoredFrame,
+        origin: Origin,
+        is_from_network: bool,
+    ) -> Result<(), DropReason> {
+        while self.held_frames.pop_front_if(|(frame, ..)| frame.capture.is_expired(now)).is_some() {
+            self.counters.count_drop(DropReason::NotRouted);
+        }
+        if self.held_frames.len() >= MAX_HELD_FRAME_COUNT {
+            return Err(DropReason::QueueFull);
+        }
+        let mut frame = *frame;
+        frame.is_recovered = true;
+        self.held_frames.push_back((frame, origin, is_from_network));
+        Ok(())
+    }
+
+    pub(super) fn retry_held_frames(&mut self, now: LocalTime) {
+        for (frame, origin, is_from_network) in std::mem::take(&mut self.held_frames) {
+            let result = if frame.capture.is_expired(now) {
+                Err(DropReason::NotRouted)
+            } else {
+                let cached = self.cache.find_cached(frame.stamp.get_id());
+                self.accept_frame(now, &frame, cached, origin, is_from_network)
+            };
+            self.counters.count_error(result);
+        }
+    }
+
+    fn queue_for_listeners(&mut self, now: LocalTime, frame: &StoredFrame, handle: FrameHandle) {
+        let route = &frame.stamp.route;
+        let (indices, is_priority) = if route.channel == ChannelId::RADIO_CHECK {
+            let Some(indices) = self.table.user_sessions.get(&route.talker) else { return };
+            (&indices[..], false)
+        } else {
+            let Some(channel) = self.table.channels.get(&route.channel) else { return };
+            (&channel.listeners[..], channel.destinations.is_priority)
+        };
+        let class = TrafficClass::from_fan_out(indices.len(), is_priority);
+        let is_overloaded = self.scheduler.is_overloaded(now);
+
+        for &index in indices {
+            let listener = &mut self.table.listeners[index as usize];
+            if !route.addresses_listener(listener.user, true) {
+                continue;
+            }
+            let delivery = if listener.is_primary {
+                Delivery::First
+            } else if listener.partner.is_some_and(|partner| self.partners.check_failure(now, partner)) {
+                Delivery::Takeover
+            } else {
+                Delivery::Second
+            };
+            let required_count = u8::from(delivery != Delivery::Second);
+            let copy_count = if is_overloaded {
+                required_count
+            } else {
+                required_count.max(count_requested_copies(listener, frame.stamp.burst_index))
+            };
+            for copy_index in 0..copy_count {
+                let delivery = if copy_index == 0 { delivery } else { Delivery::Second };
+                let record = Pending::Frame(handle, delivery);
+                self.counters.count_error(self.scheduler.push_record(now, class, (index, listener), record));
+            }
+        }
+    }
+
+    /// Passes a cached frame to other forwarders, and to the trunk paths that have not had it.
+    fn propagate_frame(
+        &mut self,
+        now: LocalTime,
+        handle: FrameHandle,
+        origin: Origin,
+        is_from_network: bool,
+        is_new: bool,
+    ) {
+        let Some(entry) = self.cache.get_entry(handle) else { return };
+        let paths = origin.paths - entry.sent_paths;
+        entry.sent_paths |= paths;
+        entry.mesh_source = entry.mesh_source.or(origin.mesh_source);
+        if paths.is_empty() && !is_new {
+            return;
+        }
+        let Some(channel) = self.table.channels.get(&entry.frame.stamp.route.channel) else { return };
+        let destinations = &channel.destinations;
+        let origin = Origin { paths, mesh_source: entry.mesh_source };
+        let mut mesh_peers = destinations.mesh_peers.iter().copied().filter(|peer| {
+            paths.contains(Paths::MESH) && Some(*peer) != origin.mesh_source
+        });
+        let has_ingress_path = !(paths - Paths::MESH).is_empty();
+        let remote_sites = if has_ingress_path { &destinations.remote_sites[..] } else { &[] };
+
+        let mut worker_mask = if is_new { destinations.worker_mask } else { 0 };
+        if self.worker_index == TRUNK_WORKER {
+            for peer in mesh_peers {
+                self.counters.count_error(self.trunks.queue_for_mesh_peer(now, peer, handle));
+            }
+            for &site in remote_sites {
+                self.counters.count_error(self.trunks.queue_for_site(now, site, paths, handle));
+            }
+        } else if mesh_peers.next().is_some() || !remote_sites.is_empty() {
+            worker_mask |= 1 << TRUNK_WORKER;
+        }
+        if is_from_network {
+            for worker_index in crate::worker::iter_worker_indices(worker_mask & !(1 << self.worker_index)) {
+                self.transfers.push_back((worker_index, Transfer::Frame(entry.frame, origin)));
+            }
+        }
+    }
+}
+
+/// Returns how many datagrams of this relay the listener's repair policy requests for one frame.
+fn count_requested_copies(listener: &Listener, burst_index: u8) -> u8 {
+    let is_start = burst_index < listener.start_frame_count;
+    if !is_start && !listener.is_mirror {
+        return 0;
+    }
+    1 + u8::from(is_start && burst_index == 0) + u8::from(listener.is_single_homed)
+}

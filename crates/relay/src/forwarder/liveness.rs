@@ -1,0 +1,166 @@
+//! Detects and reports silent headsets, failed peers, and this relay's own isolation.
+
+use std::time::Duration;
+
+use quayvox_protocol::access::{PRESENCE_TIMEOUT, SESSION_TIMEOUT};
+use quayvox_protocol::time::LocalTime;
+use quayvox_routing::NodeId;
+
+use super::Forwarder;
+use crate::Counter;
+use crate::worker::{Observation, TRUNK_WORKER, Transfer};
+
+const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
+const TALK_TIMEOUT: Duration = Duration::from_millis(150);
+/// A timer this late means that this process did not run, so its peers' silence proves nothing.
+const STALL_THRESHOLD: Duration = Duration::from_millis(20);
+const MIN_HEADSET_SILENCE: Duration = Duration::from_millis(30);
+/// The headsets count as lost after this many expected datagrams fail to arrive.
+const MISSED_DATAGRAM_COUNT: u32 = 16;
+const FRAMES_PER_SECOND: u32 = 50;
+
+#[derive(Default)]
+pub(super) struct Liveness {
+    pub last_headset_datagram: LocalTime,
+    pub has_lost_headsets: bool,
+    pub has_lost_mesh: bool,
+    /// A frame from another site has arrived since the last sweep.
+    pub is_ingress: bool,
+    /// `None` while no headset is reachable, and on forwarders that send no heartbeats.
+    headset_timeout: Option<Duration>,
+    sweep_at: Option<LocalTime>,
+}
+
+impl Liveness {
+    pub fn schedule_sweep(&mut self, now: LocalTime) {
+        self.sweep_at.get_or_insert(now + SWEEP_INTERVAL);
+    }
+
+    fn get_headset_deadline(&self) -> Option<LocalTime> {
+        let timeout = self.headset_timeout.filter(|_| !self.has_lost_headsets)?;
+        Some(self.last_headset_datagram + timeout)
+    }
+
+    pub fn get_next_deadline(&self) -> Option<LocalTime> {
+        self.sweep_at.into_iter().chain(self.get_headset_deadline()).min()
+    }
+}
+
+impl Forwarder {
+    pub(super) fn process_liveness_timers(&mut self, now: LocalTime) {
+        let deadlines = [self.liveness.get_next_deadline(), self.trunks.get_next_deadline()];
+        let Some(deadline) = deadlines.into_iter().flatten().min().filter(|at| *at <= now) else {
+            return;
+        };
+        if now - deadline > STALL_THRESHOLD {
+            self.liveness.last_headset_datagram = now;
+            self.trunks.trunks.iter_mut().for_each(|(_, trunk)| trunk.detector.restart_timeout(now));
+        }
+        if self.liveness.sweep_at.take_if(|sweep_at| *sweep_at <= now).is_some() {
+            self.run_sweep(now);
+        }
+        if self.liveness.get_headset_deadline().is_some_and(|deadline| deadline <= now) {
+            self.set_lost_headsets(now, true);
+        }
+        while let Some(index) = self.trunks.run_due_timer(now) {
+            self.report_trunk_changes(now, index);
+        }
+    }
+
+    pub(super) fn record_headset_datagram(&mut self, now: LocalTime) {
+        self.liveness.last_headset_datagram = now;
+        if self.liveness.has_lost_headsets {
+            self.set_lost_headsets(now, false);
+        }
+    }
+
+    fn set_lost_headsets(&mut self, now: LocalTime, has_lost_headsets: bool) {
+        self.liveness.has_lost_headsets = has_lost_headsets;
+        self.trunks.queue_heartbeats(now, |trunk| trunk.remote_site.is_none());
+    }
+
+    fn run_sweep(&mut self, now: LocalTime) {
+        let datagram_rate = self.sweep_sessions(now);
+        self.cache.evict_idle_streams(now);
+        if !self.cache.is_empty() || !self.table.user_sessions.is_empty() || self.worker_count > 1 {
+            self.liveness.schedule_sweep(now);
+        }
+        if self.worker_index != TRUNK_WORKER {
+            return;
+        }
+        let timeout = Duration::from_secs(MISSED_DATAGRAM_COUNT.into()).checked_div(datagram_rate);
+        self.liveness.headset_timeout = timeout.map(|timeout| timeout.max(MIN_HEADSET_SILENCE));
+        if std::mem::take(&mut self.liveness.is_ingress) {
+            self.trunks.monitor_mesh(now, 1);
+        }
+        if self.worker_count > 1 {
+            // Repeated, because the shell may drop messages between forwarders.
+            for position in 0..self.trunks.get_mesh_indices().len() {
+                let trunk = &self.trunks.trunks[self.trunks.get_mesh_indices()[position]];
+                self.publish_peer_health(trunk.id.node, trunk.has_peer_failed());
+            }
+            self.broadcast_transfer(Transfer::Isolation(self.partners.is_isolated));
+        }
+    }
+
+    /// Returns a lower bound on the datagrams per second that the headsets send.
+    fn sweep_sessions(&mut self, now: LocalTime) -> u32 {
+        let mut datagram_rate = 0;
+        for session in self.table.sessions.iter_mut().flatten() {
+            let previous_state = session.state;
+            let silence = now - session.last_heard;
+            session.state.is_reachable = silence < PRESENCE_TIMEOUT;
+            session.state.talk_channel.take_if(|_| now - session.last_frame_at > TALK_TIMEOUT);
+            datagram_rate += u32::from(session.state.is_reachable)
+                + FRAMES_PER_SECOND * u32::from(session.state.talk_channel.is_some());
+            if silence > SESSION_TIMEOUT {
+                self.observations.push_back(Observation::SessionExpired(session.connection));
+            } else if session.state != previous_state {
+                self.observations.push_back(Observation::SessionChanged(session.connection, session.state));
+            }
+        }
+        datagram_rate
+    }
+
+    pub(super) fn report_trunk_changes(&mut self, now: LocalTime, index: usize) {
+        let trunk = &mut self.trunks.trunks[index];
+        let (node, state, has_failed) = (trunk.id.node, trunk.get_state(), trunk.has_peer_failed());
+        let is_mesh = trunk.remote_site.is_none();
+        let previous_state = std::mem::replace(&mut trunk.reported_state, state);
+        if is_mesh && trunk.reported_failure.replace(has_failed) != Some(has_failed) {
+            self.publish_peer_health(node, has_failed);
+        }
+        if state != previous_state {
+            self.observations.push_back(Observation::TrunkChanged(node, state));
+        }
+        if state.is_up != previous_state.is_up {
+            if is_mesh && !state.is_up {
+                // The failure may be this relay's own.
+                self.trunks.monitor_mesh(now, usize::MAX);
+            }
+            self.update_isolation(now);
+        }
+    }
+
+    pub(super) fn publish_peer_health(&mut self, node: NodeId, has_failed: bool) {
+        self.counters.add(Counter::Takeovers, self.partners.set_health(node, has_failed).into());
+        self.broadcast_transfer(Transfer::PeerHealth { node, has_failed });
+    }
+
+    pub(super) fn update_isolation(&mut self, now: LocalTime) {
+        let (trunks, mesh) = (&self.trunks.trunks, self.trunks.get_mesh_indices());
+        let has_lost_mesh = !mesh.is_empty() && !mesh.iter().any(|index| trunks[*index].is_up());
+        let is_isolated = !trunks.is_empty() && !trunks.iter().any(|(_, trunk)| trunk.is_up());
+        if std::mem::replace(&mut self.liveness.has_lost_mesh, has_lost_mesh) != has_lost_mesh {
+            self.trunks.queue_heartbeats(now, |trunk| trunk.remote_site.is_some());
+        }
+        if std::mem::replace(&mut self.partners.is_isolated, is_isolated) != is_isolated {
+            self.broadcast_transfer(Transfer::Isolation(is_isolated));
+        }
+    }
+
+    fn broadcast_transfer(&mut self, transfer: Transfer) {
+        let others = (0..self.worker_count).filter(|index| *index != self.worker_index);
+        self.transfers.extend(others.map(|index| (index, transfer)));
+    }
+}

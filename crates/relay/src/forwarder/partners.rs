@@ -1,0 +1,53 @@
+//! Each forwarder's copy of the health of the site's other relays.
+
+use std::time::Duration;
+
+use quayvox_protocol::time::LocalTime;
+use quayvox_routing::NodeId;
+
+const MONITOR_RENEWAL_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy)]
+pub(super) struct PartnerIndex(u16);
+
+struct Partner {
+    node: NodeId,
+    has_failed: bool,
+    renew_monitor_at: LocalTime,
+}
+
+#[derive(Default)]
+pub(super) struct Partners {
+    partners: Vec<Partner>,
+    /// Relays that the trunk worker must monitor.
+    pub monitor_requests: Vec<NodeId>,
+    pub is_isolated: bool,
+}
+
+impl Partners {
+    pub fn find_index(&self, node: NodeId) -> Option<PartnerIndex> {
+        let index = self.partners.iter().position(|partner| partner.node == node)?;
+        u16::try_from(index).ok().map(PartnerIndex)
+    }
+
+    /// Returns whether the partner was healthy, and has now failed.
+    pub fn set_health(&mut self, node: NodeId, has_failed: bool) -> bool {
+        if let Some(PartnerIndex(index)) = self.find_index(node) {
+            let partner = &mut self.partners[usize::from(index)];
+            return !std::mem::replace(&mut partner.has_failed, has_failed) && has_failed;
+        }
+        self.partners.push(Partner { node, has_failed, renew_monitor_at: LocalTime::default() });
+        false
+    }
+
+    /// Returns whether the partner has failed, and keeps it monitored.
+    #[inline]
+    pub fn check_failure(&mut self, now: LocalTime, index: PartnerIndex) -> bool {
+        let partner = &mut self.partners[usize::from(index.0)];
+        if now >= partner.renew_monitor_at {
+            partner.renew_monitor_at = now + MONITOR_RENEWAL_INTERVAL;
+            self.monitor_requests.push(partner.node);
+        }
+        partner.has_failed
+    }
+}

@@ -1,0 +1,127 @@
+//! Decides which session's datagram is built next.
+//!
+//! The classes take turns, one datagram each, so a crew's frame never waits for a whole large
+//! fan-out. Under overload, priority channels go first.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use quayvox_protocol::time::LocalTime;
+
+use super::session::{Listener, Pending};
+use crate::DropReason;
+
+const MAX_SMALL_FAN_OUT: usize = 24;
+const MAX_PENDING_RECORD_COUNT: usize = 48;
+/// A session that waited this long for its turn indicates overload.
+const OVERLOAD_QUEUE_DELAY: Duration = Duration::from_millis(20);
+const OVERLOAD_HOLD_TIME: Duration = Duration::from_millis(10);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum TrafficClass {
+    /// Pongs, NACKs and end markers.
+    Signalling,
+    SmallPriority,
+    LargePriority,
+    Small,
+    Large,
+    Repair,
+}
+
+impl TrafficClass {
+    const ALL: [Self; 6] = [
+        Self::Signalling,
+        Self::SmallPriority,
+        Self::LargePriority,
+        Self::Small,
+        Self::Large,
+        Self::Repair,
+    ];
+    /// The classes that are served first under overload.
+    const URGENT_MASK: u8 = (1 << Self::Small as u8) - 1;
+
+    pub fn from_fan_out(listener_count: usize, is_priority: bool) -> Self {
+        match (listener_count <= MAX_SMALL_FAN_OUT, is_priority) {
+            (true, true) => Self::SmallPriority,
+            (false, true) => Self::LargePriority,
+            (true, false) => Self::Small,
+            (false, false) => Self::Large,
+        }
+    }
+
+    pub fn get_mask(self) -> u8 {
+        1 << self as u8
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Scheduler {
+    /// For each class, session indices with the time at which they were queued.
+    queues: [VecDeque<(u32, LocalTime)>; TrafficClass::ALL.len()],
+    non_empty_mask: u8,
+    last_class_index: u32,
+    overloaded_until: LocalTime,
+}
+
+impl Scheduler {
+    #[inline]
+    pub fn push_record(
+        &mut self,
+        now: LocalTime,
+        class: TrafficClass,
+        (index, listener): (u32, &mut Listener),
+        record: Pending,
+    ) -> Result<(), DropReason> {
+        // Other classes leave a quarter of the capacity to the urgent ones.
+        let is_urgent = class.get_mask() & TrafficClass::URGENT_MASK != 0;
+        if listener.pending.len() >= MAX_PENDING_RECORD_COUNT / 4 * if is_urgent { 4 } else { 3 } {
+            return Err(DropReason::QueueFull);
+        }
+        listener.pending.push(record);
+        self.push_session(now, class, (index, listener));
+        Ok(())
+    }
+
+    #[inline]
+    pub fn push_session(
+        &mut self,
+        now: LocalTime,
+        class: TrafficClass,
+        (index, listener): (u32, &mut Listener),
+    ) {
+        if listener.queue_mask & class.get_mask() == 0 {
+            listener.queue_mask |= class.get_mask();
+            self.non_empty_mask |= class.get_mask();
+            self.queues[class as usize].push_back((index, now));
+        }
+    }
+
+    /// The caller clears the class's bit in the session's `queue_mask`.
+    pub fn pop_session(&mut self, now: LocalTime) -> Option<(u32, TrafficClass)> {
+        let urgent = self.non_empty_mask & TrafficClass::URGENT_MASK;
+        let eligible =
+            if urgent != 0 && self.is_overloaded(now) { urgent } else { self.non_empty_mask };
+        let later = eligible & (!1 << self.last_class_index);
+        let class_index = if later != 0 { later } else { eligible }.trailing_zeros();
+        let class = *TrafficClass::ALL.get(class_index as usize)?;
+        self.last_class_index = class_index;
+
+        let queue = &mut self.queues[class as usize];
+        let (index, queued_at) = queue.pop_front()?;
+        if queue.is_empty() {
+            self.non_empty_mask &= !class.get_mask();
+        }
+        if now > queued_at + OVERLOAD_QUEUE_DELAY {
+            self.report_overload(now);
+        }
+        Some((index, class))
+    }
+
+    pub fn report_overload(&mut self, now: LocalTime) {
+        self.overloaded_until = now + OVERLOAD_HOLD_TIME;
+    }
+
+    pub fn is_overloaded(&self, now: LocalTime) -> bool {
+        now < self.overloaded_until
+    }
+}

@@ -1,0 +1,158 @@
+//! A forwarder's headsets, and the prepared fan-out list of each channel.
+
+use std::net::SocketAddr;
+
+use quayvox_protocol::datagram::{Delivery, FrameId, Link, Ping, RepairPolicy};
+use quayvox_protocol::time::LocalTime;
+use quayvox_protocol::transport::ConnectionId;
+use quayvox_routing::{ChannelId, NodeId, UserId};
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+use super::cache::FrameHandle;
+use super::partners::{PartnerIndex, Partners};
+use super::uplink_repair::ExpectedFrame;
+use crate::rate_limit::RateLimiter;
+use crate::worker::{ChannelList, Destinations, SessionSetup, SessionState};
+
+const MAX_START_FRAME_COUNT: u8 = 8;
+
+/// A record that waits for a session's next datagram.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Pending {
+    Frame(FrameHandle, Delivery),
+    Nack(FrameId),
+    End(FrameId),
+    Pong { ping_sent_at_micros: u64 },
+}
+
+pub(super) struct Session {
+    pub connection: ConnectionId,
+    pub user: UserId,
+    pub address: SocketAddr,
+    pub link: Link,
+    pub channels: ChannelList,
+    pub policy: RepairPolicy,
+    pub state: SessionState,
+    pub last_heard: LocalTime,
+    pub last_frame_at: LocalTime,
+    /// A ping with a lower packet counter was overtaken, and its fields are ignored.
+    pub min_ping_counter: u64,
+    pub expected_frame: Option<ExpectedFrame>,
+    pub datagram_limiter: RateLimiter<1000, 400>,
+    /// Counts distinct frames, of which speech has 50 per second.
+    pub frame_limiter: RateLimiter<80, 60>,
+    pub repair_limiter: RateLimiter<200, 50>,
+}
+
+/// The part of a session that a fan-out touches, kept in a dense array.
+#[derive(Default)]
+pub(super) struct Listener {
+    pub user: UserId,
+    pub is_primary: bool,
+    /// The headset has no second live relay.
+    pub is_single_homed: bool,
+    pub is_mirror: bool,
+    pub start_frame_count: u8,
+    /// The headset's other relay, if a trunk to it has existed.
+    pub partner: Option<PartnerIndex>,
+    /// Bit `i` is set while the session is in the scheduler's queue `i`.
+    pub queue_mask: u8,
+    pub pending: SmallVec<[Pending; 2]>,
+}
+
+impl Listener {
+    pub fn adopt_ping(&mut self, ping: &Ping, node: NodeId, partners: &Partners) {
+        self.is_primary = ping.primary == node;
+        self.is_single_homed = self.is_primary && ping.standby.is_none();
+        self.is_mirror = ping.policy.is_mirror;
+        self.start_frame_count = ping.policy.start_frame_count.min(MAX_START_FRAME_COUNT);
+        let partner = if self.is_primary { ping.standby } else { Some(ping.primary) };
+        self.partner = partner.and_then(|partner| partners.find_index(partner));
+    }
+}
+
+#[derive(Default)]
+pub(super) struct ChannelFanOut {
+    /// Session indices.
+    pub listeners: Vec<u32>,
+    pub destinations: Destinations,
+}
+
+/// `sessions` and `listeners` are both indexed by session index.
+#[derive(Default)]
+pub(super) struct SessionTable {
+    pub sessions: Vec<Option<Box<Session>>>,
+    pub listeners: Vec<Listener>,
+    pub channels: FxHashMap<ChannelId, ChannelFanOut>,
+    /// The fan-out list of each user's radio check.
+    pub user_sessions: FxHashMap<UserId, SmallVec<[u32; 2]>>,
+}
+
+impl SessionTable {
+    pub fn get_mut(&mut self, index: u32) -> Option<(&mut Session, &mut Listener)> {
+        let session = self.sessions.get_mut(index as usize)?.as_mut()?;
+        Some((session, &mut self.listeners[index as usize]))
+    }
+
+    pub fn insert(&mut self, now: LocalTime, index: u32, setup: SessionSetup) {
+        self.user_sessions.entry(setup.user).or_default().push(index);
+        let index = index as usize;
+        if index >= self.sessions.len() {
+            self.sessions.resize_with(index + 1, || None);
+            self.listeners.resize_with(index + 1, Listener::default);
+        }
+        let SessionSetup { connection, user, address, link } = setup;
+        self.listeners[index] = Listener { user, ..Listener::default() };
+        self.sessions[index] = Some(Box::new(Session {
+            connection,
+            user,
+            address,
+            link,
+            channels: ChannelList::new(),
+            policy: RepairPolicy::default(),
+            state: SessionState { is_reachable: true, ..SessionState::default() },
+            last_heard: now,
+            last_frame_at: now,
+            min_ping_counter: 0,
+            expected_frame: None,
+            datagram_limiter: RateLimiter::default(),
+            frame_limiter: RateLimiter::default(),
+            repair_limiter: RateLimiter::default(),
+        }));
+    }
+
+    pub fn remove(&mut self, index: u32) {
+        self.set_channels(index, ChannelList::new());
+        let Some(session) = self.sessions[index as usize].take() else { return };
+        let indices = self.user_sessions.entry(session.user).or_default();
+        indices.retain(|other| *other != index);
+        if indices.is_empty() {
+            self.user_sessions.remove(&session.user);
+        }
+    }
+
+    /// Edits only the lists of the channels that the session joins or leaves.
+    pub fn set_channels(&mut self, index: u32, channels: ChannelList) {
+        let Some((session, _)) = self.get_mut(index) else { return };
+        let previous = std::mem::replace(&mut session.channels, channels.clone());
+        for &channel in previous.iter().filter(|channel| !channels.contains(channel)) {
+            self.edit_channel(channel, |entry| entry.listeners.retain(|other| *other != index));
+        }
+        for &channel in channels.iter().filter(|channel| !previous.contains(channel)) {
+            self.edit_channel(channel, |entry| entry.listeners.push(index));
+        }
+    }
+
+    pub fn set_destinations(&mut self, channel: ChannelId, destinations: Destinations) {
+        self.edit_channel(channel, |entry| entry.destinations = destinations);
+    }
+
+    fn edit_channel(&mut self, channel: ChannelId, edit: impl FnOnce(&mut ChannelFanOut)) {
+        let entry = self.channels.entry(channel).or_default();
+        edit(entry);
+        if entry.listeners.is_empty() && entry.destinations == Destinations::default() {
+            self.channels.remove(&channel);
+        }
+    }
+}

@@ -1,0 +1,119 @@
+//! The datagram link to one other relay.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use quayvox_protocol::datagram::Link;
+use quayvox_protocol::time::LocalTime;
+use quayvox_protocol::trunk::Heartbeat;
+use quayvox_routing::SiteId;
+
+use super::cache::FrameHandle;
+use super::failure_detector::{FailureDetector, INGRESS_TIMEOUT, MESH_TIMEOUT};
+use crate::worker::{Readiness, TrunkId, TrunkSetup, TrunkState};
+
+/// After a reconnection, the previous keys send for this long, so that the peer has the new ones.
+const KEY_OVERLAP: Duration = Duration::from_millis(300);
+
+struct PreviousLink {
+    generation: u8,
+    link: Link,
+    send_until: LocalTime,
+}
+
+pub(super) struct Trunk {
+    pub id: TrunkId,
+    pub remote_site: Option<SiteId>,
+    pub ingress_score: u64,
+    pub address: SocketAddr,
+    pub detector: FailureDetector,
+    /// The peer's newest heartbeat.
+    pub heartbeat: Heartbeat,
+    pub pending_frames: VecDeque<FrameHandle>,
+    pub needs_heartbeat: bool,
+    pub is_queued: bool,
+    pub timer_at: Option<LocalTime>,
+    pub reported_state: TrunkState,
+    pub reported_failure: Option<bool>,
+    incarnation: u64,
+    link: Box<Link>,
+    previous: Option<Box<PreviousLink>>,
+}
+
+impl Trunk {
+    pub fn new(now: LocalTime, setup: TrunkSetup) -> Self {
+        let timeout = if setup.remote_site.is_some() { INGRESS_TIMEOUT } else { MESH_TIMEOUT };
+        Self {
+            id: setup.id,
+            remote_site: setup.remote_site,
+            ingress_score: setup.ingress_score,
+            address: setup.address,
+            detector: FailureDetector::new(now, timeout),
+            heartbeat: Heartbeat::default(),
+            pending_frames: VecDeque::new(),
+            needs_heartbeat: false,
+            is_queued: false,
+            timer_at: None,
+            reported_state: TrunkState::default(),
+            reported_failure: None,
+            incarnation: setup.incarnation,
+            link: Box::new(setup.link),
+            previous: None,
+        }
+    }
+
+    /// Adopts a new connection. Speech is not interrupted if the peer is the same process.
+    pub fn replace_link(&mut self, now: LocalTime, mut setup: TrunkSetup) {
+        if setup.incarnation != self.incarnation || !self.link.clock.is_synchronized() {
+            let Self { reported_state, reported_failure, .. } = *self;
+            *self = Self { reported_state, reported_failure, ..Self::new(now, setup) };
+            return;
+        }
+        setup.link.clock = self.link.clock.clone();
+        self.previous = Some(Box::new(PreviousLink {
+            generation: self.id.generation,
+            link: std::mem::replace(&mut self.link, setup.link),
+            send_until: now + KEY_OVERLAP,
+        }));
+        self.id = setup.id;
+        self.address = setup.address;
+    }
+
+    pub fn get_receiving_link(&mut self, generation: u8) -> Option<&mut Link> {
+        if generation == self.id.generation {
+            return Some(&mut self.link);
+        }
+        let previous = self.previous.as_mut().filter(|previous| previous.generation == generation)?;
+        Some(&mut previous.link)
+    }
+
+    pub fn get_sending_link(&mut self, now: LocalTime) -> &mut Link {
+        match &mut self.previous {
+            Some(previous) if now < previous.send_until => &mut previous.link,
+            _ => &mut self.link,
+        }
+    }
+
+    pub fn is_up(&self) -> bool {
+        self.detector.is_receiving() && self.heartbeat.is_receiving
+    }
+
+    pub fn is_healthy_ingress(&self) -> bool {
+        self.is_up() && self.heartbeat.accepts_ingress
+    }
+
+    /// Returns whether the peer's headsets may be missing this relay's frames.
+    pub fn has_peer_failed(&self) -> bool {
+        !self.is_up() || self.heartbeat.has_lost_headsets
+    }
+
+    pub fn get_state(&self) -> TrunkState {
+        let Heartbeat { revision, is_current, accepts_ingress, .. } = self.heartbeat;
+        TrunkState {
+            is_up: self.is_up(),
+            revision: revision.map(Into::into),
+            readiness: Readiness { is_current, accepts_ingress },
+        }
+    }
+}

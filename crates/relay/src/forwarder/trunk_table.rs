@@ -1,0 +1,201 @@
+//! All trunks of a relay: their timers and send queue, and the choice of ingress.
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+use std::time::Duration;
+
+use quayvox_protocol::time::LocalTime;
+use quayvox_routing::{NodeId, SiteId};
+use rustc_hash::FxHashMap;
+use slab::Slab;
+use smallvec::SmallVec;
+
+use super::cache::FrameHandle;
+use super::trunk::Trunk;
+use crate::DropReason;
+use crate::worker::{INGRESS_COUNT, Paths, TrunkSetup};
+
+const MAX_PENDING_FRAME_COUNT: usize = 16_384;
+/// A mesh peer that has been silent this long gets no more frames.
+const MESH_SEND_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct TrunkTable {
+    pub trunks: Slab<Trunk>,
+    indices: FxHashMap<NodeId, usize>,
+    /// Each site's trunks, the preferred ingress first. The key `None` is this relay's site.
+    rankings: FxHashMap<Option<SiteId>, Vec<usize>>,
+    send_queue: VecDeque<usize>,
+    /// An entry is stale once it differs from the trunk's `timer_at`.
+    timers: BinaryHeap<Reverse<(LocalTime, usize)>>,
+}
+
+impl TrunkTable {
+    pub fn find_index(&self, node: NodeId) -> Option<usize> {
+        self.indices.get(&node).copied()
+    }
+
+    pub fn get_mesh_indices(&self) -> &[usize] {
+        self.rankings.get(&None).map_or(&[], Vec::as_slice)
+    }
+
+    /// Adds a trunk or replaces its link, and returns its index.
+    pub fn set_trunk(&mut self, now: LocalTime, setup: TrunkSetup) -> usize {
+        let (node, site) = (setup.id.node, setup.remote_site);
+        if let Some(index) = self.find_index(node) {
+            self.trunks[index].replace_link(now, setup);
+            return index;
+        }
+        let index = self.trunks.insert(Trunk::new(now, setup));
+        self.indices.insert(node, index);
+        let ranking = self.rankings.entry(site).or_default();
+        ranking.push(index);
+        ranking.sort_by_key(|index| Reverse(self.trunks[*index].ingress_score));
+        index
+    }
+
+    pub fn remove_trunk(&mut self, node: NodeId) -> Option<Trunk> {
+        let index = self.indices.remove(&node)?;
+        self.rankings.values_mut().for_each(|ranking| ranking.retain(|other| *other != index));
+        Some(self.trunks.remove(index))
+    }
+
+    pub fn queue_for_mesh_peer(
+        &mut self,
+        now: LocalTime,
+        node: NodeId,
+        handle: FrameHandle,
+    ) -> Result<(), DropReason> {
+        match self.find_index(node) {
+            Some(index) if self.trunks[index].detector.get_silence(now) < MESH_SEND_TIMEOUT => {
+                self.queue_frame(index, handle)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub fn queue_for_site(
+        &mut self,
+        now: LocalTime,
+        site: SiteId,
+        paths: Paths,
+        handle: FrameHandle,
+    ) -> Result<(), DropReason> {
+        let mut result = Ok(());
+        for index in self.select_ingresses(site, paths) {
+            self.monitor_trunk(now, index);
+            result = self.queue_frame(index, handle).and(result);
+        }
+        result
+    }
+
+    fn select_ingresses(&self, site: SiteId, paths: Paths) -> SmallVec<[usize; 4]> {
+        let ranking = self.rankings.get(&Some(site)).into_iter().flatten().copied();
+        let is_healthy = |index: &usize| self.trunks[*index].is_healthy_ingress();
+        let mut selected: SmallVec<_> = ranking.clone().filter(is_healthy).take(INGRESS_COUNT).collect();
+        if selected.is_empty() {
+            // Sending regardless makes speech resume at the instant that a partition heals.
+            selected.extend(ranking.take(INGRESS_COUNT));
+            return selected;
+        }
+        if selected.len() == INGRESS_COUNT && !paths.contains(Paths::FIRST_INGRESS) {
+            selected.remove(0);
+        } else if !paths.contains(Paths::SECOND_INGRESS) {
+            selected.truncate(1);
+        }
+        // An ingress that has lost its mesh still has its own listeners.
+        let is_degraded = |index: &usize| self.trunks[*index].is_up() && !is_healthy(index);
+        selected.extend(ranking.take(INGRESS_COUNT).filter(is_degraded));
+        selected
+    }
+
+    fn queue_frame(&mut self, index: usize, handle: FrameHandle) -> Result<(), DropReason> {
+        let frames = &mut self.trunks[index].pending_frames;
+        if frames.len() >= MAX_PENDING_FRAME_COUNT {
+            return Err(DropReason::QueueFull);
+        }
+        frames.push_back(handle);
+        self.queue_trunk(index);
+        Ok(())
+    }
+
+    pub fn queue_trunk(&mut self, index: usize) {
+        if !std::mem::replace(&mut self.trunks[index].is_queued, true) {
+            self.send_queue.push_back(index);
+        }
+    }
+
+    pub fn pop_queued_trunk(&mut self) -> Option<usize> {
+        loop {
+            let index = self.send_queue.pop_front()?;
+            if let Some(trunk) = self.trunks.get_mut(index) {
+                trunk.is_queued = false;
+                return Some(index);
+            }
+        }
+    }
+
+    pub fn monitor_trunk(&mut self, now: LocalTime, index: usize) {
+        if self.trunks[index].detector.renew_monitoring(now) {
+            self.queue_heartbeat(now, index);
+        }
+    }
+
+    /// Monitors up to `count` mesh trunks that are up.
+    pub fn monitor_mesh(&mut self, now: LocalTime, count: usize) {
+        let indices = self.get_mesh_indices().iter().copied();
+        let indices: SmallVec<[_; 32]> =
+            indices.filter(|index| self.trunks[*index].is_up()).take(count).collect();
+        for index in indices {
+            self.monitor_trunk(now, index);
+        }
+    }
+
+    pub fn queue_heartbeat(&mut self, now: LocalTime, index: usize) {
+        let trunk = &mut self.trunks[index];
+        trunk.needs_heartbeat = true;
+        trunk.detector.record_heartbeat_sent(now);
+        self.queue_trunk(index);
+        self.schedule_timer(now, index);
+    }
+
+    pub fn queue_heartbeats(&mut self, now: LocalTime, is_recipient: impl Fn(&Trunk) -> bool) {
+        for index in 0..self.trunks.capacity() {
+            if self.trunks.get(index).is_some_and(&is_recipient) {
+                self.queue_heartbeat(now, index);
+            }
+        }
+    }
+
+    fn schedule_timer(&mut self, now: LocalTime, index: usize) {
+        let trunk = &mut self.trunks[index];
+        let deadline = trunk.detector.get_next_deadline(now);
+        if trunk.timer_at.is_none_or(|timer_at| deadline < timer_at) {
+            trunk.timer_at = Some(deadline);
+            self.timers.push(Reverse((deadline, index)));
+        }
+    }
+
+    pub fn get_next_deadline(&self) -> Option<LocalTime> {
+        self.timers.peek().map(|Reverse((deadline, _))| *deadline)
+    }
+
+    /// Runs one timer that is due, and returns its trunk's index.
+    pub fn run_due_timer(&mut self, now: LocalTime) -> Option<usize> {
+        while self.get_next_deadline()? <= now {
+            let Reverse((deadline, index)) = self.timers.pop()?;
+            let Some(trunk) = self.trunks.get_mut(index) else { continue };
+            if trunk.timer_at.take_if(|timer_at| *timer_at == deadline).is_none() {
+                continue;
+            }
+            trunk.detector.check_silence(now);
+            if trunk.detector.is_heartbeat_due(now) {
+                self.queue_heartbeat(now, index);
+            } else {
+                self.schedule_timer(now, index);
+            }
+            return Some(index);
+        }
+        None
+    }
+}

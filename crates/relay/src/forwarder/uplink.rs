@@ -1,0 +1,160 @@
+//! Datagrams from headsets.
+
+use std::net::SocketAddr;
+
+use quayvox_protocol::datagram::{Delivery, Frame, FrameId, PeerTime, Ping, Record};
+use quayvox_protocol::time::LocalTime;
+
+use super::Forwarder;
+use super::scheduler::TrafficClass;
+use super::session::{Pending, Session};
+use crate::worker::{Observation, Origin, Paths, StoredFrame};
+use crate::{Counter, DropReason};
+
+impl Forwarder {
+    pub(super) fn receive_from_headset(
+        &mut self,
+        now: LocalTime,
+        index: u32,
+        source: SocketAddr,
+        datagram: &mut [u8],
+    ) -> Result<(), DropReason> {
+        // Taken out of the table, so that forwarding can borrow the rest of the forwarder.
+        let slot = self.table.sessions.get_mut(index as usize);
+        let mut session = slot.and_then(Option::take).ok_or(DropReason::UnknownSession)?;
+        let result = self.process_headset_datagram(now, (index, &mut session), source, datagram);
+        self.table.sessions[index as usize] = Some(session);
+        result
+    }
+
+    fn process_headset_datagram(
+        &mut self,
+        now: LocalTime,
+        (index, session): (u32, &mut Session),
+        source: SocketAddr,
+        datagram: &mut [u8],
+    ) -> Result<(), DropReason> {
+        let opened = session.link.open(now, datagram)?;
+        if !session.datagram_limiter.try_acquire(now) {
+            return Err(DropReason::RateLimited);
+        }
+        if opened.is_newest && session.address != source {
+            session.address = source;
+            self.observations.push_back(Observation::SessionRoamed(session.connection, source));
+        }
+        let previous_state = session.state;
+        session.state.is_reachable = true;
+        session.last_heard = now;
+        self.record_headset_datagram(now);
+
+        for record in opened.records {
+            let result = match record {
+                Ok(Record::Frame(frame)) => {
+                    let result = self.handle_uplink_frame(now, (index, session), opened.sent_at, &frame); self.counters.count_frame(result); continue;
+                }
+                Ok(Record::Nack(id)) => self.handle_nack(now, (index, session), id),
+                Ok(Record::Ping(ping)) => {
+                    self.handle_ping(now, (index, session), opened.counter, opened.sent_at, &ping)
+                }
+                Ok(Record::End(id)) if id.talker != session.user => Err(DropReason::WrongTalker),
+                Ok(Record::End(id)) => {
+                    self.cache.mark_burst_end(id);
+                    session.cancel_nacks_after(id);
+                    Ok(())
+                }
+                Ok(Record::Clock(echo)) => {
+                    session.link.clock.handle_echo(now, opened.sent_at, echo);
+                    Ok(())
+                }
+                Ok(_) => Ok(()),
+                Err(error) => Err(error.into()),
+            };
+            self.counters.count_error(result);
+        }
+        if session.state != previous_state {
+            self.observations.push_back(Observation::SessionChanged(session.connection, session.state));
+        }
+        Ok(())
+    }
+
+    fn handle_uplink_frame(
+        &mut self,
+        now: LocalTime,
+        (index, session): (u32, &mut Session),
+        sent_at: PeerTime,
+        frame: &Frame<'_>,
+    ) -> Result<(), DropReason> {
+        if frame.stamp.route.talker != session.user {
+            return Err(DropReason::WrongTalker);
+        }
+        let capture = super::estimate_capture_time(&session.link.clock, now, sent_at, frame)?;
+        let cached = self.cache.find_cached(frame.stamp.get_id());
+        if cached.is_none() && !session.frame_limiter.try_acquire(now) {
+            return Err(DropReason::RateLimited);
+        }
+        self.nack_timers.expect_successor((index, session), &frame.stamp, capture);
+
+        // Each of the talker's two relays feeds one ingress of each remote site.
+        let listener = &self.table.listeners[index as usize];
+        let paths = match listener.partner.map(|partner| self.partners.check_failure(now, partner)) {
+            None | Some(true) => Paths::all(),
+            Some(false) if listener.is_primary => Paths::MESH | Paths::FIRST_INGRESS,
+            Some(false) => Paths::MESH | Paths::SECOND_INGRESS,
+        };
+        let origin = Origin { paths, mesh_source: None };
+        let result = self.accept_frame(now, &StoredFrame::new(frame, capture), cached, origin, true);
+        if matches!(result, Ok(()) | Err(DropReason::Duplicate)) {
+            session.last_frame_at = now;
+            session.state.talk_channel = Some(frame.stamp.route.channel);
+        }
+        result
+    }
+
+    fn handle_nack(
+        &mut self,
+        now: LocalTime,
+        (index, session): (u32, &mut Session),
+        id: FrameId,
+    ) -> Result<(), DropReason> {
+        self.counters.increment(Counter::NacksReceived);
+        if self.scheduler.is_overloaded(now) {
+            return Err(DropReason::Overloaded);
+        }
+        let record = match self.cache.find_cached(id) {
+            Some(handle) => Pending::Frame(handle, Delivery::Repair),
+            None => Pending::End(self.cache.find_burst_end(id).ok_or(DropReason::NotCached)?),
+        };
+        let listener = &mut self.table.listeners[index as usize];
+        if listener.pending.contains(&record) {
+            return Err(DropReason::Duplicate);
+        }
+        if !session.repair_limiter.try_acquire(now) {
+            return Err(DropReason::RateLimited);
+        }
+        self.scheduler.push_record(now, TrafficClass::Repair, (index, listener), record)
+    }
+
+    fn handle_ping(
+        &mut self,
+        now: LocalTime,
+        (index, session): (u32, &mut Session),
+        counter: u64,
+        sent_at: PeerTime,
+        ping: &Ping,
+    ) -> Result<(), DropReason> {
+        let listener = &mut self.table.listeners[index as usize];
+        if counter + 1 == session.min_ping_counter {
+            // A second ping in one datagram.
+            return Err(DropReason::Duplicate);
+        }
+        if counter >= session.min_ping_counter {
+            session.min_ping_counter = counter + 1;
+            listener.adopt_ping(ping, self.node, &self.partners);
+            session.policy = ping.policy;
+            session.state.is_primary = listener.is_primary;
+            session.state.applied = ping.applied;
+        }
+        let record = Pending::Pong { ping_sent_at_micros: sent_at.0 };
+        self.scheduler.push_record(now, TrafficClass::Signalling, (index, listener), record)
+    }
+}

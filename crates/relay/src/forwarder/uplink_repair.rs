@@ -1,0 +1,134 @@
+//! Timers that ask a talker again for an overdue frame.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::time::Duration;
+
+use quayvox_protocol::datagram::{
+    CaptureTime, FRAME_DURATION, FrameId, MAX_FRAME_AGE, RepairPolicy, Stamp, get_sequence_distance,
+};
+use quayvox_protocol::time::LocalTime;
+
+use super::Forwarder;
+use super::scheduler::TrafficClass;
+use super::session::{Pending, Session};
+
+const MAX_NACK_COUNT: u8 = 4;
+const MIN_NACK_INTERVAL_MICROS: u32 = 1000;
+/// After this many consecutive missing frames the link is down or the talker has stalled, and NACKs
+/// do not help.
+const MAX_MISSING_FRAME_COUNT: u8 = 2;
+
+/// The frame after the newest one of a talker.
+#[derive(Clone, Copy)]
+pub(super) struct ExpectedFrame {
+    id: FrameId,
+    due_at: LocalTime,
+    nack_count: u8,
+    missing_frame_count: u8,
+    /// `None` once the burst has ended, or repair has been abandoned.
+    nack_at: Option<LocalTime>,
+}
+
+impl ExpectedFrame {
+    fn compute_nack_time(&self, policy: &RepairPolicy) -> LocalTime {
+        let interval = u64::from(policy.nack_interval_micros.max(MIN_NACK_INTERVAL_MICROS));
+        let delay = u64::from(policy.nack_delay_micros) + interval * u64::from(self.nack_count);
+        self.due_at + Duration::from_micros(delay).min(MAX_FRAME_AGE)
+    }
+}
+
+/// Deadlines with session indices. An entry is stale once it differs from the session's `nack_at`.
+#[derive(Default)]
+pub(super) struct NackTimers(BinaryHeap<Reverse<(LocalTime, u32)>>);
+
+impl NackTimers {
+    pub fn get_next_deadline(&self) -> Option<LocalTime> {
+        self.0.peek().map(|Reverse((deadline, _))| *deadline)
+    }
+
+    /// Starts to wait for the frame after `stamp`, unless a later frame has arrived.
+    pub fn expect_successor(
+        &mut self,
+        (index, session): (u32, &mut Session),
+        stamp: &Stamp,
+        capture: CaptureTime,
+    ) {
+        if session.expected_frame.is_some_and(|ExpectedFrame { id, .. }| {
+            id.stream == stamp.stream && get_sequence_distance(stamp.sequence, id.sequence) < 0
+        }) {
+            return;
+        }
+        let expected = session.expected_frame.insert(ExpectedFrame {
+            id: FrameId { sequence: stamp.sequence.wrapping_add(1), ..stamp.get_id() },
+            due_at: capture.estimate + Duration::from_micros(stamp.next_due_micros.into()).min(MAX_FRAME_AGE),
+            nack_count: 0,
+            missing_frame_count: 0,
+            nack_at: None,
+        });
+        if !stamp.is_last && session.policy.nack_count > 0 {
+            self.start_timer(index, expected, &session.policy);
+        }
+    }
+
+    fn start_timer(&mut self, index: u32, expected: &mut ExpectedFrame, policy: &RepairPolicy) {
+        let nack_at = expected.compute_nack_time(policy);
+        expected.nack_at = Some(nack_at);
+        self.0.push(Reverse((nack_at, index)));
+    }
+}
+
+impl Session {
+    /// Stops waiting for a frame that follows `end`, the final frame of a burst.
+    pub fn cancel_nacks_after(&mut self, end: FrameId) {
+        if let Some(expected) = &mut self.expected_frame
+            && get_sequence_distance(expected.id.sequence, end.sequence)
+                == 1 + i32::from(expected.missing_frame_count)
+        {
+            expected.nack_at = None;
+        }
+    }
+}
+
+impl Forwarder {
+    /// Fires the timers that are due, and discards stale ones so that they cause no wake-up.
+    pub(super) fn process_nack_timers(&mut self, due_by: LocalTime) {
+        while let Some(&Reverse((deadline, index))) = self.nack_timers.0.peek() {
+            let expected = self.table.get_mut(index).and_then(|(session, _)| session.expected_frame);
+            let is_live = expected.is_some_and(|expected| expected.nack_at == Some(deadline));
+            if is_live && deadline > due_by {
+                break;
+            }
+            self.nack_timers.0.pop();
+            if is_live {
+                self.request_overdue_frame(due_by, index);
+            }
+        }
+    }
+
+    fn request_overdue_frame(&mut self, now: LocalTime, index: u32) {
+        let Some((session, listener)) = self.table.get_mut(index) else { return };
+        let Some(expected) = &mut session.expected_frame else { return };
+        expected.nack_at = None;
+        if let Some(entry) = self.cache.find_handle(expected.id).and_then(|handle| self.cache.get_entry(handle)) {
+            // The talker's other relay has supplied it.
+            let frame = &entry.frame;
+            return self.nack_timers.expect_successor((index, session), &frame.stamp, frame.capture);
+        }
+        let record = Pending::Nack(expected.id);
+        if !self.scheduler.is_overloaded(now) && !listener.pending.contains(&record) {
+            let class = TrafficClass::Signalling;
+            self.counters.count_error(self.scheduler.push_record(now, class, (index, listener), record));
+        }
+        expected.nack_count += 1;
+        if expected.nack_count >= session.policy.nack_count.min(MAX_NACK_COUNT) {
+            expected.id.sequence = expected.id.sequence.wrapping_add(1);
+            expected.due_at += FRAME_DURATION;
+            expected.nack_count = 0;
+            expected.missing_frame_count += 1;
+        }
+        if expected.missing_frame_count < MAX_MISSING_FRAME_COUNT {
+            self.nack_timers.start_timer(index, expected, &session.policy);
+        }
+    }
+}

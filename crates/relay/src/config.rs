@@ -21,12 +21,6 @@ impl RelayConfig {
     pub const MAX_WORKER_COUNT: usize = 64;
 
     pub fn new(node: NodeId) -> Self {
-        Self {
-            node,
-            seed_controls: Vec::new(),
-            seed_relays: Vec::new(),
-            worker_count: 1,
-        }
+        Self { node, seed_controls: Vec::new(), seed_relays: Vec::new(), worker_count: 1 }
     }
 }
-

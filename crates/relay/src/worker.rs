@@ -135,7 +135,10 @@ pub(crate) enum Transfer {
     /// To the trunk worker: speech depends on this peer, so detect its failure quickly.
     MonitorPeer(NodeId),
     /// From the trunk worker, after each change and periodically.
-    PeerHealth { node: NodeId, has_failed: bool },
+    PeerHealth {
+        node: NodeId,
+        has_failed: bool,
+    },
     /// From the trunk worker, after each change and periodically: whether all trunks are down.
     Isolation(bool),
 }
@@ -186,7 +189,7 @@ impl StoredFrame {
         }
     }
 
-    pub fn to_frame(&self, now: LocalTime, delivery: Delivery) -> Frame<'_> {
+    pub fn as_frame(&self, now: LocalTime, delivery: Delivery) -> Frame<'_> {
         Frame {
             stamp: self.stamp,
             age: self.capture.get_age(now),

@@ -47,7 +47,9 @@ impl DeltaLog {
     /// Returns the update from `base` to `head`: deltas if the log reaches back that far.
     pub fn build_update(&self, base: Option<Revision>, head: &Snapshot) -> Update {
         match self.deltas.binary_search_by_key(&base, |delta| Some(delta.get_base_revision())) {
-            Ok(index) => Update { snapshot: None, deltas: self.deltas.range(index..).cloned().collect() },
+            Ok(index) => {
+                Update { snapshot: None, deltas: self.deltas.range(index..).cloned().collect() }
+            }
             Err(_) => Update { snapshot: Some(head.encode().into()), deltas: Vec::new() },
         }
     }

@@ -35,7 +35,10 @@ impl Heartbeat {
     pub fn write_record(&self, writer: &mut DatagramWriter<'_>) -> bool {
         let mut buffer = [0; Self::MAX_SIZE];
         self.encode_raw(&mut &mut buffer[..]);
-        writer.push(&Record::Extension { kind: Self::RECORD_KIND, body: &buffer[..self.encoded_len()] })
+        writer.push(&Record::Extension {
+            kind: Self::RECORD_KIND,
+            body: &buffer[..self.encoded_len()],
+        })
     }
 
     pub fn parse(body: &[u8]) -> Result<Self, DatagramError> {

@@ -14,7 +14,9 @@ pub const TRUNK_VERSION: u8 = 1;
 pub enum DecodeTrunkError {
     #[error("trunk message is empty")]
     Empty,
-    #[error("trunk message has format version {0}, expected {TRUNK_VERSION}; run compatible releases")]
+    #[error(
+        "trunk message has format version {0}, expected {TRUNK_VERSION}; run compatible releases"
+    )]
     UnsupportedVersion(u8),
     #[error("trunk message is malformed: {0}")]
     Malformed(#[from] prost::DecodeError),
@@ -57,7 +59,9 @@ impl TrunkMessage {
 
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeTrunkError> {
         match bytes.split_first().ok_or(DecodeTrunkError::Empty)? {
-            (&TRUNK_VERSION, body) => Envelope::decode(body)?.message.ok_or(DecodeTrunkError::UnknownKind),
+            (&TRUNK_VERSION, body) => {
+                Envelope::decode(body)?.message.ok_or(DecodeTrunkError::UnknownKind)
+            }
             (&version, _) => Err(DecodeTrunkError::UnsupportedVersion(version)),
         }
     }
@@ -115,6 +119,8 @@ impl Presence {
     pub fn iter_users(&self) -> impl Iterator<Item = (UserId, Option<bool>)> {
         [(&self.reachable, Some(true)), (&self.unreachable, Some(false)), (&self.detached, None)]
             .into_iter()
-            .flat_map(|(users, is_reachable)| users.iter().map(move |user| (UserId(*user), is_reachable)))
+            .flat_map(|(users, is_reachable)| {
+                users.iter().map(move |user| (UserId(*user), is_reachable))
+            })
     }
 }

@@ -49,7 +49,8 @@ impl Alerts {
     pub fn remove_expired(&mut self, now: LocalTime) {
         self.0.retain(|_, record| {
             let is_active = record.alert.acknowledged_by.is_none();
-            now - record.updated_at < if is_active { ACTIVE_RETENTION } else { ACKNOWLEDGED_RETENTION }
+            now - record.updated_at
+                < if is_active { ACTIVE_RETENTION } else { ACKNOWLEDGED_RETENTION }
         });
     }
 
@@ -65,10 +66,20 @@ impl Alerts {
 }
 
 impl Coordinator {
-    pub(super) fn raise_alert(&mut self, now: LocalTime, connection: ConnectionId, (user, site): (UserId, SiteId), nonce: u64) {
-        let Some(user) = self.snapshot.as_ref().and_then(|snapshot| snapshot.users.get(&user)) else { return };
+    pub(super) fn raise_alert(
+        &mut self,
+        now: LocalTime,
+        connection: ConnectionId,
+        (user, site): (UserId, SiteId),
+        nonce: u64,
+    ) {
+        let Some(user) = self.snapshot.as_ref().and_then(|snapshot| snapshot.users.get(&user))
+        else {
+            return;
+        };
         let id = AlertId { user: user.id.0, nonce };
-        let alert = Alert { id, user_name: user.name.to_string(), site: site.0, acknowledged_by: None };
+        let alert =
+            Alert { id, user_name: user.name.to_string(), site: site.0, acknowledged_by: None };
         if let Some(record) = self.alerts.0.get_mut(&id) {
             record.informed.retain(|other| *other != connection);
         }
@@ -80,7 +91,8 @@ impl Coordinator {
         if let Some(user) = user.filter(|user| user.dispatcher)
             && let Some(record) = self.alerts.0.get(&id)
         {
-            let alert = Alert { acknowledged_by: Some(user.name.to_string()), ..record.alert.clone() };
+            let alert =
+                Alert { acknowledged_by: Some(user.name.to_string()), ..record.alert.clone() };
             self.merge_alert(now, alert, AlertSource::Local);
         }
     }
@@ -109,7 +121,8 @@ impl Coordinator {
         record.is_acknowledged_locally |= is_acknowledgement && source == AlertSource::Local;
 
         let alert = record.alert.clone();
-        let is_origin = source == AlertSource::Local || (record.is_acknowledged_locally && !is_acknowledgement);
+        let is_origin =
+            source == AlertSource::Local || (record.is_acknowledged_locally && !is_acknowledgement);
         if is_origin && now >= record.next_flood_at {
             record.next_flood_at = now + MIN_FLOOD_INTERVAL;
             self.report_alert(&alert);
@@ -128,15 +141,22 @@ impl Coordinator {
 
     /// Sends the alert to those of `connections` that are its sender or recipients, and lack it.
     fn deliver_alert(&mut self, id: AlertId, connections: &[ConnectionId]) {
-        let (Some(snapshot), Some(record)) = (&self.snapshot, self.alerts.0.get_mut(&id)) else { return };
+        let (Some(snapshot), Some(record)) = (&self.snapshot, self.alerts.0.get_mut(&id)) else {
+            return;
+        };
         let sessions = &self.sessions.by_connection;
         record.informed.retain(|connection| sessions.contains_key(connection));
         let (sender, site) = (UserId(id.user), SiteId(record.alert.site));
         for connection in connections {
             let Some(user) = sessions.get(connection).map(|session| session.user) else { continue };
-            if (user == sender || snapshot.receives_alert(user, sender, site)) && !record.informed.contains(connection) {
+            if (user == sender || snapshot.receives_alert(user, sender, site))
+                && !record.informed.contains(connection)
+            {
                 record.informed.push(*connection);
-                self.outbox.send_message(*connection, RelayMessage::Alert(record.alert.clone()).into_bytes());
+                self.outbox.send_message(
+                    *connection,
+                    RelayMessage::Alert(record.alert.clone()).into_bytes(),
+                );
             }
         }
     }

@@ -46,7 +46,11 @@ impl CatchUp {
 impl Coordinator {
     /// Takes an update from any source, and passes it to the subscribers.
     pub(super) fn apply_update(&mut self, now: LocalTime, update: &Update) {
-        if update.snapshot.as_ref().is_some_and(|encoded| self.replica.receive_snapshot(now, encoded)) {
+        if update
+            .snapshot
+            .as_ref()
+            .is_some_and(|encoded| self.replica.receive_snapshot(now, encoded))
+        {
             self.catch_up.log = DeltaLog::default();
         }
         for delta in &update.deltas {
@@ -59,9 +63,12 @@ impl Coordinator {
     }
 
     pub(super) fn serve_catch_up(&mut self, now: LocalTime, node: NodeId, request: CatchUpRequest) {
-        let sent_revision = self.catch_up.subscribers.get(&node).and_then(|existing| existing.sent_revision);
+        let sent_revision =
+            self.catch_up.subscribers.get(&node).and_then(|existing| existing.sent_revision);
         let sent_revision = sent_revision.max(request.revision.map(Into::into));
-        self.catch_up.subscribers.insert(node, Subscription { sent_revision, expires_at: now + SUBSCRIPTION_DURATION });
+        self.catch_up
+            .subscribers
+            .insert(node, Subscription { sent_revision, expires_at: now + SUBSCRIPTION_DURATION });
         self.update_subscribers(now);
     }
 
@@ -70,10 +77,15 @@ impl Coordinator {
         self.catch_up.subscribers.retain(|_, subscription| now < subscription.expires_at);
         for (node, Subscription { sent_revision, .. }) in &mut self.catch_up.subscribers {
             if *sent_revision < Some(head.revision)
-                && let Some(connection) = self.peers.by_node.get(node).and_then(|peer| peer.connection.as_ref())
+                && let Some(connection) =
+                    self.peers.by_node.get(node).and_then(|peer| peer.connection.as_ref())
             {
-                let update = self.catch_up.log.build_update(sent_revision.replace(head.revision), head);
-                self.outbox.send_message(connection.handshake.connection, TrunkMessage::Update(update).into_bytes());
+                let update =
+                    self.catch_up.log.build_update(sent_revision.replace(head.revision), head);
+                self.outbox.send_message(
+                    connection.handshake.connection,
+                    TrunkMessage::Update(update).into_bytes(),
+                );
             }
         }
     }
@@ -82,11 +94,17 @@ impl Coordinator {
         let Some(revision) = state.revision else { return };
         self.observe_revision(now, revision, state.readiness.is_current);
         if Some(revision) > self.replica.get_revision() {
-            self.timers.schedule(Timer::CatchUp, (now + LAG_TOLERANCE).max(self.catch_up.next_request_at));
+            self.timers
+                .schedule(Timer::CatchUp, (now + LAG_TOLERANCE).max(self.catch_up.next_request_at));
         }
     }
 
-    pub(super) fn observe_revision(&mut self, now: LocalTime, revision: Revision, is_node_current: bool) {
+    pub(super) fn observe_revision(
+        &mut self,
+        now: LocalTime,
+        revision: Revision,
+        is_node_current: bool,
+    ) {
         self.replica.observe_revision(revision, is_node_current);
         if !self.readiness.is_current && self.replica.is_current() {
             self.update_readiness(now);
@@ -96,7 +114,11 @@ impl Coordinator {
     /// Subscribes to one peer that is ahead: the one asked least recently, on this site if possible.
     pub(super) fn request_missing_revisions(&mut self, now: LocalTime) {
         let revision = self.replica.get_revision();
-        let sources = self.peers.by_node.iter().filter(|(_, peer)| can_serve(peer) && peer.state.revision > revision);
+        let sources = self
+            .peers
+            .by_node
+            .iter()
+            .filter(|(_, peer)| can_serve(peer) && peer.state.revision > revision);
         let source = sources.min_by_key(|(node, peer)| {
             (self.catch_up.requested_at.get(node), peer.scope == Some(Scope::Remote), **node)
         });
@@ -109,17 +131,29 @@ impl Coordinator {
 
     /// Returns the first working relays of this site. This relay always counts as working.
     pub(super) fn iter_distributors(&self) -> impl Iterator<Item = NodeId> {
-        let ranking = self.peers.own_site.map_or(std::slice::from_ref(&self.config.node), |site| self.peers.get_ranking(site));
+        let ranking = self
+            .peers
+            .own_site
+            .map_or(std::slice::from_ref(&self.config.node), |site| self.peers.get_ranking(site));
         let is_working = |node: &NodeId| {
             *node == self.config.node
-                || self.peers.by_node.get(node).is_some_and(|peer| can_serve(peer) && peer.state.readiness.is_current)
+                || self
+                    .peers
+                    .by_node
+                    .get(node)
+                    .is_some_and(|peer| can_serve(peer) && peer.state.readiness.is_current)
         };
         ranking.iter().copied().filter(is_working).take(DISTRIBUTOR_COUNT)
     }
 
     pub(super) fn renew_subscriptions(&mut self, now: LocalTime) {
         let is_due = |node: &NodeId| {
-            *node != self.config.node && self.catch_up.requested_at.get(node).is_none_or(|at| now - *at >= RENEWAL_INTERVAL)
+            *node != self.config.node
+                && self
+                    .catch_up
+                    .requested_at
+                    .get(node)
+                    .is_none_or(|at| now - *at >= RENEWAL_INTERVAL)
         };
         for node in self.iter_distributors().filter(is_due).collect::<Vec<_>>() {
             self.subscribe_to_peer(now, node);

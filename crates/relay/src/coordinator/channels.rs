@@ -52,7 +52,11 @@ struct Audience {
 }
 
 impl Coordinator {
-    pub(super) fn set_session_channels(&mut self, connection: ConnectionId, channels: &[ChannelId]) {
+    pub(super) fn set_session_channels(
+        &mut self,
+        connection: ConnectionId,
+        channels: &[ChannelId],
+    ) {
         let Some(session) = self.sessions.by_connection.get_mut(&connection) else { return };
         if *session.channels == *channels {
             return;
@@ -64,12 +68,21 @@ impl Coordinator {
             }
         }
         for &id in channels {
-            self.channels.tracked.entry(id).or_default().listeners.entry(connection).or_insert_with(|| {
-                self.channels.dirty.insert(id);
-                None
-            });
+            self.channels
+                .tracked
+                .entry(id)
+                .or_default()
+                .listeners
+                .entry(connection)
+                .or_insert_with(|| {
+                    self.channels.dirty.insert(id);
+                    None
+                });
         }
-        let instruction = Instruction::SetSessionChannels { index: session.address.index, channels: channels.into() };
+        let instruction = Instruction::SetSessionChannels {
+            index: session.address.index,
+            channels: channels.into(),
+        };
         self.outbox.instruct_worker(session.address.worker.into(), instruction);
     }
 
@@ -79,7 +92,11 @@ impl Coordinator {
         }
         for user in affected.users.iter().filter_map(|user| snapshot.users.get(user)) {
             let is_on_site = self.compute_presence(user.id, Scope::Remote).is_some();
-            for channel in user.channels.iter().filter(|channel| affected.channels.binary_search(channel).is_ok()) {
+            for channel in user
+                .channels
+                .iter()
+                .filter(|channel| affected.channels.binary_search(channel).is_ok())
+            {
                 self.channels.mark_dirty(*channel, is_on_site);
             }
         }
@@ -131,7 +148,10 @@ impl Coordinator {
             };
             if sent.as_ref() != Some(&reachability) {
                 *sent = Some(reachability.clone());
-                self.outbox.send_message(*connection, RelayMessage::Reachability(reachability).into_bytes());
+                self.outbox.send_message(
+                    *connection,
+                    RelayMessage::Reachability(reachability).into_bytes(),
+                );
             }
         }
         let is_unused = tracked.listeners.is_empty() && destinations.mesh_peers.is_empty();
@@ -139,9 +159,13 @@ impl Coordinator {
             destinations = Destinations::default();
         }
         if destinations != tracked.destinations {
-            let worker_mask = destinations.worker_mask | tracked.destinations.worker_mask | 1 << TRUNK_WORKER;
+            let worker_mask =
+                destinations.worker_mask | tracked.destinations.worker_mask | 1 << TRUNK_WORKER;
             for worker_index in iter_worker_indices(worker_mask) {
-                self.outbox.instruct_worker(worker_index, Instruction::SetDestinations(id, destinations.clone()));
+                self.outbox.instruct_worker(
+                    worker_index,
+                    Instruction::SetDestinations(id, destinations.clone()),
+                );
             }
             tracked.destinations = destinations;
         }
@@ -170,7 +194,9 @@ impl Coordinator {
                     insert_sorted(&mut destinations.mesh_peers, attachment.node);
                 } else {
                     insert_sorted(&mut destinations.remote_sites, peer.site);
-                    is_partitioned |= attachment.is_reachable && !peer.state.is_up && !self.peers.is_site_up(peer.site);
+                    is_partitioned |= attachment.is_reachable
+                        && !peer.state.is_up
+                        && !self.peers.is_site_up(peer.site);
                 }
             }
             if is_reachable {

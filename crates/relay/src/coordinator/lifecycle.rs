@@ -34,10 +34,15 @@ impl Coordinator {
     }
 
     pub(super) fn update_readiness(&mut self, now: LocalTime) {
-        let own_node = self.snapshot.as_ref().and_then(|snapshot| snapshot.topology.nodes.get(&self.config.node));
+        let own_node = self
+            .snapshot
+            .as_ref()
+            .and_then(|snapshot| snapshot.topology.nodes.get(&self.config.node));
         let has_mesh_presence = own_node.is_some() && {
-            let mut mesh = self.peers.by_node.values().filter(|peer| peer.scope == Some(Scope::Mesh));
-            now - *self.lifecycle.joined_at.get_or_insert(now) >= MESH_PRESENCE_TIMEOUT || mesh.all(|peer| peer.has_presence)
+            let mut mesh =
+                self.peers.by_node.values().filter(|peer| peer.scope == Some(Scope::Mesh));
+            now - *self.lifecycle.joined_at.get_or_insert(now) >= MESH_PRESENCE_TIMEOUT
+                || mesh.all(|peer| peer.has_presence)
         };
         let is_draining = self.lifecycle.is_stopping || own_node.is_some_and(|node| node.draining);
         if !std::mem::replace(&mut self.is_draining, is_draining) && is_draining {
@@ -46,7 +51,10 @@ impl Coordinator {
             }
         }
 
-        let readiness = Readiness { is_current: self.replica.is_current(), accepts_ingress: has_mesh_presence && !is_draining };
+        let readiness = Readiness {
+            is_current: self.replica.is_current(),
+            accepts_ingress: has_mesh_presence && !is_draining,
+        };
         let previous = std::mem::replace(&mut self.readiness, readiness);
         if readiness != previous {
             self.outbox.instruct_all_workers(|| Instruction::SetReadiness(readiness));
@@ -55,15 +63,21 @@ impl Coordinator {
             self.outbox.events.push_back(RelayEvent::BecameCurrent);
             self.synchronize_all_sessions(now);
         }
-        if self.lifecycle.drain_started_at.is_some_and(|started_at| self.is_drained(now - started_at)) {
+        if self
+            .lifecycle
+            .drain_started_at
+            .is_some_and(|started_at| self.is_drained(now - started_at))
+        {
             self.lifecycle.drain_started_at = None;
             self.outbox.events.push_back(RelayEvent::Drained);
         }
     }
 
     fn is_drained(&self, elapsed: Duration) -> bool {
-        let has_headsets = self.sessions.by_connection.values().any(|session| session.state.is_reachable);
+        let has_headsets =
+            self.sessions.by_connection.values().any(|session| session.state.is_reachable);
         let has_replacement = self.peers.by_node.values().any(Peer::is_healthy);
-        elapsed >= if has_headsets && has_replacement { MAX_DRAIN_DURATION } else { MIN_DRAIN_DURATION }
+        elapsed
+            >= if has_headsets && has_replacement { MAX_DRAIN_DURATION } else { MIN_DRAIN_DURATION }
     }
 }

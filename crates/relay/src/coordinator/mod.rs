@@ -25,7 +25,9 @@ use bytes::Bytes;
 use quayvox_protocol::machine::{MessageEndpoint, Persistent, Timed};
 use quayvox_protocol::storage::{DiskState, WriteBatch, WriteError};
 use quayvox_protocol::time::LocalTime;
-use quayvox_protocol::transport::{ConnectionId, Identity, TransportCommand, TransportEvent, VoiceKeys};
+use quayvox_protocol::transport::{
+    ConnectionId, Identity, TransportCommand, TransportEvent, VoiceKeys,
+};
 use quayvox_protocol::trunk::TrunkMessage;
 use quayvox_routing::Snapshot;
 use strum::IntoEnumIterator;
@@ -78,7 +80,10 @@ impl Coordinator {
     pub fn new(config: RelayConfig, disk: DiskState, seed: u64, now: LocalTime) -> Self {
         let worker_count = config.worker_count;
         let valid_counts = 1..=RelayConfig::MAX_WORKER_COUNT;
-        assert!(valid_counts.contains(&worker_count), "worker_count must be in {valid_counts:?}, got {worker_count}");
+        assert!(
+            valid_counts.contains(&worker_count),
+            "worker_count must be in {valid_counts:?}, got {worker_count}"
+        );
         let mut coordinator = Self {
             config,
             incarnation: seed,
@@ -116,7 +121,9 @@ impl Coordinator {
     pub fn handle_worker_event(&mut self, now: LocalTime, event: WorkerEvent) {
         match event.0 {
             Observation::RetiredSnapshot(snapshot) => drop(snapshot),
-            Observation::SessionChanged(connection, state) => self.update_session_state(now, connection, state),
+            Observation::SessionChanged(connection, state) => {
+                self.update_session_state(now, connection, state)
+            }
             Observation::SessionRoamed(connection, address) => {
                 self.outbox.events.push_back(RelayEvent::HeadsetRoamed { connection, address });
             }
@@ -140,7 +147,9 @@ impl Coordinator {
             is_draining: self.is_draining,
             has_detected_fork: self.replica.has_detected_fork,
             session_count: states.len(),
-            primary_listener_count: states.filter(|state| state.is_primary && state.is_reachable).count(),
+            primary_listener_count: states
+                .filter(|state| state.is_primary && state.is_reachable)
+                .count(),
             control_connection_count: self.controls.count_connections(),
             trunk_connection_count: self.peers.by_connection.len(),
         }
@@ -155,7 +164,8 @@ impl Coordinator {
         self.repeat_unapplied_views(now);
         self.alerts.remove_expired(now);
         self.replica.store.retry_failed_write(now);
-        let overdue: Vec<_> = self.close_deadlines.extract_if(.., |_, deadline| *deadline <= now).collect();
+        let overdue: Vec<_> =
+            self.close_deadlines.extract_if(.., |_, deadline| *deadline <= now).collect();
         for (connection, _) in overdue {
             self.close_connection(now, connection);
         }
@@ -165,7 +175,9 @@ impl Coordinator {
         if let Some(handshake) = self.handshakes.remove(&connection) {
             self.close_deadlines.remove(&connection);
             match handshake.peer {
-                Identity::Headset { user, headset } => self.accept_headset(now, &handshake, (user, headset), &message),
+                Identity::Headset { user, headset } => {
+                    self.accept_headset(now, &handshake, (user, headset), &message)
+                }
                 Identity::Relay(node) => self.accept_peer(now, handshake, node, &message),
                 Identity::Control(_) => {}
             }
@@ -233,8 +245,12 @@ impl MessageEndpoint for Coordinator {
                 self.handshakes.insert(connection, Handshake { connection, peer, address, keys });
                 self.close_deadlines.insert(connection, now + FIRST_MESSAGE_TIMEOUT);
             }
-            TransportEvent::ConnectFailed { peer, reason } => tracing::debug!(?peer, reason, "connection failed"),
-            TransportEvent::Message { connection, message } => self.handle_message(now, connection, message),
+            TransportEvent::ConnectFailed { peer, reason } => {
+                tracing::debug!(?peer, reason, "connection failed")
+            }
+            TransportEvent::Message { connection, message } => {
+                self.handle_message(now, connection, message)
+            }
             TransportEvent::Closed { connection } => self.remove_connection(now, connection),
         }
         self.refresh_dirty_channels(now);

@@ -53,10 +53,12 @@ impl Coordinator {
                 unused.push(node);
             }
             let needs_connection = peer.connection.as_ref().is_none_or(|connection| {
-                !peer.state.is_up && now - peer.state_since.max(connection.established_at) > RECONNECT_THRESHOLD
+                !peer.state.is_up
+                    && now - peer.state_since.max(connection.established_at) > RECONNECT_THRESHOLD
             });
             if is_needed && needs_connection && peer.backoff.try_attempt(now) {
-                let connect = |address| TransportCommand::Connect { peer: Identity::Relay(node), address };
+                let connect =
+                    |address| TransportCommand::Connect { peer: Identity::Relay(node), address };
                 self.outbox.transport.extend(peer.address.map(connect));
             }
         }
@@ -72,9 +74,13 @@ impl Coordinator {
             if self.register_peer(now, node).is_none() {
                 self.remove_peer(now, node);
             } else if !had_scope {
-                self.install_trunk(node); self.send_complete_presence(node);
- // Presence that arrived before the topology could not be applied to channels.
- self.send_to_peer(node, TrunkMessage::NeedsPresence(self.peers.by_node[&node].is_needed));
+                self.install_trunk(node);
+                self.send_complete_presence(node);
+                // Presence that arrived before the topology could not be applied to channels.
+                self.send_to_peer(
+                    node,
+                    TrunkMessage::NeedsPresence(self.peers.by_node[&node].is_needed),
+                );
             }
         }
     }
@@ -110,7 +116,13 @@ impl Coordinator {
     }
 
     /// Handles the first message of a relay's connection.
-    pub(super) fn accept_peer(&mut self, now: LocalTime, handshake: Handshake, node: NodeId, message: &[u8]) {
+    pub(super) fn accept_peer(
+        &mut self,
+        now: LocalTime,
+        handshake: Handshake,
+        node: NodeId,
+        message: &[u8],
+    ) {
         let connection = handshake.connection;
         let hello = match TrunkMessage::decode(message) {
             Ok(TrunkMessage::Hello(hello)) => hello,
@@ -126,18 +138,25 @@ impl Coordinator {
         }
         if let Some(existing) = &self.peers.by_node[&node].connection {
             // Of two duplicates, both ends keep the one with the greater combined nonce.
-            let combine_nonces = |connection, hello: &Hello| self.create_hello(node, connection).nonce ^ hello.nonce;
+            let combine_nonces =
+                |connection, hello: &Hello| self.create_hello(node, connection).nonce ^ hello.nonce;
             let existing_connection = existing.handshake.connection;
             if existing.hello.incarnation == hello.incarnation
                 && now - existing.established_at < DUPLICATE_WINDOW
-                && combine_nonces(existing_connection, &existing.hello) > combine_nonces(connection, &hello)
+                && combine_nonces(existing_connection, &existing.hello)
+                    > combine_nonces(connection, &hello)
             {
                 return self.outbox.close_connection(connection);
             }
             self.close_connection(now, existing_connection);
         }
         let Some(peer) = self.peers.by_node.get_mut(&node) else { return };
-        peer.connection = Some(Box::new(PeerConnection { handshake, hello, established_at: now, is_installed: false }));
+        peer.connection = Some(Box::new(PeerConnection {
+            handshake,
+            hello,
+            established_at: now,
+            is_installed: false,
+        }));
         peer.state.revision = hello.revision.map(Into::into);
         peer.state.readiness.is_current = hello.is_current;
         let (state, is_needed) = (peer.state, peer.is_needed);
@@ -149,7 +168,8 @@ impl Coordinator {
 
     fn install_trunk(&mut self, node: NodeId) {
         let ingress_score = self.peers.compute_score(node);
-        if let Some(Peer { scope: Some(scope), connection: Some(connection), site, .. }) = self.peers.by_node.get_mut(&node)
+        if let Some(Peer { scope: Some(scope), connection: Some(connection), site, .. }) =
+            self.peers.by_node.get_mut(&node)
             && !std::mem::replace(&mut connection.is_installed, true)
         {
             let PeerConnection { handshake, hello, .. } = &**connection;
@@ -167,7 +187,8 @@ impl Coordinator {
 
     fn remove_peer(&mut self, now: LocalTime, node: NodeId) {
         self.clear_peer_presence(now, node);
-        if let Some(connection) = self.peers.by_node.remove(&node).and_then(|peer| peer.connection) {
+        if let Some(connection) = self.peers.by_node.remove(&node).and_then(|peer| peer.connection)
+        {
             self.close_connection(now, connection.handshake.connection);
         }
         self.outbox.instruct_worker(TRUNK_WORKER, Instruction::RemoveTrunk(node));
@@ -188,7 +209,10 @@ impl Coordinator {
             let previous_change = std::mem::replace(&mut peer.state_since, now);
             peer.backoff = Backoff::default();
             let has_healed = state.is_up
-                && now - peer.connection.as_ref().map_or(previous_change, |connection| connection.established_at.max(previous_change))
+                && now
+                    - peer.connection.as_ref().map_or(previous_change, |connection| {
+                        connection.established_at.max(previous_change)
+                    })
                     > RECONNECT_THRESHOLD;
             if has_healed {
                 if let Some(connection) = peer.connection.as_ref().filter(|_| peer.is_needed) {
@@ -225,12 +249,18 @@ impl Coordinator {
     }
 
     pub(super) fn send_to_peer(&mut self, node: NodeId, message: TrunkMessage) {
-        if let Some(connection) = self.peers.by_node.get(&node).and_then(|peer| peer.connection.as_ref()) {
+        if let Some(connection) =
+            self.peers.by_node.get(&node).and_then(|peer| peer.connection.as_ref())
+        {
             self.outbox.send_message(connection.handshake.connection, message.into_bytes());
         }
     }
 
-    pub(super) fn send_to_peers(&mut self, message: TrunkMessage, is_recipient: impl Fn(&Peer) -> bool) {
+    pub(super) fn send_to_peers(
+        &mut self,
+        message: TrunkMessage,
+        is_recipient: impl Fn(&Peer) -> bool,
+    ) {
         let message = message.into_bytes();
         let recipients = self.peers.by_node.values().filter(|peer| is_recipient(peer));
         for connection in recipients.filter_map(|peer| peer.connection.as_ref()) {

@@ -89,7 +89,10 @@ impl Peers {
     }
 
     pub fn is_site_up(&self, site: SiteId) -> bool {
-        self.get_ranking(site).iter().filter_map(|node| self.by_node.get(node)).any(|peer| peer.state.is_up)
+        self.get_ranking(site)
+            .iter()
+            .filter_map(|node| self.by_node.get(node))
+            .any(|peer| peer.state.is_up)
     }
 
     pub fn rank_relays(&mut self, topology: &Topology, own_node: NodeId) {
@@ -122,7 +125,8 @@ impl Peers {
                 continue;
             }
             // One substitute at a time, so that a partition does not cause a connection to every relay.
-            let attempt_index = (now - *ranking.degraded_since.get_or_insert(now)).div_duration_f32(CANDIDATE_TIMEOUT) as usize;
+            let attempt_index = (now - *ranking.degraded_since.get_or_insert(now))
+                .div_duration_f32(CANDIDATE_TIMEOUT) as usize;
             if ranking.has_been_healthy || attempt_index > 0 {
                 let mut candidates = substitutes.iter().filter(|node| !is_healthy(node)).cycle();
                 needed.extend(candidates.nth(attempt_index % substitutes.len()));

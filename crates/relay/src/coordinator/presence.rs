@@ -60,18 +60,28 @@ impl PresenceTable {
 
 impl Coordinator {
     pub(super) fn update_local_presence(&mut self, now: LocalTime, user: UserId) {
-        let sessions = self.sessions.iter_connections(user).map(|connection| &self.sessions.by_connection[&connection]);
+        let sessions = self
+            .sessions
+            .iter_connections(user)
+            .map(|connection| &self.sessions.by_connection[&connection]);
         let is_reachable = sessions.map(|session| session.state.is_reachable).max();
         self.record_attachment(now, user, self.config.node, is_reachable, true);
         self.presence.announcements[Scope::Mesh as usize].dirty_users.insert(user);
         self.timers.schedule(Timer::MeshPresence, now + MESH_BATCH_DELAY);
     }
 
-    pub(super) fn apply_peer_presence(&mut self, now: LocalTime, node: NodeId, presence: &Presence) {
+    pub(super) fn apply_peer_presence(
+        &mut self,
+        now: LocalTime,
+        node: NodeId,
+        presence: &Presence,
+    ) {
         if presence.is_complete {
             self.clear_peer_presence(now, node);
         }
-        let Some(peer) = self.peers.by_node.get_mut(&node).filter(|peer| peer.is_needed) else { return };
+        let Some(peer) = self.peers.by_node.get_mut(&node).filter(|peer| peer.is_needed) else {
+            return;
+        };
         peer.has_presence |= presence.is_complete;
         if peer.has_presence {
             let is_on_site = peer.scope == Some(Scope::Mesh);
@@ -82,7 +92,12 @@ impl Coordinator {
     }
 
     pub(super) fn clear_peer_presence(&mut self, now: LocalTime, node: NodeId) {
-        if self.peers.by_node.get_mut(&node).is_some_and(|peer| std::mem::take(&mut peer.has_presence)) {
+        if self
+            .peers
+            .by_node
+            .get_mut(&node)
+            .is_some_and(|peer| std::mem::take(&mut peer.has_presence))
+        {
             self.presence.attachments.retain(|_, attachments| {
                 attachments.retain(|attachment| attachment.node != node);
                 !attachments.is_empty()
@@ -91,13 +106,23 @@ impl Coordinator {
         }
     }
 
-    fn record_attachment(&mut self, now: LocalTime, user: UserId, node: NodeId, is_reachable: Option<bool>, is_on_site: bool) {
+    fn record_attachment(
+        &mut self,
+        now: LocalTime,
+        user: UserId,
+        node: NodeId,
+        is_reachable: Option<bool>,
+        is_on_site: bool,
+    ) {
         self.presence.set_attachment(user, node, is_reachable);
         if is_on_site {
             self.presence.announcements[Scope::Remote as usize].dirty_users.insert(user);
             self.timers.schedule(Timer::SitePresence, now + SITE_BATCH_DELAY);
         }
-        let Some(user) = self.snapshot.as_ref().and_then(|snapshot| snapshot.users.get(&user)) else { return };
+        let Some(user) = self.snapshot.as_ref().and_then(|snapshot| snapshot.users.get(&user))
+        else {
+            return;
+        };
         for &channel in &user.channels {
             self.channels.mark_dirty(channel, is_on_site);
         }
@@ -105,7 +130,8 @@ impl Coordinator {
 
     /// Recomputes everything that depends on which peers are up.
     pub(super) fn invalidate_presence(&mut self, now: LocalTime) {
-        let Announcement { users, dirty_users } = &mut self.presence.announcements[Scope::Remote as usize];
+        let Announcement { users, dirty_users } =
+            &mut self.presence.announcements[Scope::Remote as usize];
         dirty_users.extend(users.keys());
         self.timers.schedule(Timer::SitePresence, now + SITE_BATCH_DELAY);
         self.defer_all_channels(now);
@@ -135,7 +161,8 @@ impl Coordinator {
         let peer = self.peers.by_node.get(&node).filter(|peer| peer.is_subscriber);
         if let Some(scope) = peer.and_then(|peer| peer.scope) {
             let users = self.presence.announcements[scope as usize].users.iter();
-            let presence = Presence::new(true, users.map(|(user, is_reachable)| (*user, Some(*is_reachable))));
+            let presence =
+                Presence::new(true, users.map(|(user, is_reachable)| (*user, Some(*is_reachable))));
             self.send_to_peer(node, TrunkMessage::Presence(presence));
         }
     }

@@ -61,7 +61,10 @@ impl Replica {
     /// Records the revision that another node holds.
     pub fn observe_revision(&mut self, revision: Revision, is_node_current: bool) {
         self.newest_known_revision = self.newest_known_revision.max(revision);
-        if is_node_current && !self.is_current() && self.current_at.is_none_or(|other| revision < other) {
+        if is_node_current
+            && !self.is_current()
+            && self.current_at.is_none_or(|other| revision < other)
+        {
             self.current_at = Some(revision);
             self.store.request_write();
         }
@@ -85,8 +88,11 @@ impl Replica {
 
     /// Returns whether the snapshot replaced the head.
     pub fn receive_snapshot(&mut self, now: LocalTime, encoded: &[u8]) -> bool {
-        let snapshot = Snapshot::decode(encoded).inspect_err(|error| tracing::error!(%error, "refusing a snapshot"));
-        let Some(snapshot) = snapshot.ok().filter(|snapshot| Some(snapshot.revision) > self.get_revision()) else {
+        let snapshot = Snapshot::decode(encoded)
+            .inspect_err(|error| tracing::error!(%error, "refusing a snapshot"));
+        let Some(snapshot) =
+            snapshot.ok().filter(|snapshot| Some(snapshot.revision) > self.get_revision())
+        else {
             return false;
         };
         let affected = self.head.as_ref().map(|head| snapshot.diff(head)).unwrap_or_default();
@@ -97,11 +103,19 @@ impl Replica {
 
     pub fn report_fork(&mut self, revision: Revision) {
         if !std::mem::replace(&mut self.has_detected_fork, true) {
-            tracing::error!("refusing another history for {revision}; restore a backup to start a new lineage");
+            tracing::error!(
+                "refusing another history for {revision}; restore a backup to start a new lineage"
+            );
         }
     }
 
-    fn advance_head(&mut self, now: LocalTime, snapshot: Snapshot, mut affected: Affected, source: RevisionSource) {
+    fn advance_head(
+        &mut self,
+        now: LocalTime,
+        snapshot: Snapshot,
+        mut affected: Affected,
+        source: RevisionSource,
+    ) {
         self.observe_revision(snapshot.revision, false);
         affected.topology |= self.head.replace(snapshot.clone()).is_none();
         let awaits_write = source != RevisionSource::Disk && !self.store.has_failed();
@@ -111,12 +125,17 @@ impl Replica {
 
     pub fn poll_write(&mut self) -> Option<WriteBatch> {
         let head = self.head.as_ref()?;
-        self.store.poll_write(head, self.current_at.is_some_and(|revision| revision <= head.revision))
+        self.store
+            .poll_write(head, self.current_at.is_some_and(|revision| revision <= head.revision))
     }
 
     pub fn finish_write(&mut self, now: LocalTime, result: Result<(), WriteError>) {
         let written = self.store.finish_write(now, result);
-        for received in self.unapplied.iter_mut().take_while(|received| Some(received.snapshot.revision) <= written) {
+        for received in self
+            .unapplied
+            .iter_mut()
+            .take_while(|received| Some(received.snapshot.revision) <= written)
+        {
             received.apply_at = now;
         }
     }
@@ -127,7 +146,9 @@ impl Coordinator {
     pub(super) fn publish_revisions(&mut self, now: LocalTime) {
         let (mut users, mut has_new_topology) = (BTreeSet::new(), false);
         let mut newest = None;
-        while let Some(received) = self.replica.unapplied.pop_front_if(|received| received.apply_at <= now) {
+        while let Some(received) =
+            self.replica.unapplied.pop_front_if(|received| received.apply_at <= now)
+        {
             let ReceivedRevision { snapshot, affected, source, .. } = received;
             users.extend(affected.collect_view_users(&snapshot));
             has_new_topology |= affected.topology;
@@ -135,7 +156,11 @@ impl Coordinator {
             self.replica.applied_revision = Some(snapshot.revision);
             newest = Some(snapshot.clone());
             let is_current = self.replica.is_current();
-            self.outbox.events.push_back(RelayEvent::RevisionApplied { snapshot, source, is_current });
+            self.outbox.events.push_back(RelayEvent::RevisionApplied {
+                snapshot,
+                source,
+                is_current,
+            });
         }
         if let Some(received) = self.replica.unapplied.front() {
             self.timers.schedule(Timer::Publish, received.apply_at);
@@ -151,7 +176,8 @@ impl Coordinator {
             self.maintain_peers(now);
             self.synchronize_all_sessions(now);
         }
-        let connections: Vec<_> = users.iter().flat_map(|user| self.sessions.iter_connections(*user)).collect();
+        let connections: Vec<_> =
+            users.iter().flat_map(|user| self.sessions.iter_connections(*user)).collect();
         for connection in connections {
             self.synchronize_session(now, connection);
         }

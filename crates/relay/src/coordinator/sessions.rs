@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use quayvox_protocol::access::{
-    Attach, Attached, DecodeMessageError, HeadsetMessage, ListenerStatistics, RefusalReason, Refused, RelayMessage,
+    Attach, Attached, DecodeMessageError, HeadsetMessage, ListenerStatistics, RefusalReason,
+    Refused, RelayMessage,
 };
 use quayvox_protocol::datagram::{Link, SessionAddress};
 use quayvox_protocol::time::LocalTime;
@@ -69,7 +70,11 @@ impl Sessions {
         const MAX_CREW_SIZE: usize = 32;
         let worker_count = self.indices.len();
         let max_session_count = self.by_connection.len() / worker_count * 5 / 4 + MAX_CREW_SIZE;
-        let channels = snapshot.users.get(&user).into_iter().flat_map(|user| snapshot.iter_user_channels(user));
+        let channels = snapshot
+            .users
+            .get(&user)
+            .into_iter()
+            .flat_map(|user| snapshot.iter_user_channels(user));
         let worker_index = channels
             .min_by_key(|channel| channel.listeners.len())
             .filter(|crew| crew.listeners.len() <= MAX_CREW_SIZE)
@@ -78,7 +83,10 @@ impl Sessions {
             .filter(|index| self.indices[*index].len() < max_session_count)
             .or_else(|| (0..worker_count).min_by_key(|index| self.indices[*index].len()))
             .unwrap_or_default();
-        SessionAddress { worker: worker_index as u8, index: self.indices[worker_index].insert(()) as u32 }
+        SessionAddress {
+            worker: worker_index as u8,
+            index: self.indices[worker_index].insert(()) as u32,
+        }
     }
 }
 
@@ -92,7 +100,9 @@ impl Coordinator {
         message: &[u8],
     ) {
         let result = match HeadsetMessage::decode(message) {
-            Ok(HeadsetMessage::Attach(attach)) => self.attach_session(now, handshake, (user, headset), attach),
+            Ok(HeadsetMessage::Attach(attach)) => {
+                self.attach_session(now, handshake, (user, headset), attach)
+            }
             Ok(_) => Err(RefusalReason::Unavailable),
             Err(error) => {
                 tracing::warn!(%user, %error, "refusing a headset");
@@ -121,7 +131,8 @@ impl Coordinator {
         } else if self.sessions.by_connection.len() >= MAX_SESSION_COUNT {
             return Err(RefusalReason::Overloaded);
         }
-        let is_same_headset = |other: &ConnectionId| self.sessions.by_connection[other].headset == headset;
+        let is_same_headset =
+            |other: &ConnectionId| self.sessions.by_connection[other].headset == headset;
         let replaced = self.sessions.iter_connections(user).find(is_same_headset);
         if let Some(replaced) = replaced {
             self.close_connection(now, replaced);
@@ -145,8 +156,14 @@ impl Coordinator {
         self.sessions.by_connection.insert(connection, session);
         let link = Link::new(&handshake.keys, SessionAddress::from_bits(attach.session));
         let setup = Box::new(SessionSetup { connection, user, address: handshake.address, link });
-        self.outbox.instruct_worker(address.worker.into(), Instruction::AddSession { index: address.index, setup });
-        self.send_to_headset(connection, RelayMessage::Attached(Attached { session: address.to_bits() }));
+        self.outbox.instruct_worker(
+            address.worker.into(),
+            Instruction::AddSession { index: address.index, setup },
+        );
+        self.send_to_headset(
+            connection,
+            RelayMessage::Attached(Attached { session: address.to_bits() }),
+        );
         self.update_local_presence(now, user);
         self.synchronize_session(now, connection);
         self.send_known_alerts(connection);
@@ -170,7 +187,12 @@ impl Coordinator {
         }
     }
 
-    pub(super) fn refuse_headset(&mut self, now: LocalTime, connection: ConnectionId, reason: RefusalReason) {
+    pub(super) fn refuse_headset(
+        &mut self,
+        now: LocalTime,
+        connection: ConnectionId,
+        reason: RefusalReason,
+    ) {
         self.remove_session(now, connection);
         self.send_to_headset(connection, RelayMessage::Refused(Refused { reason: reason.into() }));
         self.close_deadlines.insert(connection, now + REFUSAL_TIMEOUT);
@@ -188,7 +210,12 @@ impl Coordinator {
         self.report_session(now, session.user, session.headset);
     }
 
-    pub(super) fn handle_headset_message(&mut self, now: LocalTime, connection: ConnectionId, message: &[u8]) {
+    pub(super) fn handle_headset_message(
+        &mut self,
+        now: LocalTime,
+        connection: ConnectionId,
+        message: &[u8],
+    ) {
         let Some(session) = self.sessions.by_connection.get_mut(&connection) else { return };
         let (user, headset, site) = (session.user, session.headset, session.site);
         match HeadsetMessage::decode(message) {
@@ -202,7 +229,9 @@ impl Coordinator {
                 session.statistics = Some(statistics);
                 self.report_session(now, user, headset);
             }
-            Ok(HeadsetMessage::RaiseAlert(nonce)) => self.raise_alert(now, connection, (user, site), nonce),
+            Ok(HeadsetMessage::RaiseAlert(nonce)) => {
+                self.raise_alert(now, connection, (user, site), nonce)
+            }
             Ok(HeadsetMessage::AcknowledgeAlert(id)) => self.acknowledge_alert_as(now, user, id),
             Ok(HeadsetMessage::Attach(_)) | Err(DecodeMessageError::UnknownKind) => {}
             Err(error) => {
@@ -212,7 +241,12 @@ impl Coordinator {
         }
     }
 
-    pub(super) fn update_session_state(&mut self, now: LocalTime, connection: ConnectionId, mut state: SessionState) {
+    pub(super) fn update_session_state(
+        &mut self,
+        now: LocalTime,
+        connection: ConnectionId,
+        mut state: SessionState,
+    ) {
         let Some(session) = self.sessions.by_connection.get_mut(&connection) else { return };
         state.applied = state.applied.max(session.state.applied);
         let previous = std::mem::replace(&mut session.state, state);

@@ -90,11 +90,17 @@ impl Store {
 
     /// Returns the batch that brings the disk to `head`.
     pub fn poll_write(&mut self, head: &Snapshot, is_current: bool) -> Option<WriteBatch> {
-        if self.writing_revision.is_some() || self.has_failed() || !std::mem::take(&mut self.needs_write) {
+        if self.writing_revision.is_some()
+            || self.has_failed()
+            || !std::mem::take(&mut self.needs_write)
+        {
             return None;
         }
         self.writing_revision = Some(head.revision);
-        let create_put = |key: &[u8], value: Vec<u8>| WriteOperation::Put { key: key.to_vec(), value: Bytes::from(value) };
+        let create_put = |key: &[u8], value: Vec<u8>| WriteOperation::Put {
+            key: key.to_vec(),
+            value: Bytes::from(value),
+        };
         let operations = if std::mem::take(&mut self.needs_snapshot) {
             let encoded = head.encode();
             (self.snapshot_size, self.delta_size) = (encoded.len(), 0);
@@ -105,7 +111,8 @@ impl Store {
             ]
         } else {
             let operations = self.unwritten_deltas.drain(..).map(|delta| {
-                let key = [DELTA_KEY_PREFIX, &delta.get_revision().version.0.to_be_bytes()].concat();
+                let key =
+                    [DELTA_KEY_PREFIX, &delta.get_revision().version.0.to_be_bytes()].concat();
                 create_put(&key, delta.encode_to_vec())
             });
             operations.collect()
@@ -114,7 +121,11 @@ impl Store {
     }
 
     /// Returns the revision that the batch held.
-    pub fn finish_write(&mut self, now: LocalTime, result: Result<(), WriteError>) -> Option<Revision> {
+    pub fn finish_write(
+        &mut self,
+        now: LocalTime,
+        result: Result<(), WriteError>,
+    ) -> Option<Revision> {
         if let Err(error) = result {
             tracing::error!(%error, "routes continue to apply in memory; retrying in {RETRY_DELAY:?}");
             self.retry_at = Some(now + RETRY_DELAY);

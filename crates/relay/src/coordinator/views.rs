@@ -14,7 +14,9 @@ const VIEW_TIMEOUT: Duration = Duration::from_secs(1);
 impl Coordinator {
     pub(super) fn synchronize_session(&mut self, now: LocalTime, connection: ConnectionId) {
         let Some(session) = self.sessions.by_connection.get(&connection) else { return };
-        if let Err(reason) = self.check_enrolment(session.user, session.headset, session.state.applied) {
+        if let Err(reason) =
+            self.check_enrolment(session.user, session.headset, session.state.applied)
+        {
             return self.refuse_headset(now, connection, reason);
         }
         let Some(snapshot) = &self.snapshot else { return };
@@ -25,7 +27,10 @@ impl Coordinator {
         let is_sent = session.sent_view.as_ref().is_some_and(|sent| sent.revision == view.revision);
         if Some(view.revision) == session.state.applied {
             session.sent_view = Some(view);
-        } else if self.readiness.is_current && !is_sent && Some(view.revision) > session.state.applied {
+        } else if self.readiness.is_current
+            && !is_sent
+            && Some(view.revision) > session.state.applied
+        {
             let update = RelayMessage::View(view.diff(session.sent_view.as_ref()));
             self.outbox.send_message(connection, update.into_bytes());
             session.sent_view = Some(view);
@@ -33,9 +38,9 @@ impl Coordinator {
         }
         if session.sent_topology < snapshot.topology.revision {
             session.sent_topology = snapshot.topology.revision;
-            let message = self
-                .topology_message
-                .get_or_insert_with(|| RelayMessage::Topology(snapshot.topology.encode().into()).into_bytes());
+            let message = self.topology_message.get_or_insert_with(|| {
+                RelayMessage::Topology(snapshot.topology.encode().into()).into_bytes()
+            });
             self.outbox.send_message(connection, message.clone());
         }
         self.set_session_channels(connection, &user.channels);

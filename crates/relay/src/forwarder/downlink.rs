@@ -109,10 +109,12 @@ impl DownlinkBuilder<'_, '_> {
     fn write_frame(&mut self, handle: FrameHandle, delivery: Delivery) -> Result<bool, DropReason> {
         let frame = self.cache.get_sendable(self.now, handle, self.snapshot)?;
         let route = &frame.stamp.route;
-        if !route.addresses_listener(self.session.user, self.session.channels.contains(&route.channel)) {
+        if !route
+            .addresses_listener(self.session.user, self.session.channels.contains(&route.channel))
+        {
             return Err(DropReason::NotRouted);
         }
-        if !self.writer.push(&Record::Frame(frame.to_frame(self.now, delivery))) {
+        if !self.writer.push(&Record::Frame(frame.as_frame(self.now, delivery))) {
             return Ok(false);
         }
         self.written_frames.push(handle);

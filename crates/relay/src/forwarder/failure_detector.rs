@@ -127,7 +127,8 @@ impl FailureDetector {
     fn get_heartbeat_deadline(&self, now: LocalTime) -> LocalTime {
         let is_monitoring = self.is_monitoring(now);
         // The request for the fast rate may have been lost.
-        let is_overdue = is_monitoring && self.is_receiving && self.get_silence(now) > FAST_INTERVAL * 3 / 2;
+        let is_overdue =
+            is_monitoring && self.is_receiving && self.get_silence(now) > FAST_INTERVAL * 3 / 2;
         let interval = if now < self.fast_rate_until || is_overdue {
             FAST_INTERVAL
         } else if is_monitoring || (!self.is_receiving && self.get_silence(now) < PROBE_DURATION) {

@@ -92,7 +92,10 @@ impl Forwarder {
             }
             let delivery = if listener.is_primary {
                 Delivery::First
-            } else if listener.partner.is_some_and(|partner| self.partners.check_failure(now, partner)) {
+            } else if listener
+                .partner
+                .is_some_and(|partner| self.partners.check_failure(now, partner))
+            {
                 Delivery::Takeover
             } else {
                 Delivery::Second
@@ -106,7 +109,12 @@ impl Forwarder {
             for copy_index in 0..copy_count {
                 let delivery = if copy_index == 0 { delivery } else { Delivery::Second };
                 let record = Pending::Frame(handle, delivery);
-                self.counters.count_error(self.scheduler.push_record(now, class, (index, listener), record));
+                self.counters.count_error(self.scheduler.push_record(
+                    now,
+                    class,
+                    (index, listener),
+                    record,
+                ));
             }
         }
     }
@@ -127,12 +135,16 @@ impl Forwarder {
         if paths.is_empty() && !is_new {
             return;
         }
-        let Some(channel) = self.table.channels.get(&entry.frame.stamp.route.channel) else { return };
+        let Some(channel) = self.table.channels.get(&entry.frame.stamp.route.channel) else {
+            return;
+        };
         let destinations = &channel.destinations;
         let origin = Origin { paths, mesh_source: entry.mesh_source };
-        let mut mesh_peers = destinations.mesh_peers.iter().copied().filter(|peer| {
-            paths.contains(Paths::MESH) && Some(*peer) != origin.mesh_source
-        });
+        let mut mesh_peers = destinations
+            .mesh_peers
+            .iter()
+            .copied()
+            .filter(|peer| paths.contains(Paths::MESH) && Some(*peer) != origin.mesh_source);
         let has_ingress_path = !(paths - Paths::MESH).is_empty();
         let remote_sites = if has_ingress_path { &destinations.remote_sites[..] } else { &[] };
 
@@ -148,7 +160,9 @@ impl Forwarder {
             worker_mask |= 1 << TRUNK_WORKER;
         }
         if is_from_network {
-            for worker_index in crate::worker::iter_worker_indices(worker_mask & !(1 << self.worker_index)) {
+            for worker_index in
+                crate::worker::iter_worker_indices(worker_mask & !(1 << self.worker_index))
+            {
                 self.transfers.push_back((worker_index, Transfer::Frame(entry.frame, origin)));
             }
         }

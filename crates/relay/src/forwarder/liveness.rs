@@ -54,7 +54,10 @@ impl Forwarder {
         };
         if now - deadline > STALL_THRESHOLD {
             self.liveness.last_headset_datagram = now;
-            self.trunks.trunks.iter_mut().for_each(|(_, trunk)| trunk.detector.restart_timeout(now));
+            self.trunks
+                .trunks
+                .iter_mut()
+                .for_each(|(_, trunk)| trunk.detector.restart_timeout(now));
         }
         if self.liveness.sweep_at.take_if(|sweep_at| *sweep_at <= now).is_some() {
             self.run_sweep(now);
@@ -116,7 +119,8 @@ impl Forwarder {
             if silence > SESSION_TIMEOUT {
                 self.observations.push_back(Observation::SessionExpired(session.connection));
             } else if session.state != previous_state {
-                self.observations.push_back(Observation::SessionChanged(session.connection, session.state));
+                self.observations
+                    .push_back(Observation::SessionChanged(session.connection, session.state));
             }
         }
         datagram_rate

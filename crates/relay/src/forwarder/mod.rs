@@ -35,7 +35,9 @@ use self::uplink_repair::NackTimers;
 use crate::worker::{
     Instruction, Observation, Origin, Readiness, StoredFrame, TRUNK_WORKER, Transfer, TrunkId,
 };
-use crate::{Counter, Counters, DropReason, RelayConfig, WorkerCommand, WorkerEvent, WorkerMessage};
+use crate::{
+    Counter, Counters, DropReason, RelayConfig, WorkerCommand, WorkerEvent, WorkerMessage,
+};
 
 pub struct Forwarder {
     node: NodeId,
@@ -148,7 +150,9 @@ impl Forwarder {
                 self.liveness.schedule_sweep(now);
             }
             Instruction::RemoveSession { index } => self.table.remove(index),
-            Instruction::SetSessionChannels { index, channels } => self.table.set_channels(index, channels),
+            Instruction::SetSessionChannels { index, channels } => {
+                self.table.set_channels(index, channels)
+            }
             Instruction::SetDestinations(channel, destinations) => {
                 self.table.set_destinations(channel, destinations);
             }
@@ -212,7 +216,9 @@ impl DatagramEndpoint for Forwarder {
         self.counters.increment(Counter::DatagramsReceived);
         let result = match Header::parse(datagram).map(|header| header.session) {
             Err(error) => Err(error.into()),
-            Ok(session) if usize::from(session.worker) != self.worker_index => Err(DropReason::UnknownSession),
+            Ok(session) if usize::from(session.worker) != self.worker_index => {
+                Err(DropReason::UnknownSession)
+            }
             Ok(session) => match TrunkId::from_session_index(session.index) {
                 Some(id) => self.receive_from_trunk(now, id, datagram),
                 None => self.receive_from_headset(now, session.index, source, datagram),

@@ -84,7 +84,8 @@ impl Trunk {
         if generation == self.id.generation {
             return Some(&mut self.link);
         }
-        let previous = self.previous.as_mut().filter(|previous| previous.generation == generation)?;
+        let previous =
+            self.previous.as_mut().filter(|previous| previous.generation == generation)?;
         Some(&mut previous.link)
     }
 

@@ -92,7 +92,8 @@ impl TrunkTable {
     fn select_ingresses(&self, site: SiteId, paths: Paths) -> SmallVec<[usize; 4]> {
         let ranking = self.rankings.get(&Some(site)).into_iter().flatten().copied();
         let is_healthy = |index: &usize| self.trunks[*index].is_healthy_ingress();
-        let mut selected: SmallVec<_> = ranking.clone().filter(is_healthy).take(INGRESS_COUNT).collect();
+        let mut selected: SmallVec<_> =
+            ranking.clone().filter(is_healthy).take(INGRESS_COUNT).collect();
         if selected.is_empty() {
             // Sending regardless makes speech resume at the instant that a partition heals.
             selected.extend(ranking.take(INGRESS_COUNT));

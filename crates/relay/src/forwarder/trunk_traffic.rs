@@ -62,10 +62,11 @@ impl Forwarder {
             if origin.mesh_source.is_none() {
                 self.liveness.is_ingress = true;
             }
-            let result = super::estimate_capture_time(&clock, now, opened.sent_at, &frame).and_then(|capture| {
-                let cached = self.cache.find_cached(frame.stamp.get_id());
-                self.accept_frame(now, &StoredFrame::new(&frame, capture), cached, origin, true)
-            });
+            let result = super::estimate_capture_time(&clock, now, opened.sent_at, &frame)
+                .and_then(|capture| {
+                    let cached = self.cache.find_cached(frame.stamp.get_id());
+                    self.accept_frame(now, &StoredFrame::new(&frame, capture), cached, origin, true)
+                });
             self.counters.count_frame(result);
         }
         Ok(())
@@ -93,7 +94,9 @@ impl Forwarder {
             let mut frame_count = 0;
             while let Some(&handle) = trunk.pending_frames.front() {
                 match self.cache.get_sendable(now, handle, &self.snapshot) {
-                    Ok(frame) if writer.push(&Record::Frame(frame.to_frame(now, Delivery::First))) => {
+                    Ok(frame)
+                        if writer.push(&Record::Frame(frame.as_frame(now, Delivery::First))) =>
+                    {
                         frame_count += 1;
                     }
                     Ok(_) => break,

@@ -50,7 +50,10 @@ impl Forwarder {
         for record in opened.records {
             let result = match record {
                 Ok(Record::Frame(frame)) => {
-                    let result = self.handle_uplink_frame(now, (index, session), opened.sent_at, &frame); self.counters.count_frame(result); continue;
+                    let result =
+                        self.handle_uplink_frame(now, (index, session), opened.sent_at, &frame);
+                    self.counters.count_frame(result);
+                    continue;
                 }
                 Ok(Record::Nack(id)) => self.handle_nack(now, (index, session), id),
                 Ok(Record::Ping(ping)) => {
@@ -72,7 +75,8 @@ impl Forwarder {
             self.counters.count_error(result);
         }
         if session.state != previous_state {
-            self.observations.push_back(Observation::SessionChanged(session.connection, session.state));
+            self.observations
+                .push_back(Observation::SessionChanged(session.connection, session.state));
         }
         Ok(())
     }
@@ -96,13 +100,15 @@ impl Forwarder {
 
         // Each of the talker's two relays feeds one ingress of each remote site.
         let listener = &self.table.listeners[index as usize];
-        let paths = match listener.partner.map(|partner| self.partners.check_failure(now, partner)) {
+        let paths = match listener.partner.map(|partner| self.partners.check_failure(now, partner))
+        {
             None | Some(true) => Paths::all(),
             Some(false) if listener.is_primary => Paths::MESH | Paths::FIRST_INGRESS,
             Some(false) => Paths::MESH | Paths::SECOND_INGRESS,
         };
         let origin = Origin { paths, mesh_source: None };
-        let result = self.accept_frame(now, &StoredFrame::new(frame, capture), cached, origin, true);
+        let result =
+            self.accept_frame(now, &StoredFrame::new(frame, capture), cached, origin, true);
         if matches!(result, Ok(()) | Err(DropReason::Duplicate)) {
             session.last_frame_at = now;
             session.state.talk_channel = Some(frame.stamp.route.channel);

@@ -61,7 +61,8 @@ impl NackTimers {
         }
         let expected = session.expected_frame.insert(ExpectedFrame {
             id: FrameId { sequence: stamp.sequence.wrapping_add(1), ..stamp.get_id() },
-            due_at: capture.estimate + Duration::from_micros(stamp.next_due_micros.into()).min(MAX_FRAME_AGE),
+            due_at: capture.estimate
+                + Duration::from_micros(stamp.next_due_micros.into()).min(MAX_FRAME_AGE),
             nack_count: 0,
             missing_frame_count: 0,
             nack_at: None,
@@ -94,7 +95,8 @@ impl Forwarder {
     /// Fires the timers that are due, and discards stale ones so that they cause no wake-up.
     pub(super) fn process_nack_timers(&mut self, due_by: LocalTime) {
         while let Some(&Reverse((deadline, index))) = self.nack_timers.0.peek() {
-            let expected = self.table.get_mut(index).and_then(|(session, _)| session.expected_frame);
+            let expected =
+                self.table.get_mut(index).and_then(|(session, _)| session.expected_frame);
             let is_live = expected.is_some_and(|expected| expected.nack_at == Some(deadline));
             if is_live && deadline > due_by {
                 break;
@@ -110,15 +112,26 @@ impl Forwarder {
         let Some((session, listener)) = self.table.get_mut(index) else { return };
         let Some(expected) = &mut session.expected_frame else { return };
         expected.nack_at = None;
-        if let Some(entry) = self.cache.find_handle(expected.id).and_then(|handle| self.cache.get_entry(handle)) {
+        if let Some(entry) =
+            self.cache.find_handle(expected.id).and_then(|handle| self.cache.get_entry(handle))
+        {
             // The talker's other relay has supplied it.
             let frame = &entry.frame;
-            return self.nack_timers.expect_successor((index, session), &frame.stamp, frame.capture);
+            return self.nack_timers.expect_successor(
+                (index, session),
+                &frame.stamp,
+                frame.capture,
+            );
         }
         let record = Pending::Nack(expected.id);
         if !self.scheduler.is_overloaded(now) && !listener.pending.contains(&record) {
             let class = TrafficClass::Signalling;
-            self.counters.count_error(self.scheduler.push_record(now, class, (index, listener), record));
+            self.counters.count_error(self.scheduler.push_record(
+                now,
+                class,
+                (index, listener),
+                record,
+            ));
         }
         expected.nack_count += 1;
         if expected.nack_count >= session.policy.nack_count.min(MAX_NACK_COUNT) {

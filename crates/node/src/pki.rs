@@ -21,7 +21,7 @@ use crate::files::{FileError, parse_file, write_private_file};
 const NAME_SUFFIX: &str = ".quayvox.internal";
 const YEAR: Duration = Duration::from_hours(365 * 24);
 pub const NODE_CERTIFICATE_LIFETIME: Duration = YEAR;
-pub const HEADSET_CERTIFICATE_LIFETIME: Duration = YEAR;
+pub const HEADSET_CERTIFICATE_LIFETIME: Duration = NODE_CERTIFICATE_LIFETIME;
 const AUTHORITY_LIFETIME: Duration = YEAR.saturating_mul(30);
 
 #[derive(Debug, thiserror::Error)]

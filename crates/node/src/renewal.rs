@@ -1,4 +1,4 @@
-//! Keeps a node's credentials file usable: renews its certificate, and refreshes its topology.
+//! Keeps a credentials file usable: renews its certificate, and refreshes its topology.
 
 use std::io;
 use std::path::PathBuf;
@@ -89,7 +89,7 @@ impl CredentialsFile {
         request_certificate: impl FnOnce(&Credentials, &str) -> Result<String, Error>,
     ) -> Option<TlsCredentials> {
         let is_renewed = self.renew_if_due(request_certificate).unwrap_or_else(|error| {
-            tracing::warn!(%error, "cannot renew the node's certificate");
+            tracing::warn!(%error, "cannot renew the certificate");
             false
         });
         if !self.is_saved {
@@ -115,7 +115,7 @@ impl CredentialsFile {
         if renewed.identity != subject.identity || renewed.expires_at <= subject.expires_at {
             return Err(format!("expected a successor of {subject:?}, got {renewed:?}").into());
         }
-        tracing::info!("renewed the node's certificate");
+        tracing::info!("renewed the certificate");
         (self.credentials.tls, self.is_saved) = (tls, false);
         Ok(true)
     }

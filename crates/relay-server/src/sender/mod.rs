@@ -50,19 +50,18 @@ pub struct Sender {
     counters: SendCounters,
 }
 
-/// Returns one sender for each of `sockets`, which must share one local address. Sender `i` of the
-/// `af_xdp` back end takes queue `i` of `interface`.
+/// Returns one sender for each of `sockets`, which must share one local address.
 pub fn create_senders(
     backend: Backend,
     interface: Option<&str>,
     sockets: &[UdpSocket],
 ) -> anyhow::Result<Vec<Sender>> {
-    type OpenSocket = fn(u32, u32) -> std::io::Result<Box<dyn FrameSocket>>;
+    type OpenSocket = fn(u32) -> std::io::Result<Box<dyn FrameSocket>>;
     let (open_socket, requirements): (OpenSocket, _) = match backend {
         Backend::Socket => return Ok(sockets.iter().map(|_| Sender::new(None)).collect()),
-        Backend::AfPacket => (|index, _| Ok(Box::new(PacketSocket::open(index)?)), "CAP_NET_RAW"),
+        Backend::AfPacket => (|index| Ok(Box::new(PacketSocket::open(index)?)), "CAP_NET_RAW"),
         Backend::AfXdp => (
-            |index, queue| Ok(Box::new(XdpSocket::open(index, queue)?)),
+            |index| Ok(Box::new(XdpSocket::open(index)?)),
             "CAP_NET_RAW, and 2 MiB of locked memory and one free device queue per worker",
         ),
     };
@@ -73,14 +72,14 @@ pub fn create_senders(
     })?;
     let caches = resolver::spawn_resolver(interface_index, sockets[0].local_addr()?, sockets.len())
         .with_context(|| format!("cannot use relay.interface {interface:?}"))?;
-    let create_sender = |(queue, next_hops)| {
-        let frames = open_socket(interface_index, queue).with_context(|| {
+    let create_sender = |next_hops| {
+        let frames = open_socket(interface_index).with_context(|| {
             format!("cannot open relay.backend on {interface:?}; it needs {requirements}")
         })?;
         let payload = [0; MAX_DATAGRAM_SIZE];
         Ok(Sender::new(Some(Box::new(Bypass { frames, next_hops, payload }))))
     };
-    (0..).zip(caches).map(create_sender).collect()
+    caches.into_iter().map(create_sender).collect()
 }
 
 impl Sender {

@@ -58,7 +58,7 @@ pub(super) struct XdpSocket {
 }
 
 impl XdpSocket {
-    pub fn open(interface_index: u32, queue_index: u32) -> io::Result<Self> {
+    pub fn open(interface_index: u32) -> io::Result<Self> {
         let socket = open_raw_socket(libc::AF_XDP)?;
         let chunks = MmapMut::map_anon(CHUNK_COUNT as usize * CHUNK_SIZE)?;
         let registration = libc::xdp_umem_reg_v1 {
@@ -75,7 +75,7 @@ impl XdpSocket {
         let offsets = get_ring_offsets(&socket)?;
         let transmit_ring = Ring::map(&socket, offsets.tx, libc::XDP_PGOFF_TX_RING as u64)?;
         let completion_ring = Ring::map(&socket, offsets.cr, libc::XDP_UMEM_PGOFF_COMPLETION_RING)?;
-        bind_queue(&socket, interface_index, queue_index)?;
+        bind_free_queue(&socket, interface_index)?;
         let free_chunks = (0..chunks.len() as u64).step_by(CHUNK_SIZE).collect();
         Ok(Self { socket, chunks, free_chunks, transmit_ring, completion_ring, error_count: 0 })
     }
@@ -125,25 +125,27 @@ impl FrameSocket for XdpSocket {
     }
 }
 
-fn bind_queue(socket: &Socket, interface_index: u32, queue_index: u32) -> io::Result<()> {
-    let address = libc::sockaddr_xdp {
+fn bind_free_queue(socket: &Socket, interface_index: u32) -> io::Result<()> {
+    let mut address = libc::sockaddr_xdp {
         sxdp_family: libc::AF_XDP as u16,
         sxdp_flags: libc::XDP_COPY,
         sxdp_ifindex: interface_index,
-        sxdp_queue_id: queue_index,
+        sxdp_queue_id: 0,
         sxdp_shared_umem_fd: 0,
     };
     let deadline = Instant::now() + QUEUE_RELEASE_TIMEOUT;
-    loop {
-        match bind_raw_socket(socket, &address) {
-            Err(error)
-                if error.kind() == io::ErrorKind::ResourceBusy && Instant::now() < deadline =>
-            {
+    while let Err(error) = bind_raw_socket(socket, &address) {
+        match error.kind() {
+            io::ErrorKind::ResourceBusy => address.sxdp_queue_id += 1,
+            // The device has no such queue, so all of its queues are busy.
+            io::ErrorKind::InvalidInput if Instant::now() < deadline => {
+                address.sxdp_queue_id = 0;
                 std::thread::sleep(Duration::from_millis(10));
             }
-            result => return result,
+            _ => return Err(error),
         }
     }
+    Ok(())
 }
 
 fn set_option<Value>(socket: &Socket, option: i32, value: &Value) -> io::Result<()> {

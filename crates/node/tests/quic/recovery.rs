@@ -35,14 +35,17 @@ fn connects_within_one_second_at_p99_with_5_percent_loss() {
 
 #[test]
 fn resumes_soon_after_outage_that_filled_congestion_window() {
-    let mut link = Link::with_connected_client(CONTROL);
-    link.loss_probability = 1.0;
-    link.server.send_message(link.now, vec![0; 100_000]);
-    link.run_for(Duration::from_secs(13));
-    link.loss_probability = 0.0;
-    let elapsed = link.run_until(Duration::from_secs(60), |link| !link.client.messages.is_empty());
-    println!("delivered {elapsed:?} after the outage");
-    assert!(elapsed.is_some_and(|elapsed| elapsed < Duration::from_millis(500)));
+    let measure_recovery = |outage_seconds| {
+        let mut link = Link::with_connected_client(CONTROL);
+        link.loss_probability = 1.0;
+        link.server.send_message(link.now, vec![0; 100_000]);
+        link.run_for(Duration::from_secs(outage_seconds));
+        link.loss_probability = 0.0;
+        link.run_until(Duration::from_secs(60), |link| !link.client.messages.is_empty()).unwrap()
+    };
+    let max_delay = (1..=14).map(measure_recovery).max().unwrap();
+    println!("delivered at most {max_delay:?} after an outage");
+    assert!(max_delay < Duration::from_millis(500));
 }
 
 #[test]

@@ -1,1 +1,15 @@
 //! Cluster creation, and supervision of a local cluster.
+
+mod creation;
+mod description;
+mod layout;
+mod local;
+pub mod ports;
+pub mod process;
+mod readiness;
+
+pub use creation::create_cluster;
+pub use description::{ClusterDescription, NodeDescription};
+pub use layout::{CLUSTER_FILE_NAME, NodeDirectory};
+pub use local::{ClusterSize, LocalCluster};
+pub use readiness::wait_until_ready;

@@ -1,10 +1,68 @@
 //! `quayvox dev`.
 
+use std::path::PathBuf;
 use std::process::ExitCode;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
 
+use clap::builder::RangedU64ValueParser;
+use quayvox_cluster::{CLUSTER_FILE_NAME, ClusterSize, LocalCluster};
+use quayvox_node::process::register_shutdown_flag;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// Run a whole cluster on this machine, one process per node, until SIGINT or SIGTERM
 #[derive(clap::Args)]
-pub struct Arguments {}
+#[command(after_help = "Example:\n  quayvox dev --data-dir port --sites 2")]
+pub struct Arguments {
+    /// Holds the nodes' files and cluster.json; the same directory resumes the same cluster
+    #[arg(long, value_name = "DIR")]
+    data_dir: PathBuf,
+    /// The number of sites of a new cluster, named site-0, site-1 and so on
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = create_count_parser(100))]
+    sites: usize,
+    /// The number of relays at each site of a new cluster
+    #[arg(long, value_name = "N", default_value_t = 2, value_parser = create_count_parser(50))]
+    relays_per_site: usize,
+    /// The number of control nodes of a new cluster, assigned to sites round-robin
+    #[arg(long, value_name = "N", default_value_t = 3, value_parser = create_count_parser(9))]
+    control_nodes: usize,
+}
 
-pub fn run_command(_arguments: Arguments) -> anyhow::Result<ExitCode> {
-    anyhow::bail!("`dev` is not implemented")
+fn create_count_parser(maximum: u64) -> RangedU64ValueParser<usize> {
+    RangedU64ValueParser::new().range(1..=maximum)
+}
+
+pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let shutdown = register_shutdown_flag()?;
+    let size = ClusterSize {
+        site_count: arguments.sites,
+        relays_per_site: arguments.relays_per_site,
+        control_node_count: arguments.control_nodes,
+    };
+    let mut cluster = LocalCluster::start(&arguments.data_dir, size, &std::env::current_exe()?)?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    runtime.block_on(cluster.publish_when_ready(&shutdown))?;
+    drop(runtime);
+    print_instructions(&cluster);
+    while !shutdown.load(Ordering::Relaxed) {
+        while let Some(message) = cluster.poll_exit() {
+            eprintln!("{message}\nIts command in {CLUSTER_FILE_NAME} starts it again.");
+        }
+        std::thread::sleep(POLL_INTERVAL);
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn print_instructions(cluster: &LocalCluster) {
+    let LocalCluster { directory, file, is_resumed, .. } = cluster;
+    let verb = if *is_resumed { "Resumed" } else { "Created" };
+    println!("{verb} a cluster of {} nodes in {}.", file.nodes.len(), directory.display());
+    let api_address = file.nodes.iter().find_map(|node| node.api_address);
+    if let Some((address, token)) = api_address.zip(file.token.as_deref()) {
+        println!("  Console, signed in as admin: {}", quayvox_api::format_console_url(address, token));
+    }
+    let path = directory.join(CLUSTER_FILE_NAME);
+    println!("  Command line: quayvox ctl --cluster {} status", path.display());
+    println!("Press Ctrl-C to stop it.");
 }

@@ -1,0 +1,104 @@
+//! Creates a cluster's identity, and a directory for each node.
+
+use std::fs;
+use std::path::Path;
+
+use anyhow::{Context, ensure};
+use quayvox_api::{ClusterFile, ClusterNode};
+use quayvox_node::pki::{CertificateAuthority, Subject};
+use quayvox_node::{Credentials, Disk, NodeConfig};
+use quayvox_protocol::transport::Identity;
+use quayvox_routing::{Lineage, Role, Snapshot};
+
+use crate::layout::write_cluster_file;
+use crate::{ClusterDescription, NodeDescription, NodeDirectory};
+
+/// Creates `directory`, whole or not at all, with `cluster.json` and one directory per node.
+pub fn create_cluster(
+    description: &ClusterDescription,
+    directory: &Path,
+) -> anyhow::Result<ClusterFile> {
+    let snapshot = Snapshot::new(Lineage(1))
+        .apply_change(&description.to_change()?)
+        .context("invalid sites or nodes")?
+        .snapshot;
+    let directory = std::path::absolute(directory)?;
+    ensure!(
+        !fs::read_dir(&directory).is_ok_and(|mut entries| entries.next().is_some()),
+        "{} is not empty; a cluster is created only once, so name a new directory",
+        directory.display()
+    );
+    let write_directory = || {
+        let parent = directory.parent().unwrap_or(&directory);
+        fs::create_dir_all(parent)?;
+        let staging = tempfile::tempdir_in(parent)?;
+        let file = write_cluster(description, &snapshot, staging.path())?;
+        fs::rename(staging.path(), &directory)?;
+        fs::File::open(parent)?.sync_all()?;
+        anyhow::Ok(file)
+    };
+    write_directory().with_context(|| format!("cannot create {}", directory.display()))
+}
+
+fn write_cluster(
+    description: &ClusterDescription,
+    snapshot: &Snapshot,
+    directory: &Path,
+) -> anyhow::Result<ClusterFile> {
+    let authority = CertificateAuthority::generate()?;
+    let token = quayvox_api::generate_key();
+    let genesis = quayvox_control::create_genesis(snapshot, &token);
+    let mut nodes = Vec::new();
+    for (described, node) in description.nodes.iter().zip(snapshot.topology.nodes.values()) {
+        let path = NodeDirectory::new(directory, &described.name, node.role).path;
+        fs::create_dir(&path)?;
+        let identity = match node.role {
+            Role::Control => Identity::Control(node.id),
+            Role::Relay => Identity::Relay(node.id),
+        };
+        let tls = authority.issue_credentials(&Subject::new(identity))?;
+        Credentials::new(&node.name, node.site, snapshot.topology.clone(), tls)
+            .save(&path.join(NodeDirectory::CREDENTIALS))?;
+        build_node_config(described).save(&path.join(NodeDirectory::CONFIG))?;
+        if node.role == Role::Control {
+            authority.save_private_key(&path.join(NodeDirectory::CA_KEY))?;
+            let runtime_directory = tempfile::tempdir_in(&path)?;
+            let (mut disk, _) =
+                Disk::open(&path.join(NodeDirectory::DATA), runtime_directory.path())?;
+            disk.write(&genesis)?;
+        }
+        nodes.push(ClusterNode {
+            name: described.name.clone(),
+            role: node.role,
+            site: described.site.clone(),
+            address: node.address,
+            api_address: node.api_address,
+            pid: None,
+            data_dir: Default::default(),
+            runtime_dir: Default::default(),
+            command: Vec::new(),
+        });
+    }
+    let file = ClusterFile {
+        format_version: ClusterFile::FORMAT_VERSION,
+        ca_certificate: authority.get_certificate().into(),
+        token: Some(token),
+        nodes,
+    };
+    write_cluster_file(&file, directory)?;
+    Ok(file)
+}
+
+fn build_node_config(node: &NodeDescription) -> NodeConfig {
+    let runtime_dir =
+        node.runtime_dir.clone().unwrap_or_else(|| Path::new("/run/quayvox").join(&node.name));
+    let mut config =
+        NodeConfig::new(NodeDirectory::CREDENTIALS.into(), NodeDirectory::DATA.into(), runtime_dir);
+    config.listen = node.listen;
+    config.monitoring_listen = node.monitoring_listen;
+    config.control.api_listen = node.api_listen;
+    config.control.ca_key = (node.role == Role::Control).then(|| NodeDirectory::CA_KEY.into());
+    config.relay.workers = node.workers;
+    config.relay.revision_log = node.revision_log.clone();
+    config
+}

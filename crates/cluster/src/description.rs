@@ -1,0 +1,96 @@
+//! The operator's description of a new cluster.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use anyhow::ensure;
+use quayvox_node::files::{FileError, parse_file};
+use quayvox_routing::operation::AddNode;
+use quayvox_routing::{Change, Operation, Role};
+use serde::Deserialize;
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClusterDescription {
+    pub sites: Vec<String>,
+    pub nodes: Vec<NodeDescription>,
+}
+
+/// The fields after `api_address` are copied to the node's configuration file.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeDescription {
+    /// Also the name of the node's directory.
+    pub name: String,
+    pub role: Role,
+    pub site: String,
+    /// The UDP address at which peers and headsets reach the node.
+    pub address: SocketAddr,
+    /// A control node's HTTPS address; the default is `address`, over TCP.
+    pub api_address: Option<SocketAddr>,
+    pub listen: Option<SocketAddr>,
+    pub api_listen: Option<SocketAddr>,
+    pub monitoring_listen: Option<SocketAddr>,
+    /// The default is `/run/quayvox/NAME`.
+    pub runtime_dir: Option<PathBuf>,
+    pub workers: Option<usize>,
+    pub revision_log: Option<PathBuf>,
+}
+
+impl NodeDescription {
+    pub fn new(name: &str, role: Role, site: &str, address: SocketAddr) -> Self {
+        Self {
+            name: name.into(),
+            role,
+            site: site.into(),
+            address,
+            api_address: None,
+            listen: None,
+            api_listen: None,
+            monitoring_listen: None,
+            runtime_dir: None,
+            workers: None,
+            revision_log: None,
+        }
+    }
+
+    fn to_operation(&self) -> anyhow::Result<Operation> {
+        let Self { name, role, .. } = self;
+        let is_portable = |character: char| character.is_alphanumeric() || "-_".contains(character);
+        ensure!(
+            name.chars().all(is_portable),
+            "a node's name must consist of letters, digits, '-' and '_', got {name:?}"
+        );
+        let api_address = self.api_address.or((*role == Role::Control).then_some(self.address));
+        for address in api_address.into_iter().chain([self.address]) {
+            ensure!(
+                !address.ip().is_unspecified() && address.port() != 0,
+                "the address of node {name:?} must be one that its peers can reach, got {address}; \
+                 set listen to bind another address"
+            );
+        }
+        Ok(Operation::from(AddNode {
+            name: name.clone(),
+            role: (*role).into(),
+            site: self.site.clone(),
+            address: self.address.to_string(),
+            api_address: api_address.map(|address| address.to_string()),
+        }))
+    }
+}
+
+impl ClusterDescription {
+    pub fn read_file(path: &Path) -> Result<Self, FileError> {
+        parse_file(path, "cluster description", |text| toml::from_str(text))
+    }
+
+    /// Returns the change that adds the sites and nodes to an empty snapshot.
+    pub(crate) fn to_change(&self) -> anyhow::Result<Change> {
+        ensure!(
+            self.nodes.iter().any(|node| node.role == Role::Control),
+            "nodes must include one with role = \"control\"; use 3 or 5 in production"
+        );
+        let sites = self.sites.iter().map(|site| Ok(Operation::add_site(site)));
+        sites.chain(self.nodes.iter().map(NodeDescription::to_operation)).collect()
+    }
+}

@@ -1,0 +1,137 @@
+//! A whole cluster on loopback, with one process per node.
+
+use std::fs::{self, File};
+use std::net::Ipv4Addr;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use quayvox_api::{Client, ClusterFile};
+use quayvox_node::NodeConfig;
+use quayvox_routing::Role;
+
+use crate::layout::write_cluster_file;
+use crate::ports::{DEFAULT_PORT_RANGE, PortAllocator};
+use crate::process::{NodeProcess, stop_processes};
+use crate::{
+    CLUSTER_FILE_NAME, ClusterDescription, NodeDescription, NodeDirectory, create_cluster,
+    wait_until_ready,
+};
+
+const START_TIMEOUT: Duration = Duration::from_secs(120);
+/// Short, because no relay can hand its headsets over when all of them stop.
+const STOP_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Debug)]
+pub struct ClusterSize {
+    pub site_count: usize,
+    pub relays_per_site: usize,
+    pub control_node_count: usize,
+}
+
+impl ClusterSize {
+    fn describe_cluster(self) -> anyhow::Result<ClusterDescription> {
+        let sites: Vec<_> = (0..self.site_count).map(|site| format!("site-{site}")).collect();
+        let control_nodes = (0..self.control_node_count)
+            .map(|index| (format!("control-{index}"), Role::Control, index % self.site_count));
+        let relays = (0..self.site_count * self.relays_per_site).map(|index| {
+            let site = index / self.relays_per_site;
+            (format!("relay-{site}-{}", index % self.relays_per_site), Role::Relay, site)
+        });
+        let mut ports = PortAllocator::new(Ipv4Addr::LOCALHOST.into(), DEFAULT_PORT_RANGE);
+        let nodes = control_nodes.chain(relays).map(|(name, role, site)| {
+            Ok(NodeDescription {
+                monitoring_listen: Some(ports.allocate_address()?),
+                runtime_dir: Some(NodeDirectory::RUNTIME.into()),
+                ..NodeDescription::new(&name, role, &sites[site], ports.allocate_address()?)
+            })
+        });
+        Ok(ClusterDescription { nodes: nodes.collect::<anyhow::Result<_>>()?, sites })
+    }
+}
+
+/// Stops its nodes on drop, and never restarts one.
+pub struct LocalCluster {
+    pub directory: PathBuf,
+    pub file: ClusterFile,
+    /// False if this start created the cluster.
+    pub is_resumed: bool,
+    /// The name and process of each running node.
+    processes: Vec<(String, NodeProcess)>,
+    _directory_lock: File,
+}
+
+impl LocalCluster {
+    /// Starts the cluster in `directory` with the `quayvox` binary at `program`, after creating one
+    /// of `size` if there is none.
+    pub fn start(directory: &Path, size: ClusterSize, program: &Path) -> anyhow::Result<Self> {
+        let directory = fs::create_dir_all(directory)
+            .and_then(|()| directory.canonicalize())
+            .with_context(|| format!("cannot create data directory {}", directory.display()))?;
+        let directory_lock = File::open(&directory)?;
+        directory_lock.try_lock().with_context(|| {
+            format!("another `quayvox dev` uses {}; stop it first", directory.display())
+        })?;
+
+        let nodes_directory = directory.join("nodes");
+        let published_path = directory.join(CLUSTER_FILE_NAME);
+        let is_resumed = nodes_directory.exists();
+        let mut file = if is_resumed {
+            ClusterFile::read_file(&nodes_directory.join(CLUSTER_FILE_NAME))?
+        } else {
+            ensure!(
+                !published_path.exists(),
+                "{} belongs to another cluster; name a new data directory",
+                published_path.display()
+            );
+            create_cluster(&size.describe_cluster()?, &nodes_directory)?
+        };
+        if published_path.exists() {
+            fs::remove_file(&published_path)?;
+        }
+
+        let mut processes = Vec::new();
+        for node in &mut file.nodes {
+            let node_directory = NodeDirectory::new(&nodes_directory, &node.name, node.role);
+            let config = NodeConfig::load(&node_directory.path.join(NodeDirectory::CONFIG))?;
+            let process = node_directory.spawn_process(program)?;
+            node.command = node_directory.build_command(program)?;
+            node.data_dir = config.data_dir;
+            node.runtime_dir = config.runtime_dir;
+            node.pid = Some(process.get_pid());
+            processes.push((node.name.clone(), process));
+        }
+        Ok(Self { directory, file, is_resumed, processes, _directory_lock: directory_lock })
+    }
+
+    /// Writes `cluster.json` once the cluster is ready. Setting `shutdown` ends the wait.
+    pub async fn publish_when_ready(&mut self, shutdown: &AtomicBool) -> anyhow::Result<()> {
+        let file = self.file.clone();
+        let node_names: Vec<_> = file.nodes.iter().map(|node| node.name.as_str()).collect();
+        let client = Client::new(file.to_client_config())?;
+        let check_processes = || {
+            ensure!(!shutdown.load(Ordering::Relaxed), "interrupted during start");
+            self.poll_exit().map_or(Ok(()), |message| bail!(message))
+        };
+        wait_until_ready(&client, &node_names, START_TIMEOUT, check_processes).await?;
+        write_cluster_file(&file, &self.directory)
+    }
+
+    /// Reaps one node that has exited, and returns a message that describes it.
+    pub fn poll_exit(&mut self) -> Option<String> {
+        let (index, message) =
+            self.processes.iter_mut().enumerate().find_map(|(index, (name, process))| {
+                Some((index, process.describe_exit(name)?))
+            })?;
+        self.processes.swap_remove(index);
+        Some(message)
+    }
+}
+
+impl Drop for LocalCluster {
+    fn drop(&mut self) {
+        let processes = self.processes.drain(..).map(|(_, process)| process);
+        stop_processes(processes.collect(), STOP_TIMEOUT);
+    }
+}

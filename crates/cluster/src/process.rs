@@ -1,7 +1,6 @@
 //! One node's process, which never outlives its supervisor.
 
 use std::fs::File;
-use std::io;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
@@ -9,19 +8,27 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 pub use rustix::process::Signal;
-use rustix::process::{Pid, getpid, getppid, kill_process, set_parent_process_death_signal};
+use rustix::process::{Pid, kill_process, set_parent_process_death_signal};
 
 const LOG_TAIL_LINE_COUNT: usize = 8;
+const SUPERVISOR_VARIABLE: &str = "QUAYVOX_SUPERVISOR_PID";
 
-/// Makes the kernel kill the child when the *thread* that spawns it ends, even by SIGKILL.
-pub fn bind_to_parent(command: &mut Command) -> &mut Command {
-    let parent = getpid();
-    let set_death_signal = move || {
-        set_parent_process_death_signal(Some(Signal::KILL))?;
-        if getppid() == Some(parent) { Ok(()) } else { Err(io::ErrorKind::Interrupted.into()) }
-    };
-    // SAFETY: the closure makes two system calls, and neither allocates nor takes a lock.
-    unsafe { command.pre_exec(set_death_signal) }
+/// Makes the kernel kill a `quayvox` child when the *thread* that spawns it ends, even by SIGKILL.
+///
+/// The child requests this itself, in [`exit_with_supervisor`]: `pre_exec` would need a full
+/// `fork`, which stalls every thread of a load test while it copies the page tables.
+pub fn bind_to_supervisor(command: &mut Command) -> &mut Command {
+    command.env(SUPERVISOR_VARIABLE, std::process::id().to_string())
+}
+
+/// The child's half of [`bind_to_supervisor`]; it does nothing in any other process.
+pub fn exit_with_supervisor() {
+    let Ok(supervisor) = std::env::var(SUPERVISOR_VARIABLE) else { return };
+    set_parent_process_death_signal(Some(Signal::KILL)).expect("SIGKILL is a valid signal");
+    if std::os::unix::process::parent_id().to_string() != supervisor {
+        eprintln!("error: {SUPERVISOR_VARIABLE} is {supervisor}, which is not the parent process");
+        std::process::exit(1);
+    }
 }
 
 /// A child process that is killed on drop.
@@ -32,7 +39,7 @@ pub struct NodeProcess {
 
 impl NodeProcess {
     /// Starts `arguments`, and appends its output to `log_path`. The calling thread must outlive
-    /// the process; see [`bind_to_parent`].
+    /// the process; see [`bind_to_supervisor`].
     pub fn spawn(arguments: &[String], log_path: &Path) -> anyhow::Result<Self> {
         let (program, arguments) = arguments.split_first().context("the command is empty")?;
         let log = File::options()
@@ -41,7 +48,7 @@ impl NodeProcess {
             .open(log_path)
             .with_context(|| format!("cannot open {}", log_path.display()))?;
         // A separate process group keeps a terminal's SIGINT from bypassing the supervisor.
-        let child = bind_to_parent(&mut Command::new(program))
+        let child = bind_to_supervisor(&mut Command::new(program))
             .args(arguments)
             .process_group(0)
             .stdin(Stdio::null())

@@ -1,0 +1,126 @@
+//! Starts a new cluster on the workers, or connects them to an existing one.
+
+use std::net::SocketAddr;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use quayvox_api::{Client, ClientConfig, ClusterFile};
+use quayvox_cluster::{
+    ClusterDescription, NodeDescription, NodeDirectory, create_cluster, wait_until_ready,
+};
+use quayvox_harness::network::NetworkConditions;
+use quayvox_harness::population::NodeSpec;
+use quayvox_harness::{Population, Scenario};
+use quayvox_routing::Role;
+
+use super::placement::Placement;
+use super::usage_report::compute_sample_interval;
+use super::workers::WorkerGroup;
+use crate::network::NodeAddresses;
+use crate::provisioning::adopt_topology;
+use crate::servers::{DirectoryImage, REVISION_LOG, ServerSpec};
+use crate::worker::{Request, Response};
+
+const START_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Starts `population.nodes` behind proxies, and returns once they are ready.
+pub async fn start_cluster(
+    scenario: &Scenario,
+    population: &Population,
+    workers: &mut WorkerGroup,
+) -> anyhow::Result<ClientConfig> {
+    eprintln!("Starting {} servers", population.nodes.len());
+    let placement = Placement::new(population, workers.get_worker_count());
+    let addresses = allocate_addresses(population, &placement, workers).await?;
+    let describe_node = |(node, addresses): (&NodeSpec, &NodeAddresses)| NodeDescription {
+        listen: Some(addresses.bound),
+        api_address: (node.role == Role::Control).then_some(addresses.bound),
+        // The proxy uses only the UDP port of this number.
+        monitoring_listen: Some(addresses.advertised),
+        runtime_dir: Some(NodeDirectory::RUNTIME.into()),
+        revision_log: (node.role == Role::Relay).then(|| REVISION_LOG.into()),
+        ..NodeDescription::new(
+            &node.name,
+            node.role,
+            &population.site_names[node.site],
+            addresses.advertised,
+        )
+    };
+    let description = ClusterDescription {
+        sites: population.site_names.clone(),
+        nodes: population.nodes.iter().zip(&addresses).map(describe_node).collect(),
+    };
+    let staging = tempfile::tempdir()?;
+    let file = create_cluster(&description, staging.path())?;
+
+    let keeps_stale_disk = scenario.uses_stale_disks();
+    let mut servers = Vec::new();
+    for (node_index, &NodeSpec { ref name, role, .. }) in population.nodes.iter().enumerate() {
+        let directory = NodeDirectory::new(staging.path(), name, role);
+        let files = DirectoryImage::read_directory(&directory.path)?;
+        servers.push(ServerSpec { node_index, name: name.clone(), role, files, keeps_stale_disk });
+    }
+    configure_workers(scenario, addresses, workers);
+    let sample_interval = compute_sample_interval(scenario);
+    workers.distribute_items(servers, &placement.node_workers, |servers| Request::StartServers {
+        servers,
+        sample_interval,
+    });
+
+    let client = Client::new(file.to_client_config())?;
+    let names: Vec<_> = population.nodes.iter().map(|node| node.name.as_str()).collect();
+    wait_until_ready(&client, &names, START_TIMEOUT, || workers.check_servers()).await?;
+    Ok(file.to_client_config())
+}
+
+/// Fits `population` to the running cluster that the file at `cluster_path` describes.
+pub async fn adopt_cluster(
+    cluster_path: &Path,
+    scenario: &Scenario,
+    population: &mut Population,
+    workers: &WorkerGroup,
+) -> anyhow::Result<ClientConfig> {
+    let config = ClusterFile::read_file(cluster_path)?.to_client_config();
+    let snapshot = Client::new(config.clone())?.get_snapshot().await;
+    let topology = snapshot.context("cannot read the cluster's sites and nodes")?.topology;
+    ensure!(
+        scenario.cluster.sites == topology.sites.len(),
+        "cluster.sites must be {}, as in {}, got {}",
+        topology.sites.len(),
+        cluster_path.display(),
+        scenario.cluster.sites
+    );
+    population.add_name_prefix(&format!("load-{:08x}-", rand::random::<u32>()));
+    configure_workers(scenario, adopt_topology(population, &topology), workers);
+    Ok(config)
+}
+
+fn configure_workers(scenario: &Scenario, nodes: Vec<NodeAddresses>, workers: &WorkerGroup) {
+    let conditions = Arc::new(NetworkConditions::new(scenario));
+    workers.broadcast_request(&Request::Configure { nodes, conditions, seed: scenario.seed });
+}
+
+async fn allocate_addresses(
+    population: &Population,
+    placement: &Placement,
+    workers: &mut WorkerGroup,
+) -> anyhow::Result<Vec<NodeAddresses>> {
+    workers.distribute_items(population.nodes.iter().collect(), &placement.node_workers, |nodes| {
+        Request::AllocateAddresses { count: 2 * nodes.len() }
+    });
+    let mut allocations: Vec<Option<Vec<SocketAddr>>> = vec![None; workers.get_worker_count()];
+    while allocations.contains(&None) {
+        if let Some((index, Response::Addresses(addresses))) = workers.receive_response().await? {
+            allocations[index] = Some(addresses);
+        }
+    }
+    let assign_addresses = |(node_index, &worker_index): (usize, &usize)| {
+        let addresses = allocations[worker_index].as_mut()?;
+        let endpoint = population.get_node_endpoint(node_index);
+        Some(NodeAddresses { endpoint, advertised: addresses.pop()?, bound: addresses.pop()? })
+    };
+    let nodes = placement.node_workers.iter().enumerate().map(assign_addresses);
+    nodes.collect::<Option<_>>().context("a worker allocated too few addresses")
+}

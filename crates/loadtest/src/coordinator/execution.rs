@@ -1,0 +1,98 @@
+//! Performs the director's actions in real time.
+
+use std::io::IsTerminal;
+use std::time::Duration;
+
+use quayvox_harness::director::ClusterStatus;
+use quayvox_harness::{Action, Director, HarnessTime};
+use quayvox_routing::NodeId;
+use tokio::task::JoinSet;
+
+use super::api_clients::ApiClients;
+use super::placement::Placement;
+use super::workers::WorkerGroup;
+use crate::clock::HarnessClock;
+use crate::worker::{Request, RunEvent};
+
+pub struct Executor {
+    pub clock: HarnessClock,
+    pub workers: WorkerGroup,
+    pub placement: Placement,
+    pub clients: ApiClients,
+    /// Indexed like `Population::nodes`.
+    pub node_ids: Vec<NodeId>,
+}
+
+impl ClusterStatus for Executor {
+    fn get_leader(&self) -> Option<usize> {
+        *self.clients.leader.borrow()
+    }
+
+    fn get_listener_count(&self, node_index: usize) -> usize {
+        let statuses = self.workers.statuses.iter();
+        statuses.filter_map(|status| status.listener_counts.get(&self.node_ids[node_index])).sum()
+    }
+}
+
+impl Executor {
+    /// Returns at `Action::Finish`.
+    pub async fn run_director(&mut self, director: &mut Director) -> anyhow::Result<()> {
+        let is_terminal = std::io::stderr().is_terminal();
+        let progress_interval = Duration::from_secs(if is_terminal { 1 } else { 10 });
+        let mut progress_timer = tokio::time::interval(progress_interval);
+        let mut changes = JoinSet::new();
+        // An existing cluster remembers the idempotency keys of earlier runs.
+        let key_prefix = format!("{:08x}-", rand::random::<u32>());
+        loop {
+            while let Some(action) = director.poll_action(self.clock.get_time(), self) {
+                match action {
+                    Action::Finish => {
+                        eprint!("{}", if is_terminal { "\x1b[K" } else { "" });
+                        return Ok(());
+                    }
+                    Action::SubmitChange(mut request) => {
+                        request.idempotency_key.insert_str(0, &key_prefix);
+                        let index = request.change_index;
+                        let outcome = self.clients.submit_change(request);
+                        changes.spawn(async move { (index, outcome.await) });
+                    }
+                    action => self.forward_action(action),
+                }
+            }
+            let deadline = director.poll_timeout().unwrap_or(HarnessTime::NEVER);
+            tokio::select! {
+                Some(result) = changes.join_next() => {
+                    let (index, outcome) = result?;
+                    director.handle_change_result(self.clock.get_time(), index, outcome);
+                }
+                result = self.workers.receive_response() => drop(result?),
+                _ = progress_timer.tick() => {
+                    let line = director.format_progress(self.clock.get_time());
+                    eprint!("{line}{}", if is_terminal { "\x1b[K\r" } else { "\n" });
+                }
+                () = tokio::time::sleep((deadline - self.clock.get_time()).min(progress_interval)) => {}
+            }
+        }
+    }
+
+    fn forward_action(&self, action: Action) {
+        let event = match action {
+            Action::Headset { user_index, command } => {
+                let request = Request::Headset { user_index, command };
+                return self.workers.send_request(self.placement.user_workers[user_index], request);
+            }
+            Action::Node { node_index, command } => {
+                let request = Request::Node { node_index, command };
+                return self.workers.send_request(self.placement.node_workers[node_index], request);
+            }
+            Action::BeginMeasurement => RunEvent::BeginMeasurement,
+            Action::EndMeasurement => RunEvent::EndMeasurement,
+            Action::SetNetwork(conditions) => {
+                self.clients.conditions.send_replace(conditions.clone());
+                RunEvent::SetNetwork(conditions)
+            }
+            Action::SubmitChange(_) | Action::Finish => return,
+        };
+        self.workers.broadcast_request(&Request::Event(event));
+    }
+}

@@ -1,0 +1,152 @@
+//! Takes a run from start to history: servers, population, headsets, measured time and records.
+
+mod api_clients;
+mod deployment;
+mod execution;
+mod placement;
+mod usage_report;
+mod workers;
+
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::ensure;
+use quayvox_api::Client;
+use quayvox_harness::history::FinalState;
+use quayvox_harness::population::ChannelSpec;
+use quayvox_harness::scenario::{EventAction, LinkConfig, LinkKind};
+use quayvox_harness::{Director, History, Population, RunArgs, Scenario};
+
+use self::api_clients::ApiClients;
+use self::execution::Executor;
+use self::placement::Placement;
+use self::workers::WorkerGroup;
+use crate::clock::HarnessClock;
+use crate::provisioning::{create_population, enrol_headsets};
+use crate::worker::{MachineOptions, Request};
+
+/// The longest time without one more connected headset.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(60);
+/// Lets control nodes that restarted at the end of the run elect a leader.
+const FINAL_READ_TIMEOUT: Duration = Duration::from_secs(10);
+const MIN_DECODE_PERCENT: f64 = 5.0;
+/// Speech streams that one thread decodes with about a tenth of a core.
+const DECODED_STREAMS_PER_THREAD: f64 = 40.0;
+/// Encoding a stream costs as much as decoding this many.
+const ENCODE_COST: f64 = 5.0;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct LoadtestOptions {
+    #[command(flatten)]
+    pub run: RunArgs,
+    #[command(flatten)]
+    pub machine: MachineOptions,
+    /// Load the running cluster of this cluster.json instead of starting one; the run's users and
+    /// channels stay in it
+    #[arg(long, value_name = "FILE")]
+    pub cluster: Option<PathBuf>,
+    /// Run the servers and headsets on N machines, each of which connects with --join
+    #[arg(long = "workers", value_name = "N", requires = "listen")]
+    pub worker_count: Option<NonZeroUsize>,
+    /// The IP address and port at which workers connect
+    #[arg(long, value_name = "ADDRESS", requires = "worker_count", conflicts_with = "wav_directory")]
+    pub listen: Option<SocketAddr>,
+}
+
+pub async fn coordinate_run(scenario: &Scenario, options: &LoadtestOptions) -> anyhow::Result<History> {
+    check_scenario(scenario, options.cluster.is_some())?;
+    let clock = HarnessClock::new();
+    let mut population = Population::new(scenario);
+    let mut workers = WorkerGroup::connect(options, &clock).await?;
+    let config = match &options.cluster {
+        Some(path) => deployment::adopt_cluster(path, scenario, &mut population, &workers).await?,
+        None => deployment::start_cluster(scenario, &population, &mut workers).await?,
+    };
+
+    eprintln!("Adding {} users and {} channels", population.users.len(), population.channels.len());
+    let client = Client::new(config.clone())?;
+    let topology = create_population(&client, &mut population).await?;
+    let thread_count = options.machine.get_thread_count() * workers.get_worker_count();
+    let decode_percent = compute_decode_percent(&population, thread_count);
+    let agents = options.run.build_agent_configs(scenario, &population, decode_percent)?;
+    let headsets = enrol_headsets(&client, &population, agents).await?;
+
+    eprintln!("Connecting {} headsets", headsets.len());
+    let placement = Placement::new(&population, workers.get_worker_count());
+    workers.distribute_items(headsets, &placement.user_workers, |headsets| {
+        Request::StartHeadsets { topology: topology.clone(), headsets }
+    });
+    wait_until_connected(&mut workers, population.online_count).await?;
+    let clients = ApiClients::connect(&config, scenario, &population, &topology, &clock).await?;
+
+    let mut director = Director::new(scenario, Arc::new(population), clock.get_time());
+    let node_ids = topology.nodes.keys().copied().collect();
+    let mut executor = Executor { clock, workers, placement, clients, node_ids };
+    executor.run_director(&mut director).await?;
+
+    let mut history = director.into_history();
+    let snapshot = client.with_timeout(FINAL_READ_TIMEOUT).get_snapshot().await;
+    history.final_state = snapshot.ok().as_ref().map(FinalState::from_snapshot);
+    let record = executor.workers.finish_run().await?;
+    history.merge_record(record.load);
+    history.relay_revisions = record.relay_revisions;
+    usage_report::record_usage(&mut history, record.usage, &record.peer_traffic);
+    Ok(history)
+}
+
+/// Refuses what this run cannot inject.
+fn check_scenario(scenario: &Scenario, is_cluster_external: bool) -> anyhow::Result<()> {
+    use EventAction::*;
+    ensure!(
+        !is_cluster_external || scenario.network.wan == LinkConfig::default(),
+        "--cluster cannot impair the links between existing servers; remove [network.wan]"
+    );
+    for event in scenario.expand_events() {
+        let name: &str = (&event.action).into();
+        ensure!(!event.action.is_simulator_only(), "action {name:?} needs `quayvox simulate`");
+        let needs_no_server = matches!(
+            event.action,
+            MoveUsers { .. }
+                | MuteUsers(_)
+                | RestartHeadsets(_)
+                | RoamHeadsets(_)
+                | SetNetwork { link: LinkKind::Wifi, .. }
+        );
+        ensure!(
+            needs_no_server || !is_cluster_external,
+            "--cluster cannot perform action {name:?} at {} s on existing servers; remove the event",
+            event.at_s
+        );
+    }
+    Ok(())
+}
+
+/// Returns the share of headsets whose codec work fits on `thread_count` threads.
+fn compute_decode_percent(population: &Population, thread_count: usize) -> f64 {
+    let count_streams =
+        |channel: &ChannelSpec| channel.talker_share * (channel.members.len() as f64 + ENCODE_COST);
+    let stream_count: f64 = population.channels.iter().map(count_streams).sum();
+    let percent = 100.0 * DECODED_STREAMS_PER_THREAD * thread_count as f64 / stream_count.max(1.0);
+    percent.clamp(MIN_DECODE_PERCENT, 100.0)
+}
+
+async fn wait_until_connected(workers: &mut WorkerGroup, expected_count: usize) -> anyhow::Result<()> {
+    let (mut connected_count, mut progressed_at) = (0, Instant::now());
+    while connected_count < expected_count {
+        workers.receive_response().await?;
+        workers.check_servers()?;
+        let count = workers.statuses.iter().map(|status| status.connected_count).sum();
+        if count > connected_count {
+            (connected_count, progressed_at) = (count, Instant::now());
+        }
+        ensure!(
+            progressed_at.elapsed() < CONNECT_TIMEOUT,
+            "{connected_count} of {expected_count} headsets connected, and no more in \
+             {CONNECT_TIMEOUT:?}; --data-dir keeps the servers' logs"
+        );
+    }
+    Ok(())
+}

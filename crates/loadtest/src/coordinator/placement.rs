@@ -1,0 +1,43 @@
+//! Assigns servers and headsets to workers.
+
+use std::cmp::Reverse;
+
+use quayvox_harness::Population;
+
+/// A server with its proxy traffic costs about as much as this many headsets.
+const NODE_WEIGHT: usize = 20;
+
+/// The worker index of each node and of each online user.
+pub struct Placement {
+    pub node_workers: Vec<usize>,
+    pub user_workers: Vec<usize>,
+}
+
+impl Placement {
+    /// Keeps each site on as few workers as possible, so that little traffic crosses machines.
+    pub fn new(population: &Population, worker_count: usize) -> Self {
+        let users = &population.users[..population.online_count];
+        let mut weights = vec![0; population.site_names.len()];
+        users.iter().for_each(|user| weights[user.site] += 1);
+        population.nodes.iter().for_each(|node| weights[node.site] += NODE_WEIGHT);
+        let mut sites: Vec<usize> = (0..weights.len()).collect();
+        sites.sort_by_key(|&site| Reverse(weights[site]));
+
+        let mut site_workers = vec![Vec::new(); sites.len()];
+        let mut loads = vec![0; worker_count];
+        for &site in sites.iter().cycle().take(sites.len().max(worker_count)) {
+            let worker = (0..worker_count).min_by_key(|&index| loads[index]).expect("has a worker");
+            loads[worker] += weights[site];
+            site_workers[site].push(worker);
+        }
+        let get_worker = |(index, site): (usize, usize)| {
+            let workers: &[usize] = &site_workers[site];
+            workers[index % workers.len()]
+        };
+        let node_sites = population.nodes.iter().map(|node| node.site);
+        Self {
+            node_workers: node_sites.enumerate().map(get_worker).collect(),
+            user_workers: users.iter().map(|user| user.site).enumerate().map(get_worker).collect(),
+        }
+    }
+}

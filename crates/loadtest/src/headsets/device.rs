@@ -1,0 +1,197 @@
+//! One headset: the engine, its QUIC transport, and the agent that wears it.
+
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use quayvox_harness::director::HeadsetCommand;
+use quayvox_harness::history::{HeadsetRecord, TimerStats};
+use quayvox_harness::{Agent, AgentConfig, HarnessTime, TimerQueue};
+use quayvox_headset::{Headset, HeadsetConfig};
+use quayvox_node::HeadsetStack;
+use quayvox_node::udp::bind_client_socket;
+use quayvox_protocol::machine::{DatagramEndpoint, MAX_DATAGRAM_SIZE, Timed};
+use quayvox_routing::Topology;
+
+use super::radio::Radio;
+use super::{DeviceStatus, HeadsetSpec};
+use crate::network::SocketPoller;
+
+const STATUS_INTERVAL: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Copy)]
+pub enum DeviceCommand {
+    Director(HeadsetCommand),
+    /// Talks on the channel that the user has now, and discards the record so far.
+    TalkUnrecorded { frame_count: u32 },
+}
+
+pub enum Input {
+    /// Creates the engine and the socket.
+    Boot,
+    /// Replaces the socket at the end of a roam.
+    Rebind,
+    Command(DeviceCommand),
+    Datagram { source: SocketAddr, payload: Box<[u8]> },
+}
+
+pub struct Device {
+    index: usize,
+    spec: HeadsetSpec,
+    topology: Arc<Topology>,
+    agent: Agent,
+    /// `None` while the headset is switched off.
+    stack: Option<HeadsetStack<Headset>>,
+    inputs: TimerQueue<Input>,
+    /// The time of the latest input or timer.
+    time: HarnessTime,
+    /// The earlier of the engine's and the transport's timers.
+    stack_deadline: HarnessTime,
+    status: Arc<DeviceStatus>,
+    status_deadline: HarnessTime,
+}
+
+impl Device {
+    pub(super) fn new(
+        index: usize,
+        spec: HeadsetSpec,
+        topology: Arc<Topology>,
+        status: Arc<DeviceStatus>,
+    ) -> Self {
+        Self {
+            index,
+            agent: Agent::new(spec.agent),
+            spec,
+            topology,
+            stack: None,
+            inputs: TimerQueue::new(),
+            time: HarnessTime(0),
+            stack_deadline: HarnessTime::NEVER,
+            status,
+            status_deadline: HarnessTime(0),
+        }
+    }
+
+    pub fn get_config(&self) -> &AgentConfig {
+        &self.spec.agent
+    }
+
+    pub fn queue_input(&mut self, time: HarnessTime, input: Input) {
+        self.inputs.push(time, input);
+    }
+
+    /// Handles the inputs and timers that are due at `now`, and returns the time of the next one.
+    /// Each is handled in order and at its own time, as on a device with a processor to itself.
+    pub fn run_until(
+        &mut self,
+        now: HarnessTime,
+        radio: &mut Radio,
+        poller: &mut SocketPoller,
+    ) -> anyhow::Result<HarnessTime> {
+        let mut buffer = [0; MAX_DATAGRAM_SIZE];
+        loop {
+            let agent_deadline = self.agent.poll_timeout().filter(|_| self.stack.is_some());
+            let deadline = [agent_deadline, self.inputs.peek_deadline()]
+                .into_iter()
+                .flatten()
+                .fold(self.stack_deadline, HarnessTime::min);
+            if deadline > now {
+                self.publish_status();
+                return Ok(deadline);
+            }
+            self.time = self.time.max(deadline);
+            match &mut self.stack {
+                Some(stack) if agent_deadline == Some(deadline) => {
+                    self.agent.handle_timeout(self.time, &mut stack.engine);
+                }
+                Some(stack) if self.stack_deadline == deadline => {
+                    stack.handle_timeout(self.agent.get_local_time(self.time));
+                }
+                _ => {
+                    let (_, input) = self.inputs.pop_due(deadline).expect("an input is due");
+                    self.handle_input(input, radio.local_ip, poller)?;
+                }
+            }
+            self.drain_stack(radio, &mut buffer);
+        }
+    }
+
+    pub fn into_record(self) -> HeadsetRecord {
+        // The agent sees each timer at its deadline; the shard records the real lateness.
+        HeadsetRecord { timers: TimerStats::default(), ..self.agent.into_record() }
+    }
+
+    fn handle_input(
+        &mut self,
+        input: Input,
+        local_ip: IpAddr,
+        poller: &mut SocketPoller,
+    ) -> anyhow::Result<()> {
+        let local_time = self.agent.get_local_time(self.time);
+        if matches!(input, Input::Boot | Input::Rebind) {
+            poller.insert_socket(self.index, Arc::new(bind_client_socket((local_ip, 0).into())?))?;
+        }
+        match (input, &mut self.stack) {
+            (Input::Datagram { source, mut payload }, Some(stack)) => {
+                stack.handle_datagram(local_time, source, &mut payload);
+            }
+            (Input::Rebind, Some(stack)) => stack.transport.handle_address_change(local_time),
+            (Input::Boot, _) => {
+                let HeadsetSpec { agent, id, site, tls } = &self.spec;
+                let config = agent.build_headset_config(*site, self.topology.clone());
+                let config = HeadsetConfig { headset: *id, ..config };
+                let engine = Headset::new(config, self.agent.draw_engine_seed(), local_time);
+                self.stack = Some(HeadsetStack::new(engine, tls, local_time)?);
+            }
+            (Input::Command(DeviceCommand::Director(command)), _) => self.handle_command(command),
+            (Input::Command(DeviceCommand::TalkUnrecorded { frame_count }), Some(stack)) => {
+                let status = stack.engine.get_status(local_time);
+                if let Some(channel) = status.talk_channel.filter(|_| !status.is_talking) {
+                    // The same configuration gives the same clock, and an empty record.
+                    self.agent = Agent::new(self.spec.agent);
+                    let start = self.time;
+                    self.handle_command(HeadsetCommand::StartSpurt { channel, start, frame_count });
+                }
+            }
+            (_, None) => {}
+        }
+        Ok(())
+    }
+
+    fn handle_command(&mut self, command: HeadsetCommand) {
+        self.agent.handle_command(self.time, command);
+        match command {
+            HeadsetCommand::PowerOff => self.stack = None,
+            HeadsetCommand::PowerOn => self.inputs.push(self.time, Input::Boot),
+            HeadsetCommand::Roam { until } => self.inputs.push(until, Input::Rebind),
+            _ => {}
+        }
+    }
+
+    fn drain_stack(&mut self, radio: &mut Radio, buffer: &mut [u8]) {
+        self.stack_deadline = HarnessTime::NEVER;
+        let Some(stack) = &mut self.stack else { return };
+        let local_time = self.agent.get_local_time(self.time);
+        while let Some(transmit) = stack.poll_transmit(local_time, buffer) {
+            let payload = &buffer[..transmit.length];
+            radio.impair_uplink(self.index, self.time, transmit.destination, payload);
+        }
+        self.agent.observe_engine(self.time, &mut stack.engine);
+        if let Some(deadline) = stack.poll_timeout() {
+            let earliest = self.time + Duration::from_micros(1);
+            self.stack_deadline = self.agent.get_clock().to_harness(deadline).max(earliest);
+        }
+    }
+
+    fn publish_status(&mut self) {
+        if self.time < self.status_deadline {
+            return;
+        }
+        self.status_deadline = self.time + STATUS_INTERVAL;
+        let Some(HeadsetStack { engine, .. }) = &self.stack else { return };
+        let primary = engine.get_status(self.agent.get_local_time(self.time)).primary;
+        self.status.primary_relay.store(primary.unwrap_or_default().0, Relaxed);
+        self.status.has_connected.fetch_or(engine.is_ready(), Relaxed);
+    }
+}

@@ -1,0 +1,116 @@
+//! Thousands of headsets, each with the real engine and its own socket, on a few threads.
+
+mod device;
+mod radio;
+mod shard;
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32};
+
+pub use device::DeviceCommand;
+use quayvox_harness::AgentConfig;
+use quayvox_node::pki::TlsCredentials;
+use quayvox_routing::{HeadsetId, NodeId, SiteId, Topology};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use self::device::Device;
+use self::shard::{Shard, ShardCommand};
+use crate::threads::CommandThread;
+use crate::worker::{Environment, RunEvent, WorkerRecord};
+
+/// Descriptors that a process needs besides its headsets' sockets and its proxy sockets.
+const RESERVED_DESCRIPTOR_COUNT: usize = 512;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct HeadsetSpec {
+    pub agent: AgentConfig,
+    pub id: HeadsetId,
+    pub site: SiteId,
+    pub tls: TlsCredentials,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct PoolStatus {
+    /// Headsets that have been connected to their relays, with a view, at least once.
+    pub connected_count: usize,
+    /// The number of headsets that use each relay as their primary.
+    pub listener_counts: FxHashMap<NodeId, usize>,
+}
+
+/// What a device publishes for other threads.
+#[derive(Default)]
+struct DeviceStatus {
+    has_connected: AtomicBool,
+    /// A node id; 0 if there is none.
+    primary_relay: AtomicU32,
+}
+
+pub struct HeadsetPool {
+    threads: Vec<CommandThread<ShardCommand>>,
+    /// From a user index to an index into `statuses`; devices go to the threads round-robin.
+    device_indexes: FxHashMap<usize, usize>,
+    statuses: Vec<Arc<DeviceStatus>>,
+}
+
+impl HeadsetPool {
+    /// Switches each headset on.
+    pub fn start(
+        environment: &Environment,
+        topology: &Arc<Topology>,
+        specs: Vec<HeadsetSpec>,
+    ) -> anyhow::Result<Self> {
+        let descriptor_limit = quayvox_node::process::raise_file_limit()?;
+        let required = specs.len() + environment.addresses.nodes.len() + RESERVED_DESCRIPTOR_COUNT;
+        anyhow::ensure!(
+            required as u64 <= descriptor_limit,
+            "{} headsets need {required} file descriptors, but the hard limit is \
+             {descriptor_limit}; raise it (ulimit -Hn), or use more machines with --workers",
+            specs.len()
+        );
+        let mut pool =
+            Self { threads: Vec::new(), device_indexes: FxHashMap::default(), statuses: Vec::new() };
+        let thread_count = environment.thread_count.min(specs.len().div_ceil(50));
+        let mut device_lists: Vec<Vec<Device>> = (0..thread_count).map(|_| Vec::new()).collect();
+        for (index, spec) in specs.into_iter().enumerate() {
+            let status = Arc::<DeviceStatus>::default();
+            pool.device_indexes.insert(spec.agent.user_index, index);
+            pool.statuses.push(status.clone());
+            let device = Device::new(index / thread_count, spec, topology.clone(), status);
+            device_lists[index % thread_count].push(device);
+        }
+        for devices in device_lists {
+            let shard = Shard::new(environment, devices)?;
+            let run_loop = move |commands| shard.run_loop(&commands);
+            pool.threads.push(CommandThread::spawn("headsets", run_loop)?);
+        }
+        Ok(pool)
+    }
+
+    pub fn send_command(&self, user_index: usize, command: DeviceCommand) {
+        let (index, thread_count) = (self.device_indexes[&user_index], self.threads.len());
+        self.threads[index % thread_count]
+            .send_command(ShardCommand::Device { index: index / thread_count, command });
+    }
+
+    pub fn send_event(&self, event: &RunEvent) {
+        for thread in &self.threads {
+            thread.send_command(ShardCommand::Event(event.clone()));
+        }
+    }
+
+    pub fn get_status(&self) -> PoolStatus {
+        let mut status = PoolStatus::default();
+        for device in &self.statuses {
+            status.connected_count += usize::from(device.has_connected.load(Relaxed));
+            let relay = NodeId(device.primary_relay.load(Relaxed));
+            *status.listener_counts.entry(relay).or_default() += 1;
+        }
+        status
+    }
+
+    pub fn finish_run(self) -> WorkerRecord {
+        self.threads.into_iter().map(CommandThread::finish_run).sum()
+    }
+}

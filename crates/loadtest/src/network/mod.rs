@@ -1,0 +1,11 @@
+//! Injects loss, delay and partitions from outside the product, with no privileges.
+
+mod paths;
+mod poller;
+mod tcp_proxy;
+mod udp_proxy;
+
+pub use paths::{AddressTable, NodeAddresses, WiredPaths};
+pub use poller::SocketPoller;
+pub use tcp_proxy::TcpProxy;
+pub use udp_proxy::{PeerTraffic, UdpProxy};

@@ -1,0 +1,89 @@
+//! Receives from many UDP sockets on one thread, with the kernel's arrival times.
+
+use std::io;
+use std::net::{SocketAddr, UdpSocket};
+use std::os::fd::{AsFd, AsRawFd};
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use mio::unix::SourceFd;
+use mio::{Events, Interest, Poll, Token};
+use quayvox_harness::HarnessTime;
+use quayvox_node::udp::{ReceiveBatch, enable_timestamps};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+
+use crate::clock::HarnessClock;
+
+const BATCH_CAPACITY: usize = 32;
+const EVENT_CAPACITY: usize = 8192;
+
+pub struct SocketPoller {
+    poll: Poll,
+    events: Events,
+    batch: ReceiveBatch,
+    sockets: Vec<Option<Arc<UdpSocket>>>,
+    clock: HarnessClock,
+}
+
+impl SocketPoller {
+    pub fn new(clock: HarnessClock) -> io::Result<Self> {
+        Ok(Self {
+            poll: Poll::new()?,
+            events: Events::with_capacity(EVENT_CAPACITY),
+            batch: ReceiveBatch::with_timestamps(BATCH_CAPACITY),
+            sockets: Vec::new(),
+            clock,
+        })
+    }
+
+    /// Replaces the socket at `index`.
+    pub fn insert_socket(&mut self, index: usize, socket: Arc<UdpSocket>) -> io::Result<()> {
+        enable_timestamps(&socket)?;
+        let source = &mut SourceFd(&socket.as_raw_fd());
+        self.poll.registry().register(source, Token(index), Interest::READABLE)?;
+        self.sockets.resize(self.sockets.len().max(index + 1), None);
+        self.sockets[index] = Some(socket);
+        Ok(())
+    }
+
+    pub fn get_socket(&self, index: usize) -> Option<&UdpSocket> {
+        self.sockets.get(index)?.as_deref()
+    }
+
+    /// Waits for a datagram. `epoll_wait` would round `timeout` up to a millisecond.
+    pub fn wait_until_readable(&self, timeout: Duration) -> io::Result<()> {
+        let descriptor = self.poll.registry().as_fd();
+        let timeout = Timespec::try_from(timeout).map_err(io::Error::other)?;
+        match poll(&mut [PollFd::new(&descriptor, PollFlags::IN)], Some(&timeout)) {
+            Ok(_) | Err(rustix::io::Errno::INTR) => Ok(()),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// Passes each queued datagram to `handle_datagram`, after its socket's index, its arrival time
+    /// and its source. It does not block.
+    pub fn receive_datagrams(
+        &mut self,
+        mut handle_datagram: impl FnMut(usize, HarnessTime, SocketAddr, &[u8]),
+    ) -> io::Result<()> {
+        self.poll.poll(&mut self.events, Some(Duration::ZERO))?;
+        // In this order, a preemption between the two reads makes arrivals later, never earlier.
+        let (wall_time, now) = (SystemTime::now(), self.clock.get_time());
+        for Token(index) in self.events.iter().map(|event| event.token()) {
+            let Some(socket) = &self.sockets[index] else { continue };
+            let mut is_drained = false;
+            while !is_drained {
+                let datagrams = self.batch.receive_timestamped(socket)?;
+                is_drained = datagrams.len() < BATCH_CAPACITY;
+                for (source, timestamp, payload) in datagrams {
+                    let arrived_at = match timestamp.map(|time| wall_time.duration_since(time)) {
+                        Some(Ok(age)) => now - age,
+                        _ => self.clock.get_time(),
+                    };
+                    handle_datagram(index, arrived_at, source, payload);
+                }
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,139 @@
+//! Carries QUIC and trunk datagrams between servers.
+//!
+//! The proxy has one socket for each node of the cluster, and a local node advertises its proxy
+//! socket. A datagram from node A to B's proxy socket is impaired, and then sent from A's proxy
+//! socket to node B, so B's reply takes the same path back.
+
+use std::net::{SocketAddr, UdpSocket};
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, TryRecvError};
+use std::time::Duration;
+
+use quayvox_harness::history::{TimerStats, Traffic};
+use quayvox_harness::{HarnessTime, TimerQueue};
+use quayvox_node::udp::bind_server_socket;
+use rustc_hash::FxHashMap;
+
+use super::{AddressTable, SocketPoller, WiredPaths};
+use crate::clock::HarnessClock;
+use crate::threads::CommandThread;
+use crate::worker::{Environment, RunEvent, WorkerRecord};
+
+const COMMAND_POLL_INTERVAL: Duration = Duration::from_millis(20);
+const NODES_PER_THREAD: usize = 40;
+
+/// Keyed by the indexes of the source and the destination node.
+pub type PeerTraffic = FxHashMap<(usize, usize), Traffic>;
+
+pub struct UdpProxy {
+    threads: Vec<CommandThread<RunEvent>>,
+}
+
+impl UdpProxy {
+    /// Binds `addresses[index]` as the proxy socket of the node at `index`.
+    pub fn start(environment: &Environment, addresses: &[SocketAddr]) -> anyhow::Result<Self> {
+        let sockets = addresses.iter().map(|&address| bind_server_socket(address).map(Arc::new));
+        let sockets: Vec<_> = sockets.collect::<Result<_, _>>()?;
+        let thread_count = sockets.len().div_ceil(NODES_PER_THREAD).min(environment.thread_count);
+        let start_thread = |thread_index| {
+            let mut poller = SocketPoller::new(environment.clock.clone())?;
+            // One thread per destination site, so that all packets on a link share its outages.
+            for (index, node) in environment.addresses.nodes.iter().enumerate() {
+                if node.endpoint.site % thread_count == thread_index {
+                    poller.insert_socket(index, sockets[index].clone())?;
+                }
+            }
+            let forwarder = Forwarder {
+                clock: environment.clock.clone(),
+                addresses: environment.addresses.clone(),
+                paths: WiredPaths::new(environment.conditions.clone(), environment.seed),
+                sockets: sockets.clone(),
+                delayed: TimerQueue::new(),
+                traffic: PeerTraffic::default(),
+                timers: TimerStats::default(),
+            };
+            CommandThread::spawn("proxy", move |events| forwarder.run_loop(poller, &events))
+        };
+        Ok(Self { threads: (0..thread_count).map(start_thread).collect::<Result<_, _>>()? })
+    }
+
+    pub fn send_event(&self, event: &RunEvent) {
+        self.threads.iter().for_each(|thread| thread.send_command(event.clone()));
+    }
+
+    pub fn finish_run(self) -> WorkerRecord {
+        self.threads.into_iter().map(CommandThread::finish_run).sum()
+    }
+}
+
+struct Datagram {
+    source_index: usize,
+    destination_index: usize,
+    payload: Box<[u8]>,
+}
+
+struct Forwarder {
+    clock: HarnessClock,
+    addresses: Arc<AddressTable>,
+    paths: WiredPaths,
+    sockets: Vec<Arc<UdpSocket>>,
+    delayed: TimerQueue<Datagram>,
+    traffic: PeerTraffic,
+    timers: TimerStats,
+}
+
+impl Forwarder {
+    fn run_loop(
+        mut self,
+        mut poller: SocketPoller,
+        events: &Receiver<RunEvent>,
+    ) -> anyhow::Result<WorkerRecord> {
+        let mut record = WorkerRecord::default();
+        loop {
+            match events.try_recv() {
+                Ok(RunEvent::SetNetwork(conditions)) => self.paths.conditions = conditions,
+                Ok(RunEvent::BeginMeasurement) => (self.traffic, self.timers) = Default::default(),
+                Ok(RunEvent::EndMeasurement) => {
+                    (record.peer_traffic, record.load.timers) = (self.traffic.clone(), self.timers);
+                }
+                Err(TryRecvError::Empty) => {}
+                Err(TryRecvError::Disconnected) => return Ok(record),
+            }
+            poller.receive_datagrams(|index, arrived_at, source, payload| {
+                self.delay_datagram(index, arrived_at, source, payload);
+            })?;
+            self.send_due_datagrams();
+            let deadline = self.delayed.peek_deadline().unwrap_or(HarnessTime::NEVER);
+            let timeout = deadline - self.clock.get_time();
+            poller.wait_until_readable(timeout.min(COMMAND_POLL_INTERVAL))?;
+        }
+    }
+
+    fn delay_datagram(
+        &mut self,
+        destination_index: usize,
+        sent_at: HarnessTime,
+        source: SocketAddr,
+        payload: &[u8],
+    ) {
+        let Some(source_index) = self.addresses.find_index(source) else { return };
+        *self.traffic.entry((source_index, destination_index)).or_default() +=
+            Traffic { datagram_count: 1, byte_count: payload.len() as u64 };
+        let [source, destination] =
+            [source_index, destination_index].map(|index| self.addresses.nodes[index].endpoint);
+        for arrival in self.paths.transmit_packet(sent_at, source, destination, payload.len()) {
+            let datagram = Datagram { source_index, destination_index, payload: payload.into() };
+            self.delayed.push(arrival, datagram);
+        }
+    }
+
+    fn send_due_datagrams(&mut self) {
+        let now = self.clock.get_time();
+        while let Some((deadline, datagram)) = self.delayed.pop_due(now) {
+            self.timers.record_timer(deadline, self.clock.get_time());
+            let destination = self.addresses.nodes[datagram.destination_index].bound;
+            // A full socket buffer is packet loss, as on a real network.
+            let _ = self.sockets[datagram.source_index].send_to(&datagram.payload, destination);
+        }
+    }
+}

@@ -1,0 +1,85 @@
+//! Runs the control and relay processes of one machine, and performs the faults on them.
+
+mod disk;
+mod server;
+mod usage;
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::time::{Duration, Instant};
+
+pub use disk::DirectoryImage;
+use quayvox_harness::director::NodeCommand;
+pub use server::{REVISION_LOG, ServerSpec};
+pub use usage::{NodeUsage, UsageSample};
+
+use self::server::Server;
+use crate::threads::CommandThread;
+use crate::worker::{Response, ResponseSender, WorkerRecord};
+
+const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+pub enum SupervisorCommand {
+    Node { node_index: usize, command: NodeCommand },
+    BeginMeasurement,
+    EndMeasurement,
+}
+
+/// Starts each server in a subdirectory of `directory`. The thread samples their usage every
+/// `sample_interval` of measured time, reports an unexpected exit, and kills them when it ends.
+pub fn start_supervisor(
+    directory: &Path,
+    specs: Vec<ServerSpec>,
+    sample_interval: Duration,
+    responses: ResponseSender,
+) -> anyhow::Result<CommandThread<SupervisorCommand>> {
+    let directory = PathBuf::from(directory);
+    CommandThread::spawn("supervisor", move |commands| {
+        let start_server =
+            |spec: ServerSpec| anyhow::Ok((spec.node_index, Server::start(&directory, spec)?));
+        let result = specs.into_iter().map(start_server).collect::<Result<_, _>>().and_then(
+            |servers| supervise_servers(servers, &commands, sample_interval, &responses),
+        );
+        result.inspect_err(|error| responses.send_response(Response::Failed(format!("{error:#}"))))
+    })
+}
+
+fn supervise_servers(
+    mut servers: BTreeMap<usize, Server>,
+    commands: &Receiver<SupervisorCommand>,
+    sample_interval: Duration,
+    responses: &ResponseSender,
+) -> anyhow::Result<WorkerRecord> {
+    let mut record = WorkerRecord::default();
+    let mut next_sample: Option<Instant> = None;
+    loop {
+        match commands.recv_timeout(EXIT_POLL_INTERVAL) {
+            Ok(SupervisorCommand::Node { node_index, command }) => {
+                let server = servers.get_mut(&node_index).expect("the node is on this machine");
+                server.perform_command(command)?;
+            }
+            Ok(SupervisorCommand::BeginMeasurement) => {
+                next_sample = Some(Instant::now());
+                servers.values_mut().try_for_each(Server::begin_measurement)?;
+            }
+            Ok(SupervisorCommand::EndMeasurement) => {
+                next_sample = None;
+                record.usage = servers.values_mut().map(Server::take_usage).collect();
+            }
+            Err(RecvTimeoutError::Timeout) => {}
+            Err(RecvTimeoutError::Disconnected) => break,
+        }
+        if let Some(deadline) = next_sample.as_mut().filter(|time| **time <= Instant::now()) {
+            *deadline += sample_interval;
+            servers.values_mut().for_each(Server::record_sample);
+        }
+        for message in servers.values_mut().filter_map(Server::poll_unexpected_exit) {
+            responses.send_response(Response::NodeExited(message));
+        }
+    }
+    for server in servers.into_values() {
+        record.relay_revisions.extend(server.into_revisions()?);
+    }
+    Ok(record)
+}

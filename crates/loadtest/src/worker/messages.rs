@@ -1,0 +1,94 @@
+//! What a coordinator and its workers exchange, in one process or over a connection.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use quayvox_harness::HarnessTime;
+use quayvox_harness::director::{HeadsetCommand, NodeCommand};
+use quayvox_harness::history::{LoadRecord, RelayRevision};
+use quayvox_harness::network::NetworkConditions;
+use quayvox_routing::Topology;
+use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc::UnboundedSender;
+
+use crate::headsets::{HeadsetSpec, PoolStatus};
+use crate::network::{NodeAddresses, PeerTraffic};
+use crate::servers::{NodeUsage, ServerSpec};
+
+/// In the order of a run. A run on an existing cluster starts no servers.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Request {
+    ClockReply { sent_us: u64, answered_at: HarnessTime },
+    AllocateAddresses { count: usize },
+    Configure { nodes: Vec<NodeAddresses>, conditions: Arc<NetworkConditions>, seed: u64 },
+    StartServers { servers: Vec<ServerSpec>, sample_interval: Duration },
+    StartHeadsets { topology: Arc<Topology>, headsets: Vec<HeadsetSpec> },
+    Event(RunEvent),
+    Headset { user_index: usize, command: HeadsetCommand },
+    Node { node_index: usize, command: NodeCommand },
+    Finish,
+}
+
+/// Concerns every thread of every worker.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum RunEvent {
+    BeginMeasurement,
+    SetNetwork(Arc<NetworkConditions>),
+    EndMeasurement,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Response {
+    ClockProbe { sent_us: u64 },
+    Addresses(Vec<SocketAddr>),
+    Status(PoolStatus),
+    /// A server ended by itself. The run continues, and is invalid.
+    NodeExited(String),
+    /// The run cannot continue.
+    Failed(String),
+    /// Answers `Finish`.
+    Finished(Box<WorkerRecord>),
+}
+
+/// Tags each response with its worker's index.
+#[derive(Clone)]
+pub struct ResponseSender {
+    pub worker_index: usize,
+    pub sender: UnboundedSender<(usize, Response)>,
+}
+
+impl ResponseSender {
+    pub fn send_response(&self, response: Response) {
+        // Without a receiver the run is over, and the worker stops when its requests end.
+        let _ = self.sender.send((self.worker_index, response));
+    }
+}
+
+/// What one thread or one worker recorded.
+#[derive(Default, Serialize, Deserialize)]
+pub struct WorkerRecord {
+    pub load: LoadRecord,
+    pub relay_revisions: Vec<RelayRevision>,
+    pub usage: Vec<NodeUsage>,
+    pub peer_traffic: PeerTraffic,
+}
+
+impl std::iter::Sum for WorkerRecord {
+    fn sum<I: Iterator<Item = Self>>(records: I) -> Self {
+        let mut total = Self::default();
+        for record in records {
+            total.load.headsets.extend(record.load.headsets);
+            total.load.wifi += record.load.wifi;
+            total.load.timers += record.load.timers;
+            total.load.errors.extend(record.load.errors);
+            total.load.clock_error = total.load.clock_error.max(record.load.clock_error);
+            total.relay_revisions.extend(record.relay_revisions);
+            total.usage.extend(record.usage);
+            for (pair, traffic) in record.peer_traffic {
+                *total.peer_traffic.entry(pair).or_default() += traffic;
+            }
+        }
+        total
+    }
+}

@@ -1,0 +1,234 @@
+//! One machine's share of a run: its servers, their proxy, and its headsets.
+
+mod messages;
+
+use std::net::IpAddr;
+use std::ops::RangeInclusive;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+pub use messages::{Request, Response, ResponseSender, RunEvent, WorkerRecord};
+use quayvox_cluster::ports::{DEFAULT_PORT_RANGE, PortAllocator};
+use quayvox_harness::network::NetworkConditions;
+use tempfile::TempDir;
+
+use crate::clock::HarnessClock;
+use crate::headsets::{DeviceCommand, HeadsetPool};
+use crate::network::{AddressTable, UdpProxy};
+use crate::servers::{ServerSpec, SupervisorCommand, start_supervisor};
+use crate::threads::CommandThread;
+
+const STATUS_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The options of each machine that runs headsets or servers.
+#[derive(Clone, Debug, clap::Args)]
+pub struct MachineOptions {
+    /// The number of threads that run headsets [default: two for every three cores]
+    #[arg(long = "threads", value_name = "N")]
+    pub thread_count: Option<std::num::NonZeroUsize>,
+    /// Keep the servers' files and logs in a new subdirectory of DIR [default: a temporary one]
+    #[arg(long = "data-dir", value_name = "DIR")]
+    pub data_directory: Option<PathBuf>,
+    /// The lowest port that a server may use
+    #[arg(long, value_name = "PORT", default_value_t = *DEFAULT_PORT_RANGE.start())]
+    pub min_port: u16,
+    /// The highest port that a server may use
+    #[arg(long, value_name = "PORT", default_value_t = *DEFAULT_PORT_RANGE.end())]
+    pub max_port: u16,
+}
+
+impl MachineOptions {
+    pub(crate) fn get_thread_count(&self) -> usize {
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        self.thread_count.map_or((core_count * 2 / 3).max(1), usize::from)
+    }
+
+    fn get_port_range(&self) -> RangeInclusive<u16> {
+        self.min_port..=self.max_port
+    }
+
+    fn create_directory(&self) -> anyhow::Result<TempDir> {
+        use std::os::unix::fs::PermissionsExt;
+        let parent = self.data_directory.clone().unwrap_or_else(std::env::temp_dir);
+        let mut builder = tempfile::Builder::new();
+        builder.prefix("quayvox-loadtest-").permissions(PermissionsExt::from_mode(0o700));
+        builder.disable_cleanup(self.data_directory.is_some());
+        std::fs::create_dir_all(&parent)
+            .and_then(|()| builder.tempdir_in(&parent))
+            .with_context(|| format!("cannot create a directory in {}", parent.display()))
+    }
+}
+
+/// What the threads of one worker share.
+pub struct Environment {
+    pub clock: HarnessClock,
+    pub addresses: Arc<AddressTable>,
+    /// The conditions before any event.
+    pub conditions: Arc<NetworkConditions>,
+    pub seed: u64,
+    pub thread_count: usize,
+}
+
+/// Dropping it stops the worker, and waits until its servers are gone.
+pub struct WorkerHandle {
+    requests: Sender<Request>,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl WorkerHandle {
+    /// Starts a worker whose servers listen on `ip`.
+    pub fn start(
+        options: &MachineOptions,
+        ip: IpAddr,
+        clock: HarnessClock,
+        responses: ResponseSender,
+    ) -> anyhow::Result<Self> {
+        let (requests, receiver) = channel();
+        let worker = Worker {
+            clock,
+            thread_count: options.get_thread_count(),
+            ports: PortAllocator::new(ip, options.get_port_range()),
+            directory: options.create_directory()?,
+            responses,
+            environment: None,
+            servers: None,
+            headsets: None,
+            clock_error: Duration::ZERO,
+        };
+        let builder = std::thread::Builder::new().name("worker".into());
+        Ok(Self { requests, thread: Some(builder.spawn(move || worker.run_worker(&receiver))?) })
+    }
+
+    pub fn send_request(&self, request: Request) {
+        // A worker that has ended has sent `Response::Failed`.
+        let _ = self.requests.send(request);
+    }
+}
+
+impl Drop for WorkerHandle {
+    fn drop(&mut self) {
+        self.send_request(Request::Finish);
+        let _ = self.thread.take().map(JoinHandle::join);
+    }
+}
+
+struct Worker {
+    clock: HarnessClock,
+    thread_count: usize,
+    ports: PortAllocator,
+    directory: TempDir,
+    responses: ResponseSender,
+    environment: Option<Environment>,
+    servers: Option<(CommandThread<SupervisorCommand>, UdpProxy)>,
+    headsets: Option<HeadsetPool>,
+    /// The greatest bound during measured time.
+    clock_error: Duration,
+}
+
+impl Worker {
+    fn run_worker(mut self, requests: &Receiver<Request>) {
+        let result = self.handle_requests(requests);
+        let mut records = Vec::from_iter(self.headsets.map(HeadsetPool::finish_run));
+        if let Some((supervisor, proxy)) = self.servers {
+            records.extend([supervisor.finish_run(), proxy.finish_run()]);
+        }
+        let mut record: WorkerRecord = records.into_iter().sum();
+        record.load.clock_error = self.clock_error;
+        self.responses.send_response(match result {
+            Ok(()) => Response::Finished(Box::new(record)),
+            Err(error) => Response::Failed(format!("{error:#}")),
+        });
+    }
+
+    fn handle_requests(&mut self, requests: &Receiver<Request>) -> anyhow::Result<()> {
+        let mut reported_at = Instant::now();
+        loop {
+            match requests.recv_timeout(STATUS_INTERVAL) {
+                Ok(Request::Finish) | Err(RecvTimeoutError::Disconnected) => return Ok(()),
+                Ok(request) => self.handle_request(request)?,
+                Err(RecvTimeoutError::Timeout) => {}
+            }
+            if let Some(headsets) = &self.headsets
+                && reported_at.elapsed() >= STATUS_INTERVAL
+            {
+                reported_at = Instant::now();
+                self.responses.send_response(Response::Status(headsets.get_status()));
+            }
+        }
+    }
+
+    fn handle_request(&mut self, request: Request) -> anyhow::Result<()> {
+        match request {
+            Request::AllocateAddresses { count } => {
+                let addresses = (0..count).map(|_| self.ports.allocate_address());
+                self.responses.send_response(Response::Addresses(addresses.collect::<Result<_, _>>()?));
+            }
+            Request::Configure { nodes, conditions, seed } => {
+                self.environment = Some(Environment {
+                    clock: self.clock.clone(),
+                    addresses: Arc::new(AddressTable::new(nodes)),
+                    conditions,
+                    seed,
+                    thread_count: self.thread_count,
+                });
+            }
+            Request::StartServers { servers, sample_interval } => {
+                self.start_servers(servers, sample_interval)?;
+            }
+            Request::StartHeadsets { topology, headsets } => {
+                let environment = self.environment.as_ref().context("no Configure request came")?;
+                self.headsets = Some(HeadsetPool::start(environment, &topology, headsets)?);
+            }
+            Request::Event(event) => self.handle_event(&event),
+            Request::Headset { user_index, command } => {
+                let headsets = self.headsets.as_ref().context("no StartHeadsets request came")?;
+                headsets.send_command(user_index, DeviceCommand::Director(command));
+            }
+            Request::Node { node_index, command } => {
+                let (supervisor, _) = self.servers.as_ref().context("no StartServers request came")?;
+                supervisor.send_command(SupervisorCommand::Node { node_index, command });
+            }
+            Request::ClockReply { .. } | Request::Finish => {}
+        }
+        Ok(())
+    }
+
+    fn start_servers(
+        &mut self,
+        servers: Vec<ServerSpec>,
+        sample_interval: Duration,
+    ) -> anyhow::Result<()> {
+        let environment = self.environment.as_ref().context("no Configure request came")?;
+        let mut proxy_addresses = Vec::new();
+        for (index, node) in environment.addresses.nodes.iter().enumerate() {
+            let is_local = servers.iter().any(|server| server.node_index == index);
+            proxy_addresses.push(if is_local { node.advertised } else { self.ports.allocate_address()? });
+        }
+        let proxy = UdpProxy::start(environment, &proxy_addresses)?;
+        let (directory, responses) = (self.directory.path(), self.responses.clone());
+        self.servers = Some((start_supervisor(directory, servers, sample_interval, responses)?, proxy));
+        Ok(())
+    }
+
+    fn handle_event(&mut self, event: &RunEvent) {
+        if let Some(headsets) = &self.headsets {
+            headsets.send_event(event);
+        }
+        let command = match event {
+            RunEvent::BeginMeasurement => Some(SupervisorCommand::BeginMeasurement),
+            RunEvent::EndMeasurement => Some(SupervisorCommand::EndMeasurement),
+            RunEvent::SetNetwork(_) => None,
+        };
+        if command.is_some() {
+            self.clock_error = self.clock.take_max_error();
+        }
+        if let Some((supervisor, proxy)) = &self.servers {
+            proxy.send_event(event);
+            command.into_iter().for_each(|command| supervisor.send_command(command));
+        }
+    }
+}

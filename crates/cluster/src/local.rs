@@ -105,8 +105,8 @@ impl LocalCluster {
         Ok(Self { directory, file, is_resumed, processes, _directory_lock: directory_lock })
     }
 
-    /// Writes `cluster.json` once the cluster is ready. Setting `shutdown` ends the wait.
-    pub async fn publish_when_ready(&mut self, shutdown: &AtomicBool) -> anyhow::Result<()> {
+    /// Fails if a node exits, or if `shutdown` is set.
+    pub async fn wait_until_ready(&mut self, shutdown: &AtomicBool) -> anyhow::Result<()> {
         let file = self.file.clone();
         let node_names: Vec<_> = file.nodes.iter().map(|node| node.name.as_str()).collect();
         let client = Client::new(file.to_client_config())?;
@@ -114,8 +114,12 @@ impl LocalCluster {
             ensure!(!shutdown.load(Ordering::Relaxed), "interrupted during start");
             self.poll_exit().map_or(Ok(()), |message| bail!(message))
         };
-        wait_until_ready(&client, &node_names, START_TIMEOUT, check_processes).await?;
-        write_cluster_file(&file, &self.directory)
+        wait_until_ready(&client, &node_names, START_TIMEOUT, check_processes).await
+    }
+
+    /// Writes `cluster.json`, which tells scripts that the cluster is ready.
+    pub fn publish_file(&self) -> anyhow::Result<()> {
+        write_cluster_file(&self.file, &self.directory)
     }
 
     /// Reaps one node that has exited, and returns a message that describes it.

@@ -6,6 +6,7 @@
 
 mod clock;
 mod coordinator;
+mod demo;
 mod headsets;
 mod network;
 mod provisioning;
@@ -17,6 +18,7 @@ mod worker;
 use std::path::Path;
 
 pub use coordinator::LoadtestOptions;
+pub use demo::DemoCrews;
 use quayvox_harness::Report;
 use tokio::signal::unix::{SignalKind, signal};
 pub use worker::MachineOptions;

@@ -6,6 +6,8 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use clap::builder::RangedU64ValueParser;
+use quayvox_api::Client;
+use quayvox_loadtest::DemoCrews;
 use quayvox_cluster::{CLUSTER_FILE_NAME, ClusterSize, LocalCluster};
 use quayvox_node::process::register_shutdown_flag;
 
@@ -27,6 +29,9 @@ pub struct Arguments {
     /// The number of control nodes of a new cluster, assigned to sites round-robin
     #[arg(long, value_name = "N", default_value_t = 3, value_parser = create_count_parser(9))]
     control_nodes: usize,
+    /// Add sample users and channels, and run simulated crews that talk
+    #[arg(long)]
+    demo: bool,
 }
 
 fn create_count_parser(maximum: u64) -> RangedU64ValueParser<usize> {
@@ -42,13 +47,18 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     };
     let mut cluster = LocalCluster::start(&arguments.data_dir, size, &std::env::current_exe()?)?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    runtime.block_on(cluster.publish_when_ready(&shutdown))?;
+    runtime.block_on(cluster.wait_until_ready(&shutdown))?;
+    let client = Client::new(cluster.file.to_client_config())?;
+    let start_crews = || runtime.block_on(DemoCrews::start(&client));
+    let mut crews = arguments.demo.then(start_crews).transpose()?;
     drop(runtime);
+    cluster.publish_file()?;
     print_instructions(&cluster);
     while !shutdown.load(Ordering::Relaxed) {
         while let Some(message) = cluster.poll_exit() {
             eprintln!("{message}\nIts command in {CLUSTER_FILE_NAME} starts it again.");
         }
+        crews.iter_mut().for_each(DemoCrews::start_due_spurt);
         std::thread::sleep(POLL_INTERVAL);
     }
     Ok(ExitCode::SUCCESS)

@@ -124,10 +124,11 @@ impl LocalCluster {
 
     /// Reaps one node that has exited, and returns a message that describes it.
     pub fn poll_exit(&mut self) -> Option<String> {
-        let (index, message) =
-            self.processes.iter_mut().enumerate().find_map(|(index, (name, process))| {
-                Some((index, process.describe_exit(name)?))
-            })?;
+        let (index, message) = self
+            .processes
+            .iter_mut()
+            .enumerate()
+            .find_map(|(index, (name, process))| Some((index, process.describe_exit(name)?)))?;
         self.processes.swap_remove(index);
         Some(message)
     }

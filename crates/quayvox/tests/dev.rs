@@ -9,7 +9,9 @@ use std::process::Output;
 use quayvox_cluster::ports::{DEFAULT_PORT_RANGE, PortAllocator};
 use quayvox_routing::Role;
 use serde_json::json;
-use support::{ChildGuard, DevCluster, create_command, expect_success, is_process_running, wait_until};
+use support::{
+    ChildGuard, DevCluster, create_command, expect_success, is_process_running, wait_until,
+};
 
 fn count_running_nodes(cluster: &DevCluster) -> usize {
     cluster.file.nodes.iter().filter(|node| is_process_running(node.pid.unwrap())).count()
@@ -62,7 +64,8 @@ fn refuses_a_directory_that_is_in_use() {
 #[test]
 fn demo_crews_come_online_again_after_a_resume() {
     let mut cluster = DevCluster::start(&["--demo", "--sites", "2"]);
-    let is_online = |cluster: &DevCluster| cluster.run_ctl_json(&["status"])["online_user_count"] == 72;
+    let is_online =
+        |cluster: &DevCluster| cluster.run_ctl_json(&["status"])["online_user_count"] == 72;
     wait_until("the crews are online", || is_online(&cluster));
 
     cluster.supervisor.stop_with_signal(libc::SIGTERM);
@@ -121,9 +124,13 @@ fn init_names_the_invalid_value_and_creates_nothing() {
     ];
     for (valid_text, invalid_text, expected) in cases {
         let directory = tempfile::tempdir().unwrap();
-        let output = run_init(directory.path(), &describe_cluster().replace(valid_text, invalid_text));
+        let output =
+            run_init(directory.path(), &describe_cluster().replace(valid_text, invalid_text));
         let message = String::from_utf8_lossy(&output.stderr).to_lowercase();
-        assert!(!output.status.success() && message.contains(expected), "{invalid_text}: {message}");
+        assert!(
+            !output.status.success() && message.contains(expected),
+            "{invalid_text}: {message}"
+        );
         assert_eq!(std::fs::read_dir(directory.path()).unwrap().count(), 1);
     }
 }

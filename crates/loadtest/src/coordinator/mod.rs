@@ -52,11 +52,19 @@ pub struct LoadtestOptions {
     #[arg(long = "workers", value_name = "N", requires = "listen")]
     pub worker_count: Option<NonZeroUsize>,
     /// The IP address and port at which workers connect
-    #[arg(long, value_name = "ADDRESS", requires = "worker_count", conflicts_with = "wav_directory")]
+    #[arg(
+        long,
+        value_name = "ADDRESS",
+        requires = "worker_count",
+        conflicts_with = "wav_directory"
+    )]
     pub listen: Option<SocketAddr>,
 }
 
-pub async fn coordinate_run(scenario: &Scenario, options: &LoadtestOptions) -> anyhow::Result<History> {
+pub async fn coordinate_run(
+    scenario: &Scenario,
+    options: &LoadtestOptions,
+) -> anyhow::Result<History> {
     check_scenario(scenario, options.cluster.is_some())?;
     let clock = HarnessClock::new();
     let mut population = Population::new(scenario);
@@ -133,7 +141,10 @@ fn compute_decode_percent(population: &Population, thread_count: usize) -> f64 {
     percent.clamp(MIN_DECODE_PERCENT, 100.0)
 }
 
-async fn wait_until_connected(workers: &mut WorkerGroup, expected_count: usize) -> anyhow::Result<()> {
+async fn wait_until_connected(
+    workers: &mut WorkerGroup,
+    expected_count: usize,
+) -> anyhow::Result<()> {
     let (mut connected_count, mut progressed_at) = (0, Instant::now());
     while connected_count < expected_count {
         workers.receive_response().await?;

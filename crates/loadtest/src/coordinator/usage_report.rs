@@ -57,7 +57,9 @@ pub fn record_usage(history: &mut History, mut usage: Vec<NodeUsage>, traffic: &
             "control": describe_maximum(&control_nodes, index),
         })
     };
-    history.extra.insert("server_timeline".into(), (0..sample_count).map(describe_sample).collect());
+    history
+        .extra
+        .insert("server_timeline".into(), (0..sample_count).map(describe_sample).collect());
 }
 
 /// Returns each figure's maximum over the `nodes` that ran at `sample_index`.

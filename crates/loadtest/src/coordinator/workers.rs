@@ -39,7 +39,8 @@ impl WorkerGroup {
             }
         } else {
             let ip = Ipv4Addr::LOCALHOST.into();
-            let worker = WorkerHandle::start(&options.machine, ip, clock.clone(), create_sender(0))?;
+            let worker =
+                WorkerHandle::start(&options.machine, ip, clock.clone(), create_sender(0))?;
             links.push(WorkerLink::Local(worker));
         }
         let statuses = vec![PoolStatus::default(); links.len()];

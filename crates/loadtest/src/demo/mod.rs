@@ -19,7 +19,8 @@ const GIVEN_NAMES: [&str; 12] = [
     "Emil",
 ];
 /// The two lengths are coprime, so the first 84 pairs of names are distinct.
-const FAMILY_NAMES: [&str; 7] = ["Holm", "Kjær", "Nowak", "Møller", "Haddad", "Lund", "Vestergaard"];
+const FAMILY_NAMES: [&str; 7] =
+    ["Holm", "Kjær", "Nowak", "Møller", "Haddad", "Lund", "Vestergaard"];
 const CREW_KINDS: [&str; 4] = ["Crane", "Lashing", "Yard", "Gate"];
 
 /// The headsets stop on drop.
@@ -68,7 +69,8 @@ impl DemoCrews {
         {
             let frame_count = rand::random_range(50..250);
             self.headsets.send_command(user_index, DeviceCommand::TalkUnrecorded { frame_count });
-            self.next_spurt_at = Instant::now() + Duration::from_millis(rand::random_range(0..1000));
+            self.next_spurt_at =
+                Instant::now() + Duration::from_millis(rand::random_range(0..1000));
         }
     }
 }

@@ -24,7 +24,9 @@ const STATUS_INTERVAL: Duration = Duration::from_millis(250);
 pub enum DeviceCommand {
     Director(HeadsetCommand),
     /// Talks on the channel that the user has now, and discards the record so far.
-    TalkUnrecorded { frame_count: u32 },
+    TalkUnrecorded {
+        frame_count: u32,
+    },
 }
 
 pub enum Input {
@@ -33,7 +35,10 @@ pub enum Input {
     /// Replaces the socket at the end of a roam.
     Rebind,
     Command(DeviceCommand),
-    Datagram { source: SocketAddr, payload: Box<[u8]> },
+    Datagram {
+        source: SocketAddr,
+        payload: Box<[u8]>,
+    },
 }
 
 pub struct Device {
@@ -130,7 +135,8 @@ impl Device {
     ) -> anyhow::Result<()> {
         let local_time = self.agent.get_local_time(self.time);
         if matches!(input, Input::Boot | Input::Rebind) {
-            poller.insert_socket(self.index, Arc::new(bind_client_socket((local_ip, 0).into())?))?;
+            poller
+                .insert_socket(self.index, Arc::new(bind_client_socket((local_ip, 0).into())?))?;
         }
         match (input, &mut self.stack) {
             (Input::Datagram { source, mut payload }, Some(stack)) => {

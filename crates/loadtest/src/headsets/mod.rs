@@ -69,8 +69,11 @@ impl HeadsetPool {
              {descriptor_limit}; raise it (ulimit -Hn), or use more machines with --workers",
             specs.len()
         );
-        let mut pool =
-            Self { threads: Vec::new(), device_indexes: FxHashMap::default(), statuses: Vec::new() };
+        let mut pool = Self {
+            threads: Vec::new(),
+            device_indexes: FxHashMap::default(),
+            statuses: Vec::new(),
+        };
         let thread_count = environment.thread_count.min(specs.len().div_ceil(50));
         let mut device_lists: Vec<Vec<Device>> = (0..thread_count).map(|_| Vec::new()).collect();
         for (index, spec) in specs.into_iter().enumerate() {

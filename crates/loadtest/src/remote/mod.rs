@@ -34,7 +34,10 @@ impl WorkerListener {
     pub async fn bind(address: SocketAddr) -> anyhow::Result<Self> {
         let (acceptor, _) = tls::create_endpoints()?;
         let listener = TcpListener::bind(address).await;
-        Ok(Self { acceptor, listener: listener.with_context(|| format!("cannot listen on {address}"))? })
+        Ok(Self {
+            acceptor,
+            listener: listener.with_context(|| format!("cannot listen on {address}"))?,
+        })
     }
 
     /// Waits for the next worker that knows the secret, and returns the sender of its requests.
@@ -156,10 +159,11 @@ async fn connect_to_coordinator(coordinator: &str) -> anyhow::Result<TlsStream<T
         sleep(Duration::from_millis(200)).await;
     };
     stream.set_nodelay(true)?;
-    let stream = connector.connect(tls::SERVER_NAME.try_into()?, stream).await.with_context(|| {
-        let variable = tls::SECRET_VARIABLE;
-        format!("the handshake with {coordinator} failed; use the same {variable} and version")
-    })?;
+    let stream =
+        connector.connect(tls::SERVER_NAME.try_into()?, stream).await.with_context(|| {
+            let variable = tls::SECRET_VARIABLE;
+            format!("the handshake with {coordinator} failed; use the same {variable} and version")
+        })?;
     Ok(stream.into())
 }
 

@@ -20,8 +20,9 @@ const PKCS8_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x
 
 /// Both ends derive the same key and self-signed certificate, and trust only that certificate.
 pub fn create_endpoints() -> anyhow::Result<(TlsAcceptor, TlsConnector)> {
-    let secret = std::env::var(SECRET_VARIABLE)
-        .with_context(|| format!("set {SECRET_VARIABLE} to the same random text on each machine"))?;
+    let secret = std::env::var(SECRET_VARIABLE).with_context(|| {
+        format!("set {SECRET_VARIABLE} to the same random text on each machine")
+    })?;
     ensure!(
         secret.len() >= MIN_SECRET_LENGTH,
         "{SECRET_VARIABLE} must have at least {MIN_SECRET_LENGTH} random characters, got {}",

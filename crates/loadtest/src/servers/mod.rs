@@ -38,9 +38,10 @@ pub fn start_supervisor(
     CommandThread::spawn("supervisor", move |commands| {
         let start_server =
             |spec: ServerSpec| anyhow::Ok((spec.node_index, Server::start(&directory, spec)?));
-        let result = specs.into_iter().map(start_server).collect::<Result<_, _>>().and_then(
-            |servers| supervise_servers(servers, &commands, sample_interval, &responses),
-        );
+        let result =
+            specs.into_iter().map(start_server).collect::<Result<_, _>>().and_then(|servers| {
+                supervise_servers(servers, &commands, sample_interval, &responses)
+            });
         result.inspect_err(|error| responses.send_response(Response::Failed(format!("{error:#}"))))
     })
 }

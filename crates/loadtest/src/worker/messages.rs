@@ -40,7 +40,9 @@ pub enum RunEvent {
 
 #[derive(Serialize, Deserialize)]
 pub enum Response {
-    ClockProbe { sent_us: u64 },
+    ClockProbe {
+        sent_us: u64,
+    },
     Addresses(Vec<SocketAddr>),
     Status(PoolStatus),
     /// A server ended by itself. The run continues, and is invalid.

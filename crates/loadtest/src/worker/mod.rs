@@ -165,7 +165,8 @@ impl Worker {
         match request {
             Request::AllocateAddresses { count } => {
                 let addresses = (0..count).map(|_| self.ports.allocate_address());
-                self.responses.send_response(Response::Addresses(addresses.collect::<Result<_, _>>()?));
+                self.responses
+                    .send_response(Response::Addresses(addresses.collect::<Result<_, _>>()?));
             }
             Request::Configure { nodes, conditions, seed } => {
                 self.environment = Some(Environment {
@@ -189,7 +190,8 @@ impl Worker {
                 headsets.send_command(user_index, DeviceCommand::Director(command));
             }
             Request::Node { node_index, command } => {
-                let (supervisor, _) = self.servers.as_ref().context("no StartServers request came")?;
+                let (supervisor, _) =
+                    self.servers.as_ref().context("no StartServers request came")?;
                 supervisor.send_command(SupervisorCommand::Node { node_index, command });
             }
             Request::ClockReply { .. } | Request::Finish => {}
@@ -206,11 +208,16 @@ impl Worker {
         let mut proxy_addresses = Vec::new();
         for (index, node) in environment.addresses.nodes.iter().enumerate() {
             let is_local = servers.iter().any(|server| server.node_index == index);
-            proxy_addresses.push(if is_local { node.advertised } else { self.ports.allocate_address()? });
+            proxy_addresses.push(if is_local {
+                node.advertised
+            } else {
+                self.ports.allocate_address()?
+            });
         }
         let proxy = UdpProxy::start(environment, &proxy_addresses)?;
         let (directory, responses) = (self.directory.path(), self.responses.clone());
-        self.servers = Some((start_supervisor(directory, servers, sample_interval, responses)?, proxy));
+        self.servers =
+            Some((start_supervisor(directory, servers, sample_interval, responses)?, proxy));
         Ok(())
     }
 

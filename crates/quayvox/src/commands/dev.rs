@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use clap::builder::RangedU64ValueParser;
 use quayvox_api::Client;
-use quayvox_loadtest::DemoCrews;
 use quayvox_cluster::{CLUSTER_FILE_NAME, ClusterSize, LocalCluster};
+use quayvox_loadtest::DemoCrews;
 use quayvox_node::process::register_shutdown_flag;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -70,7 +70,10 @@ fn print_instructions(cluster: &LocalCluster) {
     println!("{verb} a cluster of {} nodes in {}.", file.nodes.len(), directory.display());
     let api_address = file.nodes.iter().find_map(|node| node.api_address);
     if let Some((address, token)) = api_address.zip(file.token.as_deref()) {
-        println!("  Console, signed in as admin: {}", quayvox_api::format_console_url(address, token));
+        println!(
+            "  Console, signed in as admin: {}",
+            quayvox_api::format_console_url(address, token)
+        );
     }
     let path = directory.join(CLUSTER_FILE_NAME);
     println!("  Command line: quayvox ctl --cluster {} status", path.display());

@@ -46,6 +46,9 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         println!("  {:<15} {command}", node.address.ip());
     }
     println!("Keep {CLUSTER_FILE_NAME} secret: it holds the admin token. Once all nodes run:");
-    println!("  quayvox ctl --cluster {} status", arguments.output.join(CLUSTER_FILE_NAME).display());
+    println!(
+        "  quayvox ctl --cluster {} status",
+        arguments.output.join(CLUSTER_FILE_NAME).display()
+    );
     Ok(ExitCode::SUCCESS)
 }

@@ -44,7 +44,8 @@ pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
 /// Returns the standard output of a command that succeeded.
 #[track_caller]
 pub fn expect_success(output: Output) -> String {
-    let [stdout, stderr] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
+    let [stdout, stderr] =
+        [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
     assert!(output.status.success(), "{}\n{stdout}{stderr}", output.status);
     stdout.into_owned()
 }

@@ -1,0 +1,82 @@
+#!/usr/bin/env python3
+"""Runs the scenarios over several seeds, and compares the worst run with each target.
+
+Example: tools/acceptance.py peak relay-faults
+
+Prints a Markdown table. The exit status is 1 if a target is missed.
+"""
+
+import argparse
+import json
+import subprocess
+import sys
+from pathlib import Path
+
+from acceptance_targets import COMMON_TARGETS, SUITES, Report, Target
+
+REPOSITORY = Path(__file__).resolve().parent.parent
+
+
+def run_scenario(arguments: argparse.Namespace, name: str, seed: int) -> Path:
+    """Run one seed, and return the path of its report, which is absent if the run failed."""
+    path: Path = arguments.output_directory / f"{arguments.executor}-{name}.{seed}.json"
+    if not arguments.no_run:
+        path.unlink(missing_ok=True)
+        stem, *overrides = name.split("+")
+        scenario = REPOSITORY / "scenarios" / f"{stem}.toml"
+        options = [f"--seed={seed}", f"--report={path}", *(f"--set={key}" for key in overrides)]
+        command = [arguments.binary, arguments.executor, scenario, *options]
+        subprocess.run(command, stdout=sys.stderr, check=False)
+    return path
+
+
+def evaluate_target(target: Target, reports: list[Report]) -> tuple[str, bool]:
+    """Return the range of the runs' figures as text, and whether every run meets `target`."""
+    figures = [figure for report in reports if (figure := target.read_figure(report)) is not None]
+    if not figures:
+        return "no samples", False
+    text = " to ".join(dict.fromkeys(f"{round(x, 3):g}" for x in (min(figures), max(figures))))
+    return text, len(figures) == len(reports) and all(map(target.is_met_by, figures))
+
+
+def parse_arguments() -> argparse.Namespace:
+    """Parse the command line."""
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    defaults = [name for name, suite in SUITES.items() if suite.is_default]
+    parser.add_argument("scenarios", nargs="*", default=defaults, help=", ".join(SUITES))
+    parser.add_argument("--executor", choices=["loadtest", "simulate"], default="loadtest")
+    parser.add_argument("--binary", type=Path, default=REPOSITORY / "target/release/quayvox")
+    parser.add_argument("--output-directory", type=Path, default=REPOSITORY / "output/acceptance")
+    parser.add_argument("--seeds", type=int, nargs="+", help="default: 1 to the scenario's count")
+    parser.add_argument("--no-run", action="store_true", help="read the reports of earlier runs")
+    arguments = parser.parse_args()
+    if unknown := set(arguments.scenarios) - SUITES.keys():
+        parser.error(f"scenarios must be among {', '.join(SUITES)}, got {', '.join(unknown)}")
+    return arguments
+
+
+def main() -> int:
+    """Print the table, and return the exit status."""
+    arguments = parse_arguments()
+    rows = []
+    for name in arguments.scenarios:
+        seeds = arguments.seeds or range(1, SUITES[name].seed_count + 1)
+        paths = [run_scenario(arguments, name, seed) for seed in seeds]
+        reports = [json.loads(path.read_text()) for path in paths if path.exists()]
+        valid_count = sum(report["valid"] for report in reports)
+        are_all_valid = valid_count == len(paths)
+        rows.append((f"`{name}`", "valid runs", str(len(paths)), str(valid_count), are_all_valid))
+        rows.extend(
+            ("", target.label, target.format_limit(), *evaluate_target(target, reports))
+            for target in COMMON_TARGETS + SUITES[name].targets
+        )
+    print("| Scenario | Figure | Target | Measured | Result |\n| --- | --- | --- | --- | --- |")
+    for *cells, is_met in rows:
+        print(f"| {' | '.join(cells)} | {'met' if is_met else '**missed**'} |")
+    return 0 if all(row[-1] for row in rows) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,160 @@
+"""The targets of each scenario, and how each figure is read from a report."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Any, Literal
+
+Report = dict[str, Any]
+Bound = Literal["at least", "at most"]
+
+
+@dataclass(frozen=True)
+class Target:
+    """A limit on one figure of a run. A figure with no `bound` is only shown."""
+
+    label: str
+    read_figure: Callable[[Report], float | None]
+    bound: Bound | None = None
+    limit: float = 0
+
+    def is_met_by(self, figure: float) -> bool:
+        """Return whether `figure` is within the limit."""
+        if self.bound is None:
+            return True
+        return figure >= self.limit if self.bound == "at least" else figure <= self.limit
+
+    def format_limit(self) -> str:
+        """Return the limit as text."""
+        return f"{self.bound} {self.limit:g}" if self.bound else "none"
+
+
+@dataclass(frozen=True)
+class Suite:
+    """The runs of one scenario. The default suites take minutes on one 8-core machine."""
+
+    targets: list[Target]
+    seed_count: int = 3
+    is_default: bool = True
+
+
+def read_field(report: Report, path: str) -> float | None:
+    """Return the field at the dotted `path`, or None if it has no samples."""
+    value: Any = report
+    for key in path.split("."):
+        value = None if value is None else value[key]
+    return None if value is None else float(value)
+
+
+def limit_field(path: str, bound: Bound | None = None, limit: float = 0) -> Target:
+    """Return a target for the report field at the dotted `path`."""
+    return Target(f"`{path}`", lambda report: read_field(report, path), bound, limit)
+
+
+def limit_on_time(limit: float, *keys: str) -> list[Target]:
+    """Return a lower limit for each of the `keys` of `on_time_percent`."""
+    return [limit_field(f"on_time_percent.{key}", "at least", limit) for key in keys]
+
+
+def limit_events(label: str, is_match: Callable[[Report], bool], path: str, limit: float) -> Target:
+    """Return an upper limit for the field at `path` of each event that `is_match` accepts."""
+
+    def read_maximum(report: Report) -> float | None:
+        figures = [read_field(event, path) for event in report["events"] if is_match(event)]
+        return None if None in figures else max(filter(None, figures), default=0)
+
+    return Target(f"`{path}`, {label}", read_maximum, "at most", limit)
+
+
+def limit_gap(quantile: str, limit_ms: float) -> Target:
+    """Return an upper limit for the gap at each relay fault."""
+    path = f"gap_ms.{quantile}"
+    return limit_events("worst event", lambda event: "relay" in event["action"], path, limit_ms)
+
+
+def limit_control_outage(label: str, times_s: set[float], path: str, limit_ms: float) -> Target:
+    """Return an upper limit for the events that start at `times_s`."""
+    return limit_events(label, lambda event: event["at_s"] in times_s, path, limit_ms)
+
+
+def limit_growth(role: str, key: str) -> Target:
+    """Return a limit on the peak of a run's last third, relative to that of its middle third."""
+
+    def read_ratio(report: Report) -> float:
+        samples = [float(entry[role][key] or 0) for entry in report["server_timeline"]]
+        third = len(samples) // 3
+        return max(samples[-third:]) / max(samples[third:-third])
+
+    return Target(f"{role} `{key}`, last third over middle third", read_ratio, "at most", 1.1)
+
+
+COMMON_TARGETS = [
+    Target("violations", lambda report: sum(report["violations"].values()), "at most", 0)
+]
+RELAY_CPU = limit_field("relay_cpu_us_per_pair")
+FAILOVER_TARGETS = [*limit_on_time(99.8, "all"), limit_gap("p99", 60), limit_gap("max", 200)]
+
+# A name is that of a scenario file, followed by "+KEY=VALUE" for each key that the suite replaces.
+SUITES = {
+    "peak": Suite(
+        [
+            *limit_on_time(99.9, "on_site", "cross_site", "worst_group", "worst_site"),
+            *limit_on_time(99.9, "first_frame", "last_frame"),
+            *limit_on_time(99.5, "listener_p1"),
+            limit_field("datagrams_per_pair", "at most", 1.8),
+            RELAY_CPU,
+        ]
+    ),
+    "peak+population.device_delay_ms=10": Suite(limit_on_time(99, "on_site")),
+    "peak-clean": Suite(
+        [
+            *limit_on_time(99.99, "all"),
+            limit_field("delay_ms.on_site.p50", "at most", 51),
+            limit_field("datagrams_per_pair", "at most", 1.5),
+        ]
+    ),
+    "shift-change": Suite(
+        [
+            *limit_on_time(99.8, "all"),
+            limit_field("changes.ack_ms.p99", "at most", 150),
+            limit_field("changes.effect_ms.p99", "at most", 150),
+        ]
+    ),
+    "relay-faults": Suite(FAILOVER_TARGETS, seed_count=5),
+    "dispatch-failover": Suite(FAILOVER_TARGETS),
+    "bursty-wifi": Suite(
+        [
+            *limit_on_time(93.3, "on_site"),
+            limit_field("failover_count", "at most", 10),
+            limit_field("roam_recovery_ms.p95", "at most", 100),
+        ]
+    ),
+    "control-faults": Suite(
+        [
+            *limit_on_time(99.8, "all"),
+            limit_control_outage("leader crash", {5, 24}, "ack_after_start_ms", 1500),
+            limit_control_outage("majority's return", {35, 85}, "ack_after_end_ms", 3000),
+        ],
+        seed_count=5,
+    ),
+    "maintenance": Suite(limit_on_time(99.9, "all")),
+    "ten-times": Suite(
+        [
+            *limit_on_time(99.8, "worst_group", "worst_site"),
+            limit_gap("p99", 60),
+            limit_field("changes.effect_ms.p99", "at most", 200),
+            RELAY_CPU,
+        ],
+        seed_count=1,
+        is_default=False,
+    ),
+    "thousand-nodes": Suite(limit_on_time(99.8, "all"), seed_count=1, is_default=False),
+    "soak": Suite(
+        [
+            limit_growth(role, key)
+            for role in ("relay", "control")
+            for key in ("rss_mb", "disk_mb", "descriptor_count")
+        ],
+        seed_count=1,
+        is_default=False,
+    ),
+}

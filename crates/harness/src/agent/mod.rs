@@ -86,7 +86,7 @@ impl Agent {
             }
             HeadsetCommand::CancelSpurt => self.microphone.cancel_spurts(),
             HeadsetCommand::PowerOff => {
-                record.power_offs.push(Interval::new(now, HarnessTime::NEVER));
+                self.recorder.record_power_off(now);
                 self.microphone = Microphone::new(self.drift_ppm);
                 self.earpiece.stop_ticks();
             }

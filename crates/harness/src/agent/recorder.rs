@@ -8,7 +8,7 @@ use quayvox_routing::{Revision, UserId};
 use rustc_hash::FxHashMap;
 
 use crate::history::{CaptureRun, FrameStamp, HeadsetRecord, PlayRun, ViewRecord};
-use crate::time::{DriftingClock, FRAME, HarnessTime};
+use crate::time::{DriftingClock, FRAME, HarnessTime, Interval};
 
 pub(crate) struct Recorder {
     pub record: HeadsetRecord,
@@ -27,6 +27,11 @@ impl From<Stamp> for FrameStamp {
 impl Recorder {
     pub fn new(record: HeadsetRecord) -> Self {
         Self { record, latest_plays: FxHashMap::default(), is_link_alarm_active: false }
+    }
+
+    pub fn record_power_off(&mut self, now: HarnessTime) {
+        self.record.power_offs.push(Interval::new(now, HarnessTime::NEVER));
+        self.is_link_alarm_active = false;
     }
 
     /// `lateness` is added to the engine's own play times.

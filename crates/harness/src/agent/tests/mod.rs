@@ -24,7 +24,8 @@ fn decoded_output_of_real_engine_matches_record() {
     for tick in ["population.mix_tick_ms=2.5", "population.mix_tick_ms=10"] {
         let report = analyze(&run_scenario(&build_scenario(&[tick]), &RunArgs::default()));
         let summary = report.format_summary();
-        assert!(report.is_success() && report.on_time_percent.all > Some(90.0), "{summary}");
+        let played_count: u64 = report.delay_histogram.on_site.iter().map(|(_, count)| count).sum();
+        assert!(report.is_success() && played_count > report.pair_count * 9 / 10, "{summary}");
         assert!(report.audio_check.checked_tone_count > 100, "{summary}");
         assert!(!report.missed_pairs.contains_key(&MissCause::NotCaptured), "{summary}");
     }

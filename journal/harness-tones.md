@@ -8,7 +8,7 @@ record.
 
 The stamp must survive SILK, resampling and mixing with other talkers, which rules out sample values and carrier phase.
 Each talker gets one of 23 carriers, 100 Hz apart, so a wrong talker goes unnoticed in one case of 23. The amplitude follows
-a 320 ms cosine whose phase is set by the capture time. One DFT bin per carrier and 20 ms gives the envelope, and its first
+a cosine whose phase is set by the capture time. One DFT bin per carrier and 20 ms gives the envelope, and one
 Fourier coefficient gives the time.
 
 The signal repeats every 16 frames, so each carrier is encoded once per process and replayed. The alternative was to
@@ -19,7 +19,7 @@ checked.
 ## Wrong guess: a pure tone is the easiest input for the codec
 
 Two talkers on adjacent carriers were encoded (SILK, 24 kbit/s), decoded and mixed, for all 23 carriers: 46 measurements
-per row. The tone's peak amplitude is 0.1.
+per row. The tone's peak amplitude is 0.1, and the envelope's period was 320 ms.
 
 | Uniform noise amplitude | Mean phase error | Worst | Bytes per frame |
 | --- | --- | --- | --- |
@@ -36,3 +36,16 @@ lookahead would fail that.
 
 Through real engines (12 headsets, half of them decoding, with 5% loss and a mock relay), 2 of 363 tones were mismatched.
 The error was 0.5 ms at the median and 2.3 ms at p99, so the engine's play times include the lookahead.
+
+## Envelope period
+
+When the encoder's complexity went from 9 to 5, the worst error passed the 5 ms limit: the margin had been luck. A shorter
+period turns the same distortion into a smaller time error.
+
+| Period, at complexity 5 | Mean phase error | Worst |
+| --- | --- | --- |
+| 320 ms | 1.33 ms | 5.4 ms |
+| **106.7 ms** | **1.00 ms** | **2.3 ms** |
+
+Through real engines, 2 of 434 tones are now mismatched, with an error of 0.7 ms at the median and 1.6 ms at p99. The cost
+is that a delay error within 5 ms of a multiple of 106.7 ms goes unnoticed.

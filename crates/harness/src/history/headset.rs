@@ -140,6 +140,6 @@ pub struct ToneWindow {
 pub struct Tone {
     /// Identifies the talker.
     pub carrier_index: u8,
-    /// The position in the envelope's cycle at the window's start; it encodes the sender's time.
+    /// The position in the envelope's period at the window's start; it encodes the sender's time.
     pub phase_us: u32,
 }

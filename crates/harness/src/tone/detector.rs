@@ -5,9 +5,11 @@ use std::sync::LazyLock;
 
 use quayvox_audio::{FRAME_SAMPLE_COUNT, SAMPLE_RATE};
 
-use super::{CARRIER_COUNT, CYCLE_FRAME_COUNT, CYCLE_US, PEAK_AMPLITUDE, get_carrier_hertz};
+use super::{
+    CARRIER_COUNT, CYCLE_FRAME_COUNT, ENVELOPE_PERIOD_US, PEAK_AMPLITUDE, get_carrier_hertz,
+};
 use crate::history::{Tone, ToneWindow};
-use crate::time::HarnessTime;
+use crate::time::{FRAME_US, HarnessTime};
 
 const DECIMATION: usize = 6;
 const BLOCK_LENGTH: usize = FRAME_SAMPLE_COUNT / DECIMATION;
@@ -73,13 +75,13 @@ impl ToneDetector {
         if envelope.clone().sum::<f32>() < THRESHOLD * CYCLE_FRAME_COUNT as f32 {
             return None;
         }
-        let kernel =
-            (0..).map(|index| (TAU * (index as f32 + 0.5) / CYCLE_FRAME_COUNT as f32).sin_cos());
+        let step = TAU * FRAME_US as f32 / ENVELOPE_PERIOD_US as f32;
+        let kernel = (0..).map(|index| (step * (index as f32 + 0.5)).sin_cos());
         let (sine, cosine) = correlate_values(envelope, kernel);
         let cycle_fraction = (-sine.atan2(cosine) / TAU).rem_euclid(1.0);
         Some(Tone {
             carrier_index: carrier_index as u8,
-            phase_us: (cycle_fraction * CYCLE_US as f32) as u32,
+            phase_us: (cycle_fraction * ENVELOPE_PERIOD_US as f32) as u32,
         })
     }
 }

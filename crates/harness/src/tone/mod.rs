@@ -28,6 +28,9 @@ const PEAK_AMPLITUDE: f64 = 0.1;
 const NOISE_AMPLITUDE: f64 = 0.01;
 pub const CYCLE_FRAME_COUNT: usize = 16;
 pub const CYCLE_US: u64 = CYCLE_FRAME_COUNT as u64 * FRAME_US;
+/// Three periods per cycle: a shorter period gives a finer time, and this one is no multiple of a
+/// frame, so an error of whole frames is detected.
+const ENVELOPE_PERIOD_US: f64 = CYCLE_US as f64 / 3.0;
 /// Less than the codec's lookahead, so that a record that omits it fails.
 pub const MAX_DELAY_ERROR_US: u64 = 5000;
 
@@ -40,9 +43,15 @@ fn get_carrier_hertz(carrier_index: usize) -> f64 {
     300.0 + 100.0 * carrier_index as f64
 }
 
-/// Returns the index, in the envelope's cycle, of a spurt's frame.
+/// Returns the index, in the tone's cycle, of a spurt's frame.
 pub fn get_cycle_index(spurt: &SpurtRecord, frame_index: u32) -> usize {
     (spurt.start.0 / FRAME_US + u64::from(frame_index)) as usize % CYCLE_FRAME_COUNT
+}
+
+/// Returns the distance between two phases, modulo the envelope's period.
+pub fn compute_phase_error_us(expected_us: u64, measured_us: u32) -> u64 {
+    let distance_us = expected_us.abs_diff(measured_us.into()) as f64 % ENVELOPE_PERIOD_US;
+    distance_us.min(ENVELOPE_PERIOD_US - distance_us) as u64
 }
 
 pub struct ToneFrame {
@@ -68,7 +77,7 @@ fn encode_cycle(carrier_index: usize) -> Vec<ToneFrame> {
         let samples = std::array::from_fn(|offset| {
             let seconds =
                 (frame_index * FRAME_SAMPLE_COUNT + offset) as f64 / f64::from(SAMPLE_RATE);
-            let envelope = 0.6 + 0.4 * (TAU * seconds * 1e6 / CYCLE_US as f64).cos();
+            let envelope = 0.6 + 0.4 * (TAU * seconds * 1e6 / ENVELOPE_PERIOD_US).cos();
             let carrier = (TAU * seconds * get_carrier_hertz(carrier_index)).sin();
             (PEAK_AMPLITUDE * envelope * carrier + NOISE_AMPLITUDE * rng.random_range(-1.0..1.0))
                 as f32

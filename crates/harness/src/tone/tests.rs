@@ -27,7 +27,7 @@ fn recovers_talkers_and_phases_from_decoded_mix() {
             let tone =
                 tones.iter().find(|tone| tone.carrier_index == get_carrier_index(talker)).unwrap();
             let error_us =
-                u64::from(tone.phase_us).abs_diff(offset as u64 * FRAME_US - lookahead_us);
+                compute_phase_error_us(offset as u64 * FRAME_US - lookahead_us, tone.phase_us);
             assert!(error_us < MAX_DELAY_ERROR_US, "talker {talker} is off by {error_us} us");
         }
     }

@@ -10,7 +10,8 @@ use crate::analysis::statistics::{Distribution, Violations};
 use crate::history::ToneWindow;
 use crate::report::ViolationKind;
 use crate::tone::{
-    CYCLE_FRAME_COUNT, CYCLE_US, MAX_DELAY_ERROR_US, get_carrier_index, get_cycle_index,
+    CYCLE_FRAME_COUNT, CYCLE_US, MAX_DELAY_ERROR_US, compute_phase_error_us, get_carrier_index,
+    get_cycle_index,
 };
 
 /// Concealment can be audible, and a decoder can need to converge, for this long after a frame.
@@ -63,9 +64,7 @@ pub fn check_tones(
         {
             let Some(expected_us) = predict_phase(route, frames, window) else { continue };
             let tone = window.tones.iter().find(|tone| tone.carrier_index == carrier);
-            let distance_us = tone.map(|tone| expected_us.abs_diff(tone.phase_us.into()));
-            let error_us =
-                distance_us.map(|distance_us| distance_us.min(CYCLE_US.abs_diff(distance_us)));
+            let error_us = tone.map(|tone| compute_phase_error_us(expected_us, tone.phase_us));
             totals.checked_count += 1;
             totals.mismatched_count +=
                 u64::from(error_us.is_none_or(|error_us| error_us > MAX_DELAY_ERROR_US));

@@ -42,6 +42,11 @@ impl Relay {
         self.exchange_values(now);
     }
 
+    /// See [`Forwarder::report_overload`].
+    pub fn report_overload(&mut self, now: LocalTime) {
+        self.forwarders.iter_mut().for_each(|forwarder| forwarder.report_overload(now));
+    }
+
     /// Moves commands, events and messages between the parts until none is left.
     fn exchange_values(&mut self, now: LocalTime) {
         let mut has_moved = true;

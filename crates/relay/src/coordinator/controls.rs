@@ -26,5 +26,10 @@ impl Coordinator {
         connection: ConnectionId,
         message: Bytes,
     ) {
+        if let Ok(TrunkMessage::Update(u)) = TrunkMessage::decode(&message) {
+            self.apply_update(now, &u);
+            let r = self.replica.get_revision().unwrap();
+            self.observe_revision(now, r, true);
+        }
     }
 }

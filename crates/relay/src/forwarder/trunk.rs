@@ -104,9 +104,10 @@ impl Trunk {
         self.is_up() && self.heartbeat.accepts_ingress
     }
 
-    /// Returns whether the peer's headsets may be missing this relay's frames.
+    /// Returns whether the peer's headsets need their standby. It does not suffice that the peer
+    /// has stopped receiving, which it also reports after a pause of this relay.
     pub fn has_peer_failed(&self) -> bool {
-        !self.is_up() || self.heartbeat.has_lost_headsets
+        !self.detector.is_receiving() || self.heartbeat.has_lost_headsets
     }
 
     pub fn get_state(&self) -> TrunkState {

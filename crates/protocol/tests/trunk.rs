@@ -1,0 +1,50 @@
+//! Seeded property tests of the trunk protocol's parsers.
+
+use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
+use prost::Message;
+use quayvox_protocol::datagram::DatagramWriter;
+use quayvox_protocol::machine::MAX_DATAGRAM_SIZE;
+use quayvox_protocol::trunk::{Heartbeat, Presence, TRUNK_VERSION, TrunkMessage};
+use quayvox_routing::{Revision, UserId};
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), failure_persistence: None, cases: 2000, ..Default::default() })]
+
+    #[test]
+    fn arbitrary_bytes_fail_or_encode_to_an_equal_value(body in prop::collection::vec(0u8..64, 0..12)) {
+        if let Ok(message) = TrunkMessage::decode(&[&[TRUNK_VERSION], &body[..]].concat()) {
+            prop_assert_eq!(TrunkMessage::decode(&message.clone().into_bytes()).unwrap(), message);
+        }
+        if let Ok(heartbeat) = Heartbeat::parse(&body) {
+            prop_assert_eq!(Heartbeat::parse(&heartbeat.encode_to_vec()), Ok(heartbeat));
+        }
+    }
+
+    #[test]
+    fn presence_survives_encoding_and_not_truncation(users in prop::collection::btree_map(any::<u32>().prop_map(UserId), any::<Option<bool>>(), 0..20)) {
+        let bytes = TrunkMessage::Presence(Presence::new(true, users.clone())).into_bytes();
+        let Ok(TrunkMessage::Presence(decoded)) = TrunkMessage::decode(&bytes) else { panic!("expected presence") };
+        prop_assert_eq!(users, decoded.iter_users().collect());
+        prop_assert!(TrunkMessage::decode(&bytes[..bytes.len() - 1]).is_err());
+    }
+}
+
+#[test]
+fn an_unknown_version_is_named() {
+    let error = TrunkMessage::decode(&[9, 0]).unwrap_err().to_string();
+    assert!(error.contains("version 9, expected 1"), "{error}");
+}
+
+#[test]
+fn the_largest_heartbeat_fits() {
+    let heartbeat = Heartbeat {
+        revision: Some(Revision::new(u32::MAX, u64::MAX).into()),
+        is_current: true,
+        accepts_ingress: true,
+        has_lost_headsets: true,
+        is_receiving: true,
+        requests_fast_rate: true,
+    };
+    assert!(heartbeat.write_record(&mut DatagramWriter::new(&mut [0; MAX_DATAGRAM_SIZE])));
+}

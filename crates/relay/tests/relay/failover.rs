@@ -1,0 +1,93 @@
+use quayvox_protocol::access::RefusalReason;
+use quayvox_protocol::datagram::Delivery;
+use quayvox_relay::{Counter, DropReason, RelayEvent};
+use quayvox_routing::NodeId;
+
+use crate::support::{Cluster, FIRST_HEADSET_PORT};
+
+#[test]
+fn the_standby_takes_over_from_a_crashed_primary() {
+    let mut cluster = Cluster::start(1, 2, &[("a", &[2, 1][..]); 2]);
+    cluster.send_frames(0, 10);
+    cluster.get_host(2).relay = None;
+    cluster.send_frames(0, 20);
+    assert_eq!(cluster.headsets[1].frames.last().unwrap().delivery, Delivery::Takeover);
+    assert!(cluster.take_frame_counts()[1] >= 26);
+}
+
+#[test]
+fn the_standby_takes_over_from_a_primary_that_lost_its_headsets() {
+    let mut cluster = Cluster::start(1, 2, &[("a", &[2, 1][..]); 200]);
+    cluster.send_frames(0, 10);
+    cluster.is_blocked = |source, destination| {
+        source.min(destination) == 2 && source.max(destination) >= FIRST_HEADSET_PORT
+    };
+    cluster.send_frames(0, 20);
+    assert!(cluster.take_frame_counts()[1] >= 26);
+}
+
+#[test]
+fn no_frame_is_lost_when_any_ingress_crashes() {
+    for port in 5..=8 {
+        let others = Vec::from_iter((5..=8).filter(|other| *other != port));
+        let mut cluster = Cluster::start(2, 4, &[("a", &[1, 2]), ("a", &others[..2])]);
+        cluster.get_host(port).relay = None;
+        cluster.send_frames(0, 20);
+        cluster.get_host(others[2]).relay = None;
+        cluster.send_frames(0, 20);
+        assert_eq!(cluster.take_frame_counts(), [0, 40], "first crash at port {port}");
+    }
+}
+
+#[test]
+fn a_paused_relay_drops_its_backlog_and_blames_no_peer() {
+    let mut cluster = Cluster::start(1, 2, &[("a", &[1, 2][..]); 2]);
+    cluster.send_frames(0, 10);
+    cluster.get_host(1).is_paused = true;
+    cluster.send_frames(0, 10);
+    cluster.run_for_ms(300);
+    cluster.take_frame_counts();
+    cluster.get_host(1).is_paused = false;
+    cluster.run_for_ms(200);
+    assert_eq!(cluster.take_frame_counts(), [0, 0]);
+    assert!(cluster.get_drop_count(1, DropReason::TooOld) >= 10);
+    assert_eq!(cluster.get_count(1, Counter::Takeovers), 0);
+    cluster.send_frames(0, 1);
+    assert_eq!(
+        Vec::from_iter(cluster.headsets[1].frames.iter().map(|frame| frame.relay)),
+        [NodeId(1)]
+    );
+}
+
+#[test]
+fn speech_resumes_without_loss_when_a_partition_heals() {
+    let mut cluster = Cluster::start(2, 3, &[("a", &[1, 2]), ("a", &[2, 3]), ("a", &[4, 5])]);
+    cluster.is_blocked =
+        |source, destination| source.max(destination) <= 6 && (source <= 3) != (destination <= 3);
+    cluster.send_frames(0, 400);
+    assert_eq!(cluster.take_frame_counts(), [0, 400, 0]);
+    cluster.is_blocked = |_, _| false;
+    cluster.send_frames(0, 100);
+    assert_eq!(cluster.take_frame_counts(), [0, 100, 100]);
+}
+
+#[test]
+fn a_draining_relay_forwards_until_its_headsets_have_left() {
+    let mut cluster = Cluster::start(1, 2, &[("a", &[1, 2][..]); 2]);
+    let is_drained = |cluster: &mut Cluster| {
+        matches!(cluster.get_host(1).events.last(), Some(RelayEvent::Drained))
+    };
+    let now = cluster.now;
+    cluster.get_relay(1).start_drain(now);
+    cluster.attach_headset(0, 1);
+    cluster.send_frames(0, 50);
+    assert_eq!(cluster.take_frame_counts(), [0, 50]);
+    assert_eq!(cluster.headsets[0].refusals, [RefusalReason::Draining]);
+    assert!(!is_drained(&mut cluster));
+    for headset in &mut cluster.headsets {
+        assert_eq!(headset.drain_count, 1);
+        headset.relays.remove(0);
+    }
+    cluster.run_for_ms(2000);
+    assert!(is_drained(&mut cluster));
+}

@@ -1,0 +1,9 @@
+//! Real relays with mock headsets and a mock control node, on a lossless network in virtual time.
+
+mod alerts;
+mod failover;
+mod forwarding;
+mod limits;
+mod presence;
+mod revisions;
+mod support;

@@ -1,0 +1,128 @@
+use quayvox_protocol::access::RefusalReason;
+use quayvox_protocol::storage::DiskState;
+use quayvox_relay::{RelayEvent, RevisionSource};
+use quayvox_routing::{Lineage, Operation};
+
+use crate::support::{Cluster, DiskMode};
+
+fn start_crew() -> Cluster {
+    Cluster::start(1, 2, &[("a", &[1, 2][..]); 3])
+}
+
+fn list_applied_versions(cluster: &mut Cluster, port: u16) -> Vec<(u64, RevisionSource)> {
+    let versions = cluster.get_host(port).events.iter().filter_map(|event| match event {
+        RelayEvent::RevisionApplied { snapshot, source, .. } => {
+            Some((snapshot.revision.version.0, *source))
+        }
+        _ => None,
+    });
+    versions.collect()
+}
+
+fn assert_views_are_current(cluster: &Cluster) {
+    for headset in &cluster.headsets {
+        assert_eq!(headset.view, cluster.snapshot.build_view(headset.user));
+    }
+}
+
+#[test]
+fn a_gap_in_deltas_is_filled_in_order_from_another_site() {
+    let mut cluster = Cluster::start(2, 1, &[("a", &[2])]);
+    cluster.commit_to(&[1], Operation::mute_user("user0"));
+    cluster.commit_to(&[1, 2], Operation::unmute_user("user0"));
+    cluster.run_for_ms(1100);
+    let expected =
+        [(1, RevisionSource::Snapshot), (2, RevisionSource::Delta), (3, RevisionSource::Delta)];
+    assert_eq!(list_applied_versions(&mut cluster, 2), expected);
+    assert_views_are_current(&cluster);
+}
+
+#[test]
+fn a_forked_delta_is_refused_and_a_new_lineage_is_followed() {
+    let mut cluster = start_crew();
+    let base = cluster.snapshot.clone();
+    cluster.commit_operation(Operation::mute_user("user0"));
+    cluster.snapshot = base;
+    cluster.commit_operation(Operation::mute_user("user1"));
+    cluster.commit_operation(Operation::mute_user("user2"));
+    let status = cluster.get_relay(1).get_status();
+    assert!(status.has_detected_fork && status.revision < Some(cluster.snapshot.revision));
+
+    cluster.snapshot = cluster.snapshot.start_lineage(Lineage(2));
+    cluster.push_snapshot(1);
+    cluster.run_for_ms(10);
+    assert_views_are_current(&cluster);
+    cluster.send_frames(0, 1);
+    assert_eq!(cluster.take_frame_counts(), [0, 1, 1]);
+}
+
+#[test]
+fn a_restart_loads_the_compacted_disk() {
+    let mut cluster = Cluster::start(1, 1, &[("a", &[1])]);
+    for index in 0..2000 {
+        cluster.commit_operation(Operation::add_channel(&format!("channel{index}")));
+    }
+    assert!(cluster.get_host(1).disk.entries.len() < 1500);
+    cluster.restart_relay(1);
+    let status = cluster.get_relay(1).get_status();
+    assert!(status.is_current && status.revision == Some(cluster.snapshot.revision));
+}
+
+#[test]
+fn an_empty_or_corrupt_disk_is_replaced_from_a_peer() {
+    let mut cluster = start_crew();
+    let mut corrupt = cluster.get_host(1).disk.clone();
+    corrupt.entries.insert(b"snapshot".to_vec(), vec![0xff; 9].into());
+    for disk in [DiskState::default(), corrupt] {
+        cluster.get_host(1).disk = disk;
+        cluster.restart_relay(1);
+        assert!(!cluster.get_relay(1).get_status().is_current);
+        cluster.run_for_ms(50);
+        assert!(cluster.get_relay(1).get_status().is_current);
+        cluster.attach_headset(1, 1);
+        cluster.run_for_ms(300);
+        cluster.send_frames(0, 2);
+        assert_eq!(cluster.take_frame_counts()[1], 2);
+    }
+}
+
+#[test]
+fn a_recovering_site_forwards_for_held_views_and_issues_none() {
+    let mut cluster = start_crew();
+    cluster.headsets[2].view = None;
+    for port in [1, 2] {
+        cluster.get_host(port).disk.is_current = false;
+        cluster.restart_relay(port);
+        (0..3).for_each(|index| cluster.attach_headset(index, port));
+    }
+    cluster.run_for_ms(500);
+    cluster.send_frames(0, 2);
+    assert_eq!(cluster.take_frame_counts(), [0, 2, 0]);
+    assert_eq!(cluster.headsets[2].refusals, [RefusalReason::Unavailable; 2]);
+    assert!(cluster.headsets[2].view.is_none() && !cluster.get_host(1).disk.is_current);
+}
+
+#[test]
+fn a_mute_takes_effect_on_a_stalled_or_full_disk() {
+    for disk_mode in [DiskMode::Stalled, DiskMode::Full] {
+        let mut cluster = Cluster::start(1, 1, &[("a", &[1][..]); 2]);
+        cluster.get_host(1).disk_mode = disk_mode;
+        cluster.commit_operation(Operation::mute_user("user0"));
+        cluster.run_for_ms(25);
+        assert_views_are_current(&cluster);
+        cluster.get_host(1).disk_mode = DiskMode::Working;
+        cluster.run_for_ms(2500);
+        cluster.restart_relay(1);
+        assert_eq!(cluster.get_relay(1).get_status().revision, Some(cluster.snapshot.revision));
+    }
+}
+
+#[test]
+fn an_unapplied_view_is_sent_again() {
+    let mut cluster = start_crew();
+    cluster.headsets[1].ignores_views = true;
+    cluster.commit_operation(Operation::mute_user("user0"));
+    cluster.headsets[1].ignores_views = false;
+    cluster.run_for_ms(1300);
+    assert_views_are_current(&cluster);
+}

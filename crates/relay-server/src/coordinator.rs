@@ -90,6 +90,10 @@ impl CoordinatorThread {
                     log.append_revision(&snapshot, source, is_current);
                 }
             }
+            RelayEvent::HeadsetRoamed { connection, address } => {
+                let transport = self.event_loop.get_transport();
+                transport.redirect_connection(self.clock.now(), connection, address);
+            }
             RelayEvent::BecameCurrent => tracing::info!("caught up with the cluster"),
             _ => {}
         }

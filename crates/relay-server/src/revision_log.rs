@@ -6,6 +6,7 @@ use std::path::Path;
 use std::time::SystemTime;
 
 use anyhow::Context;
+use quayvox_relay::RevisionSource;
 use quayvox_routing::Snapshot;
 
 pub(crate) struct RevisionLog {
@@ -23,7 +24,7 @@ impl RevisionLog {
     pub fn append_revision(
         &mut self,
         snapshot: &Snapshot,
-        source: impl std::fmt::Debug,
+        source: RevisionSource,
         is_current: bool,
     ) {
         let record = serde_json::json!({

@@ -1,0 +1,49 @@
+//! Sets of CPUs: affinity and utilization.
+
+use std::time::Duration;
+
+use anyhow::Context;
+use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
+use nix::unistd::{Pid, SysconfVar, sysconf};
+
+const CURRENT_THREAD: Pid = Pid::from_raw(0);
+
+#[derive(Clone, Debug)]
+pub struct Cpus(pub Vec<usize>);
+
+impl Cpus {
+    pub fn get_affinity() -> anyhow::Result<Self> {
+        let set = sched_getaffinity(CURRENT_THREAD)?;
+        Ok(Self((0..CpuSet::count()).filter(|&cpu| set.is_set(cpu) == Ok(true)).collect()))
+    }
+
+    /// Confines the calling thread, and the threads and processes that it starts.
+    pub fn set_affinity(&self) -> anyhow::Result<()> {
+        let mut set = CpuSet::new();
+        self.0.iter().try_for_each(|&cpu| set.set(cpu))?;
+        Ok(sched_setaffinity(CURRENT_THREAD, &set)?)
+    }
+
+    /// Returns the hexadecimal mask that sysfs expects.
+    pub fn format_mask(&self) -> String {
+        let mut words = vec![0u32; self.0.iter().max().map_or(1, |cpu| cpu / 32 + 1)];
+        self.0.iter().for_each(|cpu| words[cpu / 32] |= 1 << (cpu % 32));
+        words.iter().rev().map(|word| format!("{word:08x}")).collect::<Vec<_>>().join(",")
+    }
+
+    /// A tickless kernel measures idle time exactly, and only samples the other columns.
+    pub fn read_idle_time(&self) -> anyhow::Result<Duration> {
+        let text = std::fs::read_to_string("/proc/stat")?;
+        let mut tick_count = 0;
+        for cpu in &self.0 {
+            let prefix = format!("cpu{cpu} ");
+            let line = text.lines().find_map(|line| line.strip_prefix(&prefix));
+            let columns = line.with_context(|| format!("/proc/stat lacks CPU {cpu}"))?.split(' ');
+            for idle_or_iowait in columns.skip(3).take(2) {
+                tick_count += idle_or_iowait.parse::<u64>()?;
+            }
+        }
+        let tick_rate = sysconf(SysconfVar::CLK_TCK)?.context("CLK_TCK is undefined")?;
+        Ok(Duration::from_secs(tick_count) / tick_rate as u32)
+    }
+}

@@ -1,0 +1,74 @@
+//! The highest load that one server sustains, and its behaviour at twice that load.
+
+use std::sync::Arc;
+
+use super::Options;
+use crate::servers::ServerKind;
+use crate::servers::relay::SiteConfig;
+use crate::session::{Session, Testbed};
+use crate::workload::Workload;
+
+const GROWTH_FACTOR: f64 = 1.5;
+/// The search ends when a failed level is within this factor of a sustained one.
+const RESOLUTION: f64 = 1.12;
+
+pub fn measure_saturation(testbed: &Testbed, options: &Options) -> anyhow::Result<Vec<String>> {
+    let worker_count = testbed.server_cpus.0.len();
+    let site = SiteConfig { relay_count: 1, worker_count, ..options.get_site_config() };
+    let mut summary = Vec::new();
+    for &shape in &options.workloads {
+        for &kind in &options.servers {
+            // One population saturates Mumble, and more clients would only slow it down.
+            let scale = match kind {
+                ServerKind::Mumble => 1,
+                _ if kind.is_relay() => options.scale.into(),
+                _ => continue,
+            };
+            println!("Saturation: {shape:?}, {kind:?}");
+            let workload = Arc::new(Workload::new(shape, scale));
+            let server = kind.start_server(testbed, &workload, site)?;
+            let session = Session::connect(testbed, &*server, &workload)?;
+            let (talker_count, pair_rate) = find_sustained_level(&session, options)?;
+            summary.push(format!(
+                "{shape:?}, {kind:?}: sustains {:.0}k pairs/s with {talker_count} talkers",
+                pair_rate / 1e3
+            ));
+            if talker_count > 0 {
+                let overload = session.measure_run(2 * talker_count, options.get_run_duration())?;
+                summary.push(format!("  overload: {overload}"));
+            }
+        }
+    }
+    Ok(summary)
+}
+
+/// Returns the highest tested talker count at which all runs were sustained, and its pair rate.
+fn find_sustained_level(session: &Session, options: &Options) -> anyhow::Result<(usize, f64)> {
+    let (mut sustained, mut failed_count) = ((0, 0.0), session.workload.count_clients() + 1);
+    let mut talker_count = options.talkers.unwrap_or(session.workload.default_talker_count);
+    while talker_count > sustained.0 && failed_count as f64 > sustained.0 as f64 * RESOLUTION {
+        match test_level(session, options, talker_count)? {
+            Some(pair_rate) => sustained = (talker_count, pair_rate),
+            None => failed_count = talker_count,
+        }
+        let next_level = (talker_count as f64 * GROWTH_FACTOR).ceil() as usize;
+        talker_count = next_level.min(sustained.0.midpoint(failed_count));
+    }
+    Ok(sustained)
+}
+
+fn test_level(
+    session: &Session,
+    options: &Options,
+    talker_count: usize,
+) -> anyhow::Result<Option<f64>> {
+    let mut pair_rate = None;
+    for _ in 0..options.runs {
+        let run = session.measure_run(talker_count, options.get_run_duration())?;
+        if !run.is_sustained() {
+            return Ok(None);
+        }
+        pair_rate = Some(run.get_pair_rate());
+    }
+    Ok(pair_rate)
+}

@@ -1,0 +1,287 @@
+//! The threads that drive clients. Each server's clients send and receive through this same code.
+
+use std::collections::BTreeSet;
+use std::net::{SocketAddr, UdpSocket};
+use std::ops::Range;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, mpsc};
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::ensure;
+use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags};
+use quayvox_node::Clock;
+use quayvox_node::udp::{ReceiveBatch, SendBatch, bind_client_socket, enable_timestamps};
+use quayvox_protocol::machine::Transmit;
+use quayvox_protocol::time::LocalTime;
+
+use crate::delivery::{Deliveries, Payload};
+use crate::network::get_client_address;
+use crate::workload::{RunPlan, Spurt, Workload};
+
+/// Clients poll and never block on a socket, so no server pays for waking them.
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
+const RECEIVE_BATCH_SIZE: usize = 8;
+const READY_TIMEOUT: Duration = Duration::from_secs(45);
+
+/// One client's protocol, without I/O.
+pub trait Participant: Send {
+    /// Passes each frame payload in `datagram` to `deliver`.
+    fn handle_datagram(
+        &mut self,
+        now: LocalTime,
+        source: SocketAddr,
+        datagram: &mut [u8],
+        deliver: &mut dyn FnMut(&[u8]),
+    );
+    fn is_ready(&self) -> bool;
+    fn capture_frame(&mut self, _now: LocalTime, _payload: &[u8], _is_last: bool) {}
+    fn poll_transmit(&mut self, _now: LocalTime, _buffer: &mut [u8]) -> Option<Transmit> {
+        None
+    }
+    fn handle_timeout(&mut self, _now: LocalTime) {}
+    fn poll_timeout(&self) -> Option<LocalTime> {
+        None
+    }
+}
+
+enum Command {
+    StartRun(RunPlan),
+    Report(mpsc::Sender<Deliveries>),
+}
+
+pub struct Fleet {
+    shards: Vec<(mpsc::Sender<Command>, JoinHandle<()>)>,
+    unready_count: Arc<AtomicUsize>,
+}
+
+impl Fleet {
+    /// Binds a socket for each of `participants`, which are pairs of a client index and a protocol.
+    /// Clients send nothing before `connect_clients`.
+    pub fn spawn(
+        participants: Vec<(usize, Box<dyn Participant>)>,
+        workload: &Arc<Workload>,
+        clock: Clock,
+        thread_count: usize,
+    ) -> anyhow::Result<Self> {
+        let unready_count = Arc::new(AtomicUsize::new(participants.len()));
+        let create_shard = |_| Shard::new(workload.clone(), clock, unready_count.clone());
+        let mut shards = (0..thread_count).map(create_shard).collect::<anyhow::Result<Vec<_>>>()?;
+        for (client_index, participant) in participants {
+            shards[client_index % thread_count].add_client(client_index, participant)?;
+        }
+        let spawn_shard = |shard: Shard| {
+            let (sender, commands) = mpsc::channel();
+            (
+                sender,
+                std::thread::spawn(move || {
+                    shard.run(&commands).expect("client sockets do not fail")
+                }),
+            )
+        };
+        Ok(Self { shards: shards.into_iter().map(spawn_shard).collect(), unready_count })
+    }
+
+    /// Starts all clients at once, and waits until each is ready.
+    pub fn connect_clients(&self) -> anyhow::Result<()> {
+        let deadline = Instant::now() + READY_TIMEOUT;
+        self.start_run(&RunPlan::default());
+        while let count @ 1.. = self.unready_count.load(Ordering::Relaxed) {
+            ensure!(
+                Instant::now() < deadline,
+                "{count} clients are not ready after {READY_TIMEOUT:?}"
+            );
+            std::thread::sleep(POLL_INTERVAL);
+        }
+        Ok(())
+    }
+
+    pub fn start_run(&self, plan: &RunPlan) {
+        self.broadcast_command(|| Command::StartRun(plan.clone()));
+    }
+
+    pub fn collect_deliveries(&self) -> Deliveries {
+        let (sender, reports) = mpsc::channel();
+        self.broadcast_command(move || Command::Report(sender.clone()));
+        let mut deliveries = Deliveries::default();
+        reports.into_iter().for_each(|report| deliveries.merge(report));
+        deliveries
+    }
+
+    fn broadcast_command(&self, create_command: impl Fn() -> Command) {
+        for (shard, _) in &self.shards {
+            shard.send(create_command()).expect("client threads outlive the fleet");
+        }
+    }
+}
+
+impl Drop for Fleet {
+    /// Stops the threads, which frees the clients' addresses for the next fleet.
+    fn drop(&mut self) {
+        for (commands, thread) in self.shards.drain(..) {
+            drop(commands);
+            let _ = thread.join();
+        }
+    }
+}
+
+struct Client {
+    index: usize,
+    channel_index: usize,
+    socket: UdpSocket,
+    participant: Box<dyn Participant>,
+    spurt: Option<Spurt>,
+    /// This client's entry in `Shard::timers`, which is never after its real deadline.
+    wake_time: Option<LocalTime>,
+    is_ready: bool,
+}
+
+struct Shard {
+    workload: Arc<Workload>,
+    clock: Clock,
+    unready_count: Arc<AtomicUsize>,
+    clients: Vec<Client>,
+    epoll: Epoll,
+    timers: BTreeSet<(LocalTime, usize)>,
+    receive_batch: ReceiveBatch,
+    send_batch: SendBatch,
+    window: Range<LocalTime>,
+    deliveries: Deliveries,
+}
+
+impl Shard {
+    fn new(
+        workload: Arc<Workload>,
+        clock: Clock,
+        unready_count: Arc<AtomicUsize>,
+    ) -> anyhow::Result<Self> {
+        Ok(Self {
+            workload,
+            clock,
+            unready_count,
+            clients: Vec::new(),
+            epoll: Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?,
+            timers: BTreeSet::new(),
+            receive_batch: ReceiveBatch::with_timestamps(RECEIVE_BATCH_SIZE),
+            send_batch: SendBatch::new(1),
+            window: Range::default(),
+            deliveries: Deliveries::default(),
+        })
+    }
+
+    fn add_client(
+        &mut self,
+        index: usize,
+        participant: Box<dyn Participant>,
+    ) -> anyhow::Result<()> {
+        let socket = bind_client_socket(get_client_address(index))?;
+        enable_timestamps(&socket)?;
+        self.epoll.add(&socket, EpollEvent::new(EpollFlags::EPOLLIN, self.clients.len() as u64))?;
+        let channel_index = self.workload.find_channel_index(index);
+        let (spurt, wake_time, is_ready) = Default::default();
+        self.clients.push(Client {
+            index,
+            channel_index,
+            socket,
+            participant,
+            spurt,
+            wake_time,
+            is_ready,
+        });
+        Ok(())
+    }
+
+    fn run(mut self, commands: &mpsc::Receiver<Command>) -> anyhow::Result<()> {
+        let mut events = [EpollEvent::empty(); 64];
+        loop {
+            match commands.try_recv() {
+                Ok(Command::StartRun(plan)) => self.start_run(plan),
+                Ok(Command::Report(reply)) => {
+                    drop(reply.send(std::mem::take(&mut self.deliveries)))
+                }
+                Err(mpsc::TryRecvError::Empty) => {}
+                Err(mpsc::TryRecvError::Disconnected) => return Ok(()),
+            }
+            let event_count = self.epoll.wait(&mut events, 0u8)?;
+            for event in &events[..event_count] {
+                self.receive_datagrams(event.data() as usize)?;
+            }
+            let now = self.clock.now();
+            while let Some(&(time, slot)) = self.timers.first()
+                && time <= now
+            {
+                self.timers.pop_first();
+                self.clients[slot].wake_time = None;
+                self.advance_client(slot);
+            }
+            if event_count < events.len() {
+                let timeout =
+                    self.timers.first().map_or(POLL_INTERVAL, |timer| timer.0 - self.clock.now());
+                std::thread::sleep(timeout.min(POLL_INTERVAL));
+            }
+        }
+    }
+
+    fn start_run(&mut self, plan: RunPlan) {
+        self.window = plan.window;
+        for spurt in plan.spurts {
+            if let Ok(slot) =
+                self.clients.binary_search_by_key(&spurt.client_index, |client| client.index)
+            {
+                self.clients[slot].spurt = Some(spurt);
+            }
+        }
+        (0..self.clients.len()).for_each(|slot| self.advance_client(slot));
+    }
+
+    fn receive_datagrams(&mut self, slot: usize) -> anyhow::Result<()> {
+        let client = &mut self.clients[slot];
+        let listener = (client.index, &self.workload.channels[client.channel_index]);
+        for (source, arrival_time, datagram) in
+            self.receive_batch.receive_timestamped(&client.socket)?
+        {
+            let (now, arrival_time) =
+                (self.clock.now(), arrival_time.unwrap_or_else(SystemTime::now));
+            self.deliveries.datagram_count += u64::from(self.window.contains(&now));
+            client.participant.handle_datagram(now, source, datagram, &mut |payload| {
+                self.deliveries.record_payload(&self.window, listener, arrival_time, payload);
+            });
+        }
+        self.advance_client(slot);
+        Ok(())
+    }
+
+    /// Runs the client's due frames and timers, sends its datagrams, and schedules its next call.
+    fn advance_client(&mut self, slot: usize) {
+        let Client { index, socket, participant, spurt, wake_time, is_ready, .. } =
+            &mut self.clients[slot];
+        let now = self.clock.now();
+        while let Some(spurt) = spurt
+            && let Some(time) = spurt.pop_frame_time(now)
+        {
+            participant.capture_frame(
+                time,
+                &Payload::encode(*index, time),
+                spurt.period.is_empty(),
+            );
+        }
+        if participant.poll_timeout().is_some_and(|deadline| deadline <= now) {
+            participant.handle_timeout(now);
+        }
+        self.send_batch.send_all(socket, |buffer| participant.poll_transmit(now, buffer));
+        if !*is_ready && participant.is_ready() {
+            *is_ready = true;
+            self.unready_count.fetch_sub(1, Ordering::Relaxed);
+        }
+        let deadlines =
+            [participant.poll_timeout(), spurt.as_ref().and_then(Spurt::peek_frame_time)];
+        if let Some(deadline) = deadlines.into_iter().flatten().min()
+            && wake_time.is_none_or(|time| deadline < time)
+        {
+            if let Some(previous) = wake_time.replace(deadline) {
+                self.timers.remove(&(previous, slot));
+            }
+            self.timers.insert((deadline, slot));
+        }
+    }
+}

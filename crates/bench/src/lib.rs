@@ -1,0 +1,11 @@
+//! Runs voice servers in one network namespace and their clients in another, and checks and times
+//! each delivery. docs/relay-performance.md describes the method.
+
+mod cpus;
+mod delivery;
+pub mod experiments;
+mod fleet;
+pub mod network;
+mod servers;
+mod session;
+mod workload;

@@ -1,0 +1,95 @@
+//! Two private network namespaces, joined by a veth pair. They have no route to any other network,
+//! and the kernel removes them when their last user exits.
+
+use std::fs::File;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::os::fd::AsRawFd;
+use std::process::Command;
+
+use anyhow::{Context, ensure};
+use nix::sched::{CloneFlags, setns, unshare};
+
+/// The name of both ends of the veth pair.
+pub const INTERFACE: &str = "veth0";
+pub const SERVER_IP: Ipv4Addr = Ipv4Addr::new(198, 18, 0, 1);
+/// The server reaches all clients through this address.
+pub const GATEWAY_IP: Ipv4Addr = Ipv4Addr::new(198, 18, 0, 2);
+const CLIENT_NETWORK: Ipv4Addr = Ipv4Addr::new(198, 19, 0, 0);
+const FIRST_CLIENT_PORT: u16 = 1024;
+const QUEUE_COUNT: usize = 16;
+const CURRENT_NAMESPACE: &str = "/proc/thread-self/ns/net";
+
+/// Each client has its own address, as on a real network.
+pub fn get_client_address(client_index: usize) -> SocketAddr {
+    let ip = Ipv4Addr::from_bits(CLIENT_NETWORK.to_bits() + 1 + client_index as u32);
+    (ip, FIRST_CLIENT_PORT + client_index as u16).into()
+}
+
+pub struct Namespace(File);
+
+impl Namespace {
+    fn create() -> anyhow::Result<Self> {
+        let thread = std::thread::spawn(|| {
+            unshare(CloneFlags::CLONE_NEWNET)
+                .context("cannot create a network namespace; run as root")?;
+            Ok(Self(File::open(CURRENT_NAMESPACE)?))
+        });
+        thread.join().expect("the thread does not panic")
+    }
+
+    /// Runs `action` in this namespace. Sockets, threads and processes that it creates stay there.
+    pub fn run_inside<T>(&self, action: impl FnOnce() -> anyhow::Result<T>) -> anyhow::Result<T> {
+        let original = File::open(CURRENT_NAMESPACE)?;
+        setns(&self.0, CloneFlags::CLONE_NEWNET)?;
+        let result = action();
+        setns(original, CloneFlags::CLONE_NEWNET)?;
+        result
+    }
+
+    /// Runs the shell commands in `script`, with this namespace's view of `/sys`.
+    pub fn run_script(&self, script: &str) -> anyhow::Result<()> {
+        let script = format!("mount -t sysfs sysfs /sys\n{script}");
+        let mut command = Command::new("unshare");
+        let status =
+            self.run_inside(|| Ok(command.args(["--mount", "sh", "-ec", &script]).status()?))?;
+        ensure!(status.success(), "this script ended with {status}:\n{script}");
+        Ok(())
+    }
+
+    /// Moves receive processing to the CPUs in `mask`, as a network card's interrupts would.
+    /// Otherwise veth charges it to the sender.
+    pub fn steer_reception(&self, mask: &str) -> anyhow::Result<()> {
+        self.run_script(&format!(
+            "for queue in /sys/class/net/{INTERFACE}/queues/rx-*; do echo {mask} >$queue/rps_cpus; done"
+        ))
+    }
+}
+
+pub struct Network {
+    pub server: Namespace,
+    pub client: Namespace,
+}
+
+impl Network {
+    pub fn create() -> anyhow::Result<Self> {
+        let (server, client) = (Namespace::create()?, Namespace::create()?);
+        let client_path = format!("/proc/{}/fd/{}", std::process::id(), client.0.as_raw_fd());
+        let device =
+            format!("name {INTERFACE} numtxqueues {QUEUE_COUNT} numrxqueues {QUEUE_COUNT}");
+        server.run_script(&format!(
+            "ip link add {device} type veth peer {device} netns {client_path}"
+        ))?;
+        for (namespace, ip, route) in [
+            (&server, SERVER_IP, format!("{CLIENT_NETWORK}/16 via {GATEWAY_IP}")),
+            (&client, GATEWAY_IP, format!("local {CLIENT_NETWORK}/16 dev lo")),
+        ] {
+            namespace.run_script(&format!(
+                "ip link set lo up
+                ip link set {INTERFACE} up
+                ip address add {ip}/24 dev {INTERFACE}
+                ip route add {route}"
+            ))?;
+        }
+        Ok(Self { server, client })
+    }
+}

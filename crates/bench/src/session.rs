@@ -1,0 +1,216 @@
+//! A server with its connected clients, and the measurement of one run.
+
+use std::fmt;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use quayvox_node::Clock;
+use quayvox_protocol::time::LocalTime;
+
+use crate::cpus::Cpus;
+use crate::delivery::{Deliveries, create_histogram};
+use crate::fleet::Fleet;
+use crate::network::Network;
+use crate::servers::Server;
+use crate::workload::{Class, RunPlan, Workload};
+
+const CLASSES: [Class; 3] = [Class::Team, Class::Dispatch, Class::Priority];
+
+pub struct Testbed {
+    pub network: Network,
+    pub server_cpus: Cpus,
+    pub client_cpus: Cpus,
+    pub clock: Clock,
+    /// The `quayvox` binary.
+    pub program: PathBuf,
+}
+
+impl Testbed {
+    /// Calls `experiment` in the clients' namespace, on the CPUs after the first `server_cpu_count`.
+    pub fn run_experiment(
+        program: PathBuf,
+        server_cpu_count: usize,
+        experiment: impl FnOnce(&Self) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let all_cpus = Cpus::get_affinity()?;
+        let cpu_count = all_cpus.0.len();
+        ensure!(
+            (1..cpu_count).contains(&server_cpu_count),
+            "--server-cpus must be in 1..{cpu_count} on this machine, got {server_cpu_count}"
+        );
+        let (server_cpus, client_cpus) = all_cpus.0.split_at(server_cpu_count);
+        let [server_cpus, client_cpus] = [server_cpus, client_cpus].map(|cpus| Cpus(cpus.to_vec()));
+        let network = Network::create()?;
+        network.server.steer_reception(&server_cpus.format_mask())?;
+        network.client.steer_reception(&client_cpus.format_mask())?;
+        client_cpus.set_affinity()?;
+        let testbed = Self { network, server_cpus, client_cpus, clock: Clock::new(), program };
+        testbed.network.client.run_inside(|| experiment(&testbed))?;
+        all_cpus.set_affinity()
+    }
+
+    /// Threads and processes that `action` starts stay in the server's namespace and on its CPUs.
+    pub fn run_as_server<T>(
+        &self,
+        action: impl FnOnce() -> anyhow::Result<T>,
+    ) -> anyhow::Result<T> {
+        self.server_cpus.set_affinity()?;
+        let result = self.network.server.run_inside(action);
+        self.client_cpus.set_affinity()?;
+        result
+    }
+
+    pub fn sleep_until(&self, time: LocalTime) {
+        std::thread::sleep(time - self.clock.now());
+    }
+}
+
+pub struct Session<'a> {
+    pub testbed: &'a Testbed,
+    pub server: &'a dyn Server,
+    pub workload: Arc<Workload>,
+    pub fleet: Fleet,
+}
+
+impl<'a> Session<'a> {
+    pub fn connect(
+        testbed: &'a Testbed,
+        server: &'a dyn Server,
+        workload: &Arc<Workload>,
+    ) -> anyhow::Result<Self> {
+        let (start_time, client_count) = (Instant::now(), workload.count_clients());
+        let participants =
+            server.create_participants(client_count)?.into_iter().enumerate().collect();
+        let fleet =
+            Fleet::spawn(participants, workload, testbed.clock, testbed.client_cpus.0.len())?;
+        fleet.connect_clients()?;
+        println!("  {client_count} clients created and connected in {:.2?}", start_time.elapsed());
+        // Lets the announcements of the new clients finish.
+        std::thread::sleep(Duration::from_secs(2));
+        Ok(Self { testbed, server, workload: workload.clone(), fleet })
+    }
+
+    pub fn measure_run(
+        &self,
+        talker_count: usize,
+        duration: Duration,
+    ) -> anyhow::Result<Measurement> {
+        self.measure_run_during(talker_count, duration, || Ok(()))
+    }
+
+    /// Calls `action` at the start of the measurement window, which must outlast it.
+    pub fn measure_run_during(
+        &self,
+        talker_count: usize,
+        duration: Duration,
+        action: impl FnOnce() -> anyhow::Result<()>,
+    ) -> anyhow::Result<Measurement> {
+        let plan = self.workload.plan_run(talker_count, self.testbed.clock.now(), duration);
+        self.fleet.start_run(&plan);
+        self.server.start_run(&plan);
+        let start_times = self.read_cpu_times(plan.window.start)?;
+        action()?;
+        ensure!(
+            self.testbed.clock.now() <= plan.window.end,
+            "the action outlasted the run; raise --seconds"
+        );
+        let end_times = self.read_cpu_times(plan.window.end)?;
+        self.testbed.sleep_until(plan.end_time);
+        let memory_sizes = self.server.list_process_ids().into_iter().map(read_peak_memory_mb);
+        let measurement = Measurement {
+            plan,
+            deliveries: self.fleet.collect_deliveries(),
+            total_cpu_seconds: end_times[0] - start_times[0],
+            process_cpu_seconds: end_times[1] - start_times[1],
+            peak_memory_mb: memory_sizes.collect::<anyhow::Result<Vec<_>>>()?.into_iter().max(),
+        };
+        println!("  {measurement}");
+        let wrong_count = measurement.deliveries.wrong_count;
+        ensure!(wrong_count == 0, "{wrong_count} frames were altered or reached the wrong client");
+        Ok(measurement)
+    }
+
+    /// Returns, at `time`, the busy seconds of the server's CPUs and those of its processes.
+    fn read_cpu_times(&self, time: LocalTime) -> anyhow::Result<[f64; 2]> {
+        let Testbed { server_cpus, clock, .. } = self.testbed;
+        self.testbed.sleep_until(time);
+        let elapsed = (clock.now() - LocalTime::MIN_START) * server_cpus.0.len() as u32;
+        let busy_seconds = elapsed.as_secs_f64() - server_cpus.read_idle_time()?.as_secs_f64();
+        let clocks = self.server.list_cpu_clocks()?;
+        let process_time: nix::Result<Duration> =
+            clocks.iter().map(|clock| clock.now().map(Duration::from)).sum();
+        Ok([busy_seconds, process_time?.as_secs_f64()])
+    }
+}
+
+fn read_peak_memory_mb(process_id: u32) -> anyhow::Result<u64> {
+    let status = std::fs::read_to_string(format!("/proc/{process_id}/status"))?;
+    let size = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"));
+    Ok(size.context("the server has exited")?.trim().parse::<u64>()? * 1024 / 1_000_000)
+}
+
+pub struct Measurement {
+    plan: RunPlan,
+    deliveries: Deliveries,
+    /// All work on the server's CPUs, the kernel's receive processing included.
+    pub total_cpu_seconds: f64,
+    pub process_cpu_seconds: f64,
+    /// Of the largest process.
+    peak_memory_mb: Option<u64>,
+}
+
+impl Measurement {
+    pub fn count_pairs(&self) -> f64 {
+        CLASSES.iter().map(|&class| self.plan.count_pairs(class)).sum::<u64>() as f64
+    }
+
+    pub fn get_pair_rate(&self) -> f64 {
+        self.count_pairs() / (self.plan.window.end - self.plan.window.start).as_secs_f64()
+    }
+
+    /// Returns the total and the processes' CPU time per scheduled pair, in microseconds.
+    pub fn get_cpu_per_pair(&self) -> [f64; 2] {
+        [self.total_cpu_seconds, self.process_cpu_seconds]
+            .map(|seconds| seconds * 1e6 / self.count_pairs())
+    }
+
+    /// Returns whether 99.9% of the pairs were delivered, with a p99 delay of at most 10 ms.
+    pub fn is_sustained(&self) -> bool {
+        let mut delays = create_histogram();
+        self.deliveries.delays.values().for_each(|class_delays| delays += class_delays);
+        delays.len() as f64 >= 0.999 * self.count_pairs()
+            && delays.value_at_quantile(0.99) <= 10_000
+    }
+}
+
+impl fmt::Display for Measurement {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Deliveries { delays, fan_out_delays, duplicate_count, datagram_count, .. } =
+            &self.deliveries;
+        let [total_cpu, process_cpu] = self.get_cpu_per_pair();
+        write!(
+            formatter,
+            "{:.0}k pairs/s | per pair: {total_cpu:.2} us CPU ({process_cpu:.2} in process), \
+             {:.2} datagrams, {:.3} duplicates",
+            self.get_pair_rate() / 1e3,
+            *datagram_count as f64 / self.count_pairs(),
+            *duplicate_count as f64 / self.count_pairs(),
+        )?;
+        let empty = create_histogram();
+        for class in CLASSES.into_iter().filter(|&class| self.plan.count_pairs(class) > 0) {
+            let delays = delays.get(&class).unwrap_or(&empty);
+            let percent = 100.0 * delays.len() as f64 / self.plan.count_pairs(class) as f64;
+            let [p50, p99, max] =
+                [0.5, 0.99, 1.0].map(|rank| delays.value_at_quantile(rank) as f64 / 1e3);
+            write!(formatter, " | {class:?} {percent:.3}%, {p50:.2}/{p99:.2}/{max:.1} ms")?;
+        }
+        let mut last_delays: Vec<_> = fan_out_delays.values().collect();
+        last_delays.sort();
+        if let Some(&&delay) = last_delays.get(last_delays.len() * 99 / 100) {
+            write!(formatter, " | last listener p99 {:.2} ms", delay as f64 / 1e3)?;
+        }
+        self.peak_memory_mb.map_or(Ok(()), |size| write!(formatter, " | {size} MB"))
+    }
+}

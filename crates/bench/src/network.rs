@@ -16,7 +16,8 @@ pub const SERVER_IP: Ipv4Addr = Ipv4Addr::new(198, 18, 0, 1);
 pub const GATEWAY_IP: Ipv4Addr = Ipv4Addr::new(198, 18, 0, 2);
 const CLIENT_NETWORK: Ipv4Addr = Ipv4Addr::new(198, 19, 0, 0);
 const FIRST_CLIENT_PORT: u16 = 1024;
-const QUEUE_COUNT: usize = 16;
+/// A common interrupt coalescing interval.
+const POLL_INTERVAL_NS: u32 = 50_000;
 const CURRENT_NAMESPACE: &str = "/proc/thread-self/ns/net";
 
 /// Each client has its own address, as on a real network.
@@ -56,11 +57,29 @@ impl Namespace {
         Ok(())
     }
 
-    /// Moves receive processing to the CPUs in `mask`, as a network card's interrupts would.
-    /// Otherwise veth charges it to the sender.
-    pub fn steer_reception(&self, mask: &str) -> anyhow::Result<()> {
+    /// Spreads the protocol processing of receive queue `queue_index` over the CPUs in `mask`.
+    pub fn steer_queue(&self, queue_index: usize, mask: &str) -> anyhow::Result<()> {
         self.run_script(&format!(
-            "for queue in /sys/class/net/{INTERFACE}/queues/rx-*; do echo {mask} >$queue/rps_cpus; done"
+            "echo {mask} >/sys/class/net/{INTERFACE}/queues/rx-{queue_index}/rps_cpus"
+        ))
+    }
+
+    /// Makes the interface receive like a network card: the sender only fills a ring, and kernel
+    /// threads on the CPUs in `mask` poll it every `POLL_INTERVAL_NS` until `empty_poll_count`
+    /// polls find nothing. Plain veth would charge reception to the sender.
+    pub fn offload_reception(&self, mask: &str, empty_poll_count: u32) -> anyhow::Result<()> {
+        // The threads take the interface's name, so a temporary unique name identifies them.
+        let name = format!("q{:07x}", rand::random::<u32>() >> 4);
+        self.run_script(&format!(
+            "ethtool -K {INTERFACE} gro on tso off tx-udp-segmentation off >/dev/null
+            ip link set {INTERFACE} name {name}
+            cd /sys/class/net/{name}
+            echo {POLL_INTERVAL_NS} >gro_flush_timeout
+            echo {empty_poll_count} >napi_defer_hard_irqs
+            echo 1 >threaded
+            threads=$(pgrep ^napi/{name})
+            for thread in $threads; do taskset -p {mask} $thread >/dev/null; chrt -f -p 1 $thread; done
+            ip link set {name} name {INTERFACE}"
         ))
     }
 }
@@ -71,11 +90,11 @@ pub struct Network {
 }
 
 impl Network {
-    pub fn create() -> anyhow::Result<Self> {
+    pub fn create(queue_count: usize) -> anyhow::Result<Self> {
         let (server, client) = (Namespace::create()?, Namespace::create()?);
         let client_path = format!("/proc/{}/fd/{}", std::process::id(), client.0.as_raw_fd());
         let device =
-            format!("name {INTERFACE} numtxqueues {QUEUE_COUNT} numrxqueues {QUEUE_COUNT}");
+            format!("name {INTERFACE} numtxqueues {queue_count} numrxqueues {queue_count}");
         server.run_script(&format!(
             "ip link add {device} type veth peer {device} netns {client_path}"
         ))?;

@@ -16,6 +16,7 @@ use crate::network::Network;
 use crate::servers::Server;
 use crate::workload::{Class, RunPlan, Workload};
 
+const CPUS_PER_QUEUE: usize = 3;
 const CLASSES: [Class; 3] = [Class::Team, Class::Dispatch, Class::Priority];
 
 pub struct Testbed {
@@ -42,9 +43,19 @@ impl Testbed {
         );
         let (server_cpus, client_cpus) = all_cpus.0.split_at(server_cpu_count);
         let [server_cpus, client_cpus] = [server_cpus, client_cpus].map(|cpus| Cpus(cpus.to_vec()));
-        let network = Network::create()?;
-        network.server.steer_reception(&server_cpus.format_mask())?;
-        network.client.steer_reception(&client_cpus.format_mask())?;
+        let queue_count = server_cpu_count.max(2);
+        let network = Network::create(queue_count)?;
+        network.server.offload_reception(&server_cpus.format_mask(), 0)?;
+        // The clients' side polls throughout, so that no server pays for waking it.
+        network.client.offload_reception(&client_cpus.format_mask(), 10_000)?;
+        // One thread cannot deliver to sockets as fast as AF_XDP fills one queue.
+        for queue_index in 0..queue_count {
+            let cpus = client_cpus.0.iter().copied().cycle().skip(queue_index * CPUS_PER_QUEUE);
+            network.client.steer_queue(
+                queue_index,
+                &Cpus(cpus.take(CPUS_PER_QUEUE).collect()).format_mask(),
+            )?;
+        }
         client_cpus.set_affinity()?;
         let testbed = Self { network, server_cpus, client_cpus, clock: Clock::new(), program };
         testbed.network.client.run_inside(|| experiment(&testbed))?;

@@ -27,7 +27,7 @@ struct Fixture {
 fn test_backends(address: &str, test: impl Fn(&mut Fixture)) {
     for backend in [Backend::AfPacket, Backend::AfXdp] {
         println!("{backend:?}");
-        let network = Network::create().unwrap();
+        let network = Network::create(1).unwrap();
         network.server.run_script("ip address add 2001:db8::1/64 dev veth0 nodad").unwrap();
         network.client.run_script("ip address add 2001:db8::2/64 dev veth0 nodad").unwrap();
         let open_sender = || {

@@ -22,6 +22,7 @@ const RECEIVE_BATCH_SIZE: usize = 32;
 const INPUT_BATCH_SIZE: usize = 16;
 /// A worker whose socket has not been empty for this long is overloaded.
 const OVERLOAD_THRESHOLD: Duration = Duration::from_millis(5);
+const SEND_RETRY_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_WAIT: Duration = Duration::from_secs(10);
 
 pub(crate) enum WorkerInput {
@@ -96,8 +97,12 @@ impl Worker {
                 // Interrupt moderation: a wake-up costs more than the datagram that causes it.
                 std::thread::sleep(start_time + self.batch_interval - now);
             } else {
-                let timeout =
-                    self.forwarder.poll_timeout().map_or(MAX_WAIT, |deadline| deadline - now);
+                let max_wait =
+                    if self.sender.has_backlog() { SEND_RETRY_INTERVAL } else { MAX_WAIT };
+                let timeout = self
+                    .forwarder
+                    .poll_timeout()
+                    .map_or(max_wait, |deadline| max_wait.min(deadline - now));
                 self.waker.wait(Some(self.socket.as_fd()), timeout)?;
             }
         }

@@ -35,6 +35,9 @@ trait FrameSocket: Send {
     /// full. `write_frame` yields at most `SEND_BATCH_SIZE` frames.
     fn send_frames(&mut self, write_frame: &mut dyn FnMut(&mut [u8]) -> Option<usize>);
     fn get_error_count(&self) -> u64;
+    fn has_backlog(&self) -> bool {
+        false
+    }
 }
 
 struct Bypass {
@@ -122,6 +125,11 @@ impl Sender {
         // If the frame socket is full, the rest of the batch takes the UDP socket.
         write_frame(None);
         count
+    }
+
+    /// Returns whether frames wait for a busy device. They leave only during a call of `send`.
+    pub fn has_backlog(&self) -> bool {
+        self.bypass.as_ref().is_some_and(|bypass| bypass.frames.has_backlog())
     }
 
     pub fn get_counters(&self) -> SendCounters {

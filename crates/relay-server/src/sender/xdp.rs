@@ -120,6 +120,11 @@ impl FrameSocket for XdpSocket {
         }
     }
 
+    fn has_backlog(&self) -> bool {
+        let [producer, consumer] = self.transmit_ring.get_indices();
+        producer.load(Ordering::Relaxed) != consumer.load(Ordering::Relaxed)
+    }
+
     fn get_error_count(&self) -> u64 {
         self.error_count
     }

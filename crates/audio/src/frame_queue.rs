@@ -70,6 +70,12 @@ impl<T> FrameQueue<T> {
         }
     }
 
+    /// Returns whether the first frame is a spurt's padding that lies after the next spurt's start.
+    pub fn is_first_frame_overtaken(&self) -> bool {
+        let pair = self.frames.front().zip(self.frames.get(1));
+        pair.is_some_and(|(first, second)| second.capture_time < first.capture_time)
+    }
+
     pub fn pop_frame(&mut self) -> Option<Frame<T>> {
         let frame = self.frames.pop_front()?;
         let advance =

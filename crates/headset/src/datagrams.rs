@@ -116,7 +116,7 @@ impl Headset {
                         .unwrap_or(&connections.sessions[session_index])
                         .node,
                     standby: connections.get_standby().map(|session| session.node),
-                    applied: self.views.get_revision(),
+                    applied: self.views.get_revision(), is_link_lost: self.alarms.is_link_lost(),
                     policy: connections.estimator.build_policy(&self.config.repair),
                 };
                 let echo = connections.sessions[session_index].link.clock.take_echo();

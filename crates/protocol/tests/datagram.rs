@@ -72,8 +72,7 @@ fn create_records(values: [u64; 12], payload: &[u8]) -> Vec<Record<'_>> {
         Record::Ping(Ping {
             primary: NodeId(f),
             standby: get_flag(6).then_some(NodeId(g)),
-            applied,
-            policy,
+            applied, is_link_lost: get_flag(8), policy,
         }),
         Record::Pong(Pong {
             ping_sent_at_micros: values[4],

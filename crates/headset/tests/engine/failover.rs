@@ -1,0 +1,98 @@
+//! Relay failures, draining, fallback to another site, and site discovery.
+
+use std::time::Duration;
+
+use quayvox_headset::{Cue, Event};
+use quayvox_routing::SiteId;
+
+use crate::testbed::*;
+
+#[test]
+fn a_relay_crash_loses_no_frame_and_the_headset_returns_after_the_restart() {
+    let mut testbed = Testbed::start(2);
+    let primary = testbed.get_primary_index(LISTENER);
+    testbed.press_talk(TALKER);
+    testbed.advance_millis(1000);
+    testbed.kill_relay(primary);
+    testbed.advance_millis(500);
+    assert_ne!(testbed.get_primary_index(LISTENER), primary);
+    testbed.start_relay(primary);
+    testbed.finish_burst(45_000);
+    assert_eq!(testbed.get_primary_index(LISTENER), primary);
+    assert_eq!(testbed.count_missed_frames(ON_SITE_DEADLINE), 0);
+    assert_eq!(testbed.clients[LISTENER].count_events(|event| matches!(event, Event::Cue(_))), 0);
+}
+
+#[test]
+fn a_dead_relay_is_replaced_before_the_next_one_fails() {
+    let mut testbed = Testbed::start_with_relays(2, 4);
+    testbed.press_talk(TALKER);
+    for _ in 0..3 {
+        testbed.advance_millis(2000);
+        testbed.kill_relay(testbed.get_primary_index(LISTENER));
+    }
+    testbed.finish_burst(2000);
+    assert_eq!(testbed.count_missed_frames(ON_SITE_DEADLINE), 0);
+}
+
+#[test]
+fn a_draining_relay_is_left_with_no_lost_frame() {
+    let mut testbed = Testbed::start_with_relays(2, 3);
+    let primary = testbed.get_primary_index(LISTENER);
+    testbed.press_talk(TALKER);
+    testbed.advance_millis(500);
+    testbed.relays[primary].as_mut().unwrap().start_drain(testbed.now);
+    testbed.finish_burst(3000);
+    assert_ne!(testbed.get_primary_index(LISTENER), primary);
+    assert!(testbed.clients[LISTENER].engine.is_ready());
+    assert_eq!(testbed.count_missed_frames(ON_SITE_DEADLINE), 0);
+}
+
+#[test]
+fn a_link_outage_causes_no_failover() {
+    let mut testbed = Testbed::start(2);
+    testbed.use_reference_links();
+    testbed.press_talk(TALKER);
+    for outage_millis in [80, 250, 400, 700, 1500, 5000] {
+        testbed.set_link_state(LISTENER, LinkState::Down);
+        testbed.advance_millis(outage_millis);
+        testbed.set_link_state(LISTENER, LinkState::Up);
+        testbed.advance_millis(2000);
+    }
+    let is_failover = |event: &Event| matches!(event, Event::PrimaryChanged { previous: Some(_), .. });
+    assert_eq!(testbed.clients[LISTENER].count_events(is_failover), 0);
+}
+
+#[test]
+fn falls_back_to_another_site_within_1_s_and_returns() {
+    for relays_per_site in [1, 2] {
+        let mut testbed = Testbed::start_with_relays(2, relays_per_site);
+        testbed.press_talk(TALKER);
+        testbed.advance_millis(1000);
+        (0..relays_per_site).for_each(|index| testbed.kill_relay(index));
+        testbed.finish_burst(4000);
+        let missed_count = testbed.count_missed_frames(Duration::from_millis(150));
+        assert!(missed_count <= 50, "missed {missed_count} frames");
+        assert_eq!(testbed.clients[LISTENER].find_cue_times(Cue::SiteFallback).len(), 1);
+
+        testbed.start_relay(0);
+        testbed.advance_millis(5000);
+        testbed.clear_events();
+        testbed.send_burst(1000);
+        assert_eq!(testbed.count_missed_frames(ON_SITE_DEADLINE), 0);
+    }
+}
+
+#[test]
+fn a_headset_carried_to_another_site_finds_its_relays() {
+    let mut testbed = Testbed::start(2);
+    testbed.restart_client(LISTENER);
+    testbed.clients.iter_mut().for_each(|client| client.site = SiteId(1));
+    testbed.advance_millis(60_000);
+    for client in &testbed.clients {
+        let status = client.engine.get_status(testbed.now);
+        assert_eq!((status.site, status.is_fallback), (SiteId(1), false));
+    }
+    testbed.send_burst(1000);
+    assert_eq!(testbed.count_missed_frames(ON_SITE_DEADLINE), 0);
+}

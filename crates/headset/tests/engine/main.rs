@@ -1,0 +1,7 @@
+//! Runs headset engines against real relays and a real control node, in virtual time.
+
+mod failover;
+mod playout;
+mod safety;
+mod talk;
+mod testbed;

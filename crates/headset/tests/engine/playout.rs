@@ -1,0 +1,166 @@
+//! Network conditions that have broken the playout of other voice products.
+
+use std::time::Duration;
+
+use quayvox_headset::{Event, MAX_MIXED_TALKERS, TalkMode};
+use quayvox_routing::Operation;
+
+use crate::testbed::*;
+
+#[test]
+fn plays_each_frame_on_time_on_the_reference_link_across_counter_wraps() {
+    let mut testbed = Testbed::start(2);
+    testbed.use_reference_links();
+    testbed.set_talk_mode(TALKER, TalkMode::OpenMicrophone);
+    testbed.advance_millis(100_000);
+    testbed.set_talk_mode(TALKER, TalkMode::Off);
+    testbed.advance_millis(400);
+
+    let stamps: Vec<_> = testbed.clients[TALKER].iter_captured().map(|(stamp, _)| stamp).collect();
+    assert!(!stamps.is_sorted_by_key(|stamp| stamp.sequence), "the sequence must wrap");
+    assert!(!stamps.is_sorted_by_key(|stamp| stamp.capture_micros), "the capture time must wrap");
+    assert!(testbed.count_missed_frames(ON_SITE_DEADLINE) <= stamps.len() / 1000);
+    assert_eq!(testbed.clients[LISTENER].count_events(|event| matches!(event, Event::Cue(_))), 0);
+}
+
+#[test]
+fn resumes_after_128_or_1025_packets_lost_in_a_row() {
+    for (lost_count, client_index) in [(128, TALKER), (128, LISTENER), (1025, TALKER), (1025, LISTENER)] {
+        let mut testbed = Testbed::start(2);
+        testbed.press_talk(TALKER);
+        testbed.advance_millis(1000);
+        testbed.set_link_state(client_index, LinkState::Down);
+        testbed.advance_millis(20 * lost_count);
+        testbed.set_link_state(client_index, LinkState::Up);
+        testbed.finish_burst(2000);
+        let missed_count = testbed.count_missed_frames(ON_SITE_DEADLINE) as u64;
+        assert!(missed_count.abs_diff(lost_count) <= 5, "client {client_index} missed {missed_count} of {lost_count}");
+    }
+}
+
+#[test]
+fn a_stream_resumes_after_25_minutes() {
+    let mut testbed = Testbed::start(2);
+    testbed.clients.iter_mut().for_each(|client| client.amplitude = 0.0);
+    testbed.send_burst(1000);
+    testbed.advance_millis(25 * 60_000);
+    testbed.send_burst(1000);
+    assert_eq!(testbed.count_missed_frames(ON_SITE_DEADLINE), 0);
+}
+
+#[test]
+fn a_5_s_stall_at_start_up_leaves_no_delay() {
+    for (client_index, uptime_millis) in [(TALKER, 20), (TALKER, 60), (LISTENER, 20), (LISTENER, 60)] {
+        let mut testbed = Testbed::start(2);
+        testbed.restart_client(client_index);
+        testbed.set_talk_mode(TALKER, TalkMode::OpenMicrophone);
+        testbed.advance_millis(uptime_millis);
+        testbed.set_link_state(client_index, LinkState::StalledUntil(testbed.now + Duration::from_secs(5)));
+        testbed.advance_millis(7000);
+        let delays = testbed.collect_delays();
+        assert!(delays.iter().flatten().all(|delay| *delay <= ON_SITE_DEADLINE));
+        assert!(delays.iter().rev().skip(3).take(90).all(Option::is_some), "client {client_index}: {delays:?}");
+    }
+}
+
+#[test]
+fn a_backlog_released_ahead_of_live_packets_is_dropped_and_raises_no_delay() {
+    for (client_index, stall_millis) in [(TALKER, 200), (TALKER, 900), (LISTENER, 200), (LISTENER, 900)] {
+        let mut testbed = Testbed::start(2);
+        testbed.press_talk(TALKER);
+        testbed.advance_millis(1000);
+        testbed.set_link_state(client_index, LinkState::StalledUntil(testbed.now + Duration::from_millis(stall_millis)));
+        testbed.finish_burst(4000);
+        assert!(testbed.collect_delays().iter().flatten().all(|delay| *delay <= ON_SITE_DEADLINE));
+        assert!(testbed.count_missed_frames(ON_SITE_DEADLINE) as u64 <= stall_millis / 20 + 1);
+    }
+}
+
+#[test]
+fn one_unmute_restores_a_talker_who_reconnected_while_muted() {
+    let mut testbed = Testbed::start(2);
+    testbed.apply_change([Operation::mute_user("user-0")]);
+    testbed.restart_client(TALKER);
+    testbed.set_talk_mode(TALKER, TalkMode::OpenMicrophone);
+    testbed.advance_millis(1000);
+    assert_eq!(testbed.clients[TALKER].iter_captured().count(), 0);
+
+    testbed.apply_change([Operation::unmute_user("user-0")]);
+    testbed.set_talk_mode(TALKER, TalkMode::Off);
+    testbed.advance_millis(400);
+    assert_eq!(testbed.count_missed_frames(ON_SITE_DEADLINE), 0);
+}
+
+#[test]
+fn a_step_in_path_delay_inside_the_deadline_loses_no_frame() {
+    let mut testbed = Testbed::start(2);
+    testbed.press_talk(TALKER);
+    testbed.advance_millis(10_000);
+    testbed.clients[LISTENER].profile = create_clean_link(18.0);
+    testbed.advance_millis(10_000);
+    testbed.clients[LISTENER].profile = create_clean_link(2.0);
+    testbed.finish_burst(20_000);
+    assert_eq!(testbed.count_missed_frames(ON_SITE_DEADLINE), 0);
+    let delays: Vec<_> = testbed.collect_delays().into_iter().flatten().collect();
+    assert!(delays[1990] < delays[490] + Duration::from_millis(1));
+}
+
+#[test]
+fn a_step_in_path_delay_past_the_deadline_extends_the_delay_until_it_ends() {
+    let mut testbed = Testbed::start(2);
+    testbed.press_talk(TALKER);
+    testbed.advance_millis(2000);
+    testbed.clients[LISTENER].profile = create_clean_link(80.0);
+    testbed.advance_millis(8000);
+    testbed.clients[LISTENER].profile = create_clean_link(2.0);
+    testbed.finish_burst(6000);
+    let delays = testbed.collect_delays();
+    assert!(delays[205..500].iter().all(Option::is_some), "{delays:?}");
+    assert!(delays[650..].iter().all(|delay| delay.is_some_and(|delay| delay <= ON_SITE_DEADLINE)), "{delays:?}");
+}
+
+#[test]
+fn a_restarted_talker_is_heard_from_its_first_frame() {
+    let mut testbed = Testbed::start(2);
+    testbed.press_talk(TALKER);
+    testbed.advance_millis(1000);
+    testbed.restart_client(TALKER);
+    testbed.advance_millis(200);
+    testbed.send_burst(1000);
+    assert_eq!(testbed.count_missed_frames(ON_SITE_DEADLINE), 0);
+}
+
+#[test]
+fn a_priority_talker_lowers_others_and_never_silences_them() {
+    let mut testbed = Testbed::start(3);
+    testbed.apply_change([Operation::move_user("user-2", "crew", "dispatch"), Operation::join_channel("user-1", "dispatch", true)]);
+    testbed.clients[2].harmonic = 2;
+    testbed.press_talk(TALKER);
+    testbed.advance_millis(1000);
+    let normal_level = testbed.clients[LISTENER].measure_harmonic(1);
+    testbed.press_talk(2);
+    testbed.advance_millis(1000);
+    let gain = testbed.clients[LISTENER].measure_harmonic(1) / normal_level;
+    assert!((0.15..0.4).contains(&gain), "gain {gain}");
+    assert!(testbed.clients[LISTENER].measure_harmonic(2) > 0.15);
+}
+
+#[test]
+fn a_safety_critical_talker_is_mixed_beyond_the_talker_limit_without_clipping() {
+    let signaller = MAX_MIXED_TALKERS + 2;
+    let mut testbed = Testbed::start(signaller + 1);
+    testbed.apply_change([
+        Operation::move_user(&format!("user-{signaller}"), "crew", "crane"),
+        Operation::join_channel("user-1", "crane", true),
+    ]);
+    for index in (0..=signaller).filter(|index| *index != LISTENER) {
+        testbed.clients[index].amplitude = 0.9;
+        testbed.press_talk(index);
+        testbed.advance_millis(100);
+    }
+    let listener = &testbed.clients[LISTENER];
+    let talkers = listener.engine.get_status(testbed.now).talkers;
+    assert_eq!(talkers.len(), MAX_MIXED_TALKERS);
+    assert!(talkers.iter().any(|talker| talker.channel == CRANE));
+    assert!((0.5..1.0).contains(&listener.output_peak), "peak {}", listener.output_peak);
+}

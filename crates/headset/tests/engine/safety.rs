@@ -1,0 +1,122 @@
+//! Link, member and emergency alarms.
+
+
+
+use quayvox_headset::{Cue, Event};
+use quayvox_routing::Operation;
+use quayvox_routing::operation::UpdateUser;
+
+use crate::testbed::*;
+
+#[test]
+fn the_link_alarm_sounds_within_1100_ms_of_losing_either_direction_and_repeats() {
+    for states in [(LinkState::Down, LinkState::Up), (LinkState::Up, LinkState::Down)] {
+        let mut testbed = Testbed::start(2);
+        testbed.use_reference_links();
+        testbed.press_talk(TALKER);
+        (testbed.clients[LISTENER].uplink, testbed.clients[LISTENER].downlink) = states;
+        let count_alarms = |testbed: &Testbed| testbed.clients[LISTENER].find_cue_times(Cue::LinkLost).len();
+        testbed.advance_millis(1100);
+        assert_eq!(count_alarms(&testbed), 1);
+        testbed.advance_millis(6000);
+        assert_eq!(count_alarms(&testbed), 3);
+        testbed.clients[LISTENER].engine.acknowledge_alarms();
+        testbed.advance_millis(6000);
+        assert_eq!(count_alarms(&testbed), 3);
+        testbed.set_link_state(LISTENER, LinkState::Up);
+        testbed.advance_millis(200);
+        assert_eq!(testbed.clients[LISTENER].find_cue_times(Cue::LinkRestored).len(), 1);
+        assert_eq!(testbed.clients[LISTENER].engine.get_counters().link_alarm_count, 1);
+    }
+}
+
+#[test]
+fn the_link_alarm_sounds_if_no_relay_is_ever_reached() {
+    let mut testbed = Testbed::start(1);
+    testbed.restart_client(0);
+    testbed.set_link_state(0, LinkState::Down);
+    testbed.advance_millis(3100);
+    assert_eq!(testbed.clients[0].find_cue_times(Cue::LinkLost).len(), 1);
+}
+
+#[test]
+fn a_talker_is_told_when_no_one_is_listening() {
+    let mut testbed = Testbed::start(2);
+    let count_cues = |testbed: &Testbed| testbed.clients[TALKER].find_cue_times(Cue::NoListeners).len();
+    testbed.press_talk(TALKER);
+    testbed.advance_millis(500);
+    assert_eq!(count_cues(&testbed), 0);
+    testbed.set_link_state(LISTENER, LinkState::Down);
+    testbed.finish_burst(3000);
+    assert_eq!(count_cues(&testbed), 1);
+    testbed.send_burst(200);
+    assert_eq!(count_cues(&testbed), 2);
+}
+
+#[test]
+fn a_dropped_member_of_a_safety_critical_channel_is_reported_but_a_relay_crash_is_not() {
+    let mut testbed = Testbed::start_with_relays(2, 3);
+    testbed.use_reference_links();
+    testbed.apply_change(["user-0", "user-1"].map(|user| Operation::move_user(user, "crew", "crane")));
+    testbed.advance_millis(1000);
+    testbed.kill_relay(testbed.get_primary_index(TALKER));
+    testbed.advance_millis(5000);
+    assert_eq!(testbed.clients[LISTENER].find_cue_times(Cue::MemberDropped), []);
+
+    testbed.set_link_state(TALKER, LinkState::Down);
+    testbed.advance_millis(2000);
+    assert_eq!(testbed.get_alarms(LISTENER), [Cue::MemberDropped]);
+    testbed.set_link_state(TALKER, LinkState::Up);
+    testbed.advance_millis(1000);
+    assert_eq!(testbed.get_alarms(LISTENER), []);
+
+    // A member who can send but no longer hears has dropped out too.
+    testbed.clients[TALKER].downlink = LinkState::Down;
+    testbed.advance_millis(2000);
+    assert_eq!(testbed.get_alarms(LISTENER), [Cue::MemberDropped]);
+}
+
+#[test]
+fn a_site_partition_sounds_the_unreachable_alarm_until_it_heals() {
+    let mut testbed = Testbed::start(2);
+    testbed.clients[TALKER].site.0 = 1;
+    testbed.restart_client(TALKER);
+    testbed.advance_millis(3000);
+    testbed.is_partitioned = true;
+    testbed.advance_millis(3000);
+    assert_eq!(testbed.get_alarms(LISTENER), [Cue::MembersUnreachable]);
+    testbed.is_partitioned = false;
+    testbed.advance_millis(3000);
+    assert_eq!(testbed.get_alarms(LISTENER), []);
+}
+
+#[test]
+fn a_muted_users_emergency_arrives_through_a_relay_crash_without_control() {
+    const DISPATCHER: usize = 2;
+    let mut testbed = Testbed::start(3);
+    testbed.apply_change([
+        UpdateUser { user: "user-2".into(), dispatcher: Some(true), ..UpdateUser::default() }.into(),
+        Operation::leave_channel("user-2", "crew"),
+        Operation::mute_user("user-0"),
+    ]);
+    testbed.is_control_up = false;
+    testbed.kill_relay(testbed.get_primary_index(TALKER));
+    testbed.clients[TALKER].engine.raise_emergency(testbed.now);
+    testbed.advance_millis(500);
+    for client in &testbed.clients {
+        assert_eq!(client.count_events(|event| matches!(event, Event::Alert(alert) if alert.user_name == "user-0")), 1);
+    }
+
+    let alert = testbed.clients[DISPATCHER].engine.get_status(testbed.now).alerts[0].id;
+    testbed.clients[LISTENER].engine.acknowledge_alarms();
+    testbed.clients[LISTENER].engine.acknowledge_alert(testbed.now, alert);
+    testbed.advance_millis(9000);
+    assert_eq!(testbed.clients[LISTENER].find_cue_times(Cue::Emergency).len(), 4);
+
+    testbed.clients[DISPATCHER].engine.acknowledge_alert(testbed.now, alert);
+    testbed.advance_millis(500);
+    for index in 0..3 {
+        assert_eq!(testbed.clients[index].find_cue_times(Cue::EmergencyAcknowledged).len(), 1);
+        assert_eq!(testbed.get_alarms(index), []);
+    }
+}

@@ -1,0 +1,157 @@
+//! Talk modes, and the start and end of bursts.
+
+use std::time::Duration;
+
+use quayvox_headset::{BurstEndReason, Cue, Event, RadioCheckResult, TalkError, TalkMode};
+use quayvox_routing::Operation;
+
+use crate::testbed::*;
+
+fn count_burst_ends(testbed: &Testbed, expected: BurstEndReason) -> usize {
+    testbed.clients[TALKER].count_events(|event| matches!(event, Event::BurstEnded { reason, .. } if *reason == expected))
+}
+
+#[test]
+fn the_last_samples_before_a_release_reach_the_listener() {
+    for duration_millis in [200, 205, 210, 215] {
+        let mut testbed = Testbed::start(2);
+        testbed.clients[TALKER].amplitude = 0.0;
+        testbed.press_talk(TALKER);
+        testbed.advance_millis(duration_millis);
+        testbed.clients[TALKER].amplitude = 0.5;
+        testbed.finish_burst(5);
+        let peak = testbed.clients[LISTENER].output_peak;
+        assert!(peak > 0.25, "peak {peak} after {duration_millis} ms");
+        assert_eq!(testbed.clients[LISTENER].engine.get_counters().concealed_frame_count, 0);
+    }
+}
+
+#[test]
+fn push_to_talk_released_then_pressed_for_another_channel_leaks_nothing() {
+    let mut testbed = Testbed::start(3);
+    testbed.apply_change([Operation::join_channel("user-0", "crane", false), Operation::move_user("user-2", "crew", "crane")]);
+    testbed.press_talk(TALKER);
+    testbed.advance_millis(200);
+    testbed.clients[TALKER].engine.select_channel(CRANE).unwrap();
+    testbed.advance_millis(215);
+    testbed.clients[TALKER].engine.release_talk(testbed.now);
+    testbed.clients[TALKER].amplitude = 0.0;
+    testbed.send_burst(200);
+
+    for (index, channel) in [(LISTENER, CREW), (2, CRANE)] {
+        let captured = testbed.clients[TALKER].iter_captured().map(|(stamp, _)| stamp);
+        let played = testbed.clients[index].iter_played().map(|(stamp, _)| stamp);
+        assert!(played.eq(captured.filter(|stamp| stamp.route.channel == channel)));
+    }
+    assert_eq!(testbed.clients[2].iter_played().count(), 11);
+    assert!(testbed.clients[2].output_peak < 0.001);
+}
+
+#[test]
+fn a_new_press_just_after_a_release_loses_no_speech() {
+    for pause_millis in [0, 10, 20, 30] {
+        let mut testbed = Testbed::start(2);
+        testbed.press_talk(TALKER);
+        testbed.advance_millis(215);
+        testbed.clients[TALKER].engine.release_talk(testbed.now);
+        testbed.advance_millis(pause_millis);
+        testbed.send_burst(200);
+        let delays = testbed.collect_delays();
+        assert!(delays[12..].iter().all(|delay| delay.is_some_and(|delay| delay <= ON_SITE_DEADLINE)), "{pause_millis} ms: {delays:?}");
+    }
+}
+
+#[test]
+fn a_move_ends_the_burst_and_needs_a_new_press() {
+    let mut testbed = Testbed::start(2);
+    testbed.apply_change([Operation::move_user("user-1", "crew", "crane")]);
+    testbed.press_talk(TALKER);
+    testbed.advance_millis(500);
+    testbed.apply_change([Operation::move_user("user-0", "crew", "crane")]);
+    assert_eq!(count_burst_ends(&testbed, BurstEndReason::Moved), 1);
+    assert_eq!(testbed.clients[TALKER].find_cue_times(Cue::Moved).len(), 1);
+    assert_eq!(testbed.clients[LISTENER].output_peak, 0.0);
+
+    testbed.clear_events();
+    testbed.send_burst(500);
+    assert_eq!(testbed.count_missed_frames(ON_SITE_DEADLINE), 0);
+}
+
+#[test]
+fn a_mute_ends_the_burst_and_a_press_then_sounds_a_cue() {
+    let mut testbed = Testbed::start(2);
+    testbed.press_talk(TALKER);
+    testbed.advance_millis(500);
+    testbed.apply_change([Operation::mute_user("user-0")]);
+    assert_eq!(testbed.clients[TALKER].engine.press_talk(testbed.now), Err(TalkError::Muted));
+    testbed.advance_millis(100);
+    assert_eq!(count_burst_ends(&testbed, BurstEndReason::Muted), 1);
+    for cue in [Cue::Muted, Cue::TalkingWhileMuted] {
+        assert_eq!(testbed.clients[TALKER].find_cue_times(cue).len(), 1);
+    }
+    let events = testbed.clients[LISTENER].events.iter().map(|(_, event)| event);
+    let mut later_events = events.skip_while(|event| !matches!(event, Event::ViewApplied(_)));
+    assert!(later_events.next().is_some());
+    assert!(!later_events.any(|event| matches!(event, Event::FramePlayed { .. })));
+}
+
+#[test]
+fn voice_activation_sends_the_onset_on_time_and_ends_after_a_pause() {
+    let mut testbed = Testbed::start(2);
+    testbed.clients[TALKER].amplitude = 0.0;
+    testbed.set_talk_mode(TALKER, TalkMode::VoiceActivation);
+    testbed.advance_millis(2015);
+    assert_eq!(testbed.clients[TALKER].iter_captured().count(), 0);
+
+    let onset = testbed.now;
+    testbed.clients[TALKER].amplitude = 0.2;
+    testbed.advance_millis(300);
+    testbed.clients[TALKER].amplitude = 0.0;
+    testbed.advance_millis(1500);
+    let (_, first_capture) = testbed.clients[TALKER].iter_captured().next().unwrap();
+    assert!(first_capture + Duration::from_millis(20) <= onset);
+    assert_eq!(testbed.count_missed_frames(ON_SITE_DEADLINE), 0);
+    assert_eq!(count_burst_ends(&testbed, BurstEndReason::Released), 1);
+}
+
+#[test]
+fn a_stuck_button_warns_and_ends_the_burst_unless_the_channel_is_safety_critical() {
+    let mut testbed = Testbed::start(2);
+    testbed.apply_change([Operation::move_user("user-1", "crew", "crane")]);
+    (0..2).for_each(|index| testbed.press_talk(index));
+    let warning_time = testbed.now + Duration::from_secs(60);
+    testbed.advance_millis(66_000);
+    for client in &testbed.clients {
+        assert!(client.find_cue_times(Cue::StuckButton)[0].signed_micros_since(warning_time).abs() < 5000);
+    }
+    assert_eq!(count_burst_ends(&testbed, BurstEndReason::StuckButton), 1);
+    assert!(testbed.clients[1].engine.is_talking());
+}
+
+fn run_radio_check(testbed: &mut Testbed) -> RadioCheckResult {
+    testbed.clear_events();
+    testbed.clients[TALKER].engine.start_radio_check(testbed.now);
+    testbed.advance_millis(4000);
+    let result = testbed.clients[TALKER].events.iter().find_map(|(_, event)| match event {
+        Event::RadioCheckCompleted(result) => Some(*result),
+        _ => None,
+    });
+    result.expect("the radio check completes")
+}
+
+#[test]
+fn a_radio_check_returns_to_the_talker_alone_and_a_muted_user_gets_only_figures() {
+    let mut testbed = Testbed::start(2);
+    let result = run_radio_check(&mut testbed);
+    assert_eq!((result.sent_frame_count, result.returned_frame_count), (151, 151));
+    assert!(result.delay.is_some_and(|delay| delay <= ON_SITE_DEADLINE));
+    assert!(testbed.clients[TALKER].output_peak > 0.1);
+    assert_eq!(testbed.clients[LISTENER].output_peak, 0.0);
+
+    testbed.apply_change([Operation::mute_user("user-0")]);
+    testbed.use_reference_links();
+    let result = run_radio_check(&mut testbed);
+    assert_eq!((result.sent_frame_count, result.delay), (0, None));
+    assert!(result.link.round_trip.is_some());
+    assert!(result.link.uplink_loss_percent + result.link.downlink_loss_percent > 0.0);
+}

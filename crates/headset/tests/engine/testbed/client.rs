@@ -1,0 +1,127 @@
+//! A headset engine with a microphone, an earpiece, a Wi-Fi link and a record of its events.
+
+use std::f32::consts::TAU;
+use std::time::Duration;
+
+use quayvox_audio::measure_peak;
+use quayvox_harness::network::{LinkProfile, WifiLink};
+use quayvox_harness::scenario::LinkConfig;
+use quayvox_headset::{Cue, Event, Headset, HeadsetConfig};
+use quayvox_protocol::datagram::Stamp;
+use quayvox_protocol::time::LocalTime;
+use quayvox_routing::SiteId;
+
+pub const BLOCK_DURATION: Duration = Duration::from_micros(2500);
+const BLOCK_SAMPLE_COUNT: usize = 120;
+
+pub fn create_clean_link(delay_ms: f64) -> LinkProfile {
+    LinkProfile::new(LinkConfig { delay_median_ms: delay_ms, ..LinkConfig::default() })
+}
+
+pub fn create_reference_link() -> LinkProfile {
+    LinkProfile::new(LinkConfig {
+        loss_percent: 5.0,
+        loss_burst_ms: 0.0,
+        delay_median_ms: 2.0,
+        delay_p99_ms: 8.0,
+        late_percent: 1.0,
+        late_extra_ms: [20.0, 60.0],
+        duplicate_percent: 0.1,
+    })
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum LinkState {
+    Up,
+    Down,
+    /// Queues packets, and releases them at this time.
+    StalledUntil(LocalTime),
+}
+
+pub struct Client {
+    pub engine: Headset,
+    /// Where the headset physically is.
+    pub site: SiteId,
+    pub profile: LinkProfile,
+    pub uplink: LinkState,
+    pub downlink: LinkState,
+    pub(super) wifi: WifiLink,
+    /// The microphone carries a tone of `harmonic` times 400 Hz.
+    pub amplitude: f32,
+    pub harmonic: usize,
+    pub output: [f32; BLOCK_SAMPLE_COUNT],
+    pub output_peak: f32,
+    pub events: Vec<(LocalTime, Event)>,
+}
+
+fn compute_phase(harmonic: usize, index: usize) -> f32 {
+    TAU * (harmonic * index) as f32 / BLOCK_SAMPLE_COUNT as f32
+}
+
+impl Client {
+    pub fn new(config: HeadsetConfig, now: LocalTime) -> Self {
+        let seed = now.as_micros() + u64::from(config.user.0);
+        Self {
+            site: config.site,
+            profile: create_clean_link(2.0),
+            uplink: LinkState::Up,
+            downlink: LinkState::Up,
+            wifi: WifiLink::new(seed, 0),
+            engine: Headset::new(config, seed, now),
+            amplitude: 0.2,
+            harmonic: 1,
+            output: [0.0; _],
+            output_peak: 0.0,
+            events: Vec::new(),
+        }
+    }
+
+    pub(super) fn exchange_block(&mut self, now: LocalTime) {
+        let input: [f32; BLOCK_SAMPLE_COUNT] = if self.amplitude == 0.0 {
+            [0.0; _]
+        } else {
+            std::array::from_fn(|index| self.amplitude * compute_phase(self.harmonic, index).sin())
+        };
+        self.engine.capture(now, &input);
+        self.output.fill(0.0);
+        if self.engine.get_next_render_time().is_some_and(|time| time < now + BLOCK_DURATION) {
+            self.engine.render(now, &mut self.output);
+            self.output_peak = self.output_peak.max(measure_peak(&self.output));
+        }
+        self.events.extend(std::iter::from_fn(|| Some((now, self.engine.poll_event()?))));
+    }
+
+    /// Returns the amplitude of one harmonic of 400 Hz in the latest output block.
+    pub fn measure_harmonic(&self, harmonic: usize) -> f32 {
+        let correlate = |wave: fn(f32) -> f32| -> f32 {
+            self.output.iter().enumerate().map(|(index, sample)| sample * wave(compute_phase(harmonic, index))).sum()
+        };
+        correlate(f32::sin).hypot(correlate(f32::cos)) * 2.0 / BLOCK_SAMPLE_COUNT as f32
+    }
+
+    pub fn find_event_times(&self, is_match: impl Fn(&Event) -> bool) -> Vec<LocalTime> {
+        self.events.iter().filter(|(_, event)| is_match(event)).map(|(time, _)| *time).collect()
+    }
+
+    pub fn count_events(&self, is_match: impl Fn(&Event) -> bool) -> usize {
+        self.find_event_times(is_match).len()
+    }
+
+    pub fn find_cue_times(&self, expected: Cue) -> Vec<LocalTime> {
+        self.find_event_times(|event| matches!(event, Event::Cue(cue) if *cue == expected))
+    }
+
+    pub fn iter_captured(&self) -> impl Iterator<Item = (Stamp, LocalTime)> {
+        self.events.iter().filter_map(|(_, event)| match event {
+            Event::FrameCaptured { stamp, captured_at } => Some((*stamp, *captured_at)),
+            _ => None,
+        })
+    }
+
+    pub fn iter_played(&self) -> impl Iterator<Item = (Stamp, LocalTime)> {
+        self.events.iter().filter_map(|(_, event)| match event {
+            Event::FramePlayed { stamp, played_at } => Some((*stamp, *played_at)),
+            _ => None,
+        })
+    }
+}

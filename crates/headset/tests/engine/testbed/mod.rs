@@ -1,0 +1,213 @@
+//! Two sites, one control node, and clients who all start at site 0 in the channel `crew`.
+
+mod client;
+mod network;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use quayvox_headset::{Cue, HeadsetConfig, TalkMode};
+use quayvox_protocol::machine::Persistent;
+use quayvox_protocol::storage::DiskState;
+use quayvox_protocol::time::LocalTime;
+use quayvox_relay::{Relay, RelayConfig};
+use quayvox_routing::operation::{AddChannel, AddHeadset, AddNode};
+use quayvox_routing::{Change, ChannelId, HeadsetId, Lineage, NodeId, Operation, Role, SiteId, Snapshot, UserId};
+
+use client::{BLOCK_DURATION, Client, create_reference_link};
+pub use client::{LinkState, create_clean_link};
+use network::{Host, Network};
+
+pub const TALKER: usize = 0;
+pub const LISTENER: usize = 1;
+pub const CREW: ChannelId = ChannelId(1);
+/// Safety-critical. The third channel, `dispatch`, has priority.
+pub const CRANE: ChannelId = ChannelId(2);
+pub const ON_SITE_DEADLINE: Duration = Duration::from_millis(60);
+
+const HEADSET_ID: HeadsetId = HeadsetId(1);
+const DEVICE_DELAY: Duration = Duration::from_millis(5);
+const STEP_DURATION: Duration = Duration::from_micros(500);
+/// The low 32 bits of the clock wrap 9.9 s later.
+const START_TIME: LocalTime = LocalTime::from_micros(4_285_000_000);
+
+pub struct Testbed {
+    pub now: LocalTime,
+    pub clients: Vec<Client>,
+    /// The relays of site 0, then those of site 1. A killed relay is `None`.
+    pub relays: Vec<Option<Relay>>,
+    pub is_partitioned: bool,
+    pub is_control_up: bool,
+    relays_per_site: usize,
+    control: Relay,
+    snapshot: Snapshot,
+    network: Network,
+}
+
+fn build_setup_change(client_count: usize, relays_per_site: usize) -> Change {
+    let add_node = |host: Host, role: Role, site: usize| {
+        let (name, site, address) = (format!("{host:?}"), format!("site-{site}"), host.get_address().to_string());
+        let api_address = (role == Role::Control).then(|| address.clone());
+        Operation::from(AddNode { name, role: role.into(), site, address, api_address })
+    };
+    let mut operations = vec![
+        Operation::add_site("site-0"),
+        Operation::add_site("site-1"),
+        Operation::add_site("site-2"),
+        Operation::add_channel("crew"),
+        AddChannel { name: "crane".into(), safety_critical: true, ..AddChannel::default() }.into(),
+        AddChannel { name: "dispatch".into(), priority: true, ..AddChannel::default() }.into(),
+        add_node(Host::Control, Role::Relay, 2),
+    ];
+    operations.extend((0..2 * relays_per_site).map(|index| add_node(Host::Relay(index), Role::Relay, index / relays_per_site)));
+    for user in (0..client_count).map(|index| format!("user-{index}")) {
+        operations.extend([Operation::add_user(&user), Operation::join_channel(&user, "crew", false)]);
+        operations.push(AddHeadset { user, headset: HEADSET_ID.0 }.into());
+    }
+    Change { operations }
+}
+
+fn complete_writes(now: LocalTime, node: &mut impl Persistent) {
+    while node.poll_write().is_some() {
+        node.handle_write_result(now, Ok(()));
+    }
+}
+
+fn create_relay(node: u32, snapshot: &Snapshot, now: LocalTime) -> Relay {
+    let entries = [(b"format".to_vec(), vec![1].into()), (b"snapshot".to_vec(), snapshot.encode().into())].into();
+    Relay::new(RelayConfig::new(NodeId(node)), DiskState { entries, is_current: true }, now.as_micros() + u64::from(node), now)
+}
+
+impl Testbed {
+    pub fn start(client_count: usize) -> Self {
+        Self::start_with_relays(client_count, 2)
+    }
+
+    /// Returns once every client is attached.
+    pub fn start_with_relays(client_count: usize, relays_per_site: usize) -> Self {
+        let change = build_setup_change(client_count, relays_per_site);
+        let snapshot = Snapshot::new(Lineage(1)).apply_change(&change).unwrap().snapshot;
+        let mut testbed = Self {
+            now: START_TIME,
+            clients: Vec::new(),
+            relays: (0..2 * relays_per_site).map(|_| None).collect(),
+            is_partitioned: false,
+            is_control_up: true,
+            relays_per_site,
+            control: create_relay(1, &snapshot, START_TIME),
+            snapshot,
+            network: Network::default(),
+        };
+        (0..2 * relays_per_site).for_each(|index| testbed.start_relay(index));
+        testbed.advance_millis(3000);
+        testbed.clients = (0..client_count).map(|index| testbed.create_client(index, SiteId(0))).collect();
+        testbed.advance_millis(1000);
+        assert!(testbed.clients.iter().all(|client| client.engine.is_ready()));
+        testbed.clear_events();
+        testbed
+    }
+
+    fn create_client(&self, index: usize, site: SiteId) -> Client {
+        let defaults = HeadsetConfig::new(UserId(index as u32 + 1), HEADSET_ID, site, self.snapshot.topology.clone());
+        let config = HeadsetConfig { device_delay: DEVICE_DELAY, reports_frames: true, plays_cues: false, has_gain_control: false, ..defaults };
+        Client::new(config, self.now)
+    }
+
+    pub fn advance_millis(&mut self, millis: u64) {
+        let end_time = self.now + Duration::from_millis(millis);
+        while self.now < end_time {
+            self.now += STEP_DURATION;
+            self.deliver_due_input();
+            if self.now.as_micros().is_multiple_of(BLOCK_DURATION.as_micros() as u64) {
+                self.clients.iter_mut().for_each(|client| client.exchange_block(self.now));
+            }
+            complete_writes(self.now, &mut self.control);
+            self.relays.iter_mut().flatten().for_each(|relay| complete_writes(self.now, relay));
+            self.serve_host(Host::Control);
+            (0..self.relays.len()).for_each(|index| self.serve_host(Host::Relay(index)));
+            (0..self.clients.len()).for_each(|index| self.serve_host(Host::Client(index)));
+        }
+    }
+
+    /// Returns once the change is in effect.
+    pub fn apply_change(&mut self, operations: impl IntoIterator<Item = Operation>) {
+        self.snapshot = self.snapshot.apply_change(&operations.into_iter().collect()).unwrap().snapshot;
+        self.network.disconnect_host(Host::Control);
+        self.control = create_relay(1, &self.snapshot, self.now);
+        for _ in 0..200 { if self.relays.iter().flatten().any(|relay| relay.get_status().revision != Some(self.snapshot.revision)) { self.advance_millis(100); } } self.advance_millis(300);
+        assert!(self.relays.iter().flatten().all(|relay| relay.get_status().revision == Some(self.snapshot.revision)));
+    }
+
+    pub fn start_relay(&mut self, index: usize) {
+        self.relays[index] = Some(create_relay(index as u32 + 2, &self.snapshot, self.now));
+    }
+
+    pub fn kill_relay(&mut self, index: usize) {
+        self.relays[index] = None;
+        self.network.disconnect_host(Host::Relay(index));
+    }
+
+    pub fn restart_client(&mut self, index: usize) {
+        self.clients[index] = self.create_client(index, self.clients[index].site);
+        self.network.disconnect_host(Host::Client(index));
+    }
+
+    pub fn get_primary_index(&self, client_index: usize) -> usize {
+        self.clients[client_index].engine.get_status(self.now).primary.unwrap().0 as usize - 2
+    }
+
+    pub fn get_alarms(&self, client_index: usize) -> Vec<Cue> {
+        self.clients[client_index].engine.get_status(self.now).alarms
+    }
+
+    pub fn use_reference_links(&mut self) {
+        self.clients.iter_mut().for_each(|client| client.profile = create_reference_link());
+    }
+
+    pub fn set_link_state(&mut self, client_index: usize, state: LinkState) {
+        let client = &mut self.clients[client_index];
+        (client.uplink, client.downlink) = (state, state);
+    }
+
+    pub fn set_talk_mode(&mut self, client_index: usize, talk_mode: TalkMode) {
+        self.clients[client_index].engine.set_talk_mode(self.now, talk_mode);
+    }
+
+    pub fn press_talk(&mut self, client_index: usize) {
+        self.clients[client_index].engine.press_talk(self.now).unwrap();
+    }
+
+    pub fn send_burst(&mut self, duration_millis: u64) {
+        self.press_talk(TALKER);
+        self.finish_burst(duration_millis);
+    }
+
+    /// Releases the talker's button after `remaining_millis`, and lets the last frame play.
+    pub fn finish_burst(&mut self, remaining_millis: u64) {
+        self.advance_millis(remaining_millis);
+        self.clients[TALKER].engine.release_talk(self.now);
+        self.advance_millis(400);
+    }
+
+    pub fn clear_events(&mut self) {
+        self.clients.iter_mut().for_each(|client| client.events.clear());
+    }
+
+    /// Returns the listener's mouth-to-ear delay for each frame that the talker captured, or `None`
+    /// if it was not played. Panics if frames played out of order or twice.
+    pub fn collect_delays(&self) -> Vec<Option<Duration>> {
+        let mut play_times = BTreeMap::new();
+        for (stamp, played_at) in self.clients[LISTENER].iter_played() {
+            assert!(play_times.insert(stamp.get_id(), played_at).is_none(), "{stamp:?} played twice");
+        }
+        let captured = self.clients[TALKER].iter_captured();
+        let times: Vec<_> = captured.map(|(stamp, time)| (time, play_times.get(&stamp.get_id()).copied())).collect();
+        assert!(!times.is_empty(), "the talker captured no frame");
+        assert!(times.iter().filter_map(|(_, played_at)| *played_at).is_sorted(), "frames played out of order");
+        times.iter().map(|(captured_at, played_at)| Some((*played_at)? - *captured_at + DEVICE_DELAY)).collect()
+    }
+
+    pub fn count_missed_frames(&self, deadline: Duration) -> usize {
+        self.collect_delays().iter().filter(|delay| delay.is_none_or(|delay| delay > deadline)).count()
+    }
+}

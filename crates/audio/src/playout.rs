@@ -219,7 +219,11 @@ impl<T: Copy> Playout<T> {
             && due < end - JOIN_TOLERANCE_SAMPLES
             && (!self.queue.is_predecessor_missing(frame)
                 || end > self.convert_delay_to_offset(frame, delay.limit, origin));
-        if interrupts || frame.starts_spurt || due > end + JOIN_TOLERANCE_SAMPLES { due } else { end }
+        if interrupts || frame.starts_spurt || due > end + JOIN_TOLERANCE_SAMPLES {
+            due
+        } else {
+            end
+        }
     }
 
     /// Drops expired frames, and returns the offset at which the next frame starts.
@@ -235,7 +239,10 @@ impl<T: Copy> Playout<T> {
             let frame = self.queue.frames.front()?;
             let start = self.compute_start_offset(frame, delay, origin).max(cursor);
             let tolerance = if self.is_segment_end(start) { JOIN_TOLERANCE_SAMPLES } else { 0.0 };
-            if !self.queue.is_first_frame_overtaken() && start <= self.convert_delay_to_offset(frame, self.get_limit(delay), origin) + tolerance
+            if !self.queue.is_first_frame_overtaken()
+                && start
+                    <= self.convert_delay_to_offset(frame, self.get_limit(delay), origin)
+                        + tolerance
             {
                 return gate(&frame.tag).then_some(start);
             }

@@ -7,7 +7,7 @@ use std::net::UdpSocket;
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 use quayvox_headset::{Cue, Event, Headset, HeadsetConfig};
 use quayvox_node::{Clock, Credentials, HeadsetStack};
 use quayvox_protocol::machine::{DatagramEndpoint, Timed};
@@ -54,7 +54,10 @@ impl Client {
     }
 
     /// Serves the network for one block, then takes `microphone` and returns the earpiece's block.
-    pub fn exchange_block(&mut self, microphone: &[f32; BLOCK_SAMPLE_COUNT]) -> Result<[f32; BLOCK_SAMPLE_COUNT]> {
+    pub fn exchange_block(
+        &mut self,
+        microphone: &[f32; BLOCK_SAMPLE_COUNT],
+    ) -> Result<[f32; BLOCK_SAMPLE_COUNT]> {
         self.block_time += BLOCK_DURATION;
         self.serve_network()?;
         while self.clock.now() < self.block_time {
@@ -72,7 +75,9 @@ impl Client {
         let mut buffer = [0; 1500];
         loop {
             match self.socket.recv_from(&mut buffer) {
-                Ok((length, source)) => self.stack.handle_datagram(self.clock.now(), source, &mut buffer[..length]),
+                Ok((length, source)) => {
+                    self.stack.handle_datagram(self.clock.now(), source, &mut buffer[..length])
+                }
                 Err(error) if error.kind() == ErrorKind::WouldBlock => break,
                 Err(error) => return Err(error.into()),
             }
@@ -88,7 +93,9 @@ impl Client {
 
 pub fn announce_tone(credentials_path: &Path) -> Result<()> {
     let mut client = Client::connect(credentials_path)?;
-    let tone = std::array::from_fn(|index| 0.3 * (index as f32 * 400.0 / 48_000.0 * std::f32::consts::TAU).sin());
+    let tone = std::array::from_fn(|index| {
+        0.3 * (index as f32 * 400.0 / 48_000.0 * std::f32::consts::TAU).sin()
+    });
     client.stack.engine.press_talk(client.clock.now())?;
     for _ in 0..200 {
         client.exchange_block(&tone)?;
@@ -103,5 +110,6 @@ pub fn announce_tone(credentials_path: &Path) -> Result<()> {
 
 #[cfg(not(test))]
 fn main() -> Result<()> {
-    announce_tone(std::env::args_os().nth(1).context("usage: announcer CREDENTIALS_FILE")?.as_ref())
+    let Some(path) = std::env::args_os().nth(1) else { bail!("usage: announcer CREDENTIALS_FILE") };
+    announce_tone(path.as_ref())
 }

@@ -37,6 +37,9 @@ impl DatagramEndpoint for Headset {
                 self.connections.sessions[index].outbox.pop_front();
             }
             if !writer.is_empty() {
+                if self.alarms.is_link_lost() {
+                    writer.push(&Record::LinkLost);
+                }
                 let session = &mut self.connections.sessions[index];
                 return Some(Transmit {
                     destination: session.address,
@@ -87,7 +90,7 @@ impl Headset {
                 Record::Pong(pong) => {
                     self.connections.handle_pong(now, index, &pong, opened.is_newest)
                 }
-                Record::Ping(_) | Record::Extension { .. } => {}
+                Record::Ping(_) | Record::LinkLost | Record::Extension { .. } => {}
             }
         }
         self.update_connections(now);
@@ -116,7 +119,7 @@ impl Headset {
                         .unwrap_or(&connections.sessions[session_index])
                         .node,
                     standby: connections.get_standby().map(|session| session.node),
-                    applied: self.views.get_revision(), is_link_lost: self.alarms.is_link_lost(),
+                    applied: self.views.get_revision(),
                     policy: connections.estimator.build_policy(&self.config.repair),
                 };
                 let echo = connections.sessions[session_index].link.clock.take_echo();

@@ -68,11 +68,13 @@ fn create_records(values: [u64; 12], payload: &[u8]) -> Vec<Record<'_>> {
         Record::Frame(Frame { stamp, age, delivery, is_recovered: get_flag(5), payload }),
         Record::Nack(stamp.get_id()),
         Record::End(stamp.get_id()),
+        Record::LinkLost,
         Record::Clock(ClockEcho { sent_at_micros: values[2], received_at_micros: values[3] }),
         Record::Ping(Ping {
             primary: NodeId(f),
             standby: get_flag(6).then_some(NodeId(g)),
-            applied, is_link_lost: get_flag(8), policy,
+            applied,
+            policy,
         }),
         Record::Pong(Pong {
             ping_sent_at_micros: values[4],

@@ -36,14 +36,32 @@ impl Headset {
 
     pub(crate) fn update_link_alarm(&mut self, now: LocalTime) {
         let is_lost = now >= self.get_link_deadline();
-        if self.alarms.set_active(now, Cue::LinkLost, is_lost, &mut self.outputs) { self.outputs.counters.link_alarm_count += u64::from(is_lost); if !is_lost { self.outputs.play_cue(Cue::LinkRestored); self.connections.announce_change(now); self.connections.update(now, &mut self.outputs); } }
+        if self.alarms.set_active(now, Cue::LinkLost, is_lost, &mut self.outputs) {
+            self.outputs.counters.link_alarm_count += u64::from(is_lost);
+            if !is_lost {
+                self.outputs.play_cue(Cue::LinkRestored);
+                self.connections.announce_change(now);
+                self.connections.update(now, &mut self.outputs);
+            }
+        }
     }
 
     pub(crate) fn update_presence_alarms(&mut self, now: LocalTime) {
         let Some(view) = &self.views.applied else { return };
-let channel = self.talk.get_channel().filter(|channel| self.is_talking() && self.presence.has_listeners(*channel));
-self.presence.update_alarms(now, view, &self.connections, &mut self.alarms, &mut self.outputs);
-if channel.is_some_and(|channel| !self.presence.has_listeners(channel)) { self.outputs.play_cue(Cue::NoListeners); }
+        let channel = self
+            .talk
+            .get_channel()
+            .filter(|channel| self.is_talking() && self.presence.has_listeners(*channel));
+        self.presence.update_alarms(
+            now,
+            view,
+            &self.connections,
+            &mut self.alarms,
+            &mut self.outputs,
+        );
+        if channel.is_some_and(|channel| !self.presence.has_listeners(channel)) {
+            self.outputs.play_cue(Cue::NoListeners);
+        }
     }
 
     pub(crate) fn play_view_cues(&mut self, previous: &View, view: &View, ends_burst: bool) {

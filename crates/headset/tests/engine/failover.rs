@@ -59,7 +59,8 @@ fn a_link_outage_causes_no_failover() {
         testbed.set_link_state(LISTENER, LinkState::Up);
         testbed.advance_millis(2000);
     }
-    let is_failover = |event: &Event| matches!(event, Event::PrimaryChanged { previous: Some(_), .. });
+    let is_failover =
+        |event: &Event| matches!(event, Event::PrimaryChanged { previous: Some(_), .. });
     assert_eq!(testbed.clients[LISTENER].count_events(is_failover), 0);
 }
 

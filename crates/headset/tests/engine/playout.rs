@@ -25,7 +25,9 @@ fn plays_each_frame_on_time_on_the_reference_link_across_counter_wraps() {
 
 #[test]
 fn resumes_after_128_or_1025_packets_lost_in_a_row() {
-    for (lost_count, client_index) in [(128, TALKER), (128, LISTENER), (1025, TALKER), (1025, LISTENER)] {
+    for (lost_count, client_index) in
+        [(128, TALKER), (128, LISTENER), (1025, TALKER), (1025, LISTENER)]
+    {
         let mut testbed = Testbed::start(2);
         testbed.press_talk(TALKER);
         testbed.advance_millis(1000);
@@ -34,7 +36,10 @@ fn resumes_after_128_or_1025_packets_lost_in_a_row() {
         testbed.set_link_state(client_index, LinkState::Up);
         testbed.finish_burst(2000);
         let missed_count = testbed.count_missed_frames(ON_SITE_DEADLINE) as u64;
-        assert!(missed_count.abs_diff(lost_count) <= 5, "client {client_index} missed {missed_count} of {lost_count}");
+        assert!(
+            missed_count.abs_diff(lost_count) <= 5,
+            "client {client_index} missed {missed_count} of {lost_count}"
+        );
     }
 }
 
@@ -50,26 +55,39 @@ fn a_stream_resumes_after_25_minutes() {
 
 #[test]
 fn a_5_s_stall_at_start_up_leaves_no_delay() {
-    for (client_index, uptime_millis) in [(TALKER, 20), (TALKER, 60), (LISTENER, 20), (LISTENER, 60)] {
+    for (client_index, uptime_millis) in
+        [(TALKER, 20), (TALKER, 60), (LISTENER, 20), (LISTENER, 60)]
+    {
         let mut testbed = Testbed::start(2);
         testbed.restart_client(client_index);
         testbed.set_talk_mode(TALKER, TalkMode::OpenMicrophone);
         testbed.advance_millis(uptime_millis);
-        testbed.set_link_state(client_index, LinkState::StalledUntil(testbed.now + Duration::from_secs(5)));
+        testbed.set_link_state(
+            client_index,
+            LinkState::StalledUntil(testbed.now + Duration::from_secs(5)),
+        );
         testbed.advance_millis(7000);
         let delays = testbed.collect_delays();
         assert!(delays.iter().flatten().all(|delay| *delay <= ON_SITE_DEADLINE));
-        assert!(delays.iter().rev().skip(3).take(90).all(Option::is_some), "client {client_index}: {delays:?}");
+        assert!(
+            delays.iter().rev().skip(3).take(90).all(Option::is_some),
+            "client {client_index}: {delays:?}"
+        );
     }
 }
 
 #[test]
 fn a_backlog_released_ahead_of_live_packets_is_dropped_and_raises_no_delay() {
-    for (client_index, stall_millis) in [(TALKER, 200), (TALKER, 900), (LISTENER, 200), (LISTENER, 900)] {
+    for (client_index, stall_millis) in
+        [(TALKER, 200), (TALKER, 900), (LISTENER, 200), (LISTENER, 900)]
+    {
         let mut testbed = Testbed::start(2);
         testbed.press_talk(TALKER);
         testbed.advance_millis(1000);
-        testbed.set_link_state(client_index, LinkState::StalledUntil(testbed.now + Duration::from_millis(stall_millis)));
+        testbed.set_link_state(
+            client_index,
+            LinkState::StalledUntil(testbed.now + Duration::from_millis(stall_millis)),
+        );
         testbed.finish_burst(4000);
         assert!(testbed.collect_delays().iter().flatten().all(|delay| *delay <= ON_SITE_DEADLINE));
         assert!(testbed.count_missed_frames(ON_SITE_DEADLINE) as u64 <= stall_millis / 20 + 1);
@@ -116,7 +134,10 @@ fn a_step_in_path_delay_past_the_deadline_extends_the_delay_until_it_ends() {
     testbed.finish_burst(6000);
     let delays = testbed.collect_delays();
     assert!(delays[205..500].iter().all(Option::is_some), "{delays:?}");
-    assert!(delays[650..].iter().all(|delay| delay.is_some_and(|delay| delay <= ON_SITE_DEADLINE)), "{delays:?}");
+    assert!(
+        delays[650..].iter().all(|delay| delay.is_some_and(|delay| delay <= ON_SITE_DEADLINE)),
+        "{delays:?}"
+    );
 }
 
 #[test]
@@ -133,7 +154,10 @@ fn a_restarted_talker_is_heard_from_its_first_frame() {
 #[test]
 fn a_priority_talker_lowers_others_and_never_silences_them() {
     let mut testbed = Testbed::start(3);
-    testbed.apply_change([Operation::move_user("user-2", "crew", "dispatch"), Operation::join_channel("user-1", "dispatch", true)]);
+    testbed.apply_change([
+        Operation::move_user("user-2", "crew", "dispatch"),
+        Operation::join_channel("user-1", "dispatch", true),
+    ]);
     testbed.clients[2].harmonic = 2;
     testbed.press_talk(TALKER);
     testbed.advance_millis(1000);

@@ -1,7 +1,5 @@
 //! Link, member and emergency alarms.
 
-
-
 use quayvox_headset::{Cue, Event};
 use quayvox_routing::Operation;
 use quayvox_routing::operation::UpdateUser;
@@ -15,7 +13,8 @@ fn the_link_alarm_sounds_within_1100_ms_of_losing_either_direction_and_repeats()
         testbed.use_reference_links();
         testbed.press_talk(TALKER);
         (testbed.clients[LISTENER].uplink, testbed.clients[LISTENER].downlink) = states;
-        let count_alarms = |testbed: &Testbed| testbed.clients[LISTENER].find_cue_times(Cue::LinkLost).len();
+        let count_alarms =
+            |testbed: &Testbed| testbed.clients[LISTENER].find_cue_times(Cue::LinkLost).len();
         testbed.advance_millis(1100);
         assert_eq!(count_alarms(&testbed), 1);
         testbed.advance_millis(6000);
@@ -42,7 +41,8 @@ fn the_link_alarm_sounds_if_no_relay_is_ever_reached() {
 #[test]
 fn a_talker_is_told_when_no_one_is_listening() {
     let mut testbed = Testbed::start(2);
-    let count_cues = |testbed: &Testbed| testbed.clients[TALKER].find_cue_times(Cue::NoListeners).len();
+    let count_cues =
+        |testbed: &Testbed| testbed.clients[TALKER].find_cue_times(Cue::NoListeners).len();
     testbed.press_talk(TALKER);
     testbed.advance_millis(500);
     assert_eq!(count_cues(&testbed), 0);
@@ -57,7 +57,8 @@ fn a_talker_is_told_when_no_one_is_listening() {
 fn a_dropped_member_of_a_safety_critical_channel_is_reported_but_a_relay_crash_is_not() {
     let mut testbed = Testbed::start_with_relays(2, 3);
     testbed.use_reference_links();
-    testbed.apply_change(["user-0", "user-1"].map(|user| Operation::move_user(user, "crew", "crane")));
+    testbed
+        .apply_change(["user-0", "user-1"].map(|user| Operation::move_user(user, "crew", "crane")));
     testbed.advance_millis(1000);
     testbed.kill_relay(testbed.get_primary_index(TALKER));
     testbed.advance_millis(5000);
@@ -95,7 +96,8 @@ fn a_muted_users_emergency_arrives_through_a_relay_crash_without_control() {
     const DISPATCHER: usize = 2;
     let mut testbed = Testbed::start(3);
     testbed.apply_change([
-        UpdateUser { user: "user-2".into(), dispatcher: Some(true), ..UpdateUser::default() }.into(),
+        UpdateUser { user: "user-2".into(), dispatcher: Some(true), ..UpdateUser::default() }
+            .into(),
         Operation::leave_channel("user-2", "crew"),
         Operation::mute_user("user-0"),
     ]);
@@ -104,7 +106,12 @@ fn a_muted_users_emergency_arrives_through_a_relay_crash_without_control() {
     testbed.clients[TALKER].engine.raise_emergency(testbed.now);
     testbed.advance_millis(500);
     for client in &testbed.clients {
-        assert_eq!(client.count_events(|event| matches!(event, Event::Alert(alert) if alert.user_name == "user-0")), 1);
+        assert_eq!(
+            client.count_events(
+                |event| matches!(event, Event::Alert(alert) if alert.user_name == "user-0")
+            ),
+            1
+        );
     }
 
     let alert = testbed.clients[DISPATCHER].engine.get_status(testbed.now).alerts[0].id;

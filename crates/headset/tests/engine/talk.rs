@@ -8,7 +8,9 @@ use quayvox_routing::Operation;
 use crate::testbed::*;
 
 fn count_burst_ends(testbed: &Testbed, expected: BurstEndReason) -> usize {
-    testbed.clients[TALKER].count_events(|event| matches!(event, Event::BurstEnded { reason, .. } if *reason == expected))
+    testbed.clients[TALKER].count_events(
+        |event| matches!(event, Event::BurstEnded { reason, .. } if *reason == expected),
+    )
 }
 
 #[test]
@@ -29,7 +31,10 @@ fn the_last_samples_before_a_release_reach_the_listener() {
 #[test]
 fn push_to_talk_released_then_pressed_for_another_channel_leaks_nothing() {
     let mut testbed = Testbed::start(3);
-    testbed.apply_change([Operation::join_channel("user-0", "crane", false), Operation::move_user("user-2", "crew", "crane")]);
+    testbed.apply_change([
+        Operation::join_channel("user-0", "crane", false),
+        Operation::move_user("user-2", "crew", "crane"),
+    ]);
     testbed.press_talk(TALKER);
     testbed.advance_millis(200);
     testbed.clients[TALKER].engine.select_channel(CRANE).unwrap();
@@ -57,7 +62,10 @@ fn a_new_press_just_after_a_release_loses_no_speech() {
         testbed.advance_millis(pause_millis);
         testbed.send_burst(200);
         let delays = testbed.collect_delays();
-        assert!(delays[12..].iter().all(|delay| delay.is_some_and(|delay| delay <= ON_SITE_DEADLINE)), "{pause_millis} ms: {delays:?}");
+        assert!(
+            delays[12..].iter().all(|delay| delay.is_some_and(|delay| delay <= ON_SITE_DEADLINE)),
+            "{pause_millis} ms: {delays:?}"
+        );
     }
 }
 
@@ -122,7 +130,10 @@ fn a_stuck_button_warns_and_ends_the_burst_unless_the_channel_is_safety_critical
     let warning_time = testbed.now + Duration::from_secs(60);
     testbed.advance_millis(66_000);
     for client in &testbed.clients {
-        assert!(client.find_cue_times(Cue::StuckButton)[0].signed_micros_since(warning_time).abs() < 5000);
+        assert!(
+            client.find_cue_times(Cue::StuckButton)[0].signed_micros_since(warning_time).abs()
+                < 5000
+        );
     }
     assert_eq!(count_burst_ends(&testbed, BurstEndReason::StuckButton), 1);
     assert!(testbed.clients[1].engine.is_talking());

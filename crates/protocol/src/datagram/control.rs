@@ -63,15 +63,13 @@ pub struct Ping {
     pub standby: Option<NodeId>,
     /// The revision of the applied view.
     pub applied: Option<Revision>,
-    /// The link alarm is active, so the headset counts as unreachable although its datagrams arrive.
-    pub is_link_lost: bool,
     pub policy: RepairPolicy,
 }
 
 impl Ping {
     pub(super) fn encode(&self, output: &mut &mut [u8]) {
         let policy = &self.policy;
-        write_flags(output, [self.applied.is_some(), policy.has_redundancy, policy.is_mirror, self.is_link_lost]);
+        write_flags(output, [self.applied.is_some(), policy.has_redundancy, policy.is_mirror]);
         let applied = self.applied.unwrap_or_default();
         write_varint(output, applied.lineage.0);
         write_varint(output, applied.version.0);
@@ -84,10 +82,10 @@ impl Ping {
     }
 
     pub(super) fn decode(input: &mut &[u8]) -> Result<Self, DatagramError> {
-        let [has_view, has_redundancy, is_mirror, is_link_lost] = read_flags(input)?;
+        let [has_view, has_redundancy, is_mirror] = read_flags(input)?;
         let applied = Revision::new(read_varint(input)?, read_varint(input)?);
         Ok(Self {
-            applied: has_view.then_some(applied), is_link_lost,
+            applied: has_view.then_some(applied),
             primary: NodeId(read_varint(input)?),
             standby: read_optional(input)?.map(NodeId),
             policy: RepairPolicy {

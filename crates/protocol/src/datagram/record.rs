@@ -11,6 +11,7 @@ const END_KIND: u8 = 3;
 const CLOCK_KIND: u8 = 4;
 const PING_KIND: u8 = 5;
 const PONG_KIND: u8 = 6;
+const LINK_LOST_KIND: u8 = 7;
 /// Kinds from this one up belong to the trunk protocol.
 pub const MIN_EXTENSION_KIND: u8 = 128;
 
@@ -32,6 +33,9 @@ pub enum Record<'a> {
     Clock(ClockEcho),
     Ping(Ping),
     Pong(Pong),
+    /// In each datagram of a headset whose link alarm is active. It cannot hear, so the relay
+    /// reports it as unreachable until a datagram arrives without this record.
+    LinkLost,
     /// `kind` is at least `MIN_EXTENSION_KIND`, and `body` has at most 255 bytes.
     Extension {
         kind: u8,
@@ -50,6 +54,7 @@ impl<'a> Record<'a> {
             Self::End(_) => (END_KIND, MAX_FIXED_BODY_SIZE),
             Self::Clock(_) => (CLOCK_KIND, MAX_FIXED_BODY_SIZE),
             Self::Ping(_) => (PING_KIND, MAX_FIXED_BODY_SIZE),
+            Self::LinkLost => (LINK_LOST_KIND, 0),
             Self::Pong(_) => (PONG_KIND, MAX_FIXED_BODY_SIZE),
             Self::Extension { kind, .. } if *kind < MIN_EXTENSION_KIND => return None,
             Self::Extension { kind, body } => (*kind, body.len()),
@@ -63,6 +68,7 @@ impl<'a> Record<'a> {
                 output.put_u64(echo.received_at_micros);
             }
             Self::Ping(ping) => ping.encode(&mut output),
+            Self::LinkLost => {}
             Self::Pong(pong) => pong.encode(&mut output),
             Self::Extension { body, .. } => output.put_slice(body),
         }
@@ -85,6 +91,7 @@ impl<'a> Record<'a> {
             }),
             PING_KIND => Self::Ping(Ping::decode(&mut body)?),
             PONG_KIND => Self::Pong(Pong::decode(&mut body)?),
+            LINK_LOST_KIND => Self::LinkLost,
             MIN_EXTENSION_KIND.. => Self::Extension { kind, body },
             _ => return Ok(None),
         }))

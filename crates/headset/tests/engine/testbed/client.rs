@@ -94,7 +94,11 @@ impl Client {
     /// Returns the amplitude of one harmonic of 400 Hz in the latest output block.
     pub fn measure_harmonic(&self, harmonic: usize) -> f32 {
         let correlate = |wave: fn(f32) -> f32| -> f32 {
-            self.output.iter().enumerate().map(|(index, sample)| sample * wave(compute_phase(harmonic, index))).sum()
+            self.output
+                .iter()
+                .enumerate()
+                .map(|(index, sample)| sample * wave(compute_phase(harmonic, index)))
+                .sum()
         };
         correlate(f32::sin).hypot(correlate(f32::cos)) * 2.0 / BLOCK_SAMPLE_COUNT as f32
     }

@@ -12,7 +12,9 @@ use quayvox_protocol::storage::DiskState;
 use quayvox_protocol::time::LocalTime;
 use quayvox_relay::{Relay, RelayConfig};
 use quayvox_routing::operation::{AddChannel, AddHeadset, AddNode};
-use quayvox_routing::{Change, ChannelId, HeadsetId, Lineage, NodeId, Operation, Role, SiteId, Snapshot, UserId};
+use quayvox_routing::{
+    Change, ChannelId, HeadsetId, Lineage, NodeId, Operation, Role, SiteId, Snapshot, UserId,
+};
 
 use client::{BLOCK_DURATION, Client, create_reference_link};
 pub use client::{LinkState, create_clean_link};
@@ -46,7 +48,8 @@ pub struct Testbed {
 
 fn build_setup_change(client_count: usize, relays_per_site: usize) -> Change {
     let add_node = |host: Host, role: Role, site: usize| {
-        let (name, site, address) = (format!("{host:?}"), format!("site-{site}"), host.get_address().to_string());
+        let (name, site, address) =
+            (format!("{host:?}"), format!("site-{site}"), host.get_address().to_string());
         let api_address = (role == Role::Control).then(|| address.clone());
         Operation::from(AddNode { name, role: role.into(), site, address, api_address })
     };
@@ -59,9 +62,13 @@ fn build_setup_change(client_count: usize, relays_per_site: usize) -> Change {
         AddChannel { name: "dispatch".into(), priority: true, ..AddChannel::default() }.into(),
         add_node(Host::Control, Role::Relay, 2),
     ];
-    operations.extend((0..2 * relays_per_site).map(|index| add_node(Host::Relay(index), Role::Relay, index / relays_per_site)));
+    operations.extend(
+        (0..2 * relays_per_site)
+            .map(|index| add_node(Host::Relay(index), Role::Relay, index / relays_per_site)),
+    );
     for user in (0..client_count).map(|index| format!("user-{index}")) {
-        operations.extend([Operation::add_user(&user), Operation::join_channel(&user, "crew", false)]);
+        operations
+            .extend([Operation::add_user(&user), Operation::join_channel(&user, "crew", false)]);
         operations.push(AddHeadset { user, headset: HEADSET_ID.0 }.into());
     }
     Change { operations }
@@ -74,8 +81,15 @@ fn complete_writes(now: LocalTime, node: &mut impl Persistent) {
 }
 
 fn create_relay(node: u32, snapshot: &Snapshot, now: LocalTime) -> Relay {
-    let entries = [(b"format".to_vec(), vec![1].into()), (b"snapshot".to_vec(), snapshot.encode().into())].into();
-    Relay::new(RelayConfig::new(NodeId(node)), DiskState { entries, is_current: true }, now.as_micros() + u64::from(node), now)
+    let entries =
+        [(b"format".to_vec(), vec![1].into()), (b"snapshot".to_vec(), snapshot.encode().into())]
+            .into();
+    Relay::new(
+        RelayConfig::new(NodeId(node)),
+        DiskState { entries, is_current: true },
+        now.as_micros() + u64::from(node),
+        now,
+    )
 }
 
 impl Testbed {
@@ -100,7 +114,8 @@ impl Testbed {
         };
         (0..2 * relays_per_site).for_each(|index| testbed.start_relay(index));
         testbed.advance_millis(3000);
-        testbed.clients = (0..client_count).map(|index| testbed.create_client(index, SiteId(0))).collect();
+        testbed.clients =
+            (0..client_count).map(|index| testbed.create_client(index, SiteId(0))).collect();
         testbed.advance_millis(1000);
         assert!(testbed.clients.iter().all(|client| client.engine.is_ready()));
         testbed.clear_events();
@@ -108,8 +123,19 @@ impl Testbed {
     }
 
     fn create_client(&self, index: usize, site: SiteId) -> Client {
-        let defaults = HeadsetConfig::new(UserId(index as u32 + 1), HEADSET_ID, site, self.snapshot.topology.clone());
-        let config = HeadsetConfig { device_delay: DEVICE_DELAY, reports_frames: true, plays_cues: false, has_gain_control: false, ..defaults };
+        let defaults = HeadsetConfig::new(
+            UserId(index as u32 + 1),
+            HEADSET_ID,
+            site,
+            self.snapshot.topology.clone(),
+        );
+        let config = HeadsetConfig {
+            device_delay: DEVICE_DELAY,
+            reports_frames: true,
+            plays_cues: false,
+            has_gain_control: false,
+            ..defaults
+        };
         Client::new(config, self.now)
     }
 
@@ -131,11 +157,27 @@ impl Testbed {
 
     /// Returns once the change is in effect.
     pub fn apply_change(&mut self, operations: impl IntoIterator<Item = Operation>) {
-        self.snapshot = self.snapshot.apply_change(&operations.into_iter().collect()).unwrap().snapshot;
+        self.snapshot =
+            self.snapshot.apply_change(&operations.into_iter().collect()).unwrap().snapshot;
         self.network.disconnect_host(Host::Control);
         self.control = create_relay(1, &self.snapshot, self.now);
-        for _ in 0..200 { if self.relays.iter().flatten().any(|relay| relay.get_status().revision != Some(self.snapshot.revision)) { self.advance_millis(100); } } self.advance_millis(300);
-        assert!(self.relays.iter().flatten().all(|relay| relay.get_status().revision == Some(self.snapshot.revision)));
+        for _ in 0..200 {
+            if self
+                .relays
+                .iter()
+                .flatten()
+                .any(|relay| relay.get_status().revision != Some(self.snapshot.revision))
+            {
+                self.advance_millis(100);
+            }
+        }
+        self.advance_millis(300);
+        assert!(
+            self.relays
+                .iter()
+                .flatten()
+                .all(|relay| relay.get_status().revision == Some(self.snapshot.revision))
+        );
     }
 
     pub fn start_relay(&mut self, index: usize) {
@@ -198,16 +240,30 @@ impl Testbed {
     pub fn collect_delays(&self) -> Vec<Option<Duration>> {
         let mut play_times = BTreeMap::new();
         for (stamp, played_at) in self.clients[LISTENER].iter_played() {
-            assert!(play_times.insert(stamp.get_id(), played_at).is_none(), "{stamp:?} played twice");
+            assert!(
+                play_times.insert(stamp.get_id(), played_at).is_none(),
+                "{stamp:?} played twice"
+            );
         }
         let captured = self.clients[TALKER].iter_captured();
-        let times: Vec<_> = captured.map(|(stamp, time)| (time, play_times.get(&stamp.get_id()).copied())).collect();
+        let times: Vec<_> = captured
+            .map(|(stamp, time)| (time, play_times.get(&stamp.get_id()).copied()))
+            .collect();
         assert!(!times.is_empty(), "the talker captured no frame");
-        assert!(times.iter().filter_map(|(_, played_at)| *played_at).is_sorted(), "frames played out of order");
-        times.iter().map(|(captured_at, played_at)| Some((*played_at)? - *captured_at + DEVICE_DELAY)).collect()
+        assert!(
+            times.iter().filter_map(|(_, played_at)| *played_at).is_sorted(),
+            "frames played out of order"
+        );
+        times
+            .iter()
+            .map(|(captured_at, played_at)| Some((*played_at)? - *captured_at + DEVICE_DELAY))
+            .collect()
     }
 
     pub fn count_missed_frames(&self, deadline: Duration) -> usize {
-        self.collect_delays().iter().filter(|delay| delay.is_none_or(|delay| delay > deadline)).count()
+        self.collect_delays()
+            .iter()
+            .filter(|delay| delay.is_none_or(|delay| delay > deadline))
+            .count()
     }
 }

@@ -33,15 +33,19 @@ impl Host {
     }
 
     fn from_address(address: SocketAddr) -> Self {
-        let (IpAddr::V4(ip), index) = (address.ip(), usize::from(address.port()) - 1) else { unreachable!() };
+        let (IpAddr::V4(ip), index) = (address.ip(), usize::from(address.port()) - 1) else {
+            unreachable!()
+        };
         [Self::Control, Self::Relay(index), Self::Client(index)][usize::from(ip.octets()[3]) - 1]
     }
 
     fn get_identity(self) -> Identity {
         match self {
-            Self::Control => Identity::Control(NodeId(1)),
+            Self::Control => Identity::Relay(NodeId(1)),
             Self::Relay(index) => Identity::Relay(NodeId(index as u32 + 2)),
-            Self::Client(index) => Identity::Headset { user: UserId(index as u32 + 1), headset: HEADSET_ID },
+            Self::Client(index) => {
+                Identity::Headset { user: UserId(index as u32 + 1), headset: HEADSET_ID }
+            }
         }
     }
 }
@@ -80,7 +84,7 @@ impl Testbed {
 
     fn get_datagram_endpoint(&mut self, host: Host) -> Option<&mut dyn DatagramEndpoint> {
         Some(match host {
-            Host::Control => return None,
+            Host::Control => &mut self.control,
             Host::Relay(index) => self.relays[index].as_mut()?,
             Host::Client(index) => &mut self.clients[index].engine,
         })
@@ -93,7 +97,11 @@ impl Testbed {
             Host::Relay(index) => SiteId((index / self.relays_per_site) as u32),
             Host::Client(index) => self.clients[index].site,
         });
-        if source == destination { Some(Duration::ZERO) } else { (!self.is_partitioned).then_some(WAN_DELAY) }
+        if source == destination {
+            Some(Duration::ZERO)
+        } else {
+            (!self.is_partitioned).then_some(WAN_DELAY)
+        }
     }
 
     /// Returns the delay of a message, or `None` while it cannot be delivered.
@@ -119,14 +127,26 @@ impl Testbed {
         let Some(machine) = self.get_machine(host) else { return };
         if machine.poll_timeout().is_some_and(|time| time <= now) {
             machine.handle_timeout(now);
-            assert!(machine.poll_timeout().is_none_or(|time| time > now), "{host:?} has an expired timer");
+            assert!(
+                machine.poll_timeout().is_none_or(|time| time > now),
+                "{host:?} has an expired timer"
+            );
         }
-        while let Some(command) = self.get_machine(host).and_then(|machine| machine.poll_transport()) {
+        while let Some(command) =
+            self.get_machine(host).and_then(|machine| machine.poll_transport())
+        {
             self.execute_command(host, command);
         }
         let mut buffer = [0; MAX_DATAGRAM_SIZE];
-        while let Some(transmit) = self.get_datagram_endpoint(host).and_then(|endpoint| endpoint.poll_transmit(now, &mut buffer)) {
-            self.send_datagram(host, Host::from_address(transmit.destination), &buffer[..transmit.length]);
+        while let Some(transmit) = self
+            .get_datagram_endpoint(host)
+            .and_then(|endpoint| endpoint.poll_transmit(now, &mut buffer))
+        {
+            self.send_datagram(
+                host,
+                Host::from_address(transmit.destination),
+                &buffer[..transmit.length],
+            );
         }
     }
 
@@ -134,15 +154,26 @@ impl Testbed {
         let connections = &mut self.network.connections;
         let (hosts, event) = match command {
             TransportCommand::Connect { address, .. } => {
-                return self.network.handshakes.push((source, Host::from_address(address), self.now));
+                return self.network.handshakes.push((
+                    source,
+                    Host::from_address(address),
+                    self.now,
+                ));
             }
-            TransportCommand::Send { connection, message } => {
-                (connections.get(&connection).copied(), TransportEvent::Message { connection, message })
+            TransportCommand::Send { connection, message } => (
+                connections.get(&connection).copied(),
+                TransportEvent::Message { connection, message },
+            ),
+            TransportCommand::Close { connection } => {
+                (connections.remove(&connection), TransportEvent::Closed { connection })
             }
-            TransportCommand::Close { connection } => (connections.remove(&connection), TransportEvent::Closed { connection }),
         };
         if let Some(destination) = hosts.into_iter().flatten().find(|host| *host != source) {
-            self.network.streams.entry((source, destination)).or_default().push_back((self.now, event));
+            self.network
+                .streams
+                .entry((source, destination))
+                .or_default()
+                .push_back((self.now, event));
         }
     }
 
@@ -173,7 +204,8 @@ impl Testbed {
         self.complete_handshakes();
         for ((source, destination), mut events) in std::mem::take(&mut self.network.streams) {
             while let Some(delay) = self.get_message_delay(source, destination)
-                && let Some((_, event)) = events.pop_front_if(|(sent_at, _)| *sent_at + delay <= now)
+                && let Some((_, event)) =
+                    events.pop_front_if(|(sent_at, _)| *sent_at + delay <= now)
             {
                 self.get_machine(destination).unwrap().handle_transport(now, event);
             }
@@ -181,7 +213,9 @@ impl Testbed {
                 self.network.streams.insert((source, destination), events);
             }
         }
-        while let Some((_, (source, destination, mut datagram))) = self.network.datagrams.pop_due(HarnessTime(now.as_micros())) {
+        while let Some((_, (source, destination, mut datagram))) =
+            self.network.datagrams.pop_due(HarnessTime(now.as_micros()))
+        {
             if let Some(endpoint) = self.get_datagram_endpoint(destination) {
                 endpoint.handle_datagram(now, source.get_address(), &mut datagram);
             }
@@ -191,11 +225,16 @@ impl Testbed {
     fn complete_handshakes(&mut self) {
         let now = self.now;
         for (initiator, acceptor, started_at) in std::mem::take(&mut self.network.handshakes) {
-            let delay = self.get_message_delay(initiator, acceptor).and(self.get_message_delay(acceptor, initiator));
+            let delay = self
+                .get_message_delay(initiator, acceptor)
+                .and(self.get_message_delay(acceptor, initiator));
             if delay.is_some_and(|delay| started_at + 2 * delay <= now) {
                 self.open_connection(initiator, acceptor);
             } else if started_at + CONNECT_TIMEOUT <= now {
-                let event = TransportEvent::ConnectFailed { peer: acceptor.get_identity(), reason: "timeout".into() };
+                let event = TransportEvent::ConnectFailed {
+                    peer: acceptor.get_identity(),
+                    reason: "timeout".into(),
+                };
                 self.get_machine(initiator).unwrap().handle_transport(now, event);
             } else {
                 self.network.handshakes.push((initiator, acceptor, started_at));
@@ -207,7 +246,9 @@ impl Testbed {
         self.network.connection_count += 1;
         let (now, connection) = (self.now, ConnectionId(self.network.connection_count));
         self.network.connections.insert(connection, [initiator, acceptor]);
-        let derive_key = |sender| (u128::from(connection.0) << 1 | u128::from(sender == initiator)).to_be_bytes();
+        let derive_key = |sender| {
+            (u128::from(connection.0) << 1 | u128::from(sender == initiator)).to_be_bytes()
+        };
         for (host, peer) in [(initiator, acceptor), (acceptor, initiator)] {
             let event = TransportEvent::Connected {
                 connection,

@@ -1,0 +1,204 @@
+//! Requests and their outcomes. A request is stored in the Raft log as it is.
+
+use bytes::Bytes;
+use prost::{Enumeration, Message, Oneof};
+use quayvox_routing::{Change, Revision};
+
+use crate::{Account, EnrolmentToken, ScheduledChange, Token};
+
+/// In bytes.
+pub const MAX_KEY_LENGTH: usize = 256;
+/// In bytes, encoded.
+pub const MAX_REQUEST_SIZE: usize = 60 << 20;
+
+#[derive(Clone, PartialEq, Message)]
+pub struct Request {
+    /// The idempotency key: a repeated request gets the first one's committed result.
+    #[prost(string, tag = 1)]
+    pub key: String,
+    /// The account or token, for the audit log.
+    #[prost(string, tag = 2)]
+    pub actor: String,
+    /// Unix time, for the audit log and for expiry.
+    #[prost(int64, tag = 3)]
+    pub time_ms: i64,
+    /// The ids of the sites that the actor may change; empty means all.
+    #[prost(uint32, repeated, tag = 4)]
+    pub sites: Vec<u32>,
+    #[prost(oneof = "Command", tags = "10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21")]
+    pub command: Option<Command>,
+}
+
+impl Request {
+    /// Returns a request with no actor, time or site limit.
+    pub fn new(key: impl Into<String>, command: impl Into<Command>) -> Self {
+        Self { key: key.into(), command: Some(command.into()), ..Self::default() }
+    }
+}
+
+#[derive(Clone, PartialEq, Oneof)]
+pub enum Command {
+    /// Adding or removing a control node also changes Raft's voters.
+    #[prost(message, tag = 10)]
+    Change(ChangeCommand),
+    /// An empty `password_hash` keeps the old one; a different one ends the account's sessions.
+    #[prost(message, tag = 11)]
+    PutAccount(Account),
+    #[prost(string, tag = 12)]
+    RemoveAccount(String),
+    #[prost(message, tag = 13)]
+    AddToken(Token),
+    /// Revokes the API token with this name.
+    #[prost(string, tag = 14)]
+    RevokeToken(String),
+    /// Removes the session with this token hash.
+    #[prost(bytes = "bytes", tag = 15)]
+    EndSession(Bytes),
+    #[prost(message, tag = 16)]
+    AddEnrolmentToken(EnrolmentToken),
+    #[prost(message, tag = 17)]
+    RedeemEnrolmentToken(Redemption),
+    #[prost(message, tag = 18)]
+    Schedule(ScheduledChange),
+    /// Removes the pending or finished scheduled change with this id.
+    #[prost(string, tag = 19)]
+    CancelScheduled(String),
+    #[prost(message, tag = 20)]
+    RunScheduled(ScheduledRun),
+    #[prost(message, tag = 21)]
+    Restore(Restore),
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct ChangeCommand {
+    /// From `Change::encode`.
+    #[prost(bytes = "bytes", tag = 1)]
+    pub change: Bytes,
+    /// A conflict unless this is the current version.
+    #[prost(uint64, optional, tag = 2)]
+    pub expected_version: Option<u64>,
+    /// A conflict if a user that `change` names has changed after this version.
+    #[prost(uint64, optional, tag = 3)]
+    pub base_version: Option<u64>,
+}
+
+impl ChangeCommand {
+    pub fn new(change: &Change) -> Self {
+        Self { change: change.encode().into(), ..Self::default() }
+    }
+}
+
+impl From<ChangeCommand> for Command {
+    fn from(command: ChangeCommand) -> Self {
+        Self::Change(command)
+    }
+}
+
+impl From<&Change> for Command {
+    fn from(change: &Change) -> Self {
+        ChangeCommand::new(change).into()
+    }
+}
+
+/// Consumes an enrolment token and, for a user's token, adds the headset in the same step.
+#[derive(Clone, PartialEq, Message)]
+pub struct Redemption {
+    #[prost(bytes = "bytes", tag = 1)]
+    pub hash: Bytes,
+    #[prost(uint32, tag = 2)]
+    pub headset: u32,
+}
+
+/// Finishes a scheduled change. Only the first run of `id` applies, whichever node submits it.
+#[derive(Clone, PartialEq, Message)]
+pub struct ScheduledRun {
+    #[prost(string, tag = 1)]
+    pub id: String,
+    /// Applied as the actor who scheduled it. After a conflict the schedule stays pending; any
+    /// other rejection finishes it with that error.
+    #[prost(message, optional, tag = 2)]
+    pub change: Option<ChangeCommand>,
+    /// The encoded `Change` that needs a dispatcher's confirmation.
+    #[prost(bytes = "bytes", optional, tag = 3)]
+    pub held_back: Option<Bytes>,
+    /// Why no change could be derived from the payload.
+    #[prost(string, optional, tag = 4)]
+    pub error: Option<String>,
+}
+
+/// Replaces users, channels, access and the audit log with a backup's, in a new lineage. The
+/// running cluster keeps its nodes.
+#[derive(Clone, PartialEq, Message)]
+pub struct Restore {
+    /// From `State::encode`.
+    #[prost(bytes = "bytes", tag = 1)]
+    pub backup: Bytes,
+    /// The new lineage is at least this. Pass the Unix time in seconds, so that it also exceeds
+    /// lineages that only an unreachable relay knows.
+    #[prost(uint32, tag = 2)]
+    pub min_lineage: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RequestId(pub u64);
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Response {
+    pub id: RequestId,
+    pub outcome: Outcome,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Outcome {
+    /// Committed, and applied on this node. For a read barrier: the state is up to date.
+    Acknowledged(Revision),
+    /// The committed result of the key is an error, so no attempt with that key ever applies.
+    Rejected(Rejection),
+    /// This attempt never applies.
+    Refused(Refusal),
+    /// The attempt may have applied, or may apply later. Retry with the same key.
+    Unknown,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Enumeration)]
+#[repr(i32)]
+pub enum RejectionKind {
+    Invalid = 0,
+    Conflict = 1,
+    Forbidden = 2,
+    NotFound = 3,
+}
+
+#[derive(Clone, PartialEq, Eq, Message, thiserror::Error)]
+#[error("{message}")]
+pub struct Rejection {
+    #[prost(enumeration = "RejectionKind", tag = 1)]
+    pub kind: i32,
+    #[prost(string, tag = 2)]
+    pub message: String,
+}
+
+impl RejectionKind {
+    pub(crate) fn with_message(self, message: impl ToString) -> Rejection {
+        Rejection { kind: self.into(), message: message.to_string() }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Enumeration, thiserror::Error)]
+#[repr(i32)]
+pub enum Refusal {
+    #[error("no majority of control nodes is reachable; existing routes keep carrying voice")]
+    NoMajority = 0,
+    #[error("this control node is recovering from an old or empty disk")]
+    Recovering = 1,
+    #[error("a majority of control nodes rebooted, and a site has not yet reported its version")]
+    AwaitingRelays = 2,
+    #[error("the control node cannot write to its disk; free some space")]
+    DiskFailure = 3,
+    #[error("too many requests are pending; retry later")]
+    Overloaded = 4,
+    #[error(
+        "key must have 1 to {MAX_KEY_LENGTH} bytes, and the request at most {MAX_REQUEST_SIZE}"
+    )]
+    InvalidSize = 5,
+}

@@ -1,0 +1,141 @@
+//! The records of the replicated state. Times are Unix times.
+
+use bytes::Bytes;
+use prost::{Enumeration, Message};
+use quayvox_routing::{Delta, Revision};
+
+/// Returns the SHA-256 hash under which the token `text` is stored.
+pub fn hash_token(text: &str) -> Bytes {
+    Bytes::copy_from_slice(ring::digest::digest(&ring::digest::SHA256, text.as_bytes()).as_ref())
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Enumeration)]
+#[repr(i32)]
+pub enum AccessRole {
+    Viewer = 0,
+    Dispatcher = 1,
+    Admin = 2,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct Account {
+    #[prost(string, tag = 1)]
+    pub name: String,
+    #[prost(enumeration = "AccessRole", tag = 2)]
+    pub role: i32,
+    /// Site ids; empty means all.
+    #[prost(uint32, repeated, tag = 3)]
+    pub sites: Vec<u32>,
+    #[prost(string, tag = 4)]
+    pub password_hash: String,
+}
+
+/// An API token, or an account's session.
+#[derive(Clone, PartialEq, Message)]
+pub struct Token {
+    /// From [`hash_token`].
+    #[prost(bytes = "bytes", tag = 1)]
+    pub hash: Bytes,
+    /// Unique among API tokens. For a session, the account's name.
+    #[prost(string, tag = 2)]
+    pub name: String,
+    #[prost(enumeration = "AccessRole", tag = 3)]
+    pub role: i32,
+    /// Site ids; empty means all.
+    #[prost(uint32, repeated, tag = 4)]
+    pub sites: Vec<u32>,
+    #[prost(int64, optional, tag = 5)]
+    pub expires_at_ms: Option<i64>,
+    /// The state keeps a session's `role` and `sites` equal to its account's.
+    #[prost(bool, tag = 6)]
+    pub is_session: bool,
+}
+
+/// Exactly one of `user` and `node` is set.
+#[derive(Clone, PartialEq, Message)]
+pub struct EnrolmentToken {
+    #[prost(bytes = "bytes", tag = 1)]
+    pub hash: Bytes,
+    #[prost(uint32, optional, tag = 2)]
+    pub user: Option<u32>,
+    #[prost(uint32, optional, tag = 3)]
+    pub node: Option<u32>,
+    #[prost(int64, tag = 4)]
+    pub expires_at_ms: i64,
+    /// A redeemed token stays until it expires, so that a retry can find its subject.
+    #[prost(bool, tag = 5)]
+    pub is_redeemed: bool,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct ScheduledChange {
+    #[prost(string, tag = 1)]
+    pub id: String,
+    #[prost(int64, tag = 2)]
+    pub due_at_ms: i64,
+    #[prost(string, tag = 3)]
+    pub description: String,
+    /// Opaque to the state machine: the server derives a `ScheduledRun` from it when it is due.
+    #[prost(bytes = "bytes", tag = 4)]
+    pub payload: Bytes,
+    /// Copied from the request.
+    #[prost(string, tag = 5)]
+    pub actor: String,
+    /// Copied from the request.
+    #[prost(uint32, repeated, tag = 6)]
+    pub sites: Vec<u32>,
+    /// `None` while pending.
+    #[prost(message, optional, tag = 7)]
+    pub result: Option<ScheduleResult>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct ScheduleResult {
+    #[prost(int64, tag = 1)]
+    pub time_ms: i64,
+    /// `None` if nothing was applied.
+    #[prost(uint64, optional, tag = 2)]
+    pub version: Option<u64>,
+    /// An encoded `Change`.
+    #[prost(bytes = "bytes", optional, tag = 3)]
+    pub held_back: Option<Bytes>,
+    #[prost(string, optional, tag = 4)]
+    pub error: Option<String>,
+}
+
+/// One routing change.
+#[derive(Clone, PartialEq, Message)]
+pub struct AuditRecord {
+    #[prost(message, required, tag = 1)]
+    pub delta: Delta,
+    /// The chain hash after the change.
+    #[prost(bytes = "bytes", tag = 2)]
+    pub hash: Bytes,
+    #[prost(string, tag = 3)]
+    pub key: String,
+    #[prost(string, tag = 4)]
+    pub actor: String,
+    #[prost(int64, tag = 5)]
+    pub time_ms: i64,
+    /// The encoded `Change` that undoes it; submit it with `base_version` set to this record's
+    /// version. `None` if it altered no user or channel, or altered a site, node or headset.
+    #[prost(bytes = "bytes", optional, tag = 6)]
+    pub inverse: Option<Bytes>,
+}
+
+impl AuditRecord {
+    pub fn get_revision(&self) -> Revision {
+        self.delta.get_revision()
+    }
+}
+
+/// One change to accounts, tokens or schedules, or a restore. These have no version.
+#[derive(Clone, PartialEq, Message)]
+pub struct AdministrationRecord {
+    #[prost(string, tag = 1)]
+    pub actor: String,
+    #[prost(int64, tag = 2)]
+    pub time_ms: i64,
+    #[prost(string, tag = 3)]
+    pub summary: String,
+}

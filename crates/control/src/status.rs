@@ -1,0 +1,51 @@
+//! What a control node reports about itself.
+
+use quayvox_routing::{ChainHash, NodeId, Revision, SiteId};
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Status {
+    pub node: NodeId,
+    pub leader: Option<NodeId>,
+    pub term: u64,
+    pub revision: Revision,
+    pub is_recovering: bool,
+    /// The voters whose answer a recovering node needs, if no leader admits it.
+    pub awaited_nodes: Vec<NodeId>,
+    /// The sites from which the leader needs a relay's version before it accepts changes.
+    pub awaited_sites: Vec<SiteId>,
+    pub voters: Vec<NodeId>,
+    /// The other control nodes.
+    pub peers: Vec<PeerStatus>,
+    /// The last write's error, while the disk fails.
+    pub disk_error: Option<String>,
+}
+
+impl Status {
+    pub fn is_leader(&self) -> bool {
+        self.leader == Some(self.node)
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct PeerStatus {
+    pub node: NodeId,
+    pub is_reachable: bool,
+    pub is_recovering: bool,
+    /// The last one that the peer reported.
+    pub revision: Option<Revision>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+#[non_exhaustive]
+pub enum Event {
+    /// The node's state reached this revision.
+    Applied {
+        revision: Revision,
+        hash: ChainHash,
+    },
+    LeaderChanged {
+        leader: Option<NodeId>,
+        term: u64,
+    },
+    Recovered,
+}

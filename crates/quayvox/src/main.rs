@@ -4,7 +4,7 @@ mod commands;
 
 use std::process::ExitCode;
 
-use clap::Parser;
+use clap::{CommandFactory, Parser};
 
 /// Group voice for a port.
 #[derive(Parser)]
@@ -18,9 +18,15 @@ enum Command {
     Headset(Box<commands::headset::Arguments>),
     Loadtest(Box<commands::loadtest::Arguments>),
     Simulate(Box<commands::simulate::Arguments>),
+    /// Print a shell's completion script
+    #[command(after_help = "Example:\n  source <(quayvox completions bash)")]
+    Completions {
+        shell: clap_complete::Shell,
+    },
 }
 
 fn main() -> ExitCode {
+    quayvox_cluster::process::exit_with_supervisor();
     let result = match Command::parse() {
         Command::Dev(arguments) => commands::dev::run_command(*arguments),
         Command::Init(arguments) => commands::init::run_command(*arguments),
@@ -30,6 +36,15 @@ fn main() -> ExitCode {
         Command::Headset(arguments) => commands::headset::run_command(*arguments),
         Command::Loadtest(arguments) => commands::loadtest::run_command(*arguments),
         Command::Simulate(arguments) => commands::simulate::run_command(*arguments),
+        Command::Completions { shell } => {
+            clap_complete::generate(
+                shell,
+                &mut Command::command(),
+                "quayvox",
+                &mut std::io::stdout(),
+            );
+            Ok(ExitCode::SUCCESS)
+        }
     };
     result.unwrap_or_else(|error| {
         eprintln!("error: {error:#}");

@@ -1,0 +1,41 @@
+BUILD_PACKAGES := build-essential cmake pkg-config libasound2-dev
+TEST_PACKAGES := chromium iproute2 libasound2-plugins pocketsphinx-testdata pulseaudio pulseaudio-utils \
+	python3-dev python3-venv shellcheck tmux
+QUAYVOX := target/release/quayvox
+PYTHON := .venv/bin/python
+
+.PHONY: build demo test lint acceptance build-packages test-packages
+.NOTPARALLEL:
+
+build: build-packages
+	cargo build --locked --release --package quayvox
+
+demo: build
+	$(QUAYVOX) loadtest scenarios/demo.toml --report output/demo/report.json \
+		--html output/demo/report.html --wav-dir output/demo
+
+test: lint
+	cargo test --locked --workspace --no-fail-fast
+
+lint: test-packages .venv/test.installed
+	cargo fmt --all --check
+	cargo clippy --locked --workspace --all-targets -- --deny warnings
+	$(PYTHON) -m ruff format --check
+	$(PYTHON) -m ruff check
+	$(PYTHON) -m mypy
+	shellcheck .ci/run tools/*.sh
+
+acceptance: build test-packages .venv/test.installed
+	$(PYTHON) tools/acceptance.py
+
+build-packages:
+	@command -v cargo >/dev/null || { echo "cargo is missing: install Rust 1.95 or later with rustup" >&2; exit 1; }
+	@tools/install-packages.sh $(BUILD_PACKAGES)
+
+test-packages: build-packages
+	@tools/install-packages.sh $(TEST_PACKAGES)
+
+.venv/%.installed: tools/requirements-%.txt | test-packages
+	python3 -m venv .venv
+	$(PYTHON) -m pip install --quiet --disable-pip-version-check --requirement $<
+	touch $@

@@ -110,6 +110,10 @@ pub(crate) enum Observation {
     SessionRoamed(ConnectionId, SocketAddr),
     SessionExpired(ConnectionId),
     TrunkChanged(NodeId, TrunkState),
+    SendRate {
+        worker_index: usize,
+        datagrams_per_s: u32,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

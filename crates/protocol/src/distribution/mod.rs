@@ -1,1 +1,20 @@
 //! Messages between control nodes and relays.
+//!
+//! Each relay connects to every control node. Both ends send their status first, and then every
+//! [`STATUS_INTERVAL`]. A relay's newest connection that has carried a message replaces any other.
+
+mod catch_up;
+mod control;
+mod relay;
+
+use std::time::Duration;
+
+pub use catch_up::{CatchUpRequest, DeltaLog, Update};
+pub use control::{ControlStatus, ControlToRelay};
+pub use relay::{RelayReport, RelayToControl, SessionReport, SessionReports};
+
+/// The first byte of each message.
+pub const DISTRIBUTION_VERSION: u8 = 1;
+pub const STATUS_INTERVAL: Duration = Duration::from_secs(1);
+/// A node whose status is overdue by this long is unreachable.
+pub const STATUS_TIMEOUT: Duration = Duration::from_secs(3);

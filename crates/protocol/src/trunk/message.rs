@@ -4,26 +4,12 @@ use bytes::Bytes;
 use prost::Message;
 use quayvox_routing::UserId;
 
-use super::{CatchUpRequest, Update};
+use super::envelope::{DecodeEnvelopeError, decode_envelope, encode_envelope};
 use crate::access::{Alert, WireRevision};
+use crate::distribution::{CatchUpRequest, Update};
 
 /// The first byte of each message.
 pub const TRUNK_VERSION: u8 = 1;
-
-#[derive(Debug, thiserror::Error)]
-pub enum DecodeTrunkError {
-    #[error("trunk message is empty")]
-    Empty,
-    #[error(
-        "trunk message has format version {0}, expected {TRUNK_VERSION}; run compatible releases"
-    )]
-    UnsupportedVersion(u8),
-    #[error("trunk message is malformed: {0}")]
-    Malformed(#[from] prost::DecodeError),
-    /// Sent by a later release. The receiver ignores it.
-    #[error("trunk message is of an unknown kind")]
-    UnknownKind,
-}
 
 #[derive(Clone, PartialEq, prost::Oneof)]
 pub enum TrunkMessage {
@@ -51,19 +37,13 @@ struct Envelope {
 
 impl TrunkMessage {
     pub fn into_bytes(self) -> Bytes {
-        let mut bytes = Vec::with_capacity(1 + self.encoded_len());
-        bytes.push(TRUNK_VERSION);
-        self.encode(&mut bytes);
-        bytes.into()
+        encode_envelope(TRUNK_VERSION, Envelope { message: Some(self) })
     }
 
-    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeTrunkError> {
-        match bytes.split_first().ok_or(DecodeTrunkError::Empty)? {
-            (&TRUNK_VERSION, body) => {
-                Envelope::decode(body)?.message.ok_or(DecodeTrunkError::UnknownKind)
-            }
-            (&version, _) => Err(DecodeTrunkError::UnsupportedVersion(version)),
-        }
+    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeEnvelopeError> {
+        decode_envelope::<Envelope>(TRUNK_VERSION, bytes)?
+            .message
+            .ok_or(DecodeEnvelopeError::UnknownKind)
     }
 }
 

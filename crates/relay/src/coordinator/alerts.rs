@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use quayvox_protocol::access::{Alert, AlertId, RelayMessage};
+use quayvox_protocol::distribution::RelayToControl;
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::ConnectionId;
 use quayvox_protocol::trunk::TrunkMessage;
@@ -125,7 +126,7 @@ impl Coordinator {
             source == AlertSource::Local || (record.is_acknowledged_locally && !is_acknowledgement);
         if is_origin && now >= record.next_flood_at {
             record.next_flood_at = now + MIN_FLOOD_INTERVAL;
-            self.report_alert(&alert);
+            self.send_to_controls(RelayToControl::Alert(alert.clone()));
             self.send_to_peers(TrunkMessage::Alert(alert), |peer| peer.is_needed);
         } else if source == AlertSource::Peer(Scope::Remote) {
             self.send_to_peers(TrunkMessage::Alert(alert), |peer| peer.scope == Some(Scope::Mesh));

@@ -6,8 +6,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use quayvox_protocol::distribution::{CatchUpRequest, DeltaLog, Update};
 use quayvox_protocol::time::LocalTime;
-use quayvox_protocol::trunk::{CatchUpRequest, DeltaLog, TrunkMessage, Update};
+use quayvox_protocol::trunk::TrunkMessage;
 use quayvox_routing::{NodeId, Revision};
 
 use super::Coordinator;
@@ -70,6 +71,12 @@ impl Coordinator {
             .subscribers
             .insert(node, Subscription { sent_revision, expires_at: now + SUBSCRIPTION_DURATION });
         self.update_subscribers(now);
+    }
+
+    /// Returns an empty update if this relay holds nothing newer than `base`.
+    pub(super) fn build_update(&self, base: Option<Revision>) -> Update {
+        let head = self.replica.head.as_ref().filter(|head| base < Some(head.revision));
+        head.map(|head| self.catch_up.log.build_update(base, head)).unwrap_or_default()
     }
 
     fn update_subscribers(&mut self, now: LocalTime) {

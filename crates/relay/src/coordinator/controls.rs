@@ -1,35 +1,204 @@
-//! Connections to the control nodes.
-#![allow(unused)]
-use super::*;
-#[derive(Default)]
-pub(super) struct Controls;
-impl Controls {
-    pub fn count_connections(&self) -> usize {
-        0
-    }
-    pub fn remove_connection(&mut self, connection: ConnectionId) {}
-    pub fn expedite_reconnection(&mut self, now: LocalTime) {}
+//! Connections to the control nodes, and subscriptions to their deltas.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use quayvox_protocol::distribution::{
+    CatchUpRequest, ControlStatus, ControlToRelay, RelayToControl, STATUS_INTERVAL, STATUS_TIMEOUT,
+};
+use quayvox_protocol::time::LocalTime;
+use quayvox_protocol::transport::{ConnectionId, Identity, TransportCommand};
+use quayvox_protocol::trunk::envelope::DecodeEnvelopeError;
+use quayvox_routing::{NodeId, Revision, Role};
+
+use super::Coordinator;
+use super::alerts::AlertSource;
+use super::backoff::Backoff;
+
+/// A relay that is behind subscribes to one more node per this interval, so that it does not
+/// receive a whole snapshot from each.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(1);
+/// A connection that has been silent this long yields to a new one.
+const STALE_THRESHOLD: Duration = STATUS_INTERVAL.saturating_add(Duration::from_millis(500));
+
+struct Control {
+    address: SocketAddr,
+    connection: Option<ControlConnection>,
+    backoff: Backoff,
 }
-impl Coordinator {
-    pub(super) fn update_control_addresses(&mut self) {}
-    pub(super) fn maintain_controls(&mut self, now: LocalTime) {}
-    pub(super) fn accept_control(
-        &mut self,
-        now: LocalTime,
-        node: quayvox_routing::NodeId,
-        connection: ConnectionId,
-    ) {
+
+struct ControlConnection {
+    id: ConnectionId,
+    last_received: LocalTime,
+    /// After this much silence, the relay tries to open another connection.
+    timeout: Duration,
+    /// `None` unless the node is current.
+    revision: Option<Revision>,
+    is_subscribed: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Controls {
+    nodes: BTreeMap<NodeId, Control>,
+    next_catch_up_at: LocalTime,
+}
+
+impl Controls {
+    pub fn iter_connections(&self) -> impl Iterator<Item = ConnectionId> {
+        self.nodes.values().filter_map(|control| Some(control.connection.as_ref()?.id))
     }
+
+    fn iter_connections_mut(&mut self) -> impl Iterator<Item = &mut ControlConnection> {
+        self.nodes.values_mut().filter_map(|control| control.connection.as_mut())
+    }
+
+    pub fn remove_connection(&mut self, id: ConnectionId) {
+        for control in self.nodes.values_mut() {
+            control.connection.take_if(|connection| connection.id == id);
+        }
+    }
+
+    /// Called when a partition may have healed.
+    pub fn expedite_reconnection(&mut self) {
+        self.nodes.values_mut().for_each(|control| control.backoff.shorten_delay());
+    }
+}
+
+impl Coordinator {
+    pub(super) fn update_control_addresses(&mut self) {
+        let addresses = match &self.snapshot {
+            Some(snapshot) => snapshot
+                .topology
+                .iter_nodes(Role::Control)
+                .map(|node| (node.id, node.address))
+                .collect(),
+            None => Vec::new(),
+        };
+        // An old disk may list only control nodes that have been replaced.
+        let seeds =
+            self.config.seed_controls.iter().copied().filter(|_| !self.replica.is_current());
+        let mut previous = std::mem::take(&mut self.controls.nodes);
+        for (node, address) in BTreeMap::from_iter(seeds.chain(addresses)) {
+            let control = previous.remove(&node).unwrap_or(Control {
+                address,
+                connection: None,
+                backoff: Backoff::default(),
+            });
+            self.controls.nodes.insert(node, Control { address, ..control });
+        }
+        for connection in previous.into_values().filter_map(|control| control.connection) {
+            self.outbox.close_connection(connection.id);
+        }
+    }
+
+    pub(super) fn maintain_controls(&mut self, now: LocalTime) {
+        for (&node, control) in &mut self.controls.nodes {
+            let is_silent = control
+                .connection
+                .as_ref()
+                .is_none_or(|connection| now - connection.last_received > connection.timeout);
+            if is_silent && control.backoff.try_attempt(now) {
+                let command = TransportCommand::Connect {
+                    peer: Identity::Control(node),
+                    address: control.address,
+                };
+                self.outbox.transport.push_back(command);
+            }
+        }
+        self.update_control_subscriptions(now);
+        self.send_periodic_status(now);
+    }
+
+    pub(super) fn accept_control(&mut self, now: LocalTime, node: NodeId, id: ConnectionId) {
+        let control = self.controls.nodes.get_mut(&node).filter(|control| {
+            control
+                .connection
+                .as_ref()
+                .is_none_or(|existing| now - existing.last_received > STALE_THRESHOLD)
+        });
+        let Some(control) = control else { return self.outbox.close_connection(id) };
+        // The old connection may have been silent because a snapshot was crossing a slow link.
+        let timeout =
+            control.connection.as_ref().map_or(STATUS_TIMEOUT, |replaced| replaced.timeout * 2);
+        let connection = ControlConnection {
+            id,
+            last_received: now,
+            timeout,
+            revision: None,
+            is_subscribed: false,
+        };
+        if let Some(replaced) = control.connection.replace(connection) {
+            self.outbox.close_connection(replaced.id);
+        }
+        self.send_complete_report(id);
+    }
+
+    fn update_control_subscriptions(&mut self, now: LocalTime) {
+        let revision = self.replica.get_revision();
+        let is_distributor = self.iter_distributors().any(|node| node == self.config.node);
+        let mut next_catch_up_at = self.controls.next_catch_up_at;
+        for connection in self.controls.iter_connections_mut() {
+            let is_behind = connection.revision > revision;
+            let is_needed = connection.revision.is_some() && (is_distributor || is_behind);
+            if is_needed == connection.is_subscribed || (is_behind && now < next_catch_up_at) {
+                continue;
+            }
+            if is_behind {
+                next_catch_up_at = now + CATCH_UP_TIMEOUT;
+            }
+            connection.is_subscribed = is_needed;
+            let message = if is_needed {
+                RelayToControl::Subscribe(CatchUpRequest { revision: revision.map(Into::into) })
+            } else {
+                RelayToControl::Unsubscribe(())
+            };
+            self.outbox.send_message(connection.id, message.into_bytes());
+        }
+        self.controls.next_catch_up_at = next_catch_up_at;
+    }
+
     pub(super) fn handle_control_message(
         &mut self,
         now: LocalTime,
-        connection: ConnectionId,
-        message: Bytes,
+        id: ConnectionId,
+        message: &[u8],
     ) {
-        if let Ok(TrunkMessage::Update(u)) = TrunkMessage::decode(&message) {
-            self.apply_update(now, &u);
-            let r = self.replica.get_revision().unwrap();
-            self.observe_revision(now, r, true);
+        let Some(connection) =
+            self.controls.iter_connections_mut().find(|connection| connection.id == id)
+        else {
+            return;
+        };
+        connection.last_received = now;
+        match ControlToRelay::decode(message) {
+            Ok(ControlToRelay::Status(status)) => {
+                connection.revision = status.is_current.then(|| status.revision.into());
+                if connection.revision <= self.replica.get_revision() {
+                    connection.timeout = STATUS_TIMEOUT;
+                }
+                self.observe_control_status(now, status);
+            }
+            Ok(ControlToRelay::Update(update)) => self.apply_update(now, &update),
+            Ok(ControlToRelay::Fetch(request)) => {
+                let update = self.build_update(request.revision.map(Into::into));
+                self.outbox.send_message(id, RelayToControl::Update(update).into_bytes());
+            }
+            Ok(ControlToRelay::Alert(alert)) => self.merge_alert(now, alert, AlertSource::Local),
+            Err(DecodeEnvelopeError::UnknownKind) => {}
+            Err(error) => tracing::error!(%error, "ignoring a control node's message"),
         }
+    }
+
+    fn observe_control_status(&mut self, now: LocalTime, status: ControlStatus) {
+        if status.is_current {
+            let revision = Revision::from(status.revision);
+            let head = self.replica.head.as_ref().filter(|head| head.revision == revision);
+            if head.is_some_and(|head| head.hash.get_prefix() != status.hash_prefix) {
+                self.replica.report_fork(revision);
+            } else {
+                self.observe_revision(now, revision, true);
+            }
+        }
+        self.update_control_subscriptions(now);
     }
 }

@@ -120,6 +120,9 @@ impl Coordinator {
 
     pub fn handle_worker_event(&mut self, now: LocalTime, event: WorkerEvent) {
         match event.0 {
+            Observation::SendRate { worker_index, datagrams_per_s } => {
+                self.reports.send_rates.insert(worker_index, datagrams_per_s);
+            }
             Observation::RetiredSnapshot(snapshot) => drop(snapshot),
             Observation::SessionChanged(connection, state) => {
                 self.update_session_state(now, connection, state)
@@ -150,7 +153,7 @@ impl Coordinator {
             primary_listener_count: states
                 .filter(|state| state.is_primary && state.is_reachable)
                 .count(),
-            control_connection_count: self.controls.count_connections(),
+            control_connection_count: self.controls.iter_connections().count(),
             trunk_connection_count: self.peers.by_connection.len(),
         }
     }
@@ -186,7 +189,7 @@ impl Coordinator {
         } else if self.sessions.by_connection.contains_key(&connection) {
             self.handle_headset_message(now, connection, &message);
         } else {
-            self.handle_control_message(now, connection, message);
+            self.handle_control_message(now, connection, &message);
         }
     }
 

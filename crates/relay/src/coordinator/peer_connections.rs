@@ -5,7 +5,8 @@ use std::time::Duration;
 use quayvox_protocol::datagram::{Link, SessionAddress};
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::{ConnectionId, Identity, TransportCommand};
-use quayvox_protocol::trunk::{DecodeTrunkError, Hello, TrunkMessage};
+use quayvox_protocol::trunk::envelope::DecodeEnvelopeError;
+use quayvox_protocol::trunk::{Hello, TrunkMessage};
 use quayvox_routing::{NodeId, Role, compute_rendezvous_score};
 
 use super::alerts::AlertSource;
@@ -219,7 +220,7 @@ impl Coordinator {
                     let connection = connection.handshake.connection;
                     self.close_connection(now, connection);
                 }
-                self.controls.expedite_reconnection(now);
+                self.controls.expedite_reconnection();
             }
             if has_healed || !state.is_up {
                 self.timers.schedule(Timer::Maintenance, now + Duration::from_millis(5));
@@ -243,7 +244,7 @@ impl Coordinator {
                 let source = AlertSource::Peer(peer.scope.unwrap_or(Scope::Mesh));
                 self.merge_alert(now, alert, source);
             }
-            Ok(TrunkMessage::Hello(_)) | Err(DecodeTrunkError::UnknownKind) => {}
+            Ok(TrunkMessage::Hello(_)) | Err(DecodeEnvelopeError::UnknownKind) => {}
             Err(error) => tracing::error!(%node, %error, "ignoring a relay's message"),
         }
     }

@@ -1,16 +1,110 @@
-//! Soft state for the control nodes.
-#![allow(unused)]
-use super::*;
+//! Soft state for the control nodes: status, sessions and alerts.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use quayvox_protocol::distribution::{
+    RelayReport, RelayToControl, STATUS_INTERVAL, SessionReport, SessionReports,
+};
+use quayvox_protocol::time::LocalTime;
+use quayvox_protocol::transport::ConnectionId;
+use quayvox_routing::{HeadsetId, UserId};
+
+use super::Coordinator;
+use super::sessions::Session;
+use super::timers::Timer;
+
+const BATCH_DELAY: Duration = Duration::from_millis(50);
+
 #[derive(Default)]
-pub(super) struct Reports;
+pub(super) struct Reports {
+    changed_sessions: BTreeSet<(UserId, HeadsetId)>,
+    next_status_at: LocalTime,
+    /// Sent datagrams per second, by worker index.
+    pub send_rates: BTreeMap<usize, u32>,
+}
+
 impl Coordinator {
-    pub(super) fn report_session(
-        &mut self,
-        now: LocalTime,
-        user: quayvox_routing::UserId,
-        headset: quayvox_routing::HeadsetId,
-    ) {
+    pub(super) fn report_session(&mut self, now: LocalTime, user: UserId, headset: HeadsetId) {
+        self.reports.changed_sessions.insert((user, headset));
+        self.timers.schedule(Timer::Report, now + BATCH_DELAY);
     }
-    pub(super) fn report_alert(&mut self, alert: &quayvox_protocol::access::Alert) {}
-    pub(super) fn send_session_reports(&mut self) {}
+
+    pub(super) fn send_session_reports(&mut self) {
+        let sessions = std::mem::take(&mut self.reports.changed_sessions).into_iter().map(
+            |(user, headset)| {
+                let connection = self.sessions.find_connection(user, headset);
+                match connection
+                    .and_then(|connection| self.sessions.by_connection.get_mut(&connection))
+                {
+                    Some(session) => SessionReport {
+                        statistics: session.statistics.take(),
+                        ..describe_session(session)
+                    },
+                    None => SessionReport {
+                        user: user.0,
+                        headset: headset.0,
+                        ..SessionReport::default()
+                    },
+                }
+            },
+        );
+        let reports = SessionReports { is_complete: false, sessions: sessions.collect() };
+        self.send_to_controls(RelayToControl::Sessions(reports));
+    }
+
+    pub(super) fn send_periodic_status(&mut self, now: LocalTime) {
+        if now >= self.reports.next_status_at {
+            self.reports.next_status_at = now + STATUS_INTERVAL;
+            self.send_to_controls(self.build_status_message());
+        }
+    }
+
+    pub(super) fn send_complete_report(&mut self, connection: ConnectionId) {
+        let sessions = self.sessions.by_connection.values().map(describe_session).collect();
+        let messages = [
+            self.build_status_message(),
+            RelayToControl::Sessions(SessionReports { is_complete: true, sessions }),
+        ];
+        for message in
+            messages.into_iter().chain(self.alerts.iter().cloned().map(RelayToControl::Alert))
+        {
+            self.outbox.send_message(connection, message.into_bytes());
+        }
+    }
+
+    pub(super) fn send_to_controls(&mut self, message: RelayToControl) {
+        let message = message.into_bytes();
+        for connection in self.controls.iter_connections() {
+            self.outbox.send_message(connection, message.clone());
+        }
+    }
+
+    fn build_status_message(&self) -> RelayToControl {
+        let status = self.get_status();
+        RelayToControl::Status(RelayReport {
+            revision: self.replica.get_revision().map(Into::into),
+            hash_prefix: self.replica.head.as_ref().map_or(0, |head| head.hash.get_prefix()),
+            is_current: status.is_current,
+            is_draining: status.is_draining,
+            has_detected_fork: status.has_detected_fork,
+            session_count: status.session_count as u32,
+            primary_listener_count: status.primary_listener_count as u32,
+            sent_datagrams_per_s: self.reports.send_rates.values().sum(),
+        })
+    }
+}
+
+fn describe_session(session: &Session) -> SessionReport {
+    SessionReport {
+        user: session.user.0,
+        headset: session.headset.0,
+        is_attached: true,
+        is_reachable: session.state.is_reachable,
+        is_primary: session.state.is_primary,
+        site: session.site.0,
+        applied: session.state.applied.map(Into::into),
+        talk_channel: session.state.talk_channel.map(|channel| channel.0),
+        statistics: None,
+    }
 }

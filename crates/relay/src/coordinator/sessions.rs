@@ -60,6 +60,11 @@ impl Sessions {
         entries.map(|(_, connection)| *connection)
     }
 
+    pub fn find_connection(&self, user: UserId, headset: HeadsetId) -> Option<ConnectionId> {
+        self.iter_connections(user)
+            .find(|connection| self.by_connection[connection].headset == headset)
+    }
+
     pub fn collect_connections(&self) -> Vec<ConnectionId> {
         self.by_connection.keys().copied().collect()
     }
@@ -131,10 +136,7 @@ impl Coordinator {
         } else if self.sessions.by_connection.len() >= MAX_SESSION_COUNT {
             return Err(RefusalReason::Overloaded);
         }
-        let is_same_headset =
-            |other: &ConnectionId| self.sessions.by_connection[other].headset == headset;
-        let replaced = self.sessions.iter_connections(user).find(is_same_headset);
-        if let Some(replaced) = replaced {
+        if let Some(replaced) = self.sessions.find_connection(user, headset) {
             self.close_connection(now, replaced);
         }
 

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use quayvox_protocol::access::{PRESENCE_TIMEOUT, SESSION_TIMEOUT};
+use quayvox_protocol::distribution::STATUS_INTERVAL;
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::NodeId;
 
@@ -29,6 +30,8 @@ pub(super) struct Liveness {
     /// `None` while no headset is reachable, and on forwarders that send no heartbeats.
     headset_timeout: Option<Duration>,
     sweep_at: Option<LocalTime>,
+    /// The time and the sent datagram count at the last report of the send rate.
+    rate_sample: (LocalTime, u64),
 }
 
 impl Liveness {
@@ -85,6 +88,7 @@ impl Forwarder {
     fn run_sweep(&mut self, now: LocalTime) {
         let datagram_rate = self.sweep_sessions(now);
         self.cache.evict_idle_streams(now);
+        self.report_send_rate(now);
         if !self.cache.is_empty() || !self.table.user_sessions.is_empty() || self.worker_count > 1 {
             self.liveness.schedule_sweep(now);
         }
@@ -103,6 +107,21 @@ impl Forwarder {
                 self.publish_peer_health(trunk.id.node, trunk.has_peer_failed());
             }
             self.broadcast_transfer(Transfer::Isolation(self.partners.is_isolated));
+        }
+    }
+
+    fn report_send_rate(&mut self, now: LocalTime) {
+        let (sampled_at, previous_count) = self.liveness.rate_sample;
+        if now - sampled_at >= STATUS_INTERVAL {
+            let count = self.counters.get_count(Counter::HeadsetDatagramsSent)
+                + self.counters.get_count(Counter::TrunkDatagramsSent);
+            self.liveness.rate_sample = (now, count);
+            let datagrams_per_s =
+                ((count - previous_count) as f64 / (now - sampled_at).as_secs_f64()) as u32;
+            self.observations.push_back(Observation::SendRate {
+                worker_index: self.worker_index,
+                datagrams_per_s,
+            });
         }
     }
 

@@ -7,10 +7,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use quayvox_protocol::access::{Attach, HeadsetMessage};
 use quayvox_protocol::datagram::{FrameId, Record, Stamp};
+use quayvox_protocol::distribution::{ControlStatus, ControlToRelay, Update};
 use quayvox_protocol::storage::DiskState;
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::{Identity, TransportCommand};
-use quayvox_protocol::trunk::Update;
 use quayvox_relay::{Counter, DropReason, Relay, RelayConfig, RelayEvent};
 use quayvox_routing::operation::{AddHeadset, AddNode, AddUser};
 use quayvox_routing::*;
@@ -104,6 +104,8 @@ impl Cluster {
         let topology = &self.snapshot.topology;
         let site_relays = topology.iter_site_relays(topology.nodes[&config.node].site);
         config.seed_relays = site_relays.map(|node| (node.id, node.address)).collect();
+        let controls = topology.iter_nodes(Role::Control);
+        config.seed_controls = controls.map(|node| (node.id, node.address)).collect();
         config.worker_count = if port % 2 == 1 { 3 } else { 1 };
         let (now, host) = (self.now, self.get_host(port));
         host.events.clear();
@@ -161,8 +163,18 @@ impl Cluster {
         let control = (CONTROL_PORT, Identity::Control(NodeId(self.hosts.len() as u32 + 1)));
         let connection =
             self.open_connection([(port, Identity::Relay(NodeId(port.into()))), control]);
-        let message = quayvox_protocol::trunk::TrunkMessage::Update(update).into_bytes();
-        self.execute_command(CONTROL_PORT, TransportCommand::Send { connection, message });
+        let status = ControlStatus {
+            revision: self.snapshot.revision.into(),
+            hash_prefix: self.snapshot.hash.get_prefix(),
+            is_current: true,
+        };
+        for message in [ControlToRelay::Status(status), ControlToRelay::Update(update)] {
+            self.execute_command(
+                CONTROL_PORT,
+                TransportCommand::Send { connection, message: message.into_bytes() },
+            );
+        }
+        self.execute_command(CONTROL_PORT, TransportCommand::Close { connection });
     }
 
     pub fn send_frame(&mut self, index: usize, stamp: Stamp) {
@@ -202,6 +214,7 @@ fn build_snapshot(site_count: u16, relays_per_site: u16, users: &[(&str, &[u16])
     operations.extend(
         (1..=site_count * relays_per_site).map(|port| add_node(port, Role::Relay, get_site(port))),
     );
+    operations.push(add_node(CONTROL_PORT, Role::Control, get_site(1)));
     let channels = BTreeSet::from_iter(users.iter().map(|(channel, _)| *channel));
     operations.extend(channels.into_iter().map(Operation::add_channel));
     for (index, (channel, ports)) in users.iter().enumerate() {

@@ -8,7 +8,7 @@ use quayvox_routing::{Delta, Revision, Snapshot};
 
 use crate::access::WireRevision;
 
-/// Requests everything after `revision`, and each new delta for a while.
+/// Requests everything after `revision`.
 #[derive(Clone, Copy, PartialEq, Message)]
 pub struct CatchUpRequest {
     #[prost(message, optional, tag = "1")]

@@ -1,0 +1,56 @@
+//! Messages from a control node to a relay.
+
+use bytes::Bytes;
+
+use super::{CatchUpRequest, DISTRIBUTION_VERSION, Update};
+use crate::access::{Alert, WireRevision};
+use crate::trunk::envelope::{DecodeEnvelopeError, decode_envelope, encode_envelope};
+
+#[derive(Clone, PartialEq, prost::Oneof)]
+pub enum ControlToRelay {
+    /// Also sent at once when `is_current` changes.
+    #[prost(message, tag = "1")]
+    Status(ControlStatus),
+    /// Committed revisions, for a subscriber.
+    #[prost(message, tag = "2")]
+    Update(Update),
+    /// Asks for one `Update`, which is empty if the relay holds nothing newer. A control group uses
+    /// it when all of its disks may be old.
+    #[prost(message, tag = "3")]
+    Fetch(CatchUpRequest),
+    /// An alert that was acknowledged through the API. One relay suffices to spread it.
+    #[prost(message, tag = "4")]
+    Alert(Alert),
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+struct Envelope {
+    #[prost(oneof = "ControlToRelay", tags = "1, 2, 3, 4")]
+    message: Option<ControlToRelay>,
+}
+
+impl ControlToRelay {
+    pub fn into_bytes(self) -> Bytes {
+        encode_envelope(DISTRIBUTION_VERSION, Envelope { message: Some(self) })
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeEnvelopeError> {
+        decode_envelope::<Envelope>(DISTRIBUTION_VERSION, bytes)?
+            .message
+            .ok_or(DecodeEnvelopeError::UnknownKind)
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub struct ControlStatus {
+    /// The applied revision.
+    #[prost(message, required, tag = "1")]
+    pub revision: WireRevision,
+    /// `ChainHash::get_prefix` of `revision`.
+    #[prost(fixed64, tag = "2")]
+    pub hash_prefix: u64,
+    /// False while the node is recovering. A relay then ignores `revision`, and does not subscribe.
+    /// A recovering relay becomes current once it reaches a current node's `revision`.
+    #[prost(bool, tag = "3")]
+    pub is_current: bool,
+}

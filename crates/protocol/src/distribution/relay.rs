@@ -1,0 +1,104 @@
+//! Messages from a relay to a control node.
+
+use bytes::Bytes;
+
+use super::{CatchUpRequest, DISTRIBUTION_VERSION, Update};
+use crate::access::{Alert, ListenerStatistics, WireRevision};
+use crate::trunk::envelope::{DecodeEnvelopeError, decode_envelope, encode_envelope};
+
+#[derive(Clone, PartialEq, prost::Oneof)]
+pub enum RelayToControl {
+    #[prost(message, tag = "1")]
+    Status(RelayReport),
+    /// Requests each revision after the given one, as the node applies it, until `Unsubscribe`.
+    /// Two relays of each site subscribe, to followers too, and pass the deltas to the others.
+    #[prost(message, tag = "2")]
+    Subscribe(CatchUpRequest),
+    #[prost(message, tag = "3")]
+    Unsubscribe(()),
+    /// The answer to `ControlToRelay::Fetch`.
+    #[prost(message, tag = "4")]
+    Update(Update),
+    #[prost(message, tag = "5")]
+    Sessions(SessionReports),
+    /// Sent for each repetition and acknowledgement, and for each known alert after connecting.
+    #[prost(message, tag = "6")]
+    Alert(Alert),
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+struct Envelope {
+    #[prost(oneof = "RelayToControl", tags = "1, 2, 3, 4, 5, 6")]
+    message: Option<RelayToControl>,
+}
+
+impl RelayToControl {
+    pub fn into_bytes(self) -> Bytes {
+        encode_envelope(DISTRIBUTION_VERSION, Envelope { message: Some(self) })
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeEnvelopeError> {
+        decode_envelope::<Envelope>(DISTRIBUTION_VERSION, bytes)?
+            .message
+            .ok_or(DecodeEnvelopeError::UnknownKind)
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub struct RelayReport {
+    /// The newest revision that the relay holds.
+    #[prost(message, optional, tag = "1")]
+    pub revision: Option<WireRevision>,
+    /// `ChainHash::get_prefix` of `revision`.
+    #[prost(fixed64, tag = "2")]
+    pub hash_prefix: u64,
+    #[prost(bool, tag = "3")]
+    pub is_current: bool,
+    #[prost(bool, tag = "4")]
+    pub is_draining: bool,
+    #[prost(bool, tag = "5")]
+    pub has_detected_fork: bool,
+    #[prost(uint32, tag = "6")]
+    pub session_count: u32,
+    #[prost(uint32, tag = "7")]
+    pub primary_listener_count: u32,
+    #[prost(uint32, tag = "8")]
+    pub sent_datagrams_per_s: u32,
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct SessionReports {
+    /// Replaces all of this relay's earlier reports. True for the first on each connection.
+    #[prost(bool, tag = "1")]
+    pub is_complete: bool,
+    #[prost(message, repeated, tag = "2")]
+    pub sessions: Vec<SessionReport>,
+}
+
+/// Replaces this relay's earlier report for the same `user` and `headset`.
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub struct SessionReport {
+    #[prost(uint32, tag = "1")]
+    pub user: u32,
+    #[prost(uint32, tag = "2")]
+    pub headset: u32,
+    /// False once the session has ended; the fields below are then unset.
+    #[prost(bool, tag = "3")]
+    pub is_attached: bool,
+    /// Heard within `access::PRESENCE_TIMEOUT`. A headset is online if either relay says so.
+    #[prost(bool, tag = "4")]
+    pub is_reachable: bool,
+    #[prost(bool, tag = "5")]
+    pub is_primary: bool,
+    /// Where the headset is.
+    #[prost(uint32, tag = "6")]
+    pub site: u32,
+    /// The revision of the applied view.
+    #[prost(message, optional, tag = "7")]
+    pub applied: Option<WireRevision>,
+    #[prost(uint32, optional, tag = "8")]
+    pub talk_channel: Option<u32>,
+    /// Present once for each report of the headset, so that the counts can be summed.
+    #[prost(message, optional, tag = "9")]
+    pub statistics: Option<ListenerStatistics>,
+}

@@ -16,8 +16,8 @@ pub const SERVER_IP: Ipv4Addr = Ipv4Addr::new(198, 18, 0, 1);
 pub const GATEWAY_IP: Ipv4Addr = Ipv4Addr::new(198, 18, 0, 2);
 const CLIENT_NETWORK: Ipv4Addr = Ipv4Addr::new(198, 19, 0, 0);
 const FIRST_CLIENT_PORT: u16 = 1024;
-/// A common interrupt coalescing interval.
-const POLL_INTERVAL_NS: u32 = 50_000;
+/// Corresponds to interrupt moderation at 10,000 interrupts per second.
+const POLL_INTERVAL_NS: u32 = 100_000;
 const CURRENT_NAMESPACE: &str = "/proc/thread-self/ns/net";
 
 /// Each client has its own address, as on a real network.
@@ -66,12 +66,14 @@ impl Namespace {
 
     /// Makes the interface receive like a network card: the sender only fills a ring, and kernel
     /// threads on the CPUs in `mask` poll it every `POLL_INTERVAL_NS` until `empty_poll_count`
-    /// polls find nothing. Plain veth would charge reception to the sender.
+    /// polls find nothing. Plain veth would charge reception to the sender. The queueing discipline
+    /// makes a full ring hold the sender back, where it would otherwise drop.
     pub fn offload_reception(&self, mask: &str, empty_poll_count: u32) -> anyhow::Result<()> {
         // The threads take the interface's name, so a temporary unique name identifies them.
         let name = format!("q{:07x}", rand::random::<u32>() >> 4);
         self.run_script(&format!(
             "ethtool -K {INTERFACE} gro on tso off tx-udp-segmentation off >/dev/null
+            tc qdisc replace dev {INTERFACE} root mq
             ip link set {INTERFACE} name {name}
             cd /sys/class/net/{name}
             echo {POLL_INTERVAL_NS} >gro_flush_timeout

@@ -12,11 +12,12 @@ use quayvox_protocol::time::LocalTime;
 use crate::cpus::Cpus;
 use crate::delivery::{Deliveries, create_histogram};
 use crate::fleet::Fleet;
-use crate::network::Network;
+use crate::network::{INTERFACE, Network};
 use crate::servers::Server;
 use crate::workload::{Class, RunPlan, Workload};
 
-const CPUS_PER_QUEUE: usize = 3;
+const SERVER_CPUS_PER_RING: usize = 4;
+const CLIENT_CPUS_PER_RING: usize = 3;
 const CLASSES: [Class; 3] = [Class::Team, Class::Dispatch, Class::Priority];
 
 pub struct Testbed {
@@ -45,15 +46,18 @@ impl Testbed {
         let [server_cpus, client_cpus] = [server_cpus, client_cpus].map(|cpus| Cpus(cpus.to_vec()));
         let queue_count = server_cpu_count.max(2);
         let network = Network::create(queue_count)?;
-        network.server.offload_reception(&server_cpus.format_mask(), 0)?;
+        let server_ring_count = server_cpu_count.div_ceil(SERVER_CPUS_PER_RING);
+        network.client.run_script(&format!("ethtool -L {INTERFACE} tx {server_ring_count}"))?;
+        network.server.offload_reception(&server_cpus.format_mask(), 1)?;
         // The clients' side polls throughout, so that no server pays for waking it.
         network.client.offload_reception(&client_cpus.format_mask(), 10_000)?;
         // One thread cannot deliver to sockets as fast as AF_XDP fills one queue.
         for queue_index in 0..queue_count {
-            let cpus = client_cpus.0.iter().copied().cycle().skip(queue_index * CPUS_PER_QUEUE);
+            let cpus =
+                client_cpus.0.iter().copied().cycle().skip(queue_index * CLIENT_CPUS_PER_RING);
             network.client.steer_queue(
                 queue_index,
-                &Cpus(cpus.take(CPUS_PER_QUEUE).collect()).format_mask(),
+                &Cpus(cpus.take(CLIENT_CPUS_PER_RING).collect()).format_mask(),
             )?;
         }
         client_cpus.set_affinity()?;

@@ -14,7 +14,7 @@ use quayvox_relay::{Counters, Forwarder, WorkerCommand};
 
 use crate::coordinator::CoordinatorInput;
 use crate::mesh::{Mailbox, MeshPort, create_mesh};
-use crate::sender::{SEND_BATCH_SIZE, SendCounters, Sender, create_senders};
+use crate::sender::{SEND_BATCH_SIZE, SEND_RETRY_INTERVAL, SendCounters, Sender, create_senders};
 use crate::settings::Settings;
 
 const RECEIVE_BATCH_SIZE: usize = 32;
@@ -22,7 +22,6 @@ const RECEIVE_BATCH_SIZE: usize = 32;
 const INPUT_BATCH_SIZE: usize = 16;
 /// A worker whose socket has not been empty for this long is overloaded.
 const OVERLOAD_THRESHOLD: Duration = Duration::from_millis(5);
-const SEND_RETRY_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_WAIT: Duration = Duration::from_secs(10);
 
 pub(crate) enum WorkerInput {

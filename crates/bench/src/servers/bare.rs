@@ -11,7 +11,7 @@ use quayvox_node::config::Backend;
 use quayvox_node::udp::bind_server_socket;
 use quayvox_protocol::machine::Transmit;
 use quayvox_protocol::time::LocalTime;
-use quayvox_relay_server::sender::{SEND_BATCH_SIZE, Sender, create_senders};
+use quayvox_relay_server::sender::{SEND_BATCH_SIZE, SEND_RETRY_INTERVAL, Sender, create_senders};
 
 use super::Server;
 use crate::delivery::{PAYLOAD_SIZE, Payload};
@@ -69,6 +69,10 @@ fn send_frames(mut plan: RunPlan, clock: Clock, socket: &UdpSocket, sender: &mut
             Some(Transmit { destination: get_client_address(listener), length: DATAGRAM_SIZE })
         };
         while sender.send(socket, now, &mut poll_transmit) == SEND_BATCH_SIZE {}
+        while sender.has_backlog() {
+            std::thread::sleep(SEND_RETRY_INTERVAL);
+            sender.send(socket, now, |_| None);
+        }
     }
 }
 

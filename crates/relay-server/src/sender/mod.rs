@@ -8,6 +8,7 @@ mod resolver;
 mod xdp;
 
 use std::net::UdpSocket;
+use std::time::Duration;
 
 use anyhow::Context;
 use next_hops::NextHopCache;
@@ -20,6 +21,8 @@ use xdp::XdpSocket;
 
 /// Small enough that a worker reads its socket several times during a large fan-out.
 pub const SEND_BATCH_SIZE: usize = 32;
+/// How often to call [`Sender::send`] while [`Sender::has_backlog`] holds.
+pub const SEND_RETRY_INTERVAL: Duration = Duration::from_micros(200);
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct SendCounters {

@@ -47,8 +47,7 @@ fn write_cluster(
 ) -> anyhow::Result<ClusterFile> {
     let authority = CertificateAuthority::generate()?;
     let token = quayvox_api::generate_key();
-    // TODO: write the genesis batch once the control crate provides it.
-    let genesis = quayvox_protocol::storage::WriteBatch::default();
+    let genesis = quayvox_control::create_genesis(snapshot, &token);
     let mut nodes = Vec::new();
     for (described, node) in description.nodes.iter().zip(snapshot.topology.nodes.values()) {
         let path = NodeDirectory::new(directory, &described.name, node.role).path;

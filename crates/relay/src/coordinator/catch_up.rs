@@ -34,7 +34,8 @@ pub(super) struct CatchUp {
     subscribers: BTreeMap<NodeId, Subscription>,
     /// When this relay last sent a request on its present connection to each peer.
     requested_at: BTreeMap<NodeId, LocalTime>,
-    next_request_at: LocalTime,
+    /// A peer's revision that this relay must reach by the catch-up timer's deadline.
+    awaited_revision: Option<Revision>,
 }
 
 impl CatchUp {
@@ -100,9 +101,10 @@ impl Coordinator {
     pub(super) fn observe_peer_revision(&mut self, now: LocalTime, state: TrunkState) {
         let Some(revision) = state.revision else { return };
         self.observe_revision(now, revision, state.readiness.is_current);
-        if Some(revision) > self.replica.get_revision() {
-            self.timers
-                .schedule(Timer::CatchUp, (now + LAG_TOLERANCE).max(self.catch_up.next_request_at));
+        if self.catch_up.awaited_revision.is_none() && Some(revision) > self.replica.get_revision()
+        {
+            self.catch_up.awaited_revision = Some(revision);
+            self.timers.schedule(Timer::CatchUp, now + LAG_TOLERANCE);
         }
     }
 
@@ -129,11 +131,16 @@ impl Coordinator {
         let source = sources.min_by_key(|(node, peer)| {
             (self.catch_up.requested_at.get(node), peer.scope == Some(Scope::Remote), **node)
         });
-        if let Some((&node, _)) = source {
+        let is_overdue = self.catch_up.awaited_revision.take() > revision;
+        let Some((&node, peer)) = source else { return };
+        self.catch_up.awaited_revision = peer.state.revision;
+        if is_overdue {
             self.subscribe_to_peer(now, node);
-            self.catch_up.next_request_at = now + REQUEST_TIMEOUT;
-            self.timers.schedule(Timer::CatchUp, now + REQUEST_TIMEOUT);
         }
+        self.timers.schedule(
+            Timer::CatchUp,
+            now + if is_overdue { REQUEST_TIMEOUT } else { LAG_TOLERANCE },
+        );
     }
 
     /// Returns the first working relays of this site. This relay always counts as working.

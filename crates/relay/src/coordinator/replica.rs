@@ -96,6 +96,9 @@ impl Replica {
             return false;
         };
         let affected = self.head.as_ref().map(|head| snapshot.diff(head)).unwrap_or_default();
+        self.has_detected_fork &= self
+            .get_revision()
+            .is_some_and(|revision| revision.lineage == snapshot.revision.lineage);
         self.store.request_snapshot_write();
         self.advance_head(now, snapshot, affected, RevisionSource::Snapshot);
         true

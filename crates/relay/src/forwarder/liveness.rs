@@ -131,7 +131,7 @@ impl Forwarder {
         for session in self.table.sessions.iter_mut().flatten() {
             let previous_state = session.state;
             let silence = now - session.last_heard;
-            session.state.is_reachable = silence < PRESENCE_TIMEOUT;
+            session.state.is_reachable &= silence < PRESENCE_TIMEOUT;
             session.state.talk_channel.take_if(|_| now - session.last_frame_at > TALK_TIMEOUT);
             datagram_rate += u32::from(session.state.is_reachable)
                 + FRAMES_PER_SECOND * u32::from(session.state.talk_channel.is_some());

@@ -71,11 +71,12 @@ impl Trunk {
             return;
         }
         setup.link.clock = self.link.clock.clone();
-        self.previous = Some(Box::new(PreviousLink {
-            generation: self.id.generation,
-            link: std::mem::replace(&mut self.link, setup.link),
-            send_until: now + KEY_OVERLAP,
-        }));
+        let link = std::mem::replace(&mut *self.link, setup.link);
+        // The peer may never have had the keys of a duplicate connection that is replaced at once.
+        if self.previous.as_ref().is_none_or(|previous| now >= previous.send_until) {
+            let (generation, send_until) = (self.id.generation, now + KEY_OVERLAP);
+            self.previous = Some(Box::new(PreviousLink { generation, link, send_until }));
+        }
         self.id = setup.id;
         self.address = setup.address;
     }

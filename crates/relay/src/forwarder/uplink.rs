@@ -69,6 +69,10 @@ impl Forwarder {
                     session.link.clock.handle_echo(now, opened.sent_at, echo);
                     Ok(())
                 }
+                Ok(Record::LinkLost) => {
+                    session.state.is_reachable = false;
+                    Ok(())
+                }
                 Ok(_) => Ok(()),
                 Err(error) => Err(error.into()),
             };

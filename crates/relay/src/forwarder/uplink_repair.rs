@@ -13,11 +13,11 @@ use super::Forwarder;
 use super::scheduler::TrafficClass;
 use super::session::{Pending, Session};
 
-const MAX_NACK_COUNT: u8 = 4;
+const MAX_NACK_COUNT: u8 = 5;
 const MIN_NACK_INTERVAL_MICROS: u32 = 1000;
 /// After this many consecutive missing frames the link is down or the talker has stalled, and NACKs
 /// do not help.
-const MAX_MISSING_FRAME_COUNT: u8 = 2;
+const MAX_MISSING_FRAME_COUNT: u8 = 8;
 
 /// The frame after the newest one of a talker.
 #[derive(Clone, Copy)]

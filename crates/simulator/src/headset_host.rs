@@ -1,0 +1,135 @@
+//! A headset: the real engine, its wearer, and its Wi-Fi link.
+
+use std::net::SocketAddr;
+
+use quayvox_harness::director::HeadsetCommand;
+use quayvox_harness::network::WifiLink;
+use quayvox_harness::{Agent, AgentConfig, HarnessTime};
+use quayvox_headset::{Headset, HeadsetConfig};
+use quayvox_protocol::machine::DatagramEndpoint;
+use quayvox_protocol::transport::Identity;
+use quayvox_routing::{SiteId, Snapshot};
+
+use crate::network::{HostEvent, HostId, Network, Packet, Payload, Timer, pair_with_copies};
+use crate::shell::Shell;
+
+pub struct HeadsetHost {
+    id: HostId,
+    address: SocketAddr,
+    config: HeadsetConfig,
+    incarnation: u32,
+    /// `None` while switched off.
+    process: Option<(Headset, Shell)>,
+    /// When a roam's dead time ends.
+    reconnects_at: Option<HarnessTime>,
+    timer: Timer,
+    pub agent: Agent,
+    pub wifi: WifiLink,
+}
+
+impl HeadsetHost {
+    pub fn new(id: HostId, config: AgentConfig, snapshot: &Snapshot) -> Self {
+        Self {
+            id,
+            address: id.to_address(),
+            config: config
+                .build_headset_config(SiteId(config.site as u32), snapshot.topology.clone()),
+            incarnation: 0,
+            process: None,
+            reconnects_at: None,
+            timer: Timer::default(),
+            agent: Agent::new(config),
+            wifi: WifiLink::new(config.seed, config.user_index),
+        }
+    }
+
+    pub fn get_engine(&self) -> Option<&Headset> {
+        self.process.as_ref().map(|(engine, _)| engine)
+    }
+
+    pub fn handle_event(&mut self, now: HarnessTime, event: HostEvent, network: &mut Network) {
+        match event {
+            HostEvent::Packet(packet) => {
+                let profile = network.conditions.get_wifi_profile(self.agent.get_config().site);
+                let arrivals =
+                    self.wifi.downlink.transmit_packet(now, profile, packet.payload.count_bytes());
+                for (time, packet) in pair_with_copies(arrivals, packet) {
+                    network.events.push(time, (self.id, HostEvent::WifiPacket(packet)));
+                }
+                return;
+            }
+            HostEvent::WifiPacket(packet) if packet.destination == self.address => {
+                self.receive_packet(now, *packet)
+            }
+            HostEvent::Timer if self.timer.take_if_due(now) => self.handle_timeout(now),
+            HostEvent::Headset(command) => self.handle_command(now, *command),
+            _ => return,
+        }
+        self.flush_output(now, network);
+    }
+
+    fn receive_packet(&mut self, now: HarnessTime, packet: Packet) {
+        let Some((engine, shell)) = &mut self.process else { return };
+        match packet.payload {
+            Payload::Voice(mut datagram) => {
+                engine.handle_datagram(shell.clock.to_local(now), packet.source, &mut datagram);
+            }
+            Payload::Segment(segment) => shell.handle_segment(now, packet.source, *segment),
+            Payload::Api(_) => {}
+        }
+    }
+
+    fn handle_timeout(&mut self, now: HarnessTime) {
+        let has_roamed = self.reconnects_at.take_if(|time| *time <= now).is_some();
+        let Some((engine, shell)) = &mut self.process else { return };
+        if has_roamed {
+            engine.handle_address_change(shell.clock.to_local(now));
+            shell.transport.ping_peers(now);
+        }
+        self.agent.handle_timeout(now, engine);
+        shell.handle_timeout(now, engine);
+    }
+
+    fn handle_command(&mut self, now: HarnessTime, command: HeadsetCommand) {
+        self.agent.handle_command(now, command);
+        match command {
+            HeadsetCommand::StartSpurt { .. } | HeadsetCommand::CancelSpurt => {}
+            HeadsetCommand::PowerOff => self.process = None,
+            HeadsetCommand::PowerOn => {
+                self.incarnation += 1;
+                self.change_address();
+                let (seed, clock) = (self.agent.draw_engine_seed(), self.agent.get_clock());
+                let identity =
+                    Identity::Headset { user: self.config.user, headset: self.config.headset };
+                let engine = Headset::new(self.config.clone(), seed, clock.to_local(now));
+                self.process =
+                    Some((engine, Shell::new(self.id, self.incarnation, identity, clock)));
+            }
+            HeadsetCommand::Roam { until } => {
+                self.wifi.start_roam(until);
+                self.reconnects_at = Some(until);
+                self.change_address();
+            }
+        }
+    }
+
+    fn change_address(&mut self) {
+        self.address.set_port(self.address.port().wrapping_add(1));
+    }
+
+    fn flush_output(&mut self, now: HarnessTime, network: &mut Network) {
+        let Some((engine, shell)) = &mut self.process else { return };
+        shell.exchange_messages(now, engine);
+        shell.collect_datagrams(now, engine);
+        self.agent.observe_engine(now, engine);
+        for (destination, payload) in shell.outgoing.drain(..) {
+            let profile = network.conditions.get_wifi_profile(self.agent.get_config().site);
+            let arrivals = self.wifi.uplink.transmit_packet(now, profile, payload.count_bytes());
+            let packet = Box::new(Packet { source: self.address, destination, payload });
+            pair_with_copies(arrivals, packet)
+                .for_each(|(time, packet)| network.send_packet(time, packet));
+        }
+        let deadlines = [shell.poll_timeout(engine), self.agent.poll_timeout(), self.reconnects_at];
+        self.timer.set_deadline(deadlines.into_iter().flatten().min(), now, self.id, network);
+    }
+}

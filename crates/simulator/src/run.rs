@@ -1,0 +1,125 @@
+//! Performs the director's actions on a simulated cluster.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use quayvox_harness::history::FinalState;
+use quayvox_harness::{Action, AgentConfig, Director, HarnessTime, History, Population, Scenario};
+
+use crate::cluster::Cluster;
+use crate::network::{HostEvent, HostId};
+use crate::usage::Usage;
+
+const START_DEADLINE: HarnessTime = HarnessTime(60_000_000);
+
+pub struct Simulation {
+    cluster: Cluster,
+    director: Director,
+    time_step: Duration,
+    usage: Usage,
+    is_finished: bool,
+}
+
+impl Simulation {
+    /// Runs the cluster until it has a leader and every headset is connected.
+    pub fn start(
+        scenario: &Scenario,
+        population: Population,
+        agents: &[AgentConfig],
+    ) -> Result<Self> {
+        let mut cluster = Cluster::new(scenario, &population, agents)?;
+        let time_step = cluster.compute_time_step();
+        loop {
+            let has_leader = cluster.find_leader().is_some_and(|(_, leader)| leader.is_ready());
+            let unready_count = cluster.count_unready_headsets();
+            if has_leader && unready_count == 0 {
+                break;
+            }
+            ensure!(
+                cluster.now < START_DEADLINE,
+                "the cluster did not start in 60 s of virtual time: {unready_count} headsets are not connected, and has_leader is {has_leader}"
+            );
+            cluster.run_until(cluster.now + time_step);
+        }
+        let director = Director::new(scenario, Arc::new(population), cluster.now);
+        Ok(Self { cluster, director, time_step, usage: Usage::default(), is_finished: false })
+    }
+
+    /// Advances virtual time by one step. Returns false once the scenario has ended.
+    pub fn run_step(&mut self) -> bool {
+        let end = self.cluster.now + self.time_step;
+        while let Some(time) = self.director.poll_timeout().filter(|time| *time <= end) {
+            while let Some(action) = self.director.poll_action(time, &self.cluster) {
+                self.perform_action(time.max(self.cluster.now), action);
+            }
+        }
+        if self.is_finished {
+            return false;
+        }
+        self.cluster.run_until(end);
+        for site in &mut self.cluster.sites {
+            for (time, change_index, outcome) in site.api_client.results.drain(..) {
+                self.director.handle_change_result(time, change_index, outcome);
+            }
+        }
+        true
+    }
+
+    pub fn format_progress(&self) -> String {
+        self.director.format_progress(self.cluster.now)
+    }
+
+    /// Runs the rest of the scenario.
+    pub fn into_history(mut self) -> History {
+        while self.run_step() {}
+        let mut history = self.director.into_history();
+        history.final_state = self
+            .cluster
+            .find_leader()
+            .map(|(_, leader)| FinalState::from_snapshot(leader.get_snapshot()));
+        (history.resources.wifi, history.extra) = (self.usage.wifi, self.usage.figures);
+        for site in self.cluster.sites {
+            history
+                .headsets
+                .extend(site.headsets.into_iter().map(|headset| headset.agent.into_record()));
+            history
+                .relay_revisions
+                .extend(site.relays.into_iter().flat_map(|relay| relay.environment.revisions));
+        }
+        history
+    }
+
+    fn perform_action(&mut self, time: HarnessTime, action: Action) {
+        let cluster = &mut self.cluster;
+        let (host, event) = match action {
+            Action::Headset { user_index, command } => {
+                (cluster.get_headset_id(user_index), HostEvent::Headset(command.into()))
+            }
+            Action::Node { node_index, command } => (HostId(node_index), HostEvent::Node(command)),
+            Action::SubmitChange(request) => {
+                (cluster.get_api_client_id(request.site), HostEvent::Submit(request.into()))
+            }
+            global_action => return self.perform_global_action(time, global_action),
+        };
+        cluster.schedule_event(time, host, event);
+    }
+
+    fn perform_global_action(&mut self, time: HarnessTime, action: Action) {
+        self.cluster.run_until(time);
+        let sites = &mut self.cluster.sites;
+        match action {
+            Action::BeginMeasurement => sites.iter_mut().for_each(|site| site.begin_measurement()),
+            Action::EndMeasurement => {
+                self.usage =
+                    Usage::measure(sites, time - self.director.get_measured_interval().start)
+            }
+            Action::SetNetwork(conditions) => {
+                sites.iter_mut().for_each(|site| site.network.conditions = conditions.clone());
+                self.time_step = self.cluster.compute_time_step();
+            }
+            Action::Finish => self.is_finished = true,
+            Action::Headset { .. } | Action::Node { .. } | Action::SubmitChange(_) => {}
+        }
+    }
+}

@@ -1,0 +1,113 @@
+//! A control node's process.
+
+use std::collections::BTreeMap;
+
+use quayvox_control::{Config, Control, Outcome, Request, RequestId};
+use quayvox_harness::director::ChangeOutcome;
+use quayvox_routing::Snapshot;
+
+use super::*;
+use crate::api_client::ApiPacket;
+
+/// Small, so that short runs compact the log and transfer snapshots.
+const COMPACTION_ENTRY_COUNTS: [u64; 3] = [8, 64, 10_000];
+/// The wall time at which virtual time starts.
+const START_UNIX_MS: i64 = 1_800_000_000_000;
+
+pub fn create_genesis(snapshot: &Snapshot) -> WriteBatch {
+    quayvox_control::create_genesis(snapshot, "simulated-admin-token")
+}
+
+pub struct ControlProgram {
+    control: Control,
+    /// The client and call id of each pending request.
+    callers: BTreeMap<RequestId, (std::net::SocketAddr, u64)>,
+    wall_clock_offset_us: i64,
+    is_terminating: bool,
+}
+
+impl ControlProgram {
+    pub fn get_leader_term(&self) -> Option<u64> {
+        self.control.is_leader().then(|| self.control.get_status().term)
+    }
+
+    pub fn is_ready(&self) -> bool {
+        let status = self.control.get_status();
+        status.leader.is_some()
+            && !status.is_recovering
+            && status.awaited_sites.is_empty()
+            && status.disk_error.is_none()
+    }
+
+    pub fn get_snapshot(&self) -> &Snapshot {
+        &self.control.get_state().snapshot
+    }
+}
+
+impl Program for ControlProgram {
+    type Machine = Control;
+
+    fn get_identity(node: NodeId) -> Identity {
+        Identity::Control(node)
+    }
+
+    fn start(environment: &Environment, disk: DiskState, seed: u64, now: LocalTime) -> Self {
+        let mut config = Config::new(environment.node, environment.topology.clone());
+        config.compaction_entry_count =
+            COMPACTION_ENTRY_COUNTS[seed as usize % COMPACTION_ENTRY_COUNTS.len()];
+        let control = Control::new(config, disk, seed, now).expect("a node reads what it wrote");
+        Self { control, callers: BTreeMap::new(), wall_clock_offset_us: 0, is_terminating: false }
+    }
+
+    fn get_machine(&mut self) -> &mut Control {
+        &mut self.control
+    }
+
+    fn handle_packet(&mut self, now: HarnessTime, packet: Packet, shell: &mut Shell) {
+        let Payload::Api(payload) = packet.payload else { return };
+        match *payload {
+            ApiPacket::Probe if self.is_ready() => {
+                shell.outgoing.push((packet.source, Payload::Api(ApiPacket::Ready.into())))
+            }
+            ApiPacket::Request { call_id, request } => {
+                let mut request = Request::new(&request.idempotency_key, &request.change);
+                request.time_ms = START_UNIX_MS + (now.0 as i64 + self.wall_clock_offset_us) / 1000;
+                let id = self.control.submit(shell.clock.to_local(now), request);
+                self.callers.insert(id, (packet.source, call_id));
+            }
+            _ => {}
+        }
+    }
+
+    fn handle_sigterm(&mut self, now: LocalTime) {
+        self.is_terminating = true;
+        self.control.transfer_leadership(now);
+    }
+
+    fn flush_output(
+        &mut self,
+        now: HarnessTime,
+        shell: &mut Shell,
+        environment: &mut Environment,
+    ) -> bool {
+        self.wall_clock_offset_us = environment.wall_clock_offset_us;
+        while let Some(event) = self.control.poll_event() {
+            tracing::debug!(time_us = now.0, node = %environment.node, ?event);
+        }
+        while let Some(response) = self.control.poll_response() {
+            let (client, call_id) =
+                self.callers.remove(&response.id).expect("a request has one response");
+            tracing::debug!(time_us = now.0, node = %environment.node, call_id, ?response.outcome);
+            let outcome = match response.outcome {
+                Outcome::Acknowledged(revision) => ChangeOutcome::Acknowledged(revision),
+                Outcome::Rejected(_) => ChangeOutcome::Invalid,
+                Outcome::Refused(_) => ChangeOutcome::Refused,
+                Outcome::Unknown => ChangeOutcome::Unknown,
+            };
+            shell
+                .outgoing
+                .push((client, Payload::Api(ApiPacket::Response { call_id, outcome }.into())));
+        }
+        self.is_terminating && !self.control.is_leader()
+    }
+}

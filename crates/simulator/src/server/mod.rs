@@ -1,0 +1,206 @@
+//! A server's machine: its process, its disk, and the faults that act on them.
+
+mod control;
+mod relay;
+
+use std::sync::Arc;
+
+pub use control::{ControlProgram, create_genesis};
+use quayvox_harness::HarnessTime;
+use quayvox_harness::director::NodeCommand;
+use quayvox_harness::history::{RelayRevision, Traffic};
+use quayvox_harness::random::{SeededRng, create_rng};
+use quayvox_harness::scenario::DiskMode;
+use quayvox_harness::time::DriftingClock;
+use quayvox_protocol::machine::{MessageEndpoint, Persistent, Timed};
+use quayvox_protocol::storage::{DiskState, WriteBatch};
+use quayvox_protocol::time::LocalTime;
+use quayvox_protocol::transport::Identity;
+use quayvox_routing::{NodeId, Topology};
+use rand::RngExt;
+pub use relay::RelayProgram;
+
+use crate::disk::Disk;
+use crate::network::{HostEvent, HostId, Network, Packet, Payload, Timer};
+use crate::shell::Shell;
+
+/// The tolerance of a server's crystal.
+const MAX_DRIFT_PPM: f64 = 50.0;
+/// The packets that a paused process's socket buffer holds.
+const SOCKET_BUFFER_PACKET_COUNT: usize = 5_000;
+
+/// The part of a server's process that depends on its role.
+pub trait Program {
+    type Machine: Timed + MessageEndpoint + Persistent;
+
+    fn get_identity(node: NodeId) -> Identity;
+    fn start(environment: &Environment, disk: DiskState, seed: u64, now: LocalTime) -> Self;
+    fn get_machine(&mut self) -> &mut Self::Machine;
+    /// Handles a packet that is not a segment.
+    fn handle_packet(&mut self, now: HarnessTime, packet: Packet, shell: &mut Shell);
+    fn handle_sigterm(&mut self, now: LocalTime);
+    /// Returns whether the process exits.
+    fn flush_output(
+        &mut self,
+        now: HarnessTime,
+        shell: &mut Shell,
+        environment: &mut Environment,
+    ) -> bool;
+}
+
+/// What outlives a process, besides the disk.
+pub struct Environment {
+    host: HostId,
+    node: NodeId,
+    topology: Arc<Topology>,
+    incarnation: u32,
+    wall_clock_offset_us: i64,
+    pub revisions: Vec<RelayRevision>,
+}
+
+pub struct Server<P> {
+    rng: SeededRng,
+    process: Option<(P, Shell)>,
+    /// The events that arrived while the process is paused.
+    backlog: Option<Vec<HostEvent>>,
+    dies_in_next_write: bool,
+    timer: Timer,
+    pub environment: Environment,
+    pub disk: Disk,
+    pub sent: Traffic,
+}
+
+impl<P: Program> Server<P> {
+    pub fn new(
+        host: HostId,
+        seed: u64,
+        topology: Arc<Topology>,
+        genesis: Option<&WriteBatch>,
+    ) -> Self {
+        let node = NodeId(host.0 as u32 + 1);
+        Self {
+            rng: create_rng(seed, "server", host.0 as u64),
+            process: None,
+            backlog: None,
+            dies_in_next_write: false,
+            timer: Timer::default(),
+            environment: Environment {
+                host,
+                node,
+                topology,
+                incarnation: 0,
+                wall_clock_offset_us: 0,
+                revisions: Vec::new(),
+            },
+            disk: Disk::new(create_rng(seed, "disk", host.0 as u64), genesis),
+            sent: Traffic::default(),
+        }
+    }
+
+    /// Returns `None` while the process is stopped or paused.
+    pub fn get_process(&self) -> Option<&(P, Shell)> {
+        self.process.as_ref().filter(|_| self.backlog.is_none())
+    }
+
+    pub fn handle_event(&mut self, now: HarnessTime, event: HostEvent, network: &mut Network) {
+        match (event, &mut self.backlog) {
+            (HostEvent::Node(command), _) => self.handle_command(now, command, network),
+            (HostEvent::Timer, _) if !self.timer.take_if_due(now) => return,
+            (HostEvent::Packet(_), Some(backlog))
+                if backlog.len() >= SOCKET_BUFFER_PACKET_COUNT => {}
+            (event, Some(backlog)) => backlog.push(event),
+            (event, None) => self.deliver_event(now, event),
+        }
+        if self.backlog.is_none() {
+            self.flush_output(now, network);
+        }
+    }
+
+    fn deliver_event(&mut self, now: HarnessTime, event: HostEvent) {
+        let Some((program, shell)) = &mut self.process else { return };
+        match event {
+            HostEvent::Timer => shell.handle_timeout(now, program.get_machine()),
+            HostEvent::Packet(packet) => match packet.payload {
+                Payload::Segment(segment) => shell.handle_segment(now, packet.source, *segment),
+                _ => program.handle_packet(now, *packet, shell),
+            },
+            HostEvent::WriteCompleted { incarnation }
+                if incarnation == self.environment.incarnation =>
+            {
+                program
+                    .get_machine()
+                    .handle_write_result(shell.clock.to_local(now), self.disk.complete_write());
+            }
+            _ => {}
+        }
+    }
+
+    fn handle_command(&mut self, now: HarnessTime, command: NodeCommand, network: &mut Network) {
+        tracing::debug!(time_us = now.0, node = %self.environment.node, ?command);
+        match command {
+            NodeCommand::Kill => self.kill_process(),
+            NodeCommand::Start { disk } => self.start_process(now, disk),
+            NodeCommand::Terminate => {
+                if let Some((program, shell)) = &mut self.process {
+                    program.handle_sigterm(shell.clock.to_local(now));
+                }
+            }
+            NodeCommand::Pause => _ = self.backlog.get_or_insert_default(),
+            NodeCommand::Resume => {
+                for event in self.backlog.take().unwrap_or_default() {
+                    self.deliver_event(now, event);
+                    self.flush_output(now, network);
+                }
+            }
+            NodeCommand::SetDiskDelay(latency) => self.disk.extra_latency = latency,
+            NodeCommand::SetDiskFull(is_full) => self.disk.is_full = is_full,
+            NodeCommand::TearWrite => self.dies_in_next_write = true,
+            NodeCommand::StepWallClock { step_us } => {
+                self.environment.wall_clock_offset_us += step_us
+            }
+        }
+    }
+
+    fn kill_process(&mut self) {
+        (self.process, self.backlog, self.dies_in_next_write) = (None, None, false);
+        self.disk.interrupt_write();
+    }
+
+    fn start_process(&mut self, now: HarnessTime, mode: DiskMode) {
+        self.kill_process();
+        self.environment.incarnation += 1;
+        let Environment { host, node, incarnation, .. } = self.environment;
+        let clock =
+            DriftingClock::new(self.rng.random_range(-MAX_DRIFT_PPM..MAX_DRIFT_PPM), &mut self.rng);
+        let program = P::start(
+            &self.environment,
+            self.disk.open(mode),
+            self.rng.random(),
+            clock.to_local(now),
+        );
+        self.process = Some((program, Shell::new(host, incarnation, P::get_identity(node), clock)));
+    }
+
+    fn flush_output(&mut self, now: HarnessTime, network: &mut Network) {
+        let Some((program, shell)) = &mut self.process else { return };
+        let Environment { host, incarnation, .. } = self.environment;
+        shell.exchange_messages(now, program.get_machine());
+        let mut is_exiting = program.flush_output(now, shell, &mut self.environment);
+        for (destination, payload) in shell.outgoing.drain(..) {
+            self.sent += Traffic { datagram_count: 1, byte_count: payload.count_bytes() as u64 };
+            network.send_packet(
+                now,
+                Box::new(Packet { source: host.to_address(), destination, payload }),
+            );
+        }
+        if let Some(batch) = program.get_machine().poll_write() {
+            let completed_at = now + self.disk.start_write(batch);
+            network.events.push(completed_at, (host, HostEvent::WriteCompleted { incarnation }));
+            is_exiting |= self.dies_in_next_write;
+        }
+        self.timer.set_deadline(shell.poll_timeout(program.get_machine()), now, host, network);
+        if is_exiting {
+            self.kill_process();
+        }
+    }
+}

@@ -1,0 +1,66 @@
+//! What replaces sockets and QUIC around one state machine.
+
+use std::net::SocketAddr;
+
+use quayvox_harness::HarnessTime;
+use quayvox_harness::time::DriftingClock;
+use quayvox_protocol::machine::{DatagramEndpoint, MAX_DATAGRAM_SIZE, MessageEndpoint, Timed};
+use quayvox_protocol::transport::Identity;
+
+use crate::network::{HostId, Payload};
+use crate::transport::{Segment, Transport};
+
+pub struct Shell {
+    identity: Identity,
+    pub clock: DriftingClock,
+    pub transport: Transport,
+    /// Payloads to send, with their destinations.
+    pub outgoing: Vec<(SocketAddr, Payload)>,
+}
+
+impl Shell {
+    pub fn new(host: HostId, incarnation: u32, identity: Identity, clock: DriftingClock) -> Self {
+        Self { identity, clock, transport: Transport::new(host, incarnation), outgoing: Vec::new() }
+    }
+
+    pub fn handle_segment(&mut self, now: HarnessTime, source: SocketAddr, segment: Segment) {
+        self.transport.handle_segment(now, self.identity, source, segment);
+    }
+
+    pub fn handle_timeout(&mut self, now: HarnessTime, machine: &mut (impl Timed + ?Sized)) {
+        self.transport.handle_timeout(now);
+        let local = self.clock.to_local(now);
+        if machine.poll_timeout().is_some_and(|deadline| deadline <= local) {
+            machine.handle_timeout(local);
+        }
+    }
+
+    pub fn poll_timeout(&self, machine: &(impl Timed + ?Sized)) -> Option<HarnessTime> {
+        let deadline = machine.poll_timeout().map(|deadline| self.clock.to_harness(deadline));
+        deadline.into_iter().chain(self.transport.poll_timeout()).min()
+    }
+
+    pub fn exchange_messages(
+        &mut self,
+        now: HarnessTime,
+        machine: &mut (impl MessageEndpoint + ?Sized),
+    ) {
+        loop {
+            while let Some(command) = machine.poll_transport() {
+                self.transport.handle_command(now, command);
+            }
+            let Some(event) = self.transport.events.pop_front() else { break };
+            machine.handle_transport(self.clock.to_local(now), event);
+        }
+        let segments = self.transport.outgoing.drain(..);
+        self.outgoing.extend(segments.map(|(to, segment)| (to, Payload::Segment(segment.into()))));
+    }
+
+    pub fn collect_datagrams(&mut self, now: HarnessTime, machine: &mut impl DatagramEndpoint) {
+        let mut buffer = [0; MAX_DATAGRAM_SIZE];
+        while let Some(transmit) = machine.poll_transmit(self.clock.to_local(now), &mut buffer) {
+            self.outgoing
+                .push((transmit.destination, Payload::Voice(buffer[..transmit.length].into())));
+        }
+    }
+}

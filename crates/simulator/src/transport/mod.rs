@@ -1,0 +1,229 @@
+//! A model of QUIC, whose implementation is not deterministic. It has the handshake, retransmission,
+//! stateless reset and migration; it has no bandwidth limit, and sends a message as one packet.
+
+mod connection;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::net::SocketAddr;
+
+use connection::{Connection, Item};
+use quayvox_harness::HarnessTime;
+use quayvox_protocol::transport::*;
+
+use crate::network::HostId;
+
+/// QUIC's short header, frame header and authentication tag.
+const OVERHEAD_BYTE_COUNT: usize = 32;
+
+#[derive(Clone)]
+pub struct Segment {
+    /// Both ends use the initiator's id.
+    connection: ConnectionId,
+    sent_at: HarnessTime,
+    body: Body,
+}
+
+#[derive(Clone)]
+enum Body {
+    Data { sequence: u64, item: Item },
+    Ack { sequence: u64, data_sent_at: HarnessTime },
+    Reset,
+}
+
+impl Segment {
+    pub fn count_bytes(&self) -> usize {
+        match &self.body {
+            Body::Data { item: Item::Message(message), .. } => OVERHEAD_BYTE_COUNT + message.len(),
+            _ => OVERHEAD_BYTE_COUNT,
+        }
+    }
+}
+
+/// The connections of one run of one process.
+pub struct Transport {
+    next_connection: u64,
+    connections: BTreeMap<ConnectionId, Box<Connection>>,
+    /// Keeps a delayed `ClientHello` from reusing an id.
+    accepted: BTreeSet<ConnectionId>,
+    deadlines: BTreeSet<(HarnessTime, ConnectionId)>,
+    pub events: VecDeque<TransportEvent>,
+    pub outgoing: Vec<(SocketAddr, Segment)>,
+}
+
+impl Transport {
+    pub fn new(host: HostId, incarnation: u32) -> Self {
+        Self {
+            next_connection: (host.0 as u64) << 44 | u64::from(incarnation) << 28,
+            connections: BTreeMap::new(),
+            accepted: BTreeSet::new(),
+            deadlines: BTreeSet::new(),
+            events: VecDeque::new(),
+            outgoing: Vec::new(),
+        }
+    }
+
+    pub fn count_connections(&self) -> usize {
+        self.connections.len()
+    }
+
+    pub fn handle_command(&mut self, now: HarnessTime, command: TransportCommand) {
+        match command {
+            TransportCommand::Connect { peer, address } => {
+                self.next_connection += 1;
+                let id = ConnectionId(self.next_connection);
+                self.connections.insert(id, Connection::new(now, address, Some(peer)).into());
+                self.send_item(now, id, Item::ClientHello);
+            }
+            TransportCommand::Send { connection, message } => {
+                self.send_item(now, connection, Item::Message(message));
+            }
+            TransportCommand::Close { connection: id } => {
+                self.events.retain(|event| {
+                    !matches!(event, TransportEvent::Message { connection, .. }
+                        | TransportEvent::Closed { connection } if *connection == id)
+                });
+                if let Some(connection) = self.remove_connection(id) {
+                    self.push_segment(now, id, connection.address, Body::Reset);
+                }
+            }
+        }
+    }
+
+    /// Tells each peer this host's new address.
+    pub fn ping_peers(&mut self, now: HarnessTime) {
+        for id in Vec::from_iter(self.connections.keys().copied()) {
+            self.send_item(now, id, Item::Ping);
+        }
+    }
+
+    pub fn handle_segment(
+        &mut self,
+        now: HarnessTime,
+        identity: Identity,
+        source: SocketAddr,
+        segment: Segment,
+    ) {
+        let Segment { connection: id, sent_at, body } = segment;
+        if matches!(body, Body::Data { item: Item::ClientHello, .. }) && self.accepted.insert(id) {
+            self.connections.insert(id, Connection::new(now, source, None).into());
+        }
+        match self.connections.get_mut(&id) {
+            Some(connection) => connection.update_address(source, sent_at),
+            None if matches!(body, Body::Reset) => return,
+            None => return self.push_segment(now, id, source, Body::Reset),
+        }
+        match body {
+            Body::Reset => self.fail_connection(id, "reset by peer"),
+            Body::Ack { sequence, data_sent_at } => {
+                self.update_connection(now, id, |state| {
+                    state.receive_ack(now, sequence, data_sent_at)
+                });
+            }
+            Body::Data { sequence, item } => {
+                self.push_segment(now, id, source, Body::Ack { sequence, data_sent_at: sent_at });
+                self.get_connection(id).receive_item(sequence, item);
+                while let Some(item) = self.get_connection(id).pop_received_item() {
+                    self.deliver_item(now, identity, id, item);
+                }
+            }
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Option<HarnessTime> {
+        self.deadlines.first().map(|(deadline, _)| *deadline)
+    }
+
+    pub fn handle_timeout(&mut self, now: HarnessTime) {
+        while let Some(&(_, id)) = self.deadlines.first().filter(|(deadline, _)| *deadline <= now) {
+            if self.connections[&id].get_expiry() <= now {
+                self.fail_connection(id, "timed out");
+            } else {
+                self.update_connection(now, id, |connection| connection.send_probe(now));
+            }
+        }
+    }
+
+    fn deliver_item(&mut self, now: HarnessTime, identity: Identity, id: ConnectionId, item: Item) {
+        match item {
+            Item::Ping => {}
+            Item::ClientHello => self.send_item(now, id, Item::Certificate(identity)),
+            Item::Message(message) => {
+                self.events.push_back(TransportEvent::Message { connection: id, message })
+            }
+            Item::Certificate(peer) => {
+                let connection = self.get_connection(id);
+                connection.is_established = true;
+                let (address, is_initiator) =
+                    (connection.address, connection.dialed_peer.take().is_some());
+                let derive_key =
+                    |direction: bool| (u128::from(id.0) << 1 | u128::from(direction)).to_le_bytes();
+                let keys = VoiceKeys {
+                    send: derive_key(is_initiator),
+                    receive: derive_key(!is_initiator),
+                };
+                self.events.push_back(TransportEvent::Connected {
+                    connection: id,
+                    peer,
+                    address,
+                    keys,
+                    is_initiator,
+                });
+                if is_initiator {
+                    self.send_item(now, id, Item::Certificate(identity));
+                }
+            }
+        }
+    }
+
+    fn get_connection(&mut self, id: ConnectionId) -> &mut Connection {
+        self.connections.get_mut(&id).expect("the caller found the connection")
+    }
+
+    fn send_item(&mut self, now: HarnessTime, id: ConnectionId, item: Item) {
+        self.update_connection(now, id, |connection| {
+            [(connection.send_item(now, item.clone()), item)]
+        });
+    }
+
+    /// Sends the items that `update` returns, and reschedules the connection's deadline.
+    fn update_connection<I: IntoIterator<Item = (u64, Item)>>(
+        &mut self,
+        now: HarnessTime,
+        id: ConnectionId,
+        update: impl FnOnce(&mut Connection) -> I,
+    ) {
+        let Some(mut connection) = self.remove_connection(id) else { return };
+        for (sequence, item) in update(&mut connection) {
+            self.push_segment(now, id, connection.address, Body::Data { sequence, item });
+        }
+        self.deadlines.extend(connection.get_deadline().map(|deadline| (deadline, id)));
+        self.connections.insert(id, connection);
+    }
+
+    fn remove_connection(&mut self, id: ConnectionId) -> Option<Box<Connection>> {
+        let connection = self.connections.remove(&id)?;
+        if let Some(deadline) = connection.get_deadline() {
+            self.deadlines.remove(&(deadline, id));
+        }
+        Some(connection)
+    }
+
+    fn fail_connection(&mut self, id: ConnectionId, reason: &str) {
+        let Some(connection) = self.remove_connection(id) else { return };
+        if let Some(peer) = connection.dialed_peer {
+            self.events.push_back(TransportEvent::ConnectFailed { peer, reason: reason.into() });
+        } else if connection.is_established {
+            self.events.push_back(TransportEvent::Closed { connection: id });
+        }
+    }
+
+    fn push_segment(
+        &mut self,
+        now: HarnessTime,
+        id: ConnectionId,
+        address: SocketAddr,
+        body: Body,
+    ) {
+        self.outgoing.push((address, Segment { connection: id, sent_at: now, body }));
+    }
+}

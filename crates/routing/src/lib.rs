@@ -12,6 +12,7 @@ mod ids;
 mod names;
 pub mod operation;
 mod records;
+mod restore;
 mod snapshot;
 mod topology;
 mod view;

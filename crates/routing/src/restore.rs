@@ -1,0 +1,41 @@
+//! Restores a backup's routes into a running cluster.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use crate::*;
+
+impl Snapshot {
+    /// Returns the users and channels of `backup` with this snapshot's sites and nodes, in
+    /// `lineage`. Sites are matched by name, and missing ones are added.
+    pub fn restore_routes(&self, backup: &Self, lineage: Lineage) -> Self {
+        let mut restored = Self { topology: self.topology.clone(), ..backup.clone() };
+        restored.hash = backup.hash.extend_with(&self.hash.0);
+        let created = &mut restored.created;
+        (created.site_count, created.node_count) =
+            (self.created.site_count, self.created.node_count);
+        created.user_count = created.user_count.max(self.created.user_count);
+        created.channel_count = created.channel_count.max(self.created.channel_count);
+        let mut site_ids = BTreeMap::new();
+        for site in backup.topology.sites.values() {
+            let id = self.topology.find_site(&site.name).map(|site| site.id).unwrap_or_else(|| {
+                let id = SiteId(created.site_count);
+                created.site_count += 1;
+                Arc::make_mut(&mut restored.topology).sites.insert(id, Site { id, ..site.clone() });
+                id
+            });
+            site_ids.insert(Some(site.id), id);
+        }
+        for user in backup.users.values() {
+            let site = site_ids.get(&user.site).copied();
+            restored.users.insert(user.id, Arc::new(User { site, ..User::clone(user) }));
+        }
+        for channel in backup.channels.values() {
+            let site = site_ids.get(&channel.site).copied();
+            restored
+                .channels
+                .insert(channel.id, Arc::new(Channel { site, ..Channel::clone(channel) }));
+        }
+        restored.start_lineage(lineage)
+    }
+}

@@ -15,8 +15,11 @@ enum Command {
     Control(Box<commands::control::Arguments>),
     Relay(Box<commands::relay::Arguments>),
     Ctl(Box<commands::ctl::Arguments>),
+    #[cfg(feature = "sound")]
     Headset(Box<commands::headset::Arguments>),
+    #[cfg(feature = "sound")]
     Loadtest(Box<commands::loadtest::Arguments>),
+    #[cfg(feature = "sound")]
     Simulate(Box<commands::simulate::Arguments>),
     /// Print a shell's completion script
     #[command(after_help = "Example:\n  source <(quayvox completions bash)")]
@@ -33,8 +36,11 @@ fn main() -> ExitCode {
         Command::Control(arguments) => commands::control::run_command(*arguments),
         Command::Relay(arguments) => commands::relay::run_command(*arguments),
         Command::Ctl(arguments) => commands::ctl::run_command(*arguments),
+        #[cfg(feature = "sound")]
         Command::Headset(arguments) => commands::headset::run_command(*arguments),
+        #[cfg(feature = "sound")]
         Command::Loadtest(arguments) => commands::loadtest::run_command(*arguments),
+        #[cfg(feature = "sound")]
         Command::Simulate(arguments) => commands::simulate::run_command(*arguments),
         Command::Completions { shell } => {
             clap_complete::generate(

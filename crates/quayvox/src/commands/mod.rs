@@ -3,8 +3,11 @@
 pub mod control;
 pub mod ctl;
 pub mod dev;
+#[cfg(feature = "sound")]
 pub mod headset;
 pub mod init;
+#[cfg(feature = "sound")]
 pub mod loadtest;
 pub mod relay;
+#[cfg(feature = "sound")]
 pub mod simulate;

@@ -1,0 +1,70 @@
+// Requests to the control node that served the page.
+
+const TOKEN_KEY = "quayvox-token";
+const REQUEST_TIMEOUT_MS = 15_000;
+
+export class ApiError extends Error {
+  /** @param {{code: string, message: string, committed?: boolean}} body */
+  constructor(body) {
+    super(body.message);
+    this.code = body.code;
+    this.committed = body.committed ?? false;
+  }
+}
+
+export const session = { name: "", role: "viewer", sites: /** @type {string[]} */ ([]) };
+
+/** @type {() => boolean} */
+export const canChange = () => session.role !== "viewer";
+
+/** @type {() => string | null} */
+export const getToken = () => sessionStorage.getItem(TOKEN_KEY);
+
+/** @type {(token: string) => void} */
+export const setToken = (token) => sessionStorage.setItem(TOKEN_KEY, token);
+
+/** @type {(token: string) => Record<string, string>} */
+const createAuthorization = (token) => ({ Authorization: `Bearer ${token}` });
+
+/** @type {(path: string, options?: RequestInit) => Promise<Response>} */
+export const sendRequest = async (path, options = {}) => {
+  const token = getToken();
+  const headers = { ...(token && createAuthorization(token)), ...options.headers };
+  const response = await fetch(path, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS), ...options, headers }).catch(() => {
+    throw new ApiError({ code: "unknown", message: "The control node did not answer." });
+  });
+  if (response.ok) return response;
+  if (response.status === 401 && token) {
+    setToken("");
+    location.reload();
+  }
+  throw new ApiError(await response.json());
+};
+
+/** @typedef {Record<string, string | number | boolean | undefined>} Query */
+
+/** @type {(path: string, query: Query) => string} */
+export const appendQuery = (path, query) => {
+  const entries = Object.entries(query).filter(([, value]) => value !== undefined && value !== "");
+  return `${path}?${new URLSearchParams(entries.map(([name, value]) => [name, String(value)]))}`;
+};
+
+/** @type {(path: string, query?: Query) => Promise<any>} */
+export const getJson = async (path, query = {}) => (await sendRequest(appendQuery(path, query))).json();
+
+/** @type {(path: string, body: object) => Promise<any>} */
+export const postJson = async (path, body) => {
+  const headers = { "Content-Type": "application/json" };
+  const response = await sendRequest(path, { method: "POST", headers, body: JSON.stringify(body) });
+  return response.status === 204 ? null : response.json();
+};
+
+/** @type {(path: string, fileName: string) => Promise<void>} */
+export const downloadFile = async (path, fileName) => {
+  const href = URL.createObjectURL(await (await sendRequest(path)).blob());
+  Object.assign(document.createElement("a"), { href, download: fileName }).click();
+  URL.revokeObjectURL(href);
+};
+
+/** @type {(token: string) => Promise<typeof session>} */
+export const getPrincipal = async (token) => (await sendRequest("/v1/session", { headers: createAuthorization(token) })).json();

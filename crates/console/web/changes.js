@@ -1,0 +1,90 @@
+// Submits routing changes, and shows each one's progress until it is in effect.
+
+import { ApiError, getJson, postJson } from "./api.js";
+import { createBadge, createButton, createElement, createRow, formatError } from "./dom.js";
+import { showMessage } from "./forms.js";
+
+const MAX_ENTRY_COUNT = 30;
+const EFFECT_POLL_MS = 1000;
+const MAX_LAGGING_NAME_COUNT = 12;
+/** @type {Record<string, string>} */
+const FAILURE_LABELS = { conflict: "Conflict", refused: "Refused", forbidden: "Not permitted" };
+
+export const changeList = createElement("ol", { className: "changes", ariaLive: "polite" });
+
+/** @typedef {(options: {key: string, confirmed: boolean}) => Promise<{version: number}>} SendChange */
+/** @typedef {(badge: HTMLElement, detail?: string, button?: HTMLElement) => void} ShowState */
+
+/**
+ * The change is a conflict if one of its users has changed after `baseVersion`.
+ * @type {(summary: string, operations: object[], baseVersion?: number) => Promise<void>}
+ */
+export const submitChange = (summary, operations, baseVersion) =>
+  trackChange(summary, (options) => postJson("/v1/changes", { ...options, operations, base_version: baseVersion }));
+
+/** @type {(version: number, summary: string) => Promise<void>} */
+export const undoChange = (version, summary) =>
+  trackChange(`Undo: ${summary}`, (options) => postJson(`/v1/changes/${version}/undo`, options));
+
+/**
+ * Resolves when the first attempt has its result.
+ * @param {string} summary
+ * @param {SendChange} sendChange
+ */
+export async function trackChange(summary, sendChange) {
+  const entry = createElement("li", {});
+  changeList.prepend(entry);
+  changeList.children[MAX_ENTRY_COUNT]?.remove();
+  /** @type {ShowState} */
+  const showState = (badge, detail, button) =>
+    entry.replaceChildren(createElement("p", {}, summary), createRow(badge, button), createElement("p", "secondary", detail));
+  const options = { key: crypto.randomUUID(), confirmed: false };
+  let mayHaveApplied = false;
+
+  /** @returns {Promise<void>} */
+  async function sendAttempt() {
+    showState(createBadge("Sending"));
+    try {
+      const { version } = await sendChange(options);
+      followEffect(version, showState, createButton("Undo", () => undoChange(version, summary)));
+    } catch (error) {
+      const { code, committed } = error instanceof ApiError ? error : { code: "unknown", committed: false };
+      const message = formatError(error);
+      if (code === "confirmation_required" && (await showMessage("Safety-critical channel in use", message, "Change anyway", () => {}))) {
+        options.confirmed = true;
+        return sendAttempt();
+      }
+      mayHaveApplied = (mayHaveApplied || code === "unknown") && !committed;
+      if (mayHaveApplied) {
+        showState(createBadge("Outcome unknown", "warning"), `It may have applied; a retry applies it at most once. ${message}`, createButton("Retry", sendAttempt));
+      } else {
+        showState(createBadge(FAILURE_LABELS[code] ?? "Not applied", "danger"), `Nothing was changed: ${message}`);
+      }
+    }
+  }
+  await sendAttempt();
+}
+
+/**
+ * @param {number} version
+ * @param {ShowState} showState
+ * @param {HTMLElement} undoButton
+ */
+async function followEffect(version, showState, undoButton) {
+  const badge = createBadge("Acknowledged", "accent");
+  showState(badge, `Version ${version}`, undoButton);
+  while (badge.isConnected) {
+    /** @type {{in_effect: boolean, lagging_headset_count: number, lagging_headsets: {user: string}[], lagging_relays: string[], unreachable_relays: string[]} | undefined} */
+    const effect = await getJson(`/v1/changes/${version}/effect`, { wait_ms: EFFECT_POLL_MS }).catch(
+      () => new Promise((resolve) => setTimeout(resolve, EFFECT_POLL_MS)));
+    if (!effect) continue;
+    const unknown = effect.unreachable_relays.length ? ` Unknown for headsets on ${effect.unreachable_relays.join(", ")}.` : "";
+    if (effect.in_effect) {
+      return showState(createBadge("In effect", unknown ? "warning" : "success"), `Version ${version}.${unknown}`, undoButton);
+    }
+    const names = effect.lagging_headsets.slice(0, MAX_LAGGING_NAME_COUNT).map((headset) => headset.user);
+    const omittedCount = effect.lagging_headset_count - names.length;
+    const lagging = [...effect.lagging_relays, ...names].join(", ") + (omittedCount ? ` and ${omittedCount} more` : "");
+    showState(badge, `Version ${version}.${lagging && ` Waiting for ${lagging}.`}${unknown}`, undoButton);
+  }
+}

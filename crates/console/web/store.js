@@ -1,0 +1,110 @@
+// The page's copy of routes and presence, kept current by the board stream.
+
+import { sendRequest } from "./api.js";
+
+/** The stream carries a status each second. */
+const STREAM_TIMEOUT_MS = 2500;
+const RECONNECT_DELAY_MS = 500;
+
+/** @typedef {{id: number, name: string, searchText: string, site: number | null}} Entity */
+/** @typedef {Entity & {muted: boolean, dispatcher: boolean, channels: number[], listenOnly: number[]}} User */
+/** @typedef {Entity & {priority: boolean, safetyCritical: boolean, members: Set<User>}} Channel */
+/** @typedef {{site: number, poorLink: boolean, talkChannel: number | null}} Presence */
+
+export const store = {
+  isLive: false,
+  version: 0,
+  sites: /** @type {Record<number, string>} */ ({}),
+  users: /** @type {Map<number, User>} */ (new Map()),
+  channels: /** @type {Map<number, Channel>} */ (new Map()),
+  presence: /** @type {Map<number, Presence>} */ (new Map()),
+  alerts: /** @type {import("./alerts.js").Alert[]} */ ([]),
+  status: /** @type {import("./pages/cluster.js").ClusterStatus | null} */ (null),
+};
+
+/** Holds the users who are in no channel. */
+export const unassigned = /** @type {Channel} */ ({
+  id: 0, name: "In no channel", searchText: "", site: null, priority: false, safetyCritical: false, members: new Set(),
+});
+
+const updates = new EventTarget();
+
+/** @typedef {"routes" | "presence" | "alerts" | "status"} Topic */
+
+/** @type {(topic: Topic, listener: () => void, signal?: AbortSignal) => void} */
+export const subscribeTo = (topic, listener, signal) => updates.addEventListener(topic, listener, { signal });
+
+/** @type {(topic: Topic) => void} */
+const publishUpdate = (topic) => updates.dispatchEvent(new Event(topic));
+
+/** @type {(text: string) => string} */
+export const toSearchText = (text) => text.normalize().toLowerCase();
+
+/** @type {(user: User) => Channel[]} */
+const listChannels = (user) => (user.channels.length ? user.channels.flatMap((id) => store.channels.get(id) ?? []) : [unassigned]);
+
+/** @param {number} id */
+function removeUser(id) {
+  const user = store.users.get(id);
+  if (user) listChannels(user).forEach((channel) => channel.members.delete(user));
+  store.users.delete(id);
+}
+
+/** @param {any} message A `BoardMessage` of the OpenAPI document. */
+function applyMessage(message) {
+  const isFirst = !store.isLive;
+  if (isFirst) {
+    [store.users, store.channels, store.presence, unassigned.members].forEach((table) => table.clear());
+    store.alerts = [];
+  }
+  const { version, sites = store.sites, alerts = store.alerts, status = store.status } = message;
+  const hasRouteChange = isFirst || version !== store.version || message.users;
+  Object.assign(store, { isLive: true, version, sites, alerts, status });
+  for (const [id, name, site, flags] of message.channels ?? []) {
+    const members = store.channels.get(id)?.members ?? new Set();
+    store.channels.set(id, { id, name, searchText: toSearchText(name), site, priority: !!(flags & 1), safetyCritical: !!(flags & 2), members });
+  }
+  for (const [id, name, site, flags, channels, listenOnly] of message.users ?? []) {
+    removeUser(id);
+    const user = { id, name, searchText: toSearchText(name), site, muted: !!(flags & 1), dispatcher: !!(flags & 2), channels, listenOnly };
+    store.users.set(id, user);
+    listChannels(user).forEach((channel) => channel.members.add(user));
+  }
+  for (const id of message.removed_users ?? []) removeUser(id);
+  for (const id of message.removed_channels ?? []) store.channels.delete(id);
+  for (const id of message.offline_users ?? []) store.presence.delete(id);
+  for (const [id, site, flags, talkChannel] of message.presence ?? []) {
+    store.presence.set(id, { site, poorLink: !!(flags & 1), talkChannel });
+  }
+  if (hasRouteChange) publishUpdate("routes");
+  if (message.presence || message.offline_users) publishUpdate("presence");
+  if (isFirst || message.alerts) publishUpdate("alerts");
+  if (isFirst || message.status) publishUpdate("status");
+}
+
+async function readStream() {
+  const controller = new AbortController();
+  const startWatchdog = () => setTimeout(() => controller.abort(), STREAM_TIMEOUT_MS);
+  let watchdog = startWatchdog();
+  const response = await sendRequest("/v1/board", { signal: controller.signal });
+  const reader = response.body?.pipeThrough(new TextDecoderStream()).getReader();
+  let partialLine = "";
+  for (let chunk; (chunk = (await reader?.read())?.value); ) {
+    clearTimeout(watchdog);
+    const lines = chunk.split("\n");
+    lines[0] = partialLine + lines[0];
+    partialLine = lines.pop() ?? "";
+    lines.forEach((line) => applyMessage(JSON.parse(line)));
+    watchdog = startWatchdog();
+  }
+}
+
+/** Never returns. */
+export async function followStream() {
+  for (;;) {
+    await readStream().catch((error) => console.warn("board stream ended:", error));
+    store.isLive = false;
+    publishUpdate("status");
+    await new Promise((resolve) => setTimeout(resolve, RECONNECT_DELAY_MS));
+  }
+}

@@ -1,0 +1,118 @@
+// One channel and its members.
+
+import { canChange } from "../api.js";
+import { createBadge, createButton, createElement } from "../dom.js";
+import { store, unassigned } from "../store.js";
+import { showChannelDialog } from "./editors.js";
+import { getMembershipKey } from "./selection.js";
+
+/** @typedef {import("../store.js").User} User */
+
+const INITIAL_MEMBER_COUNT = 8;
+const MEMBER_PAGE_SIZE = 200;
+const collator = new Intl.Collator(undefined, { numeric: true });
+
+/** @type {(left: {name: string}, right: {name: string}) => number} */
+export const compareNames = (left, right) => collator.compare(left.name, right.name);
+
+/**
+ * Replaces the children only if they differ, so that a click in progress and the focus survive.
+ * @type {(parent: HTMLElement, children: HTMLElement[]) => void}
+ */
+export const reconcileChildren = (parent, children) => {
+  const kept = new Set(/** @type {Element[]} */ (children));
+  [...parent.children].filter((child) => !kept.has(child)).forEach((child) => child.remove());
+  children.forEach((child, index) => {
+    if (parent.children[index] !== child) parent.insertBefore(child, parent.children[index] ?? null);
+  });
+};
+
+export class Card {
+  #title = createElement("div", "row");
+  #summary = createElement("p", "secondary");
+  #list = createElement("div", "members");
+  #moreButton = createButton("", () => {
+    this.#limit += MEMBER_PAGE_SIZE;
+    this.renderPresence();
+  }, "link");
+  element = createElement("section", "card", this.#title, this.#summary, this.#list, this.#moreButton);
+  #limit = INITIAL_MEMBER_COUNT;
+  #channel = unassigned;
+  #titleKey = "";
+  /** @type {User[]} */
+  #users = [];
+  /** @type {WeakMap<User, HTMLButtonElement>} */
+  #rows = new WeakMap();
+  #selection;
+
+  /** @param {import("./selection.js").Selection} selection */
+  constructor(selection) {
+    this.#selection = selection;
+  }
+
+  /**
+   * @param {import("../store.js").Channel} channel
+   * @param {User[]} users The members that match the filters.
+   */
+  renderRoutes(channel, users) {
+    this.#channel = channel;
+    this.#users = users.sort(compareNames);
+    const titleKey = [channel.name, channel.priority, channel.safetyCritical].join();
+    if (titleKey !== this.#titleKey) {
+      this.#titleKey = titleKey;
+      this.element.ariaLabel = channel.name;
+      const nameButton = createButton(channel.name, () => this.#toggleUsers(this.#users), "link title");
+      nameButton.title = "Select all members";
+      this.#title.replaceChildren(nameButton,
+        channel.priority ? createBadge("Priority", "accent") : "",
+        channel.safetyCritical ? createBadge("Safety-critical", "warning") : "",
+        canChange() && channel !== unassigned ? createButton("Edit", () => showChannelDialog(this.#channel), "link edit") : "");
+    }
+    this.renderPresence();
+  }
+
+  renderPresence() {
+    const channel = this.#channel;
+    // A talker is shown even when the list is truncated.
+    const shown = this.#users.filter((user, index) => index < this.#limit || store.presence.get(user.id)?.talkChannel === channel.id);
+    reconcileChildren(this.#list, shown.map((user) => this.#renderRow(user)));
+    let onlineCount = 0;
+    channel.members.forEach((user) => (onlineCount += Number(store.presence.has(user.id))));
+    const site = channel.site === null ? "All sites" : store.sites[channel.site];
+    setText(this.#summary, `${site} · ${onlineCount} of ${channel.members.size} online`);
+    this.#moreButton.hidden = shown.length === this.#users.length;
+    setText(this.#moreButton, `${this.#users.length - shown.length} more`);
+  }
+
+  /** @param {User[]} users */
+  #toggleUsers(users) {
+    if (canChange()) this.#selection.toggleAll(users.map((user) => ({ user, channel: this.#channel })));
+  }
+
+  /** @param {User} user */
+  #renderRow(user) {
+    const channel = this.#channel;
+    let row = this.#rows.get(user);
+    if (!row) {
+      row = createElement("button", { className: "member", onclick: () => this.#toggleUsers([user]) },
+        createElement("span", "name", user.name), createElement("span", "state"));
+      this.#rows.set(user, row);
+    }
+    const presence = store.presence.get(user.id);
+    const states = [
+      !presence && "offline",
+      user.muted ? "muted" : presence?.talkChannel === channel.id && "talking",
+      presence?.poorLink && "poor link",
+      user.listenOnly.includes(channel.id) && "listens",
+    ].filter(Boolean).join(", ");
+    if (row.dataset.state !== states) setText(row.children[1], (row.dataset.state = states));
+    const isSelected = String(this.#selection.memberships.has(getMembershipKey({ user, channel })));
+    if (row.ariaPressed !== isSelected) row.ariaPressed = isSelected;
+    return row;
+  }
+}
+
+/** @type {(element: Element, text: string) => void} */
+const setText = (element, text) => {
+  if (element.textContent !== text) element.textContent = text;
+};

@@ -1,0 +1,111 @@
+// The selected memberships, and the actions on them.
+
+import { submitChange } from "../changes.js";
+import { createButton, createElement, createField, formatCount } from "../dom.js";
+import { showDialog } from "../forms.js";
+import { store, toSearchText, unassigned } from "../store.js";
+import { showUserDialog } from "./editors.js";
+
+/** @typedef {{user: import("../store.js").User, channel: import("../store.js").Channel}} Membership */
+
+/** @type {(membership: Membership) => string} */
+export const getMembershipKey = ({ user, channel }) => `${channel.id}/${user.id}`;
+
+export class Selection {
+  /** @type {Map<string, Membership>} */
+  memberships = new Map();
+  /** The version that the dispatcher saw at the first selection. */
+  #baseVersion = 0;
+  #label = createElement("strong", {});
+  #handleChange;
+  /** @type {Record<string, HTMLButtonElement>} By shortcut key. */
+  buttons = {
+    m: createButton("Move", () => this.#chooseChannel("Move"), "primary"),
+    j: createButton("Join", () => this.#chooseChannel("Join")),
+    l: createButton("Leave", () => this.#leaveChannels()),
+    x: createButton("Mute", () => this.#setMuted("Mute")),
+    u: createButton("Unmute", () => this.#setMuted("Unmute")),
+    h: createButton("Headsets", () => showUserDialog(this.#listNames()[0])),
+    Escape: createButton("Clear", () => this.clearAll()),
+  };
+  toolbar = createElement("div", { className: "row actions", role: "toolbar", hidden: true }, this.#label, ...Object.values(this.buttons));
+
+  /** @param {() => void} handleChange */
+  constructor(handleChange) {
+    this.#handleChange = handleChange;
+    for (const [key, button] of Object.entries(this.buttons)) {
+      button.append(createElement("kbd", { ariaHidden: "true" }, key.slice(0, 3)));
+      button.ariaKeyShortcuts = key;
+    }
+  }
+
+  /**
+   * Selects all of `memberships`, or deselects them if all are selected.
+   * @param {Membership[]} memberships
+   */
+  toggleAll(memberships) {
+    if (this.memberships.size === 0) this.#baseVersion = store.version;
+    const isSelected = memberships.every((membership) => this.memberships.has(getMembershipKey(membership)));
+    for (const membership of memberships) {
+      if (isSelected) this.memberships.delete(getMembershipKey(membership));
+      else this.memberships.set(getMembershipKey(membership), membership);
+    }
+    this.toolbar.hidden = this.memberships.size === 0;
+    this.buttons.h.disabled = this.#listNames().length !== 1;
+    this.#label.textContent = this.#describeUsers();
+    this.#handleChange();
+  }
+
+  clearAll() {
+    this.toggleAll([...this.memberships.values()]);
+  }
+
+  #listNames() {
+    return [...new Set([...this.memberships.values()].map(({ user }) => user.name))];
+  }
+
+  #describeUsers() {
+    const names = this.#listNames();
+    return names.length <= 3 ? names.join(", ") : formatCount(names.length, "user");
+  }
+
+  /**
+   * @param {string} summary
+   * @param {object[]} operations
+   */
+  #submitOperations(summary, operations) {
+    if (operations.length > 0) submitChange(summary, operations, this.#baseVersion);
+    this.clearAll();
+  }
+
+  /** @param {"Mute" | "Unmute"} verb */
+  #setMuted(verb) {
+    this.#submitOperations(`${verb} ${this.#describeUsers()}`, this.#listNames().map((user) => ({ op: verb.toLowerCase(), user })));
+  }
+
+  #leaveChannels() {
+    const memberships = [...this.memberships.values()].filter(({ channel }) => channel !== unassigned);
+    const operations = memberships.map(({ user, channel }) => ({ op: "leave", user: user.name, channel: channel.name }));
+    const names = [...new Set(operations.map(({ channel }) => channel))];
+    this.#submitOperations(`Remove ${this.#describeUsers()} from ${names.length === 1 ? names[0] : formatCount(names.length, "channel")}`, operations);
+  }
+
+  /** @param {"Move" | "Join"} verb */
+  #chooseChannel(verb) {
+    const channels = [...store.channels.values()];
+    const field = createField("To channel", "name");
+    field.querySelector("input")?.setAttribute("list", "channel-names");
+    const list = createElement("datalist", { id: "channel-names" }, ...channels.map(({ name }) => new Option(name)));
+    const fields = [field, list, verb === "Join" && createField("Listen only", "listenOnly", { type: "checkbox" })];
+    showDialog(`${verb} ${this.#describeUsers()}`, fields, verb, ({ name, listenOnly }) => {
+      const to = channels.find((channel) => channel.searchText === toSearchText(name.trim()));
+      if (!to) throw new Error(`No channel is named "${name}".`);
+      const memberships = [...this.memberships.values()].filter(({ channel }) => verb === "Join" || channel.id !== to.id);
+      const operations = memberships.map(({ user, channel }) =>
+        verb === "Move" && channel !== unassigned
+          ? { op: "move", user: user.name, from: channel.name, to: to.name }
+          : { op: "join", user: user.name, channel: to.name, listen_only: !!listenOnly });
+      this.#submitOperations(`${verb} ${this.#describeUsers()} to ${to.name}`, operations);
+    });
+  }
+}

@@ -25,7 +25,7 @@ pub struct Request {
     /// The ids of the sites that the actor may change; empty means all.
     #[prost(uint32, repeated, tag = 4)]
     pub sites: Vec<u32>,
-    #[prost(oneof = "Command", tags = "10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21")]
+    #[prost(oneof = "Command", tags = "10, 11, 12, 13, 14, 16, 17, 18, 19, 20, 21")]
     pub command: Option<Command>,
 }
 
@@ -41,7 +41,7 @@ pub enum Command {
     /// Adding or removing a control node also changes Raft's voters.
     #[prost(message, tag = 10)]
     Change(ChangeCommand),
-    /// An empty `password_hash` keeps the old one; a different one ends the account's sessions.
+    /// An empty `password_hash` keeps the old one.
     #[prost(message, tag = 11)]
     PutAccount(Account),
     #[prost(string, tag = 12)]
@@ -51,9 +51,6 @@ pub enum Command {
     /// Revokes the API token with this name.
     #[prost(string, tag = 14)]
     RevokeToken(String),
-    /// Removes the session with this token hash.
-    #[prost(bytes = "bytes", tag = 15)]
-    EndSession(Bytes),
     #[prost(message, tag = 16)]
     AddEnrolmentToken(EnrolmentToken),
     #[prost(message, tag = 17)]

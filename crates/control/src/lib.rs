@@ -6,11 +6,19 @@
 mod command;
 mod config;
 mod node;
+mod peers;
+mod poll;
+mod relays;
 mod state;
 mod status;
+mod store;
+mod wire;
+mod write_queue;
 
 pub use command::*;
-pub use config::{Config, SeededBug};
-pub use node::{Control, create_genesis};
+pub use config::Config;
+pub use node::Control;
 pub use state::*;
 pub use status::*;
+pub use store::create_genesis;
+pub use wire::PeerEnvelope;

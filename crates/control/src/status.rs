@@ -1,5 +1,6 @@
 //! What a control node reports about itself.
 
+use quayvox_protocol::distribution::RelayToControl;
 use quayvox_routing::{ChainHash, NodeId, Revision, SiteId};
 
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -48,4 +49,13 @@ pub enum Event {
         term: u64,
     },
     Recovered,
+    /// A relay's status, sessions or alert. This soft state is not replicated.
+    RelayMessage {
+        relay: NodeId,
+        message: RelayToControl,
+    },
+    /// The relay's connection has closed.
+    RelayLost {
+        relay: NodeId,
+    },
 }

@@ -1,13 +1,25 @@
 //! The replicated state.
 
+mod access;
+mod apply;
+mod audit;
+mod changes;
+mod encoding;
+mod inverse;
+mod keys;
 mod records;
+mod restore;
+mod schedules;
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use imbl::{OrdMap, Vector};
-use quayvox_routing::{DecodeError, Snapshot, Version, fold_name};
+use imbl::{OrdMap, OrdSet, Vector};
+use quayvox_routing::{NodeId, Revision, Snapshot, fold_name};
 
+pub(crate) use apply::CommandResult;
+pub(crate) use encoding::FORMAT_VERSION;
+pub use encoding::StoredDataError;
 pub use records::*;
 
 /// Immutable for its readers, and cloned in constant time.
@@ -26,6 +38,13 @@ pub struct State {
     pub audit: Vector<Arc<AuditRecord>>,
     /// Oldest first.
     pub administration_log: Vector<Arc<AdministrationRecord>>,
+    /// Their certificates are no longer accepted.
+    pub removed_nodes: OrdSet<NodeId>,
+    /// The snapshot at the start of each consecutive run of audit records.
+    audit_bases: OrdMap<Revision, Snapshot>,
+    /// The encoded size of `audit`.
+    audit_size: usize,
+    results: keys::KeyResults,
 }
 
 impl State {
@@ -33,7 +52,7 @@ impl State {
         self.accounts.get(&fold_name(name))
     }
 
-    /// Returns the token or session `text`, unless it has expired at `time_ms`.
+    /// Returns the token `text`, unless it has expired at `time_ms`.
     pub fn find_token(&self, text: &str, time_ms: i64) -> Option<&Arc<Token>> {
         let token = self.tokens.get(&hash_token(text))?;
         token.expires_at_ms.is_none_or(|expiry| time_ms < expiry).then_some(token)
@@ -42,23 +61,5 @@ impl State {
     pub fn iter_due_schedules(&self, time_ms: i64) -> impl Iterator<Item = &Arc<ScheduledChange>> {
         let pending = self.schedules.values().filter(|schedule| schedule.result.is_none());
         pending.filter(move |schedule| schedule.due_at_ms <= time_ms)
-    }
-
-    pub fn find_audit_record(&self, _version: Version) -> Option<&Arc<AuditRecord>> {
-        todo!()
-    }
-
-    /// Returns the snapshot at `version`, if the audit log reaches back that far.
-    pub fn rebuild_snapshot(&self, _version: Version) -> Option<Snapshot> {
-        todo!()
-    }
-
-    /// Returns a backup.
-    pub fn encode(&self) -> Vec<u8> {
-        todo!()
-    }
-
-    pub fn decode(_bytes: &[u8]) -> Result<Self, DecodeError> {
-        todo!()
     }
 }

@@ -30,13 +30,13 @@ pub struct Account {
     pub password_hash: String,
 }
 
-/// An API token, or an account's session.
+/// An API token.
 #[derive(Clone, PartialEq, Message)]
 pub struct Token {
     /// From [`hash_token`].
     #[prost(bytes = "bytes", tag = 1)]
     pub hash: Bytes,
-    /// Unique among API tokens. For a session, the account's name.
+    /// Unique without regard to case.
     #[prost(string, tag = 2)]
     pub name: String,
     #[prost(enumeration = "AccessRole", tag = 3)]
@@ -46,9 +46,6 @@ pub struct Token {
     pub sites: Vec<u32>,
     #[prost(int64, optional, tag = 5)]
     pub expires_at_ms: Option<i64>,
-    /// The state keeps a session's `role` and `sites` equal to its account's.
-    #[prost(bool, tag = 6)]
-    pub is_session: bool,
 }
 
 /// Exactly one of `user` and `node` is set.

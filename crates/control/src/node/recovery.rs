@@ -1,0 +1,224 @@
+//! Recovery from a disk that may be old or empty: admission by a leader, or two polls of every
+//! voter. `docs/control.md` states the rules, and `tests/recovery_model` checks them.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use quayvox_protocol::time::LocalTime;
+use quayvox_routing::{NodeId, Role};
+use raft::Progress;
+use rand::RngExt;
+
+use super::consensus::create_raft_node;
+use crate::poll::{PollProgress, PollResult, Poller};
+use crate::wire::{Admission, Heartbeat, LogCommand, LogPosition, PeerMessage, PollReply};
+use crate::{Control, Event};
+
+/// The pause between a finished pair of polls and the next, while there is no leader.
+const REPOLL_INTERVAL: Duration = Duration::from_millis(300);
+
+#[derive(Default)]
+pub(super) struct Recovery {
+    poller: Poller,
+    next_poll_at: LocalTime,
+    /// The node runs no Raft until it has a lower bound, and is current once its log reaches it.
+    bound: Option<LogPosition>,
+    /// The voters that an operator has declared lost.
+    excluded: BTreeSet<NodeId>,
+}
+
+impl Recovery {
+    pub fn new(nonce: u64) -> Self {
+        Self { poller: Poller::new(nonce), ..Self::default() }
+    }
+}
+
+/// The leader's record of one recovering node.
+pub(super) struct AdmissionProgress {
+    nonce: u64,
+    /// The index of the entry with `nonce`.
+    index: u64,
+}
+
+impl Control {
+    /// Stops waiting for the voters and sites that are unreachable now. Acknowledged changes that
+    /// only they hold are lost. Call it on each reachable node until the group is ready.
+    pub fn force_recovery(&mut self, now: LocalTime) {
+        self.now = now;
+        let awaited = self.collect_awaited_nodes();
+        tracing::warn!(nodes = ?awaited, sites = ?self.collect_awaited_sites(), "forcing recovery");
+        if let Some(recovery) = &mut self.recovery {
+            recovery.excluded.extend(awaited);
+        }
+        if let Some(leadership) = &mut self.leadership {
+            leadership.verification.forced_epoch = self.raft.store().metadata.rollback_epoch;
+        }
+    }
+
+    pub(super) fn is_raft_started(&self) -> bool {
+        self.recovery.as_ref().is_none_or(|recovery| recovery.bound.is_some())
+    }
+
+    pub(super) fn may_vote_for(&self, position: LogPosition) -> bool {
+        self.recovery
+            .as_ref()
+            .is_none_or(|recovery| recovery.bound.is_some_and(|bound| position >= bound))
+    }
+
+    pub(super) fn collect_awaited_nodes(&self) -> Vec<NodeId> {
+        let Some(recovery) = &self.recovery else { return Vec::new() };
+        let mut voters = recovery.poller.collect_voters();
+        if voters.is_empty() {
+            voters.extend(self.get_topology().iter_nodes(Role::Control).map(|node| node.id));
+        }
+        let is_unreachable = |node: &NodeId| {
+            *node != self.config.node && self.peers.get_heartbeat(self.now, *node).is_none()
+        };
+        voters.into_iter().filter(is_unreachable).collect()
+    }
+
+    pub(super) fn build_poll_reply(&self, nonce: u64) -> PollReply {
+        let store = self.raft.store();
+        PollReply {
+            nonce,
+            incarnation: self.incarnation,
+            term: self.raft.raft.term,
+            position: store.get_last_position(),
+            voters: store.collect_possible_voters(),
+            is_recovering: self.is_recovering(),
+            is_leader: self.is_leader(),
+        }
+    }
+
+    /// Sends the current poll to each peer that has not answered it.
+    pub(super) fn tick_recovery(&mut self) {
+        let Some(recovery) = &self.recovery else { return };
+        if self.now < recovery.next_poll_at || self.get_leader().is_some() {
+            return;
+        }
+        let nonce = recovery.poller.nonce;
+        let silent: Vec<_> =
+            self.peers.iter_nodes().filter(|node| !recovery.poller.has_reply(*node)).collect();
+        for node in silent {
+            self.send_message(node, PeerMessage::Poll(nonce));
+        }
+        self.handle_poll_reply(self.config.node, self.build_poll_reply(nonce));
+    }
+
+    pub(super) fn handle_poll_reply(&mut self, node: NodeId, reply: PollReply) {
+        // A leader either admits this node, or loses its quorum and then answers as a follower.
+        let Some(recovery) = self.recovery.as_mut().filter(|_| !reply.is_leader) else { return };
+        recovery.poller.record_reply(node, reply);
+        match recovery.poller.evaluate_replies(self.config.node, &recovery.excluded) {
+            PollProgress::Waiting => {}
+            PollProgress::NextPollStarted => self.tick_recovery(),
+            PollProgress::Finished(result) => self.finish_polls(result),
+        }
+    }
+
+    fn finish_polls(&mut self, result: PollResult) {
+        let Some(recovery) = &mut self.recovery else { return };
+        recovery.next_poll_at = self.now + REPOLL_INTERVAL;
+        let previous_bound = recovery.bound.replace(result.bound);
+        let metadata = &mut self.raft.mut_store().metadata;
+        if result.may_have_lost_commits && previous_bound != Some(result.bound) {
+            metadata.rollback_epoch = metadata.rollback_epoch.max(result.highest_term) + 1;
+        }
+        if previous_bound.is_none() {
+            (metadata.term, metadata.vote) = (result.highest_term + 1, self.config.node.0.into());
+            self.restart_raft();
+        }
+    }
+
+    fn restart_raft(&mut self) {
+        let store = std::mem::take(self.raft.mut_store());
+        self.raft = create_raft_node(self.config.node, store).expect("a set of voters is valid");
+        self.raft_generation += 1;
+    }
+
+    /// The runtime record follows the sync of the log that reached the bound, and so does each vote.
+    pub(super) fn advance_recovery(&mut self) {
+        if self.is_recovering() && self.may_vote_for(self.raft.store().get_last_position()) {
+            self.become_current();
+        }
+    }
+
+    fn become_current(&mut self) {
+        tracing::info!(node = %self.config.node, revision = %self.get_state().snapshot.revision, "recovered");
+        self.recovery = None;
+        self.writes.push_operations(self.raft.mut_store().take_operations());
+        self.events.push_back(Event::Recovered);
+    }
+
+    /// Proposes the nonce of `node`, once for each connection.
+    pub(super) fn consider_admission(&mut self, node: NodeId) {
+        let nonce = self
+            .peers
+            .get_heartbeat(self.now, node)
+            .and_then(|heartbeat| heartbeat.admission_nonce);
+        let nonce = nonce.filter(|_| self.can_propose());
+        let (Some(nonce), Some(leadership)) = (nonce, &mut self.leadership) else { return };
+        if leadership.admissions.get(&node).is_none_or(|admission| admission.nonce != nonce) {
+            let index = self.raft.raft.raft_log.last_index() + 1;
+            leadership.admissions.insert(node, AdmissionProgress { nonce, index });
+            self.reset_progress(node, index);
+            self.propose_commands(vec![LogCommand::Admit(nonce)]);
+        }
+    }
+
+    /// Forgets what an earlier incarnation of `node` acknowledged.
+    fn reset_progress(&mut self, node: NodeId, next_index: u64) {
+        let max_inflight = self.raft.raft.max_inflight;
+        if let Some(progress) = self.raft.raft.mut_prs().get_mut(node.0.into()) {
+            *progress = Progress::new(next_index, max_inflight);
+        }
+    }
+
+    /// Called when the entry with `nonce` applies.
+    pub(super) fn send_admission(&mut self, nonce: u64) {
+        let index = self.raft.store().applied.index;
+        let mut admissions = self.leadership.iter().flat_map(|leadership| &leadership.admissions);
+        if let Some((&node, _)) = admissions.find(|(_, admission)| admission.index == index) {
+            let (term, checkpoint) = (self.raft.raft.term, self.raft.store().encode_checkpoint());
+            self.reset_progress(node, index + 1);
+            self.send_message(node, PeerMessage::Admission(Admission { nonce, term, checkpoint }));
+        }
+    }
+
+    pub(super) fn install_admission(&mut self, admission: Admission) {
+        if self.is_raft_started() || admission.nonce != self.incarnation {
+            return;
+        }
+        let store = self.raft.mut_store();
+        if let Err(error) = store.install_checkpoint(admission.checkpoint) {
+            return tracing::error!(%error, "cannot read the leader's checkpoint");
+        }
+        store.metadata.commit = store.applied.index;
+        store.metadata.term = store.metadata.term.max(admission.term);
+        store.metadata.vote = self.config.node.0.into();
+        self.relays.deltas = Default::default();
+        self.restart_raft();
+        self.become_current();
+    }
+
+    /// A node that was left out of a forced recovery can hold commits that the group has lost. It
+    /// discards them by recovering again.
+    pub(super) fn check_fork(&mut self, node: NodeId, heartbeat: Heartbeat) {
+        let snapshot = &self.get_state().snapshot;
+        if self.get_leader() == Some(node)
+            && snapshot.revision == heartbeat.revision.into()
+            && snapshot.hash.get_prefix() != heartbeat.hash_prefix
+        {
+            self.restart_recovery();
+        }
+    }
+
+    pub(super) fn restart_recovery(&mut self) {
+        tracing::error!(
+            "this node's committed log differs from the leader's; recovering from the leader"
+        );
+        self.incarnation = self.rng.random();
+        self.recovery = Some(Recovery::new(self.rng.random()));
+        self.restart_raft();
+    }
+}

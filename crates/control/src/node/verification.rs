@@ -1,0 +1,82 @@
+//! After a majority has recovered together, every control disk may be old. The leader then commits
+//! what relays hold before it assigns another version.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use quayvox_protocol::distribution::{CatchUpRequest, ControlToRelay, Update};
+use quayvox_protocol::time::LocalTime;
+use quayvox_routing::{Node, Role, SiteId};
+
+use crate::Control;
+use crate::wire::LogCommand;
+
+/// How long the leader waits for the remaining relays once each site has reported.
+const REPORT_GRACE_PERIOD: Duration = Duration::from_secs(1);
+const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct Verification {
+    /// The rollback epoch for which an operator has stopped the wait for sites.
+    pub forced_epoch: u64,
+    sites_reported_at: Option<LocalTime>,
+    fetch_sent_at: Option<LocalTime>,
+}
+
+impl Control {
+    /// Returns the relays that have reported, and those that have not.
+    fn partition_relays(&self) -> (Vec<&Node>, Vec<&Node>) {
+        let reported: BTreeSet<_> =
+            self.relays.iter_reports(self.now).map(|(relay, _)| relay).collect();
+        let relays = self.get_state().snapshot.topology.iter_nodes(Role::Relay);
+        relays.partition(|relay| reported.contains(&relay.id))
+    }
+
+    pub(super) fn collect_awaited_sites(&self) -> Vec<SiteId> {
+        if !self.raft.store().is_unverified() {
+            return Vec::new();
+        }
+        let (reported, silent) = self.partition_relays();
+        let [reported, silent] = [reported, silent]
+            .map(|relays| BTreeSet::from_iter(relays.iter().map(|relay| relay.site)));
+        silent.difference(&reported).copied().collect()
+    }
+
+    pub(super) fn advance_verification(&mut self) {
+        let (now, store) = (self.now, self.raft.store());
+        if !store.is_unverified() || store.applied != store.get_last_position() {
+            return;
+        }
+        let (epoch, revision) = (store.metadata.rollback_epoch, store.state.snapshot.revision);
+        let has_all_sites = self.collect_awaited_sites().is_empty();
+        let has_all_relays = self.partition_relays().1.is_empty();
+        let reports = self
+            .relays
+            .iter_reports(now)
+            .filter_map(|(relay, report)| Some((report.revision?.into(), relay)));
+        let newest = reports.filter(|(reported, _)| revision < *reported).max();
+        let Some(leadership) = &mut self.leadership else { return };
+        let verification = &mut leadership.verification;
+        if let Some((_, relay)) = newest {
+            if verification.fetch_sent_at.is_none_or(|sent_at| now - sent_at >= FETCH_TIMEOUT) {
+                verification.fetch_sent_at = Some(now);
+                let request = CatchUpRequest { revision: Some(revision.into()) };
+                self.relays.send_message(relay, ControlToRelay::Fetch(request));
+            }
+        } else if has_all_sites || verification.forced_epoch == epoch {
+            let reported_at = *verification.sites_reported_at.get_or_insert(now);
+            if has_all_relays || now - reported_at >= REPORT_GRACE_PERIOD {
+                *verification = Verification::default();
+                self.propose_commands(vec![LogCommand::Verify(epoch)]);
+            }
+        }
+    }
+
+    pub(super) fn handle_relay_update(&mut self, update: Update) {
+        let verification = self.leadership.as_mut().map(|leadership| &mut leadership.verification);
+        if verification.and_then(|verification| verification.fetch_sent_at.take()).is_some() {
+            tracing::warn!("a relay is ahead of every control disk; committing its routes");
+            self.propose_commands(vec![LogCommand::Adopt(update)]);
+        }
+    }
+}

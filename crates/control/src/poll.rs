@@ -1,0 +1,82 @@
+//! The two polls from which a recovering node derives a lower bound for its log.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use quayvox_routing::NodeId;
+
+use crate::wire::{LogPosition, PollReply};
+
+pub(crate) struct PollResult {
+    pub highest_term: u64,
+    pub bound: LogPosition,
+    /// A majority was recovering, so every copy of a committed entry may be gone.
+    pub may_have_lost_commits: bool,
+}
+
+pub(crate) enum PollProgress {
+    Waiting,
+    NextPollStarted,
+    Finished(PollResult),
+}
+
+#[derive(Default)]
+pub(crate) struct Poller {
+    pub nonce: u64,
+    /// Includes this node's own.
+    replies: BTreeMap<NodeId, PollReply>,
+    /// The incarnation ids in the previous complete poll.
+    previous: BTreeMap<NodeId, u64>,
+}
+
+impl Poller {
+    pub fn new(nonce: u64) -> Self {
+        Self { nonce, ..Self::default() }
+    }
+
+    pub fn restart_polls(&mut self) {
+        *self = Self::new(self.nonce.wrapping_add(1));
+    }
+
+    pub fn record_reply(&mut self, node: NodeId, reply: PollReply) {
+        if reply.nonce == self.nonce {
+            self.replies.insert(node, reply);
+        }
+    }
+
+    pub fn has_reply(&self, node: NodeId) -> bool {
+        self.replies.contains_key(&node)
+    }
+
+    /// Returns the voters according to the best logs, which an old disk may not know.
+    pub fn collect_voters(&self) -> BTreeSet<NodeId> {
+        let best = self.replies.values().map(|reply| reply.position).max();
+        let replies = self.replies.values().filter(|reply| Some(reply.position) == best);
+        replies.flat_map(|reply| &reply.voters).map(|node| NodeId(*node)).collect()
+    }
+
+    /// `excluded` are the voters that an operator has declared lost.
+    pub fn evaluate_replies(&mut self, local: NodeId, excluded: &BTreeSet<NodeId>) -> PollProgress {
+        let voters = self.collect_voters();
+        let replies =
+            voters.difference(excluded).map(|node| Some((*node, self.replies.get(node)?)));
+        let Some(replies) =
+            replies.collect::<Option<BTreeMap<_, _>>>().filter(|_| voters.contains(&local))
+        else {
+            return PollProgress::Waiting;
+        };
+        let incarnations = replies.iter().map(|(node, reply)| (*node, reply.incarnation)).collect();
+        let current_count = replies.values().filter(|reply| !reply.is_recovering).count();
+        let result = PollResult {
+            highest_term: replies.values().map(|reply| reply.term).max().unwrap_or(0),
+            bound: replies.values().map(|reply| reply.position).max().unwrap_or_default(),
+            may_have_lost_commits: (voters.len() - current_count) * 2 > voters.len(),
+        };
+        let is_confirmed = self.previous == incarnations;
+        self.restart_polls();
+        if is_confirmed {
+            return PollProgress::Finished(result);
+        }
+        self.previous = incarnations;
+        PollProgress::NextPollStarted
+    }
+}

@@ -1,0 +1,130 @@
+//! Connections from relays, and the distribution of committed deltas to them.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use quayvox_protocol::distribution::*;
+use quayvox_protocol::time::LocalTime;
+use quayvox_protocol::transport::{ConnectionId, TransportCommand};
+use quayvox_protocol::trunk::envelope::DecodeEnvelopeError;
+use quayvox_routing::{NodeId, Revision, Snapshot};
+
+struct RelayLink {
+    connection: ConnectionId,
+    report: Option<(RelayReport, LocalTime)>,
+    is_subscribed: bool,
+    /// The newest revision that a subscriber holds or has been sent.
+    sent: Option<Revision>,
+}
+
+#[derive(Default)]
+pub(crate) struct Relays {
+    links: BTreeMap<NodeId, RelayLink>,
+    connections: BTreeMap<ConnectionId, NodeId>,
+    pub deltas: DeltaLog,
+    /// `None` if a subscriber may be behind.
+    distributed: Option<Revision>,
+    pub commands: VecDeque<TransportCommand>,
+}
+
+impl Relays {
+    pub fn add_connection(
+        &mut self,
+        relay: NodeId,
+        connection: ConnectionId,
+        status: ControlStatus,
+    ) {
+        self.connections.insert(connection, relay);
+        let message = ControlToRelay::Status(status).into_bytes();
+        self.commands.push_back(TransportCommand::Send { connection, message });
+    }
+
+    pub fn has_connection(&self, connection: ConnectionId) -> bool {
+        self.connections.contains_key(&connection)
+    }
+
+    pub fn iter_connections(&self) -> impl Iterator<Item = (ConnectionId, NodeId)> {
+        self.connections.iter().map(|(connection, relay)| (*connection, *relay))
+    }
+
+    /// Returns the relay whose active connection it was.
+    pub fn remove_connection(&mut self, connection: ConnectionId) -> Option<NodeId> {
+        let relay = self.connections.remove(&connection)?;
+        self.links.get(&relay).filter(|link| link.connection == connection)?;
+        self.links.remove(&relay).map(|_| relay)
+    }
+
+    pub fn receive_bytes(
+        &mut self,
+        now: LocalTime,
+        connection: ConnectionId,
+        bytes: &[u8],
+    ) -> Option<(NodeId, RelayToControl)> {
+        let relay = *self.connections.get(&connection)?;
+        if self.links.get(&relay).is_none_or(|link| link.connection != connection) {
+            let link = RelayLink { connection, report: None, is_subscribed: false, sent: None };
+            if let Some(RelayLink { connection, .. }) = self.links.insert(relay, link) {
+                self.connections.remove(&connection);
+                self.commands.push_back(TransportCommand::Close { connection });
+            }
+        }
+        let link = self.links.get_mut(&relay)?;
+        let message = RelayToControl::decode(bytes);
+        match &message {
+            Ok(RelayToControl::Status(report)) => link.report = Some((*report, now)),
+            Ok(RelayToControl::Subscribe(request)) => {
+                (link.is_subscribed, link.sent) = (true, request.revision.map(Into::into));
+                self.distributed = None;
+            }
+            Ok(RelayToControl::Unsubscribe(())) => link.is_subscribed = false,
+            Ok(_) | Err(DecodeEnvelopeError::UnknownKind) => {}
+            Err(error) => tracing::error!(%relay, %error, "ignoring a relay's message"),
+        }
+        Some((relay, message.ok()?))
+    }
+
+    /// Returns the reports of the reachable relays.
+    pub fn iter_reports(&self, now: LocalTime) -> impl Iterator<Item = (NodeId, RelayReport)> {
+        self.links.iter().filter_map(move |(relay, link)| {
+            let (report, received_at) = link.report?;
+            (now - received_at < STATUS_TIMEOUT).then_some((*relay, report))
+        })
+    }
+
+    pub fn send_message(&mut self, relay: NodeId, message: ControlToRelay) {
+        if let Some(link) = self.links.get(&relay) {
+            self.commands.push_back(TransportCommand::Send {
+                connection: link.connection,
+                message: message.into_bytes(),
+            });
+        }
+    }
+
+    pub fn broadcast_message(&mut self, message: ControlToRelay) {
+        let message = message.into_bytes();
+        for link in self.links.values() {
+            self.commands.push_back(TransportCommand::Send {
+                connection: link.connection,
+                message: message.clone(),
+            });
+        }
+    }
+
+    /// Brings each subscriber to `head`. Subscribers at one revision share one encoded update.
+    pub fn distribute_snapshot(&mut self, head: &Snapshot) {
+        let revision = Some(head.revision);
+        if std::mem::replace(&mut self.distributed, revision) == revision {
+            return;
+        }
+        let mut updates = BTreeMap::new();
+        for link in
+            self.links.values_mut().filter(|link| link.is_subscribed && link.sent < revision)
+        {
+            let base = std::mem::replace(&mut link.sent, revision);
+            let build_update =
+                || ControlToRelay::Update(self.deltas.build_update(base, head)).into_bytes();
+            let message = updates.entry(base).or_insert_with(build_update).clone();
+            self.commands
+                .push_back(TransportCommand::Send { connection: link.connection, message });
+        }
+    }
+}

@@ -1,0 +1,262 @@
+//! The Raft log and the applied state in memory, and their layout on disk.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use bytes::Bytes;
+use prost::Message;
+use quayvox_protocol::storage::{Entries, WriteBatch, WriteOperation};
+use quayvox_routing::{NodeId, Role, Snapshot};
+use raft::eraftpb::{self, ConfState, Entry, HardState};
+use raft::{GetEntriesContext, RaftState, StorageError};
+
+use crate::wire::{Checkpoint, EntryRecord, LogCommand, LogPosition, build_raft_snapshot};
+use crate::{FORMAT_VERSION, State, StoredDataError};
+
+const METADATA_KEY: &[u8] = b"control/metadata";
+const CHECKPOINT_KEY: &[u8] = b"control/checkpoint";
+/// Entries kept in memory after compaction, so that a slightly late follower needs no checkpoint.
+const RETAINED_FRACTION: usize = 10;
+
+fn build_entry_key(index: u64) -> Vec<u8> {
+    [b"control/log/".as_slice(), &index.to_be_bytes()].concat()
+}
+
+#[derive(Clone, Copy, PartialEq, Message)]
+pub(crate) struct Metadata {
+    #[prost(uint32, tag = 1)]
+    format_version: u32,
+    #[prost(uint64, tag = 2)]
+    pub term: u64,
+    #[prost(uint64, tag = 3)]
+    pub vote: u64,
+    #[prost(uint64, tag = 4)]
+    pub commit: u64,
+    /// Raised whenever a majority was recovering at once, so that the log may have lost commits.
+    #[prost(uint64, tag = 5)]
+    pub rollback_epoch: u64,
+}
+
+/// Returns the first disk contents of each control node in `snapshot`. The disk is not current, so
+/// the first start goes through recovery, and a stray copy cannot start a second cluster.
+pub fn create_genesis(snapshot: &Snapshot, admin_token: &str) -> WriteBatch {
+    let mut store = Store {
+        state: State::new(snapshot, admin_token),
+        applied: LogPosition { term: 1, index: 1 },
+        voters: snapshot.topology.iter_nodes(Role::Control).map(|node| node.id).collect(),
+        metadata: Metadata { term: 1, commit: 1, ..Metadata::default() },
+        ..Store::default()
+    };
+    store.compact_log();
+    WriteBatch { operations: store.take_operations(), is_current: false }
+}
+
+#[derive(Default)]
+pub(crate) struct Store {
+    pub metadata: Metadata,
+    pub state: State,
+    pub voters: BTreeSet<NodeId>,
+    /// The last rollback epoch in which relays confirmed that none is ahead of the log.
+    pub verified_epoch: u64,
+    pub applied: LogPosition,
+    /// The position before the first of `entries`.
+    base: LogPosition,
+    entries: VecDeque<Entry>,
+    checkpoint_index: u64,
+    /// Bytes appended since the last checkpoint.
+    appended_size: usize,
+    operations: Vec<WriteOperation>,
+    written_metadata: Metadata,
+}
+
+impl Store {
+    pub fn load(disk: &Entries) -> Result<Self, StoredDataError> {
+        let mut store = Self::default();
+        if let Some(bytes) = disk.get(METADATA_KEY) {
+            store.metadata = Metadata::decode(bytes.as_ref())?;
+            if store.metadata.format_version != u32::from(FORMAT_VERSION) {
+                return Err(StoredDataError::FormatVersion(store.metadata.format_version as u8));
+            }
+        }
+        if let Some(bytes) = disk.get(CHECKPOINT_KEY) {
+            store.install_checkpoint(bytes.clone())?;
+        }
+        for (_, bytes) in disk.range(build_entry_key(0)..build_entry_key(u64::MAX)) {
+            let record = EntryRecord::decode(bytes.clone())?;
+            if record.index != store.get_last_position().index + 1 {
+                return Err(StoredDataError::Corrupt("the log has a gap"));
+            }
+            store.appended_size += record.command.len();
+            store.entries.push_back(record.into());
+        }
+        if store.metadata.commit > store.get_last_position().index {
+            return Err(StoredDataError::Corrupt("the log ends before its commit index"));
+        }
+        store.take_operations();
+        Ok(store)
+    }
+
+    pub fn get_last_position(&self) -> LogPosition {
+        self.entries
+            .back()
+            .map_or(self.base, |entry| LogPosition { term: entry.term, index: entry.index })
+    }
+
+    /// Returns whether relays may hold acknowledged changes that the log has lost.
+    pub fn is_unverified(&self) -> bool {
+        self.metadata.rollback_epoch > self.verified_epoch
+    }
+
+    /// Returns the applied voters, and those that unapplied entries add.
+    pub fn collect_possible_voters(&self) -> Vec<u32> {
+        let unapplied =
+            self.entries.iter().rev().take_while(|entry| entry.index > self.applied.index);
+        let changes = unapplied.filter(|entry| entry.entry_type != eraftpb::EntryType::EntryNormal);
+        let added = changes.filter_map(|entry| match LogCommand::from_bytes(&entry.context) {
+            Ok(Some(LogCommand::AddVoter(node))) => Some(node),
+            _ => None,
+        });
+        self.voters.iter().map(|node| node.0).chain(added).collect()
+    }
+
+    /// Replaces any entries from the first one's index on.
+    pub fn append_entries(&mut self, entries: Vec<Entry>) {
+        let Some(first_index) = entries.first().map(|entry| entry.index) else { return };
+        if first_index <= self.get_last_position().index {
+            self.entries.truncate(self.get_offset(first_index));
+            self.delete_entries(first_index, u64::MAX);
+        }
+        for entry in entries {
+            let value = EntryRecord::from(&entry).encode_to_vec().into();
+            self.operations.push(WriteOperation::Put { key: build_entry_key(entry.index), value });
+            self.appended_size += entry.context.len();
+            self.entries.push_back(entry);
+        }
+    }
+
+    /// Replaces the state and the whole log.
+    pub fn install_checkpoint(&mut self, bytes: Bytes) -> Result<(), StoredDataError> {
+        let checkpoint = Checkpoint::decode(bytes.clone())?;
+        self.state = State::decode(&checkpoint.state)?;
+        self.voters = checkpoint.voters.into_iter().map(NodeId).collect();
+        self.verified_epoch = checkpoint.verified_epoch;
+        (self.applied, self.base) = (checkpoint.position, checkpoint.position);
+        self.metadata.commit = self.metadata.commit.max(self.applied.index);
+        self.entries.clear();
+        self.delete_entries(0, u64::MAX);
+        self.write_checkpoint(bytes);
+        Ok(())
+    }
+
+    pub fn encode_checkpoint(&self) -> Bytes {
+        let checkpoint = Checkpoint {
+            position: self.applied,
+            voters: self.voters.iter().map(|node| node.0).collect(),
+            verified_epoch: self.verified_epoch,
+            state: self.state.encode().into(),
+        };
+        checkpoint.encode_to_vec().into()
+    }
+
+    pub fn needs_compaction(&self, max_entry_count: u64, max_size: usize) -> bool {
+        let entry_count = self.applied.index - self.checkpoint_index;
+        entry_count >= max_entry_count || (entry_count > 0 && self.appended_size >= max_size)
+    }
+
+    pub fn compact_log(&mut self) {
+        let applied_count = self.entries.partition_point(|entry| entry.index <= self.applied.index);
+        let removed_count = applied_count - applied_count / RETAINED_FRACTION;
+        if let Some(last) = self.entries.drain(..removed_count).next_back() {
+            self.base = LogPosition { term: last.term, index: last.index };
+        }
+        self.delete_entries(0, self.applied.index + 1);
+        self.write_checkpoint(self.encode_checkpoint());
+    }
+
+    fn write_checkpoint(&mut self, value: Bytes) {
+        (self.checkpoint_index, self.appended_size) = (self.applied.index, 0);
+        self.operations.push(WriteOperation::Put { key: CHECKPOINT_KEY.to_vec(), value });
+    }
+
+    fn delete_entries(&mut self, start_index: u64, end_index: u64) {
+        let range = build_entry_key(start_index)..build_entry_key(end_index);
+        self.operations.push(WriteOperation::DeleteRange(range));
+    }
+
+    /// Returns whether anything but the commit index, which Raft can relearn, is unwritten.
+    pub fn needs_sync(&self) -> bool {
+        let commit = self.written_metadata.commit;
+        !self.operations.is_empty() || self.written_metadata != Metadata { commit, ..self.metadata }
+    }
+
+    pub fn has_unwritten_commit(&self) -> bool {
+        self.written_metadata.commit != self.metadata.commit
+    }
+
+    /// Returns the operations that bring the disk up to date, the metadata last.
+    pub fn take_operations(&mut self) -> Vec<WriteOperation> {
+        self.metadata.format_version = FORMAT_VERSION.into();
+        self.written_metadata = self.metadata;
+        let value = self.metadata.encode_to_vec().into();
+        self.operations.push(WriteOperation::Put { key: METADATA_KEY.to_vec(), value });
+        std::mem::take(&mut self.operations)
+    }
+
+    fn get_offset(&self, index: u64) -> usize {
+        (index - self.base.index - 1) as usize
+    }
+}
+
+impl raft::Storage for Store {
+    fn initial_state(&self) -> raft::Result<RaftState> {
+        let Metadata { term, vote, commit, .. } = self.metadata;
+        let voters = self.voters.iter().map(|node| node.0.into()).collect();
+        Ok(RaftState::new(
+            HardState { term, vote, commit, ..Default::default() },
+            ConfState { voters, ..Default::default() },
+        ))
+    }
+
+    fn entries(
+        &self,
+        low: u64,
+        high: u64,
+        max_size: impl Into<Option<u64>>,
+        _: GetEntriesContext,
+    ) -> raft::Result<Vec<Entry>> {
+        if low <= self.base.index {
+            return Err(StorageError::Compacted.into());
+        }
+        let (max_size, mut size) = (max_size.into().unwrap_or(u64::MAX), 0);
+        let entries = self.entries.range(self.get_offset(low)..self.get_offset(high));
+        let entries = entries.take_while(|entry| {
+            let has_capacity = size <= max_size;
+            size += entry.context.len() as u64;
+            has_capacity
+        });
+        Ok(entries.cloned().collect())
+    }
+
+    fn term(&self, index: u64) -> raft::Result<u64> {
+        if index <= self.base.index {
+            return if index == self.base.index {
+                Ok(self.base.term)
+            } else {
+                Err(StorageError::Compacted.into())
+            };
+        }
+        Ok(self.entries.get(self.get_offset(index)).ok_or(StorageError::Unavailable)?.term)
+    }
+
+    fn first_index(&self) -> raft::Result<u64> {
+        Ok(self.base.index + 1)
+    }
+
+    fn last_index(&self) -> raft::Result<u64> {
+        Ok(self.get_last_position().index)
+    }
+
+    fn snapshot(&self, _request_index: u64, _to: u64) -> raft::Result<eraftpb::Snapshot> {
+        build_raft_snapshot(self.encode_checkpoint())
+            .map_err(|error| StorageError::Other(error.into()).into())
+    }
+}

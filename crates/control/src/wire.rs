@@ -1,0 +1,307 @@
+//! Messages between control nodes, and the payload of log entries. Raft's own types are mirrored,
+//! so that the `protobuf` 2 parser (RUSTSEC-2024-0437) never reads network or disk bytes.
+
+use bytes::Bytes;
+use prost::{Message, Oneof};
+use quayvox_protocol::access::WireRevision;
+use quayvox_protocol::distribution::Update;
+use quayvox_protocol::trunk::envelope::DecodeEnvelopeError;
+use raft::eraftpb::{self, EntryType, MessageType};
+
+use crate::{Refusal, Request};
+
+const PEER_PROTOCOL_VERSION: u8 = 1;
+
+/// One message between two control nodes.
+#[derive(Clone, PartialEq, Message)]
+pub struct PeerEnvelope {
+    /// The sender's `Store::rollback_epoch`. Votes carry it too, so a new leader knows it.
+    #[prost(uint64, tag = 1)]
+    pub(crate) rollback_epoch: u64,
+    #[prost(oneof = "PeerMessage", tags = "2, 3, 4, 5, 6, 7, 8, 9")]
+    pub(crate) message: Option<PeerMessage>,
+}
+
+impl PeerEnvelope {
+    pub fn into_bytes(self) -> Bytes {
+        [vec![PEER_PROTOCOL_VERSION], self.encode_to_vec()].concat().into()
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeEnvelopeError> {
+        match bytes.split_first().ok_or(DecodeEnvelopeError::Empty)? {
+            (&PEER_PROTOCOL_VERSION, body) => Ok(Self::decode(body)?),
+            (&actual, _) => Err(DecodeEnvelopeError::UnsupportedVersion {
+                actual,
+                expected: PEER_PROTOCOL_VERSION,
+            }),
+        }
+    }
+}
+
+#[derive(Clone, PartialEq, Oneof)]
+pub(crate) enum PeerMessage {
+    #[prost(message, tag = 2)]
+    Heartbeat(Heartbeat),
+    #[prost(message, tag = 3)]
+    Raft(RaftMessage),
+    #[prost(message, tag = 4)]
+    Forward(Forward),
+    #[prost(message, tag = 5)]
+    ForwardReply(ForwardReply),
+    /// Carries the poll's nonce.
+    #[prost(fixed64, tag = 6)]
+    Poll(u64),
+    #[prost(message, tag = 7)]
+    PollReply(PollReply),
+    #[prost(message, tag = 8)]
+    Admission(Admission),
+    #[prost(message, tag = 9)]
+    Fragment(Fragment),
+}
+
+#[derive(Clone, Copy, PartialEq, Message)]
+pub(crate) struct Heartbeat {
+    /// The sender's incarnation id, while it runs no Raft and asks to be admitted.
+    #[prost(fixed64, optional, tag = 1)]
+    pub admission_nonce: Option<u64>,
+    #[prost(bool, tag = 2)]
+    pub is_recovering: bool,
+    #[prost(message, required, tag = 3)]
+    pub revision: WireRevision,
+    #[prost(fixed64, tag = 4)]
+    pub hash_prefix: u64,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct Forward {
+    #[prost(uint64, tag = 1)]
+    pub id: u64,
+    /// `None` for a read barrier.
+    #[prost(message, optional, tag = 2)]
+    pub request: Option<Request>,
+    /// Only the leader of this term may serve it.
+    #[prost(uint64, tag = 3)]
+    pub term: u64,
+}
+
+/// A proposed request gets no reply: its origin sees the result when it applies the entry.
+#[derive(Clone, Copy, PartialEq, Message)]
+pub(crate) struct ForwardReply {
+    #[prost(uint64, tag = 1)]
+    pub id: u64,
+    #[prost(enumeration = "Refusal", optional, tag = 2)]
+    pub refusal: Option<i32>,
+    #[prost(uint64, tag = 3)]
+    pub read_index: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Message)]
+pub(crate) struct LogPosition {
+    #[prost(uint64, tag = 1)]
+    pub term: u64,
+    #[prost(uint64, tag = 2)]
+    pub index: u64,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct PollReply {
+    #[prost(fixed64, tag = 1)]
+    pub nonce: u64,
+    #[prost(fixed64, tag = 2)]
+    pub incarnation: u64,
+    #[prost(uint64, tag = 3)]
+    pub term: u64,
+    #[prost(message, required, tag = 4)]
+    pub position: LogPosition,
+    /// The applied voters, and any that an unapplied entry adds.
+    #[prost(uint32, repeated, tag = 5)]
+    pub voters: Vec<u32>,
+    #[prost(bool, tag = 6)]
+    pub is_recovering: bool,
+    #[prost(bool, tag = 7)]
+    pub is_leader: bool,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct Admission {
+    #[prost(fixed64, tag = 1)]
+    pub nonce: u64,
+    #[prost(uint64, tag = 2)]
+    pub term: u64,
+    /// An encoded [`Checkpoint`] that includes the entry with `nonce`.
+    #[prost(bytes = "bytes", tag = 3)]
+    pub checkpoint: Bytes,
+}
+
+/// A part of an encoded [`PeerEnvelope`].
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct Fragment {
+    #[prost(bytes = "bytes", tag = 1)]
+    pub data: Bytes,
+    #[prost(bool, tag = 2)]
+    pub is_last: bool,
+}
+
+/// Everything that the log up to `position` produced. Raft calls it a snapshot.
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct Checkpoint {
+    #[prost(message, required, tag = 1)]
+    pub position: LogPosition,
+    #[prost(uint32, repeated, tag = 2)]
+    pub voters: Vec<u32>,
+    #[prost(uint64, tag = 3)]
+    pub verified_epoch: u64,
+    /// From `State::encode`.
+    #[prost(bytes = "bytes", tag = 4)]
+    pub state: Bytes,
+}
+
+#[derive(Clone, PartialEq, Oneof)]
+pub(crate) enum LogCommand {
+    #[prost(message, tag = 1)]
+    Request(Request),
+    /// A recovering node's nonce.
+    #[prost(fixed64, tag = 2)]
+    Admit(u64),
+    #[prost(uint32, tag = 3)]
+    AddVoter(u32),
+    #[prost(uint32, tag = 4)]
+    RemoveVoter(u32),
+    /// What a relay holds beyond the log.
+    #[prost(message, tag = 5)]
+    Adopt(Update),
+    /// No relay was ahead of the log in this rollback epoch.
+    #[prost(uint64, tag = 6)]
+    Verify(u64),
+}
+
+#[derive(Message)]
+struct LogPayload {
+    #[prost(oneof = "LogCommand", tags = "1, 2, 3, 4, 5, 6")]
+    command: Option<LogCommand>,
+}
+
+impl LogCommand {
+    pub fn into_bytes(self) -> Vec<u8> {
+        LogPayload { command: Some(self) }.encode_to_vec()
+    }
+
+    /// Returns `None` for the empty entry that starts a term.
+    pub fn from_bytes(bytes: &[u8]) -> Result<Option<Self>, prost::DecodeError> {
+        Ok(LogPayload::decode(bytes)?.command)
+    }
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct EntryRecord {
+    #[prost(uint64, tag = 1)]
+    pub term: u64,
+    #[prost(uint64, tag = 2)]
+    pub index: u64,
+    /// An encoded [`LogCommand`]. It is a Raft entry's `context`, which both entry types have.
+    #[prost(bytes = "bytes", tag = 3)]
+    pub command: Bytes,
+    #[prost(bool, tag = 4)]
+    pub changes_voters: bool,
+}
+
+impl From<&eraftpb::Entry> for EntryRecord {
+    fn from(entry: &eraftpb::Entry) -> Self {
+        let changes_voters = entry.entry_type != EntryType::EntryNormal;
+        Self {
+            term: entry.term,
+            index: entry.index,
+            command: entry.context.clone(),
+            changes_voters,
+        }
+    }
+}
+
+impl From<EntryRecord> for eraftpb::Entry {
+    fn from(EntryRecord { term, index, command, changes_voters }: EntryRecord) -> Self {
+        let entry_type =
+            if changes_voters { EntryType::EntryConfChange } else { EntryType::EntryNormal };
+        Self { term, index, context: command, entry_type, ..Self::default() }
+    }
+}
+
+/// The sender and the receiver are the two ends of the connection.
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct RaftMessage {
+    #[prost(int32, tag = 1)]
+    pub kind: i32,
+    #[prost(uint64, tag = 2)]
+    pub term: u64,
+    #[prost(message, required, tag = 3)]
+    pub position: LogPosition,
+    #[prost(message, required, tag = 4)]
+    pub commit: LogPosition,
+    #[prost(message, repeated, tag = 5)]
+    pub entries: Vec<EntryRecord>,
+    /// An encoded [`Checkpoint`].
+    #[prost(bytes = "bytes", optional, tag = 6)]
+    pub checkpoint: Option<Bytes>,
+    #[prost(uint64, optional, tag = 7)]
+    pub reject_hint: Option<u64>,
+    #[prost(bytes = "bytes", tag = 8)]
+    pub context: Bytes,
+}
+
+impl From<eraftpb::Message> for RaftMessage {
+    fn from(message: eraftpb::Message) -> Self {
+        Self {
+            kind: message.msg_type as i32,
+            term: message.term,
+            position: LogPosition { term: message.log_term, index: message.index },
+            commit: LogPosition { term: message.commit_term, index: message.commit },
+            entries: message.entries.iter().map(Into::into).collect(),
+            checkpoint: message.snapshot.into_option().map(|snapshot| snapshot.data),
+            reject_hint: message.reject.then_some(message.reject_hint),
+            context: message.context,
+        }
+    }
+}
+
+impl RaftMessage {
+    /// Returns `None` for a kind that peers never exchange, or a malformed checkpoint.
+    pub fn into_raft(self, from: u64, to: u64) -> Option<eraftpb::Message> {
+        use MessageType::*;
+        let kinds = [
+            MsgAppend,
+            MsgAppendResponse,
+            MsgHeartbeat,
+            MsgHeartbeatResponse,
+            MsgRequestPreVote,
+            MsgRequestPreVoteResponse,
+            MsgRequestVote,
+            MsgRequestVoteResponse,
+            MsgSnapshot,
+            MsgTimeoutNow,
+        ];
+        Some(eraftpb::Message {
+            msg_type: kinds.into_iter().find(|kind| *kind as i32 == self.kind)?,
+            from,
+            to,
+            term: self.term,
+            log_term: self.position.term,
+            index: self.position.index,
+            commit_term: self.commit.term,
+            commit: self.commit.index,
+            entries: self.entries.into_iter().map(Into::into).collect(),
+            snapshot: self.checkpoint.map(build_raft_snapshot).transpose().ok()?.into(),
+            reject: self.reject_hint.is_some(),
+            reject_hint: self.reject_hint.unwrap_or(0),
+            context: self.context,
+            ..Default::default()
+        })
+    }
+}
+
+pub(crate) fn build_raft_snapshot(data: Bytes) -> Result<eraftpb::Snapshot, prost::DecodeError> {
+    let checkpoint = Checkpoint::decode(data.clone())?;
+    let mut snapshot = eraftpb::Snapshot { data, ..Default::default() };
+    let metadata = snapshot.mut_metadata();
+    (metadata.term, metadata.index) = (checkpoint.position.term, checkpoint.position.index);
+    metadata.mut_conf_state().voters = checkpoint.voters.into_iter().map(u64::from).collect();
+    Ok(snapshot)
+}

@@ -1,6 +1,7 @@
 //! The command line, and one module per experiment.
 
 mod cost;
+mod faults;
 mod moves;
 mod saturation;
 mod storm;
@@ -46,6 +47,9 @@ pub struct Options {
     /// Overrides each relay's `relay.batch_interval_us`
     #[arg(long)]
     batch_interval_us: Option<u64>,
+    /// The scenario of `faults`
+    #[arg(long, default_value = "scenarios/dispatch-failover.toml")]
+    scenario: PathBuf,
     /// The quayvox binary [default: the one beside this program]
     #[arg(long)]
     program: Option<PathBuf>,
@@ -61,9 +65,15 @@ enum Experiment {
     Storm,
     /// The cost of one move with 9,000 and with 90,000 enrolled users
     Moves,
+    /// A fault scenario of the load test on each send path
+    Faults,
 }
 
 impl Options {
+    fn find_program(&self) -> std::io::Result<PathBuf> {
+        Ok(self.program.clone().unwrap_or(std::env::current_exe()?.with_file_name("quayvox")))
+    }
+
     fn get_run_duration(&self) -> Duration {
         Duration::from_secs(self.seconds)
     }
@@ -76,8 +86,6 @@ impl Options {
 }
 
 pub fn run_experiments(options: &Options) -> anyhow::Result<()> {
-    let default_program = std::env::current_exe()?.with_file_name("quayvox");
-    let program = options.program.as_ref().unwrap_or(&default_program);
     println!("Each channel class shows its delivered share and its p50/p99/max forwarding delay.");
     let mut summary = Vec::new();
     for experiment in &options.experiments {
@@ -86,9 +94,13 @@ pub fn run_experiments(options: &Options) -> anyhow::Result<()> {
             Experiment::Saturation => (saturation::measure_saturation, 8),
             Experiment::Storm => (storm::measure_storm, 4),
             Experiment::Moves => (moves::measure_moves, 4),
+            Experiment::Faults => {
+                summary.extend(faults::run_fault_scenario(options)?);
+                continue;
+            }
         };
         let cpu_count = options.server_cpus.unwrap_or(default_cpu_count);
-        Testbed::run_experiment(program.clone(), cpu_count, |testbed| {
+        Testbed::run_experiment(options.find_program()?, cpu_count, |testbed| {
             measure(testbed, options).map(|lines| summary.extend(lines))
         })?;
     }

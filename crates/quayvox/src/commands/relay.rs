@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use quayvox_node::NodeConfig;
+use quayvox_node::config::Backend;
 use quayvox_node::logging::init_logging;
 
 /// Run one relay. SIGTERM moves its headsets to other relays, and then stops it.
@@ -21,8 +22,14 @@ pub struct Arguments {
     #[arg(long, value_name = "ADDRESS")]
     monitoring_listen: Option<SocketAddr>,
     /// The number of forwarding threads; overrides `relay.workers`
-    #[arg(long, value_name = "COUNT")]
+    #[arg(long, value_name = "COUNT", env = "QUAYVOX_RELAY_WORKERS")]
     workers: Option<usize>,
+    /// The send path: socket, af_packet or af_xdp; overrides `relay.backend`
+    #[arg(long, value_name = "NAME", env = "QUAYVOX_RELAY_BACKEND")]
+    backend: Option<Backend>,
+    /// The Ethernet interface of af_packet and af_xdp; overrides `relay.interface`
+    #[arg(long, value_name = "NAME", env = "QUAYVOX_RELAY_INTERFACE")]
+    interface: Option<String>,
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
@@ -30,6 +37,8 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     config.listen = arguments.listen.or(config.listen);
     config.monitoring_listen = arguments.monitoring_listen.or(config.monitoring_listen);
     config.relay.workers = arguments.workers.or(config.relay.workers);
+    config.relay.backend = arguments.backend.unwrap_or(config.relay.backend);
+    config.relay.interface = arguments.interface.or(config.relay.interface);
     init_logging(config.log);
     quayvox_relay_server::run_relay(&config)?;
     Ok(ExitCode::SUCCESS)

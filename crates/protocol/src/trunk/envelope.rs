@@ -15,14 +15,14 @@ pub enum DecodeEnvelopeError {
     UnknownKind,
 }
 
-pub(crate) fn encode_envelope(version: u8, envelope: impl prost::Message) -> Bytes {
+pub fn encode_envelope(version: u8, envelope: impl prost::Message) -> Bytes {
     let mut bytes = Vec::with_capacity(1 + envelope.encoded_len());
     bytes.push(version);
     envelope.encode_raw(&mut bytes);
     bytes.into()
 }
 
-pub(crate) fn decode_envelope<T: prost::Message + Default>(
+pub fn decode_envelope<T: prost::Message + Default>(
     expected: u8,
     bytes: &[u8],
 ) -> Result<T, DecodeEnvelopeError> {

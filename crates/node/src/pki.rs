@@ -145,7 +145,7 @@ pub struct SigningRequest {
 
 impl SigningRequest {
     pub fn generate() -> Result<Self, PkiError> {
-        let key = KeyPair::generate()?;
+        let key = generate_key()?;
         let request = CertificateParams::default().serialize_request(&key)?.pem()?;
         Ok(Self { private_key: key.serialize_pem(), request })
     }
@@ -158,7 +158,7 @@ pub struct CertificateAuthority {
 
 impl CertificateAuthority {
     pub fn generate() -> Result<Self, PkiError> {
-        let key = KeyPair::generate()?;
+        let key = generate_key()?;
         let name = format!("Quayvox cluster {:016x}", rand::random::<u64>());
         let mut parameters =
             create_parameters(&name, Vec::new(), SystemTime::now() + AUTHORITY_LIFETIME)?;
@@ -212,13 +212,18 @@ impl CertificateAuthority {
     }
 
     fn certify_new_key(&self, parameters: &CertificateParams) -> Result<TlsCredentials, PkiError> {
-        let key = KeyPair::generate()?;
+        let key = generate_key()?;
         Ok(TlsCredentials {
             ca_certificate: self.certificate.clone(),
             certificate: parameters.signed_by(&key, &self.issuer)?.pem(),
             private_key: key.serialize_pem(),
         })
     }
+}
+
+/// rcgen's default is P-384, with which a handshake costs ten times as much.
+fn generate_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }
 
 fn create_subject_parameters(subject: &Subject) -> Result<CertificateParams, PkiError> {

@@ -1,5 +1,6 @@
 //! Reliable, ordered, mutually authenticated connections over QUIC, with no socket or clock.
 
+mod accept_queue;
 mod congestion;
 mod connection;
 pub mod framing;
@@ -13,6 +14,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use accept_queue::AcceptQueue;
 use bytes::{Bytes, BytesMut};
 use congestion::CongestionControl;
 use connection::{Connection, Context};
@@ -30,6 +32,8 @@ use crate::pki::{PkiError, TlsCredentials, format_identity};
 pub const PROTOCOL_VERSIONS: &[u32] = &[1];
 /// Further incoming connections are refused.
 pub const MAX_CONNECTIONS: usize = 32_768;
+/// Bounds the time for which handshakes delay the datagrams of open connections.
+const ACCEPTS_PER_TIMEOUT: usize = 4;
 
 /// One QUIC endpoint. Call `poll_transmit` until it returns `None` before each `poll_timeout`.
 pub struct QuicTransport {
@@ -40,6 +44,9 @@ pub struct QuicTransport {
     connections: FxHashMap<ConnectionHandle, Box<Connection>>,
     handles: FxHashMap<ConnectionId, ConnectionHandle>,
     next_id: u64,
+    accept_queue: AcceptQueue,
+    /// `None` while `accept_queue` is empty.
+    accept_time: Option<LocalTime>,
     timers: BTreeSet<(LocalTime, ConnectionHandle)>,
     /// Connections that may have a datagram to send or a new deadline.
     transmit_queue: VecDeque<ConnectionHandle>,
@@ -83,6 +90,8 @@ impl QuicTransport {
             connections: FxHashMap::default(),
             handles: FxHashMap::default(),
             next_id: 0,
+            accept_queue: AcceptQueue::default(),
+            accept_time: None,
             timers: BTreeSet::new(),
             transmit_queue: VecDeque::new(),
             responses: VecDeque::new(),
@@ -188,28 +197,40 @@ impl QuicTransport {
         }
     }
 
-    /// Returns the refusal, if `incoming` is not accepted.
-    fn accept(&mut self, now: LocalTime, incoming: Incoming) -> Option<quinn_proto::Transmit> {
-        let Context { clock, datagram, statistics, .. } = &mut self.context;
-        let address = incoming.remote_address();
-        if self.connections.len() >= MAX_CONNECTIONS {
-            statistics.record_failed_handshake(now, address, "the connection limit is reached");
-            return Some(self.endpoint.refuse(incoming, datagram));
+    fn accept_queued_connections(&mut self, now: LocalTime) {
+        while let Some(incoming) = self.accept_queue.pop_expired(now) {
+            self.refuse(now, incoming, "too many clients are connecting");
         }
-        match self.endpoint.accept(incoming, clock.to_instant(now), datagram, None) {
-            Ok((handle, quic)) => {
-                self.insert_connection(now, handle, quic, None);
-                None
+        for _ in 0..ACCEPTS_PER_TIMEOUT {
+            match self.accept_queue.pop_newest() {
+                Some(incoming) if self.connections.len() < MAX_CONNECTIONS => {
+                    self.accept(now, incoming)
+                }
+                Some(incoming) => self.refuse(now, incoming, "the connection limit is reached"),
+                None => break,
             }
+        }
+        self.accept_time = (!self.accept_queue.is_empty()).then(|| now.add_signed_micros(1));
+    }
+
+    fn accept(&mut self, now: LocalTime, incoming: Incoming) {
+        let (address, mut payload) = (incoming.remote_address(), Vec::new());
+        match self.endpoint.accept(incoming, self.context.clock.to_instant(now), &mut payload, None)
+        {
+            Ok((handle, quic)) => self.insert_connection(now, handle, quic, None),
             Err(error) => {
-                statistics.record_failed_handshake(
-                    now,
-                    address,
-                    &tls::describe_error(&error.cause),
-                );
-                error.response
+                let reason = tls::describe_error(&error.cause);
+                self.context.statistics.record_failed_handshake(now, address, &reason);
+                self.responses.extend(error.response.map(|_| (address, payload)));
             }
         }
+    }
+
+    fn refuse(&mut self, now: LocalTime, incoming: Incoming, reason: &str) {
+        let mut payload = Vec::new();
+        let address = self.endpoint.refuse(incoming, &mut payload).destination;
+        self.context.statistics.record_failed_handshake(now, address, reason);
+        self.responses.push_back((address, payload));
     }
 
     fn insert_connection(
@@ -267,12 +288,11 @@ impl QuicTransport {
 impl DatagramEndpoint for QuicTransport {
     fn handle_datagram(&mut self, now: LocalTime, source: SocketAddr, datagram: &mut [u8]) {
         self.context.statistics.received_datagrams += 1;
-        let (instant, buffer) = (self.context.clock.to_instant(now), &mut self.context.datagram);
-        buffer.clear();
+        let (instant, mut payload) = (self.context.clock.to_instant(now), Vec::new());
         let data = BytesMut::from(&*datagram);
-        let response = match self.endpoint.handle(instant, source, None, None, data, buffer) {
+        match self.endpoint.handle(instant, source, None, None, data, &mut payload) {
             Some(DatagramEvent::ConnectionEvent(handle, event)) => {
-                return self.update_connection(now, handle, |connection, context| {
+                self.update_connection(now, handle, |connection, context| {
                     if connection.admit_datagram(now) {
                         connection.quic.handle_event(event);
                     } else {
@@ -280,16 +300,15 @@ impl DatagramEndpoint for QuicTransport {
                     }
                 });
             }
-            Some(DatagramEvent::NewConnection(incoming)) => self.accept(now, incoming),
+            Some(DatagramEvent::NewConnection(incoming)) => {
+                self.accept_queue.push(now, incoming);
+                self.accept_time = Some(now);
+            }
             Some(DatagramEvent::Response(response)) => {
                 self.context.statistics.dropped_datagrams += 1;
-                Some(response)
+                self.responses.push_back((response.destination, payload));
             }
-            None => return self.context.statistics.dropped_datagrams += 1,
-        };
-        if let Some(response) = response {
-            let payload = self.context.datagram[..response.size].to_vec();
-            self.responses.push_back((response.destination, payload));
+            None => self.context.statistics.dropped_datagrams += 1,
         }
     }
 
@@ -322,6 +341,7 @@ impl DatagramEndpoint for QuicTransport {
 
 impl Timed for QuicTransport {
     fn handle_timeout(&mut self, now: LocalTime) {
+        self.accept_queued_connections(now);
         while let Some(&(deadline, handle)) = self.timers.first()
             && deadline <= now
         {
@@ -334,6 +354,6 @@ impl Timed for QuicTransport {
     }
 
     fn poll_timeout(&self) -> Option<LocalTime> {
-        self.timers.first().map(|&(deadline, _)| deadline)
+        self.timers.first().map(|&(deadline, _)| deadline).into_iter().chain(self.accept_time).min()
     }
 }

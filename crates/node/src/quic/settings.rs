@@ -67,7 +67,8 @@ pub(super) fn create_connection_configs(
     client.transport_config(transport.clone());
     let server = tls.server.map(|crypto| {
         let mut server = ServerConfig::with_crypto(crypto);
-        server.transport_config(transport);
+        // A queued client retransmits its first flight; one more datagram suffices.
+        server.transport_config(transport).incoming_buffer_size(MAX_DATAGRAM_SIZE as u64);
         Arc::new(server)
     });
     Ok((client, server))

@@ -1,5 +1,8 @@
 use std::time::Duration;
 
+use quayvox_protocol::machine::{DatagramEndpoint, MAX_DATAGRAM_SIZE};
+use quayvox_protocol::transport::{CONNECT_TIMEOUT, TransportCommand};
+
 use crate::link::{CONTROL, End, HEADSET, Link, RELAY};
 
 /// Prints quantiles of `samples`, and returns the 99th percentile.
@@ -89,4 +92,21 @@ fn frees_connection_to_unreachable_peer() {
     assert!(link.client.session.is_none() && link.server.session.is_none());
     assert_eq!(link.server.transport.get_statistics().connection_count, 0);
     assert!(link.connect(RELAY).unwrap_err().contains("no handshake"));
+}
+
+#[test]
+fn spends_no_handshake_on_clients_that_have_timed_out() {
+    let mut link = Link::with_client(HEADSET);
+    let mut other = End::new(link.client.credentials.clone(), 3000, link.now);
+    let mut buffer = [0; MAX_DATAGRAM_SIZE];
+    for _ in 0..100 {
+        let command = TransportCommand::Connect { peer: RELAY, address: link.server.address };
+        other.transport.handle_command(link.now, command);
+        let length = other.transport.poll_transmit(link.now, &mut buffer).unwrap().length;
+        link.server.transport.handle_datagram(link.now, other.address, &mut buffer[..length]);
+    }
+    link.now += CONNECT_TIMEOUT;
+    link.connect(RELAY).unwrap();
+    let statistics = link.server.transport.get_statistics();
+    assert_eq!((statistics.connection_count, statistics.failed_handshakes), (1, 100));
 }

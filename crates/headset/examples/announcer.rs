@@ -1,6 +1,7 @@
 //! Embeds the headset engine in another program: sends a one-second tone to the user's channel.
 //!
 //! `cargo run -p quayvox-headset --example announcer -- CREDENTIALS_FILE`
+#![allow(clippy::disallowed_methods, reason = "this is an I/O shell")]
 
 use std::io::ErrorKind;
 use std::net::UdpSocket;

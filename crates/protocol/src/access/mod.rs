@@ -9,9 +9,10 @@ mod relay;
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use quayvox_routing::Revision;
 
+pub use crate::trunk::envelope::DecodeEnvelopeError as DecodeMessageError;
+use crate::trunk::envelope::{decode_envelope, encode_envelope};
 pub use headset::{AlertId, Attach, HeadsetMessage, ListenerStatistics};
 pub use relay::{Alert, Attached, Reachability, RefusalReason, Refused, RelayMessage};
 
@@ -23,19 +24,6 @@ pub const ACCESS_VERSION: u8 = 1;
 pub const PRESENCE_TIMEOUT: Duration = Duration::from_millis(1200);
 /// A relay closes a session after this long with no datagram. A shorter roam needs no handshake.
 pub const SESSION_TIMEOUT: Duration = Duration::from_secs(15);
-
-#[derive(Debug, thiserror::Error)]
-pub enum DecodeMessageError {
-    #[error("access message is empty")]
-    Empty,
-    #[error("access message has format version {0}, expected {ACCESS_VERSION}")]
-    UnsupportedVersion(u8),
-    #[error("access message is malformed: {0}")]
-    Malformed(#[from] prost::DecodeError),
-    /// Sent by a later release. The receiver ignores it.
-    #[error("access message is of an unknown kind")]
-    UnknownKind,
-}
 
 /// The wire form of `Revision`.
 #[derive(Clone, Copy, PartialEq, Eq, prost::Message)]
@@ -55,19 +43,5 @@ impl From<Revision> for WireRevision {
 impl From<WireRevision> for Revision {
     fn from(revision: WireRevision) -> Self {
         Self::new(revision.lineage, revision.version)
-    }
-}
-
-fn encode_envelope(envelope: impl prost::Message) -> Bytes {
-    let mut bytes = Vec::with_capacity(1 + envelope.encoded_len());
-    bytes.push(ACCESS_VERSION);
-    envelope.encode_raw(&mut bytes);
-    bytes.into()
-}
-
-fn decode_envelope<T: prost::Message + Default>(bytes: &[u8]) -> Result<T, DecodeMessageError> {
-    match bytes.split_first().ok_or(DecodeMessageError::Empty)? {
-        (&ACCESS_VERSION, body) => Ok(T::decode(body)?),
-        (&version, _) => Err(DecodeMessageError::UnsupportedVersion(version)),
     }
 }

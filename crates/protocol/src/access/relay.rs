@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use quayvox_routing::ViewUpdate;
 
-use super::{AlertId, DecodeMessageError, decode_envelope, encode_envelope};
+use super::{ACCESS_VERSION, AlertId, DecodeMessageError, decode_envelope, encode_envelope};
 
 #[derive(Clone, PartialEq, prost::Oneof)]
 pub enum RelayMessage {
@@ -39,11 +39,11 @@ struct Envelope {
 
 impl RelayMessage {
     pub fn into_bytes(self) -> Bytes {
-        encode_envelope(Envelope { message: Some(self) })
+        encode_envelope(ACCESS_VERSION, Envelope { message: Some(self) })
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeMessageError> {
-        decode_envelope::<Envelope>(bytes)?.message.ok_or(DecodeMessageError::UnknownKind)
+        decode_envelope::<Envelope>(ACCESS_VERSION, bytes)?.message.ok_or(DecodeMessageError::UnknownKind)
     }
 }
 

@@ -136,7 +136,7 @@ impl LinkClock {
         let round_trip = round_trip.max(0) as u32;
         self.record_round_trip(round_trip);
         let sample = i64::from(round_trip / 2).wrapping_sub(inbound_transit);
-        let asymmetry = f64::from(round_trip - self.get_error_micros()) / 3.0;
+        let asymmetry = f64::from(round_trip - self.get_best_round_trip_micros() / 2) / 3.0;
         let variance = asymmetry.powi(2) + TIMESTAMP_NOISE_MICROS.powi(2);
         if let Some(filter) = &mut self.filter {
             let innovation =
@@ -168,14 +168,20 @@ impl LinkClock {
         self.sample_count
     }
 
-    /// Returns the bound on the offset's error: half of the best recent round trip.
+    /// Returns the bound on the offset's error: half of the best recent round trip, or three
+    /// standard deviations while the filter converges.
     #[inline]
     pub fn get_error_micros(&self) -> u32 {
-        self.best_round_trips[0].min(self.best_round_trips[1]) / 2
+        let deviation = self.filter.as_ref().map_or(0.0, |filter| filter.offset_variance.sqrt());
+        (self.get_best_round_trip_micros() / 2).max((3.0 * deviation) as u32)
+    }
+
+    fn get_best_round_trip_micros(&self) -> u32 {
+        self.best_round_trips[0].min(self.best_round_trips[1])
     }
 
     pub fn get_best_round_trip(&self) -> Option<Duration> {
-        self.filter.map(|_| Duration::from_micros(u64::from(self.get_error_micros()) * 2))
+        self.filter.map(|_| Duration::from_micros(self.get_best_round_trip_micros().into()))
     }
 
     /// Converts a recent `time` of the peer. Returns `None` before the first sample.

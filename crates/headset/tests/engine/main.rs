@@ -2,6 +2,7 @@
 
 mod failover;
 mod playout;
+mod races;
 mod safety;
 mod talk;
 mod testbed;

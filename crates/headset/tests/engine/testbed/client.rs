@@ -45,6 +45,8 @@ pub struct Client {
     pub profile: LinkProfile,
     pub uplink: LinkState,
     pub downlink: LinkState,
+    /// If false, reliable messages are delayed while datagrams still arrive.
+    pub receives_messages: bool,
     pub(super) wifi: WifiLink,
     /// The microphone carries a tone of `harmonic` times 400 Hz.
     pub amplitude: f32,
@@ -66,6 +68,7 @@ impl Client {
             profile: create_clean_link(2.0),
             uplink: LinkState::Up,
             downlink: LinkState::Up,
+            receives_messages: true,
             wifi: WifiLink::new(seed, 0),
             engine: Headset::new(config, seed, now),
             amplitude: 0.2,

@@ -6,6 +6,7 @@ mod network;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use quayvox_control::{Config, Control, Outcome, Request, create_genesis};
 use quayvox_headset::{Cue, HeadsetConfig, TalkMode};
 use quayvox_protocol::machine::Persistent;
 use quayvox_protocol::storage::DiskState;
@@ -40,9 +41,12 @@ pub struct Testbed {
     pub relays: Vec<Option<Relay>>,
     pub is_partitioned: bool,
     pub is_control_up: bool,
+    /// This relay gets no messages from other servers, so it stays on its version.
+    pub lagging_relay: Option<usize>,
+    /// This relay does not run, and its datagrams queue.
+    pub paused_relay: Option<usize>,
     relays_per_site: usize,
-    control: Relay,
-    snapshot: Snapshot,
+    control: Control,
     network: Network,
 }
 
@@ -56,11 +60,10 @@ fn build_setup_change(client_count: usize, relays_per_site: usize) -> Change {
     let mut operations = vec![
         Operation::add_site("site-0"),
         Operation::add_site("site-1"),
-        Operation::add_site("site-2"),
         Operation::add_channel("crew"),
         AddChannel { name: "crane".into(), safety_critical: true, ..AddChannel::default() }.into(),
         AddChannel { name: "dispatch".into(), priority: true, ..AddChannel::default() }.into(),
-        add_node(Host::Control, Role::Relay, 2),
+        add_node(Host::Control, Role::Control, 0),
     ];
     operations.extend(
         (0..2 * relays_per_site)
@@ -80,18 +83,6 @@ fn complete_writes(now: LocalTime, node: &mut impl Persistent) {
     }
 }
 
-fn create_relay(node: u32, snapshot: &Snapshot, now: LocalTime) -> Relay {
-    let entries =
-        [(b"format".to_vec(), vec![1].into()), (b"snapshot".to_vec(), snapshot.encode().into())]
-            .into();
-    Relay::new(
-        RelayConfig::new(NodeId(node)),
-        DiskState { entries, is_current: true },
-        now.as_micros() + u64::from(node),
-        now,
-    )
-}
-
 impl Testbed {
     pub fn start(client_count: usize) -> Self {
         Self::start_with_relays(client_count, 2)
@@ -101,6 +92,8 @@ impl Testbed {
     pub fn start_with_relays(client_count: usize, relays_per_site: usize) -> Self {
         let change = build_setup_change(client_count, relays_per_site);
         let snapshot = Snapshot::new(Lineage(1)).apply_change(&change).unwrap().snapshot;
+        let mut disk = DiskState::default();
+        create_genesis(&snapshot, "test-token").apply_to(&mut disk.entries);
         let mut testbed = Self {
             now: START_TIME,
             clients: Vec::new(),
@@ -108,8 +101,10 @@ impl Testbed {
             is_partitioned: false,
             is_control_up: true,
             relays_per_site,
-            control: create_relay(1, &snapshot, START_TIME),
-            snapshot,
+            lagging_relay: None,
+            paused_relay: None,
+            control: Control::new(Config::new(NodeId(1), snapshot.topology), disk, 1, START_TIME)
+                .unwrap(),
             network: Network::default(),
         };
         (0..2 * relays_per_site).for_each(|index| testbed.start_relay(index));
@@ -127,7 +122,7 @@ impl Testbed {
             UserId(index as u32 + 1),
             HEADSET_ID,
             site,
-            self.snapshot.topology.clone(),
+            self.control.get_state().snapshot.topology.clone(),
         );
         let config = HeadsetConfig {
             device_delay: DEVICE_DELAY,
@@ -155,33 +150,25 @@ impl Testbed {
         }
     }
 
-    /// Returns once the change is in effect.
-    pub fn apply_change(&mut self, operations: impl IntoIterator<Item = Operation>) {
-        self.snapshot =
-            self.snapshot.apply_change(&operations.into_iter().collect()).unwrap().snapshot;
-        self.network.disconnect_host(Host::Control);
-        self.control = create_relay(1, &self.snapshot, self.now);
-        for _ in 0..200 {
-            if self
-                .relays
-                .iter()
-                .flatten()
-                .any(|relay| relay.get_status().revision != Some(self.snapshot.revision))
-            {
-                self.advance_millis(100);
-            }
-        }
-        self.advance_millis(300);
-        assert!(
-            self.relays
-                .iter()
-                .flatten()
-                .all(|relay| relay.get_status().revision == Some(self.snapshot.revision))
-        );
+    pub fn submit_change(&mut self, operations: impl IntoIterator<Item = Operation>) {
+        let request = Request::new(&format!("{:?}", self.now), &operations.into_iter().collect());
+        self.control.submit(self.now, request);
     }
 
+    /// Returns once the change is in effect.
+    pub fn apply_change(&mut self, operations: impl IntoIterator<Item = Operation>) {
+        self.submit_change(operations);
+        self.advance_millis(300);
+        let outcome = std::iter::from_fn(|| self.control.poll_response()).last().unwrap().outcome;
+        assert!(matches!(outcome, Outcome::Acknowledged(_)), "{outcome:?}");
+    }
+
+    /// Starts a relay with an empty disk.
     pub fn start_relay(&mut self, index: usize) {
-        self.relays[index] = Some(create_relay(index as u32 + 2, &self.snapshot, self.now));
+        let mut config = RelayConfig::new(NodeId(index as u32 + 2));
+        config.seed_controls.push((NodeId(1), Host::Control.get_address()));
+        let seed = self.now.as_micros() + index as u64;
+        self.relays[index] = Some(Relay::new(config, DiskState::default(), seed, self.now));
     }
 
     pub fn kill_relay(&mut self, index: usize) {

@@ -41,7 +41,7 @@ impl Host {
 
     fn get_identity(self) -> Identity {
         match self {
-            Self::Control => Identity::Relay(NodeId(1)),
+            Self::Control => Identity::Control(NodeId(1)),
             Self::Relay(index) => Identity::Relay(NodeId(index as u32 + 2)),
             Self::Client(index) => {
                 Identity::Headset { user: UserId(index as u32 + 1), headset: HEADSET_ID }
@@ -84,7 +84,7 @@ impl Testbed {
 
     fn get_datagram_endpoint(&mut self, host: Host) -> Option<&mut dyn DatagramEndpoint> {
         Some(match host {
-            Host::Control => &mut self.control,
+            Host::Control => return None,
             Host::Relay(index) => self.relays[index].as_mut()?,
             Host::Client(index) => &mut self.clients[index].engine,
         })
@@ -118,11 +118,26 @@ impl Testbed {
             }
         };
         let delay = self.get_wired_delay(source, destination)? + MESSAGE_DELAY;
-        (is_up(source) && is_up(destination)).then_some(delay)
+        let is_blocked = match (source, destination) {
+            (_, Host::Client(index)) => !self.clients[index].receives_messages,
+            (Host::Client(_), _) => self.is_paused(destination),
+            _ => {
+                self.is_paused(destination)
+                    || self.lagging_relay.map(Host::Relay) == Some(destination)
+            }
+        };
+        (is_up(source) && is_up(destination) && !is_blocked).then_some(delay)
+    }
+
+    fn is_paused(&self, host: Host) -> bool {
+        self.paused_relay.map(Host::Relay) == Some(host)
     }
 
     /// Runs the timers of `host`, and sends its output.
     pub(super) fn serve_host(&mut self, host: Host) {
+        if self.is_paused(host) {
+            return;
+        }
         let now = self.now;
         let Some(machine) = self.get_machine(host) else { return };
         if machine.poll_timeout().is_some_and(|time| time <= now) {
@@ -216,7 +231,10 @@ impl Testbed {
         while let Some((_, (source, destination, mut datagram))) =
             self.network.datagrams.pop_due(HarnessTime(now.as_micros()))
         {
-            if let Some(endpoint) = self.get_datagram_endpoint(destination) {
+            if self.is_paused(destination) {
+                let retry_at = HarnessTime(now.as_micros() + 1);
+                self.network.datagrams.push(retry_at, (source, destination, datagram));
+            } else if let Some(endpoint) = self.get_datagram_endpoint(destination) {
                 endpoint.handle_datagram(now, source.get_address(), &mut datagram);
             }
         }

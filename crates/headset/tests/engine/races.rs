@@ -1,0 +1,167 @@
+//! Races between routing changes and the audio that is in flight or buffered.
+
+use std::time::Duration;
+
+use quayvox_headset::{Event, TalkMode};
+use quayvox_routing::{Operation, Verdict};
+
+use crate::testbed::*;
+
+/// Starts with an open microphone, so the talker resumes as soon as it has a route again.
+fn start_talking() -> Testbed {
+    let mut testbed = Testbed::start(2);
+    testbed.set_talk_mode(TALKER, TalkMode::OpenMicrophone);
+    testbed.advance_millis(500);
+    testbed
+}
+
+fn stall_downlink(testbed: &mut Testbed, client_index: usize, millis: u64) {
+    testbed.clients[client_index].downlink =
+        LinkState::StalledUntil(testbed.now + Duration::from_millis(millis));
+}
+
+fn advance_until_view_is_applied(testbed: &mut Testbed) {
+    for _ in 0..1000 {
+        if testbed.clients[LISTENER].count_events(|event| matches!(event, Event::ViewApplied(_)))
+            > 0
+        {
+            return;
+        }
+        testbed.advance_millis(1);
+    }
+    panic!("the listener applied no view within 1 s");
+}
+
+/// Returns the route of each frame that played after the listener's latest view.
+fn collect_routes_since_view(testbed: &Testbed) -> Vec<quayvox_routing::Route> {
+    let events = testbed.clients[LISTENER].events.iter().rev().map(|(_, event)| event);
+    let routes =
+        events.take_while(|event| !matches!(event, Event::ViewApplied(_))).filter_map(|event| {
+            match event {
+                Event::FramePlayed { stamp, .. } => Some(stamp.route),
+                _ => None,
+            }
+        });
+    routes.collect()
+}
+
+/// Submits two changes 1 ms apart, the second of which restores the talker's route.
+fn assert_only_the_new_grant_plays(first: Operation, second: Operation) {
+    let mut testbed = start_talking();
+    let (old_stamp, _) = testbed.clients[TALKER].iter_captured().next().unwrap();
+    stall_downlink(&mut testbed, TALKER, 100);
+    testbed.submit_change([first]);
+    testbed.advance_millis(1);
+    testbed.apply_change([second]);
+    let routes = collect_routes_since_view(&testbed);
+    assert!(!routes.is_empty());
+    assert!(routes.iter().all(|route| route.grant > old_stamp.route.grant));
+}
+
+#[test]
+fn a_mute_between_arrival_and_playout() {
+    let mut testbed = start_talking();
+    testbed.submit_change([Operation::mute_user("user-0")]);
+    advance_until_view_is_applied(&mut testbed);
+    let (sent_count, played_count) = (
+        testbed.clients[TALKER].iter_captured().count(),
+        testbed.clients[LISTENER].iter_played().count(),
+    );
+    assert!(sent_count > played_count, "a frame must be buffered");
+    // The output decays from its last value; it holds no further sample of the talker.
+    testbed.advance_millis(10);
+    testbed.clients[LISTENER].output_peak = 0.0;
+    testbed.advance_millis(500);
+    assert_eq!(collect_routes_since_view(&testbed), []);
+    assert!(testbed.clients[LISTENER].output_peak < 0.001);
+}
+
+#[test]
+fn a_mute_and_an_unmute_within_one_buffer_length() {
+    assert_only_the_new_grant_plays(
+        Operation::mute_user("user-0"),
+        Operation::unmute_user("user-0"),
+    );
+}
+
+#[test]
+fn a_move_away_and_back() {
+    assert_only_the_new_grant_plays(
+        Operation::move_user("user-0", "crew", "crane"),
+        Operation::move_user("user-0", "crane", "crew"),
+    );
+}
+
+#[test]
+fn talker_and_listener_both_move() {
+    for late_client in [TALKER, LISTENER] {
+        let mut testbed = start_talking();
+        stall_downlink(&mut testbed, late_client, 100);
+        testbed.apply_change(
+            ["user-0", "user-1"].map(|user| Operation::move_user(user, "crew", "crane")),
+        );
+        let routes = collect_routes_since_view(&testbed);
+        assert!(!routes.is_empty());
+        assert!(routes.iter().all(|route| route.channel == CRANE));
+    }
+}
+
+#[test]
+fn audio_that_overtakes_the_view_is_held_and_plays_once_the_view_arrives() {
+    let mut testbed = Testbed::start(2);
+    testbed.apply_change([Operation::mute_user("user-0")]);
+    testbed.clients[LISTENER].receives_messages = false;
+    testbed.apply_change([Operation::unmute_user("user-0")]);
+    testbed.press_talk(TALKER);
+    testbed.advance_millis(40);
+    let (stamp, _) = testbed.clients[TALKER].iter_captured().next().unwrap();
+    assert_eq!(
+        testbed.clients[LISTENER].engine.get_view().unwrap().check_gate(&stamp.route),
+        Verdict::Hold
+    );
+    testbed.clients[LISTENER].receives_messages = true;
+    testbed.finish_burst(500);
+    assert_eq!(testbed.count_missed_frames(ON_SITE_DEADLINE), 0);
+}
+
+#[test]
+fn audio_does_not_play_before_its_view_arrives() {
+    let mut testbed = Testbed::start(2);
+    testbed.apply_change([Operation::leave_channel("user-1", "crew")]);
+    testbed.clients[LISTENER].receives_messages = false;
+    testbed.apply_change([Operation::join_channel("user-1", "crew", true)]);
+    testbed.send_burst(500);
+    assert_eq!(testbed.clients[LISTENER].output_peak, 0.0);
+}
+
+#[test]
+fn failover_to_a_relay_on_an_older_version() {
+    let mut testbed = start_talking();
+    let primary = testbed.get_primary_index(LISTENER);
+    testbed.lagging_relay = Some(1 - primary);
+    testbed.clients[TALKER].receives_messages = false;
+    testbed.apply_change([Operation::mute_user("user-0")]);
+    testbed.kill_relay(primary);
+    testbed.advance_millis(2000);
+
+    assert!(testbed.clients[TALKER].engine.is_talking());
+    assert_eq!(testbed.get_primary_index(LISTENER), 1 - primary);
+    let applied = testbed.clients[LISTENER].engine.get_status(testbed.now).applied;
+    assert!(testbed.relays[1 - primary].as_ref().unwrap().get_status().revision < applied);
+    assert_eq!(collect_routes_since_view(&testbed), []);
+}
+
+#[test]
+fn a_paused_relay_wakes_after_its_talker_was_muted() {
+    for pause_millis in [40, 200, 2000] {
+        let mut testbed = start_talking();
+        testbed.paused_relay = Some(testbed.get_primary_index(LISTENER));
+        testbed.clients[TALKER].receives_messages = false;
+        testbed.submit_change([Operation::mute_user("user-0")]);
+        advance_until_view_is_applied(&mut testbed);
+        testbed.advance_millis(pause_millis);
+        testbed.lagging_relay = testbed.paused_relay.take();
+        testbed.advance_millis(500);
+        assert_eq!(collect_routes_since_view(&testbed), []);
+    }
+}

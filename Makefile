@@ -4,7 +4,7 @@ TEST_PACKAGES := chromium iproute2 libasound2-plugins pocketsphinx-testdata puls
 QUAYVOX := target/release/quayvox
 PYTHON := .venv/bin/python
 
-.PHONY: build demo test lint acceptance build-packages test-packages
+.PHONY: build demo test lint acceptance bench build-packages test-packages
 .NOTPARALLEL:
 
 build: build-packages
@@ -27,6 +27,12 @@ lint: test-packages .venv/test.installed
 
 acceptance: build test-packages .venv/test.installed
 	$(PYTHON) tools/acceptance.py
+
+# Needs root, for network namespaces.
+bench: build
+	@tools/install-packages.sh ethtool iproute2 mumble-server procps
+	cargo test --locked --package quayvox-bench -- --ignored
+	cargo run --locked --release --package quayvox-bench -- $(BENCH_ARGS)
 
 build-packages:
 	@command -v cargo >/dev/null || { echo "cargo is missing: install Rust 1.95 or later with rustup" >&2; exit 1; }

@@ -1,5 +1,6 @@
 //! Runs many small clusters, each under the random fault schedule of one seed.
 
+use std::cell::Cell;
 use std::ops::Range;
 
 use quayvox_harness::scenario::generate_small_scenario;
@@ -15,13 +16,25 @@ pub fn simulate_scenario(scenario: &Scenario) -> anyhow::Result<History> {
     Ok(Simulation::start(scenario, population, &agents)?.into_history())
 }
 
+thread_local! {
+    static RUNNING_SEED: Cell<Option<u64>> = const { Cell::new(None) };
+}
+
 /// Runs each seed, in parallel, and returns the number of failures.
 pub fn check_seeds(seeds: Range<u64>, report_failure: impl Fn(u64, &str) + Sync) -> usize {
-    let failures = seeds.into_par_iter().filter_map(|seed| Some((seed, find_failure(seed)?)));
+    // A release build aborts on a panic, so the hook must print the seed.
+    let previous_hook = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        RUNNING_SEED.get().inspect(|seed| eprintln!("seed {seed} {panic}"));
+        previous_hook(panic);
+    }));
+    let seeds = seeds.par_bridge();
+    let failures = seeds.filter_map(|seed| Some((seed, find_failure(seed)?)));
     failures.inspect(|(seed, reason)| report_failure(*seed, reason)).count()
 }
 
 fn find_failure(seed: u64) -> Option<String> {
+    RUNNING_SEED.set(Some(seed));
     let run_seed =
         || simulate_scenario(&generate_small_scenario(seed)).map(|history| analyze(&history));
     match std::panic::catch_unwind(run_seed) {

@@ -46,6 +46,6 @@ export async function showUserDialog(user) {
   showDialog(`Headsets of ${user}`, [table], "Enrol a headset", async () => {
     const { token, expires_at } = await postJson("/v1/enrolment-tokens", { user });
     showSecret("Enrol a headset", `Run this on the device before ${formatTime(expires_at)}. It works once.`,
-      `quayvox headset --enrol ${token} --credentials headset.json`);
+      `quayvox headset enrol ${token} --credentials headset.json`);
   });
 }

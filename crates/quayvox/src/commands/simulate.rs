@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use quayvox_harness::scenario::generate_small_scenario;
 use quayvox_harness::{Population, RunArgs, Scenario};
-use quayvox_node::logging::{LogConfig, LogLevel, init_logging};
+use quayvox_node::logging::{LogConfig, init_logging};
 use quayvox_simulator::{Simulation, check_seeds};
 
 const DEFAULT_DECODE_PERCENT: f64 = 0.0;
@@ -34,7 +34,10 @@ pub struct Arguments {
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    init_logging(LogConfig { level: LogLevel::Error, ..LogConfig::default() });
+    // Simulated nodes log each injected fault, so logging is off unless requested.
+    if std::env::var_os("QUAYVOX_LOG").is_some() {
+        init_logging(LogConfig::default());
+    }
     let Arguments { scenario, random, run } = arguments;
     if let Some(path) = scenario {
         return run_scenario(&run.load_scenario(&path)?, &run);

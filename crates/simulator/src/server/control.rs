@@ -32,11 +32,7 @@ impl ControlProgram {
     }
 
     pub fn is_ready(&self) -> bool {
-        let status = self.control.get_status();
-        status.leader.is_some()
-            && !status.is_recovering
-            && status.awaited_sites.is_empty()
-            && status.disk_error.is_none()
+        self.control.is_ready()
     }
 
     pub fn get_snapshot(&self) -> &Snapshot {

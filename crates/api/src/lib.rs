@@ -3,6 +3,7 @@
 mod client;
 mod cluster_file;
 mod enrolment_token;
+mod time;
 pub mod types;
 
 pub use client::{
@@ -11,6 +12,8 @@ pub use client::{
 };
 pub use cluster_file::{ClusterFile, ClusterFileError, ClusterNode};
 pub use enrolment_token::{EnrolmentToken, ParseEnrolmentTokenError, compute_ca_fingerprint};
+pub use jiff;
+pub use time::{ParseTimeError, parse_time};
 
 /// The DNS name in every control node's HTTPS certificate. Clients verify this name instead of the
 /// address, so that they work through proxies and address changes.

@@ -1,1 +1,143 @@
-//! The control node process: Raft shell, HTTPS API and console.
+//! The control node process. One thread drives the Raft state machine and publishes immutable
+//! copies of its state; a Tokio runtime serves the HTTPS API from those copies.
+
+mod analysis;
+mod board;
+mod checkpoints;
+mod driver;
+mod handle;
+mod http;
+mod monitor;
+mod routes;
+mod scheduler;
+mod secrets;
+mod soft_state;
+mod state;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use quayvox_control::{Config, Control};
+use quayvox_node::monitoring::spawn_monitoring_server;
+use quayvox_node::pki::CertificateAuthority;
+use quayvox_node::process::{abort_on_panic, raise_file_limit, register_shutdown_flag};
+use quayvox_node::udp::bind_server_socket;
+use quayvox_node::{Clock, Credentials, Disk, EventLoop, NodeConfig, QuicTransport, Renewal};
+use quayvox_protocol::transport::Identity;
+use quayvox_routing::Node;
+use tokio::net::TcpListener;
+use tokio::time::sleep;
+
+use crate::driver::Driver;
+use crate::handle::ControlHandle;
+use crate::http::{SignInLimiter, TlsSource};
+use crate::secrets::ClusterSecret;
+
+const API_THREAD_COUNT: usize = 2;
+const SHUTDOWN_POLL_INTERVAL: Duration = Duration::from_millis(50);
+const LEADERSHIP_TRANSFER_TIMEOUT: Duration = Duration::from_secs(1);
+/// The limit for the leadership transfer and open requests together.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// What all request handlers share.
+struct Server {
+    control: ControlHandle,
+    authority: Arc<CertificateAuthority>,
+    secret: ClusterSecret,
+    board: board::Board,
+    sign_in_limiter: SignInLimiter,
+}
+
+/// Runs a control node until SIGINT or SIGTERM. `api_hosts` are further names for its HTTPS
+/// certificate.
+pub fn run_control_node(config: &NodeConfig, api_hosts: Vec<String>) -> anyhow::Result<()> {
+    abort_on_panic();
+    raise_file_limit()?;
+    let shutdown_flag = register_shutdown_flag()?;
+    let credentials = Credentials::load(&config.credentials)?;
+    let (node, api_address) = find_own_node(&credentials)
+        .with_context(|| format!("cannot use credentials {}", config.credentials.display()))?;
+    let ca_key = config.control.ca_key.as_ref().context("control.ca_key must name the CA's key")?;
+    let authority = Arc::new(CertificateAuthority::load(&credentials.tls.ca_certificate, ca_key)?);
+
+    let clock = Clock::new();
+    let (disk, disk_state) = Disk::open(&config.data_dir, &config.runtime_dir)?;
+    let is_disk_current = disk_state.is_current;
+    let control_config = Config::new(node.id, credentials.topology.clone());
+    let control = Control::new(control_config, disk_state, rand::random(), clock.now())
+        .with_context(|| format!("cannot use data_dir {}", config.data_dir.display()))?;
+    let socket = bind_server_socket(config.listen.unwrap_or(node.address))?;
+    let transport = QuicTransport::new(&credentials.tls, clock.now())?;
+    let event_loop = EventLoop::new(clock, socket, transport, disk)?;
+    let renewal = Renewal::spawn(config.credentials.clone(), credentials.clone())?;
+    let (driver, control) = Driver::new(control, clock, event_loop, renewal, credentials.topology);
+
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(API_THREAD_COUNT)
+        .thread_name("api")
+        .enable_all()
+        .build()?;
+    let api_listen = config.control.api_listen.unwrap_or(api_address);
+    let listener = runtime
+        .block_on(TcpListener::bind(api_listen))
+        .with_context(|| format!("cannot bind the API's address {api_listen}"))?;
+    let mut hosts = api_hosts;
+    hosts.extend([quayvox_api::API_SERVER_NAME, "localhost"].map(String::from));
+    hosts.push(api_address.ip().to_string());
+    let tls = TlsSource { authority: authority.clone(), hosts };
+    let server = Arc::new(Server {
+        control,
+        secret: ClusterSecret::new(&authority.export_private_key()),
+        authority,
+        board: board::Board::default(),
+        sign_in_limiter: SignInLimiter::default(),
+    });
+    if let Some(address) = config.monitoring_listen {
+        spawn_monitoring_server(address, server.clone())?;
+    }
+    tracing::info!(name = &*node.name, %api_listen, is_disk_current, "control node started");
+    let api_task = runtime.spawn(serve_api(server, listener, tls, shutdown_flag));
+    driver.run_until(|| api_task.is_finished())?;
+    let result = runtime.block_on(api_task)?;
+    runtime.shutdown_background();
+    result
+}
+
+fn find_own_node(credentials: &Credentials) -> anyhow::Result<(Node, SocketAddr)> {
+    let identity = credentials.parse_identity()?;
+    let Identity::Control(id) = identity else {
+        bail!("expected a control node, got {identity:?}")
+    };
+    let node =
+        credentials.topology.nodes.get(&id).context("the node was removed from its cluster")?;
+    Ok((node.clone(), node.api_address.unwrap_or(node.address)))
+}
+
+async fn serve_api(
+    server: Arc<Server>,
+    listener: TcpListener,
+    tls: TlsSource,
+    shutdown_flag: Arc<AtomicBool>,
+) -> anyhow::Result<()> {
+    tokio::spawn(board::publish_frames(server.clone()));
+    tokio::spawn(scheduler::run_due_schedules(server.clone()));
+    let wait_for_signal = || async {
+        while !shutdown_flag.load(Ordering::Relaxed) {
+            sleep(SHUTDOWN_POLL_INTERVAL).await;
+        }
+    };
+    let hand_over = async {
+        wait_for_signal().await;
+        tracing::info!("shutting down");
+        let _ = tokio::time::timeout(LEADERSHIP_TRANSFER_TIMEOUT, server.control.begin_shutdown())
+            .await;
+    };
+    let router = routes::build_router(server.clone());
+    tokio::select! {
+        result = http::serve_connections(listener, tls, router, hand_over) => result,
+        () = async { wait_for_signal().await; sleep(SHUTDOWN_TIMEOUT).await } => Ok(()),
+    }
+}

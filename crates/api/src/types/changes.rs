@@ -63,14 +63,13 @@ pub struct EffectQuery {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Effect {
     pub version: Version,
-    /// Each reachable relay and each affected online headset has applied the change.
+    /// Each affected online headset has applied the change.
     pub in_effect: bool,
     pub lagging_headset_count: usize,
     /// The first 100 headsets that lag.
     pub lagging_headsets: Vec<LaggingHeadset>,
-    pub lagging_relays: Vec<String>,
-    /// Nothing is known about the headsets of these relays.
-    pub unreachable_relays: Vec<String>,
+    /// Sites with no reachable relay. Each affected headset that may be there counts as lagging.
+    pub unreachable_sites: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -91,13 +90,15 @@ pub struct AuditQuery {
     pub since: Option<Timestamp>,
     #[param(value_type = Option<String>, format = DateTime)]
     pub until: Option<Timestamp>,
-    /// Text in the actor or in a name of an operation, in any letter case.
+    /// Text in the actor or in an operation, in any letter case. Other operations are omitted.
     pub search: Option<String>,
     /// 1 to 10,000; default 100.
     pub limit: Option<usize>,
     pub newest_first: bool,
-    /// Truncates each record's `operations`; with `search`, to those that match.
+    /// Truncates each record's `operations`.
     pub max_operation_count: Option<usize>,
+    /// Reads this node's state, which may be old, without asking a majority.
+    pub stale: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -113,6 +114,7 @@ pub struct AuditRecord {
     pub time: Timestamp,
     /// The operations in one line of text.
     pub summary: String,
+    pub undoable: bool,
     pub operation_count: usize,
     pub operations: Vec<Operation>,
 }
@@ -122,4 +124,13 @@ pub struct AuditPage {
     pub records: Vec<AuditRecord>,
     /// If true, continue from the last record's version with `after` or `before`.
     pub has_more: bool,
+}
+
+/// A change to accounts, tokens or schedules, or a restore. It has no version.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct AdministrationRecord {
+    pub actor: String,
+    #[schema(value_type = String, format = DateTime)]
+    pub time: Timestamp,
+    pub summary: String,
 }

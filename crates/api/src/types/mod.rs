@@ -1,13 +1,21 @@
 //! JSON bodies and query parameters. Times are RFC 3339.
 
+mod access;
+mod board;
 mod changes;
 mod credentials;
 mod directory;
 mod error;
+mod operations;
+mod schedule;
 mod status;
 
+pub use access::*;
+pub use board::*;
 pub use changes::*;
 pub use credentials::*;
 pub use directory::*;
 pub use error::*;
+pub use operations::*;
+pub use schedule::*;
 pub use status::*;

@@ -19,6 +19,8 @@ pub enum NodeHealth {
     /// Its disk may be old, and it has not caught up.
     Recovering,
     Draining,
+    /// The relay was offered a history that differs from its own.
+    Forked,
     Unreachable,
 }
 
@@ -38,6 +40,7 @@ pub struct NodeStatus {
     pub role: Role,
     pub site: String,
     pub address: String,
+    pub api_address: Option<String>,
     pub health: NodeHealth,
     pub leader: bool,
     pub applied_version: Option<Version>,
@@ -55,10 +58,43 @@ pub struct ClusterStatus {
     pub leader: Option<String>,
     /// If false, changes are refused, and voice continues.
     pub has_majority: bool,
+    /// Why changes are refused, or `ready`.
+    pub message: String,
     pub lineage: Lineage,
     pub version: Version,
     pub user_count: usize,
     pub online_user_count: usize,
     pub channel_count: usize,
     pub nodes: Vec<NodeStatus>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, utoipa::IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct QualityQuery {
+    /// How far back to go: 1 to 43,200; default 3,600.
+    pub window_s: Option<i64>,
+}
+
+/// What listeners have reported to the answering node since it started.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Quality {
+    pub interval_s: i64,
+    pub sites: Vec<SiteQuality>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct SiteQuality {
+    pub site: String,
+    /// Oldest first; intervals in which nobody listened are omitted.
+    pub samples: Vec<QualitySample>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct QualitySample {
+    /// The start of the interval.
+    #[schema(value_type = String, format = DateTime)]
+    pub time: jiff::Timestamp,
+    pub frame_count: u64,
+    pub on_time_percent: f64,
 }

@@ -1,10 +1,44 @@
 //! `quayvox control`.
 
+use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::process::ExitCode;
 
-#[derive(clap::Args)]
-pub struct Arguments {}
+use quayvox_node::NodeConfig;
+use quayvox_node::logging::init_logging;
 
-pub fn run_command(_arguments: Arguments) -> anyhow::Result<ExitCode> {
-    anyhow::bail!("`control` is not implemented")
+/// Run one control node. On SIGTERM it hands over leadership, answers open requests, and stops
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  quayvox control --config /etc/quayvox/control-0/node.toml")]
+pub struct Arguments {
+    /// The node's TOML configuration file
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// The TCP address of the HTTPS API; overrides `control.api_listen`
+    #[arg(long, value_name = "ADDRESS")]
+    api_listen: Option<SocketAddr>,
+    /// The UDP address to bind; overrides `listen`
+    #[arg(long, value_name = "ADDRESS")]
+    listen: Option<SocketAddr>,
+    /// A further DNS name or IP address for the HTTPS certificate; repeatable
+    #[arg(
+        long = "api-host",
+        value_name = "HOST",
+        env = "QUAYVOX_API_HOSTS",
+        value_delimiter = ','
+    )]
+    api_hosts: Vec<String>,
+    /// The TCP address of /metrics, /healthz, /readyz and /status; overrides `monitoring_listen`
+    #[arg(long, value_name = "ADDRESS")]
+    monitoring_listen: Option<SocketAddr>,
+}
+
+pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let mut config = NodeConfig::load(&arguments.config)?;
+    config.control.api_listen = arguments.api_listen.or(config.control.api_listen);
+    config.listen = arguments.listen.or(config.listen);
+    config.monitoring_listen = arguments.monitoring_listen.or(config.monitoring_listen);
+    init_logging(config.log);
+    quayvox_control_server::run_control_node(&config, arguments.api_hosts)?;
+    Ok(ExitCode::SUCCESS)
 }

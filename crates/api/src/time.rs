@@ -1,0 +1,72 @@
+//! Times as people type them.
+
+use jiff::Timestamp;
+use jiff::civil::DateTime;
+use jiff::tz::{AmbiguousOffset, Offset, TimeZone};
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ParseTimeError {
+    #[error("time must look like \"2027-03-28 06:00\" or 2027-03-28T06:00+02:00, got {0:?}")]
+    Syntax(String),
+    #[error("time zone must be an IANA name such as Europe/Copenhagen, got {0:?}")]
+    UnknownZone(String),
+    #[error("{0} does not exist, because clocks go forward for daylight saving; pick another time")]
+    Skipped(DateTime),
+    #[error("{0} occurs twice, because clocks go back; write {0}{1} or {0}{2}")]
+    Repeated(DateTime, Offset, Offset),
+}
+
+/// Parses a time with a UTC offset, or a local time in `time_zone` (default: the system's).
+pub fn parse_time(text: &str, time_zone: Option<&str>) -> Result<Timestamp, ParseTimeError> {
+    let zone = match time_zone {
+        Some(name) => TimeZone::get(name).map_err(|_| ParseTimeError::UnknownZone(name.into()))?,
+        None => TimeZone::system(),
+    };
+    let text = text.trim();
+    if let Ok(timestamp) = text.parse() {
+        return Ok(timestamp);
+    }
+    let to_syntax_error = |_| ParseTimeError::Syntax(text.into());
+    let local_time: DateTime = text.parse().map_err(to_syntax_error)?;
+    match zone.to_ambiguous_timestamp(local_time).offset() {
+        AmbiguousOffset::Unambiguous { offset } => {
+            offset.to_timestamp(local_time).map_err(to_syntax_error)
+        }
+        AmbiguousOffset::Gap { .. } => Err(ParseTimeError::Skipped(local_time)),
+        AmbiguousOffset::Fold { before, after } => {
+            Err(ParseTimeError::Repeated(local_time, before, after))
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn parse_danish_time(text: &str) -> Result<String, ParseTimeError> {
+        parse_time(text, Some("europe/copenhagen")).map(|time| time.to_string())
+    }
+
+    #[test]
+    fn uses_the_offset_of_the_given_date() {
+        assert_eq!(parse_danish_time("2027-03-27 06:00").unwrap(), "2027-03-27T05:00:00Z");
+        assert_eq!(parse_danish_time(" 2027-03-28T06:00 ").unwrap(), "2027-03-28T04:00:00Z");
+    }
+
+    #[test]
+    fn rejects_skipped_time() {
+        assert!(matches!(parse_danish_time("2027-03-28 02:30"), Err(ParseTimeError::Skipped(_))));
+    }
+
+    #[test]
+    fn repeated_time_needs_an_offset() {
+        let message = parse_danish_time("2027-10-31 02:30").unwrap_err().to_string();
+        let suggestion = message.rsplit(' ').next().unwrap();
+        assert_eq!(parse_danish_time(suggestion).unwrap(), "2027-10-31T01:30:00Z");
+    }
+
+    #[test]
+    fn rejects_ambiguous_day_and_month() {
+        assert!(matches!(parse_danish_time("03/04/2027 06:00"), Err(ParseTimeError::Syntax(_))));
+    }
+}

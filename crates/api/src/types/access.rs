@@ -1,0 +1,93 @@
+//! Accounts, sessions and API tokens.
+
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// Each role may do all that the previous one may.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum AccessRole {
+    /// Reads routes, presence, the audit log and the cluster's health.
+    Viewer,
+    /// Changes users, channels and headsets, and acknowledges alerts, at the permitted sites.
+    Dispatcher,
+    /// Manages sites, nodes, accounts, tokens and backups.
+    Admin,
+}
+
+impl std::fmt::Display for AccessRole {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
+impl std::str::FromStr for AccessRole {
+    type Err = serde::de::value::Error;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        Self::deserialize(serde::de::value::StringDeserializer::new(text.to_lowercase()))
+    }
+}
+
+/// An account or an API token.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Principal {
+    pub name: String,
+    pub role: AccessRole,
+    /// The sites that a dispatcher may change; empty means all.
+    pub sites: Vec<String>,
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub expires_at: Option<Timestamp>,
+}
+
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SignInRequest {
+    pub name: String,
+    pub password: String,
+}
+
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
+pub struct IssuedToken {
+    /// For the header `Authorization: Bearer TOKEN`. It cannot be read again.
+    pub token: String,
+    #[serde(flatten)]
+    pub principal: Principal,
+}
+
+/// Creates or replaces an account. A new password ends the account's sessions.
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct AccountRequest {
+    #[serde(default = "crate::generate_key")]
+    pub key: String,
+    pub name: String,
+    pub role: AccessRole,
+    #[serde(default)]
+    pub sites: Vec<String>,
+    /// 8 to 1,024 characters. If absent, an existing account keeps its password.
+    pub password: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct TokenRequest {
+    #[serde(default = "crate::generate_key")]
+    pub key: String,
+    pub name: String,
+    pub role: AccessRole,
+    #[serde(default)]
+    pub sites: Vec<String>,
+    /// Default: no expiry.
+    pub lifetime_s: Option<u64>,
+}
+
+/// Removes the account or token called `name`.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RemovalRequest {
+    #[serde(default = "crate::generate_key")]
+    pub key: String,
+    pub name: String,
+}

@@ -1,0 +1,89 @@
+//! The live board: routes and soft state as a stream of JSON lines. Rows are arrays, because a
+//! snapshot can hold 90,000 of them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use jiff::Timestamp;
+use quayvox_routing::{ChannelId, SiteId, UserId, Version};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::ClusterStatus;
+
+/// `[id, name, home site, flags, channels, listen-only channels]`. Flags: 1 muted, 2 dispatcher,
+/// 4 has an enrolled headset.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UserRow(
+    pub UserId,
+    pub Arc<str>,
+    pub Option<SiteId>,
+    pub u8,
+    pub Vec<ChannelId>,
+    pub Vec<ChannelId>,
+);
+
+/// `[id, name, site, flags]`. Flags: 1 priority, 2 safety-critical.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChannelRow(pub ChannelId, pub Arc<str>, pub Option<SiteId>, pub u8);
+
+/// An online user: `[id, current site, flags, channel being talked on]`. Flags: 1 poor link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PresenceRow(pub UserId, pub SiteId, pub u8, pub Option<ChannelId>);
+
+/// The first message holds everything, and each later one what has changed since the previous one.
+/// A row replaces the row with the same id. Empty and unchanged fields are omitted.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(default)]
+pub struct BoardMessage {
+    /// Pass it as a change's `base_version`.
+    pub version: Version,
+    /// All sites' names, by id.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    pub sites: Option<BTreeMap<SiteId, Arc<str>>>,
+    /// `[id, name, site, flags]`; flags: 1 priority, 2 safety-critical.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<Vec<Value>>)]
+    pub channels: Vec<ChannelRow>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub removed_channels: Vec<ChannelId>,
+    /// `[id, name, site, flags, channels, listen-only channels]`; flags: 1 muted, 2 dispatcher,
+    /// 4 has an enrolled headset.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<Vec<Value>>)]
+    pub users: Vec<UserRow>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub removed_users: Vec<UserId>,
+    /// `[user, site, flags, channel being talked on]`; flags: 1 poor link.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<Vec<Value>>)]
+    pub presence: Vec<PresenceRow>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub offline_users: Vec<UserId>,
+    /// All current alerts.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub alerts: Option<Vec<Alert>>,
+    /// Sent once a second, so it is also the stream's heartbeat.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub status: Option<ClusterStatus>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Alert {
+    pub id: String,
+    pub user: UserId,
+    pub user_name: String,
+    /// Where the headset is.
+    pub site: String,
+    /// When the answering node first heard of the alert.
+    #[schema(value_type = String, format = DateTime)]
+    pub raised_at: Timestamp,
+    pub acknowledged_by: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct AlertRequest {
+    pub id: String,
+}

@@ -1,0 +1,22 @@
+//! Restore and forced recovery.
+
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use super::ClusterStatus;
+
+#[derive(Clone, Debug, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct RestoreQuery {
+    #[serde(default = "crate::generate_key")]
+    pub key: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct RecoveryStatus {
+    /// The node waits for control nodes or for sites; `status.message` names them.
+    pub blocked: bool,
+    /// Includes the version that each reachable relay holds.
+    pub status: ClusterStatus,
+}

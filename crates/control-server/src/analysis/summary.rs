@@ -1,0 +1,67 @@
+//! Operations as text, for the audit log.
+
+use quayvox_routing::operation::*;
+
+const SUMMARY_OPERATION_COUNT: usize = 3;
+
+/// Describes the first operations of a change in one line.
+pub fn summarize_operations(operations: &[Operation]) -> String {
+    let described = operations.iter().take(SUMMARY_OPERATION_COUNT).map(describe_operation);
+    let text = described.collect::<Vec<_>>().join("; ");
+    match operations.len().saturating_sub(SUMMARY_OPERATION_COUNT) {
+        0 => text,
+        omitted_count => format!("{text}; and {omitted_count} more"),
+    }
+}
+
+pub fn describe_operation(operation: &Operation) -> String {
+    use Operation as O;
+    match operation {
+        O::AddSite(AddSite { name }) => format!("add site {name}"),
+        O::RemoveSite(RemoveSite { site }) => format!("remove site {site}"),
+        O::AddNode(add) => format!("add {} node {} at {}", add.role(), add.name, add.site),
+        O::UpdateNode(UpdateNode { node, address, api_address, draining }) => format!(
+            "update node {node}{}{}{}",
+            format_field("address", address),
+            format_field("api_address", api_address),
+            format_field("draining", draining),
+        ),
+        O::RemoveNode(RemoveNode { node }) => format!("remove node {node}"),
+        O::AddUser(add) => format!("add user {}{}", add.name, format_field("site", &add.site)),
+        O::UpdateUser(UpdateUser { user, name, site, dispatcher }) => format!(
+            "update user {user}{}{}{}",
+            format_field("name", name),
+            format_field("site", site),
+            format_field("dispatcher", dispatcher),
+        ),
+        O::RemoveUser(RemoveUser { user }) => format!("remove user {user}"),
+        O::AddChannel(AddChannel { name, site, .. }) => {
+            format!("add channel {name}{}", format_field("site", site))
+        }
+        O::UpdateChannel(UpdateChannel { channel, name, site, priority, safety_critical }) => {
+            format!(
+                "update channel {channel}{}{}{}{}",
+                format_field("name", name),
+                format_field("site", site),
+                format_field("priority", priority),
+                format_field("safety_critical", safety_critical),
+            )
+        }
+        O::RemoveChannel(RemoveChannel { channel }) => format!("remove channel {channel}"),
+        O::Join(Join { user, channel, listen_only }) => {
+            format!("join {user} to {channel}{}", if *listen_only { " (listen only)" } else { "" })
+        }
+        O::Leave(Leave { user, channel }) => format!("remove {user} from {channel}"),
+        O::Move(Move { user, from, to }) => format!("move {user} from {from} to {to}"),
+        O::Mute(Mute { user }) => format!("mute {user}"),
+        O::Unmute(Unmute { user }) => format!("unmute {user}"),
+        O::AddHeadset(AddHeadset { user, headset }) => format!("enrol headset {headset} of {user}"),
+        O::RevokeHeadset(RevokeHeadset { user, headset }) => {
+            format!("revoke headset {headset} of {user}")
+        }
+    }
+}
+
+fn format_field(name: &str, value: &Option<impl std::fmt::Display>) -> String {
+    value.as_ref().map(|value| format!(", {name} = {value}")).unwrap_or_default()
+}

@@ -1,0 +1,172 @@
+//! The live board's stream. Each increment is computed and serialized once, for all subscribers.
+
+use std::convert::Infallible;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::Stream;
+use quayvox_api::types::{Alert, BoardMessage, ChannelRow, PresenceRow, UserRow};
+use quayvox_routing::{Channel, Snapshot, User};
+use tokio::sync::broadcast;
+use tokio::task::block_in_place;
+
+use crate::Server;
+use crate::http::Caller;
+use crate::state::NodeState;
+
+const FRAME_INTERVAL: Duration = Duration::from_millis(50);
+const FRAMES_PER_STATUS: u64 = 20;
+/// A subscriber that is further behind is disconnected, and gets a snapshot when it reconnects.
+const MAX_QUEUED_FRAME_COUNT: usize = 256;
+
+pub struct Board(broadcast::Sender<Arc<Frame>>);
+
+impl Default for Board {
+    fn default() -> Self {
+        Self(broadcast::Sender::new(MAX_QUEUED_FRAME_COUNT))
+    }
+}
+
+impl Board {
+    pub fn get_subscriber_count(&self) -> usize {
+        self.0.receiver_count()
+    }
+}
+
+struct Frame {
+    state: Arc<NodeState>,
+    /// The difference from the previous frame; empty if there is none.
+    increment: Bytes,
+    /// Built if a subscriber starts at this frame.
+    snapshot: OnceLock<Bytes>,
+}
+
+/// What a frame shows.
+#[derive(Default)]
+struct Contents {
+    snapshot: Snapshot,
+    presence: Vec<PresenceRow>,
+    /// `None` before the first frame.
+    alerts: Option<Vec<Alert>>,
+}
+
+impl Contents {
+    fn from_state(state: &NodeState) -> Self {
+        let (presence, alerts) = (state.soft.collect_presence(), Some(state.list_alerts()));
+        Self { snapshot: state.snapshot.clone(), presence, alerts }
+    }
+
+    fn build_message(&self, previous: &Self) -> BoardMessage {
+        let snapshot = &self.snapshot;
+        let affected = snapshot.diff(&previous.snapshot);
+        let sites = snapshot.topology.sites.values().map(|site| (site.id, site.name.clone()));
+        let mut message = BoardMessage {
+            version: snapshot.revision.version,
+            sites: affected.topology.then(|| sites.collect()),
+            alerts: self.alerts.clone().filter(|_| self.alerts != previous.alerts),
+            ..BoardMessage::default()
+        };
+        for id in affected.channels {
+            let row = snapshot.channels.get(&id).map(build_channel_row);
+            match row {
+                _ if row == previous.snapshot.channels.get(&id).map(build_channel_row) => {}
+                Some(row) => message.channels.push(row),
+                None => message.removed_channels.push(id),
+            }
+        }
+        for id in affected.users {
+            match snapshot.users.get(&id) {
+                Some(user) => message.users.push(build_user_row(snapshot, user)),
+                None => message.removed_users.push(id),
+            }
+        }
+        let mut old_rows = previous.presence.iter().peekable();
+        for row in &self.presence {
+            while let Some(old_row) = old_rows.next_if(|old_row| old_row.0 < row.0) {
+                message.offline_users.push(old_row.0);
+            }
+            if old_rows.next_if(|old_row| old_row.0 == row.0) != Some(row) {
+                message.presence.push(*row);
+            }
+        }
+        message.offline_users.extend(old_rows.map(|old_row| old_row.0));
+        message
+    }
+}
+
+fn build_channel_row(channel: &Arc<Channel>) -> ChannelRow {
+    let flags = u8::from(channel.priority) | u8::from(channel.safety_critical) << 1;
+    ChannelRow(channel.id, channel.name.clone(), channel.site, flags)
+}
+
+fn build_user_row(snapshot: &Snapshot, user: &User) -> UserRow {
+    let flags = u8::from(user.muted)
+        | u8::from(user.dispatcher) << 1
+        | u8::from(!user.headsets.is_empty()) << 2;
+    let channels = snapshot.iter_user_channels(user);
+    let listen_only = channels.filter(|channel| !channel.speakers.contains_key(&user.id));
+    let listen_only = listen_only.map(|channel| channel.id).collect();
+    UserRow(user.id, user.name.clone(), user.site, flags, user.channels.clone(), listen_only)
+}
+
+fn encode_line(message: &BoardMessage) -> Bytes {
+    let mut line = serde_json::to_vec(message).expect("a board message serializes to JSON");
+    line.push(b'\n');
+    line.into()
+}
+
+/// Does no work while nobody subscribes.
+pub async fn publish_frames(server: Arc<Server>) {
+    let mut previous: Option<Contents> = None;
+    for frame_index in 0.. {
+        tokio::time::sleep(FRAME_INTERVAL).await;
+        if server.board.get_subscriber_count() == 0 {
+            previous = None;
+            continue;
+        }
+        let state = server.control.get_state();
+        let increment = block_in_place(|| {
+            let old = previous.replace(Contents::from_state(&state))?;
+            let mut message = previous.as_ref()?.build_message(&old);
+            message.status = (frame_index % FRAMES_PER_STATUS == 0).then(|| state.build_status());
+            let unchanged =
+                BoardMessage { version: old.snapshot.revision.version, ..Default::default() };
+            (message != unchanged).then(|| encode_line(&message))
+        });
+        let frame =
+            Frame { state, increment: increment.unwrap_or_default(), snapshot: OnceLock::new() };
+        // The last subscriber may have just left.
+        let _ = server.board.0.send(Arc::new(frame));
+    }
+}
+
+/// Returns a snapshot and then increments. The stream ends when the caller's token is revoked,
+/// when the node shuts down, and at a restore, which reassigns ids.
+pub fn open_stream(caller: Caller) -> impl Stream<Item = Result<Bytes, Infallible>> {
+    let frames = caller.server.board.0.subscribe();
+    futures_util::stream::unfold(
+        (caller, frames, None),
+        |(caller, mut frames, sent_lineage)| async move {
+            loop {
+                let frame = frames.recv().await.ok()?;
+                let state = &frame.state;
+                caller.check_token(state).ok().filter(|()| !state.is_shutting_down)?;
+                let lineage = state.snapshot.revision.lineage;
+                let encode_snapshot = || {
+                    let message = Contents::from_state(state).build_message(&Contents::default());
+                    encode_line(&BoardMessage { status: Some(state.build_status()), ..message })
+                };
+                let line = match sent_lineage {
+                    None => block_in_place(|| frame.snapshot.get_or_init(encode_snapshot).clone()),
+                    Some(sent_lineage) => {
+                        (sent_lineage == lineage).then(|| frame.increment.clone())?
+                    }
+                };
+                if !line.is_empty() {
+                    return Some((Ok(line), (caller, frames, Some(lineage))));
+                }
+            }
+        },
+    )
+}

@@ -1,0 +1,49 @@
+//! Recent snapshots, so that reading a recent version replays only a few deltas.
+
+use std::time::{Duration, Instant};
+
+use imbl::OrdMap;
+use quayvox_control::State;
+use quayvox_routing::{Revision, Snapshot, Version};
+
+const RETENTION: Duration = Duration::from_secs(30);
+/// This many are kept whatever their age.
+const MIN_COUNT: usize = 16;
+
+#[derive(Clone, Default)]
+pub struct Checkpoints(OrdMap<Revision, (Instant, Snapshot)>);
+
+impl Checkpoints {
+    pub fn record_snapshot(&mut self, now: Instant, snapshot: &Snapshot) {
+        if !self.0.contains_key(&snapshot.revision) {
+            self.0.insert(snapshot.revision, (now, snapshot.clone()));
+        }
+        while self.0.len() > MIN_COUNT
+            && let Some(&(oldest, (recorded_at, _))) = self.0.get_min()
+            && now - recorded_at > RETENTION
+        {
+            self.0.remove(&oldest);
+        }
+    }
+
+    /// Returns `None` if the audit log of `state` does not cover `revision`.
+    pub fn rebuild_snapshot(&self, state: &State, revision: Revision) -> Option<Snapshot> {
+        self.replay_from_checkpoint(state, revision).or_else(|| state.rebuild_revision(revision))
+    }
+
+    fn replay_from_checkpoint(&self, state: &State, revision: Revision) -> Option<Snapshot> {
+        let current = state.snapshot.revision;
+        let mut snapshot = self.0.get_prev(&revision)?.1.1.clone();
+        if revision >= current || snapshot.revision.lineage != current.lineage {
+            return None;
+        }
+        loop {
+            let delta = &state.find_audit_record(Version(snapshot.revision.version.0 + 1))?.delta;
+            if snapshot.revision == revision {
+                // A forced recovery can replace the history that a checkpoint came from.
+                return (delta.get_base_hash() == Ok(snapshot.hash)).then_some(snapshot);
+            }
+            snapshot = snapshot.apply_delta(delta).ok()?.snapshot;
+        }
+    }
+}

@@ -1,0 +1,129 @@
+//! The thread that owns the state machine.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use arc_swap::ArcSwap;
+use jiff::Timestamp;
+use quayvox_control::{Control, Event, Outcome, RequestId};
+use quayvox_node::{Clock, EventLoop, Renewal};
+use quayvox_routing::Topology;
+use tokio::sync::oneshot;
+
+use crate::handle::{ControlHandle, Input};
+use crate::state::NodeState;
+
+const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(100);
+
+pub struct Driver {
+    control: Control,
+    clock: Clock,
+    event_loop: EventLoop,
+    renewal: Renewal,
+    inputs: mpsc::Receiver<Input>,
+    replies: HashMap<RequestId, oneshot::Sender<Outcome>>,
+    state: NodeState,
+    published_state: Arc<ArcSwap<NodeState>>,
+}
+
+impl Driver {
+    pub fn new(
+        control: Control,
+        clock: Clock,
+        event_loop: EventLoop,
+        renewal: Renewal,
+        seed_topology: Arc<Topology>,
+    ) -> (Self, ControlHandle) {
+        let (sender, inputs) = mpsc::channel();
+        let published_state = Arc::<ArcSwap<NodeState>>::default();
+        let handle = ControlHandle::new(sender, event_loop.get_waker(), published_state.clone());
+        let (replies, state) = (HashMap::new(), NodeState { seed_topology, ..Default::default() });
+        let mut driver =
+            Self { control, clock, event_loop, renewal, inputs, replies, state, published_state };
+        driver.publish_outputs();
+        (driver, handle)
+    }
+
+    pub fn run_until(mut self, is_finished: impl Fn() -> bool) -> io::Result<()> {
+        let mut next_housekeeping_at = Instant::now();
+        while !is_finished() {
+            while let Ok(input) = self.inputs.try_recv() {
+                self.handle_input(input);
+            }
+            self.publish_outputs();
+            if Instant::now() >= next_housekeeping_at {
+                next_housekeeping_at = Instant::now() + HOUSEKEEPING_INTERVAL;
+                self.run_housekeeping();
+            }
+            self.event_loop.run_once(&mut self.control, HOUSEKEEPING_INTERVAL)?;
+        }
+        self.event_loop.shut_down();
+        Ok(())
+    }
+
+    fn handle_input(&mut self, input: Input) {
+        let now = self.clock.now();
+        match input {
+            Input::Submit(request, reply) => {
+                self.replies.insert(self.control.submit(now, *request), reply);
+            }
+            Input::Read(reply) => {
+                self.replies.insert(self.control.submit_read(now), reply);
+            }
+            Input::PublishAlert(alert) => self.control.publish_alert(alert),
+            Input::ForceRecovery => self.control.force_recovery(now),
+            Input::BeginShutdown => {
+                self.state.is_shutting_down = true;
+                self.control.transfer_leadership(now);
+            }
+        }
+    }
+
+    /// Publishes the state before the responses, so that a handler sees what it was told.
+    fn publish_outputs(&mut self) {
+        let responses: Vec<_> = std::iter::from_fn(|| self.control.poll_response()).collect();
+        while let Some(event) = self.control.poll_event() {
+            self.handle_event(event);
+        }
+        let status = self.control.get_status();
+        if let (Some(error), None) = (&status.disk_error, &self.state.status.disk_error) {
+            tracing::error!(error, "cannot write to data_dir");
+        }
+        self.state.status = status;
+        self.state.replicated = self.control.get_state().clone();
+        self.state.accepts_requests = self.control.is_ready();
+        self.published_state.store(Arc::new(self.state.clone()));
+        for response in responses {
+            if let Some(reply) = self.replies.remove(&response.id) {
+                // The client may have disconnected.
+                let _ = reply.send(response.outcome);
+            }
+        }
+    }
+
+    fn handle_event(&mut self, event: Event) {
+        match event {
+            Event::RelayMessage { relay, message } => {
+                self.state.soft.handle_message(Instant::now(), Timestamp::now(), relay, message);
+            }
+            Event::RelayLost { relay } => self.state.soft.mark_unreachable(relay),
+            Event::LeaderChanged { leader, term } => {
+                let leader = leader.map(|node| self.state.get_node_name(node));
+                tracing::info!(leader, term, "the leader changed");
+            }
+            Event::Recovered => tracing::info!("recovered"),
+            _ => {}
+        }
+    }
+
+    fn run_housekeeping(&mut self) {
+        let NodeState { replicated, soft, checkpoints, transport, .. } = &mut self.state;
+        let topology = &replicated.snapshot.topology;
+        soft.remove_expired(Instant::now(), topology);
+        checkpoints.record_snapshot(Instant::now(), &replicated.snapshot);
+        self.renewal.synchronize(topology, self.event_loop.get_transport());
+        *transport = self.event_loop.get_transport().get_statistics();
+    }
+}

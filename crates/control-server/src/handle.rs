@@ -1,0 +1,127 @@
+//! The request handlers' access to the driver thread.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use arc_swap::ArcSwap;
+use jiff::Timestamp;
+use quayvox_api::types::{ApiError, ErrorCode};
+use quayvox_control::{Outcome, Refusal, RejectionKind, Request};
+use quayvox_node::Waker;
+use quayvox_protocol::access::Alert;
+use quayvox_routing::Revision;
+use tokio::sync::oneshot;
+
+use crate::http::{HttpError, HttpResult};
+use crate::state::NodeState;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+pub enum Input {
+    Submit(Box<Request>, oneshot::Sender<Outcome>),
+    Read(oneshot::Sender<Outcome>),
+    PublishAlert(Alert),
+    ForceRecovery,
+    BeginShutdown,
+}
+
+/// Write requests that this node has answered.
+#[derive(Default)]
+pub struct OutcomeCounts {
+    pub acknowledged: AtomicU64,
+    pub invalid: AtomicU64,
+    pub refused: AtomicU64,
+    pub unknown: AtomicU64,
+}
+
+pub struct ControlHandle {
+    inputs: mpsc::Sender<Input>,
+    waker: Waker,
+    state: Arc<ArcSwap<NodeState>>,
+    pub outcome_counts: OutcomeCounts,
+}
+
+impl ControlHandle {
+    pub fn new(inputs: mpsc::Sender<Input>, waker: Waker, state: Arc<ArcSwap<NodeState>>) -> Self {
+        Self { inputs, waker, state, outcome_counts: OutcomeCounts::default() }
+    }
+
+    /// Returns this node's state, which may be old.
+    pub fn get_state(&self) -> Arc<NodeState> {
+        self.state.load_full()
+    }
+
+    pub fn send_input(&self, input: Input) {
+        // After the driver has stopped, the dropped reply channel yields an unknown outcome.
+        let _ = self.inputs.send(input);
+        self.waker.wake();
+    }
+
+    /// Returns a state that includes each change acknowledged before this call.
+    pub async fn read_state(&self) -> HttpResult<Arc<NodeState>> {
+        convert_outcome(self.request_outcome(Input::Read).await)?;
+        Ok(self.get_state())
+    }
+
+    /// Sets the request's time. `Ok` means acknowledged, and included in `get_state`.
+    pub async fn submit_request(&self, request: Request) -> HttpResult<Revision> {
+        let request = Box::new(Request { time_ms: Timestamp::now().as_millisecond(), ..request });
+        let outcome = self.request_outcome(|reply| Input::Submit(request, reply)).await;
+        let count = match outcome {
+            Outcome::Acknowledged(_) => &self.outcome_counts.acknowledged,
+            Outcome::Rejected(_) => &self.outcome_counts.invalid,
+            Outcome::Refused(_) => &self.outcome_counts.refused,
+            Outcome::Unknown => &self.outcome_counts.unknown,
+        };
+        count.fetch_add(1, Ordering::Relaxed);
+        convert_outcome(outcome)
+    }
+
+    /// Polls the state until `condition` holds.
+    pub async fn wait_until(&self, mut condition: impl FnMut(&NodeState) -> bool) {
+        while !condition(&self.get_state()) {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Makes the node report that it is not ready, and returns once it has handed over leadership.
+    pub async fn begin_shutdown(&self) {
+        self.send_input(Input::BeginShutdown);
+        self.wait_until(|state| {
+            let has_peer = state.status.peers.iter().any(|peer| peer.is_reachable);
+            state.is_shutting_down && !(state.status.is_leader() && has_peer)
+        })
+        .await;
+    }
+
+    async fn request_outcome(
+        &self,
+        build_input: impl FnOnce(oneshot::Sender<Outcome>) -> Input,
+    ) -> Outcome {
+        let (reply, outcome) = oneshot::channel();
+        self.send_input(build_input(reply));
+        outcome.await.unwrap_or(Outcome::Unknown)
+    }
+}
+
+fn convert_outcome(outcome: Outcome) -> HttpResult<Revision> {
+    Err(match outcome {
+        Outcome::Acknowledged(revision) => return Ok(revision),
+        Outcome::Rejected(rejection) => {
+            let code = match rejection.kind() {
+                RejectionKind::Invalid => ErrorCode::Invalid,
+                RejectionKind::Conflict => ErrorCode::Conflict,
+                RejectionKind::Forbidden => ErrorCode::Forbidden,
+                RejectionKind::NotFound => ErrorCode::NotFound,
+            };
+            HttpError(ApiError { code, message: rejection.message, committed: true })
+        }
+        Outcome::Refused(refusal @ Refusal::InvalidSize) => HttpError::invalid(refusal),
+        Outcome::Refused(refusal) => HttpError::new(ErrorCode::Refused, refusal),
+        Outcome::Unknown => HttpError::new(
+            ErrorCode::Unknown,
+            "the request was sent to the leader, but no majority confirmed it in time",
+        ),
+    })
+}

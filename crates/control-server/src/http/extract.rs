@@ -1,0 +1,95 @@
+//! Extractors whose rejections are API errors.
+
+use std::time::Duration;
+
+use axum::extract::{FromRequest, FromRequestParts, Request};
+use axum::http::request::Parts;
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use futures_util::StreamExt;
+use quayvox_api::types::ErrorCode;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::{HttpError, HttpResult};
+
+/// The limit for a request that carries no valid token.
+const MAX_ANONYMOUS_BODY_SIZE: usize = 16 * 1024;
+const MAX_BODY_SIZE: usize = 64 * 1024 * 1024;
+/// A larger body is parsed without blocking other requests.
+const MAX_INLINE_PARSE_SIZE: usize = 64 * 1024;
+const BODY_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// A request extension that raises the body size limit.
+#[derive(Clone, Copy)]
+pub struct Authenticated;
+
+/// A request body within the size and time limits.
+pub struct Body(pub Bytes);
+
+impl<S: Sync> FromRequest<S> for Body {
+    type Rejection = HttpError;
+
+    async fn from_request(request: Request, _: &S) -> HttpResult<Self> {
+        let is_authenticated = request.extensions().get::<Authenticated>().is_some();
+        let limit = if is_authenticated { MAX_BODY_SIZE } else { MAX_ANONYMOUS_BODY_SIZE };
+        let mut chunks = request.into_body().into_data_stream();
+        let read_body = async {
+            let mut body = Vec::new();
+            while let Some(chunk) = chunks.next().await {
+                body.extend_from_slice(&chunk.map_err(HttpError::invalid)?);
+                if body.len() > limit {
+                    let message = format!("request body must be at most {limit} bytes; split it");
+                    return Err(HttpError::new(ErrorCode::TooLarge, message));
+                }
+            }
+            Ok(Self(body.into()))
+        };
+        tokio::time::timeout(BODY_TIMEOUT, read_body).await.map_err(|_| {
+            HttpError::invalid(format!("request body must arrive within {BODY_TIMEOUT:?}"))
+        })?
+    }
+}
+
+/// A JSON body, whatever its `Content-Type`.
+pub struct Json<T>(pub T);
+
+impl<S: Sync, T: DeserializeOwned> FromRequest<S> for Json<T> {
+    type Rejection = HttpError;
+
+    async fn from_request(request: Request, state: &S) -> HttpResult<Self> {
+        let Body(body) = Body::from_request(request, state).await?;
+        let parse_body = || axum::Json::from_bytes(&body);
+        let result = match body.len() {
+            ..=MAX_INLINE_PARSE_SIZE => parse_body(),
+            _ => tokio::task::block_in_place(parse_body),
+        };
+        result.map(|json| Self(json.0)).map_err(|error| HttpError::invalid(error.body_text()))
+    }
+}
+
+impl<T: Serialize> IntoResponse for Json<T> {
+    fn into_response(self) -> Response {
+        axum::Json(self.0).into_response()
+    }
+}
+
+macro_rules! define_extractor {
+    ($name:ident) => {
+        pub struct $name<T>(pub T);
+
+        impl<S: Send + Sync, T: DeserializeOwned + Send> FromRequestParts<S> for $name<T> {
+            type Rejection = HttpError;
+
+            async fn from_request_parts(parts: &mut Parts, state: &S) -> HttpResult<Self> {
+                let result = axum::extract::$name::from_request_parts(parts, state).await;
+                result
+                    .map(|value| Self(value.0))
+                    .map_err(|error| HttpError::invalid(error.body_text()))
+            }
+        }
+    };
+}
+
+define_extractor!(Query);
+define_extractor!(Path);

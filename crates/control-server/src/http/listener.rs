@@ -1,0 +1,99 @@
+//! Accepts TLS connections, and serves HTTP/1.1 and HTTP/2 on them.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::{Extension, Router};
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::server::conn::auto::Builder;
+use hyper_util::server::graceful::{GracefulShutdown, Watcher};
+use hyper_util::service::TowerToHyperService;
+use quayvox_node::pki::Subject;
+use quayvox_protocol::transport::Identity;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, interval_at, sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+use tower_layer::Layer;
+
+use super::tls::TlsSource;
+
+const MAX_CONNECTION_COUNT: usize = 4096;
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(20);
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+const CERTIFICATE_RENEWAL_INTERVAL: Duration = Duration::from_hours(180 * 24);
+
+/// A request extension that describes the client's connection.
+#[derive(Clone, Copy)]
+pub struct Peer {
+    pub address: IpAddr,
+    /// The subject of a verified client certificate.
+    pub identity: Option<Identity>,
+}
+
+/// Serves until `shutdown` completes, and then until open requests have been answered.
+pub async fn serve_connections(
+    listener: TcpListener,
+    tls: TlsSource,
+    router: Router,
+    shutdown: impl Future<Output = ()>,
+) -> anyhow::Result<()> {
+    let mut acceptor = tls.build_acceptor()?;
+    let period = CERTIFICATE_RENEWAL_INTERVAL;
+    let mut renewal_timer = interval_at(Instant::now() + period, period);
+    let permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
+    let connections = GracefulShutdown::new();
+    let mut shutdown = std::pin::pin!(shutdown);
+    loop {
+        tokio::select! {
+            () = &mut shutdown => break,
+            _ = renewal_timer.tick() => acceptor = tls.build_acceptor()?,
+            accepted = listener.accept() => match (accepted, permits.clone().try_acquire_owned()) {
+                (Ok((stream, _)), Ok(permit)) => {
+                    let watcher = connections.watcher();
+                    let serve = serve_connection(stream, acceptor.clone(), router.clone(), watcher);
+                    tokio::spawn(async move {
+                        if let Err(error) = serve.await {
+                            tracing::debug!(%error, "API connection failed");
+                        }
+                        drop(permit);
+                    });
+                }
+                (Ok(_), Err(_)) => tracing::debug!(MAX_CONNECTION_COUNT, "API connection refused"),
+                (Err(error), _) => {
+                    tracing::warn!(%error, "cannot accept an API connection");
+                    sleep(ACCEPT_RETRY_DELAY).await;
+                }
+            },
+        }
+    }
+    drop(listener);
+    connections.shutdown().await;
+    Ok(())
+}
+
+async fn serve_connection(
+    stream: TcpStream,
+    acceptor: TlsAcceptor,
+    router: Router,
+    watcher: Watcher,
+) -> Result<(), axum::BoxError> {
+    stream.set_nodelay(true)?;
+    let address = stream.peer_addr()?.ip();
+    let stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??;
+    let session = stream.get_ref().1;
+    let certificate = session.peer_certificates().and_then(<[_]>::first);
+    let subject = certificate.and_then(|certificate| Subject::from_der(certificate).ok());
+    let peer = Peer { address, identity: subject.map(|subject| subject.identity) };
+
+    // Protocol detection has no timeout, so ALPN decides.
+    let builder = Builder::new(TokioExecutor::new());
+    let is_http2 = session.alpn_protocol() == Some(b"h2");
+    let mut builder = if is_http2 { builder.http2_only() } else { builder.http1_only() };
+    builder.http1().timer(TokioTimer::new());
+    builder.http2().timer(TokioTimer::new()).keep_alive_interval(KEEP_ALIVE_INTERVAL);
+    let service = TowerToHyperService::new(Extension(peer).layer(router));
+    watcher.watch(builder.serve_connection(TokioIo::new(stream), service)).await
+}

@@ -1,0 +1,15 @@
+//! HTTPS plumbing that all endpoints share.
+
+mod caller;
+mod error;
+mod extract;
+mod listener;
+mod session;
+mod tls;
+
+pub use caller::{Admin, Caller, Dispatcher, authenticate_token, get_bearer_token};
+pub use error::{HttpError, HttpResult};
+pub use extract::{Body, Json, Path, Query};
+pub use listener::{Peer, serve_connections};
+pub use session::{SignInLimiter, issue_session_token};
+pub use tls::TlsSource;

@@ -1,0 +1,151 @@
+//! Search and export of the audit log.
+
+use axum::http::header::CONTENT_TYPE;
+use data_encoding::HEXLOWER;
+use quayvox_api::types::*;
+use quayvox_control::{self as control, State};
+use quayvox_routing::{Revision, fold_name};
+use tokio::task::block_in_place;
+
+use super::prelude::*;
+use super::to_timestamp;
+use crate::analysis::summary::{describe_operation, summarize_operations};
+
+const DEFAULT_LIMIT: usize = 100;
+const MAX_LIMIT: usize = 10_000;
+/// A page ends early once it holds this many operations.
+const MAX_PAGE_OPERATION_COUNT: usize = 200_000;
+
+pub fn build_router() -> ApiRouter {
+    ApiRouter::new()
+        .routes(routes!(search_changes))
+        .routes(routes!(search_administration_log))
+        .routes(routes!(export_audit))
+}
+
+/// Search the committed routing changes
+#[utoipa::path(get, path = "/v1/changes", params(AuditQuery),
+    responses((status = OK, body = AuditPage)))]
+async fn search_changes(caller: Caller, Query(query): Query<AuditQuery>) -> HttpResult<Response> {
+    let limit = get_limit(&query)?;
+    let state = caller.read_state_allowing_stale(query.stale).await?;
+    Ok(block_in_place(|| {
+        let mut matches = iter_matching_changes(&state, &query);
+        let (mut records, mut operation_count) = (Vec::new(), 0);
+        while records.len() < limit
+            && operation_count < MAX_PAGE_OPERATION_COUNT
+            && let Some(mut record) = matches.next()
+        {
+            record.operations.truncate(query.max_operation_count.unwrap_or(usize::MAX));
+            record.operations.shrink_to_fit();
+            operation_count += record.operations.len();
+            records.push(record);
+        }
+        Json(AuditPage { records, has_more: matches.next().is_some() }).into_response()
+    }))
+}
+
+/// Search the changes to accounts, tokens and schedules, and restores; newest first
+#[utoipa::path(get, path = "/v1/administration-log", params(AuditQuery),
+    responses((status = OK, body = Vec<AdministrationRecord>)))]
+async fn search_administration_log(
+    caller: Admin,
+    Query(query): Query<AuditQuery>,
+) -> JsonResult<Vec<AdministrationRecord>> {
+    let limit = get_limit(&query)?;
+    let state = caller.read_state_allowing_stale(query.stale).await?;
+    let has_text = build_text_filter(&query);
+    let records = state.administration_log.iter().rev().filter(|record| {
+        is_in_period(&query, record.time_ms)
+            && (has_text(&record.actor) || has_text(&record.summary))
+    });
+    let records = records.take(limit).map(|record| AdministrationRecord {
+        actor: record.actor.clone(),
+        time: to_timestamp(record.time_ms),
+        summary: record.summary.clone(),
+    });
+    Ok(Json(records.collect()))
+}
+
+/// Export each matching operation as a CSV row; `limit` does not apply
+#[utoipa::path(get, path = "/v1/audit.csv", params(AuditQuery),
+    responses((status = OK, content_type = "text/csv", body = String)))]
+async fn export_audit(caller: Caller, Query(query): Query<AuditQuery>) -> HttpResult<Response> {
+    let state = caller.read_state_allowing_stale(query.stale).await?;
+    let csv = block_in_place(|| write_csv(iter_matching_changes(&state, &query)));
+    let csv = csv.expect("writing to a Vec cannot fail");
+    Ok(([(CONTENT_TYPE, "text/csv; charset=utf-8")], csv).into_response())
+}
+
+fn write_csv(records: impl Iterator<Item = AuditRecord>) -> csv::Result<Vec<u8>> {
+    // The byte order mark makes spreadsheets read UTF-8.
+    let mut writer = csv::Writer::from_writer(Vec::from("\u{feff}"));
+    writer.write_record(["time", "lineage", "version", "actor", "operation"])?;
+    for AuditRecord { time, lineage, version, mut actor, operations, .. } in records {
+        // An operation's text starts with a verb, but a name could start a formula.
+        if actor.trim_start().starts_with(['=', '+', '-', '@']) {
+            actor.insert(0, '\'');
+        }
+        for operation in &operations {
+            writer.serialize((time, lineage, version, &actor, describe_operation(operation)))?;
+        }
+    }
+    Ok(writer.into_inner().map_err(csv::IntoInnerError::into_error)?)
+}
+
+fn get_limit(query: &AuditQuery) -> HttpResult<usize> {
+    match query.limit.unwrap_or(DEFAULT_LIMIT) {
+        limit @ 1..=MAX_LIMIT => Ok(limit),
+        limit => Err(HttpError::invalid(format!("limit must be in 1..={MAX_LIMIT}, got {limit}"))),
+    }
+}
+
+fn is_in_period(query: &AuditQuery, time_ms: i64) -> bool {
+    let time = to_timestamp(time_ms);
+    query.since.is_none_or(|since| since <= time) && query.until.is_none_or(|until| time <= until)
+}
+
+fn build_text_filter(query: &AuditQuery) -> impl Fn(&str) -> bool {
+    let search = query.search.as_deref().map(fold_name);
+    move |text| search.as_ref().is_none_or(|search| fold_name(text).contains(search))
+}
+
+fn iter_matching_changes(state: &State, query: &AuditQuery) -> impl Iterator<Item = AuditRecord> {
+    let has_text = build_text_filter(query);
+    let mut records = state.audit.iter().filter(|record| {
+        let version = record.get_revision().version;
+        query.after.is_none_or(|after| version > after)
+            && query.before.is_none_or(|before| version < before)
+            && is_in_period(query, record.time_ms)
+    });
+    let next_record = move || if query.newest_first { records.next_back() } else { records.next() };
+    std::iter::from_fn(next_record).filter_map(move |record| {
+        let is_actor_match = has_text(&record.actor);
+        describe_record(record, |operation| {
+            is_actor_match || has_text(&describe_operation(operation))
+        })
+    })
+}
+
+/// Keeps the operations that `is_match` accepts, and returns `None` if there is none.
+pub fn describe_record(
+    record: &control::AuditRecord,
+    is_match: impl FnMut(&quayvox_routing::Operation) -> bool,
+) -> Option<AuditRecord> {
+    let mut operations = record.delta.decode_change().ok()?.operations;
+    let operation_count = operations.len();
+    operations.retain(is_match);
+    let Revision { lineage, version } = record.get_revision();
+    (!operations.is_empty()).then(|| AuditRecord {
+        version,
+        lineage,
+        hash: HEXLOWER.encode(&record.hash),
+        key: record.key.clone(),
+        actor: record.actor.clone(),
+        time: to_timestamp(record.time_ms),
+        summary: summarize_operations(&operations),
+        undoable: record.inverse.is_some(),
+        operation_count,
+        operations,
+    })
+}

@@ -1,0 +1,116 @@
+//! Routing changes, their effect, and undo.
+
+use std::time::Duration;
+
+use quayvox_api::types::*;
+use quayvox_control::{ChangeCommand, State};
+use quayvox_routing::{Change, Revision, Version};
+use tokio::task::block_in_place;
+
+use super::prelude::*;
+use crate::analysis::effect::EffectTracker;
+use crate::analysis::safety::SafetyCheck;
+
+const MAX_WAIT_MS: u64 = 30_000;
+
+pub fn build_router() -> ApiRouter {
+    ApiRouter::new()
+        .routes(routes!(post_change))
+        .routes(routes!(get_effect))
+        .routes(routes!(undo_change))
+}
+
+/// Apply a batch of operations atomically
+#[utoipa::path(post, path = "/v1/changes", request_body = ChangeRequest,
+    responses((status = OK, body = Acknowledgement)))]
+async fn post_change(
+    caller: Dispatcher,
+    Json(request): Json<ChangeRequest>,
+) -> JsonResult<Acknowledgement> {
+    submit_change(&caller, request).await.map(Json)
+}
+
+/// Checks `request` for moves that need confirmation, and submits it.
+pub async fn submit_change(
+    caller: &Dispatcher,
+    request: ChangeRequest,
+) -> HttpResult<Acknowledgement> {
+    let ChangeRequest { key, operations, expected_version, base_version, confirmed } = request;
+    let describe_risk = |state: &NodeState| {
+        let mut check = SafetyCheck::new(state);
+        let mut risks = operations.iter().filter_map(|operation| check.describe_risk(operation));
+        let first_risk = risks.next().filter(|_| !state.has_key(&caller.actor, &key))?;
+        Some(match risks.count() {
+            0 => first_risk,
+            other_count => format!("{first_risk}, and {other_count} more operations do likewise"),
+        })
+    };
+    // The read confirms that no earlier attempt has applied, and that a majority is available.
+    if !confirmed
+        && describe_risk(&caller.get_state()).is_some()
+        && let Some(risk) = describe_risk(&*caller.read_state().await?)
+    {
+        return Err(HttpError::new(ErrorCode::ConfirmationRequired, risk));
+    }
+    let command = ChangeCommand {
+        expected_version: expected_version.map(|version| version.0),
+        base_version: base_version.map(|version| version.0),
+        ..ChangeCommand::new(&Change { operations })
+    };
+    let Revision { lineage, version } = caller.submit_command(&key, command).await?;
+    Ok(Acknowledgement { version, lineage, key })
+}
+
+/// Get the headsets that have not applied a change
+#[utoipa::path(get, path = "/v1/changes/{version}/effect",
+    params(("version" = u64, Path), EffectQuery), responses((status = OK, body = Effect)))]
+async fn get_effect(
+    caller: Caller,
+    Path(version): Path<Version>,
+    Query(EffectQuery { wait_ms }): Query<EffectQuery>,
+) -> JsonResult<Effect> {
+    if wait_ms > MAX_WAIT_MS {
+        return Err(HttpError::invalid(format!(
+            "wait_ms must be at most {MAX_WAIT_MS}, got {wait_ms}"
+        )));
+    }
+    let is_applied = caller.get_state().snapshot.revision.version >= version;
+    let state = caller.read_state_allowing_stale(is_applied).await?;
+    let tracker = block_in_place(|| EffectTracker::new(&state, version));
+    let mut tracker = tracker.ok_or_else(|| reject_unknown_version(&state, version))?;
+    let wait = caller.server.control.wait_until(|state| tracker.update_lagging(state));
+    let _ = tokio::time::timeout(Duration::from_millis(wait_ms), wait).await;
+    Ok(Json(tracker.build_effect(&caller.get_state())))
+}
+
+/// Revert a change
+///
+/// It is a conflict if a user or a channel's settings that the change altered have changed again.
+#[utoipa::path(post, path = "/v1/changes/{version}/undo", params(("version" = u64, Path)),
+    request_body = UndoRequest, responses((status = OK, body = Acknowledgement)))]
+async fn undo_change(
+    caller: Dispatcher,
+    Path(version): Path<Version>,
+    Json(UndoRequest { key, confirmed }): Json<UndoRequest>,
+) -> JsonResult<Acknowledgement> {
+    let state = caller.read_state().await?;
+    let record =
+        state.find_audit_record(version).ok_or_else(|| reject_unknown_version(&state, version))?;
+    let inverse = record.inverse.as_ref().ok_or_else(|| {
+        HttpError::invalid(format!(
+            "version {version} cannot be undone: it altered nothing, or a site, node or headset"
+        ))
+    })?;
+    let operations = Change::decode(inverse).map_err(HttpError::invalid)?.operations;
+    let base_version = Some(version);
+    let request =
+        ChangeRequest { key, operations, expected_version: None, base_version, confirmed };
+    submit_change(&caller, request).await.map(Json)
+}
+
+fn reject_unknown_version(state: &State, version: Version) -> HttpError {
+    let current = state.snapshot.revision.version;
+    let message =
+        format!("version {version} is not in the audit log; the current one is {current}");
+    HttpError::new(ErrorCode::NotFound, message)
+}

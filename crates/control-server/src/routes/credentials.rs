@@ -1,0 +1,255 @@
+//! Issue, enrolment and renewal of certificates.
+
+use axum::Extension;
+use data_encoding::HEXLOWER;
+use quayvox_api::types::*;
+use quayvox_api::{EnrolmentToken, compute_ca_fingerprint};
+use quayvox_control::{self as control, Command, Redemption, Request, hash_token};
+use quayvox_node::pki::Subject;
+use quayvox_protocol::transport::Identity;
+use quayvox_routing::operation::AddHeadset;
+use quayvox_routing::{Change, HeadsetId, NodeId, Role, Snapshot, User, UserId, Version};
+use tokio::task::block_in_place;
+
+use super::directory::require_user;
+use super::prelude::*;
+use super::{compute_expiry, to_timestamp};
+use crate::Server;
+use crate::http::Peer;
+
+const DEFAULT_TOKEN_LIFETIME_S: u64 = 24 * 3600;
+const MAX_TOKEN_LIFETIME_S: u64 = 30 * DEFAULT_TOKEN_LIFETIME_S;
+
+pub fn build_router() -> ApiRouter {
+    ApiRouter::new()
+        .routes(routes!(get_ca_certificate))
+        .routes(routes!(issue_credentials))
+        .routes(routes!(create_enrolment_token))
+        .routes(routes!(enrol_headset))
+        .routes(routes!(enrol_node))
+        .routes(routes!(renew_certificate))
+}
+
+/// Get the cluster CA's certificate
+#[utoipa::path(get, path = "/ca.pem", security(()), responses((status = OK, body = String)))]
+async fn get_ca_certificate(server: Anonymous) -> String {
+    server.authority.get_certificate().into()
+}
+
+/// Enrol headsets, and generate their private keys
+#[utoipa::path(post, path = "/v1/credentials", request_body = CredentialsRequest,
+    responses((status = OK, body = IssuedCredentials)))]
+async fn issue_credentials(
+    caller: Dispatcher,
+    Json(CredentialsRequest { key, users }): Json<CredentialsRequest>,
+) -> JsonResult<IssuedCredentials> {
+    if !(1..=MAX_CREDENTIALS_COUNT).contains(&users.len()) {
+        let message =
+            format!("users must have 1 to {MAX_CREDENTIALS_COUNT} entries, got {}", users.len());
+        return Err(HttpError::invalid(message));
+    }
+    let first_id = u32::from_be_bytes(caller.derive_bytes("headset id", &key));
+    let operations: Vec<_> = (0..)
+        .zip(users)
+        .map(|(index, user)| AddHeadset { user, headset: first_id.wrapping_add(index) })
+        .collect();
+    let revision = caller.submit_command(&key, &Change::from_iter(operations.clone())).await?;
+    let (server, state) = (&caller.server, caller.get_state());
+    let issue_headset = |operation: &AddHeadset| {
+        let user = require_user(&state.snapshot, &operation.user)?;
+        let headset = HeadsetId(operation.headset);
+        let subject =
+            require_member(&state.snapshot, Identity::Headset { user: user.id, headset })?;
+        let tls = server.authority.issue_credentials(&subject).map_err(HttpError::invalid)?;
+        Ok(describe_headset(user, headset, tls.certificate, tls.private_key))
+    };
+    let headsets =
+        block_in_place(|| operations.iter().map(issue_headset).collect::<HttpResult<_>>())?;
+    Ok(build_response(server, &state.snapshot, revision.version, headsets))
+}
+
+/// Create a one-time enrolment token for a user's headset or for a node
+#[utoipa::path(post, path = "/v1/enrolment-tokens", request_body = EnrolmentTokenRequest,
+    responses((status = OK, body = IssuedEnrolmentToken)))]
+async fn create_enrolment_token(
+    caller: Dispatcher,
+    Json(request): Json<EnrolmentTokenRequest>,
+) -> JsonResult<IssuedEnrolmentToken> {
+    let state = caller.read_state().await?;
+    let topology = &state.snapshot.topology;
+    let (user, node) = match (&request.user, &request.node) {
+        (Some(user), None) => (Some(require_user(&state.snapshot, user)?.id.0), None),
+        (None, Some(_)) if caller.permissions.role() != control::AccessRole::Admin => {
+            return Err(HttpError::new(ErrorCode::Forbidden, "only an admin may enrol a node"));
+        }
+        (None, Some(name)) => (
+            None,
+            Some(topology.find_node(name).ok_or_else(|| HttpError::not_found("node", name))?.id.0),
+        ),
+        _ => return Err(HttpError::invalid("exactly one of user and node must be set")),
+    };
+    let lifetime_s = request.lifetime_s.unwrap_or(DEFAULT_TOKEN_LIFETIME_S);
+    let expires_at_ms = compute_expiry(lifetime_s, MAX_TOKEN_LIFETIME_S)?;
+    let token = EnrolmentToken {
+        secret: caller.derive_bytes(&format!("enrolment token {user:?} {node:?}"), &request.key),
+        ca_fingerprint: compute_ca_fingerprint(caller.server.authority.get_certificate()),
+        addresses: topology.iter_nodes(Role::Control).filter_map(|node| node.api_address).collect(),
+    };
+    let hash = hash_secret(&token);
+    let record = control::EnrolmentToken {
+        hash: hash.clone(),
+        user,
+        node,
+        expires_at_ms,
+        is_redeemed: false,
+    };
+    caller.submit_command(&request.key, Command::AddEnrolmentToken(record)).await?;
+    let stored = caller.get_state().enrolment_tokens.get(&hash).cloned();
+    let stored = stored.ok_or_else(|| HttpError::reused_key(&request.key))?;
+    Ok(Json(IssuedEnrolmentToken {
+        token: token.to_string(),
+        expires_at: to_timestamp(stored.expires_at_ms),
+    }))
+}
+
+/// Redeem a user's enrolment token
+#[utoipa::path(post, path = "/v1/enrol/headset", security(()), request_body = EnrolmentRequest,
+    responses((status = OK, body = IssuedCredentials)))]
+async fn enrol_headset(
+    server: Anonymous,
+    Json(request): Json<EnrolmentRequest>,
+) -> JsonResult<IssuedCredentials> {
+    let headset =
+        HeadsetId(u32::from_be_bytes(derive_from_request(&server, "headset id", &request)));
+    let find_subject = |snapshot: &Snapshot, token: &control::EnrolmentToken| {
+        let user = snapshot.users.get(&UserId(token.user?))?.clone();
+        Some((Identity::Headset { user: user.id, headset }, user))
+    };
+    let (user, certificate) = redeem_token(&server, &request, "user", find_subject).await?;
+    let snapshot = &server.control.get_state().snapshot;
+    let headsets = vec![describe_headset(&user, headset, certificate, String::new())];
+    Ok(build_response(&server, snapshot, snapshot.revision.version, headsets))
+}
+
+/// Redeem a node's enrolment token
+#[utoipa::path(post, path = "/v1/enrol/node", security(()), request_body = EnrolmentRequest,
+    responses((status = OK, body = EnrolledNode)))]
+async fn enrol_node(
+    server: Anonymous,
+    Json(request): Json<EnrolmentRequest>,
+) -> JsonResult<EnrolledNode> {
+    let find_subject = |snapshot: &Snapshot, token: &control::EnrolmentToken| {
+        let node = snapshot.topology.nodes.get(&NodeId(token.node?))?.clone();
+        let to_identity =
+            if node.role == Role::Control { Identity::Control } else { Identity::Relay };
+        Some((to_identity(node.id), node))
+    };
+    let (node, certificate) = redeem_token(&server, &request, "node", find_subject).await?;
+    Ok(Json(EnrolledNode {
+        node: node.id,
+        certificate,
+        ca_certificate: server.authority.get_certificate().into(),
+        ca_private_key: (node.role == Role::Control).then(|| server.authority.export_private_key()),
+        topology: (*server.control.get_state().snapshot.topology).clone(),
+    }))
+}
+
+/// Renew the certificate with which the client authenticated its TLS connection
+#[utoipa::path(post, path = "/v1/certificates/renew", security(()), request_body = RenewalRequest,
+    responses((status = OK, body = RenewedCertificate)))]
+async fn renew_certificate(
+    server: Anonymous,
+    Extension(peer): Extension<Peer>,
+    Json(request): Json<RenewalRequest>,
+) -> JsonResult<RenewedCertificate> {
+    let identity = peer.identity.ok_or_else(|| {
+        HttpError::new(ErrorCode::Unauthenticated, "renewal needs a TLS client certificate")
+    })?;
+    let subject = require_member(&server.control.read_state().await?.snapshot, identity)?;
+    let certificate = sign_request(&server, &request.certificate_request, &subject)?;
+    Ok(Json(RenewedCertificate { certificate }))
+}
+
+/// Returns the subject that `find_subject` picks, and its certificate.
+async fn redeem_token<T>(
+    server: &Server,
+    request: &EnrolmentRequest,
+    subject_kind: &str,
+    find_subject: impl FnOnce(&Snapshot, &control::EnrolmentToken) -> Option<(Identity, T)>,
+) -> HttpResult<(T, String)> {
+    let hash = hash_secret(&request.token.parse().map_err(HttpError::invalid)?);
+    let state = server.control.read_state().await?;
+    let token = state.enrolment_tokens.get(&hash);
+    let (identity, subject) =
+        token.and_then(|token| find_subject(&state.snapshot, token)).ok_or_else(|| {
+            let message =
+                format!("the enrolment token belongs to no {subject_kind}; ask for a new one");
+            HttpError::new(ErrorCode::Forbidden, message)
+        })?;
+    // Signed first, so that a malformed request does not use up the token.
+    let certificate = sign_request(server, &request.certificate_request, &Subject::new(identity))?;
+    let headset = if let Identity::Headset { headset, .. } = identity { headset.0 } else { 0 };
+    let key = HEXLOWER.encode(&derive_from_request::<16>(server, "enrolment key", request));
+    let redemption = Request::new(key, Command::RedeemEnrolmentToken(Redemption { hash, headset }));
+    server.control.submit_request(Request { actor: "enrolment".into(), ..redemption }).await?;
+    require_member(&server.control.get_state().snapshot, identity)?;
+    Ok((subject, certificate))
+}
+
+fn derive_from_request<const N: usize>(
+    server: &Server,
+    purpose: &str,
+    request: &EnrolmentRequest,
+) -> [u8; N] {
+    server
+        .secret
+        .derive_bytes(purpose, &[request.token.as_bytes(), request.certificate_request.as_bytes()])
+}
+
+fn hash_secret(token: &EnrolmentToken) -> bytes::Bytes {
+    hash_token(&HEXLOWER.encode(&token.secret))
+}
+
+fn sign_request(server: &Server, request: &str, subject: &Subject) -> HttpResult<String> {
+    let certificate = server.authority.sign_request(request, subject);
+    certificate.map_err(|error| HttpError::invalid(format!("certificate_request: {error}")))
+}
+
+/// Fails for a revoked headset or a removed node.
+pub fn require_member(snapshot: &Snapshot, identity: Identity) -> HttpResult<Subject> {
+    let get_role = |id| snapshot.topology.nodes.get(&id).map(|node| node.role);
+    let is_member = match identity {
+        Identity::Control(id) => get_role(id) == Some(Role::Control),
+        Identity::Relay(id) => get_role(id) == Some(Role::Relay),
+        Identity::Headset { user, headset } => snapshot.is_enrolled(user, headset),
+    };
+    let message = "the headset was revoked, or the node removed; enrol it again";
+    is_member
+        .then(|| Subject::new(identity))
+        .ok_or_else(|| HttpError::new(ErrorCode::Forbidden, message))
+}
+
+fn describe_headset(
+    user: &User,
+    headset: HeadsetId,
+    certificate: String,
+    private_key: String,
+) -> IssuedHeadset {
+    let user_name = user.name.to_string();
+    IssuedHeadset { user: user.id, user_name, headset, site: user.site, certificate, private_key }
+}
+
+fn build_response(
+    server: &Server,
+    snapshot: &Snapshot,
+    version: Version,
+    headsets: Vec<IssuedHeadset>,
+) -> Json<IssuedCredentials> {
+    let ca_certificate = server.authority.get_certificate().into();
+    Json(IssuedCredentials {
+        version,
+        ca_certificate,
+        topology: (*snapshot.topology).clone(),
+        headsets,
+    })
+}

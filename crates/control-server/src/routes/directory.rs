@@ -1,0 +1,130 @@
+//! Reads of users, channels and the whole snapshot.
+
+use quayvox_api::types::*;
+use quayvox_routing::{Channel, SiteId, Snapshot, User, fold_name};
+use tokio::task::block_in_place;
+
+use super::prelude::*;
+
+pub fn build_router() -> ApiRouter {
+    ApiRouter::new()
+        .routes(routes!(list_users))
+        .routes(routes!(get_user))
+        .routes(routes!(list_channels))
+        .routes(routes!(get_channel))
+        .routes(routes!(list_sites))
+        .routes(routes!(get_snapshot))
+}
+
+/// List users
+#[utoipa::path(get, path = "/v1/users", params(ListQuery),
+    responses((status = OK, body = Vec<UserDetails>)))]
+async fn list_users(caller: Caller, Query(query): Query<ListQuery>) -> HttpResult<Response> {
+    let state = caller.read_state_allowing_stale(query.stale).await?;
+    let is_match = build_filter(&state.snapshot, &query)?;
+    let users = state.snapshot.users.values().filter(|user| is_match(&user.name, user.site));
+    Ok(block_in_place(|| {
+        Json(users.map(|user| describe_user(&state, user)).collect::<Vec<_>>()).into_response()
+    }))
+}
+
+/// Get a user
+#[utoipa::path(get, path = "/v1/user", params(NameQuery),
+    responses((status = OK, body = UserDetails)))]
+async fn get_user(caller: Caller, Query(query): Query<NameQuery>) -> JsonResult<UserDetails> {
+    let state = caller.read_state_allowing_stale(query.stale).await?;
+    Ok(Json(describe_user(&state, require_user(&state.snapshot, &query.name)?)))
+}
+
+/// List channels
+#[utoipa::path(get, path = "/v1/channels", params(ListQuery),
+    responses((status = OK, body = Vec<ChannelDetails>)))]
+async fn list_channels(caller: Caller, Query(query): Query<ListQuery>) -> HttpResult<Response> {
+    let state = caller.read_state_allowing_stale(query.stale).await?;
+    let is_match = build_filter(&state.snapshot, &query)?;
+    let channels = state.snapshot.channels.values();
+    let channels = channels.filter(|channel| is_match(&channel.name, channel.site));
+    let details = channels.map(|channel| describe_channel(&state, channel));
+    Ok(block_in_place(|| Json(details.collect::<Vec<_>>()).into_response()))
+}
+
+/// Get a channel
+#[utoipa::path(get, path = "/v1/channel", params(NameQuery),
+    responses((status = OK, body = ChannelDetails)))]
+async fn get_channel(caller: Caller, Query(query): Query<NameQuery>) -> JsonResult<ChannelDetails> {
+    let state = caller.read_state_allowing_stale(query.stale).await?;
+    let channel = state.snapshot.find_channel(&query.name);
+    let channel = channel.ok_or_else(|| HttpError::not_found("channel", &query.name))?;
+    Ok(Json(describe_channel(&state, channel)))
+}
+
+/// List the sites' names
+#[utoipa::path(get, path = "/v1/sites", responses((status = OK, body = Vec<String>)))]
+async fn list_sites(caller: Caller) -> JsonResult<Vec<String>> {
+    let state = caller.read_state().await?;
+    Ok(Json(state.snapshot.topology.sites.values().map(|site| site.name.to_string()).collect()))
+}
+
+/// Get all routes, in the snapshot's protobuf encoding
+#[utoipa::path(get, path = "/v1/snapshot",
+    responses((status = OK, content_type = "application/octet-stream")))]
+async fn get_snapshot(caller: Caller) -> HttpResult<Vec<u8>> {
+    let state = caller.read_state().await?;
+    Ok(block_in_place(|| state.snapshot.encode()))
+}
+
+fn build_filter(
+    snapshot: &Snapshot,
+    query: &ListQuery,
+) -> HttpResult<impl Fn(&str, Option<SiteId>) -> bool + use<>> {
+    let required_site = query.site.as_ref().map(|name| require_site(snapshot, name)).transpose()?;
+    let search = query.search.as_deref().map(fold_name);
+    Ok(move |name: &str, site| {
+        (required_site.is_none() || site == required_site)
+            && search.as_ref().is_none_or(|search| fold_name(name).contains(search))
+    })
+}
+
+pub fn require_site(snapshot: &Snapshot, name: &str) -> HttpResult<SiteId> {
+    Ok(snapshot.topology.find_site(name).ok_or_else(|| HttpError::not_found("site", name))?.id)
+}
+
+pub fn require_user<'a>(snapshot: &'a Snapshot, name: &str) -> HttpResult<&'a User> {
+    Ok(snapshot.find_user(name).ok_or_else(|| HttpError::not_found("user", name))?)
+}
+
+fn describe_user(state: &NodeState, user: &User) -> UserDetails {
+    let channels = || state.snapshot.iter_user_channels(user);
+    let listen_only = channels().filter(|channel| !channel.speakers.contains_key(&user.id));
+    UserDetails {
+        id: user.id,
+        name: user.name.to_string(),
+        site: user.site.map(|site| state.get_site_name(site)),
+        dispatcher: user.dispatcher,
+        muted: user.muted,
+        channels: channels().map(|channel| channel.name.to_string()).collect(),
+        listen_only_channels: listen_only.map(|channel| channel.name.to_string()).collect(),
+        headsets: user.headsets.clone(),
+        online: state.soft.is_online(user.id),
+        changed_at: user.changed_at,
+        version: state.snapshot.revision.version,
+    }
+}
+
+fn describe_channel(state: &NodeState, channel: &Channel) -> ChannelDetails {
+    let members = channel.listeners.iter().map(|id| &state.snapshot.users[id]).map(|user| Member {
+        name: user.name.to_string(),
+        listen_only: !channel.speakers.contains_key(&user.id),
+        muted: user.muted,
+        online: state.soft.is_online(user.id),
+    });
+    ChannelDetails {
+        id: channel.id,
+        name: channel.name.to_string(),
+        site: channel.site.map(|site| state.get_site_name(site)),
+        priority: channel.priority,
+        safety_critical: channel.safety_critical,
+        members: members.collect(),
+        version: state.snapshot.revision.version,
+    }
+}

@@ -1,0 +1,117 @@
+//! The API's endpoints, one module per subject, and its OpenAPI document.
+
+mod access;
+mod audit;
+mod changes;
+mod credentials;
+mod directory;
+mod explain;
+mod live;
+mod operations;
+mod schedules;
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::http::{HeaderValue, Method, Uri, header};
+use axum::routing::get;
+use quayvox_api::types::{ApiError, ErrorCode};
+use utoipa::OpenApi;
+use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
+use utoipa::openapi::{Content, Ref, ResponseBuilder};
+
+use self::prelude::*;
+
+/// What each module of endpoints needs.
+mod prelude {
+    pub use axum::response::{IntoResponse, Response};
+    pub use utoipa_axum::routes;
+
+    pub use crate::http::{Admin, Caller, Dispatcher, HttpError, HttpResult, Json, Path, Query};
+    pub use crate::state::NodeState;
+
+    pub(crate) type ApiRouter = utoipa_axum::router::OpenApiRouter<std::sync::Arc<crate::Server>>;
+    /// The extractor of an endpoint that needs no token.
+    pub(crate) type Anonymous = axum::extract::State<std::sync::Arc<crate::Server>>;
+    pub type JsonResult<T> = HttpResult<Json<T>>;
+}
+
+#[derive(OpenApi)]
+#[openapi(
+    info(title = "Quayvox", description = "Routes, presence and administration of a cluster"),
+    security(("token" = [])),
+    components(schemas(ApiError))
+)]
+struct ApiDocument;
+
+pub(crate) fn build_router(server: Arc<crate::Server>) -> Router {
+    let (router, mut document) = ApiRouter::with_openapi(ApiDocument::openapi())
+        .merge(access::build_router())
+        .merge(audit::build_router())
+        .merge(changes::build_router())
+        .merge(credentials::build_router())
+        .merge(directory::build_router())
+        .merge(explain::build_router())
+        .merge(live::build_router())
+        .merge(operations::build_router())
+        .merge(schedules::build_router())
+        .split_for_parts();
+    add_shared_definitions(&mut document);
+    router
+        .route("/openapi.json", get(axum::Json(Arc::new(document))))
+        .fallback(serve_console)
+        .method_not_allowed_fallback(reject_unknown_endpoint)
+        .layer(axum::middleware::map_response(add_default_headers))
+        .with_state(server)
+}
+
+fn add_shared_definitions(document: &mut utoipa::openapi::OpenApi) {
+    let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    document.components.get_or_insert_default().add_security_scheme("token", scheme);
+    let error = ResponseBuilder::new()
+        .description("Invalid (4xx), refused (503), or with an unknown outcome (504)")
+        .content("application/json", Content::new(Some(Ref::from_schema_name("ApiError"))))
+        .build();
+    for item in document.paths.paths.values_mut() {
+        for operation in item.get.iter_mut().chain(&mut item.post) {
+            operation.responses.responses.insert("default".into(), error.clone().into());
+        }
+    }
+}
+
+async fn serve_console(method: Method, uri: Uri) -> HttpResult<Response> {
+    let is_read = matches!(method, Method::GET | Method::HEAD);
+    let Some(asset) = quayvox_console::find_asset(uri.path()).filter(|_| is_read) else {
+        return Err(reject_unknown_endpoint(method, uri).await);
+    };
+    let headers = [
+        (header::CONTENT_TYPE, asset.content_type),
+        (header::CONTENT_SECURITY_POLICY, quayvox_console::CONTENT_SECURITY_POLICY),
+    ];
+    Ok((headers, asset.body).into_response())
+}
+
+async fn reject_unknown_endpoint(method: Method, uri: Uri) -> HttpError {
+    let message = format!("{method} {} is not an endpoint; see /openapi.json", uri.path());
+    HttpError::new(ErrorCode::NotFound, message)
+}
+
+async fn add_default_headers(mut response: Response) -> Response {
+    let headers = response.headers_mut();
+    headers.entry(header::CACHE_CONTROL).or_insert(HeaderValue::from_static("no-store"));
+    headers.insert(header::X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
+    response
+}
+
+fn to_timestamp(unix_ms: i64) -> jiff::Timestamp {
+    jiff::Timestamp::from_millisecond(unix_ms).unwrap_or_default()
+}
+
+/// Returns the Unix time in milliseconds after `lifetime_s`.
+fn compute_expiry(lifetime_s: u64, max_lifetime_s: u64) -> HttpResult<i64> {
+    if !(1..=max_lifetime_s).contains(&lifetime_s) {
+        let message = format!("lifetime_s must be in 1..={max_lifetime_s}, got {lifetime_s}");
+        return Err(HttpError::invalid(message));
+    }
+    Ok(jiff::Timestamp::now().as_millisecond() + lifetime_s as i64 * 1000)
+}

@@ -1,0 +1,94 @@
+//! Backup, restore, forced recovery and metrics.
+
+use std::sync::Arc;
+
+use axum::extract::FromRequestParts;
+use axum::http::request::Parts;
+use jiff::Timestamp;
+use quayvox_api::types::*;
+use quayvox_control::{self as control, Command, Restore, State};
+use quayvox_node::monitoring::{Monitor, encode_metrics};
+use quayvox_protocol::transport::Identity;
+use quayvox_routing::Revision;
+use tokio::task::block_in_place;
+
+use super::prelude::*;
+use crate::Server;
+use crate::handle::Input;
+use crate::http::{Body, Peer, authenticate_token, get_bearer_token};
+
+pub fn build_router() -> ApiRouter {
+    ApiRouter::new()
+        .routes(routes!(get_backup))
+        .routes(routes!(restore_backup))
+        .routes(routes!(get_recovery, force_recovery))
+        .routes(routes!(get_metrics))
+}
+
+/// Download a consistent backup of the replicated state
+#[utoipa::path(get, path = "/v1/backup",
+    responses((status = OK, content_type = "application/octet-stream")))]
+async fn get_backup(caller: Admin) -> HttpResult<Vec<u8>> {
+    let state = caller.read_state().await?;
+    Ok(block_in_place(|| state.encode()))
+}
+
+/// Replace users and channels with a backup's, in a new lineage
+#[utoipa::path(post, path = "/v1/restore", params(RestoreQuery),
+    request_body(content_type = "application/octet-stream"),
+    responses((status = OK, body = Acknowledgement)))]
+async fn restore_backup(
+    caller: Admin,
+    Query(RestoreQuery { key }): Query<RestoreQuery>,
+    Body(backup): Body,
+) -> JsonResult<Acknowledgement> {
+    block_in_place(|| State::decode(&backup).map(drop))
+        .map_err(|error| HttpError::invalid(format!("the file is not a usable backup: {error}")))?;
+    let min_lineage = Timestamp::now().as_second().try_into().unwrap_or_default();
+    let command = Command::Restore(Restore { backup, min_lineage });
+    let Revision { lineage, version } = caller.submit_command(&key, command).await?;
+    Ok(Json(Acknowledgement { version, lineage, key }))
+}
+
+/// An admin according to this node's disk, however old, or the holder of this node's own
+/// credentials, since an empty disk has no tokens.
+struct Operator;
+
+impl FromRequestParts<Arc<Server>> for Operator {
+    type Rejection = HttpError;
+
+    async fn from_request_parts(parts: &mut Parts, server: &Arc<Server>) -> HttpResult<Self> {
+        let state = server.control.get_state();
+        let identity = parts.extensions.get::<Peer>().and_then(|peer| peer.identity);
+        let caller =
+            get_bearer_token(parts).and_then(|token| authenticate_token(server, &state, token));
+        let is_admin = caller.is_ok_and(|(_, token)| token.role() == control::AccessRole::Admin);
+        if is_admin || identity == Some(Identity::Control(state.status.node)) {
+            return Ok(Self);
+        }
+        let message = "recovery needs an admin token that is on this node's disk, or the node's own \
+                       credentials; ctl takes --node-credentials";
+        Err(HttpError::new(ErrorCode::Forbidden, message))
+    }
+}
+
+/// Get what this node waits for, and the versions that reachable relays hold
+#[utoipa::path(get, path = "/v1/recovery", responses((status = OK, body = RecoveryStatus)))]
+async fn get_recovery(_: Operator, server: Anonymous) -> Json<RecoveryStatus> {
+    let state = server.control.get_state();
+    Json(RecoveryStatus { blocked: !state.accepts_requests, status: state.build_status() })
+}
+
+/// Make this node stop waiting for unreachable nodes; acknowledged changes may be lost
+#[utoipa::path(post, path = "/v1/recovery", responses((status = OK, body = RecoveryStatus)))]
+async fn force_recovery(operator: Operator, server: Anonymous) -> Json<RecoveryStatus> {
+    tracing::warn!("an operator forced recovery");
+    server.control.send_input(Input::ForceRecovery);
+    get_recovery(operator, server).await
+}
+
+/// Get this node's metrics, in the OpenMetrics text format
+#[utoipa::path(get, path = "/metrics", responses((status = OK, body = String)))]
+async fn get_metrics(caller: Caller) -> String {
+    encode_metrics(caller.server.collect_metrics())
+}

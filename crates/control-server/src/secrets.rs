@@ -1,0 +1,52 @@
+//! Password hashes, and secrets that every control node derives identically.
+
+use std::num::NonZeroU32;
+
+use data_encoding::BASE64_NOPAD;
+use ring::{hmac, pbkdf2};
+
+const PASSWORD_HASH_PREFIX: &str = "$pbkdf2-sha256$i=";
+const PASSWORD_ITERATION_COUNT: NonZeroU32 = NonZeroU32::new(600_000).unwrap();
+
+/// A key that all control nodes share. A secret derived from a request's idempotency key is the
+/// same on each retry, whichever node serves it, and so matches the hash that was committed.
+pub struct ClusterSecret(hmac::Key);
+
+impl ClusterSecret {
+    pub fn new(ca_private_key: &str) -> Self {
+        Self(hmac::Key::new(hmac::HMAC_SHA256, ca_private_key.as_bytes()))
+    }
+
+    pub fn derive_bytes<const N: usize>(&self, purpose: &str, inputs: &[&[u8]]) -> [u8; N] {
+        let mut context = hmac::Context::with_key(&self.0);
+        for input in [purpose.as_bytes()].iter().chain(inputs) {
+            context.update(&(input.len() as u64).to_be_bytes());
+            context.update(input);
+        }
+        *context.sign().as_ref().first_chunk().expect("N is at most 32")
+    }
+}
+
+/// Returns a PHC string.
+pub fn hash_password(password: &str, salt: [u8; 16]) -> String {
+    let (mut hash, count) = ([0; 32], PASSWORD_ITERATION_COUNT);
+    pbkdf2::derive(pbkdf2::PBKDF2_HMAC_SHA256, count, &salt, password.as_bytes(), &mut hash);
+    let (salt, hash) = (BASE64_NOPAD.encode(&salt), BASE64_NOPAD.encode(&hash));
+    format!("{PASSWORD_HASH_PREFIX}{count}${salt}${hash}")
+}
+
+/// Takes as long with no `password_hash`, so that timing does not reveal which accounts exist.
+pub fn verify_password(password: &str, password_hash: Option<&str>) -> bool {
+    let Some((count, salt, hash)) = password_hash.and_then(parse_password_hash) else {
+        std::hint::black_box(hash_password(password, [0; 16]));
+        return false;
+    };
+    pbkdf2::verify(pbkdf2::PBKDF2_HMAC_SHA256, count, &salt, password.as_bytes(), &hash).is_ok()
+}
+
+fn parse_password_hash(text: &str) -> Option<(NonZeroU32, Vec<u8>, Vec<u8>)> {
+    let mut parts = text.strip_prefix(PASSWORD_HASH_PREFIX)?.split('$');
+    let count = parts.next()?.parse().ok()?;
+    let mut decode_part = || BASE64_NOPAD.decode(parts.next()?.as_bytes()).ok();
+    Some((count, decode_part()?, decode_part()?))
+}

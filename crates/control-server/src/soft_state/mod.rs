@@ -1,0 +1,162 @@
+//! What relays report. It is not in the Raft log, so it stays live without a majority.
+
+mod alerts;
+mod quality;
+
+use std::collections::BTreeSet;
+use std::time::Instant;
+
+use imbl::OrdMap;
+use jiff::Timestamp;
+use quayvox_api::types::PresenceRow;
+use quayvox_protocol::distribution::{RelayReport, RelayToControl, STATUS_TIMEOUT, SessionReport};
+use quayvox_routing::{ChannelId, HeadsetId, NodeId, Revision, Role, SiteId, Topology, UserId};
+
+pub use quality::HISTORY_DURATION_S;
+
+/// One headset's connection to one relay that hears it.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Session {
+    pub user: UserId,
+    pub headset: HeadsetId,
+    pub relay: NodeId,
+    pub site: SiteId,
+    /// The revision of the headset's view.
+    pub applied: Option<Revision>,
+    pub talk_channel: Option<ChannelId>,
+    pub has_poor_link: bool,
+}
+
+#[derive(Clone, Default)]
+pub struct SoftState {
+    /// The last report of each reachable relay, and when it arrived.
+    relays: OrdMap<NodeId, (RelayReport, Instant)>,
+    /// An unreachable relay's sessions stay, as the last known location of its headsets.
+    sessions: OrdMap<(UserId, HeadsetId, NodeId), Session>,
+    topology_revision: Revision,
+    pub alerts: alerts::Alerts,
+    pub quality: quality::QualityHistory,
+}
+
+impl SoftState {
+    pub fn handle_message(
+        &mut self,
+        now: Instant,
+        wall_time: Timestamp,
+        relay: NodeId,
+        message: RelayToControl,
+    ) {
+        match message {
+            RelayToControl::Status(report) => drop(self.relays.insert(relay, (report, now))),
+            RelayToControl::Sessions(reports) => {
+                if reports.is_complete {
+                    self.remove_sessions(|session| session.relay == relay);
+                }
+                for report in reports.sessions {
+                    self.update_session(wall_time, relay, &report);
+                }
+            }
+            RelayToControl::Alert(alert) => self.alerts.merge_alert(now, wall_time, alert),
+            _ => {}
+        }
+    }
+
+    fn update_session(&mut self, wall_time: Timestamp, relay: NodeId, report: &SessionReport) {
+        let (user, headset, site) =
+            (UserId(report.user), HeadsetId(report.headset), SiteId(report.site));
+        if let Some(statistics) = &report.statistics {
+            self.quality.add_statistics(wall_time, site, statistics);
+        }
+        let was_poor = |session: &Session| session.headset == headset && session.has_poor_link;
+        let had_poor_link = self.iter_last_sessions(user).any(was_poor);
+        let has_poor_link = report.statistics.as_ref().map_or(had_poor_link, quality::is_poor_link);
+        if had_poor_link && !has_poor_link {
+            // The headset reports its statistics to only one of its relays.
+            for session in Vec::from_iter(self.iter_last_sessions(user).copied().filter(was_poor)) {
+                self.sessions[&(user, headset, session.relay)].has_poor_link = false;
+            }
+        }
+        if !(report.is_attached && report.is_reachable) {
+            self.sessions.remove(&(user, headset, relay));
+            return;
+        }
+        let applied = report.applied.map(Revision::from);
+        let talk_channel = report.talk_channel.map(ChannelId);
+        let session = Session { user, headset, relay, site, applied, talk_channel, has_poor_link };
+        self.sessions.insert((user, headset, relay), session);
+    }
+
+    fn remove_sessions(&mut self, should_remove: impl Fn(&Session) -> bool) {
+        for (key, _) in self.sessions.clone().iter().filter(|(_, session)| should_remove(session)) {
+            self.sessions.remove(key);
+        }
+    }
+
+    pub fn mark_unreachable(&mut self, relay: NodeId) {
+        self.relays.remove(&relay);
+    }
+
+    pub fn remove_expired(&mut self, now: Instant, topology: &Topology) {
+        for (relay, (_, reported_at)) in &self.relays.clone() {
+            if now - *reported_at > STATUS_TIMEOUT {
+                self.mark_unreachable(*relay);
+            }
+        }
+        if std::mem::replace(&mut self.topology_revision, topology.revision) != topology.revision {
+            let relays = self.relays.clone();
+            let is_known =
+                |relay| relays.contains_key(&relay) || topology.nodes.contains_key(&relay);
+            self.remove_sessions(|session| !is_known(session.relay));
+        }
+        self.alerts.remove_expired(now);
+    }
+
+    /// Returns `None` for an unreachable relay.
+    pub fn get_relay_report(&self, relay: NodeId) -> Option<&RelayReport> {
+        Some(&self.relays.get(&relay)?.0)
+    }
+
+    /// Returns the sites that have relays, none of them reachable.
+    pub fn collect_unreachable_sites(&self, topology: &Topology) -> BTreeSet<SiteId> {
+        let mut sites: BTreeSet<_> =
+            topology.iter_nodes(Role::Relay).map(|node| node.site).collect();
+        for relay in self.relays.keys().filter_map(|id| topology.nodes.get(id)) {
+            sites.remove(&relay.site);
+        }
+        sites
+    }
+
+    /// Includes the last sessions of unreachable relays.
+    pub fn iter_last_sessions(&self, user: UserId) -> impl Iterator<Item = &Session> {
+        let first = (user, HeadsetId(0), NodeId(0));
+        let last = (user, HeadsetId(u32::MAX), NodeId(u32::MAX));
+        self.sessions.range(first..=last).map(|(_, session)| session)
+    }
+
+    pub fn iter_sessions(&self, user: UserId) -> impl Iterator<Item = &Session> {
+        self.iter_last_sessions(user).filter(|session| self.relays.contains_key(&session.relay))
+    }
+
+    pub fn is_online(&self, user: UserId) -> bool {
+        self.iter_sessions(user).next().is_some()
+    }
+
+    /// Returns one row per online user, in id order.
+    pub fn collect_presence(&self) -> Vec<PresenceRow> {
+        let mut rows: Vec<PresenceRow> = Vec::new();
+        let sessions = self.sessions.values();
+        for session in sessions.filter(|session| self.relays.contains_key(&session.relay)) {
+            let flags = u8::from(session.has_poor_link);
+            match rows.last_mut() {
+                Some(PresenceRow(user, _, merged_flags, channel)) if *user == session.user => {
+                    *merged_flags |= flags;
+                    *channel = channel.or(session.talk_channel);
+                }
+                _ => {
+                    rows.push(PresenceRow(session.user, session.site, flags, session.talk_channel))
+                }
+            }
+        }
+        rows
+    }
+}

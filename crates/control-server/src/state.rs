@@ -1,0 +1,151 @@
+//! Everything that a control node knows at one instant, and its summary as a status.
+
+use std::sync::Arc;
+
+use quayvox_api::types::{Alert, ClusterStatus, Health, NodeHealth, NodeLoad, NodeStatus};
+use quayvox_control::{Refusal, State, Status};
+use quayvox_node::quic::Statistics;
+use quayvox_routing::{Node, NodeId, Revision, Role, SiteId, Topology, UserId};
+
+use crate::checkpoints::Checkpoints;
+use crate::soft_state::SoftState;
+
+/// Cloned in constant time.
+#[derive(Clone, Default)]
+pub struct NodeState {
+    pub replicated: State,
+    pub status: Status,
+    pub soft: SoftState,
+    pub checkpoints: Checkpoints,
+    pub transport: Statistics,
+    /// From the credentials file; it names the nodes while the disk is empty.
+    pub seed_topology: Arc<Topology>,
+    pub accepts_requests: bool,
+    pub is_shutting_down: bool,
+}
+
+impl std::ops::Deref for NodeState {
+    type Target = State;
+
+    fn deref(&self) -> &State {
+        &self.replicated
+    }
+}
+
+impl NodeState {
+    fn get_topology(&self) -> &Topology {
+        let topology = &self.snapshot.topology;
+        if topology.nodes.is_empty() { &self.seed_topology } else { topology }
+    }
+
+    pub fn get_node_name(&self, id: NodeId) -> String {
+        let node = self.get_topology().nodes.get(&id);
+        node.map_or_else(|| format!("node {id}"), |node| node.name.to_string())
+    }
+
+    pub fn get_site_name(&self, id: SiteId) -> String {
+        let site = self.get_topology().sites.get(&id);
+        site.map_or_else(|| format!("site {id}"), |site| site.name.to_string())
+    }
+
+    pub fn get_health(&self) -> Health {
+        let Status { is_recovering, awaited_nodes, awaited_sites, disk_error, .. } = &self.status;
+        let nodes = awaited_nodes.iter().map(|node| self.get_node_name(*node));
+        let awaited: Vec<_> =
+            nodes.chain(awaited_sites.iter().map(|site| self.get_site_name(*site))).collect();
+        let mut message = if self.is_shutting_down {
+            "this control node is shutting down".into()
+        } else if self.accepts_requests {
+            "ready".into()
+        } else if disk_error.is_some() {
+            Refusal::DiskFailure.to_string()
+        } else if *is_recovering {
+            Refusal::Recovering.to_string()
+        } else if !awaited_sites.is_empty() {
+            Refusal::AwaitingRelays.to_string()
+        } else {
+            Refusal::NoMajority.to_string()
+        };
+        if !awaited.is_empty() {
+            message += &format!("; waiting for {}", awaited.join(", "));
+        }
+        let ready = self.accepts_requests && !self.is_shutting_down;
+        Health { ready, recovering: *is_recovering, message }
+    }
+
+    /// Oldest first.
+    pub fn list_alerts(&self) -> Vec<Alert> {
+        let alerts = self.soft.alerts.iter().map(|record| Alert {
+            id: record.format_id(),
+            user: UserId(record.alert.id.user),
+            user_name: record.alert.user_name.clone(),
+            site: self.get_site_name(SiteId(record.alert.site)),
+            raised_at: record.raised_at,
+            acknowledged_by: record.alert.acknowledged_by.clone(),
+        });
+        let mut alerts: Vec<_> = alerts.collect();
+        alerts.sort_by_key(|alert| alert.raised_at);
+        alerts
+    }
+
+    pub fn build_status(&self) -> ClusterStatus {
+        let Revision { lineage, version } = self.snapshot.revision;
+        ClusterStatus {
+            node: self.get_node_name(self.status.node),
+            leader: self.status.leader.map(|leader| self.get_node_name(leader)),
+            has_majority: self.accepts_requests,
+            message: self.get_health().message,
+            lineage,
+            version,
+            user_count: self.snapshot.users.len(),
+            online_user_count: self.soft.collect_presence().len(),
+            channel_count: self.snapshot.channels.len(),
+            nodes: self
+                .get_topology()
+                .nodes
+                .values()
+                .map(|node| self.describe_node(node))
+                .collect(),
+        }
+    }
+
+    fn describe_node(&self, node: &Node) -> NodeStatus {
+        let report = self.soft.get_relay_report(node.id);
+        let peer = self.status.peers.iter().find(|peer| peer.node == node.id && peer.is_reachable);
+        let (is_recovering, revision) = match (report, peer) {
+            _ if node.id == self.status.node => {
+                (Some(self.status.is_recovering), Some(self.snapshot.revision))
+            }
+            (Some(report), _) => (Some(!report.is_current), report.revision.map(Revision::from)),
+            (_, Some(peer)) => (Some(peer.is_recovering), peer.revision),
+            (None, None) => (None, None),
+        };
+        let is_draining = node.draining || report.is_some_and(|report| report.is_draining);
+        let current = self.snapshot.revision;
+        NodeStatus {
+            id: node.id,
+            name: node.name.to_string(),
+            role: node.role,
+            site: self.get_site_name(node.site),
+            address: node.address.to_string(),
+            api_address: node.api_address.map(|address| address.to_string()),
+            health: match is_recovering {
+                None => NodeHealth::Unreachable,
+                _ if report.is_some_and(|report| report.has_detected_fork) => NodeHealth::Forked,
+                Some(true) => NodeHealth::Recovering,
+                Some(false) if is_draining && node.role == Role::Relay => NodeHealth::Draining,
+                Some(false) => NodeHealth::Healthy,
+            },
+            leader: self.status.leader == Some(node.id),
+            applied_version: revision.map(|revision| revision.version),
+            version_lag: revision
+                .filter(|revision| revision.lineage == current.lineage)
+                .map(|revision| current.version.0.saturating_sub(revision.version.0)),
+            load: report.map(|report| NodeLoad {
+                headset_count: report.session_count,
+                listener_count: report.primary_listener_count,
+                sent_datagrams_per_s: report.sent_datagrams_per_s.into(),
+            }),
+        }
+    }
+}

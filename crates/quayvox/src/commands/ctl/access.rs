@@ -1,0 +1,126 @@
+//! `ctl account`, `ctl token` and `ctl sign-in`.
+
+use std::io::IsTerminal;
+
+use quayvox_api::Request;
+use quayvox_api::types::*;
+
+use super::Context;
+use super::output::{format_optional, format_table, format_time};
+
+#[derive(clap::Subcommand)]
+pub enum AccessCommand {
+    /// Manage the accounts that sign in to the console
+    #[command(subcommand, after_help = "Example:\n  quayvox ctl account set mette --role admin")]
+    Account(AccountCommand),
+    /// Manage API tokens
+    #[command(subcommand, after_help = "Example:\n  quayvox ctl token add wall --role viewer")]
+    Token(TokenCommand),
+    /// Read an account's password from standard input, and print a session token
+    #[command(after_help = "Example:\n  export QUAYVOX_TOKEN=$(quayvox ctl sign-in mette)")]
+    SignIn { name: String },
+}
+
+#[derive(clap::Args)]
+pub struct Permissions {
+    /// viewer, dispatcher or admin
+    #[arg(long)]
+    role: AccessRole,
+    /// A site that the dispatcher may change; repeatable [default: all]
+    #[arg(long = "site", value_name = "SITE")]
+    sites: Vec<String>,
+}
+
+#[derive(clap::Subcommand)]
+pub enum AccountCommand {
+    /// Create or replace an account, with a password from standard input
+    #[command(alias = "add")]
+    #[command(
+        after_help = "Example:\n  quayvox ctl account set mette --role dispatcher --site North"
+    )]
+    Set {
+        name: String,
+        #[command(flatten)]
+        permissions: Permissions,
+        /// Keep the existing account's password
+        #[arg(long)]
+        keep_password: bool,
+    },
+    /// Remove an account, and end its sessions
+    #[command(after_help = "Example:\n  quayvox ctl account remove mette")]
+    Remove { name: String },
+    /// List accounts
+    #[command(after_help = "Example:\n  quayvox ctl account list")]
+    List,
+}
+
+#[derive(clap::Subcommand)]
+pub enum TokenCommand {
+    /// Create a token, and print it once
+    #[command(after_help = "Example:\n  quayvox ctl token add rostering --role dispatcher")]
+    Add {
+        name: String,
+        #[command(flatten)]
+        permissions: Permissions,
+        /// How long the token is valid [default: until it is revoked]
+        #[arg(long)]
+        lifetime_s: Option<u64>,
+    },
+    /// Revoke a token
+    #[command(after_help = "Example:\n  quayvox ctl token revoke rostering")]
+    Revoke { name: String },
+    /// List tokens
+    #[command(after_help = "Example:\n  quayvox ctl token list")]
+    List,
+}
+
+pub async fn run_command(command: AccessCommand, context: &Context) -> anyhow::Result<()> {
+    use AccessCommand::{Account, SignIn, Token};
+    let key = context.key.clone();
+    let format_token = |issued: &IssuedToken| issued.token.clone();
+    let request = match command {
+        SignIn { name } => {
+            let body = SignInRequest { name, password: read_password()? };
+            let request = Request::post_json("/v1/session", &body).mark_read_only();
+            return context.print_response(request.allow_stale(true), format_token).await;
+        }
+        Token(TokenCommand::Add { name, permissions: Permissions { role, sites }, lifetime_s }) => {
+            let body = TokenRequest { key, name, role, sites, lifetime_s };
+            let request = Request::post_json("/v1/tokens", &body);
+            return context.print_response(request, format_token).await;
+        }
+        Token(TokenCommand::Revoke { name }) => {
+            Request::post_json("/v1/tokens/revoke", &RemovalRequest { key, name })
+        }
+        Token(TokenCommand::List) => Request::get("/v1/tokens"),
+        Account(AccountCommand::Set { name, permissions, keep_password }) => {
+            let Permissions { role, sites } = permissions;
+            let password = (!keep_password).then(read_password).transpose()?;
+            Request::post_json("/v1/accounts", &AccountRequest { key, name, role, sites, password })
+        }
+        Account(AccountCommand::Remove { name }) => {
+            Request::post_json("/v1/accounts/remove", &RemovalRequest { key, name })
+        }
+        Account(AccountCommand::List) => Request::get("/v1/accounts"),
+    };
+    context.print_response(request, |principals: &Vec<_>| format_principals(principals)).await
+}
+
+fn read_password() -> std::io::Result<String> {
+    if std::io::stdin().is_terminal() {
+        return rpassword::prompt_password("Password: ");
+    }
+    std::io::stdin().lines().next().unwrap_or(Ok(String::new()))
+}
+
+fn format_principals(principals: &[Principal]) -> String {
+    let rows = principals.iter().map(|principal| {
+        [
+            principal.name.clone(),
+            principal.role.to_string(),
+            format_optional(principal.expires_at.map(format_time)),
+            if principal.sites.is_empty() { "all".into() } else { principal.sites.join(", ") },
+        ]
+    });
+    format_table(["NAME", "ROLE", "EXPIRES", "SITES"], rows)
+}

@@ -1,0 +1,132 @@
+//! `ctl audit` and `ctl explain`.
+
+use std::path::{Path, PathBuf};
+
+use quayvox_api::jiff::Timestamp;
+use quayvox_api::types::*;
+use quayvox_api::{ParseTimeError, Request, parse_time};
+use quayvox_node::files::write_private_file;
+use quayvox_routing::Version;
+
+use super::Context;
+use super::output::{format_table, format_time};
+
+#[derive(clap::Subcommand)]
+pub enum AuditCommand {
+    /// Search or export the record of who changed what, newest first
+    #[command(
+        after_help = "Example:\n  quayvox ctl audit --search Anna --since '2027-01-08 06:00'"
+    )]
+    Audit {
+        /// Text in the actor's name, or in a name in the change
+        #[arg(long)]
+        search: Option<String>,
+        /// The earliest time; local unless it has a UTC offset
+        #[arg(long, value_name = "TIME", value_parser = parse_local_time)]
+        since: Option<Timestamp>,
+        /// The latest time
+        #[arg(long, value_name = "TIME", value_parser = parse_local_time)]
+        until: Option<Timestamp>,
+        /// Only greater versions
+        #[arg(long, value_name = "VERSION")]
+        after: Option<u64>,
+        /// Only lesser versions
+        #[arg(long, value_name = "VERSION")]
+        before: Option<u64>,
+        /// The most records to print, up to 10000 [default: 100]
+        #[arg(long, conflicts_with = "output")]
+        limit: Option<usize>,
+        /// Write every matching operation to this CSV file
+        #[arg(long, value_name = "FILE")]
+        output: Option<PathBuf>,
+        /// Show changes to accounts, tokens and schedules instead of routing changes
+        #[arg(long, conflicts_with_all = ["output", "after", "before"])]
+        administration: bool,
+    },
+    /// Say why a listener does or did not hear a talker
+    #[command(after_help = "Example:\n  quayvox ctl explain Anna Bo --at '2027-01-08 06:12:30'")]
+    Explain {
+        talker: String,
+        listener: String,
+        /// A past time; local unless it has a UTC offset [default: now]
+        #[arg(long, value_name = "TIME", value_parser = parse_local_time)]
+        at: Option<Timestamp>,
+    },
+}
+
+fn parse_local_time(text: &str) -> Result<Timestamp, ParseTimeError> {
+    parse_time(text, None)
+}
+
+pub async fn run_command(command: AuditCommand, context: &Context) -> anyhow::Result<()> {
+    match command {
+        AuditCommand::Audit {
+            search,
+            since,
+            until,
+            after,
+            before,
+            limit,
+            output,
+            administration,
+        } => {
+            let query = AuditQuery {
+                after: after.map(Version),
+                before: before.map(Version),
+                since,
+                until,
+                search,
+                limit,
+                newest_first: true,
+                stale: false,
+                max_operation_count: (!context.options.json).then_some(0),
+            };
+            match output {
+                Some(path) => export_audit(&query, &path, context).await,
+                None if administration => {
+                    let request = Request::get("/v1/administration-log").with_query(&query);
+                    context.print_response(request, |log: &Vec<_>| format_administration(log)).await
+                }
+                None => {
+                    context.print_value(&context.client.search_audit(&query).await?, format_page)
+                }
+            }
+        }
+        AuditCommand::Explain { talker, listener, at } => {
+            let query = ExplainQuery { talker, listener, at };
+            let request = Request::get("/v1/explain").with_query(&query);
+            context.print_response(request, format_explanation).await
+        }
+    }
+}
+
+async fn export_audit(query: &AuditQuery, path: &Path, context: &Context) -> anyhow::Result<()> {
+    let request = Request::get("/v1/audit.csv").with_query(query);
+    write_private_file(path, &context.client.send_request(request).await?)?;
+    context.print_value(&serde_json::json!({ "output": path }), |_| format!("wrote {path:?}"))
+}
+
+fn format_records(records: &[AuditRecord]) -> String {
+    let rows = records.iter().map(|record| {
+        let time = format_time(record.time);
+        [record.version.to_string(), time, record.actor.clone(), record.summary.clone()]
+    });
+    format_table(["VERSION", "TIME", "ACTOR", "CHANGE"], rows)
+}
+
+fn format_administration(records: &[AdministrationRecord]) -> String {
+    let rows = records
+        .iter()
+        .map(|record| [format_time(record.time), record.actor.clone(), record.summary.clone()]);
+    format_table(["TIME", "ACTOR", "CHANGE"], rows)
+}
+
+fn format_page(page: &AuditPage) -> String {
+    let hint = if page.has_more { "\nolder records exist; use --before or --output" } else { "" };
+    format_records(&page.records) + hint
+}
+
+fn format_explanation(explanation: &Explanation) -> String {
+    let changes = format_records(&explanation.changes);
+    format!("{}\n\nLast changes to either user:\n{changes}", explanation.reasons.join("\n"))
+}

@@ -1,0 +1,145 @@
+//! Options and operations that all `ctl` commands share.
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use quayvox_api::types::{Acknowledgement, ChangeRequest, Effect};
+use quayvox_api::{Client, ClientConfig, ClusterFile, Request};
+use quayvox_routing::{Change, Version};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::CommandError;
+use super::output::print_text;
+
+#[derive(clap::Args)]
+pub struct GlobalOptions {
+    /// The cluster.json that `quayvox dev` or `quayvox init` wrote
+    #[arg(long, global = true, env = "QUAYVOX_CLUSTER", value_name = "FILE")]
+    pub cluster: Option<PathBuf>,
+    /// An API token to use instead of the cluster file's
+    #[arg(long, global = true, env = "QUAYVOX_TOKEN", hide_env_values = true)]
+    pub token: Option<String>,
+    /// Print JSON
+    #[arg(long, global = true)]
+    pub json: bool,
+    /// Return once each affected online headset has applied the change
+    #[arg(long, global = true)]
+    pub wait: bool,
+    /// Allow taking a user out of a safety-critical channel that is in use
+    #[arg(long, global = true)]
+    pub confirm: bool,
+    /// The idempotency key: commands with the same key apply at most once [default: random]
+    #[arg(long, global = true)]
+    pub key: Option<String>,
+    /// Fail unless this is the current version
+    #[arg(long, global = true, value_name = "VERSION")]
+    pub expected_version: Option<u64>,
+    /// Fail if a named user has changed after this version
+    #[arg(long, global = true, value_name = "VERSION")]
+    pub base_version: Option<u64>,
+    /// The time limit, retries and --wait included
+    #[arg(long, global = true, value_parser = clap::value_parser!(u64).range(100..=3_600_000))]
+    #[arg(default_value_t = ClientConfig::DEFAULT_TIMEOUT.as_millis() as u64)]
+    pub timeout_ms: u64,
+}
+
+pub struct Context {
+    pub options: GlobalOptions,
+    pub cluster_path: PathBuf,
+    pub client: Client,
+    pub key: String,
+    pub deadline: Instant,
+}
+
+impl Context {
+    pub fn new(options: GlobalOptions, key: String) -> anyhow::Result<Self> {
+        let cluster_path = options.cluster.clone().ok_or(CommandError::Usage(
+            "no cluster file; pass --cluster DIR/cluster.json, or set QUAYVOX_CLUSTER",
+        ))?;
+        let mut config = ClusterFile::read_file(&cluster_path)?.to_client_config();
+        config.token = options.token.clone().or(config.token);
+        config.timeout = Duration::from_millis(options.timeout_ms);
+        let deadline = Instant::now() + config.timeout;
+        Ok(Self { options, cluster_path, client: Client::new(config)?, key, deadline })
+    }
+
+    /// Prints `value` as JSON with `--json`, and otherwise as `format_text` returns it.
+    pub fn print_value<T: Serialize>(
+        &self,
+        value: &T,
+        format_text: impl FnOnce(&T) -> String,
+    ) -> anyhow::Result<()> {
+        match self.options.json {
+            true => print_text(&serde_json::to_string(value)?),
+            false => print_text(&format_text(value)),
+        }
+    }
+
+    pub async fn print_response<T: Serialize + DeserializeOwned>(
+        &self,
+        request: Request,
+        format_text: impl FnOnce(&T) -> String,
+    ) -> anyhow::Result<()> {
+        self.print_value(&self.client.fetch_json(request).await?, format_text)
+    }
+
+    pub fn build_change_request(&self, change: impl Into<Change>) -> ChangeRequest {
+        ChangeRequest {
+            key: self.key.clone(),
+            operations: change.into().operations,
+            expected_version: self.options.expected_version.map(Version),
+            base_version: self.options.base_version.map(Version),
+            confirmed: self.options.confirm,
+        }
+    }
+
+    /// Submits `change`, and prints its version.
+    pub async fn submit_change(&self, change: impl Into<Change>) -> anyhow::Result<()> {
+        let request = self.build_change_request(change);
+        self.report_change(self.client.submit_change(&request).await?).await
+    }
+
+    /// Prints the version of an acknowledged change, after its effect with `--wait`.
+    pub async fn report_change(&self, acknowledgement: Acknowledgement) -> anyhow::Result<()> {
+        let version = acknowledgement.version;
+        let mut report = serde_json::to_value(&acknowledgement)?;
+        let mut text = format!("acknowledged: version {version}");
+        let mut result = Ok(());
+        if self.options.wait {
+            // A failure to read the effect must not be reported as a refusal of the change.
+            result = match self.wait_for_effect(version).await {
+                Ok(effect) if effect.in_effect => Ok(()),
+                Ok(effect) => Err(format_effect(&effect)),
+                Err(_) => Err(format!("no control node reported the effect of version {version}")),
+            };
+            report["in_effect"] = result.is_ok().into();
+            if result.is_ok() {
+                text = format!("in effect: version {version}");
+            }
+        }
+        self.print_value(&report, |_| text)?;
+        Ok(result.map_err(CommandError::NotInEffect)?)
+    }
+
+    pub async fn wait_for_effect(&self, version: Version) -> anyhow::Result<Effect> {
+        const LAST_REQUEST_ALLOWANCE: Duration = Duration::from_millis(150);
+        let timeout = (self.deadline - Instant::now()).saturating_sub(LAST_REQUEST_ALLOWANCE);
+        let effect = self.client.wait_for_effect(version, timeout);
+        Ok(tokio::time::timeout_at(self.deadline.into(), effect).await??)
+    }
+}
+
+pub fn format_effect(effect: &Effect) -> String {
+    let state = if effect.in_effect { "in effect" } else { "acknowledged, but not in effect yet" };
+    let mut text = format!("version {} is {state}", effect.version);
+    let headsets = effect.lagging_headsets.iter().map(|headset| headset.user.clone()).collect();
+    let lists = [
+        (format!("lagging headsets ({})", effect.lagging_headset_count), &headsets),
+        ("unreachable sites".into(), &effect.unreachable_sites),
+    ];
+    for (label, names) in lists.into_iter().filter(|(_, names)| !names.is_empty()) {
+        text += &format!("; {label}: {}", names.join(", "));
+    }
+    text
+}

@@ -1,0 +1,113 @@
+//! `quayvox ctl`: the command-line client of the HTTPS API.
+
+mod access;
+mod audit;
+mod changes;
+mod channels;
+mod context;
+mod output;
+mod status;
+mod users;
+
+use std::process::ExitCode;
+
+use context::{Context, GlobalOptions};
+use quayvox_api::RequestError;
+use quayvox_api::types::ErrorCode;
+
+const AFTER_HELP: &str = "\
+Example:
+  quayvox ctl --cluster port/cluster.json move Anna --from 'Gang 1' --to 'Gang 2' --wait
+
+Exit status:
+  0  acknowledged
+  1  invalid; nothing was changed
+  2  usage error
+  3  refused for lack of a majority; nothing was changed
+  4  outcome unknown; repeat the command with the printed --key
+  5  acknowledged, but not in effect when --wait timed out";
+
+/// Read and change routes, users and nodes through the HTTPS API
+#[derive(clap::Args)]
+#[command(after_help = AFTER_HELP)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten, next_help_heading = "Global options")]
+    options: GlobalOptions,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Manage users and their headsets
+    #[command(subcommand, after_help = "Example:\n  quayvox ctl user add 'Søren Ågård'")]
+    User(users::UserCommand),
+    /// Manage channels
+    #[command(subcommand, after_help = "Example:\n  quayvox ctl channel add 'Gang 1'")]
+    Channel(channels::ChannelCommand),
+    #[command(flatten)]
+    Change(changes::ChangeCommand),
+    #[command(flatten)]
+    Status(status::StatusCommand),
+    #[command(flatten)]
+    Audit(audit::AuditCommand),
+    #[command(flatten)]
+    Access(access::AccessCommand),
+}
+
+/// An error with its own exit status.
+#[derive(Debug)]
+enum CommandError {
+    Usage(&'static str),
+    NotInEffect(String),
+}
+
+impl std::fmt::Display for CommandError {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(match self {
+            Self::Usage(message) => message,
+            Self::NotInEffect(message) => message,
+        })
+    }
+}
+
+impl std::error::Error for CommandError {}
+
+pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let key = arguments.options.key.clone().unwrap_or_else(quayvox_api::generate_key);
+    let result = runtime.block_on(async {
+        dispatch_command(arguments.command, &Context::new(arguments.options, key.clone())?).await
+    });
+    Ok(result.map_or_else(|error| report_error(&error, &key), |()| ExitCode::SUCCESS))
+}
+
+async fn dispatch_command(command: Command, context: &Context) -> anyhow::Result<()> {
+    match command {
+        Command::User(command) => users::run_command(command, context).await,
+        Command::Channel(command) => channels::run_command(command, context).await,
+        Command::Change(command) => changes::run_command(command, context).await,
+        Command::Status(command) => status::run_command(command, context).await,
+        Command::Audit(command) => audit::run_command(command, context).await,
+        Command::Access(command) => access::run_command(command, context).await,
+    }
+}
+
+fn report_error(error: &anyhow::Error, key: &str) -> ExitCode {
+    let (exit_status, remedy) = match (error.downcast_ref(), error.downcast_ref()) {
+        (Some(RequestError::Refused(_)), _) => (3, String::new()),
+        (Some(RequestError::Unknown(_)), _) => {
+            (4, format!("; repeat the command with --key {key}, which applies it at most once"))
+        }
+        (Some(RequestError::Invalid(error)), _)
+            if error.code == ErrorCode::ConfirmationRequired =>
+        {
+            (1, "; pass --confirm to proceed".into())
+        }
+        (_, Some(CommandError::Usage(_))) => (2, String::new()),
+        (_, Some(CommandError::NotInEffect(_))) => (5, String::new()),
+        _ => (1, String::new()),
+    };
+    eprintln!("error: {error:#}{remedy}");
+    exit_status.into()
+}

@@ -1,0 +1,109 @@
+//! `ctl status`, `ctl quality` and `ctl alert`.
+
+use quayvox_api::Request;
+use quayvox_api::types::{Alert, ClusterStatus, NodeLoad, Quality, QualityQuery};
+
+use super::Context;
+use super::output::{format_optional, format_table, format_time};
+
+#[derive(clap::Subcommand)]
+pub enum StatusCommand {
+    /// Show each node's role, health, applied version and load
+    #[command(after_help = "Example:\n  quayvox ctl status")]
+    Status,
+    /// Show the on-time share that listeners report, per site
+    #[command(after_help = "Example:\n  quayvox ctl quality --window-s 600")]
+    Quality {
+        /// How far back to go, at most 43200
+        #[arg(long, default_value_t = 3600)]
+        window_s: i64,
+    },
+    /// List and acknowledge emergency alerts
+    #[command(subcommand, after_help = "Example:\n  quayvox ctl alert list")]
+    Alert(AlertCommand),
+}
+
+#[derive(clap::Subcommand)]
+pub enum AlertCommand {
+    /// List active and recently acknowledged alerts
+    #[command(after_help = "Example:\n  quayvox ctl alert list")]
+    List,
+    /// Acknowledge an alert, which tells its sender and stops its repetition
+    #[command(after_help = "Example:\n  quayvox ctl alert acknowledge 12-9f3c41d07be2a655")]
+    Acknowledge { id: String },
+}
+
+pub async fn run_command(command: StatusCommand, context: &Context) -> anyhow::Result<()> {
+    let request = match command {
+        StatusCommand::Status => {
+            return context.print_value(&context.client.get_status().await?, format_status);
+        }
+        StatusCommand::Quality { window_s } => {
+            let query = QualityQuery { window_s: Some(window_s) };
+            let request = Request::get("/v1/quality").with_query(&query).allow_stale(true);
+            return context.print_response(request, format_quality).await;
+        }
+        StatusCommand::Alert(AlertCommand::List) => Request::get("/v1/alerts"),
+        StatusCommand::Alert(AlertCommand::Acknowledge { id }) => {
+            Request::post_json("/v1/alerts/acknowledge", &quayvox_api::types::AlertRequest { id })
+        }
+    };
+    context.print_response(request.allow_stale(true), |alerts: &Vec<_>| format_alerts(alerts)).await
+}
+
+pub fn format_status(status: &ClusterStatus) -> String {
+    let format_load =
+        |NodeLoad { headset_count, listener_count, sent_datagrams_per_s }: &NodeLoad| {
+            format!(
+                "{headset_count} headsets, {listener_count} primary, {sent_datagrams_per_s} datagrams/s"
+            )
+        };
+    let rows = status.nodes.iter().map(|node| {
+        [
+            node.name.clone(),
+            format!("{}{}", node.role, if node.leader { " (leader)" } else { "" }),
+            node.site.clone(),
+            format!("{:?}", node.health).to_lowercase(),
+            format_optional(node.applied_version),
+            format_optional(node.load.as_ref().map(format_load)),
+        ]
+    });
+    let table = format_table(["NODE", "ROLE", "SITE", "HEALTH", "VERSION", "LOAD"], rows);
+    let ClusterStatus {
+        node, version, lineage, user_count, online_user_count, channel_count, ..
+    } = status;
+    let mut text = format!(
+        "version {version} of lineage {lineage}, as {node} sees it: {user_count} users, \
+         {online_user_count} online, {channel_count} channels\n\n{table}"
+    );
+    if !status.has_majority {
+        text += &format!("\n\nChanges are refused: {}", status.message);
+    }
+    text
+}
+
+fn format_quality(quality: &Quality) -> String {
+    let format_percent =
+        |percent: Option<f64>| format_optional(percent.map(|value| format!("{value:.2}%")));
+    let rows = quality.sites.iter().map(|site| {
+        let samples = || site.samples.iter();
+        let frame_count: u64 = samples().map(|sample| sample.frame_count).sum();
+        let weighted: f64 =
+            samples().map(|sample| sample.on_time_percent * sample.frame_count as f64).sum();
+        [
+            site.site.clone(),
+            frame_count.to_string(),
+            format_percent((frame_count > 0).then(|| weighted / frame_count as f64)),
+            format_percent(samples().map(|sample| sample.on_time_percent).reduce(f64::min)),
+        ]
+    });
+    format_table(["SITE", "FRAMES", "ON TIME", &format!("WORST {} S", quality.interval_s)], rows)
+}
+
+fn format_alerts(alerts: &[Alert]) -> String {
+    let rows = alerts.iter().cloned().map(|alert| {
+        let acknowledged_by = format_optional(alert.acknowledged_by);
+        [alert.id, format_time(alert.raised_at), alert.user_name, alert.site, acknowledged_by]
+    });
+    format_table(["ID", "RAISED", "USER", "SITE", "ACKNOWLEDGED BY"], rows)
+}

@@ -1,0 +1,202 @@
+//! `ctl user`.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Context as _;
+use quayvox_api::Request;
+use quayvox_api::types::*;
+use quayvox_node::Credentials;
+use quayvox_node::pki::TlsCredentials;
+use quayvox_routing::operation::{AddUser, RemoveUser, RevokeHeadset, UpdateUser};
+use quayvox_routing::{Change, Operation};
+
+use super::Context;
+use super::output::{format_flags, format_optional, format_table};
+
+#[derive(clap::Subcommand)]
+pub enum UserCommand {
+    /// Add a user
+    #[command(after_help = "Example:\n  quayvox ctl user add 'Søren Ågård' --site North")]
+    Add {
+        name: String,
+        /// The home site
+        #[arg(long)]
+        site: Option<String>,
+        /// The user's headset receives the site's emergency alerts
+        #[arg(long)]
+        dispatcher: bool,
+    },
+    /// Change a user's name, home site or dispatcher flag
+    #[command(after_help = "Example:\n  quayvox ctl user update Anna --site South")]
+    Update {
+        user: String,
+        /// The new name
+        #[arg(long)]
+        name: Option<String>,
+        /// The home site; an empty string clears it
+        #[arg(long)]
+        site: Option<String>,
+        /// Whether the user's headset receives the site's emergency alerts
+        #[arg(long)]
+        dispatcher: Option<bool>,
+    },
+    /// Remove a user, and revoke the user's headsets
+    #[command(after_help = "Example:\n  quayvox ctl user remove Anna")]
+    Remove { user: String },
+    /// List users
+    #[command(after_help = "Example:\n  quayvox ctl user list --search søren")]
+    List(ListOptions),
+    /// Show a user's channels, mute state and headsets
+    #[command(after_help = "Example:\n  quayvox ctl --json user show Anna")]
+    Show(ShowOptions),
+    /// Enrol a headset and write its credentials file, for tests and bench provisioning
+    #[command(after_help = "Example:\n  quayvox ctl user credentials Anna --output anna.json")]
+    Credentials {
+        name: String,
+        /// The credentials file to write; it holds a private key
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
+    },
+    /// Print a one-time token with which a headset enrols itself
+    #[command(alias = "enroll", after_help = "Example:\n  quayvox ctl user enrol Anna")]
+    Enrol {
+        name: String,
+        /// How long the token is valid [default: 86400]
+        #[arg(long)]
+        lifetime_s: Option<u64>,
+    },
+    /// Revoke a user's headsets
+    #[command(after_help = "Example:\n  quayvox ctl user revoke Anna --headset 1234 --wait")]
+    Revoke {
+        name: String,
+        /// A headset id from `user show` [default: all of the user's]
+        #[arg(long = "headset", value_name = "ID")]
+        headsets: Vec<u32>,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct ListOptions {
+    /// Only names that contain this text, in any letter case
+    #[arg(long)]
+    search: Option<String>,
+    /// Only those of this site
+    #[arg(long)]
+    site: Option<String>,
+    /// Accept an answer that may be old, which needs no majority
+    #[arg(long)]
+    stale: bool,
+}
+
+impl ListOptions {
+    pub fn into_request(self, path: &str) -> Request {
+        let Self { search, site, stale } = self;
+        Request::get(path).with_query(&ListQuery { search, site, stale }).allow_stale(stale)
+    }
+}
+
+#[derive(clap::Args)]
+pub struct ShowOptions {
+    name: String,
+    /// Accept an answer that may be old, which needs no majority
+    #[arg(long)]
+    stale: bool,
+}
+
+impl ShowOptions {
+    pub fn into_request(self, path: &str) -> Request {
+        let Self { name, stale } = self;
+        Request::get(path).with_query(&NameQuery { name, stale }).allow_stale(stale)
+    }
+}
+
+pub async fn run_command(command: UserCommand, context: &Context) -> anyhow::Result<()> {
+    let submit_operation = |operation: Operation| context.submit_change(operation);
+    match command {
+        UserCommand::Add { name, site, dispatcher } => {
+            submit_operation(AddUser { name, site, dispatcher }.into()).await
+        }
+        UserCommand::Update { user, name, site, dispatcher } => {
+            submit_operation(UpdateUser { user, name, site, dispatcher }.into()).await
+        }
+        UserCommand::Remove { user } => submit_operation(RemoveUser { user }.into()).await,
+        UserCommand::List(options) => {
+            let format_text = |users: &Vec<_>| format_users(users);
+            context.print_response(options.into_request("/v1/users"), format_text).await
+        }
+        UserCommand::Show(options) => {
+            context.print_response(options.into_request("/v1/user"), format_user).await
+        }
+        UserCommand::Credentials { name, output } => {
+            issue_credentials(name, &output, context).await
+        }
+        UserCommand::Enrol { name, lifetime_s } => {
+            let key = context.key.clone();
+            let body = EnrolmentTokenRequest { key, user: Some(name), node: None, lifetime_s };
+            let request = Request::post_json("/v1/enrolment-tokens", &body);
+            context
+                .print_response(request, |issued: &IssuedEnrolmentToken| issued.token.clone())
+                .await
+        }
+        UserCommand::Revoke { name, mut headsets } => {
+            if headsets.is_empty() {
+                headsets
+                    .extend(context.client.get_user(&name).await?.headsets.iter().map(|id| id.0));
+            }
+            anyhow::ensure!(!headsets.is_empty(), "user {name:?} has no headset to revoke");
+            let to_operation = |headset| RevokeHeadset { user: name.clone(), headset };
+            context.submit_change(Change::from_iter(headsets.into_iter().map(to_operation))).await
+        }
+    }
+}
+
+async fn issue_credentials(name: String, output: &Path, context: &Context) -> anyhow::Result<()> {
+    let directory = output.parent().filter(|parent| !parent.as_os_str().is_empty());
+    anyhow::ensure!(
+        directory.is_none_or(Path::is_dir) && !output.is_dir(),
+        "--output must be a file in an existing directory, got {output:?}"
+    );
+    let body = CredentialsRequest { key: context.key.clone(), users: vec![name] };
+    let request = Request::post_json("/v1/credentials", &body);
+    let IssuedCredentials { version, ca_certificate, topology, mut headsets } =
+        context.client.fetch_json(request).await?;
+    let IssuedHeadset { user_name, site, certificate, private_key, .. } =
+        headsets.pop().context("the response holds no headset")?;
+    let site = site.or(topology.sites.keys().next().copied()).unwrap_or_default();
+    let lineage = topology.revision.lineage;
+    let tls = TlsCredentials { ca_certificate, certificate, private_key };
+    Credentials::new(&user_name, site, topology.into(), tls).save(output)?;
+    context.report_change(Acknowledgement { version, lineage, key: body.key }).await
+}
+
+fn format_channels(user: &UserDetails) -> String {
+    let format_channel = |name: &String| match user.listen_only_channels.contains(name) {
+        true => format!("{name} (listen only)"),
+        false => name.clone(),
+    };
+    user.channels.iter().map(format_channel).collect::<Vec<_>>().join(", ")
+}
+
+fn format_users(users: &[UserDetails]) -> String {
+    let rows = users.iter().map(|user| {
+        let flags =
+            [(user.online, "online"), (user.muted, "muted"), (user.dispatcher, "dispatcher")];
+        let site = format_optional(user.site.as_ref());
+        [user.name.clone(), site, format_flags(&flags), format_channels(user)]
+    });
+    format_table(["NAME", "SITE", "STATE", "CHANNELS"], rows)
+}
+
+fn format_user(user: &UserDetails) -> String {
+    let headsets: Vec<_> = user.headsets.iter().map(ToString::to_string).collect();
+    let fields = [
+        ("site", format_optional(user.site.as_ref())),
+        ("channels", format_channels(user)),
+        ("muted", user.muted.to_string()),
+        ("dispatcher", user.dispatcher.to_string()),
+        ("online", user.online.to_string()),
+        ("headsets", headsets.join(", ")),
+        ("version", user.version.to_string()),
+    ];
+    format_table(["name", &user.name], fields.map(|(label, value)| [label.into(), value]))
+}

@@ -196,7 +196,8 @@ impl Peers {
         while !bytes.is_empty() {
             let data = bytes.split_to(FRAGMENT_SIZE.min(bytes.len()));
             let fragment = PeerMessage::Fragment(Fragment { data, is_last: bytes.is_empty() });
-            let message = PeerEnvelope { rollback_epoch: 0, message: Some(fragment) }.into_bytes();
+            let message =
+                PeerEnvelope { message: Some(fragment), ..Default::default() }.into_bytes();
             self.commands.push_back(TransportCommand::Send { connection, message });
         }
     }

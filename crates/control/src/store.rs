@@ -9,7 +9,7 @@ use quayvox_routing::{NodeId, Role, Snapshot};
 use raft::eraftpb::{self, ConfState, Entry, HardState};
 use raft::{GetEntriesContext, RaftState, StorageError};
 
-use crate::wire::{Checkpoint, EntryRecord, LogCommand, LogPosition, build_raft_snapshot};
+use crate::wire::{Checkpoint, EntryRecord, Fence, LogCommand, LogPosition, build_raft_snapshot};
 use crate::{FORMAT_VERSION, State, StoredDataError};
 
 const METADATA_KEY: &[u8] = b"control/metadata";
@@ -21,7 +21,7 @@ fn build_entry_key(index: u64) -> Vec<u8> {
     [b"control/log/".as_slice(), &index.to_be_bytes()].concat()
 }
 
-#[derive(Clone, Copy, PartialEq, Message)]
+#[derive(Clone, PartialEq, Message)]
 pub(crate) struct Metadata {
     #[prost(uint32, tag = 1)]
     format_version: u32,
@@ -34,6 +34,8 @@ pub(crate) struct Metadata {
     /// Raised whenever a majority was recovering at once, so that the log may have lost commits.
     #[prost(uint64, tag = 5)]
     pub rollback_epoch: u64,
+    #[prost(message, optional, tag = 6)]
+    pub fence: Option<Fence>,
 }
 
 /// Returns the first disk contents of each control node in `snapshot`. The disk is not current, so
@@ -147,6 +149,15 @@ impl Store {
         Ok(())
     }
 
+    /// Leaves an empty disk, except for the term and the epochs.
+    pub fn discard_log(&mut self) {
+        *self =
+            Self { metadata: Metadata { commit: 0, ..self.metadata.clone() }, ..Self::default() };
+        let checkpoint = CHECKPOINT_KEY.to_vec()..[CHECKPOINT_KEY, &[0]].concat();
+        self.operations.push(WriteOperation::DeleteRange(checkpoint));
+        self.delete_entries(0, u64::MAX);
+    }
+
     pub fn encode_checkpoint(&self) -> Bytes {
         let checkpoint = Checkpoint {
             position: self.applied,
@@ -185,7 +196,8 @@ impl Store {
     /// Returns whether anything but the commit index, which Raft can relearn, is unwritten.
     pub fn needs_sync(&self) -> bool {
         let commit = self.written_metadata.commit;
-        !self.operations.is_empty() || self.written_metadata != Metadata { commit, ..self.metadata }
+        !self.operations.is_empty()
+            || self.written_metadata != Metadata { commit, ..self.metadata.clone() }
     }
 
     pub fn has_unwritten_commit(&self) -> bool {
@@ -195,7 +207,7 @@ impl Store {
     /// Returns the operations that bring the disk up to date, the metadata last.
     pub fn take_operations(&mut self) -> Vec<WriteOperation> {
         self.metadata.format_version = FORMAT_VERSION.into();
-        self.written_metadata = self.metadata;
+        self.written_metadata = self.metadata.clone();
         let value = self.metadata.encode_to_vec().into();
         self.operations.push(WriteOperation::Put { key: METADATA_KEY.to_vec(), value });
         std::mem::take(&mut self.operations)

@@ -15,11 +15,23 @@ const PEER_PROTOCOL_VERSION: u8 = 1;
 /// One message between two control nodes.
 #[derive(Clone, PartialEq, Message)]
 pub struct PeerEnvelope {
-    /// The sender's `Store::rollback_epoch`. Votes carry it too, so a new leader knows it.
+    /// The sender's `Metadata::rollback_epoch`. Votes carry it too, so a new leader knows it.
     #[prost(uint64, tag = 1)]
     pub(crate) rollback_epoch: u64,
     #[prost(oneof = "PeerMessage", tags = "2, 3, 4, 5, 6, 7, 8, 9")]
     pub(crate) message: Option<PeerMessage>,
+    #[prost(message, optional, tag = 10)]
+    pub(crate) fence: Option<Fence>,
+}
+
+/// The newest forced recovery. Each of `excluded` discards its log when it learns of it, because
+/// the group may have reused the indexes of its committed entries.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Message)]
+pub(crate) struct Fence {
+    #[prost(uint64, tag = 1)]
+    pub rollback_epoch: u64,
+    #[prost(uint32, repeated, tag = 2)]
+    pub excluded: Vec<u32>,
 }
 
 impl PeerEnvelope {
@@ -159,7 +171,7 @@ pub(crate) struct Checkpoint {
 #[derive(Clone, PartialEq, Oneof)]
 pub(crate) enum LogCommand {
     #[prost(message, tag = 1)]
-    Request(Request),
+    Request(Box<Request>),
     /// A recovering node's nonce.
     #[prost(fixed64, tag = 2)]
     Admit(u64),

@@ -77,6 +77,9 @@ impl Control {
         let Received { node, envelope, is_first } = received;
         let metadata = &mut self.raft.mut_store().metadata;
         metadata.rollback_epoch = metadata.rollback_epoch.max(envelope.rollback_epoch);
+        if !self.check_fence(node, envelope.fence) && !is_first {
+            return;
+        }
         match envelope.message {
             Some(PeerMessage::Heartbeat(heartbeat)) => {
                 if is_first {
@@ -131,6 +134,7 @@ impl Control {
     pub(super) fn build_envelope(&self, message: PeerMessage) -> PeerEnvelope {
         PeerEnvelope {
             rollback_epoch: self.raft.store().metadata.rollback_epoch,
+            fence: self.raft.store().metadata.fence.clone(),
             message: Some(message),
         }
     }

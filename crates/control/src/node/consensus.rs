@@ -57,14 +57,22 @@ impl Control {
             && self.writes.get_write_duration(self.now) < STALLED_WRITE_TIMEOUT
     }
 
+    /// The library panics in a campaign before a checkpoint is synced, and if a new leader has
+    /// unsynced entries, which only a sole voter can.
+    fn may_campaign(&self) -> bool {
+        let log = &self.raft.raft.raft_log;
+        !self.is_recovering()
+            && log.applied == self.raft.store().applied.index
+            && (log.persisted == log.last_index() || self.raft.store().voters.len() > 1)
+    }
+
     pub(super) fn tick_raft(&mut self) {
-        let (is_running, is_synced) = (self.is_raft_running(), self.writes.is_synced());
-        if is_synced && self.raft.store().has_unwritten_commit() {
+        let (is_running, may_campaign) = (self.is_raft_running(), self.may_campaign());
+        if self.writes.is_synced() && self.raft.store().has_unwritten_commit() {
             self.writes.push_operations(self.raft.mut_store().take_operations());
         }
         let raft = &mut self.raft.raft;
-        // The library asserts that a new leader has no unsynced entries. A sole voter wins at once.
-        let may_campaign = self.recovery.is_none() && (is_synced || !raft.prs().is_singleton());
+
         if raft.election_elapsed == 0 {
             self.election_tick_count = rand::RngExt::random_range(&mut self.rng, ELECTION_TICKS);
         }
@@ -86,7 +94,7 @@ impl Control {
             MessageType::MsgRequestVote | MessageType::MsgRequestPreVote => {
                 self.may_vote_for(position)
             }
-            MessageType::MsgTimeoutNow => !self.is_recovering(),
+            MessageType::MsgTimeoutNow => self.may_campaign(),
             // The library panics on a commit index beyond the log.
             MessageType::MsgHeartbeat => {
                 message.term < self.raft.raft.term
@@ -220,6 +228,10 @@ impl Control {
             AfterSync::ReportPersisted { raft_generation, ready_number } => {
                 if raft_generation == self.raft_generation {
                     self.raft.on_persist_ready(ready_number);
+                    let applied_index = self.raft.store().applied.index;
+                    if applied_index <= self.raft.raft.raft_log.persisted {
+                        self.raft.advance_apply_to(applied_index);
+                    }
                 }
             }
         }

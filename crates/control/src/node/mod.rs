@@ -61,6 +61,7 @@ impl Control {
         now: LocalTime,
     ) -> Result<Self, StoredDataError> {
         let store = Store::load(&disk.entries)?;
+        let is_current = disk.is_current && !store.voters.is_empty();
         let mut rng = SmallRng::seed_from_u64(seed);
         let mut control = Self {
             now,
@@ -70,7 +71,7 @@ impl Control {
             election_tick_count: rng.random_range(consensus::ELECTION_TICKS),
             raft_generation: 0,
             writes: WriteQueue::new(),
-            recovery: (!disk.is_current).then(|| recovery::Recovery::new(rng.random())),
+            recovery: (!is_current).then(|| recovery::Recovery::new(rng.random())),
             leadership: None,
             requests: requests::Requests::new(rng.random()),
             peers: Peers::new(config.node),

@@ -11,7 +11,7 @@ use rand::RngExt;
 
 use super::consensus::create_raft_node;
 use crate::poll::{PollProgress, PollResult, Poller};
-use crate::wire::{Admission, Heartbeat, LogCommand, LogPosition, PeerMessage, PollReply};
+use crate::wire::{Admission, Fence, Heartbeat, LogCommand, LogPosition, PeerMessage, PollReply};
 use crate::{Control, Event};
 
 /// The pause between a finished pair of polls and the next, while there is no leader.
@@ -121,8 +121,13 @@ impl Control {
         recovery.next_poll_at = self.now + REPOLL_INTERVAL;
         let previous_bound = recovery.bound.replace(result.bound);
         let metadata = &mut self.raft.mut_store().metadata;
-        if result.may_have_lost_commits && previous_bound != Some(result.bound) {
+        let is_forced = !recovery.excluded.is_empty();
+        if (result.may_have_lost_commits || is_forced) && previous_bound != Some(result.bound) {
             metadata.rollback_epoch = metadata.rollback_epoch.max(result.highest_term) + 1;
+            if is_forced {
+                let excluded = recovery.excluded.iter().map(|node| node.0).collect();
+                metadata.fence = Some(Fence { rollback_epoch: metadata.rollback_epoch, excluded });
+            }
         }
         if previous_bound.is_none() {
             (metadata.term, metadata.vote) = (result.highest_term + 1, self.config.node.0.into());
@@ -134,6 +139,7 @@ impl Control {
         let store = std::mem::take(self.raft.mut_store());
         self.raft = create_raft_node(self.config.node, store).expect("a set of voters is valid");
         self.raft_generation += 1;
+        self.update_leadership();
     }
 
     /// The runtime record follows the sync of the log that reached the bound, and so does each vote.
@@ -201,8 +207,23 @@ impl Control {
         self.become_current();
     }
 
-    /// A node that was left out of a forced recovery can hold commits that the group has lost. It
-    /// discards them by recovering again.
+    /// Returns false if `node` was excluded from a forced recovery, and has not learned of it.
+    pub(super) fn check_fence(&mut self, node: NodeId, fence: Option<Fence>) -> bool {
+        let is_excluded = |fence: &Option<Fence>, node: NodeId| {
+            fence.as_ref().is_some_and(|fence| fence.excluded.contains(&node.0))
+        };
+        let known = &mut self.raft.mut_store().metadata.fence;
+        if fence <= *known {
+            return fence == *known || !is_excluded(known, node);
+        }
+        *known = fence;
+        if is_excluded(known, self.config.node) {
+            self.restart_recovery();
+        }
+        true
+    }
+
+    /// A safeguard: a follower whose routes differ from the leader's at one version recovers again.
     pub(super) fn check_fork(&mut self, node: NodeId, heartbeat: Heartbeat) {
         let snapshot = &self.get_state().snapshot;
         if self.get_leader() == Some(node)
@@ -213,10 +234,10 @@ impl Control {
         }
     }
 
-    pub(super) fn restart_recovery(&mut self) {
-        tracing::error!(
-            "this node's committed log differs from the leader's; recovering from the leader"
-        );
+    fn restart_recovery(&mut self) {
+        tracing::error!("this node's log may differ from the leader's; recovering from the leader");
+        self.config.topology = self.get_topology().clone().into();
+        self.raft.mut_store().discard_log();
         self.incarnation = self.rng.random();
         self.recovery = Some(Recovery::new(self.rng.random()));
         self.restart_raft();

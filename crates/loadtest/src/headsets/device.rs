@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use quayvox_harness::director::HeadsetCommand;
 use quayvox_harness::history::{HeadsetRecord, TimerStats};
+use quayvox_harness::time::FRAME;
 use quayvox_harness::{Agent, AgentConfig, HarnessTime, TimerQueue};
 use quayvox_headset::{Headset, HeadsetConfig};
 use quayvox_node::HeadsetStack;
@@ -19,6 +20,9 @@ use super::{DeviceStatus, HeadsetSpec};
 use crate::network::SocketPoller;
 
 const STATUS_INTERVAL: Duration = Duration::from_millis(250);
+/// A mix tick sends nothing, so it may wait this long for the device's next datagram or timer, which
+/// finds the device's memory in the cache. See `journal/load-generator.md`.
+const MIX_TICK_SLACK: Duration = Duration::from_millis(30);
 
 #[derive(Clone, Copy)]
 pub enum DeviceCommand {
@@ -53,6 +57,8 @@ pub struct Device {
     time: HarnessTime,
     /// The earlier of the engine's and the transport's timers.
     stack_deadline: HarnessTime,
+    /// Until this time, the agent's timer may be a capture, which has no slack.
+    captures_until: HarnessTime,
     status: Arc<DeviceStatus>,
     status_deadline: HarnessTime,
 }
@@ -73,6 +79,7 @@ impl Device {
             inputs: TimerQueue::new(),
             time: HarnessTime(0),
             stack_deadline: HarnessTime::NEVER,
+            captures_until: HarnessTime(0),
             status,
             status_deadline: HarnessTime(0),
         }
@@ -86,7 +93,7 @@ impl Device {
         self.inputs.push(time, input);
     }
 
-    /// Handles the inputs and timers that are due at `now`, and returns the time of the next one.
+    /// Handles the inputs and timers that are due at `now`, and returns when to call it again.
     /// Each is handled in order and at its own time, as on a device with a processor to itself.
     pub fn run_until(
         &mut self,
@@ -97,17 +104,19 @@ impl Device {
         let mut buffer = [0; MAX_DATAGRAM_SIZE];
         loop {
             let agent_deadline = self.agent.poll_timeout().filter(|_| self.stack.is_some());
-            let deadline = [agent_deadline, self.inputs.peek_deadline()]
-                .into_iter()
-                .flatten()
-                .fold(self.stack_deadline, HarnessTime::min);
+            let agent_deadline = agent_deadline.unwrap_or(HarnessTime::NEVER);
+            let input_deadline = self.inputs.peek_deadline().unwrap_or(HarnessTime::NEVER);
+            let network_deadline = input_deadline.min(self.stack_deadline);
+            let deadline = network_deadline.min(agent_deadline);
             if deadline > now {
                 self.publish_status();
-                return Ok(deadline);
+                let is_capturing = self.time <= self.captures_until;
+                let slack = if is_capturing { Duration::ZERO } else { MIX_TICK_SLACK };
+                return Ok(network_deadline.min(agent_deadline + slack));
             }
             self.time = self.time.max(deadline);
             match &mut self.stack {
-                Some(stack) if agent_deadline == Some(deadline) => {
+                Some(stack) if agent_deadline == deadline => {
                     self.agent.handle_timeout(self.time, &mut stack.engine);
                 }
                 Some(stack) if self.stack_deadline == deadline => {
@@ -171,7 +180,12 @@ impl Device {
             HeadsetCommand::PowerOff => self.stack = None,
             HeadsetCommand::PowerOn => self.inputs.push(self.time, Input::Boot),
             HeadsetCommand::Roam { until } => self.inputs.push(until, Input::Rebind),
-            _ => {}
+            HeadsetCommand::StartSpurt { start, frame_count, .. } => {
+                // The extra frames cover clock drift.
+                let end = start.max(self.time) + FRAME * (frame_count + frame_count / 100 + 2);
+                self.captures_until = self.captures_until.max(end);
+            }
+            HeadsetCommand::CancelSpurt => {}
         }
     }
 

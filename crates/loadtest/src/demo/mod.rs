@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use quayvox_api::Client;
+use quayvox_api::{Client, ClusterFile};
 use quayvox_harness::network::NetworkConditions;
 use quayvox_harness::{AgentConfig, Population, Scenario};
 use rand::seq::IndexedRandom;
@@ -32,7 +32,8 @@ pub struct DemoCrews {
 
 impl DemoCrews {
     /// Adds the sample users and channels, unless an earlier start did, and connects the headsets.
-    pub async fn start(client: &Client) -> anyhow::Result<Self> {
+    pub async fn start(cluster: &ClusterFile) -> anyhow::Result<Self> {
+        let client = &Client::new(cluster.to_client_config())?;
         let mut snapshot = client.get_snapshot().await?;
         let site_override = format!("cluster.sites={}", snapshot.topology.sites.len());
         let scenario = Scenario::parse(include_str!("crews.toml"), &[site_override])?;

@@ -1,6 +1,6 @@
 //! One headset: the engine, its QUIC transport, and the agent that wears it.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -8,21 +8,21 @@ use std::time::Duration;
 use quayvox_harness::director::HeadsetCommand;
 use quayvox_harness::history::{HeadsetRecord, TimerStats};
 use quayvox_harness::time::FRAME;
-use quayvox_harness::{Agent, AgentConfig, HarnessTime, TimerQueue};
+use quayvox_harness::{Agent, AgentConfig, HarnessTime};
 use quayvox_headset::{Headset, HeadsetConfig};
 use quayvox_node::HeadsetStack;
-use quayvox_node::udp::bind_client_socket;
 use quayvox_protocol::machine::{DatagramEndpoint, MAX_DATAGRAM_SIZE, Timed};
 use quayvox_routing::Topology;
 
 use super::radio::Radio;
 use super::{DeviceStatus, HeadsetSpec};
-use crate::network::SocketPoller;
 
 const STATUS_INTERVAL: Duration = Duration::from_millis(250);
 /// A mix tick sends nothing, so it may wait this long for the device's next datagram or timer, which
 /// finds the device's memory in the cache. See `journal/load-generator.md`.
 const MIX_TICK_SLACK: Duration = Duration::from_millis(30);
+/// Older timers are coalesced, so that an overloaded thread does not fall ever further behind.
+const MAX_TIMER_LAG: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy)]
 pub enum DeviceCommand {
@@ -34,9 +34,9 @@ pub enum DeviceCommand {
 }
 
 pub enum Input {
-    /// Creates the engine and the socket.
+    /// Creates the engine, on a new socket.
     Boot,
-    /// Replaces the socket at the end of a roam.
+    /// Ends a roam, on a new socket.
     Rebind,
     Command(DeviceCommand),
     Datagram {
@@ -52,7 +52,6 @@ pub struct Device {
     agent: Agent,
     /// `None` while the headset is switched off.
     stack: Option<HeadsetStack<Headset>>,
-    inputs: TimerQueue<Input>,
     /// The time of the latest input or timer.
     time: HarnessTime,
     /// The earlier of the engine's and the transport's timers.
@@ -76,7 +75,6 @@ impl Device {
             spec,
             topology,
             stack: None,
-            inputs: TimerQueue::new(),
             time: HarnessTime(0),
             stack_deadline: HarnessTime::NEVER,
             captures_until: HarnessTime(0),
@@ -89,45 +87,29 @@ impl Device {
         &self.spec.agent
     }
 
-    pub fn queue_input(&mut self, time: HarnessTime, input: Input) {
-        self.inputs.push(time, input);
+    pub fn has_connected(&self) -> bool {
+        self.status.has_connected.load(Relaxed)
     }
 
-    /// Handles the inputs and timers that are due at `now`, and returns when to call it again.
-    /// Each is handled in order and at its own time, as on a device with a processor to itself.
-    pub fn run_until(
-        &mut self,
-        now: HarnessTime,
-        radio: &mut Radio,
-        poller: &mut SocketPoller,
-    ) -> anyhow::Result<HarnessTime> {
-        let mut buffer = [0; MAX_DATAGRAM_SIZE];
+    /// Returns when `run_timers` must be called.
+    pub fn get_deadline(&self) -> HarnessTime {
+        let slack = if self.time <= self.captures_until { Duration::ZERO } else { MIX_TICK_SLACK };
+        self.stack_deadline.min(self.get_agent_deadline() + slack)
+    }
+
+    /// Handles the timers that are due at `now`, in order and each at its own deadline, as on a
+    /// device with a processor to itself.
+    pub fn run_timers(&mut self, now: HarnessTime, radio: &mut Radio) {
         loop {
-            let agent_deadline = self.agent.poll_timeout().filter(|_| self.stack.is_some());
-            let agent_deadline = agent_deadline.unwrap_or(HarnessTime::NEVER);
-            let input_deadline = self.inputs.peek_deadline().unwrap_or(HarnessTime::NEVER);
-            let network_deadline = input_deadline.min(self.stack_deadline);
-            let deadline = network_deadline.min(agent_deadline);
-            if deadline > now {
-                self.publish_status();
-                let is_capturing = self.time <= self.captures_until;
-                let slack = if is_capturing { Duration::ZERO } else { MIX_TICK_SLACK };
-                return Ok(network_deadline.min(agent_deadline + slack));
+            let deadline = self.stack_deadline.min(self.get_agent_deadline());
+            let Some(stack) = self.stack.as_mut().filter(|_| deadline <= now) else { return };
+            self.time = self.time.max(deadline).max(now - MAX_TIMER_LAG);
+            if deadline == self.stack_deadline {
+                stack.handle_timeout(self.agent.get_local_time(self.time));
+            } else {
+                self.agent.handle_timeout(self.time, &mut stack.engine);
             }
-            self.time = self.time.max(deadline);
-            match &mut self.stack {
-                Some(stack) if agent_deadline == deadline => {
-                    self.agent.handle_timeout(self.time, &mut stack.engine);
-                }
-                Some(stack) if self.stack_deadline == deadline => {
-                    stack.handle_timeout(self.agent.get_local_time(self.time));
-                }
-                _ => {
-                    let (_, input) = self.inputs.pop_due(deadline).expect("an input is due");
-                    self.handle_input(input, radio.local_ip, poller)?;
-                }
-            }
-            self.drain_stack(radio, &mut buffer);
+            self.drain_stack(radio);
         }
     }
 
@@ -136,17 +118,16 @@ impl Device {
         HeadsetRecord { timers: TimerStats::default(), ..self.agent.into_record() }
     }
 
-    fn handle_input(
+    /// Runs the timers before `time` first.
+    pub fn handle_input(
         &mut self,
+        time: HarnessTime,
         input: Input,
-        local_ip: IpAddr,
-        poller: &mut SocketPoller,
+        radio: &mut Radio,
     ) -> anyhow::Result<()> {
+        self.run_timers(time, radio);
+        self.time = self.time.max(time);
         let local_time = self.agent.get_local_time(self.time);
-        if matches!(input, Input::Boot | Input::Rebind) {
-            poller
-                .insert_socket(self.index, Arc::new(bind_client_socket((local_ip, 0).into())?))?;
-        }
         match (input, &mut self.stack) {
             (Input::Datagram { source, mut payload }, Some(stack)) => {
                 stack.handle_datagram(local_time, source, &mut payload);
@@ -171,29 +152,34 @@ impl Device {
             }
             (_, None) => {}
         }
+        self.drain_stack(radio);
+        self.publish_status();
         Ok(())
+    }
+
+    fn get_agent_deadline(&self) -> HarnessTime {
+        self.agent.poll_timeout().filter(|_| self.stack.is_some()).unwrap_or(HarnessTime::NEVER)
     }
 
     fn handle_command(&mut self, command: HeadsetCommand) {
         self.agent.handle_command(self.time, command);
         match command {
             HeadsetCommand::PowerOff => self.stack = None,
-            HeadsetCommand::PowerOn => self.inputs.push(self.time, Input::Boot),
-            HeadsetCommand::Roam { until } => self.inputs.push(until, Input::Rebind),
             HeadsetCommand::StartSpurt { start, frame_count, .. } => {
                 // The extra frames cover clock drift.
                 let end = start.max(self.time) + FRAME * (frame_count + frame_count / 100 + 2);
                 self.captures_until = self.captures_until.max(end);
             }
-            HeadsetCommand::CancelSpurt => {}
+            _ => {}
         }
     }
 
-    fn drain_stack(&mut self, radio: &mut Radio, buffer: &mut [u8]) {
+    fn drain_stack(&mut self, radio: &mut Radio) {
         self.stack_deadline = HarnessTime::NEVER;
         let Some(stack) = &mut self.stack else { return };
         let local_time = self.agent.get_local_time(self.time);
-        while let Some(transmit) = stack.poll_transmit(local_time, buffer) {
+        let mut buffer = [0; MAX_DATAGRAM_SIZE];
+        while let Some(transmit) = stack.poll_transmit(local_time, &mut buffer) {
             let payload = &buffer[..transmit.length];
             radio.impair_uplink(self.index, self.time, transmit.destination, payload);
         }
@@ -208,10 +194,11 @@ impl Device {
         if self.time < self.status_deadline {
             return;
         }
-        self.status_deadline = self.time + STATUS_INTERVAL;
         let Some(HeadsetStack { engine, .. }) = &self.stack else { return };
+        if self.status.has_connected.fetch_or(engine.is_ready(), Relaxed) {
+            self.status_deadline = self.time + STATUS_INTERVAL;
+        }
         let primary = engine.get_status(self.agent.get_local_time(self.time)).primary;
         self.status.primary_relay.store(primary.unwrap_or_default().0, Relaxed);
-        self.status.has_connected.fetch_or(engine.is_ready(), Relaxed);
     }
 }

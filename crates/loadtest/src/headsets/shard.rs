@@ -3,8 +3,10 @@
 use std::sync::mpsc::{Receiver, TryRecvError};
 use std::time::Duration;
 
+use quayvox_harness::director::HeadsetCommand;
 use quayvox_harness::history::TimerStats;
 use quayvox_harness::{HarnessTime, TimerQueue};
+use quayvox_node::udp::bind_client_socket;
 
 use super::device::{Device, DeviceCommand, Input};
 use super::radio::Radio;
@@ -15,41 +17,21 @@ use crate::worker::{Environment, RunEvent, WorkerRecord};
 /// The loop sleeps between polls instead of waking on each datagram, so that a relay on the same
 /// machine does not pay for waking it. See `journal/load-generator.md`.
 const POLL_INTERVAL: Duration = Duration::from_micros(250);
-/// Spaces the first handshakes, so that they do not delay the headsets that are connected.
-const POWER_ON_INTERVAL: Duration = Duration::from_millis(4);
+/// The number of a thread's headsets that make their first connections at one time.
+const MAX_CONNECTING_COUNT: usize = 48;
 
 pub enum ShardCommand {
     Device { index: usize, command: DeviceCommand },
     Event(RunEvent),
 }
 
-/// The time at which each device must run next.
-struct Schedule {
-    /// An entry is obsolete unless it matches `deadlines`.
-    queue: TimerQueue<usize>,
-    deadlines: Vec<HarnessTime>,
-}
-
-impl Schedule {
-    fn advance_deadline(&mut self, index: usize, deadline: HarnessTime) {
-        if deadline < self.deadlines[index] {
-            self.deadlines[index] = deadline;
-            self.queue.push(deadline, index);
-        }
-    }
-
-    fn pop_due(&mut self, now: HarnessTime) -> Option<(HarnessTime, usize)> {
-        let (deadline, index) = std::iter::from_fn(|| self.queue.pop_due(now))
-            .find(|&(deadline, index)| self.deadlines[index] == deadline)?;
-        self.deadlines[index] = HarnessTime::NEVER;
-        Some((deadline, index))
-    }
-}
-
 pub struct Shard {
     clock: HarnessClock,
     devices: Vec<Device>,
-    schedule: Schedule,
+    /// Each device's deadline. Scanning this compact copy costs less than keeping it sorted.
+    deadlines: Vec<HarnessTime>,
+    /// Each input has its device's index.
+    inputs: TimerQueue<(usize, Input)>,
     poller: SocketPoller,
     radio: Radio,
     timers: TimerStats,
@@ -58,10 +40,10 @@ pub struct Shard {
 
 impl Shard {
     pub fn new(environment: &Environment, devices: Vec<Device>) -> anyhow::Result<Self> {
-        let deadlines = vec![HarnessTime::NEVER; devices.len()];
         Ok(Self {
             clock: environment.clock.clone(),
-            schedule: Schedule { queue: TimerQueue::new(), deadlines },
+            deadlines: vec![HarnessTime::NEVER; devices.len()],
+            inputs: TimerQueue::new(),
             poller: SocketPoller::new(environment.clock.clone())?,
             radio: Radio::new(environment, devices.iter().map(Device::get_config)),
             devices,
@@ -71,20 +53,25 @@ impl Shard {
     }
 
     pub fn run_loop(mut self, commands: &Receiver<ShardCommand>) -> anyhow::Result<WorkerRecord> {
-        let started_at = self.clock.get_time();
-        for index in 0..self.devices.len() {
-            self.queue_input(index, started_at + POWER_ON_INTERVAL * index as u32, Input::Boot);
-        }
+        let mut unstarted_indexes = 0..self.devices.len();
+        let mut connecting_indexes: Vec<usize> = Vec::new();
         loop {
             // Read first: each datagram that arrived before `now` is then queued before devices run.
             let now = self.clock.get_time();
             match commands.try_recv() {
                 Ok(ShardCommand::Device { index, command }) => {
-                    self.queue_input(index, now, Input::Command(command));
+                    self.queue_command(now, index, command);
                 }
                 Ok(ShardCommand::Event(event)) => self.handle_event(event),
                 Err(TryRecvError::Disconnected) => break,
                 Err(TryRecvError::Empty) => {
+                    connecting_indexes.retain(|&index| !self.devices[index].has_connected());
+                    if connecting_indexes.len() < MAX_CONNECTING_COUNT
+                        && let Some(index) = unstarted_indexes.next()
+                    {
+                        connecting_indexes.push(index);
+                        self.inputs.push(now, (index, Input::Boot));
+                    }
                     self.send_uplinks();
                     self.receive_downlinks()?;
                     self.run_devices(now)?;
@@ -96,9 +83,17 @@ impl Shard {
         Ok(self.record)
     }
 
-    fn queue_input(&mut self, index: usize, time: HarnessTime, input: Input) {
-        self.devices[index].queue_input(time, input);
-        self.schedule.advance_deadline(index, time);
+    fn queue_command(&mut self, now: HarnessTime, index: usize, command: DeviceCommand) {
+        self.inputs.push(now, (index, Input::Command(command)));
+        match command {
+            DeviceCommand::Director(HeadsetCommand::PowerOn) => {
+                self.inputs.push(now, (index, Input::Boot))
+            }
+            DeviceCommand::Director(HeadsetCommand::Roam { until }) => {
+                self.inputs.push(until, (index, Input::Rebind))
+            }
+            _ => {}
+        }
     }
 
     fn handle_event(&mut self, event: RunEvent) {
@@ -115,20 +110,33 @@ impl Shard {
         self.poller.receive_datagrams(|index, sent_at, source, payload| {
             self.radio.impair_downlink(index, sent_at, source, payload.len(), |arrival, source| {
                 let input = Input::Datagram { source, payload: payload.into() };
-                self.devices[index].queue_input(arrival, input);
-                self.schedule.advance_deadline(index, arrival);
+                self.inputs.push(arrival, (index, input));
             });
         })
     }
 
     fn run_devices(&mut self, now: HarnessTime) -> anyhow::Result<()> {
-        while let Some((deadline, index)) = self.schedule.pop_due(now) {
-            let next = self.devices[index].run_until(now, &mut self.radio, &mut self.poller)?;
-            self.schedule.advance_deadline(index, next);
-            let finished_at = self.send_uplinks();
-            self.timers.record_timer(deadline, finished_at);
+        while let Some((time, (index, input))) = self.inputs.pop_due(now) {
+            if matches!(input, Input::Boot | Input::Rebind) {
+                let socket = bind_client_socket((self.radio.local_ip, 0).into())?;
+                self.poller.insert_socket(index, socket.into())?;
+            }
+            self.devices[index].handle_input(time, input, &mut self.radio)?;
+            self.finish_step(index, time);
+        }
+        for index in 0..self.devices.len() {
+            if self.deadlines[index] <= now {
+                self.devices[index].run_timers(now, &mut self.radio);
+                self.finish_step(index, self.deadlines[index]);
+            }
         }
         Ok(())
+    }
+
+    fn finish_step(&mut self, index: usize, deadline: HarnessTime) {
+        self.deadlines[index] = self.devices[index].get_deadline();
+        let finished_at = self.send_uplinks();
+        self.timers.record_timer(deadline, finished_at);
     }
 
     /// Sends each uplink datagram whose delay has passed, and returns the time afterwards.

@@ -152,6 +152,11 @@ impl Connection {
         if !matches!(peer, Identity::Headset { .. }) {
             self.quic.set_receive_window(settings::NODE_RECEIVE_WINDOW.into());
         }
+        // The first sample includes the wait in the server's accept queue, and would slow each
+        // retransmission of a mostly idle connection for minutes.
+        if self.quic.rtt() > settings::INITIAL_ROUND_TRIP {
+            self.quic.path_changed(context.clock.to_instant(now));
+        }
         let streams = MessageStreams::new(context.identity, peer);
         self.state = State::Open { peer, streams, liveness: Liveness::new(now) };
         context.statistics.completed_handshakes += 1;

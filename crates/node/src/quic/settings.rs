@@ -15,7 +15,7 @@ use super::tls::TlsConfigs;
 use crate::pki::{PkiError, TlsCredentials};
 
 /// A lost handshake packet is sent again after three times this value.
-const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(40);
+pub(super) const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(40);
 /// Part of each probe timeout; QUIC's default is 25 ms.
 const MAX_ACK_DELAY: Duration = Duration::from_millis(5);
 const STREAM_WINDOW: u32 = 2 << 20;

@@ -127,10 +127,8 @@ impl<'a> Session<'a> {
         self.server.start_run(&plan);
         let start_times = self.read_cpu_times(plan.window.start)?;
         action()?;
-        ensure!(
-            self.testbed.clock.now() <= plan.window.end,
-            "the action outlasted the run; raise --seconds"
-        );
+        let excess = self.testbed.clock.now() - plan.window.end;
+        ensure!(excess.is_zero(), "the action outlasted the run by {excess:.1?}; raise --seconds");
         let end_times = self.read_cpu_times(plan.window.end)?;
         self.testbed.sleep_until(plan.end_time);
         let memory_sizes = self.server.list_process_ids().into_iter().map(read_peak_memory_mb);

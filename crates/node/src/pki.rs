@@ -109,8 +109,12 @@ pub fn decode_private_key(pem: &str) -> Result<PrivateKeyDer<'static>, PkiError>
 
 /// Returns the cryptography of all TLS connections.
 pub fn create_crypto_provider() -> rustls::crypto::CryptoProvider {
+    use rustls::crypto::ring::kx_group::{SECP256R1, X25519};
     #[allow(deprecated, reason = "ring has no post-quantum key exchange; see docs/security.md")]
-    rustls::crypto::ring::default_provider()
+    let mut provider = rustls::crypto::ring::default_provider();
+    // The default prefers P-384; see journal/connection-storm.md.
+    provider.kx_groups = vec![X25519, SECP256R1];
+    provider
 }
 
 pub fn decode_certificate(pem: &str) -> Result<CertificateDer<'static>, PkiError> {
@@ -221,7 +225,7 @@ impl CertificateAuthority {
     }
 }
 
-/// rcgen's default is P-384, with which a handshake costs ten times as much.
+/// rcgen's default is P-384; see journal/connection-storm.md.
 fn generate_key() -> Result<KeyPair, rcgen::Error> {
     KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }

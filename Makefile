@@ -17,12 +17,13 @@ demo: build
 test: lint
 	cargo test --locked --workspace --no-fail-fast
 
-lint: test-packages .venv/test.installed
+lint: test-packages .venv/test.installed crates/console/node_modules
 	cargo fmt --all --check
 	cargo clippy --locked --workspace --all-targets -- --deny warnings
 	$(PYTHON) -m ruff format --check
 	$(PYTHON) -m ruff check
 	$(PYTHON) -m mypy
+	npm --prefix crates/console run --silent lint
 	shellcheck .ci/run tools/*.sh
 
 acceptance: build test-packages .venv/test.installed
@@ -44,4 +45,9 @@ test-packages: build-packages
 .venv/%.installed: tools/requirements-%.txt | test-packages
 	python3 -m venv .venv
 	$(PYTHON) -m pip install --quiet --disable-pip-version-check --requirement $<
+	touch $@
+
+crates/console/node_modules: crates/console/package-lock.json
+	@command -v npm >/dev/null || tools/install-packages.sh npm
+	npm --prefix crates/console ci --silent
 	touch $@

@@ -16,13 +16,20 @@ const listOpenAlerts = () => store.alerts.filter((alert) => alert.acknowledged_b
 function createAlertRow({ id, user, user_name, site, raised_at, acknowledged_by }) {
   const details = `${site}, ${formatTime(raised_at)}`;
   if (acknowledged_by !== null) {
-    return createElement("p", "banner danger", `Emergency of ${user_name} (${details}): acknowledged by ${acknowledged_by}`);
+    return createElement(
+      "p",
+      "banner danger",
+      `Emergency of ${user_name} (${details}): acknowledged by ${acknowledged_by}`,
+    );
   }
   const channels = store.users.get(user)?.channels.map((channel) => store.channels.get(channel)?.name) ?? [];
-  return createElement("div", { className: "row alert", role: "alert" },
+  return createElement(
+    "div",
+    { className: "row alert", role: "alert" },
     createElement("strong", {}, `EMERGENCY: ${user_name}`),
     createElement("small", {}, [...channels, details].join(" · ")),
-    canChange() && createButton("Acknowledge", () => postJson("/v1/alerts/acknowledge", { id })));
+    canChange() && createButton("Acknowledge", () => postJson("/v1/alerts/acknowledge", { id })),
+  );
 }
 
 export function createAlertList() {

@@ -30,7 +30,11 @@ const createAuthorization = (token) => ({ Authorization: `Bearer ${token}` });
 export const sendRequest = async (path, options = {}) => {
   const token = getToken();
   const headers = { ...(token && createAuthorization(token)), ...options.headers };
-  const response = await fetch(path, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS), ...options, headers }).catch(() => {
+  const response = await fetch(path, {
+    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
+    ...options,
+    headers,
+  }).catch(() => {
     throw new ApiError({ code: "unknown", message: "The control node did not answer." });
   });
   if (response.ok) return response;
@@ -67,4 +71,5 @@ export const downloadFile = async (path, fileName) => {
 };
 
 /** @type {(token: string) => Promise<typeof session>} */
-export const getPrincipal = async (token) => (await sendRequest("/v1/session", { headers: createAuthorization(token) })).json();
+export const getPrincipal = async (token) =>
+  (await sendRequest("/v1/session", { headers: createAuthorization(token) })).json();

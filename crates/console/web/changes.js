@@ -20,7 +20,9 @@ export const changeList = createElement("ol", { className: "changes", ariaLive: 
  * @type {(summary: string, operations: object[], baseVersion?: number) => Promise<void>}
  */
 export const submitChange = (summary, operations, baseVersion) =>
-  trackChange(summary, (options) => postJson("/v1/changes", { ...options, operations, base_version: baseVersion }));
+  trackChange(summary, (options) =>
+    postJson("/v1/changes", { ...options, operations, base_version: baseVersion }),
+  );
 
 /** @type {(version: number, summary: string) => Promise<void>} */
 export const undoChange = (version, summary) =>
@@ -37,7 +39,11 @@ export async function trackChange(summary, sendChange) {
   changeList.children[MAX_ENTRY_COUNT]?.remove();
   /** @type {ShowState} */
   const showState = (badge, detail, button) =>
-    entry.replaceChildren(createElement("p", {}, summary), createRow(badge, button), createElement("p", "secondary", detail));
+    entry.replaceChildren(
+      createElement("p", {}, summary),
+      createRow(badge, button),
+      createElement("p", "secondary", detail),
+    );
   const options = { key: crypto.randomUUID(), confirmed: false };
   let mayHaveApplied = false;
 
@@ -46,19 +52,33 @@ export async function trackChange(summary, sendChange) {
     showState(createBadge("Sending"));
     try {
       const { version } = await sendChange(options);
-      followEffect(version, showState, createButton("Undo", () => undoChange(version, summary)));
+      followEffect(
+        version,
+        showState,
+        createButton("Undo", () => undoChange(version, summary)),
+      );
     } catch (error) {
       const { code, committed } = error instanceof ApiError ? error : { code: "unknown", committed: false };
       const message = formatError(error);
-      if (code === "confirmation_required" && (await showMessage("Safety-critical channel in use", message, "Change anyway", () => {}))) {
+      if (
+        code === "confirmation_required" &&
+        (await showMessage("Safety-critical channel in use", message, "Change anyway", () => {}))
+      ) {
         options.confirmed = true;
         return sendAttempt();
       }
       mayHaveApplied = (mayHaveApplied || code === "unknown") && !committed;
       if (mayHaveApplied) {
-        showState(createBadge("Outcome unknown", "warning"), `It may have applied; a retry applies it at most once. ${message}`, createButton("Retry", sendAttempt));
+        showState(
+          createBadge("Outcome unknown", "warning"),
+          `It may have applied; a retry applies it at most once. ${message}`,
+          createButton("Retry", sendAttempt),
+        );
       } else {
-        showState(createBadge(FAILURE_LABELS[code] ?? "Not applied", "danger"), `Nothing was changed: ${message}`);
+        showState(
+          createBadge(FAILURE_LABELS[code] ?? "Not applied", "danger"),
+          `Nothing was changed: ${message}`,
+        );
       }
     }
   }
@@ -76,15 +96,23 @@ async function followEffect(version, showState, undoButton) {
   while (badge.isConnected) {
     /** @type {{in_effect: boolean, lagging_headset_count: number, lagging_headsets: {user: string}[], lagging_relays: string[], unreachable_relays: string[]} | undefined} */
     const effect = await getJson(`/v1/changes/${version}/effect`, { wait_ms: EFFECT_POLL_MS }).catch(
-      () => new Promise((resolve) => setTimeout(resolve, EFFECT_POLL_MS)));
+      () => new Promise((resolve) => setTimeout(resolve, EFFECT_POLL_MS)),
+    );
     if (!effect) continue;
-    const unknown = effect.unreachable_relays.length ? ` Unknown for headsets on ${effect.unreachable_relays.join(", ")}.` : "";
+    const unknown = effect.unreachable_relays.length
+      ? ` Unknown for headsets on ${effect.unreachable_relays.join(", ")}.`
+      : "";
     if (effect.in_effect) {
-      return showState(createBadge("In effect", unknown ? "warning" : "success"), `Version ${version}.${unknown}`, undoButton);
+      return showState(
+        createBadge("In effect", unknown ? "warning" : "success"),
+        `Version ${version}.${unknown}`,
+        undoButton,
+      );
     }
     const names = effect.lagging_headsets.slice(0, MAX_LAGGING_NAME_COUNT).map((headset) => headset.user);
     const omittedCount = effect.lagging_headset_count - names.length;
-    const lagging = [...effect.lagging_relays, ...names].join(", ") + (omittedCount ? ` and ${omittedCount} more` : "");
+    const lagging =
+      [...effect.lagging_relays, ...names].join(", ") + (omittedCount ? ` and ${omittedCount} more` : "");
     showState(badge, `Version ${version}.${lagging && ` Waiting for ${lagging}.`}${unknown}`, undoButton);
   }
 }

@@ -24,7 +24,12 @@ export const createBadge = (text, kind = "") => createElement("span", `badge ${k
 
 /** @type {(title: string, ...children: Child[]) => HTMLElement} */
 export const createPanel = (title, ...children) =>
-  createElement("section", { className: "panel", ariaLabel: title }, createElement("h2", {}, title), ...children);
+  createElement(
+    "section",
+    { className: "panel", ariaLabel: title },
+    createElement("h2", {}, title),
+    ...children,
+  );
 
 /** @type {(...children: Child[]) => HTMLElement} */
 export const createRow = (...children) => createElement("div", "row", ...children);
@@ -35,15 +40,25 @@ export const createField = (label, name, properties = { required: true }) =>
 
 /** @type {(label: string, name: string, values: string[]) => HTMLElement} */
 export const createSelectField = (label, name, values) =>
-  createElement("label", {}, label, createElement("select", { name, ariaLabel: label }, ...values.map((value) => new Option(value))));
+  createElement(
+    "label",
+    {},
+    label,
+    createElement("select", { name, ariaLabel: label }, ...values.map((value) => new Option(value))),
+  );
 
 /** @type {(headings: string[], rows: Child[][], emptyText: string) => HTMLElement} */
 export const createTable = (headings, rows, emptyText) => {
   if (rows.length === 0) return createElement("p", "secondary", emptyText);
   /** @type {(tag: "th" | "td", cells: Child[]) => HTMLElement} */
-  const createCells = (tag, cells) => createElement("tr", {}, ...cells.map((cell) => createElement(tag, {}, cell)));
-  return createElement("table", {}, createElement("thead", {}, createCells("th", headings)),
-    createElement("tbody", {}, ...rows.map((row) => createCells("td", row))));
+  const createCells = (tag, cells) =>
+    createElement("tr", {}, ...cells.map((cell) => createElement(tag, {}, cell)));
+  return createElement(
+    "table",
+    {},
+    createElement("thead", {}, createCells("th", headings)),
+    createElement("tbody", {}, ...rows.map((row) => createCells("td", row))),
+  );
 };
 
 /** @type {(time: string | number) => string} */

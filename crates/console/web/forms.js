@@ -39,7 +39,9 @@ export const showDialog = (title, fields, label, handleSubmit) => {
     await handleSubmit?.(values, data);
     dialog.close("submitted");
   };
-  dialog.append(createForm(fields, label, submitAndClose, handleSubmit && createButton("Cancel", () => dialog.close())));
+  dialog.append(
+    createForm(fields, label, submitAndClose, handleSubmit && createButton("Cancel", () => dialog.close())),
+  );
   document.body.append(dialog);
   dialog.showModal();
   return new Promise((resolve) => {
@@ -51,7 +53,8 @@ export const showDialog = (title, fields, label, handleSubmit) => {
 };
 
 /** @type {(title: string, text: string, label: string, handleSubmit?: SubmitHandler) => Promise<boolean>} */
-export const showMessage = (title, text, label, handleSubmit) => showDialog(title, [createElement("p", {}, text)], label, handleSubmit);
+export const showMessage = (title, text, label, handleSubmit) =>
+  showDialog(title, [createElement("p", {}, text)], label, handleSubmit);
 
 /** @type {(title: string, text: string, secret: string) => void} */
 export const showSecret = (title, text, secret) => {

@@ -13,17 +13,40 @@ import { createRosterPage } from "./pages/rosters.js";
 import { followStream, store, subscribeTo } from "./store.js";
 
 /** @type {Record<string, (signal: AbortSignal) => HTMLElement[]>} */
-const PAGES = { Board: createBoardPage, Rosters: createRosterPage, Audit: createAuditPage, Cluster: createClusterPage, Access: createAccessPage };
+const PAGES = {
+  Board: createBoardPage,
+  Rosters: createRosterPage,
+  Audit: createAuditPage,
+  Cluster: createClusterPage,
+  Access: createAccessPage,
+};
 
 function showSignIn() {
   const fields = [
     createField("Name", "name", { required: true, autofocus: true, autocomplete: "username" }),
-    createField("Password", "password", { required: true, type: "password", autocomplete: "current-password" }),
+    createField("Password", "password", {
+      required: true,
+      type: "password",
+      autocomplete: "current-password",
+    }),
   ];
-  const passwordForm = createForm(fields, "Sign in", async (values) => startSession((await postJson("/v1/session", values)).token));
-  const tokenForm = createForm([createField("API token", "token", { required: true, type: "password" })], "Use token", ({ token }) => startSession(token.trim()));
-  const tokenSection = createElement("details", {}, createElement("summary", {}, "Sign in with an API token"), tokenForm);
-  document.body.replaceChildren(createElement("div", "sign-in", createPanel("Quayvox", passwordForm, tokenSection)));
+  const passwordForm = createForm(fields, "Sign in", async (values) =>
+    startSession((await postJson("/v1/session", values)).token),
+  );
+  const tokenForm = createForm(
+    [createField("API token", "token", { required: true, type: "password" })],
+    "Use token",
+    ({ token }) => startSession(token.trim()),
+  );
+  const tokenSection = createElement(
+    "details",
+    {},
+    createElement("summary", {}, "Sign in with an API token"),
+    tokenForm,
+  );
+  document.body.replaceChildren(
+    createElement("div", "sign-in", createPanel("Quayvox", passwordForm, tokenSection)),
+  );
 }
 
 /** @param {string} token */
@@ -34,12 +57,23 @@ async function startSession(token) {
   const links = names.map((name) => createElement("a", { href: `#${name.toLowerCase()}` }, name));
   const [indicator, banner] = createConnectionState();
   const main = createElement("main", {});
-  const header = createElement("header", {},
-    createElement("img", { src: "/icon.svg", alt: "" }), createElement("strong", {}, "Quayvox"),
-    createElement("nav", {}, ...links), indicator,
-    createElement("span", "secondary account", `${session.name} (${session.role})`), createButton("Sign out", endSession));
+  const header = createElement(
+    "header",
+    {},
+    createElement("img", { src: "/icon.svg", alt: "" }),
+    createElement("strong", {}, "Quayvox"),
+    createElement("nav", {}, ...links),
+    indicator,
+    createElement("span", "secondary account", `${session.name} (${session.role})`),
+    createButton("Sign out", endSession),
+  );
   const sidebar = createElement("aside", {}, createElement("h2", {}, "Your changes"), changeList);
-  document.body.replaceChildren(header, banner, createAlertList(), createElement("div", "workspace", main, sidebar));
+  document.body.replaceChildren(
+    header,
+    banner,
+    createAlertList(),
+    createElement("div", "workspace", main, sidebar),
+  );
 
   let controller = new AbortController();
   function showPage() {
@@ -67,9 +101,17 @@ function createConnectionState() {
   const banner = createElement("p", { className: "banner", role: "status" });
   subscribeTo("status", () => {
     const [label, kind, text] = !store.isLive
-      ? ["Not live", "danger", "Connection lost. This page is out of date, and shows no new emergency alerts. Reconnecting; you can also open another control node's address."]
+      ? [
+          "Not live",
+          "danger",
+          "Connection lost. This page is out of date, and shows no new emergency alerts. Reconnecting; you can also open another control node's address.",
+        ]
       : store.status?.has_majority === false
-        ? ["No majority", "warning", "No control majority: changes are refused. Voice continues on existing routes, and presence and alerts are live for the sites that this node reaches."]
+        ? [
+            "No majority",
+            "warning",
+            "No control majority: changes are refused. Voice continues on existing routes, and presence and alerts are live for the sites that this node reaches.",
+          ]
         : ["Live", "success", ""];
     if (indicator.textContent === label) return;
     Object.assign(indicator, { textContent: label, className: `badge ${kind}` });

@@ -14,7 +14,8 @@ const createShape = (tag, attributes, ...children) => {
 };
 
 /** @type {(percent: number) => number} */
-const computeY = (percent) => BOTTOM - (BOTTOM - TOP) * Math.min(-Math.log10(1 - percent / 100) / (AXIS_PERCENTS.length - 1), 1);
+const computeY = (percent) =>
+  BOTTOM - (BOTTOM - TOP) * Math.min(-Math.log10(1 - percent / 100) / (AXIS_PERCENTS.length - 1), 1);
 
 /** @type {(samples: Sample[], intervalMs: number, windowMs: number, endMs: number) => SVGElement} */
 export const createPlot = (samples, intervalMs, windowMs, endMs) => {
@@ -25,11 +26,24 @@ export const createPlot = (samples, intervalMs, windowMs, endMs) => {
   });
   const axis = AXIS_PERCENTS.flatMap((percent) => {
     const y = computeY(percent);
-    return [createShape("line", { x1: LEFT, x2: RIGHT, y1: y, y2: y }), createShape("text", { x: LEFT - 5, y: y + 3, "text-anchor": "end" }, `${percent}%`)];
+    return [
+      createShape("line", { x1: LEFT, x2: RIGHT, y1: y, y2: y }),
+      createShape("text", { x: LEFT - 5, y: y + 3, "text-anchor": "end" }, `${percent}%`),
+    ];
   });
   /** @type {(x: number, anchor: string, time: number) => SVGElement} */
   const createTimeLabel = (x, anchor, time) =>
-    createShape("text", { x, y: BOTTOM + 15, "text-anchor": anchor }, new Date(time).toLocaleTimeString([], { timeStyle: "short", hourCycle: "h23" }));
-  return createShape("svg", { viewBox: "0 0 400 140", role: "img", "aria-label": "On-time share over time" },
-    ...axis, createTimeLabel(LEFT, "start", endMs - windowMs), createTimeLabel(RIGHT, "end", endMs), createShape("path", { d: segments.join("") }));
+    createShape(
+      "text",
+      { x, y: BOTTOM + 15, "text-anchor": anchor },
+      new Date(time).toLocaleTimeString([], { timeStyle: "short", hourCycle: "h23" }),
+    );
+  return createShape(
+    "svg",
+    { viewBox: "0 0 400 140", role: "img", "aria-label": "On-time share over time" },
+    ...axis,
+    createTimeLabel(LEFT, "start", endMs - windowMs),
+    createTimeLabel(RIGHT, "end", endMs),
+    createShape("path", { d: segments.join("") }),
+  );
 };

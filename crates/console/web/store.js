@@ -24,7 +24,13 @@ export const store = {
 
 /** Holds the users who are in no channel. */
 export const unassigned = /** @type {Channel} */ ({
-  id: 0, name: "In no channel", searchText: "", site: null, priority: false, safetyCritical: false, members: new Set(),
+  id: 0,
+  name: "In no channel",
+  searchText: "",
+  site: null,
+  priority: false,
+  safetyCritical: false,
+  members: new Set(),
 });
 
 const updates = new EventTarget();
@@ -41,7 +47,8 @@ const publishUpdate = (topic) => updates.dispatchEvent(new Event(topic));
 export const toSearchText = (text) => text.normalize().toLowerCase();
 
 /** @type {(user: User) => Channel[]} */
-const listChannels = (user) => (user.channels.length ? user.channels.flatMap((id) => store.channels.get(id) ?? []) : [unassigned]);
+const listChannels = (user) =>
+  user.channels.length ? user.channels.flatMap((id) => store.channels.get(id) ?? []) : [unassigned];
 
 /** @param {number} id */
 function removeUser(id) {
@@ -62,11 +69,28 @@ function applyMessage(message) {
   Object.assign(store, { isLive: true, version, sites, alerts, status });
   for (const [id, name, site, flags] of message.channels ?? []) {
     const members = store.channels.get(id)?.members ?? new Set();
-    store.channels.set(id, { id, name, searchText: toSearchText(name), site, priority: !!(flags & 1), safetyCritical: !!(flags & 2), members });
+    store.channels.set(id, {
+      id,
+      name,
+      searchText: toSearchText(name),
+      site,
+      priority: !!(flags & 1),
+      safetyCritical: !!(flags & 2),
+      members,
+    });
   }
   for (const [id, name, site, flags, channels, listenOnly] of message.users ?? []) {
     removeUser(id);
-    const user = { id, name, searchText: toSearchText(name), site, muted: !!(flags & 1), dispatcher: !!(flags & 2), channels, listenOnly };
+    const user = {
+      id,
+      name,
+      searchText: toSearchText(name),
+      site,
+      muted: !!(flags & 1),
+      dispatcher: !!(flags & 2),
+      channels,
+      listenOnly,
+    };
     store.users.set(id, user);
     listChannels(user).forEach((channel) => channel.members.add(user));
   }
@@ -89,7 +113,7 @@ async function readStream() {
   const response = await sendRequest("/v1/board", { signal: controller.signal });
   const reader = response.body?.pipeThrough(new TextDecoderStream()).getReader();
   let partialLine = "";
-  for (let chunk; (chunk = (await reader?.read())?.value); ) {
+  for (let chunk; (chunk = (await reader?.read())?.value);) {
     clearTimeout(watchdog);
     const lines = chunk.split("\n");
     lines[0] = partialLine + lines[0];

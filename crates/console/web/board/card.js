@@ -31,10 +31,14 @@ export class Card {
   #title = createElement("div", "row");
   #summary = createElement("p", "secondary");
   #list = createElement("div", "members");
-  #moreButton = createButton("", () => {
-    this.#limit += MEMBER_PAGE_SIZE;
-    this.renderPresence();
-  }, "link");
+  #moreButton = createButton(
+    "",
+    () => {
+      this.#limit += MEMBER_PAGE_SIZE;
+      this.renderPresence();
+    },
+    "link",
+  );
   element = createElement("section", "card", this.#title, this.#summary, this.#list, this.#moreButton);
   #limit = INITIAL_MEMBER_COUNT;
   #channel = unassigned;
@@ -63,10 +67,14 @@ export class Card {
       this.element.ariaLabel = channel.name;
       const nameButton = createButton(channel.name, () => this.#toggleUsers(this.#users), "link title");
       nameButton.title = "Select all members";
-      this.#title.replaceChildren(nameButton,
+      this.#title.replaceChildren(
+        nameButton,
         channel.priority ? createBadge("Priority", "accent") : "",
         channel.safetyCritical ? createBadge("Safety-critical", "warning") : "",
-        canChange() && channel !== unassigned ? createButton("Edit", () => showChannelDialog(this.#channel), "link edit") : "");
+        canChange() && channel !== unassigned
+          ? createButton("Edit", () => showChannelDialog(this.#channel), "link edit")
+          : "",
+      );
     }
     this.renderPresence();
   }
@@ -74,8 +82,13 @@ export class Card {
   renderPresence() {
     const channel = this.#channel;
     // A talker is shown even when the list is truncated.
-    const shown = this.#users.filter((user, index) => index < this.#limit || store.presence.get(user.id)?.talkChannel === channel.id);
-    reconcileChildren(this.#list, shown.map((user) => this.#renderRow(user)));
+    const shown = this.#users.filter(
+      (user, index) => index < this.#limit || store.presence.get(user.id)?.talkChannel === channel.id,
+    );
+    reconcileChildren(
+      this.#list,
+      shown.map((user) => this.#renderRow(user)),
+    );
     let onlineCount = 0;
     channel.members.forEach((user) => (onlineCount += Number(store.presence.has(user.id))));
     const site = channel.site === null ? "All sites" : store.sites[channel.site];
@@ -94,8 +107,12 @@ export class Card {
     const channel = this.#channel;
     let row = this.#rows.get(user);
     if (!row) {
-      row = createElement("button", { className: "member", onclick: () => this.#toggleUsers([user]) },
-        createElement("span", "name", user.name), createElement("span", "state"));
+      row = createElement(
+        "button",
+        { className: "member", onclick: () => this.#toggleUsers([user]) },
+        createElement("span", "name", user.name),
+        createElement("span", "state"),
+      );
       this.#rows.set(user, row);
     }
     const presence = store.presence.get(user.id);
@@ -104,7 +121,9 @@ export class Card {
       user.muted ? "muted" : presence?.talkChannel === channel.id && "talking",
       presence?.poorLink && "poor link",
       user.listenOnly.includes(channel.id) && "listens",
-    ].filter(Boolean).join(", ");
+    ]
+      .filter(Boolean)
+      .join(", ");
     if (row.dataset.state !== states) setText(row.children[1], (row.dataset.state = states));
     const isSelected = String(this.#selection.memberships.has(getMembershipKey({ user, channel })));
     if (row.ariaPressed !== isSelected) row.ariaPressed = isSelected;

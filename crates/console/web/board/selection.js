@@ -28,7 +28,12 @@ export class Selection {
     h: createButton("Headsets", () => showUserDialog(this.#listNames()[0])),
     Escape: createButton("Clear", () => this.clearAll()),
   };
-  toolbar = createElement("div", { className: "row actions", role: "toolbar", hidden: true }, this.#label, ...Object.values(this.buttons));
+  toolbar = createElement(
+    "div",
+    { className: "row actions", role: "toolbar", hidden: true },
+    this.#label,
+    ...Object.values(this.buttons),
+  );
 
   /** @param {() => void} handleChange */
   constructor(handleChange) {
@@ -80,14 +85,24 @@ export class Selection {
 
   /** @param {"Mute" | "Unmute"} verb */
   #setMuted(verb) {
-    this.#submitOperations(`${verb} ${this.#describeUsers()}`, this.#listNames().map((user) => ({ op: verb.toLowerCase(), user })));
+    this.#submitOperations(
+      `${verb} ${this.#describeUsers()}`,
+      this.#listNames().map((user) => ({ op: verb.toLowerCase(), user })),
+    );
   }
 
   #leaveChannels() {
     const memberships = [...this.memberships.values()].filter(({ channel }) => channel !== unassigned);
-    const operations = memberships.map(({ user, channel }) => ({ op: "leave", user: user.name, channel: channel.name }));
+    const operations = memberships.map(({ user, channel }) => ({
+      op: "leave",
+      user: user.name,
+      channel: channel.name,
+    }));
     const names = [...new Set(operations.map(({ channel }) => channel))];
-    this.#submitOperations(`Remove ${this.#describeUsers()} from ${names.length === 1 ? names[0] : formatCount(names.length, "channel")}`, operations);
+    this.#submitOperations(
+      `Remove ${this.#describeUsers()} from ${names.length === 1 ? names[0] : formatCount(names.length, "channel")}`,
+      operations,
+    );
   }
 
   /** @param {"Move" | "Join"} verb */
@@ -95,16 +110,27 @@ export class Selection {
     const channels = [...store.channels.values()];
     const field = createField("To channel", "name");
     field.querySelector("input")?.setAttribute("list", "channel-names");
-    const list = createElement("datalist", { id: "channel-names" }, ...channels.map(({ name }) => new Option(name)));
-    const fields = [field, list, verb === "Join" && createField("Listen only", "listenOnly", { type: "checkbox" })];
+    const list = createElement(
+      "datalist",
+      { id: "channel-names" },
+      ...channels.map(({ name }) => new Option(name)),
+    );
+    const fields = [
+      field,
+      list,
+      verb === "Join" && createField("Listen only", "listenOnly", { type: "checkbox" }),
+    ];
     showDialog(`${verb} ${this.#describeUsers()}`, fields, verb, ({ name, listenOnly }) => {
       const to = channels.find((channel) => channel.searchText === toSearchText(name.trim()));
       if (!to) throw new Error(`No channel is named "${name}".`);
-      const memberships = [...this.memberships.values()].filter(({ channel }) => verb === "Join" || channel.id !== to.id);
+      const memberships = [...this.memberships.values()].filter(
+        ({ channel }) => verb === "Join" || channel.id !== to.id,
+      );
       const operations = memberships.map(({ user, channel }) =>
         verb === "Move" && channel !== unassigned
           ? { op: "move", user: user.name, from: channel.name, to: to.name }
-          : { op: "join", user: user.name, channel: to.name, listen_only: !!listenOnly });
+          : { op: "join", user: user.name, channel: to.name, listen_only: !!listenOnly },
+      );
       this.#submitOperations(`${verb} ${this.#describeUsers()} to ${to.name}`, operations);
     });
   }

@@ -1,7 +1,16 @@
 // Accounts and API tokens.
 
 import { getJson, postJson } from "../api.js";
-import { createButton, createElement, createField, createPanel, createRow, createSelectField, createTable, formatTime } from "../dom.js";
+import {
+  createButton,
+  createElement,
+  createField,
+  createPanel,
+  createRow,
+  createSelectField,
+  createTable,
+  formatTime,
+} from "../dom.js";
 import { showDialog, showMessage, showSecret } from "../forms.js";
 import { store } from "../store.js";
 
@@ -27,24 +36,46 @@ function createPrincipalPanel(title, kind, removalVerb) {
     /** @type {Principal[]} */
     const principals = await getJson(path);
     const rows = principals.map(({ name, role, sites, expires_at }) => [
-      name, role, sites.join(", ") || "All", expires_at ? formatTime(expires_at) : "Never",
-      createButton(removalVerb, () => showMessage(`${removalVerb} ${name}`, "It stops working at once.", `${removalVerb} ${kind}`,
-        () => postJson(`${path}/${removalVerb.toLowerCase()}`, { name }).then(loadList))),
+      name,
+      role,
+      sites.join(", ") || "All",
+      expires_at ? formatTime(expires_at) : "Never",
+      createButton(removalVerb, () =>
+        showMessage(`${removalVerb} ${name}`, "It stops working at once.", `${removalVerb} ${kind}`, () =>
+          postJson(`${path}/${removalVerb.toLowerCase()}`, { name }).then(loadList),
+        ),
+      ),
     ]);
-    list.replaceChildren(createTable(["Name", "Role", "Sites", "Expires", ""], rows, `There is no ${kind} yet.`));
+    list.replaceChildren(
+      createTable(["Name", "Role", "Sites", "Expires", ""], rows, `There is no ${kind} yet.`),
+    );
   }
 
   function showAddDialog() {
-    const siteFields = Object.values(store.sites).map((value) => createField(value, "sites", { type: "checkbox", value }));
+    const siteFields = Object.values(store.sites).map((value) =>
+      createField(value, "sites", { type: "checkbox", value }),
+    );
     const fields = [
       createField("Name", "name"),
-      kind === "account" && createField("Password", "password", { required: true, type: "password", minLength: 8, autocomplete: "new-password" }),
+      kind === "account" &&
+        createField("Password", "password", {
+          required: true,
+          type: "password",
+          minLength: 8,
+          autocomplete: "new-password",
+        }),
       createSelectField("Role", "role", ["dispatcher", "viewer", "admin"]),
-      createElement("fieldset", {}, createElement("legend", {}, "Limit a dispatcher to these sites"), ...siteFields),
+      createElement(
+        "fieldset",
+        {},
+        createElement("legend", {}, "Limit a dispatcher to these sites"),
+        ...siteFields,
+      ),
     ];
     showDialog(`Add ${kind}`, fields, "Save", async (values, data) => {
       const result = await postJson(path, { ...values, sites: data.getAll("sites") });
-      if (kind === "token") showSecret("New API token", "Copy it now; it cannot be shown again.", result.token);
+      if (kind === "token")
+        showSecret("New API token", "Copy it now; it cannot be shown again.", result.token);
       await loadList();
     });
   }

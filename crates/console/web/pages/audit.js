@@ -2,7 +2,16 @@
 
 import { appendQuery, canChange, downloadFile, getJson } from "../api.js";
 import { undoChange } from "../changes.js";
-import { createBadge, createButton, createElement, createField, createPanel, createRow, createTable, formatTime } from "../dom.js";
+import {
+  createBadge,
+  createButton,
+  createElement,
+  createField,
+  createPanel,
+  createRow,
+  createTable,
+  formatTime,
+} from "../dom.js";
 import { createForm } from "../forms.js";
 
 /** @typedef {{version: number, time: string, actor: string, summary: string}} AuditRecord */
@@ -12,9 +21,17 @@ const toTimestamp = (localTime) => localTime && new Date(localTime).toISOString(
 
 /** @type {(records: AuditRecord[]) => HTMLElement} */
 const createAuditTable = (records) =>
-  createTable(["Version", "Time", "By", "Change", ""], records.map(({ version, time, actor, summary }) => [
-    String(version), formatTime(time), actor, summary, canChange() && createButton("Undo", () => undoChange(version, summary), "link"),
-  ]), "No change matches.");
+  createTable(
+    ["Version", "Time", "By", "Change", ""],
+    records.map(({ version, time, actor, summary }) => [
+      String(version),
+      formatTime(time),
+      actor,
+      summary,
+      canChange() && createButton("Undo", () => undoChange(version, summary), "link"),
+    ]),
+    "No change matches.",
+  );
 
 export function createAuditPage() {
   return [createExplanationPanel(), createLogPanel()];
@@ -22,12 +39,23 @@ export function createAuditPage() {
 
 function createExplanationPanel() {
   const result = createElement("div", "stack");
-  const fields = [createField("Talker", "talker"), createField("Listener", "listener"), createField("At (default: now)", "at", { type: "datetime-local", step: "1" })];
+  const fields = [
+    createField("Talker", "talker"),
+    createField("Listener", "listener"),
+    createField("At (default: now)", "at", { type: "datetime-local", step: "1" }),
+  ];
   const form = createForm(fields, "Explain", async ({ talker, listener, at }) => {
     /** @type {{routed: boolean, reasons: string[], changes: AuditRecord[]}} */
-    const { routed, reasons, changes } = await getJson("/v1/explain", { talker, listener, at: toTimestamp(at) });
-    result.replaceChildren(createRow(routed ? createBadge("Routed", "success") : createBadge("Not routed", "danger")),
-      ...reasons.map((reason) => createElement("p", {}, reason)), createAuditTable(changes));
+    const { routed, reasons, changes } = await getJson("/v1/explain", {
+      talker,
+      listener,
+      at: toTimestamp(at),
+    });
+    result.replaceChildren(
+      createRow(routed ? createBadge("Routed", "success") : createBadge("Not routed", "danger")),
+      ...reasons.map((reason) => createElement("p", {}, reason)),
+      createAuditTable(changes),
+    );
   });
   return createPanel("Who hears whom", form, result);
 }
@@ -39,16 +67,33 @@ function createLogPanel() {
 
   /** @param {AuditRecord[]} loaded */
   async function loadPage(loaded) {
-    const page = await getJson("/v1/changes", { ...filters, newest_first: true, max_operation_count: 0, before: loaded.at(-1)?.version });
+    const page = await getJson("/v1/changes", {
+      ...filters,
+      newest_first: true,
+      max_operation_count: 0,
+      before: loaded.at(-1)?.version,
+    });
     const records = [...loaded, ...page.records];
-    result.replaceChildren(createAuditTable(records), createRow(page.has_more && createButton("Show older", () => loadPage(records))));
+    result.replaceChildren(
+      createAuditTable(records),
+      createRow(page.has_more && createButton("Show older", () => loadPage(records))),
+    );
   }
 
-  const fields = [createField("Name or account", "search", {}), createField("From", "since", { type: "datetime-local" }), createField("Until", "until", { type: "datetime-local" })];
-  const form = createForm(fields, "Search", ({ search, since, until }) => {
-    filters = { search, since: toTimestamp(since), until: toTimestamp(until) };
-    return loadPage([]);
-  }, createButton("Export CSV", () => downloadFile(appendQuery("/v1/audit.csv", filters), "audit.csv")));
+  const fields = [
+    createField("Name or account", "search", {}),
+    createField("From", "since", { type: "datetime-local" }),
+    createField("Until", "until", { type: "datetime-local" }),
+  ];
+  const form = createForm(
+    fields,
+    "Search",
+    ({ search, since, until }) => {
+      filters = { search, since: toTimestamp(since), until: toTimestamp(until) };
+      return loadPage([]);
+    },
+    createButton("Export CSV", () => downloadFile(appendQuery("/v1/audit.csv", filters), "audit.csv")),
+  );
   loadPage([]);
   return createPanel("Audit log", form, result);
 }

@@ -22,9 +22,17 @@ const STATE_FILTERS = {
 
 /** @param {AbortSignal} signal */
 export function createBoardPage(signal) {
-  const search = createElement("input", { type: "search", placeholder: "Search people and channels  ( / )", ariaLabel: "Search" });
+  const search = createElement("input", {
+    type: "search",
+    placeholder: "Search people and channels  ( / )",
+    ariaLabel: "Search",
+  });
   const siteFilter = createElement("select", { ariaLabel: "Site" });
-  const stateFilter = createElement("select", { ariaLabel: "State" }, ...Object.keys(STATE_FILTERS).map((name) => new Option(name)));
+  const stateFilter = createElement(
+    "select",
+    { ariaLabel: "State" },
+    ...Object.keys(STATE_FILTERS).map((name) => new Option(name)),
+  );
   const totals = createElement("p", { className: "secondary", id: "totals" });
   const grid = createElement("div", "cards");
   const end = createElement("p", "secondary end");
@@ -43,24 +51,35 @@ export function createBoardPage(signal) {
     for (const channel of sortedChannels) {
       const hasText = channel.searchText.includes(text);
       const hasSite = site === null || channel.site === site;
-      const users = [...channel.members].filter((user) =>
-        (hasText || user.searchText.includes(text)) &&
-        (hasSite || (store.presence.get(user.id)?.site ?? user.site) === site) &&
-        (!hasState || hasState(user)));
-      if (users.length > 0 || (hasText && hasSite && !hasState && channel !== unassigned)) groups.push({ channel, users });
+      const users = [...channel.members].filter(
+        (user) =>
+          (hasText || user.searchText.includes(text)) &&
+          (hasSite || (store.presence.get(user.id)?.site ?? user.site) === site) &&
+          (!hasState || hasState(user)),
+      );
+      if (users.length > 0 || (hasText && hasSite && !hasState && channel !== unassigned))
+        groups.push({ channel, users });
       if (groups.length === limit) break;
     }
     return groups;
   }
 
   function renderCards() {
-    cards = new Map(findGroups(cardLimit).map(({ channel, users }) => {
-      const card = cards.get(channel.id) ?? new Card(selection);
-      card.renderRoutes(channel, users);
-      return [channel.id, card];
-    }));
-    reconcileChildren(grid, [...cards.values()].map((card) => card.element));
-    const emptyText = store.users.size + store.channels.size ? "Nothing matches." : "No users or channels yet. Add them here, or import a roster.";
+    cards = new Map(
+      findGroups(cardLimit).map(({ channel, users }) => {
+        const card = cards.get(channel.id) ?? new Card(selection);
+        card.renderRoutes(channel, users);
+        return [channel.id, card];
+      }),
+    );
+    reconcileChildren(
+      grid,
+      [...cards.values()].map((card) => card.element),
+    );
+    const emptyText =
+      store.users.size + store.channels.size
+        ? "Nothing matches."
+        : "No users or channels yet. Add them here, or import a roster.";
     end.textContent = cards.size === 0 && store.isLive ? emptyText : "";
     // Observing again reports the current intersection, so the cards fill a tall screen.
     observer.disconnect();
@@ -69,7 +88,8 @@ export function createBoardPage(signal) {
 
   function renderRoutes() {
     const sites = [["", "All sites"], ...Object.entries(store.sites)];
-    if (siteFilter.length !== sites.length) siteFilter.replaceChildren(...sites.map(([id, name]) => new Option(name, id)));
+    if (siteFilter.length !== sites.length)
+      siteFilter.replaceChildren(...sites.map(([id, name]) => new Option(name, id)));
     sortedChannels = [...[...store.channels.values()].sort(compareNames), unassigned];
     renderCards();
     renderTotals();
@@ -83,20 +103,36 @@ export function createBoardPage(signal) {
 
   function renderTotals() {
     const talkingCount = [...store.presence.values()].filter((presence) => presence.talkChannel).length;
-    totals.textContent = [formatCount(store.channels.size, "channel"), formatCount(store.users.size, "user"),
-      `${store.presence.size.toLocaleString()} online`, `${talkingCount} talking`].join(" · ");
+    totals.textContent = [
+      formatCount(store.channels.size, "channel"),
+      formatCount(store.users.size, "user"),
+      `${store.presence.size.toLocaleString()} online`,
+      `${talkingCount} talking`,
+    ].join(" · ");
   }
 
   /** @param {KeyboardEvent} event */
   function handleKey(event) {
-    if (event.ctrlKey || event.metaKey || event.altKey || document.querySelector("dialog") || event.target instanceof HTMLSelectElement) return;
+    if (
+      event.ctrlKey ||
+      event.metaKey ||
+      event.altKey ||
+      document.querySelector("dialog") ||
+      event.target instanceof HTMLSelectElement
+    )
+      return;
     const isSearching = event.target === search;
     if (event.key === "ArrowDown" || event.key === "ArrowUp") {
       /** @type {HTMLElement[]} */
-      const stops = [search, .../** @type {NodeListOf<HTMLElement>} */ (grid.querySelectorAll(".title, .member"))];
+      const stops = [
+        search,
+        .../** @type {NodeListOf<HTMLElement>} */ (grid.querySelectorAll(".title, .member")),
+      ];
       stops[stops.findIndex((stop) => stop === event.target) + (event.key === "ArrowDown" ? 1 : -1)]?.focus();
     } else if (isSearching && event.key === "Enter" && search.value.trim() && canChange()) {
-      selection.toggleAll(findGroups(Infinity).flatMap(({ channel, users }) => users.map((user) => ({ user, channel }))));
+      selection.toggleAll(
+        findGroups(Infinity).flatMap(({ channel, users }) => users.map((user) => ({ user, channel }))),
+      );
       search.blur();
     } else if (!isSearching && event.key === "/") {
       search.select();
@@ -115,9 +151,13 @@ export function createBoardPage(signal) {
     renderCards();
   });
   const scroller = createElement("div", "scroller", grid, end);
-  const filters = createRow(search, siteFilter, stateFilter,
+  const filters = createRow(
+    search,
+    siteFilter,
+    stateFilter,
     canChange() && createButton("Add user", showNewUserDialog),
-    canChange() && createButton("Add channel", () => showChannelDialog()));
+    canChange() && createButton("Add channel", () => showChannelDialog()),
+  );
   filters.oninput = () => {
     scroller.scrollTop = 0;
     cardLimit = CARD_PAGE_SIZE;

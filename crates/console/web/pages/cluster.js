@@ -28,17 +28,37 @@ const HEALTH_KINDS = { healthy: "success", unreachable: "danger" };
 export function createClusterPage(signal) {
   const nodes = createElement("div", "stack");
   const plots = createElement("div", "plots");
-  const windowSelect = createElement("select", { ariaLabel: "Period", onchange: loadQuality }, ...Object.keys(WINDOWS_S).map((name) => new Option(name)));
+  const windowSelect = createElement(
+    "select",
+    { ariaLabel: "Period", onchange: loadQuality },
+    ...Object.keys(WINDOWS_S).map((name) => new Option(name)),
+  );
 
   function renderNodes() {
     if (!store.status) return;
-    const rows = store.status.nodes.map(({ name, role, leader, site, health, applied_version, version_lag, load }) => [
-      name, leader ? `${role} (leader)` : role, site, createBadge(health, HEALTH_KINDS[health] ?? "warning"),
-      ...[applied_version, version_lag, load?.listener_count, load?.headset_count, load?.sent_datagrams_per_s].map(
-        (value) => value?.toLocaleString([], { maximumFractionDigits: 0 })),
-    ]);
-    nodes.replaceChildren(createElement("p", "secondary", `As ${store.status.node} sees them.`),
-      createTable(["Node", "Role", "Site", "Health", "Version", "Lag", "Primary for", "Connected", "Datagrams/s"], rows, ""));
+    const rows = store.status.nodes.map(
+      ({ name, role, leader, site, health, applied_version, version_lag, load }) => [
+        name,
+        leader ? `${role} (leader)` : role,
+        site,
+        createBadge(health, HEALTH_KINDS[health] ?? "warning"),
+        ...[
+          applied_version,
+          version_lag,
+          load?.listener_count,
+          load?.headset_count,
+          load?.sent_datagrams_per_s,
+        ].map((value) => value?.toLocaleString([], { maximumFractionDigits: 0 })),
+      ],
+    );
+    nodes.replaceChildren(
+      createElement("p", "secondary", `As ${store.status.node} sees them.`),
+      createTable(
+        ["Node", "Role", "Site", "Health", "Version", "Lag", "Primary for", "Connected", "Datagrams/s"],
+        rows,
+        "",
+      ),
+    );
   }
 
   async function loadQuality() {
@@ -47,12 +67,23 @@ export function createClusterPage(signal) {
     const quality = await getJson("/v1/quality", { window_s: windowS }).catch(() => null);
     // The connection banner reports a failure.
     if (!quality) return;
-    plots.replaceChildren(...quality.sites.map(({ site, samples }) => {
-      const frameCount = samples.reduce((sum, sample) => sum + sample.frame_count, 0);
-      const percent = samples.reduce((sum, sample) => sum + sample.frame_count * sample.on_time_percent, 0) / frameCount;
-      return createElement("figure", {}, createElement("h3", {}, `${site}: ${frameCount ? `${percent.toFixed(2)}% on time` : "no speech reported"}`),
-        createPlot(samples, quality.interval_s * 1000, windowS * 1000, Date.now()));
-    }));
+    plots.replaceChildren(
+      ...quality.sites.map(({ site, samples }) => {
+        const frameCount = samples.reduce((sum, sample) => sum + sample.frame_count, 0);
+        const percent =
+          samples.reduce((sum, sample) => sum + sample.frame_count * sample.on_time_percent, 0) / frameCount;
+        return createElement(
+          "figure",
+          {},
+          createElement(
+            "h3",
+            {},
+            `${site}: ${frameCount ? `${percent.toFixed(2)}% on time` : "no speech reported"}`,
+          ),
+          createPlot(samples, quality.interval_s * 1000, windowS * 1000, Date.now()),
+        );
+      }),
+    );
   }
 
   const interval = setInterval(loadQuality, QUALITY_POLL_MS);
@@ -60,5 +91,8 @@ export function createClusterPage(signal) {
   subscribeTo("status", renderNodes, signal);
   renderNodes();
   loadQuality();
-  return [createPanel("On-time share that listeners report", createRow(windowSelect), plots), createPanel("Nodes", nodes)];
+  return [
+    createPanel("On-time share that listeners report", createRow(windowSelect), plots),
+    createPanel("Nodes", nodes),
+  ];
 }

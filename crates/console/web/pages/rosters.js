@@ -1,0 +1,227 @@
+// Roster preview, application and export, and scheduled changes.
+
+import { appendQuery, canChange, downloadFile, getJson, postJson, sendRequest } from "../api.js";
+import { submitChange, trackChange } from "../changes.js";
+import {
+  createBadge,
+  createButton,
+  createElement,
+  createField,
+  createPanel,
+  createRow,
+  createTable,
+  formatCount,
+  formatTime,
+} from "../dom.js";
+import { createForm, showDialog } from "../forms.js";
+
+/** @typedef {{channel: string, listen_only: boolean}} Assignment */
+/**
+ * @typedef {object} Preview
+ * @property {number} version
+ * @property {number} row_count
+ * @property {string[]} new_channels
+ * @property {string[]} ignored_columns
+ * @property {{row: number, user: string, is_new: boolean, site: string | null, before: Assignment[], after: Assignment[], needs_confirmation: boolean}[]} changes
+ * @property {number} issue_count
+ * @property {{row: number, message: string, suggestion: string | null}[]} issues
+ */
+/**
+ * @typedef {object} Schedule
+ * @property {string} id
+ * @property {string} at
+ * @property {string} description
+ * @property {string} actor
+ * @property {"pending" | "applied" | "failed"} state
+ * @property {number | null} version
+ * @property {object[]} held_back
+ * @property {string[]} held_back_descriptions
+ * @property {string | null} error
+ */
+
+const ROW_PAGE_SIZE = 200;
+const SCHEDULE_POLL_MS = 2000;
+const STATE_KINDS = { pending: "accent", applied: "success", failed: "danger" };
+
+/** @param {AbortSignal} signal */
+export function createRosterPage(signal) {
+  const buttons = ["xlsx", "csv"].map((format) =>
+    createButton(`Export ${format.toUpperCase()}`, () =>
+      downloadFile(`/v1/rosters/export?format=${format}`, `roster.${format}`),
+    ),
+  );
+  const exportPanel = createPanel(
+    "Current roster",
+    createElement("p", "secondary", "An export can be edited and imported again."),
+    createRow(...buttons),
+  );
+  return [...(canChange() ? [createImportPanel()] : []), createSchedulePanel(signal), exportPanel];
+}
+
+function createImportPanel() {
+  const result = createElement("div", "stack");
+  const fields = [
+    createField("CSV or XLSX file", "file", { type: "file", required: true, accept: ".csv,.tsv,.txt,.xlsx" }),
+    createField("Create unknown users", "users", { type: "checkbox" }),
+    createField("Create unknown channels", "channels", { type: "checkbox" }),
+  ];
+  const form = createForm(fields, "Preview", async ({ users, channels }, data) => {
+    const file = /** @type {File} */ (data.get("file"));
+    // Read once, so that the previewed bytes are the ones applied.
+    const body = await file.arrayBuffer();
+    /** @type {(action: string, query?: import("../api.js").Query) => Promise<any>} */
+    const sendRoster = async (action, query) => {
+      const path = appendQuery(`/v1/rosters/${action}`, {
+        create_users: !!users,
+        create_channels: !!channels,
+        ...query,
+      });
+      return (await sendRequest(path, { method: "POST", body })).json();
+    };
+    /** @type {Preview} */
+    const preview = await sendRoster("preview");
+    const applyButton = createButton(
+      "Apply now",
+      () => {
+        result.replaceChildren();
+        trackChange(`Apply roster ${file.name}`, (options) =>
+          sendRoster("apply", { ...options, base_version: preview.version }),
+        );
+      },
+      "primary",
+    );
+    const scheduleButton = createButton("Schedule", () => {
+      const [key, timeZone] = [crypto.randomUUID(), Intl.DateTimeFormat().resolvedOptions().timeZone];
+      const field = createField(`Apply at (${timeZone})`, "at", {
+        type: "datetime-local",
+        step: "1",
+        required: true,
+      });
+      showDialog(`Schedule ${file.name}`, [field], "Schedule roster", async ({ at }) => {
+        await sendRoster("schedule", { key, at, time_zone: timeZone });
+        result.replaceChildren();
+      });
+    });
+    applyButton.disabled = preview.changes.length === 0;
+    result.replaceChildren(
+      ...(preview.issue_count
+        ? describeIssues(preview)
+        : describeChanges(preview, createRow(applyButton, scheduleButton))),
+    );
+  });
+  form.onchange = () => result.replaceChildren();
+  const help =
+    "One row per user, with the columns Name and Channel, and optionally Site and Listen. Users who are not in the file keep their channels.";
+  return createPanel("Import", createElement("p", "secondary", help), form, result);
+}
+
+/** @param {Preview} preview */
+function describeIssues({ issue_count, issues }) {
+  return [
+    createElement(
+      "p",
+      "banner danger",
+      `${formatCount(issue_count, "error")}. Nothing was applied; correct the file, and preview it again.`,
+    ),
+    createTable(
+      ["Row", "Error", "Suggestion"],
+      issues.map(({ row, message, suggestion }) => [String(row), message, suggestion]),
+      "",
+    ),
+  ];
+}
+
+/** @type {(assignments: Assignment[]) => string} */
+const formatAssignments = (assignments) =>
+  assignments.map(({ channel, listen_only }) => channel + (listen_only ? " (listens)" : "")).join(", ") ||
+  "No channel";
+
+/**
+ * @param {Preview} preview
+ * @param {HTMLElement} buttons
+ */
+function describeChanges({ row_count, changes, new_channels, ignored_columns }, buttons) {
+  const sorted = changes.toSorted(
+    (left, right) => Number(right.needs_confirmation) - Number(left.needs_confirmation),
+  );
+  const table = createElement("div", "stack");
+  /** @param {number} count */
+  function renderRows(count) {
+    const rows = sorted
+      .slice(0, count)
+      .map(({ row, user, is_new, site, before, after, needs_confirmation }) => [
+        String(row),
+        user,
+        formatAssignments(before),
+        formatAssignments(after),
+        createRow(
+          is_new && createBadge("New user", "accent"),
+          site && createBadge(site),
+          needs_confirmation && createBadge("Safety-critical channel in use", "warning"),
+        ),
+      ]);
+    table.replaceChildren(
+      createTable(["Row", "User", "Before", "After", ""], rows, "The roster matches the current routes."),
+      createRow(count < sorted.length && createButton("Show more", () => renderRows(count + ROW_PAGE_SIZE))),
+    );
+  }
+  renderRows(ROW_PAGE_SIZE);
+  return [
+    createElement("h3", {}, `${formatCount(changes.length, "change")} in ${formatCount(row_count, "row")}`),
+    createElement("p", {}, new_channels.length > 0 && `New channels: ${new_channels.join(", ")}`),
+    createElement(
+      "p",
+      "secondary",
+      ignored_columns.length > 0 && `Ignored columns: ${ignored_columns.join(", ")}`,
+    ),
+    buttons,
+    table,
+  ];
+}
+
+/** @param {AbortSignal} signal */
+function createSchedulePanel(signal) {
+  const list = createElement("div", {});
+  let renderedJson = "";
+
+  /** @param {Schedule} schedule */
+  function createActions({ id, state, version, held_back, held_back_descriptions, error }) {
+    if (state === "pending")
+      return (
+        canChange() && createButton("Cancel", () => postJson("/v1/schedules/cancel", { id }).then(loadList))
+      );
+    if (held_back.length === 0) return error;
+    return createElement(
+      "div",
+      "stack",
+      createRow(createBadge("Held back", "warning")),
+      ...held_back_descriptions.map((text) => createElement("p", {}, text)),
+      createRow(
+        canChange() &&
+          createButton("Apply held-back moves", () =>
+            submitChange("Apply held-back moves", held_back, version ?? undefined),
+          ),
+      ),
+    );
+  }
+
+  async function loadList() {
+    /** @type {Schedule[] | null} The connection banner reports a failure. */
+    const schedules = await getJson("/v1/schedules").catch(() => null);
+    if (!schedules || JSON.stringify(schedules) === renderedJson) return;
+    renderedJson = JSON.stringify(schedules);
+    const rows = schedules.map((schedule) => [
+      formatTime(schedule.at),
+      schedule.description,
+      schedule.actor,
+      createBadge(schedule.state, STATE_KINDS[schedule.state]),
+      createActions(schedule),
+    ]);
+    list.replaceChildren(createTable(["Time", "Change", "By", "State", ""], rows, "Nothing is scheduled."));
+  }
+
+  const interval = setInterval(loadList, SCHEDULE_POLL_MS);
+  signal.addEventListener("abort", () => clearInterval(interval));
+  loadList();
+  return createPanel("Scheduled changes", list);
+}

@@ -6,12 +6,12 @@ use std::path::Path;
 use anyhow::{Context, ensure};
 use quayvox_api::{ClusterFile, ClusterNode};
 use quayvox_node::pki::{CertificateAuthority, Subject};
-use quayvox_node::{Credentials, Disk, NodeConfig};
+use quayvox_node::{Credentials, Disk};
 use quayvox_protocol::transport::Identity;
 use quayvox_routing::{Lineage, Role, Snapshot};
 
 use crate::layout::write_cluster_file;
-use crate::{ClusterDescription, NodeDescription, NodeDirectory};
+use crate::{ClusterDescription, NodeDirectory};
 
 /// Creates `directory`, whole or not at all, with `cluster.json` and one directory per node.
 pub fn create_cluster(
@@ -59,7 +59,7 @@ fn write_cluster(
         let tls = authority.issue_credentials(&Subject::new(identity))?;
         Credentials::new(&node.name, node.site, snapshot.topology.clone(), tls)
             .save(&path.join(NodeDirectory::CREDENTIALS))?;
-        build_node_config(described).save(&path.join(NodeDirectory::CONFIG))?;
+        described.build_config().save(&path.join(NodeDirectory::CONFIG))?;
         if node.role == Role::Control {
             authority.save_private_key(&path.join(NodeDirectory::CA_KEY))?;
             let runtime_directory = tempfile::tempdir_in(&path)?;
@@ -87,18 +87,4 @@ fn write_cluster(
     };
     write_cluster_file(&file, directory)?;
     Ok(file)
-}
-
-fn build_node_config(node: &NodeDescription) -> NodeConfig {
-    let runtime_dir =
-        node.runtime_dir.clone().unwrap_or_else(|| Path::new("/run/quayvox").join(&node.name));
-    let mut config =
-        NodeConfig::new(NodeDirectory::CREDENTIALS.into(), NodeDirectory::DATA.into(), runtime_dir);
-    config.listen = node.listen;
-    config.monitoring_listen = node.monitoring_listen;
-    config.control.api_listen = node.api_listen;
-    config.control.ca_key = (node.role == Role::Control).then(|| NodeDirectory::CA_KEY.into());
-    config.relay.workers = node.workers;
-    config.relay.revision_log = node.revision_log.clone();
-    config
 }

@@ -4,10 +4,13 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
+use quayvox_node::NodeConfig;
 use quayvox_node::files::{FileError, parse_file};
 use quayvox_routing::operation::AddNode;
 use quayvox_routing::{Change, Operation, Role};
 use serde::Deserialize;
+
+use crate::NodeDirectory;
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -54,7 +57,24 @@ impl NodeDescription {
         }
     }
 
-    fn to_operation(&self) -> anyhow::Result<Operation> {
+    pub fn build_config(&self) -> NodeConfig {
+        let runtime_dir =
+            self.runtime_dir.clone().unwrap_or_else(|| Path::new("/run/quayvox").join(&self.name));
+        let mut config = NodeConfig::new(
+            NodeDirectory::CREDENTIALS.into(),
+            NodeDirectory::DATA.into(),
+            runtime_dir,
+        );
+        config.listen = self.listen;
+        config.monitoring_listen = self.monitoring_listen;
+        config.control.api_listen = self.api_listen;
+        config.control.ca_key = (self.role == Role::Control).then(|| NodeDirectory::CA_KEY.into());
+        config.relay.workers = self.workers;
+        config.relay.revision_log = self.revision_log.clone();
+        config
+    }
+
+    pub fn to_operation(&self) -> anyhow::Result<Operation> {
         let Self { name, role, .. } = self;
         let is_portable = |character: char| character.is_alphanumeric() || "-_".contains(character);
         ensure!(

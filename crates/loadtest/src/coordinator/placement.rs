@@ -30,14 +30,17 @@ impl Placement {
             loads[worker] += weights[site];
             site_workers[site].push(worker);
         }
-        let get_worker = |(index, site): (usize, usize)| {
-            let workers: &[usize] = &site_workers[site];
-            workers[index % workers.len()]
+        // Contiguous ranges, because a stride could match that of the decoding headsets.
+        let assign_workers = |item_sites: Vec<usize>| {
+            let runs = item_sites.chunk_by(usize::eq).map(|run| (&site_workers[run[0]], run.len()));
+            runs.flat_map(|(workers, length)| {
+                (0..length).map(move |index| workers[index * workers.len() / length])
+            })
+            .collect()
         };
-        let node_sites = population.nodes.iter().map(|node| node.site);
         Self {
-            node_workers: node_sites.enumerate().map(get_worker).collect(),
-            user_workers: users.iter().map(|user| user.site).enumerate().map(get_worker).collect(),
+            node_workers: assign_workers(population.nodes.iter().map(|node| node.site).collect()),
+            user_workers: assign_workers(users.iter().map(|user| user.site).collect()),
         }
     }
 }

@@ -59,7 +59,7 @@ impl HeadsetPool {
     pub fn start(
         environment: &Environment,
         topology: &Arc<Topology>,
-        specs: Vec<HeadsetSpec>,
+        mut specs: Vec<HeadsetSpec>,
     ) -> anyhow::Result<Self> {
         let descriptor_limit = quayvox_node::process::raise_file_limit()?;
         let required = specs.len() + environment.addresses.nodes.len() + RESERVED_DESCRIPTOR_COUNT;
@@ -76,6 +76,8 @@ impl HeadsetPool {
         };
         let thread_count = environment.thread_count.min(specs.len().div_ceil(50));
         let mut device_lists: Vec<Vec<Device>> = (0..thread_count).map(|_| Vec::new()).collect();
+        // A decoding headset costs several times more, so each thread must get an equal share.
+        specs.sort_by_key(|spec| spec.agent.is_decoding);
         for (index, spec) in specs.into_iter().enumerate() {
             let status = Arc::<DeviceStatus>::default();
             pool.device_indexes.insert(spec.agent.user_index, index);

@@ -12,6 +12,8 @@ mod relays;
 mod state;
 mod status;
 mod store;
+#[cfg(test)]
+mod tests;
 mod wire;
 mod write_queue;
 
@@ -20,5 +22,5 @@ pub use config::Config;
 pub use node::Control;
 pub use state::*;
 pub use status::*;
-pub use store::create_genesis;
+pub use store::{create_genesis, create_genesis_from_backup};
 pub use wire::PeerEnvelope;

@@ -83,6 +83,12 @@ impl Peers {
         self.peers.get(&node)?.get_live_link(now)?.heartbeat
     }
 
+    /// Returns whether a long message from `node`, which delays its heartbeats, is arriving.
+    pub fn is_receiving_fragments(&self, now: LocalTime, node: NodeId) -> bool {
+        let link = self.peers.get(&node).and_then(|peer| peer.get_live_link(now));
+        link.is_some_and(|link| !link.fragments.is_empty())
+    }
+
     /// Returns the connection on which `node` has answered.
     pub fn get_connection(&self, node: NodeId) -> Option<ConnectionId> {
         let link = self.peers.get(&node)?.link.as_ref()?;

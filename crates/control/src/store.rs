@@ -12,6 +12,7 @@ use raft::{GetEntriesContext, RaftState, StorageError};
 use crate::wire::{Checkpoint, EntryRecord, Fence, LogCommand, LogPosition, build_raft_snapshot};
 use crate::{FORMAT_VERSION, State, StoredDataError};
 
+const GENESIS_TERM: u64 = 2;
 const METADATA_KEY: &[u8] = b"control/metadata";
 const CHECKPOINT_KEY: &[u8] = b"control/checkpoint";
 /// Entries kept in memory after compaction, so that a slightly late follower needs no checkpoint.
@@ -41,11 +42,21 @@ pub(crate) struct Metadata {
 /// Returns the first disk contents of each control node in `snapshot`. The disk is not current, so
 /// the first start goes through recovery, and a stray copy cannot start a second cluster.
 pub fn create_genesis(snapshot: &Snapshot, admin_token: &str) -> WriteBatch {
+    create_first_disk(State::new(snapshot, admin_token), GENESIS_TERM)
+}
+
+/// Like [`create_genesis`], for a group that has lost every disk. Each node needs the same backup.
+/// Its term precedes that of any real log, so a disk that survives after all replaces it.
+pub fn create_genesis_from_backup(backup: State) -> WriteBatch {
+    create_first_disk(backup, GENESIS_TERM - 1)
+}
+
+fn create_first_disk(state: State, term: u64) -> WriteBatch {
     let mut store = Store {
-        state: State::new(snapshot, admin_token),
-        applied: LogPosition { term: 1, index: 1 },
-        voters: snapshot.topology.iter_nodes(Role::Control).map(|node| node.id).collect(),
-        metadata: Metadata { term: 1, commit: 1, ..Metadata::default() },
+        applied: LogPosition { term, index: 1 },
+        voters: state.snapshot.topology.iter_nodes(Role::Control).map(|node| node.id).collect(),
+        state,
+        metadata: Metadata { term, commit: 1, ..Metadata::default() },
         ..Store::default()
     };
     store.compact_log();

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use prost::{Message, Oneof};
 use quayvox_protocol::access::WireRevision;
 use quayvox_protocol::distribution::Update;
-use quayvox_protocol::trunk::envelope::DecodeEnvelopeError;
+use quayvox_protocol::trunk::envelope::{DecodeEnvelopeError, decode_envelope, encode_envelope};
 use raft::eraftpb::{self, EntryType, MessageType};
 
 use crate::{Refusal, Request};
@@ -36,17 +36,11 @@ pub(crate) struct Fence {
 
 impl PeerEnvelope {
     pub fn into_bytes(self) -> Bytes {
-        [vec![PEER_PROTOCOL_VERSION], self.encode_to_vec()].concat().into()
+        encode_envelope(PEER_PROTOCOL_VERSION, self)
     }
 
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeEnvelopeError> {
-        match bytes.split_first().ok_or(DecodeEnvelopeError::Empty)? {
-            (&PEER_PROTOCOL_VERSION, body) => Ok(Self::decode(body)?),
-            (&actual, _) => Err(DecodeEnvelopeError::UnsupportedVersion {
-                actual,
-                expected: PEER_PROTOCOL_VERSION,
-            }),
-        }
+        decode_envelope(PEER_PROTOCOL_VERSION, bytes)
     }
 }
 
@@ -82,6 +76,9 @@ pub(crate) struct Heartbeat {
     pub revision: WireRevision,
     #[prost(fixed64, tag = 4)]
     pub hash_prefix: u64,
+    /// The sender's term, if it knows that term's leader.
+    #[prost(uint64, optional, tag = 5)]
+    pub leader_term: Option<u64>,
 }
 
 #[derive(Clone, PartialEq, Message)]

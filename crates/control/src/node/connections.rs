@@ -87,6 +87,7 @@ impl Control {
                     self.handle_reconnection(node);
                 }
                 self.check_fork(node, heartbeat);
+                self.observe_follower(node, heartbeat);
                 self.consider_admission(node);
             }
             Some(PeerMessage::Raft(message)) => self.step_raft(node, message),
@@ -151,6 +152,7 @@ impl Control {
         self.build_envelope(PeerMessage::Heartbeat(Heartbeat {
             admission_nonce: (!self.is_raft_started()).then_some(self.incarnation),
             is_recovering: self.is_recovering(),
+            leader_term: self.get_leader().map(|_| self.raft.raft.term),
             revision: snapshot.revision.into(),
             hash_prefix: snapshot.hash.get_prefix(),
         }))

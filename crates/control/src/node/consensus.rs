@@ -1,6 +1,5 @@
 //! Drives the Raft library: its inputs, its writes, and its committed entries.
 
-use std::ops::Range;
 use std::time::Duration;
 
 use quayvox_protocol::distribution::DeltaLog;
@@ -9,11 +8,11 @@ use quayvox_routing::{NodeId, Revision};
 use raft::eraftpb::{Entry, MessageType};
 use raft::{INVALID_ID, RawNode, StateRole};
 
+use super::election_timer::ELECTION_TICKS;
 use crate::store::Store;
-use crate::wire::{LogCommand, LogPosition, PeerEnvelope, PeerMessage, RaftMessage};
+use crate::wire::{Heartbeat, LogCommand, LogPosition, PeerEnvelope, PeerMessage, RaftMessage};
 use crate::{Control, StoredDataError};
 
-pub(super) const ELECTION_TICKS: Range<usize> = 8..14;
 const HEARTBEAT_TICKS: usize = 1;
 /// In bytes.
 const MAX_APPEND_SIZE: u64 = 256 << 10;
@@ -71,19 +70,33 @@ impl Control {
         if self.writes.is_synced() && self.raft.store().has_unwritten_commit() {
             self.writes.push_operations(self.raft.mut_store().take_operations());
         }
+        let is_receiving = self
+            .get_leader()
+            .is_some_and(|leader| self.peers.is_receiving_fragments(self.now, leader));
         let raft = &mut self.raft.raft;
-
-        if raft.election_elapsed == 0 {
-            self.election_tick_count = rand::RngExt::random_range(&mut self.rng, ELECTION_TICKS);
+        if !is_running {
+            return raft.become_follower(raft.term, INVALID_ID);
         }
-        let is_election_due = raft.state != StateRole::Leader
-            && raft.election_elapsed + 1 >= self.election_tick_count;
-        if !is_running || (is_election_due && !may_campaign) {
+        if is_receiving {
+            raft.election_elapsed = 0;
+        }
+        let Some(timeout) = self.election_timer.advance_tick(raft, &mut self.rng) else { return };
+        if raft.state != StateRole::Leader && raft.election_elapsed + 1 >= timeout && !may_campaign
+        {
             raft.become_follower(raft.term, INVALID_ID);
-        } else {
-            // The library draws its own timeout from a thread-local generator.
-            raft.set_randomized_election_timeout(self.election_tick_count);
+        } else if raft.leader_id != INVALID_ID || self.writes.is_synced() {
+            raft.set_randomized_election_timeout(timeout);
             raft.tick();
+        }
+    }
+
+    /// Counts a follower in the quorum check while its answers wait for a slow disk or a long message.
+    pub(super) fn observe_follower(&mut self, node: NodeId, heartbeat: Heartbeat) {
+        if self.is_leader()
+            && heartbeat.leader_term == Some(self.raft.raft.term)
+            && let Some(progress) = self.raft.raft.mut_prs().get_mut(node.0.into())
+        {
+            progress.recent_active = true;
         }
     }
 

@@ -2,6 +2,7 @@
 
 mod connections;
 mod consensus;
+mod election_timer;
 mod membership;
 mod proposals;
 mod recovery;
@@ -39,7 +40,7 @@ pub struct Control {
     raft: RawNode<Store>,
     /// How often recovery has replaced `raft`.
     raft_generation: u64,
-    election_tick_count: usize,
+    election_timer: election_timer::ElectionTimer,
     writes: WriteQueue<consensus::AfterSync>,
     /// `None` once the node is current.
     recovery: Option<recovery::Recovery>,
@@ -68,7 +69,7 @@ impl Control {
             next_tick_at: now,
             incarnation: rng.random(),
             raft: consensus::create_raft_node(config.node, store)?,
-            election_tick_count: rng.random_range(consensus::ELECTION_TICKS),
+            election_timer: Default::default(),
             raft_generation: 0,
             writes: WriteQueue::new(),
             recovery: (!is_current).then(|| recovery::Recovery::new(rng.random())),

@@ -139,6 +139,7 @@ impl Control {
         let store = std::mem::take(self.raft.mut_store());
         self.raft = create_raft_node(self.config.node, store).expect("a set of voters is valid");
         self.raft_generation += 1;
+        self.election_timer = Default::default();
         self.update_leadership();
     }
 

@@ -53,7 +53,8 @@ impl State {
         self.trim_audit(MAX_AUDIT_SIZE);
     }
 
-    pub(super) fn trim_audit(&mut self, max_size: usize) {
+    /// Drops the oldest records until the rest have at most `max_size` encoded bytes.
+    pub fn trim_audit(&mut self, max_size: usize) {
         while self.audit_size > max_size
             && self.audit.len() > 1
             && let Some(oldest) = self.audit.pop_front()

@@ -40,6 +40,11 @@ impl InverseBuilder<'_> {
         self.phases[phase as usize].push(operation.into());
     }
 
+    /// Frees a name that another entity gets back, as when two have swapped names.
+    fn build_temporary_name(&self, id: u32) -> String {
+        format!("undo {:x} {id}", self.after.hash.get_prefix())
+    }
+
     fn get_site_name(&self, site: Option<SiteId>) -> Option<String> {
         Some(self.before.topology.sites.get(&site?)?.name.to_string())
     }
@@ -58,8 +63,17 @@ impl InverseBuilder<'_> {
             (None, Some(new)) => self.push(Phase::Remove, RemoveChannel { channel: new.name }),
             (Some(old), None) => self.push(Phase::Add, old),
             (Some(old), Some(new)) if old != new => {
+                let mut channel = new.name;
+                if self.before.find_channel(&channel).is_some_and(|other| other.id != id) {
+                    let name = self.build_temporary_name(id.0);
+                    let channel = std::mem::replace(&mut channel, name.clone());
+                    self.push(
+                        Phase::Remove,
+                        UpdateChannel { channel, name: Some(name), ..Default::default() },
+                    );
+                }
                 let update = UpdateChannel {
-                    channel: new.name,
+                    channel,
                     name: Some(old.name),
                     site: Some(old.site.unwrap_or_default()),
                     priority: Some(old.priority),
@@ -89,8 +103,17 @@ impl InverseBuilder<'_> {
                 if (&old.name, old.site, old.dispatcher)
                     != (&new.name, new.site, new.dispatcher) =>
             {
+                let mut user = new.name.to_string();
+                if self.before.find_user(&user).is_some_and(|other| other.id != id) {
+                    let name = self.build_temporary_name(id.0);
+                    let user = std::mem::replace(&mut user, name.clone());
+                    self.push(
+                        Phase::Remove,
+                        UpdateUser { user, name: Some(name), ..Default::default() },
+                    );
+                }
                 let update = UpdateUser {
-                    user: new.name.to_string(),
+                    user,
                     name: Some(name),
                     site: Some(site.unwrap_or_default()),
                     dispatcher: Some(old.dispatcher),

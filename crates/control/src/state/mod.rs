@@ -10,6 +10,8 @@ mod keys;
 mod records;
 mod restore;
 mod schedules;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 

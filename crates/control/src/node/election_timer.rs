@@ -1,0 +1,46 @@
+//! When a voter campaigns. The library's own timeout is drawn from a thread-local generator.
+
+use std::ops::Range;
+
+use raft::StateRole;
+use rand::RngExt;
+use rand::rngs::SmallRng;
+
+use crate::store::Store;
+
+pub(super) const ELECTION_TICKS: Range<usize> = 8..32;
+/// Voters campaign this far apart, in an order that rotates with the term, so votes rarely split.
+const STAGGER_TICKS: usize = 3;
+const MAX_SLOWDOWN: u64 = 8;
+
+#[derive(Default)]
+pub(super) struct ElectionTimer {
+    jitter_ticks: usize,
+    tick_count: u64,
+    /// The first term since this node last knew a leader.
+    leaderless_term: Option<u64>,
+}
+
+impl ElectionTimer {
+    /// Returns the election timeout in ticks, or `None` to skip this tick. The timer slows down
+    /// with each failed election, until one outlasts the syncs of slow disks.
+    pub fn advance_tick(&mut self, raft: &raft::Raft<Store>, rng: &mut SmallRng) -> Option<usize> {
+        self.tick_count += 1;
+        self.leaderless_term =
+            self.leaderless_term.or(Some(raft.term)).filter(|_| raft.leader_id == raft::INVALID_ID);
+        let failure_count = self.leaderless_term.map_or(0, |term| raft.term - term);
+        let slowdown = if raft.state == StateRole::PreCandidate {
+            1
+        } else {
+            failure_count.clamp(1, MAX_SLOWDOWN)
+        };
+        if raft.election_elapsed == 0 {
+            self.jitter_ticks = rng.random_range(0..2);
+        }
+        let voters = &raft.store().voters;
+        let rank = voters.iter().filter(|voter| u64::from(voter.0) < raft.id).count();
+        let slot = (rank + raft.term as usize) % voters.len().max(1);
+        let timeout = ELECTION_TICKS.start + slot * STAGGER_TICKS + self.jitter_ticks;
+        self.tick_count.is_multiple_of(slowdown).then_some(timeout.min(ELECTION_TICKS.end - 1))
+    }
+}

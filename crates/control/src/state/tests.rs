@@ -1,0 +1,270 @@
+use quayvox_routing::operation::*;
+use quayvox_routing::{Revision, Role, Snapshot, Version};
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+
+use crate::tests::cluster::{build_add_node, build_request, build_snapshot};
+use crate::{RejectionKind::*, *};
+
+/// Has `anna` and `crane` at the north site (id 0), and `bo` and `yard` at the south one.
+fn create_state() -> State {
+    let mut state = State::new(&build_snapshot(1), "secret");
+    let mut operations = vec![Operation::add_channel("all")];
+    for (site, user, channel) in [("north", "anna", "crane"), ("south", "bo", "yard")] {
+        let site = Some(site.to_string());
+        operations
+            .push(AddUser { name: user.into(), site: site.clone(), dispatcher: false }.into());
+        operations.push(AddChannel { name: channel.into(), site, ..Default::default() }.into());
+    }
+    apply_command(&mut state, &Change { operations }).unwrap();
+    state
+}
+
+fn apply_at_sites(
+    state: &mut State,
+    sites: &[u32],
+    command: impl Into<Command>,
+) -> Result<u64, RejectionKind> {
+    let request = Request {
+        sites: sites.into(),
+        time_ms: 1000,
+        ..Request::new(state.results.iter().count().to_string(), command)
+    };
+    let before = state.clone();
+    let result = state.apply_request(&request);
+    if result.is_err() {
+        assert_eq!(
+            *state,
+            State { results: state.results.clone(), ..before },
+            "a rejection changed the state"
+        );
+    }
+    result.map(|revision| revision.version.0).map_err(|rejection| rejection.kind())
+}
+
+fn apply_command(state: &mut State, command: impl Into<Command>) -> Result<u64, RejectionKind> {
+    apply_at_sites(state, &[], command)
+}
+
+fn build_command(operation: impl Into<Operation>) -> ChangeCommand {
+    ChangeCommand::new(&Change::from(operation.into()))
+}
+
+#[test]
+fn key_replays_its_result_only_for_the_same_actor_and_change() {
+    let mut state = create_state();
+    let request = build_request("carl");
+    assert_eq!(
+        [(); 2].map(|()| state.apply_request(&request)),
+        [(); 2].map(|()| Ok(Revision::new(1, 3)))
+    );
+    let different = Request { key: request.key, ..build_request("dora") };
+    assert_eq!(state.apply_request(&different).unwrap_err().kind(), Conflict);
+    assert_eq!(
+        state.apply_request(&Request { actor: "other".into(), ..different }),
+        Ok(Revision::new(1, 4))
+    );
+}
+
+#[test]
+fn base_version_conflicts_per_user_and_expected_version_globally() {
+    let mut state = create_state();
+    let build_mute =
+        |user| ChangeCommand { base_version: Some(2), ..build_command(Operation::mute_user(user)) };
+    assert_eq!(apply_command(&mut state, build_mute("anna")), Ok(3));
+    assert_eq!(apply_command(&mut state, build_mute("ANNA")), Err(Conflict));
+    assert_eq!(
+        apply_command(&mut state, ChangeCommand { expected_version: Some(2), ..build_mute("bo") }),
+        Err(Conflict)
+    );
+    assert_eq!(apply_command(&mut state, build_mute("bo")), Ok(4));
+}
+
+#[test]
+fn site_limit_covers_users_channels_and_topology() {
+    let cases: [(Operation, bool); 7] = [
+        (Operation::join_channel("anna", "crane", false), true),
+        (Operation::join_channel("anna", "all", true), true),
+        (Operation::join_channel("anna", "yard", true), false),
+        (Operation::mute_user("bo"), false),
+        (
+            UpdateUser { user: "bo".into(), site: Some("north".into()), ..Default::default() }
+                .into(),
+            false,
+        ),
+        (RemoveChannel { channel: "all".into() }.into(), false),
+        (Operation::add_site("west"), false),
+    ];
+    for (operation, is_permitted) in cases {
+        let result = apply_at_sites(&mut create_state(), &[0], build_command(operation.clone()));
+        assert_eq!(result, if is_permitted { Ok(3) } else { Err(Forbidden) }, "{operation:?}");
+    }
+}
+
+#[test]
+fn last_administrator_and_last_control_node_remain() {
+    let mut state = create_state();
+    assert_eq!(
+        apply_command(&mut state, build_command(RemoveNode { node: "node1".into() })),
+        Err(Invalid)
+    );
+    assert_eq!(apply_command(&mut state, Command::RevokeToken("admin".into())), Err(Invalid));
+    let account = Account {
+        name: "Åse".into(),
+        role: AccessRole::Admin.into(),
+        password_hash: "hash".into(),
+        sites: vec![],
+    };
+    apply_command(&mut state, Command::PutAccount(account)).unwrap();
+    assert!(state.find_token("secret", 0).is_some());
+    apply_command(&mut state, Command::RevokeToken("Admin".into())).unwrap();
+    assert!(state.find_token("secret", 0).is_none());
+    assert_eq!(apply_command(&mut state, Command::RemoveAccount("åse".into())), Err(Invalid));
+}
+
+#[test]
+fn enrolment_token_works_once_and_only_before_its_expiry() {
+    let mut state = create_state();
+    for (text, expires_at_ms, expected) in
+        [("expired", 1000, Err(Forbidden)), ("valid", 1001, Ok(3))]
+    {
+        let token = EnrolmentToken {
+            hash: hash_token(text),
+            user: Some(1),
+            expires_at_ms,
+            ..Default::default()
+        };
+        apply_command(&mut state, Command::AddEnrolmentToken(token)).unwrap();
+        let redemptions = [7, 8].map(|headset| {
+            Command::RedeemEnrolmentToken(Redemption { hash: hash_token(text), headset })
+        });
+        assert_eq!(
+            redemptions.map(|command| apply_command(&mut state, command)),
+            [expected, Err(Forbidden)]
+        );
+    }
+}
+
+#[test]
+fn schedule_runs_once_and_stays_pending_after_a_conflict() {
+    let mut state = create_state();
+    let schedule = ScheduledChange { id: "night".into(), due_at_ms: 500, ..Default::default() };
+    apply_command(&mut state, Command::Schedule(schedule)).unwrap();
+    assert_eq!([499, 500].map(|time_ms| state.iter_due_schedules(time_ms).count()), [0, 1]);
+    let results = [1, 2, 3].map(|version| {
+        let change = ChangeCommand {
+            expected_version: Some(version),
+            ..build_command(Operation::mute_user("bo"))
+        };
+        let run = ScheduledRun { id: "night".into(), change: Some(change), ..Default::default() };
+        apply_command(&mut state, Command::RunScheduled(run))
+    });
+    assert_eq!(results, [Err(Conflict), Ok(3), Err(NotFound)]);
+}
+
+#[test]
+fn restore_starts_a_lineage_and_keeps_the_running_nodes() {
+    let mut state = create_state();
+    let backup = bytes::Bytes::from(state.encode());
+    apply_command(
+        &mut state,
+        &Change::from_iter([Operation::mute_user("bo"), build_add_node(2, Role::Relay)]),
+    )
+    .unwrap();
+    let truncated = Restore { backup: backup.slice(..backup.len() - 1), min_lineage: 0 };
+    assert_eq!(apply_command(&mut state, Command::Restore(truncated)), Err(Invalid));
+    apply_command(&mut state, Command::Restore(Restore { backup, min_lineage: 0 })).unwrap();
+    assert_eq!(state.snapshot.revision, Revision::new(2, 2));
+    assert!(!state.snapshot.find_user("bo").unwrap().muted);
+    assert_eq!(state.snapshot.topology.nodes.len(), 2);
+    assert_eq!(State::decode(&state.encode()), Ok(state));
+}
+
+fn draw_change(rng: &mut SmallRng) -> Change {
+    let operations = (0..rng.random_range(1..4)).map(|_| {
+        let [user, from, to] = [(); 3].map(|()| format!("name{}", rng.random_range(0..3)));
+        match rng.random_range(0..14) {
+            0 | 1 => Operation::add_user(&user),
+            2 | 3 => Operation::add_channel(&from),
+            4 => RemoveUser { user }.into(),
+            5 => RemoveChannel { channel: from }.into(),
+            6 => UpdateUser { user, name: Some(to), dispatcher: Some(rng.random()), site: None }
+                .into(),
+            7 => UpdateChannel {
+                channel: from,
+                name: Some(to),
+                site: Some("north".into()),
+                ..Default::default()
+            }
+            .into(),
+            8 => Operation::leave_channel(&user, &from),
+            9 => Operation::move_user(&user, &from, &to),
+            10 => Operation::mute_user(&user),
+            11 => Operation::unmute_user(&user),
+            _ => Operation::join_channel(&user, &from, rng.random()),
+        }
+    });
+    operations.collect()
+}
+
+/// Omits ids and versions.
+fn describe_routes(snapshot: &Snapshot) -> std::collections::BTreeSet<String> {
+    let users = snapshot.users.values().flat_map(|user| {
+        let channels = snapshot.iter_user_channels(user);
+        let routes = channels.map(|channel| {
+            format!("{:?}", (&user.name, &channel.name, channel.speakers.contains_key(&user.id)))
+        });
+        routes.chain([format!("user {:?}", (&user.name, user.site, user.dispatcher, user.muted))])
+    });
+    users
+        .chain(
+            snapshot
+                .channels
+                .values()
+                .map(|channel| format!("channel {:?}", (&channel.name, channel.site))),
+        )
+        .collect()
+}
+
+#[test]
+fn inverse_restores_the_previous_routes() {
+    let (mut state, mut rng, mut undo_count) = (create_state(), SmallRng::seed_from_u64(1), 0);
+    for key in 0..100_000 {
+        let (before, change) = (state.snapshot.clone(), draw_change(&mut rng));
+        if state.apply_request(&Request::new(key.to_string(), &change)).is_ok() {
+            let mut undone = state.snapshot.clone();
+            if let Some(inverse) = &state.audit.last().unwrap().inverse {
+                let applied = undone.apply_change(&Change::decode(inverse).unwrap());
+                undone = applied.unwrap_or_else(|error| panic!("{change:?}: {error}")).snapshot;
+                undo_count += 1;
+            }
+            assert_eq!(describe_routes(&undone), describe_routes(&before), "{change:?}");
+        }
+    }
+    assert!(undo_count > 5000);
+}
+
+#[test]
+fn trimmed_audit_log_rebuilds_each_retained_version() {
+    let mut state = create_state();
+    let snapshots = Vec::from_iter((0..50).map(|index| {
+        state.apply_request(&build_request(&format!("user{index}"))).unwrap();
+        state.snapshot.clone()
+    }));
+    state.trim_audit(state.audit_size / 2);
+    let state = State::decode(&state.encode()).unwrap();
+    assert_eq!(state.rebuild_snapshot(Version(10)), None);
+    for snapshot in &snapshots[30..] {
+        assert_eq!(state.rebuild_snapshot(snapshot.revision.version).as_ref(), Some(snapshot));
+    }
+}
+
+#[test]
+fn every_corrupt_byte_of_a_backup_is_detected() {
+    let backup = create_state().encode();
+    for index in 0..backup.len() {
+        let mut corrupt = backup.clone();
+        corrupt[index] ^= 1;
+        assert!(State::decode(&corrupt).is_err() && State::decode(&backup[..index]).is_err());
+    }
+}

@@ -1,0 +1,327 @@
+//! Real control nodes on a scripted network and scripted disks, in steps of 1 ms.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use quayvox_protocol::machine::{MessageEndpoint, Persistent, Timed};
+use quayvox_protocol::storage::{DiskState, Entries, WriteBatch, WriteError};
+use quayvox_protocol::time::LocalTime;
+use quayvox_protocol::transport::*;
+use quayvox_routing::operation::AddNode;
+use quayvox_routing::*;
+
+use crate::wire::PeerMessage;
+use crate::*;
+
+pub fn build_add_node(id: u32, role: Role) -> Operation {
+    let (name, address) = (format!("node{id}"), format!("192.0.2.{id}:7400"));
+    AddNode { name, role: role.into(), site: "north".into(), address, api_address: None }.into()
+}
+
+pub fn build_snapshot(control_count: u32) -> Snapshot {
+    let nodes = (1..=control_count).map(|id| build_add_node(id, Role::Control));
+    let change = ["north", "south"].map(Operation::add_site).into_iter().chain(nodes).collect();
+    Snapshot::new(Lineage(1)).apply_change(&change).unwrap().snapshot
+}
+
+/// Adds the user `name`, with `name` as the key.
+pub fn build_request(name: &str) -> Request {
+    Request::new(name, &Change::from(Operation::add_user(name)))
+}
+
+#[derive(Default)]
+pub struct Host {
+    pub control: Option<Control>,
+    pub disk: DiskState,
+    pub is_paused: bool,
+    pub is_disk_stalled: bool,
+    pub is_disk_full: bool,
+    pub sync_duration: Duration,
+    write: Option<(WriteBatch, LocalTime)>,
+}
+
+/// Takes the sender, the receiver and the message.
+type MessageFilter = Box<dyn Fn(u32, u32, &PeerMessage) -> bool>;
+
+#[derive(Default)]
+pub struct Cluster {
+    pub now: LocalTime,
+    pub hosts: BTreeMap<u32, Host>,
+    pub topology: Arc<Topology>,
+    /// These nodes reach only each other.
+    pub isolated: BTreeSet<u32>,
+    /// A held message blocks those behind it.
+    pub hold: Option<MessageFilter>,
+    pub discard: Option<MessageFilter>,
+    pub outcomes: BTreeMap<RequestId, Outcome>,
+    /// Each revision that a node has applied. A second hash for one fails the test.
+    pub hashes: BTreeMap<Revision, ChainHash>,
+    /// What was sent on connections that [`Cluster::connect_relay`] opened.
+    pub relay_messages: Vec<Bytes>,
+    relay_connections: BTreeSet<ConnectionId>,
+    connections: BTreeMap<ConnectionId, [u32; 2]>,
+    queues: BTreeMap<(u32, u32), VecDeque<TransportEvent>>,
+    /// Connection ids and seeds.
+    next_id: u64,
+}
+
+impl Cluster {
+    /// Returns a ready group with node ids from 1.
+    pub fn start(control_count: u32, seed: u64) -> Self {
+        let snapshot = build_snapshot(control_count);
+        let (now, topology) = (LocalTime::MIN_START, snapshot.topology.clone());
+        let mut cluster = Self { now, topology, next_id: seed << 32, ..Self::default() };
+        for id in 1..=control_count {
+            create_genesis(&snapshot, "secret").apply_to(&mut cluster.get_host(id).disk.entries);
+            cluster.start_node(id);
+        }
+        cluster.wait_until_converged();
+        cluster
+    }
+
+    pub fn get_host(&mut self, id: u32) -> &mut Host {
+        self.hosts.entry(id).or_default()
+    }
+
+    pub fn get_node(&mut self, id: u32) -> &mut Control {
+        self.get_host(id).control.as_mut().expect("the node is running")
+    }
+
+    pub fn start_node(&mut self, id: u32) {
+        self.crash_node(id);
+        self.next_id += 1;
+        let config =
+            Config { compaction_entry_count: 20, ..Config::new(NodeId(id), self.topology.clone()) };
+        let control = Control::new(config, self.get_host(id).disk.clone(), self.next_id, self.now);
+        self.get_host(id).control = Some(control.unwrap());
+    }
+
+    /// Messages that the node has sent still arrive.
+    pub fn crash_node(&mut self, id: u32) {
+        let host = self.get_host(id);
+        (host.control, host.write, host.is_paused) = (None, None, false);
+        self.connections.retain(|_, ends| !ends.contains(&id));
+        self.queues.retain(|(_, to), _| *to != id);
+    }
+
+    /// Starts the node on `entries`, with no runtime record.
+    pub fn replace_disk(&mut self, id: u32, entries: Entries) {
+        self.get_host(id).disk = DiskState { entries, is_current: false };
+        self.start_node(id);
+    }
+
+    pub fn drop_messages(&mut self, from: u32, to: u32) {
+        self.queues.remove(&(from, to));
+    }
+
+    pub fn copy_disk(&self, id: u32) -> Entries {
+        self.hosts[&id].disk.entries.clone()
+    }
+
+    pub fn reboot_node(&mut self, id: u32) {
+        self.replace_disk(id, self.copy_disk(id));
+    }
+
+    pub fn connect_relay(&mut self, relay: u32, control: u32) -> ConnectionId {
+        self.next_id += 1;
+        let (connection, now) = (ConnectionId(self.next_id), self.now);
+        self.relay_connections.insert(connection);
+        let event = build_connected(connection, Identity::Relay(NodeId(relay)), false);
+        self.get_node(control).handle_transport(now, event);
+        connection
+    }
+
+    pub fn advance_ms(&mut self, duration_ms: u64) {
+        for _ in 0..duration_ms {
+            self.now += Duration::from_millis(1);
+            self.deliver_events();
+            for id in Vec::from_iter(self.hosts.keys().copied()) {
+                self.run_node(id).into_iter().for_each(|command| self.execute_command(id, command));
+            }
+        }
+    }
+
+    fn deliver_events(&mut self) {
+        for (&(from, to), queue) in &mut self.queues {
+            let host = self.hosts.get_mut(&to).unwrap();
+            let is_blocked =
+                host.is_paused || self.isolated.contains(&from) != self.isolated.contains(&to);
+            let Some(control) = host.control.as_mut().filter(|_| !is_blocked) else { continue };
+            let is_selected =
+                |event: &TransportEvent, filter: &Option<MessageFilter>| match (event, filter) {
+                    (TransportEvent::Message { message, .. }, Some(filter)) => filter(
+                        from,
+                        to,
+                        &PeerEnvelope::from_bytes(message).unwrap().message.unwrap(),
+                    ),
+                    _ => false,
+                };
+            while let Some(event) = queue.pop_front_if(|event| !is_selected(event, &self.hold)) {
+                if !is_selected(&event, &self.discard) {
+                    control.handle_transport(self.now, event);
+                }
+            }
+        }
+    }
+
+    fn run_node(&mut self, id: u32) -> Vec<TransportCommand> {
+        let host = self.hosts.get_mut(&id).unwrap();
+        let Some(control) = host.control.as_mut().filter(|_| !host.is_paused) else {
+            return Vec::new();
+        };
+        match host.write.take_if(|(_, due_at)| !host.is_disk_stalled && self.now >= *due_at) {
+            Some(_) if host.is_disk_full => {
+                control.handle_write_result(self.now, Err(WriteError("full".into())))
+            }
+            Some((batch, _)) => {
+                batch.apply_to(&mut host.disk.entries);
+                host.disk.is_current |= batch.is_current;
+                control.handle_write_result(self.now, Ok(()));
+            }
+            None => {}
+        }
+        control.handle_timeout(self.now);
+        host.write = host
+            .write
+            .take()
+            .or_else(|| control.poll_write().zip(Some(self.now + host.sync_duration)));
+        while let Some(Response { id, outcome }) = control.poll_response() {
+            assert_eq!(self.outcomes.insert(id, outcome), None, "a request got two responses");
+        }
+        while let Some(event) = control.poll_event() {
+            if let Event::Applied { revision, hash } = event {
+                assert_eq!(
+                    *self.hashes.entry(revision).or_insert(hash),
+                    hash,
+                    "fork at {revision}"
+                );
+            }
+        }
+        std::iter::from_fn(|| control.poll_transport()).collect()
+    }
+
+    fn execute_command(&mut self, from: u32, command: TransportCommand) {
+        let (ends, event) = match command {
+            TransportCommand::Connect { peer, .. } => return self.connect_nodes(from, peer),
+            TransportCommand::Close { connection } => {
+                (self.connections.remove(&connection), TransportEvent::Closed { connection })
+            }
+            TransportCommand::Send { connection, message }
+                if self.relay_connections.contains(&connection) =>
+            {
+                return self.relay_messages.push(message);
+            }
+            TransportCommand::Send { connection, message } => (
+                self.connections.get(&connection).copied(),
+                TransportEvent::Message { connection, message },
+            ),
+        };
+        if let Some(to) = ends.into_iter().flatten().find(|end| *end != from) {
+            self.queues.entry((from, to)).or_default().push_back(event);
+        }
+    }
+
+    fn connect_nodes(&mut self, from: u32, peer: Identity) {
+        let Identity::Control(NodeId(to)) = peer else { panic!("unexpected peer {peer:?}") };
+        let is_running =
+            self.hosts.get(&to).is_some_and(|host| host.control.is_some() && !host.is_paused);
+        if !is_running || self.isolated.contains(&from) != self.isolated.contains(&to) {
+            return;
+        }
+        self.next_id += 1;
+        let connection = ConnectionId(self.next_id);
+        self.connections.insert(connection, [from, to]);
+        for (sender, receiver) in [(from, to), (to, from)] {
+            let event =
+                build_connected(connection, Identity::Control(NodeId(sender)), receiver == from);
+            self.queues.entry((sender, receiver)).or_default().push_back(event);
+        }
+    }
+
+    #[track_caller]
+    pub fn wait_until(&mut self, mut condition: impl FnMut(&mut Self) -> bool) {
+        let deadline = self.now + Duration::from_secs(15);
+        while !condition(self) {
+            let statuses = self.iter_running().map(Control::get_status);
+            assert!(self.now < deadline, "timeout: {:#?}", Vec::from_iter(statuses));
+            drop(statuses);
+            self.advance_ms(1);
+        }
+    }
+
+    /// Omits paused and isolated nodes.
+    fn iter_running(&self) -> impl Iterator<Item = &Control> {
+        let hosts =
+            self.hosts.iter().filter(|(id, host)| !host.is_paused && !self.isolated.contains(id));
+        hosts.filter_map(|(_, host)| host.control.as_ref())
+    }
+
+    /// Returns the ids of the running nodes, the leader first, once they are ready and agree.
+    #[track_caller]
+    pub fn wait_until_converged(&mut self) -> Vec<u32> {
+        let mut stable_ms = 0;
+        self.wait_until(|cluster| {
+            let state =
+                cluster.iter_running().find(|node| node.is_leader()).map(Control::get_state);
+            let is_converged = cluster
+                .iter_running()
+                .all(|node| node.is_ready() && Some(node.get_state()) == state);
+            stable_ms = if is_converged { stable_ms + 1 } else { 0 };
+            stable_ms > 100
+        });
+        let mut nodes: Vec<_> = self.iter_running().collect();
+        nodes.sort_by_key(|node| !node.is_leader());
+        nodes.iter().map(|node| node.get_status().node.0).collect()
+    }
+
+    #[track_caller]
+    pub fn get_roles<const N: usize>(&mut self) -> [u32; N] {
+        self.wait_until_converged().try_into().unwrap()
+    }
+
+    pub fn submit_request(&mut self, node: u32, request: Request) -> RequestId {
+        let now = self.now;
+        self.get_node(node).submit(now, request)
+    }
+
+    #[track_caller]
+    pub fn wait_for_outcome(&mut self, id: RequestId) -> Outcome {
+        self.wait_until(|cluster| cluster.outcomes.contains_key(&id));
+        self.outcomes[&id].clone()
+    }
+
+    #[track_caller]
+    pub fn execute_request(&mut self, node: u32, request: Request) -> Outcome {
+        let id = self.submit_request(node, request);
+        self.wait_for_outcome(id)
+    }
+
+    #[track_caller]
+    pub fn commit_operation(&mut self, node: u32, operation: impl Into<Operation>) {
+        let request = Request::new(format!("{:?}", self.now), &Change::from(operation.into()));
+        let outcome = self.execute_request(node, request);
+        assert!(matches!(outcome, Outcome::Acknowledged(_)), "{outcome:?}");
+    }
+
+    #[track_caller]
+    pub fn add_user(&mut self, node: u32, name: &str) {
+        self.commit_operation(node, Operation::add_user(name));
+    }
+
+    pub fn has_user(&mut self, node: u32, name: &str) -> bool {
+        self.get_node(node).get_state().snapshot.find_user(name).is_some()
+    }
+}
+
+fn build_connected(connection: ConnectionId, peer: Identity, is_initiator: bool) -> TransportEvent {
+    let keys = VoiceKeys { send: [0; 16], receive: [0; 16] };
+    TransportEvent::Connected {
+        connection,
+        peer,
+        address: ([192, 0, 2, 1], 7400).into(),
+        keys,
+        is_initiator,
+    }
+}

@@ -1,0 +1,57 @@
+//! A control node and one mock relay.
+
+use quayvox_protocol::distribution::*;
+use quayvox_protocol::machine::MessageEndpoint;
+use quayvox_protocol::transport::{ConnectionId, TransportEvent};
+use quayvox_routing::{Revision, Role, SiteId};
+
+use super::cluster::{Cluster, build_add_node, build_request};
+use crate::{Outcome, Refusal};
+
+fn send_message(cluster: &mut Cluster, connection: ConnectionId, message: RelayToControl) {
+    let (now, message) = (cluster.now, message.into_bytes());
+    cluster.get_node(1).handle_transport(now, TransportEvent::Message { connection, message });
+    cluster.advance_ms(100);
+}
+
+/// Omits status messages.
+fn take_messages(cluster: &mut Cluster) -> Vec<ControlToRelay> {
+    let messages =
+        cluster.relay_messages.drain(..).map(|bytes| ControlToRelay::decode(&bytes).unwrap());
+    messages.filter(|message| !matches!(message, ControlToRelay::Status(_))).collect()
+}
+
+#[test]
+fn change_lost_by_every_control_disk_is_recovered_from_a_relay() {
+    let mut cluster = Cluster::start(1, 1);
+    cluster.commit_operation(1, build_add_node(2, Role::Relay));
+    let old_disk = cluster.copy_disk(1);
+    let connection = cluster.connect_relay(2, 1);
+    send_message(&mut cluster, connection, RelayToControl::Subscribe(CatchUpRequest::default()));
+    cluster.add_user(1, "anna");
+    let messages = take_messages(&mut cluster);
+    let [ControlToRelay::Update(first), ControlToRelay::Update(second)] = &messages[..] else {
+        panic!("expected a snapshot and a delta, got {messages:?}");
+    };
+    assert!(first.snapshot.is_some() && second.snapshot.is_none());
+
+    cluster.replace_disk(1, old_disk);
+    cluster.advance_ms(3000);
+    assert_eq!(
+        cluster.execute_request(1, build_request("bo")),
+        Outcome::Refused(Refusal::AwaitingRelays)
+    );
+    assert_eq!(cluster.get_node(1).get_status().awaited_sites, [SiteId(0)]);
+
+    let connection = cluster.connect_relay(2, 1);
+    let report = RelayReport { revision: Some(Revision::new(1, 3).into()), ..Default::default() };
+    send_message(&mut cluster, connection, RelayToControl::Status(report));
+    let expected = CatchUpRequest { revision: Some(Revision::new(1, 2).into()) };
+    assert_eq!(take_messages(&mut cluster), [ControlToRelay::Fetch(expected)]);
+    send_message(&mut cluster, connection, RelayToControl::Update(second.clone()));
+    assert!(cluster.has_user(1, "anna"));
+    assert_eq!(
+        cluster.execute_request(1, build_request("bo")),
+        Outcome::Acknowledged(Revision::new(1, 4))
+    );
+}

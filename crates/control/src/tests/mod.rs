@@ -1,0 +1,7 @@
+//! Tests of whole control groups. They are inside the crate to select messages by type.
+
+pub(crate) mod cluster;
+mod distribution;
+mod random_faults;
+mod recovery;
+mod replication;

@@ -1,0 +1,102 @@
+//! Seeded fault schedules, far denser than the whole-system simulator's.
+
+use std::collections::BTreeMap;
+
+use quayvox_protocol::storage::Entries;
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+
+use super::cluster::{Cluster, build_request};
+use crate::Outcome;
+
+/// Any number of nodes reboot, but only a minority at a time has lost data.
+fn run_seed(seed: u64) {
+    let mut rng = SmallRng::seed_from_u64(seed);
+    let count = [1, 2, 3, 3, 3, 4, 5, 5][seed as usize % 8];
+    let mut cluster = Cluster::start(count, seed);
+    let mut copies: BTreeMap<u32, Entries> = BTreeMap::new();
+    let (mut damaged, mut requests) = (Vec::new(), Vec::new());
+    for step in 0..150 {
+        let node = rng.random_range(1..=count);
+        damaged.retain(|id| !cluster.hosts[id].disk.is_current);
+        match rng.random_range(0..24) {
+            0 => cluster.crash_node(node),
+            1 => cluster.start_node(node),
+            2 => cluster.reboot_node(node),
+            3 | 4 if (damaged.len() as u32 + 1) * 2 < count => {
+                damaged.push(node);
+                cluster.replace_disk(node, copies.remove(&node).unwrap_or_default());
+            }
+            5 => drop(copies.insert(node, cluster.copy_disk(node))),
+            6 => cluster.get_host(node).is_paused ^= true,
+            7 => cluster.get_host(node).is_disk_stalled ^= true,
+            8 => cluster.get_host(node).is_disk_full ^= true,
+            9 => cluster.isolated = (1..=count).filter(|_| rng.random()).collect(),
+            10 => {
+                let receiver = rng.random_range(1..=count);
+                cluster.hold = Some(Box::new(move |from, to, _| from == node && to <= receiver));
+            }
+            11..15 => heal_faults(&mut cluster),
+            _ if cluster.hosts[&node].control.is_some() => {
+                let name = format!("user{}", step / 2);
+                requests.push((cluster.submit_request(node, build_request(&name)), name));
+            }
+            _ => {}
+        }
+        let max_delay_ms = [3, 10, 100, 1000][rng.random_range(0..4)];
+        cluster.advance_ms(rng.random_range(0..max_delay_ms));
+    }
+    heal_faults(&mut cluster);
+    cluster.advance_ms(3000);
+    let leader = cluster.wait_until_converged()[0];
+    cluster.add_user(leader, "last");
+    for (id, name) in &requests {
+        let result = cluster.get_node(leader).get_state().get_key_result("", name).cloned();
+        match cluster.outcomes.get(id) {
+            Some(Outcome::Acknowledged(revision)) => {
+                assert_eq!(result, Some(Ok(*revision)), "{name}")
+            }
+            Some(Outcome::Rejected(rejection)) => panic!("{name} applied twice: {rejection}"),
+            _ => {}
+        }
+        let mut attempts = requests.iter().filter(|(_, other)| other == name);
+        if attempts.all(|(id, _)| matches!(cluster.outcomes.get(id), Some(Outcome::Refused(_)))) {
+            assert_eq!(result, None, "refused {name} applied");
+        }
+    }
+}
+
+fn heal_faults(cluster: &mut Cluster) {
+    cluster.isolated.clear();
+    cluster.hold = None;
+    for id in Vec::from_iter(cluster.hosts.keys().copied()) {
+        let host = cluster.get_host(id);
+        (host.is_paused, host.is_disk_stalled, host.is_disk_full) = (false, false, false);
+        if host.control.is_none() {
+            cluster.start_node(id);
+        }
+    }
+}
+
+fn check_seeds(seeds: std::ops::Range<u64>) {
+    let failed: Vec<_> = seeds
+        .filter(|&seed| std::panic::catch_unwind(|| run_seed(seed)).is_err())
+        .take(10)
+        .collect();
+    assert!(failed.is_empty(), "failed seeds: {failed:?}");
+}
+
+#[test]
+fn random_faults_keep_every_outcome() {
+    check_seeds(0..200);
+}
+
+#[test]
+#[ignore = "takes several minutes"]
+fn many_random_faults_keep_every_outcome() {
+    std::thread::scope(|scope| {
+        for part in 0..4 {
+            scope.spawn(move || check_seeds(part * 10_000..(part + 1) * 10_000));
+        }
+    });
+}

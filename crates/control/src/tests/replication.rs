@@ -1,0 +1,169 @@
+//! Outcomes, leader changes, compaction and membership.
+
+use std::time::Duration;
+
+use quayvox_routing::operation::RemoveNode;
+use quayvox_routing::{Change, NodeId, Operation, Revision, Role};
+
+use super::cluster::{Cluster, build_add_node, build_request};
+use crate::{Outcome, Refusal, Request};
+
+const SECOND_VERSION: Outcome = Outcome::Acknowledged(Revision::new(1, 2));
+
+#[test]
+fn retry_after_the_leader_dies_gets_the_first_result() {
+    let mut cluster = Cluster::start(3, 1);
+    let [leader, follower, _] = cluster.get_roles();
+    assert_eq!(cluster.execute_request(leader, build_request("anna")), SECOND_VERSION);
+    cluster.crash_node(leader);
+    cluster.drop_messages(leader, follower);
+    assert!(!cluster.has_user(follower, "anna"));
+    assert_eq!(cluster.execute_request(follower, build_request("anna")), SECOND_VERSION);
+}
+
+#[test]
+fn request_during_an_election_is_acknowledged() {
+    let mut delays = Vec::from_iter((0..200).map(|seed| {
+        let mut cluster = Cluster::start(3, seed);
+        let [leader, follower, _] = cluster.get_roles();
+        cluster.crash_node(leader);
+        let crashed_at = cluster.now;
+        assert_eq!(
+            cluster.execute_request(follower, build_request("anna")),
+            SECOND_VERSION,
+            "seed {seed}"
+        );
+        cluster.now - crashed_at
+    }));
+    delays.sort();
+    println!("median {:?}, maximum {:?}", delays[100], delays[199]);
+    assert!(delays[199] < Duration::from_millis(1500));
+}
+
+#[test]
+fn minority_leader_refuses_and_the_request_never_applies() {
+    let mut cluster = Cluster::start(5, 1);
+    let [leader, follower, ..] = cluster.get_roles::<5>();
+    cluster.isolated = [leader, follower].into();
+    let ids = [leader, follower].map(|node| cluster.submit_request(node, build_request("anna")));
+    cluster.advance_ms(2000);
+    for id in ids {
+        assert_eq!(cluster.outcomes[&id], Outcome::Refused(Refusal::NoMajority));
+    }
+    cluster.isolated.clear();
+    cluster.wait_until_converged();
+    assert!(!cluster.has_user(leader, "anna"));
+}
+
+#[test]
+fn read_barrier_waits_for_acknowledged_changes() {
+    let mut cluster = Cluster::start(3, 1);
+    let [leader, follower, _] = cluster.get_roles();
+    cluster.get_host(follower).is_disk_stalled = true;
+    cluster.add_user(leader, "anna");
+    let now = cluster.now;
+    let id = cluster.get_node(follower).submit_read(now);
+    cluster.advance_ms(500);
+    assert!(!cluster.outcomes.contains_key(&id));
+    cluster.get_host(follower).is_disk_stalled = false;
+    assert_eq!(cluster.wait_for_outcome(id), SECOND_VERSION);
+}
+
+#[test]
+fn acknowledgement_waits_for_a_synced_majority() {
+    for stalled_indexes in [[0, 1], [1, 2]] {
+        let mut cluster = Cluster::start(3, 1);
+        let nodes = cluster.get_roles::<3>();
+        stalled_indexes
+            .iter()
+            .for_each(|index| cluster.get_host(nodes[*index]).is_disk_stalled = true);
+        let ids = nodes.map(|node| cluster.submit_request(node, build_request("anna")));
+        cluster.advance_ms(300);
+        assert!(cluster.outcomes.is_empty());
+        cluster.hosts.values_mut().for_each(|host| host.is_disk_stalled = false);
+        assert_eq!(ids.map(|id| cluster.wait_for_outcome(id)), [SECOND_VERSION; 3]);
+    }
+}
+
+#[test]
+fn disks_slower_than_the_election_timeout_still_commit() {
+    for sync_ms in [300, 500, 1000, 2000] {
+        let mut cluster = Cluster::start(3, 1);
+        let [leader, follower, _] = cluster.get_roles();
+        cluster
+            .hosts
+            .values_mut()
+            .for_each(|host| host.sync_duration = Duration::from_millis(sync_ms));
+        cluster.crash_node(leader);
+        cluster.advance_ms(sync_ms * 20);
+        cluster.add_user(follower, "anna");
+    }
+}
+
+#[test]
+fn full_disks_refuse_changes_until_space_is_freed() {
+    let mut cluster = Cluster::start(3, 1);
+    let [leader, follower, _] = cluster.get_roles();
+    cluster.get_host(leader).is_disk_full = true;
+    cluster.add_user(follower, "anna");
+    cluster.advance_ms(2000);
+    cluster.add_user(follower, "bo");
+    assert_eq!(
+        cluster.execute_request(leader, build_request("carl")),
+        Outcome::Refused(Refusal::DiskFailure)
+    );
+    cluster.get_host(leader).is_disk_full = false;
+    cluster.wait_until_converged();
+    cluster.add_user(leader, "carl");
+}
+
+#[test]
+fn late_follower_gets_a_checkpoint_with_the_audit_log() {
+    let mut cluster = Cluster::start(3, 1);
+    let [leader, late, _] = cluster.get_roles();
+    cluster.crash_node(late);
+    let users: Change =
+        (0..5000).map(|index| Operation::add_user(&format!("docker{index}"))).collect();
+    assert_eq!(cluster.execute_request(leader, Request::new("users", &users)), SECOND_VERSION);
+    (0..100).for_each(|index| cluster.add_user(leader, &format!("user{index}")));
+    assert!(cluster.copy_disk(leader).len() < 30);
+    cluster.start_node(late);
+    cluster.wait_until_converged();
+    cluster.start_node(late);
+    assert_eq!(cluster.get_node(late).get_state().audit.len(), 101);
+}
+
+#[test]
+fn leadership_transfer_loses_no_request() {
+    let mut cluster = Cluster::start(3, 1);
+    let [leader, follower, _] = cluster.get_roles();
+    let id = cluster.submit_request(follower, build_request("anna"));
+    let now = cluster.now;
+    cluster.get_node(leader).transfer_leadership(now);
+    cluster.advance_ms(100);
+    assert!(!cluster.get_node(leader).is_leader());
+    assert_eq!(cluster.outcomes[&id], SECOND_VERSION);
+}
+
+#[test]
+fn every_control_node_can_be_replaced() {
+    for count in [1, 3] {
+        let mut cluster = Cluster::start(count, 1);
+        cluster.add_user(1, "anna");
+        for old in 1..=count {
+            let new = old + count;
+            cluster.commit_operation(old, build_add_node(new, Role::Control));
+            cluster.topology = cluster.get_node(old).get_state().snapshot.topology.clone();
+            cluster.start_node(new);
+            cluster.wait_until_converged();
+            cluster.commit_operation(new, RemoveNode { node: format!("node{old}") });
+            let expected: Vec<_> = (old + 1..=new).map(NodeId).collect();
+            cluster.wait_until(|cluster| cluster.get_node(new).get_status().voters == expected);
+            cluster.crash_node(old);
+            cluster.wait_until_converged();
+        }
+        (count + 1..=count * 2).for_each(|node| cluster.reboot_node(node));
+        cluster.wait_until_converged();
+        assert!(cluster.has_user(count * 2, "anna"));
+    }
+}

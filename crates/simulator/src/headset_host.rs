@@ -83,7 +83,6 @@ impl HeadsetHost {
         let has_roamed = self.reconnects_at.take_if(|time| *time <= now).is_some();
         let Some((engine, shell)) = &mut self.process else { return };
         if has_roamed {
-            engine.handle_address_change(shell.clock.to_local(now));
             shell.transport.ping_peers(now);
         }
         self.agent.handle_timeout(now, engine);

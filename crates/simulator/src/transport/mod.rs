@@ -151,8 +151,11 @@ impl Transport {
                 self.events.push_back(TransportEvent::Message { connection: id, message })
             }
             Item::Certificate(peer) => {
+                self.update_connection(now, id, |connection| {
+                    connection.is_established = true;
+                    []
+                });
                 let connection = self.get_connection(id);
-                connection.is_established = true;
                 let (address, is_initiator) =
                     (connection.address, connection.dialed_peer.take().is_some());
                 let derive_key =

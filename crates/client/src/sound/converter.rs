@@ -51,6 +51,15 @@ impl RateConverter {
         self.delay
     }
 
+    /// Returns a number of input samples that yields at least `output_length`, and leaves no
+    /// input buffered.
+    pub fn get_input_length(&self, output_length: usize) -> usize {
+        self.resampler.as_ref().map_or(output_length, |resampler| {
+            let input_length = (output_length + 1) as f64 / resampler.resample_ratio();
+            (input_length.ceil() as usize).next_multiple_of(resampler.input_frames_next())
+        })
+    }
+
     /// Returns the output that `samples` completes. Less than 0.5 ms of input stays buffered.
     pub fn convert_samples<'a>(&'a mut self, samples: &'a [f32]) -> &'a [f32] {
         let Some(resampler) = &mut self.resampler else { return samples };

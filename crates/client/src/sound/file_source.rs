@@ -211,9 +211,9 @@ mod tests {
     #[test]
     fn removes_a_live_writers_backlog_only_during_silence() {
         let (sender, receiver) = crossbeam_channel::bounded(QUEUE_CAPACITY);
-        (0..100).for_each(|_| sender.send([0.5; BLOCK_LENGTH]).unwrap());
+        (0..50).for_each(|_| sender.send([0.5; BLOCK_LENGTH]).unwrap());
         let mut source = FileSource::new(receiver, false);
-        for (level, expected_backlog) in [(0.5, 100), (0.0, MAX_BACKLOG_BLOCK_COUNT - 1)] {
+        for (level, expected_backlog) in [(0.5, 50), (0.0, MAX_BACKLOG_BLOCK_COUNT - 1)] {
             for _ in 0..2 * BACKLOG_WINDOW_TICK_COUNT {
                 sender.send([level; BLOCK_LENGTH]).unwrap();
                 assert!(source.take_block().is_some());

@@ -5,9 +5,9 @@ use std::time::Duration;
 use quayvox_audio::convert_samples_to_duration;
 use quayvox_protocol::time::LocalTime;
 
-/// 2.5 ms. A frame must arrive one block before it plays, so a longer block costs delay budget.
-pub const BLOCK_LENGTH: usize = 120;
-pub const BLOCK_DURATION: Duration = convert_samples_to_duration(BLOCK_LENGTH);
+/// 5 ms. A longer block costs delay budget, and a shorter one CPU; see `journal/sound-devices.md`.
+pub const BLOCK_LENGTH: usize = 240;
+const BLOCK_DURATION: Duration = convert_samples_to_duration(BLOCK_LENGTH);
 pub const SILENT_BLOCK: SampleBlock = [0.0; BLOCK_LENGTH];
 const MAX_LATENESS: Duration = Duration::from_millis(100);
 

@@ -18,8 +18,15 @@ pub struct CallbackReport {
     pub end_position: u64,
     /// The device's own figure for the time between the callback and its first sample's sound.
     pub latency: Duration,
-    /// The ring was too full for an input, or too empty for an output.
-    pub is_dropout: bool,
+    /// The start position of the next callback.
+    pub next_position: u64,
+}
+
+impl CallbackReport {
+    /// Returns whether the ring was too full for an input, or too empty for an output.
+    pub fn is_dropout(&self) -> bool {
+        self.next_position < self.end_position
+    }
 }
 
 pub struct Callback {
@@ -73,7 +80,7 @@ impl Callback {
             start_position: self.position,
             end_position: self.position + sample_count as u64,
             latency,
-            is_dropout: transferred_count < sample_count,
+            next_position: self.position + transferred_count as u64,
         });
         self.position += transferred_count as u64;
         self.has_run.store(true, Ordering::Relaxed);
@@ -106,6 +113,6 @@ mod tests {
         });
         assert_eq!(allocations.count_total, 0);
         assert_eq!(output, [200, 200, -100, -100, 0, 0]);
-        assert_eq!([(); 2].map(|()| report_consumer.pop().unwrap().is_dropout), [false, true]);
+        assert_eq!([(); 2].map(|()| report_consumer.pop().unwrap().is_dropout()), [false, true]);
     }
 }

@@ -104,7 +104,7 @@ mod tests {
                 start_position: index * 240,
                 end_position: (index + 1) * 240,
                 latency: Duration::ZERO,
-                is_dropout: false,
+                next_position: (index + 1) * 240,
             });
             clock.get_time((index + 1) * 240).unwrap().signed_micros_since(true_time)
         };

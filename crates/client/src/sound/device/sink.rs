@@ -8,7 +8,7 @@ use cpal::{Device, FromSample, OutputCallbackInfo, SizedSample, Stream, StreamCo
 use quayvox_protocol::time::LocalTime;
 use rtrb::{Producer, RingBuffer};
 
-use super::callback::Callback;
+use super::callback::{Callback, CallbackReport};
 use super::supervisor::{
     Connection, ConnectionUpdates, RingEnd, handle_stream_error, spawn_supervisor,
 };
@@ -16,14 +16,13 @@ use super::{DeviceOptions, Direction};
 use crate::context::Context;
 use crate::sound::Sink;
 use crate::sound::file_sink::FileSink;
-use crate::sound::ticker::SILENT_BLOCK;
 
 /// The margin covers the engine thread's wake-up lateness and its encoding and decoding.
 const MIN_MARGIN: Duration = Duration::from_micros(1500);
 const MAX_MARGIN: Duration = Duration::from_millis(20);
 const MARGIN_INCREASE_PER_UNDERRUN: Duration = Duration::from_millis(1);
-/// 1 ms in 25 s.
-const MARGIN_DECREASE_PER_BLOCK: Duration = Duration::from_nanos(100);
+/// 1 ms in 25 s at the default period.
+const MARGIN_DECREASE_PER_BLOCK: Duration = Duration::from_nanos(200);
 /// Rendering into the ring stops this long after the last callback, so no stale audio queues up.
 const MAX_CALLBACK_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -45,14 +44,21 @@ impl RingEnd for Producer<f32> {
     }
 }
 
+/// The block that completes the samples of the next callback that lacks some.
+struct PlannedBlock {
+    due_time: LocalTime,
+    start_time: LocalTime,
+    length: usize,
+}
+
 pub struct DeviceSink {
     updates: ConnectionUpdates<Producer<f32>>,
     connection: Option<Connection<Producer<f32>>>,
     /// Keeps playout running while the device takes no samples.
     fallback: FileSink,
     margin: Duration,
-    last_callback_time: LocalTime,
-    is_underrunning: bool,
+    samples: Vec<f32>,
+    last_report: Option<CallbackReport>,
     underrun_count: u64,
 }
 
@@ -63,8 +69,8 @@ impl DeviceSink {
             connection: None,
             fallback: FileSink::default(),
             margin: MIN_MARGIN,
-            last_callback_time: LocalTime::default(),
-            is_underrunning: true,
+            samples: Vec::new(),
+            last_report: None,
             underrun_count: 0,
         })
     }
@@ -74,9 +80,9 @@ impl DeviceSink {
             return;
         };
         while let Ok(report) = reports.pop() {
-            if report.is_dropout {
+            if report.is_dropout() {
                 clock.reset_origin();
-                if !self.is_underrunning {
+                if self.last_report.is_some_and(|previous| !previous.is_dropout()) {
                     self.underrun_count += 1;
                     self.margin = (self.margin + MARGIN_INCREASE_PER_UNDERRUN).min(MAX_MARGIN);
                 }
@@ -86,16 +92,23 @@ impl DeviceSink {
                 );
             }
             clock.record_report(&report);
-            self.is_underrunning = report.is_dropout;
-            self.last_callback_time = report.time;
+            self.last_report = Some(report);
         }
     }
 
-    /// Returns when to render the next block; `None` while the device takes no samples.
-    fn get_render_time(&self) -> Option<LocalTime> {
-        let connection = self.connection.as_ref()?;
-        let time = connection.clock.get_time(connection.position)? - self.margin;
-        (time < self.last_callback_time + MAX_CALLBACK_INTERVAL).then_some(time)
+    /// Returns `None` while the device takes no samples.
+    fn plan_block(&self) -> Option<PlannedBlock> {
+        let Connection { clock, converter, position, .. } = self.connection.as_ref()?;
+        let report = self.last_report?;
+        let period = (report.end_position - report.start_position).max(1);
+        let queued_count = position.saturating_sub(report.next_position);
+        let missing_count = period - queued_count % period;
+        let due_time = clock.get_time(position + missing_count)? - self.margin;
+        (due_time < report.time + MAX_CALLBACK_INTERVAL).then_some(PlannedBlock {
+            due_time,
+            start_time: clock.get_time(position + period)? - self.margin,
+            length: converter.get_input_length(missing_count as usize),
+        })
     }
 }
 
@@ -103,16 +116,16 @@ impl Sink for DeviceSink {
     fn write_blocks(&mut self, now: LocalTime, render: &mut dyn FnMut(LocalTime, &mut [f32])) {
         if let Ok(connection) = self.updates.try_recv() {
             self.connection = connection;
-            self.is_underrunning = true;
+            self.last_report = None;
         }
         self.process_reports();
-        while let (Some(time), Some(connection)) = (self.get_render_time(), &mut self.connection) {
-            if time > now {
+        while let (Some(block), Some(connection)) = (self.plan_block(), &mut self.connection) {
+            if block.due_time > now {
                 return;
             }
-            let mut block = SILENT_BLOCK;
-            render(time, &mut block);
-            for sample in connection.converter.convert_samples(&block) {
+            self.samples.resize(block.length, 0.0);
+            render(block.start_time, &mut self.samples);
+            for sample in connection.converter.convert_samples(&self.samples) {
                 connection.position += u64::from(connection.ring.push(*sample).is_ok());
             }
             self.fallback = FileSink::default();
@@ -122,7 +135,7 @@ impl Sink for DeviceSink {
     }
 
     fn get_deadline(&self) -> LocalTime {
-        self.get_render_time().unwrap_or_else(|| self.fallback.get_deadline())
+        self.plan_block().map_or_else(|| self.fallback.get_deadline(), |block| block.due_time)
     }
 
     fn get_latency(&self) -> Duration {

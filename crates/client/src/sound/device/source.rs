@@ -68,7 +68,7 @@ impl Source for DeviceSource {
             return self.fallback.read_blocks(now, capture);
         };
         while let Ok(report) = reports.pop() {
-            if report.is_dropout {
+            if report.is_dropout() {
                 clock.reset_origin();
                 continue;
             }

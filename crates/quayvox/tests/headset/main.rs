@@ -1,0 +1,14 @@
+//! Real `quayvox headset` processes on a `quayvox dev` cluster. The tests assert no speed; run them
+//! with `--nocapture` to see the times that they measure.
+
+#[path = "../support/mod.rs"]
+mod support;
+
+mod alarms;
+mod devices;
+mod fixtures;
+mod measurements;
+mod provisioning;
+mod speech;
+mod talking;
+mod terminal;

@@ -1,0 +1,67 @@
+//! Finds the header row, and the meaning of each column.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use crate::table::Row;
+
+/// The header is among this many leading non-empty rows.
+pub const MAX_HEADER_ROW_COUNT: usize = 50;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Column {
+    Name,
+    Site,
+    Channel { listen_only: bool },
+    Ignored,
+}
+
+impl Column {
+    /// Ignores letter case, digits, spaces and punctuation.
+    pub fn from_header(text: &str) -> Self {
+        let letters: String =
+            text.to_lowercase().chars().filter(|character| character.is_alphabetic()).collect();
+        match letters.as_str() {
+            "name" | "user" | "username" | "navn" | "bruger" | "brugernavn" | "medarbejder" => {
+                Self::Name
+            }
+            "site" | "terminal" | "sted" => Self::Site,
+            "channel" | "channels" | "kanal" | "kanaler" => Self::Channel { listen_only: false },
+            "listen" | "listenonly" | "lyt" | "lytter" | "kunlyt" => {
+                Self::Channel { listen_only: true }
+            }
+            _ => Self::Ignored,
+        }
+    }
+}
+
+pub struct Header {
+    pub row_index: usize,
+    pub columns: BTreeMap<usize, Column>,
+}
+
+impl Header {
+    /// Picks the first row with a name column and the most known columns.
+    pub fn find(rows: &[Row]) -> Option<Self> {
+        let candidates =
+            rows.iter().take(MAX_HEADER_ROW_COUNT).enumerate().map(|(row_index, row)| Self {
+                row_index,
+                columns: row
+                    .cells
+                    .iter()
+                    .map(|(index, text)| (*index, Column::from_header(text)))
+                    .collect(),
+            });
+        candidates
+            .filter(|header| header.count_columns(Column::Name) > 0)
+            .min_by_key(|header| Reverse(header.count_known_columns()))
+    }
+
+    pub fn count_columns(&self, kind: Column) -> usize {
+        self.columns.values().filter(|column| **column == kind).count()
+    }
+
+    pub fn count_known_columns(&self) -> usize {
+        self.columns.len() - self.count_columns(Column::Ignored)
+    }
+}

@@ -1,0 +1,20 @@
+//! Rosters: spreadsheets with one row per user, which state that user's channels.
+//!
+//! [`Roster::parse`] reads a file, [`Roster::plan_change`] compares it with a snapshot, and
+//! [`export_roster`] writes a snapshot in the same layout.
+
+mod columns;
+mod export;
+mod parse;
+mod plan;
+mod preview;
+mod suggestion;
+mod table;
+
+pub use export::{ExportError, ExportFormat, export_roster};
+pub use parse::{ParseRosterError, Roster};
+pub use plan::{Plan, PlanOptions};
+pub use preview::{InvalidRoster, Membership, RosterPreview, RowIssue, UserChange};
+
+pub const MAX_FILE_SIZE: usize = 32 << 20;
+pub const MAX_ROW_COUNT: usize = 200_000;

@@ -1,0 +1,80 @@
+//! The difference between a roster and a snapshot, as the API returns it.
+
+use std::fmt;
+
+use quayvox_routing::Version;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RosterPreview {
+    /// The version that the roster was compared with. Pass it as `base_version` when applying.
+    pub version: Version,
+    pub row_count: usize,
+    pub new_channels: Vec<String>,
+    pub ignored_columns: Vec<String>,
+    pub changes: Vec<UserChange>,
+    /// A roster with any issue cannot be applied.
+    pub issue_count: usize,
+    /// The first 100.
+    pub issues: Vec<RowIssue>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[schema(as = RosterMembership)]
+pub struct Membership {
+    pub channel: String,
+    pub listen_only: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct UserChange {
+    pub row: usize,
+    pub user: String,
+    pub is_new: bool,
+    /// The new home site, if it changes.
+    pub site: Option<String>,
+    pub before: Vec<Membership>,
+    pub after: Vec<Membership>,
+    /// The user leaves a safety-critical channel that is in use.
+    pub needs_confirmation: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RowIssue {
+    pub row: usize,
+    pub message: String,
+    /// The most similar existing name.
+    pub suggestion: Option<String>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub struct InvalidRoster {
+    issue_count: usize,
+    issues: Vec<RowIssue>,
+}
+
+impl RosterPreview {
+    pub fn check_issues(&self) -> Result<(), InvalidRoster> {
+        match self.issue_count {
+            0 => Ok(()),
+            issue_count => Err(InvalidRoster { issue_count, issues: self.issues.clone() }),
+        }
+    }
+}
+
+impl fmt::Display for InvalidRoster {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "nothing was applied; correct these rows of the roster:")?;
+        for RowIssue { row, message, suggestion } in &self.issues {
+            write!(formatter, "\nrow {row}: {message}")?;
+            if let Some(suggestion) = suggestion {
+                write!(formatter, "; did you mean {suggestion:?}?")?;
+            }
+        }
+        match self.issue_count.saturating_sub(self.issues.len()) {
+            0 => Ok(()),
+            omitted_count => write!(formatter, "\nand {omitted_count} more"),
+        }
+    }
+}

@@ -1,0 +1,190 @@
+//! Roster import and export. A request's body is the CSV or XLSX file itself.
+
+use axum::http::header::CONTENT_TYPE;
+use data_encoding::HEXLOWER;
+use quayvox_api::types::{Acknowledgement, ChangeRequest, ErrorCode, Schedule};
+use quayvox_api::{generate_key, parse_time};
+use quayvox_roster::{ExportFormat, ParseRosterError, Plan, PlanOptions, Roster, RosterPreview};
+use quayvox_routing::{Revision, Version};
+use serde::Deserialize;
+use tokio::task::block_in_place;
+use utoipa::IntoParams;
+
+use super::changes::submit_change;
+use super::prelude::*;
+use super::schedules::add_schedule;
+use crate::analysis::safety::SafetyCheck;
+use crate::http::Body;
+use crate::scheduler::ScheduledWork;
+
+pub fn build_router() -> ApiRouter {
+    ApiRouter::new()
+        .routes(routes!(preview_roster))
+        .routes(routes!(apply_roster))
+        .routes(routes!(schedule_roster))
+        .routes(routes!(export_roster))
+}
+
+#[derive(Default, Deserialize, IntoParams)]
+#[serde(default, deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+struct RosterQuery {
+    create_users: bool,
+    create_channels: bool,
+    /// The worksheet, if several hold a roster.
+    sheet: Option<String>,
+    /// The idempotency key: a repeated request with the same file gets the first one's result.
+    key: Option<String>,
+    /// For `apply`: a conflict unless this is the current version.
+    expected_version: Option<u64>,
+    /// For `apply`: a conflict if a user that the roster alters has changed after this version.
+    base_version: Option<u64>,
+    /// For `apply`: allows taking users out of safety-critical channels that are in use.
+    confirmed: bool,
+    /// For `schedule`: a time with a UTC offset, or a local time such as `2027-03-28 06:00`.
+    at: Option<String>,
+    /// For `schedule`: the IANA zone of a local time; default: the control node's.
+    time_zone: Option<String>,
+}
+
+impl RosterQuery {
+    fn get_options(&self) -> PlanOptions {
+        PlanOptions { create_users: self.create_users, create_channels: self.create_channels }
+    }
+
+    fn parse_roster(&self, file: &[u8]) -> HttpResult<Roster> {
+        block_in_place(|| Roster::parse(file, self.sheet.as_deref())).map_err(|error| match error {
+            ParseRosterError::TooLarge { .. } => HttpError::new(ErrorCode::TooLarge, error),
+            _ => HttpError::invalid(error),
+        })
+    }
+
+    fn plan_change(&self, roster: &Roster, state: &NodeState) -> Plan {
+        let mut check = SafetyCheck::new(state);
+        block_in_place(|| {
+            roster.plan_change(&state.snapshot, self.get_options(), |operation| {
+                check.describe_risk(operation).is_some()
+            })
+        })
+    }
+}
+
+/// Compare a roster with the current routes
+#[utoipa::path(post, path = "/v1/rosters/preview", params(RosterQuery),
+    request_body(content_type = "application/octet-stream"),
+    responses((status = OK, body = RosterPreview)))]
+async fn preview_roster(
+    caller: Dispatcher,
+    Query(query): Query<RosterQuery>,
+    Body(file): Body,
+) -> JsonResult<RosterPreview> {
+    let roster = query.parse_roster(&file)?;
+    Ok(Json(query.plan_change(&roster, &*caller.read_state().await?).preview))
+}
+
+/// Apply a roster atomically
+///
+/// A roster that alters nothing is acknowledged with the current version.
+#[utoipa::path(post, path = "/v1/rosters/apply", params(RosterQuery),
+    request_body(content_type = "application/octet-stream"),
+    responses((status = OK, body = Acknowledgement)))]
+async fn apply_roster(
+    caller: Dispatcher,
+    Query(query): Query<RosterQuery>,
+    Body(file): Body,
+) -> JsonResult<Acknowledgement> {
+    if query.at.is_some() {
+        return Err(HttpError::invalid("at is a parameter of /v1/rosters/schedule"));
+    }
+    let roster = query.parse_roster(&file)?;
+    // A retry can derive other operations than the first attempt, so the file identifies it.
+    let digest = ring::digest::digest(&ring::digest::SHA256, &file);
+    let key = query.key.clone().unwrap_or_else(generate_key);
+    let key = format!(
+        "{key}:{}{}",
+        HEXLOWER.encode(&digest.as_ref()[..8]),
+        query.sheet.as_deref().unwrap_or_default()
+    );
+    let acknowledge = |Revision { lineage, version }| {
+        Json(Acknowledgement { version, lineage, key: key.clone() })
+    };
+    let find_earlier_result = |state: &NodeState| {
+        state.get_key_result(&caller.actor, &key)?.clone().ok().map(acknowledge)
+    };
+
+    let state = caller.read_state().await?;
+    if let Some(acknowledgement) = find_earlier_result(&state) {
+        return Ok(acknowledgement);
+    }
+    let revision = state.snapshot.revision;
+    let operations =
+        query.plan_change(&roster, &state).into_operations().map_err(HttpError::invalid)?;
+    if operations.is_empty() {
+        return Ok(acknowledge(revision));
+    }
+    let request = ChangeRequest {
+        key: key.clone(),
+        operations,
+        expected_version: query.expected_version.map(Version),
+        base_version: Some(query.base_version.map_or(revision.version, Version)),
+        confirmed: query.confirmed,
+    };
+    submit_change(&caller, request)
+        .await
+        .map(Json)
+        .or_else(|error| find_earlier_result(&caller.get_state()).ok_or(error))
+}
+
+/// Schedule a roster; it is compared with the routes when it is due
+#[utoipa::path(post, path = "/v1/rosters/schedule", params(RosterQuery),
+    request_body(content_type = "application/octet-stream"),
+    responses((status = OK, body = Schedule)))]
+async fn schedule_roster(
+    caller: Dispatcher,
+    Query(query): Query<RosterQuery>,
+    Body(file): Body,
+) -> JsonResult<Schedule> {
+    let at = query.at.as_deref().ok_or_else(|| HttpError::invalid("at is required"))?;
+    let at = parse_time(at, query.time_zone.as_deref()).map_err(HttpError::invalid)?;
+    let roster = query.parse_roster(&file)?;
+    let (state, key) = (caller.read_state().await?, query.key.clone().unwrap_or_else(generate_key));
+    let preview = query.plan_change(&roster, &state).preview;
+    if !state.has_key(&caller.actor, &key) {
+        preview.check_issues().map_err(HttpError::invalid)?;
+    }
+    let description = format!("roster of {} users", preview.row_count);
+    add_schedule(
+        &caller,
+        &key,
+        at,
+        description,
+        &ScheduledWork::Roster(roster, query.get_options()),
+    )
+    .await
+    .map(Json)
+}
+
+#[derive(Default, Deserialize, IntoParams)]
+#[serde(default, deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+struct ExportQuery {
+    #[param(inline)]
+    format: ExportFormat,
+}
+
+/// Export every user's site and channels
+#[utoipa::path(get, path = "/v1/rosters/export", params(ExportQuery),
+    responses((status = OK, description = "An XLSX or CSV file")))]
+async fn export_roster(
+    caller: Caller,
+    Query(ExportQuery { format }): Query<ExportQuery>,
+) -> HttpResult<Response> {
+    let state = caller.read_state().await?;
+    let file = block_in_place(|| quayvox_roster::export_roster(&state.snapshot, format))
+        .map_err(HttpError::invalid)?;
+    let content_type = match format {
+        ExportFormat::Xlsx => "application/vnd.openxmlformats-officedocument.spreadsheetml.sheet",
+        ExportFormat::Csv => "text/csv; charset=utf-8",
+    };
+    Ok(([(CONTENT_TYPE, content_type)], file).into_response())
+}

@@ -1,0 +1,155 @@
+//! `quayvox ctl roster`.
+
+use std::io::Read;
+use std::path::PathBuf;
+
+use anyhow::Context as _;
+use quayvox_api::Request;
+use quayvox_api::types::Schedule;
+use quayvox_roster::{MAX_FILE_SIZE, Membership, RosterPreview};
+use serde_json::{Value, json};
+
+use super::Context;
+use super::output::{format_flags, format_optional, format_table, format_time};
+
+#[derive(clap::Subcommand)]
+pub enum RosterCommand {
+    /// Show what a roster would change
+    #[command(after_help = "Example:\n  quayvox ctl roster preview night.xlsx")]
+    Preview(RosterFile),
+    /// Apply a roster atomically, now or at a set time
+    #[command(alias = "import")]
+    #[command(
+        after_help = "Example:\n  quayvox ctl roster apply night.xlsx --at '2027-03-28 22:00'"
+    )]
+    Apply {
+        #[command(flatten)]
+        roster: RosterFile,
+        /// A time with a UTC offset, or a local time [default: now]
+        #[arg(long, value_name = "TIME")]
+        at: Option<String>,
+        /// The IANA zone of a local time [default: this machine's]
+        #[arg(long, value_name = "ZONE", requires = "at")]
+        time_zone: Option<String>,
+    },
+    /// Write every user's site and channels to a file
+    #[command(after_help = "Example:\n  quayvox ctl roster export --output today.xlsx")]
+    Export {
+        /// CSV if the name ends in .csv, and otherwise XLSX
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct RosterFile {
+    /// A CSV or XLSX file with one row per user, and the columns Name, Site, Channel and Listen
+    file: PathBuf,
+    /// Add the users who do not exist, instead of reporting them
+    #[arg(long)]
+    create_users: bool,
+    /// Add the channels that do not exist, instead of reporting them
+    #[arg(long)]
+    create_channels: bool,
+    /// The worksheet, if several hold a roster
+    #[arg(long, value_name = "NAME")]
+    sheet: Option<String>,
+}
+
+impl RosterFile {
+    fn build_request(&self, action: &str, mut query: Value) -> anyhow::Result<Request> {
+        let mut bytes = Vec::new();
+        std::fs::File::open(&self.file)
+            .and_then(|file| file.take(MAX_FILE_SIZE as u64 + 1).read_to_end(&mut bytes))
+            .with_context(|| format!("cannot read {}", self.file.display()))?;
+        query["create_users"] = self.create_users.into();
+        query["create_channels"] = self.create_channels.into();
+        query["sheet"] = self.sheet.clone().into();
+        let query: Vec<_> =
+            query.as_object().into_iter().flatten().filter(|(_, value)| !value.is_null()).collect();
+        Ok(Request::post_bytes(
+            &format!("/v1/rosters/{action}"),
+            "application/octet-stream",
+            bytes.into(),
+        )
+        .with_query(&query))
+    }
+}
+
+pub async fn run_command(command: RosterCommand, context: &Context) -> anyhow::Result<()> {
+    match command {
+        RosterCommand::Preview(roster) => {
+            let request = roster.build_request("preview", json!({}))?.mark_read_only();
+            let preview: RosterPreview = context.client.fetch_json(request).await?;
+            context.print_value(&preview, format_preview)?;
+            Ok(preview.check_issues()?)
+        }
+        RosterCommand::Apply { roster, at: None, .. } => {
+            let options = &context.options;
+            let query = json!({
+                "key": context.key,
+                "expected_version": options.expected_version,
+                "base_version": options.base_version,
+                "confirmed": options.confirm,
+            });
+            context
+                .report_change(
+                    context.client.fetch_json(roster.build_request("apply", query)?).await?,
+                )
+                .await
+        }
+        RosterCommand::Apply { roster, at: Some(at), time_zone } => {
+            let at = quayvox_api::parse_time(&at, time_zone.as_deref())?;
+            let request =
+                roster.build_request("schedule", json!({"key": context.key, "at": at}))?;
+            let format_text = |schedule: &Schedule| {
+                format!("scheduled {} for {}", schedule.id, format_time(schedule.at))
+            };
+            context.print_response(request, format_text).await
+        }
+        RosterCommand::Export { output } => {
+            let is_csv =
+                output.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("csv"));
+            let query = [("format", if is_csv { "csv" } else { "xlsx" })];
+            let file = context
+                .client
+                .send_request(Request::get("/v1/rosters/export").with_query(&query))
+                .await?;
+            std::fs::write(&output, file)
+                .with_context(|| format!("cannot write {}", output.display()))?;
+            context.print_value(&json!({"path": output}), |_| format!("wrote {}", output.display()))
+        }
+    }
+}
+
+fn format_preview(preview: &RosterPreview) -> String {
+    let mut text = format!("{} of {} users change", preview.changes.len(), preview.row_count);
+    for (label, names) in
+        [("new channels", &preview.new_channels), ("ignored columns", &preview.ignored_columns)]
+    {
+        if !names.is_empty() {
+            text += &format!("\n{label}: {names:?}");
+        }
+    }
+    if preview.changes.is_empty() {
+        return text;
+    }
+    let rows = preview.changes.iter().map(|change| {
+        [
+            change.row.to_string(),
+            change.user.clone(),
+            format_memberships(&change.before),
+            format_memberships(&change.after),
+            format_optional(change.site.as_ref()),
+            format_flags(&[(change.is_new, "new"), (change.needs_confirmation, "needs --confirm")]),
+        ]
+    });
+    format_table(["ROW", "USER", "BEFORE", "AFTER", "NEW SITE", "NOTES"], rows) + "\n" + &text
+}
+
+fn format_memberships(memberships: &[Membership]) -> String {
+    let names = memberships.iter().map(|Membership { channel, listen_only }| {
+        format!("{channel}{}", if *listen_only { " (listen)" } else { "" })
+    });
+    format_optional(names.reduce(|text, name| text + ", " + &name))
+}

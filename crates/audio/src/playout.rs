@@ -238,7 +238,12 @@ impl<T: Copy> Playout<T> {
         loop {
             let frame = self.queue.frames.front()?;
             let start = self.compute_start_offset(frame, delay, origin).max(cursor);
-            let tolerance = if self.is_segment_end(start) { JOIN_TOLERANCE_SAMPLES } else { 0.0 };
+            // The limit varies with the clock error, so it can drop just before a spurt starts.
+            let tolerance = if frame.starts_spurt || self.is_segment_end(start) {
+                JOIN_TOLERANCE_SAMPLES
+            } else {
+                0.0
+            };
             if !self.queue.is_first_frame_overtaken()
                 && start
                     <= self.convert_delay_to_offset(frame, self.get_limit(delay), origin)

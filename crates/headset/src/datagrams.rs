@@ -137,14 +137,15 @@ impl Headset {
         writer: &mut DatagramWriter<'_>,
     ) -> bool {
         let Some(frame) = self.uplink.get_frame(now, sequence, delivery) else { return true };
-        if self.config.repair.redundancy
-            && self.connections.estimator.uplink_loss.is_lossy()
-            && delivery != Delivery::Repair
-            && frame.stamp.burst_index > 0
-            && let Some(previous) =
-                self.uplink.get_frame(now, sequence.wrapping_sub(1), Delivery::Redundant)
-        {
-            writer.push(&Record::Frame(previous));
+        if self.config.repair.redundancy && self.connections.estimator.uplink_loss.is_lossy() {
+            let depth = self.uplink.get_redundancy_depth(sequence, delivery);
+            for offset in (1..=depth.min(frame.stamp.burst_index.into())).rev() {
+                if let Some(earlier) =
+                    self.uplink.get_frame(now, sequence.wrapping_sub(offset), Delivery::Redundant)
+                {
+                    writer.push(&Record::Frame(earlier));
+                }
+            }
         }
         let is_written = writer.push(&Record::Frame(frame));
         if delivery == Delivery::First {

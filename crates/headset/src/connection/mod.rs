@@ -41,6 +41,8 @@ pub(crate) struct Connections {
     standby: Option<NodeId>,
     /// When to return to the rendezvous order, after a failover has left it.
     rebalance_at: Option<LocalTime>,
+    /// Until the roles have matched the rendezvous order once, that order applies with no delay.
+    has_been_balanced: bool,
     last_pong_at: Option<LocalTime>,
     /// The offset of this headset's regular pings within `PING_INTERVAL`.
     ping_phase_micros: u64,
@@ -59,6 +61,7 @@ impl Connections {
             primary: None,
             standby: None,
             rebalance_at: None,
+            has_been_balanced: false,
             last_pong_at: None,
             ping_phase_micros: rng.random_range(0..PING_INTERVAL.as_micros() as u64),
             next_timeout: now,
@@ -98,8 +101,12 @@ impl Connections {
 
     pub fn is_ready(&self) -> bool {
         let is_synchronized = |session: &Session| session.heartbeat.is_synchronized();
-        self.get_primary().is_some_and(is_synchronized)
-            && self.get_standby().map_or(self.sites.ranked_relays.len() < 2, is_synchronized)
+        let Some(primary) = self.get_primary().filter(|primary| is_synchronized(primary)) else {
+            return false;
+        };
+        self.get_standby().map_or(self.sites.ranked_relays.len() < 2, |standby| {
+            is_synchronized(standby) && standby.is_isolated == primary.is_isolated
+        })
     }
 
     /// Queues `record` for the primary, or if `prefers_standby` for the standby if there is one.
@@ -194,6 +201,7 @@ impl Connections {
     pub fn update(&mut self, now: LocalTime, outputs: &mut Outputs) {
         self.discover_site(now);
         self.assign_roles(now, outputs);
+
         self.close_unused_sessions(now, outputs);
         let mut next_timeout = self.start_connections(now, outputs);
         self.send_due_pings(now);

@@ -59,7 +59,7 @@ impl Connections {
     }
 
     pub(super) fn is_rebalancing(&self, now: LocalTime) -> bool {
-        self.rebalance_at.is_some_and(|time| time <= now)
+        !self.has_been_balanced || self.rebalance_at.is_some_and(|time| time <= now)
     }
 
     pub(super) fn assign_roles(&mut self, now: LocalTime, outputs: &mut Outputs) {
@@ -90,6 +90,7 @@ impl Connections {
         let mut roles = self.sites.ranked_relays.iter().zip([self.primary, self.standby]);
         if roles.all(|(expected, actual)| Some(*expected) == actual) {
             self.rebalance_at = None;
+            self.has_been_balanced |= self.is_ready();
         } else if self.rebalance_at.is_none() {
             self.postpone_rebalance(now);
         }

@@ -9,7 +9,7 @@ use quayvox_protocol::datagram::Stamp;
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{SiteId, View};
 
-use super::{Listener, get_deadline, passes_gate, report_silence};
+use super::{Listener, get_deadline, report_silence};
 use crate::Event;
 use crate::outputs::Outputs;
 
@@ -66,7 +66,7 @@ impl Listener {
                 on_played(frame.tag, played_at, delay, outputs);
             };
             let samples = self.is_decoding.then(|| self.mixer.get_bus(talker.bus));
-            let gate = |stamp: &Stamp| is_mixed && passes_gate(view, stamp);
+            let gate = |stamp: &Stamp| is_mixed && talker.gate.is_open(view, &stamp.route);
             let counters = talker.playout.render(block, talker.delay, samples, gate, record_frame);
             outputs.counters.concealed_frame_count += u64::from(counters.concealed_frame_count);
             if talker.playout.get_playing_tag().is_none() {

@@ -1,5 +1,6 @@
 //! The receiving half of the engine: one jitter buffer per talker, loss repair and the mixer.
 
+mod gate;
 mod mix;
 mod nack;
 mod path;
@@ -46,10 +47,6 @@ pub(crate) struct Listener {
     /// The end of the latest rendered block.
     rendered_until: LocalTime,
     pub output_level: f32,
-}
-
-fn passes_gate(view: Option<&View>, stamp: &Stamp) -> bool {
-    view.is_some_and(|view| view.check_gate(&stamp.route) == Verdict::Pass)
 }
 
 fn get_deadline(stamp: &Stamp, local_site: Option<SiteId>) -> Duration {
@@ -110,13 +107,8 @@ impl Listener {
             talker.played_delay = std::mem::replace(talker, replacement).played_delay;
         }
         talker.bus = bus;
-        talker.insert_frame(
-            now,
-            (frame, capture),
-            budget,
-            &connections.estimator,
-            passes_gate(view, &stamp),
-        );
+        let is_routed = talker.gate.is_open(view, &stamp.route);
+        talker.insert_frame(now, (frame, capture), budget, &connections.estimator, is_routed);
     }
 
     fn compute_budget(&self, deadline: Duration, capture: CaptureTime) -> Budget {

@@ -6,6 +6,7 @@ use quayvox_audio::{AudioTime, Bus, CodecMode, DelayTarget, InsertOutcome, Paylo
 use quayvox_protocol::datagram::{CaptureTime, Delivery, Frame, Stamp};
 use quayvox_protocol::time::LocalTime;
 
+use super::gate::Gate;
 use super::nack::NackTracker;
 use super::path::{Budget, NackSchedule, PathEstimator};
 use crate::connection::LinkEstimator;
@@ -24,6 +25,7 @@ pub(super) struct Talker {
     /// When the latest queued frame arrived.
     pub received_at: LocalTime,
     pub playout: Playout<Stamp>,
+    pub gate: Gate,
     pub path: PathEstimator,
     pub nacks: NackTracker,
     pub delay: DelayTarget,
@@ -41,6 +43,7 @@ impl Talker {
             received_at: now,
             playout: Playout::new(CodecMode::default(), None),
             path,
+            gate: Gate::default(),
             nacks: NackTracker::default(),
             delay: DelayTarget::default(),
             nack_schedule: NackSchedule::default(),

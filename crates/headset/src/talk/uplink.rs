@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use quayvox_audio::Payload;
 use quayvox_protocol::datagram::{
-    CaptureTime, Delivery, FRAME_DURATION, Frame, FrameId, Stamp, StreamId,
+    CaptureTime, Delivery, FRAME_DURATION, Frame, FrameId, Stamp, StreamId, get_sequence_distance,
 };
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::Route;
@@ -15,6 +15,8 @@ use crate::connection::{Connections, Outgoing};
 
 /// 300 ms of frames.
 const CACHE_CAPACITY: usize = 15;
+/// An older frame cannot meet even the deadline between sites.
+const MAX_REDUNDANCY_DEPTH: u32 = 4;
 /// The most that one frame moves the estimate of the send lag, so that it tracks the median.
 const SEND_LAG_STEP: Duration = Duration::from_micros(200);
 
@@ -35,6 +37,8 @@ pub(crate) struct Uplink {
     second_copies: VecDeque<(LocalTime, u32)>,
     /// The typical time from a frame's last sample until it is sent.
     send_lag: Duration,
+    /// The first and last sequence of the latest run of consecutive NACKed frames.
+    nacked_run: Option<(u32, u32)>,
 }
 
 impl Uplink {
@@ -47,6 +51,7 @@ impl Uplink {
             cache: VecDeque::new(),
             second_copies: VecDeque::new(),
             send_lag: Duration::ZERO,
+            nacked_run: None,
         }
     }
 
@@ -101,15 +106,30 @@ impl Uplink {
         }
     }
 
-    pub fn answer_nack(&self, id: FrameId) -> Option<Outgoing> {
+    pub fn answer_nack(&mut self, id: FrameId) -> Option<Outgoing> {
         let latest = self.cache.back()?.stamp.get_id();
         if (id.talker, id.stream) != (latest.talker, latest.stream) {
             None
         } else if id.sequence == self.next_sequence {
             (self.burst_index == 0).then_some(Outgoing::End(latest))
         } else {
+            self.nacked_run = Some(match self.nacked_run {
+                Some((first, last)) if id.sequence == last.wrapping_add(1) => (first, id.sequence),
+                Some(run) if get_sequence_distance(id.sequence, run.1) <= 0 => run,
+                _ => (id.sequence, id.sequence),
+            });
             Some(Outgoing::Frame { sequence: id.sequence, delivery: Delivery::Repair })
         }
+    }
+
+    /// Returns how many earlier frames to send with `sequence`. While relays NACK frame after frame,
+    /// the uplink is out, and the first datagram to get through carries what they missed.
+    pub fn get_redundancy_depth(&self, sequence: u32, delivery: Delivery) -> u32 {
+        let outage = self
+            .nacked_run
+            .filter(|(first, last)| first != last && sequence.wrapping_sub(*last) <= 2);
+        let outage_depth = outage.map_or(0, |(first, _)| sequence.wrapping_sub(first));
+        outage_depth.clamp(u32::from(delivery != Delivery::Repair), MAX_REDUNDANCY_DEPTH)
     }
 
     /// Returns the frame with `sequence` for a datagram sent at `now`, unless it has expired.

@@ -39,7 +39,9 @@ impl HeadsetMessage {
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeMessageError> {
-        decode_envelope::<Envelope>(ACCESS_VERSION, bytes)?.message.ok_or(DecodeMessageError::UnknownKind)
+        decode_envelope::<Envelope>(ACCESS_VERSION, bytes)?
+            .message
+            .ok_or(DecodeMessageError::UnknownKind)
     }
 }
 

@@ -43,7 +43,9 @@ impl RelayMessage {
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeMessageError> {
-        decode_envelope::<Envelope>(ACCESS_VERSION, bytes)?.message.ok_or(DecodeMessageError::UnknownKind)
+        decode_envelope::<Envelope>(ACCESS_VERSION, bytes)?
+            .message
+            .ok_or(DecodeMessageError::UnknownKind)
     }
 }
 

@@ -108,7 +108,9 @@ impl<Ring: RingEnd> Supervisor<Ring> {
                 return;
             }
             self.context.publish_notice(Notice::DeviceLost { role, device: self.name.clone() });
-            drop(stream);
+            // Closing joins the callback thread, which ALSA's PulseAudio plugin can deadlock when
+            // its server dies.
+            thread::spawn(move || drop(stream));
             stream = loop {
                 match self.open_stream() {
                     Ok(stream) => break stream,

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
-use quayvox_routing::Role;
+use quayvox_routing::{Node, Role, Topology};
 use serde::{Deserialize, Serialize};
 
 use crate::ClientConfig;
@@ -40,6 +40,23 @@ pub struct ClusterNode {
     /// The argument list that starts this node.
     #[serde(default)]
     pub command: Vec<String>,
+}
+
+impl ClusterNode {
+    /// Describes `node` of `topology`, with no local process.
+    pub fn new(node: &Node, topology: &Topology) -> Self {
+        Self {
+            name: node.name.to_string(),
+            role: node.role,
+            site: topology.sites[&node.site].name.to_string(),
+            address: node.address,
+            api_address: node.api_address,
+            pid: None,
+            data_dir: PathBuf::new(),
+            runtime_dir: PathBuf::new(),
+            command: Vec::new(),
+        }
+    }
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -12,6 +12,7 @@ pub use client::{
 };
 pub use cluster_file::{ClusterFile, ClusterFileError, ClusterNode};
 pub use enrolment_token::{EnrolmentToken, ParseEnrolmentTokenError, compute_ca_fingerprint};
+pub use futures_util::StreamExt;
 pub use jiff;
 pub use time::{ParseTimeError, parse_time};
 

@@ -109,11 +109,6 @@ impl Driver {
                 self.state.soft.handle_message(Instant::now(), Timestamp::now(), relay, message);
             }
             Event::RelayLost { relay } => self.state.soft.mark_unreachable(relay),
-            Event::LeaderChanged { leader, term } => {
-                let leader = leader.map(|node| self.state.get_node_name(node));
-                tracing::info!(leader, term, "the leader changed");
-            }
-            Event::Recovered => tracing::info!("recovered"),
             _ => {}
         }
     }

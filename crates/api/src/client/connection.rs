@@ -29,7 +29,7 @@ pub enum ConfigError {
 }
 
 pub(super) struct Connection {
-    address: SocketAddr,
+    pub address: SocketAddr,
     token: Option<String>,
     http: reqwest::Client,
 }
@@ -95,7 +95,7 @@ impl Connection {
     }
 
     /// Sends `request` once. `Refused` means that this attempt never applies.
-    async fn open_response(&self, request: &Request) -> Result<reqwest::Response, RequestError> {
+    pub async fn open_response(&self, request: &Request) -> Result<reqwest::Response, RequestError> {
         let url = format!("https://{API_SERVER_NAME}:{}{}", self.address.port(), request.path);
         let mut builder = match &request.body {
             Some((content_type, body)) => {

@@ -40,6 +40,9 @@ pub struct UserDetails {
     pub listen_only_channels: Vec<String>,
     pub headsets: Vec<HeadsetId>,
     pub online: bool,
+    /// The channel on which the user is talking.
+    pub talking_on: Option<String>,
+    pub poor_link: bool,
     /// The version of the user's last change.
     pub changed_at: Version,
     /// The version that was read.

@@ -9,7 +9,7 @@ use axum::http::request::Parts;
 use jiff::Timestamp;
 use quayvox_api::types::ErrorCode;
 use quayvox_control::{AccessRole, Command, Request, State, Token};
-use quayvox_routing::{Revision, SiteId};
+use quayvox_routing::{Operation, Revision, SiteId};
 
 use super::extract::Authenticated;
 use super::session::verify_session_token;
@@ -107,6 +107,25 @@ impl Caller {
         self.server.secret.derive_bytes(purpose, &[self.actor.as_bytes(), key.as_bytes()])
     }
 
+    pub fn require_role(&self, required: AccessRole) -> HttpResult<()> {
+        let role = self.permissions.role();
+        if role < required {
+            let roles = format!("the {required:?} role, but has the {role:?} role").to_lowercase();
+            let message = format!("{:?} needs {roles}; ask an admin", self.actor);
+            return Err(HttpError::new(ErrorCode::Forbidden, message));
+        }
+        Ok(())
+    }
+
+    /// Only an admin may change sites and nodes.
+    pub fn authorize_operations(&self, operations: &[Operation]) -> HttpResult<()> {
+        use Operation::{AddNode, AddSite, RemoveNode, RemoveSite, UpdateNode};
+        let changes_topology = operations.iter().any(|operation| {
+            matches!(operation, AddSite(_) | RemoveSite(_) | AddNode(_) | UpdateNode(_) | RemoveNode(_))
+        });
+        self.require_role(if changes_topology { AccessRole::Admin } else { AccessRole::Dispatcher })
+    }
+
     pub fn may_change_site(&self, site: SiteId) -> bool {
         self.permissions.sites.is_empty() || self.permissions.sites.contains(&site.0)
     }
@@ -123,13 +142,7 @@ impl<const ROLE: i32> FromRequestParts<Arc<Server>> for WithRole<ROLE> {
 
     async fn from_request_parts(parts: &mut Parts, server: &Arc<Server>) -> HttpResult<Self> {
         let caller = Caller::from_request_parts(parts, server).await?;
-        let required = AccessRole::try_from(ROLE).expect("ROLE is an AccessRole");
-        let role = caller.permissions.role();
-        if role < required {
-            let roles = format!("the {required:?} role, but has the {role:?} role").to_lowercase();
-            let message = format!("{:?} needs {roles}; ask an admin", caller.actor);
-            return Err(HttpError::new(ErrorCode::Forbidden, message));
-        }
+        caller.require_role(AccessRole::try_from(ROLE).expect("ROLE is an AccessRole"))?;
         Ok(Self(caller))
     }
 }

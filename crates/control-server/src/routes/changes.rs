@@ -1,10 +1,11 @@
 //! Routing changes, their effect, and undo.
 
+use std::cell::LazyCell;
 use std::time::Duration;
 
 use quayvox_api::types::*;
 use quayvox_control::{ChangeCommand, State};
-use quayvox_routing::{Change, Revision, Version};
+use quayvox_routing::{Change, Operation, Revision, Version};
 use tokio::task::block_in_place;
 
 use super::prelude::*;
@@ -36,6 +37,7 @@ pub async fn submit_change(
     request: ChangeRequest,
 ) -> HttpResult<Acknowledgement> {
     let ChangeRequest { key, operations, expected_version, base_version, confirmed } = request;
+    caller.authorize_operations(&operations)?;
     let describe_risk = |state: &NodeState| {
         let mut check = SafetyCheck::new(state);
         let mut risks = operations.iter().filter_map(|operation| check.describe_risk(operation));
@@ -102,10 +104,35 @@ async fn undo_change(
         ))
     })?;
     let operations = Change::decode(inverse).map_err(HttpError::invalid)?.operations;
+    if !state.has_key(&caller.actor, &key) {
+        block_in_place(|| check_channels_unchanged(&state, record.get_revision(), &operations))?;
+    }
     let base_version = Some(version);
     let request =
         ChangeRequest { key, operations, expected_version: None, base_version, confirmed };
     submit_change(&caller, request).await.map(Json)
+}
+
+/// `base_version` protects only users, so this protects the channels that an undo would alter.
+fn check_channels_unchanged(state: &NodeState, undone: Revision, operations: &[Operation]) -> HttpResult<()> {
+    let old_snapshot = LazyCell::new(|| state.checkpoints.rebuild_snapshot(state, undone));
+    for operation in operations {
+        let (name, compares_members) = match operation {
+            Operation::UpdateChannel(update) => (&update.channel, false),
+            Operation::RemoveChannel(removal) => (&removal.channel, true),
+            _ => continue,
+        };
+        let [old, new] = [old_snapshot.as_ref(), Some(&state.snapshot)].map(|snapshot| {
+            let channel = snapshot?.find_channel(name)?;
+            let members = compares_members.then_some(&channel.listeners);
+            Some((channel.id, channel.site, channel.priority, channel.safety_critical, members))
+        });
+        if old != new {
+            let message = format!("channel {name:?} was changed after version {}; review that change first", undone.version);
+            return Err(HttpError::new(ErrorCode::Conflict, message));
+        }
+    }
+    Ok(())
 }
 
 fn reject_unknown_version(state: &State, version: Version) -> HttpError {

@@ -96,6 +96,7 @@ pub fn require_user<'a>(snapshot: &'a Snapshot, name: &str) -> HttpResult<&'a Us
 fn describe_user(state: &NodeState, user: &User) -> UserDetails {
     let channels = || state.snapshot.iter_user_channels(user);
     let listen_only = channels().filter(|channel| !channel.speakers.contains_key(&user.id));
+    let talk_channel = state.soft.iter_sessions(user.id).find_map(|session| session.talk_channel);
     UserDetails {
         id: user.id,
         name: user.name.to_string(),
@@ -106,6 +107,8 @@ fn describe_user(state: &NodeState, user: &User) -> UserDetails {
         listen_only_channels: listen_only.map(|channel| channel.name.to_string()).collect(),
         headsets: user.headsets.clone(),
         online: state.soft.is_online(user.id),
+        talking_on: talk_channel.and_then(|id| state.snapshot.channels.get(&id)).map(|channel| channel.name.to_string()),
+        poor_link: state.soft.has_poor_link(user.id),
         changed_at: user.changed_at,
         version: state.snapshot.revision.version,
     }

@@ -70,6 +70,5 @@ fn describe_link(state: &NodeState, user: &User) -> Option<String> {
         return (!user.headsets.is_empty())
             .then(|| format!("No relay hears {}'s headset.", user.name));
     }
-    let has_poor_link = state.soft.iter_sessions(user.id).any(|session| session.has_poor_link);
-    has_poor_link.then(|| format!("{} has a poor link.", user.name))
+    state.soft.has_poor_link(user.id).then(|| format!("{} has a poor link.", user.name))
 }

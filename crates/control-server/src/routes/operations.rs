@@ -50,7 +50,7 @@ async fn restore_backup(
     Ok(Json(Acknowledgement { version, lineage, key }))
 }
 
-/// An admin according to this node's disk, however old, or the holder of this node's own
+/// An admin according to this node's disk, however old, or the holder of a control node's
 /// credentials, since an empty disk has no tokens.
 struct Operator;
 
@@ -63,10 +63,10 @@ impl FromRequestParts<Arc<Server>> for Operator {
         let caller =
             get_bearer_token(parts).and_then(|token| authenticate_token(server, &state, token));
         let is_admin = caller.is_ok_and(|(_, token)| token.role() == control::AccessRole::Admin);
-        if is_admin || identity == Some(Identity::Control(state.status.node)) {
+        if is_admin || matches!(identity, Some(Identity::Control(_))) {
             return Ok(Self);
         }
-        let message = "recovery needs an admin token that is on this node's disk, or the node's own \
+        let message = "recovery needs an admin token that is on this node's disk, or a control node's \
                        credentials; ctl takes --node-credentials";
         Err(HttpError::new(ErrorCode::Forbidden, message))
     }

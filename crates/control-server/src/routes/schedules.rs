@@ -33,6 +33,7 @@ async fn post_schedule(
     Json(request): Json<ScheduleRequest>,
 ) -> JsonResult<Schedule> {
     let ScheduleRequest { key, at, time_zone, description, operations } = request;
+    caller.authorize_operations(&operations)?;
     let at = parse_time(&at, time_zone.as_deref()).map_err(HttpError::invalid)?;
     let length = description.as_ref().map_or(0, |description| description.chars().count());
     if length > MAX_DESCRIPTION_LENGTH {

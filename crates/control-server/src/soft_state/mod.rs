@@ -141,6 +141,10 @@ impl SoftState {
         self.iter_sessions(user).next().is_some()
     }
 
+    pub fn has_poor_link(&self, user: UserId) -> bool {
+        self.iter_sessions(user).any(|session| session.has_poor_link)
+    }
+
     /// Returns one row per online user, in id order.
     pub fn collect_presence(&self) -> Vec<PresenceRow> {
         let mut rows: Vec<PresenceRow> = Vec::new();

@@ -1,11 +1,10 @@
 //! `ctl audit` and `ctl explain`.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use quayvox_api::jiff::Timestamp;
 use quayvox_api::types::*;
 use quayvox_api::{ParseTimeError, Request, parse_time};
-use quayvox_node::files::write_private_file;
 use quayvox_routing::Version;
 
 use super::Context;
@@ -82,13 +81,13 @@ pub async fn run_command(command: AuditCommand, context: &Context) -> anyhow::Re
                 max_operation_count: (!context.options.json).then_some(0),
             };
             match output {
-                Some(path) => export_audit(&query, &path, context).await,
+                Some(path) => context.download_file(Request::get("/v1/audit.csv").with_query(&query), &path).await,
                 None if administration => {
                     let request = Request::get("/v1/administration-log").with_query(&query);
                     context.print_response(request, |log: &Vec<_>| format_administration(log)).await
                 }
                 None => {
-                    context.print_value(&context.client.search_audit(&query).await?, format_page)
+                    context.print_value(&context.get_client().search_audit(&query).await?, format_page)
                 }
             }
         }
@@ -98,12 +97,6 @@ pub async fn run_command(command: AuditCommand, context: &Context) -> anyhow::Re
             context.print_response(request, format_explanation).await
         }
     }
-}
-
-async fn export_audit(query: &AuditQuery, path: &Path, context: &Context) -> anyhow::Result<()> {
-    let request = Request::get("/v1/audit.csv").with_query(query);
-    write_private_file(path, &context.client.send_request(request).await?)?;
-    context.print_value(&serde_json::json!({ "output": path }), |_| format!("wrote {path:?}"))
 }
 
 fn format_records(records: &[AuditRecord]) -> String {

@@ -99,13 +99,13 @@ pub fn read_change(path: &Path) -> anyhow::Result<Change> {
 async fn undo_change(version: u64, context: &Context) -> anyhow::Result<()> {
     let body = UndoRequest { key: context.key.clone(), confirmed: context.options.confirm };
     let request = Request::post_json(&format!("/v1/changes/{version}/undo"), &body);
-    context.report_change(context.client.fetch_json(request).await?).await
+    context.report_change(context.get_client().fetch_json(request).await?).await
 }
 
 async fn show_effect(version: Version, context: &Context) -> anyhow::Result<()> {
     let effect = match context.options.wait {
         true => context.wait_for_effect(version).await?,
-        false => context.client.wait_for_effect(version, Duration::ZERO).await?,
+        false => context.get_client().wait_for_effect(version, Duration::ZERO).await?,
     };
     context.print_value(&effect, format_effect)?;
     if context.options.wait && !effect.in_effect {

@@ -1,16 +1,20 @@
 //! Options and operations that all `ctl` commands share.
 
-use std::path::PathBuf;
+use std::cell::OnceCell;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use quayvox_api::types::{Acknowledgement, ChangeRequest, Effect};
 use quayvox_api::{Client, ClientConfig, ClusterFile, Request};
+use quayvox_node::files::write_private_file;
 use quayvox_routing::{Change, Version};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::CommandError;
 use super::output::print_text;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct GlobalOptions {
@@ -40,16 +44,17 @@ pub struct GlobalOptions {
     pub base_version: Option<u64>,
     /// The time limit, retries and --wait included
     #[arg(long, global = true, value_parser = clap::value_parser!(u64).range(100..=3_600_000))]
-    #[arg(default_value_t = ClientConfig::DEFAULT_TIMEOUT.as_millis() as u64)]
+    #[arg(env = "QUAYVOX_TIMEOUT_MS", default_value_t = ClientConfig::DEFAULT_TIMEOUT.as_millis() as u64)]
     pub timeout_ms: u64,
 }
 
 pub struct Context {
     pub options: GlobalOptions,
     pub cluster_path: PathBuf,
-    pub client: Client,
+    pub client_config: ClientConfig,
     pub key: String,
-    pub deadline: Instant,
+    client: Client,
+    deadline: OnceCell<Instant>,
 }
 
 impl Context {
@@ -60,8 +65,35 @@ impl Context {
         let mut config = ClusterFile::read_file(&cluster_path)?.to_client_config();
         config.token = options.token.clone().or(config.token);
         config.timeout = Duration::from_millis(options.timeout_ms);
-        let deadline = Instant::now() + config.timeout;
-        Ok(Self { options, cluster_path, client: Client::new(config)?, key, deadline })
+        let deadline = OnceCell::new();
+        Ok(Self { options, cluster_path, client: Client::new(config.clone())?, client_config: config, key, deadline })
+    }
+
+    /// Returns a client whose timeout is what remains of the command's.
+    pub fn get_client(&self) -> Client {
+        self.client.with_timeout(self.get_deadline() - Instant::now())
+    }
+
+    /// The time limit starts at the first request, after any prompt or input.
+    fn get_deadline(&self) -> Instant {
+        *self.deadline.get_or_init(|| Instant::now() + self.client_config.timeout)
+    }
+
+    /// Polls `condition` until the command's time limit, and returns whether it held.
+    pub async fn wait_until(&self, condition: impl AsyncFn() -> bool) -> bool {
+        let poll = async {
+            while !condition().await {
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+        };
+        tokio::time::timeout_at(self.get_deadline().into(), poll).await.is_ok()
+    }
+
+    pub async fn download_file(&self, request: Request, path: &Path) -> anyhow::Result<()> {
+        let body = self.get_client().send_request(request).await?;
+        write_private_file(path, &body)?;
+        let report = serde_json::json!({ "output": path.to_string_lossy(), "size": body.len() });
+        self.print_value(&report, |_| format!("wrote {} bytes to {path:?}", body.len()))
     }
 
     /// Prints `value` as JSON with `--json`, and otherwise as `format_text` returns it.
@@ -81,7 +113,7 @@ impl Context {
         request: Request,
         format_text: impl FnOnce(&T) -> String,
     ) -> anyhow::Result<()> {
-        self.print_value(&self.client.fetch_json(request).await?, format_text)
+        self.print_value(&self.get_client().fetch_json(request).await?, format_text)
     }
 
     pub fn build_change_request(&self, change: impl Into<Change>) -> ChangeRequest {
@@ -97,7 +129,7 @@ impl Context {
     /// Submits `change`, and prints its version.
     pub async fn submit_change(&self, change: impl Into<Change>) -> anyhow::Result<()> {
         let request = self.build_change_request(change);
-        self.report_change(self.client.submit_change(&request).await?).await
+        self.report_change(self.get_client().submit_change(&request).await?).await
     }
 
     /// Prints the version of an acknowledged change, after its effect with `--wait`.
@@ -124,9 +156,9 @@ impl Context {
 
     pub async fn wait_for_effect(&self, version: Version) -> anyhow::Result<Effect> {
         const LAST_REQUEST_ALLOWANCE: Duration = Duration::from_millis(150);
-        let timeout = (self.deadline - Instant::now()).saturating_sub(LAST_REQUEST_ALLOWANCE);
+        let timeout = (self.get_deadline() - Instant::now()).saturating_sub(LAST_REQUEST_ALLOWANCE);
         let effect = self.client.wait_for_effect(version, timeout);
-        Ok(tokio::time::timeout_at(self.deadline.into(), effect).await??)
+        Ok(tokio::time::timeout_at(self.get_deadline().into(), effect).await??)
     }
 }
 

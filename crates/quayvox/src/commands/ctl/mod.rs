@@ -5,7 +5,12 @@ mod audit;
 mod changes;
 mod channels;
 mod context;
+mod nodes;
+mod node_enrolment;
 mod output;
+mod recovery;
+mod schedules;
+mod sites;
 mod status;
 mod users;
 
@@ -53,6 +58,17 @@ enum Command {
     Audit(audit::AuditCommand),
     #[command(flatten)]
     Access(access::AccessCommand),
+    /// Apply changes at a set time
+    #[command(subcommand, after_help = "Example:\n  quayvox ctl schedule list")]
+    Schedule(schedules::ScheduleCommand),
+    /// Manage sites
+    #[command(subcommand, after_help = "Example:\n  quayvox ctl site add North")]
+    Site(sites::SiteCommand),
+    /// Add, drain, replace and remove relays and control nodes
+    #[command(subcommand, after_help = "Example:\n  quayvox ctl node drain north-1 --wait")]
+    Node(nodes::NodeCommand),
+    #[command(flatten)]
+    Recovery(recovery::RecoveryCommand),
 }
 
 /// An error with its own exit status.
@@ -76,20 +92,23 @@ impl std::error::Error for CommandError {}
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let key = arguments.options.key.clone().unwrap_or_else(quayvox_api::generate_key);
-    let result = runtime.block_on(async {
-        dispatch_command(arguments.command, &Context::new(arguments.options, key.clone())?).await
-    });
+    let context = Context::new(arguments.options, key.clone());
+    let result = runtime.block_on(dispatch_command(arguments.command, context));
     Ok(result.map_or_else(|error| report_error(&error, &key), |()| ExitCode::SUCCESS))
 }
 
-async fn dispatch_command(command: Command, context: &Context) -> anyhow::Result<()> {
+async fn dispatch_command(command: Command, context: anyhow::Result<Context>) -> anyhow::Result<()> {
     match command {
-        Command::User(command) => users::run_command(command, context).await,
-        Command::Channel(command) => channels::run_command(command, context).await,
-        Command::Change(command) => changes::run_command(command, context).await,
-        Command::Status(command) => status::run_command(command, context).await,
-        Command::Audit(command) => audit::run_command(command, context).await,
-        Command::Access(command) => access::run_command(command, context).await,
+        Command::User(command) => users::run_command(command, &context?).await,
+        Command::Channel(command) => channels::run_command(command, &context?).await,
+        Command::Change(command) => changes::run_command(command, &context?).await,
+        Command::Status(command) => status::run_command(command, &context?).await,
+        Command::Audit(command) => audit::run_command(command, &context?).await,
+        Command::Schedule(command) => schedules::run_command(command, &context?).await,
+        Command::Site(command) => sites::run_command(command, &context?).await,
+        Command::Node(command) => nodes::run_command(command, context).await,
+        Command::Recovery(command) => recovery::run_command(command, &context?).await,
+        Command::Access(command) => access::run_command(command, &context?).await,
     }
 }
 

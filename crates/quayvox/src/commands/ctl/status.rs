@@ -1,10 +1,10 @@
-//! `ctl status`, `ctl quality` and `ctl alert`.
+//! `ctl status`, `ctl quality`, `ctl watch` and `ctl alert`.
 
-use quayvox_api::Request;
+use quayvox_api::{Request, StreamExt};
 use quayvox_api::types::{Alert, ClusterStatus, NodeLoad, Quality, QualityQuery};
 
 use super::Context;
-use super::output::{format_optional, format_table, format_time};
+use super::output::{format_optional, format_table, format_time, print_bytes};
 
 #[derive(clap::Subcommand)]
 pub enum StatusCommand {
@@ -18,6 +18,9 @@ pub enum StatusCommand {
         #[arg(long, default_value_t = 3600)]
         window_s: i64,
     },
+    /// Print the live board as JSON lines: one snapshot, then increments
+    #[command(after_help = "Example:\n  quayvox ctl watch | jq -c '.alerts // empty'")]
+    Watch,
     /// List and acknowledge emergency alerts
     #[command(subcommand, after_help = "Example:\n  quayvox ctl alert list")]
     Alert(AlertCommand),
@@ -36,19 +39,29 @@ pub enum AlertCommand {
 pub async fn run_command(command: StatusCommand, context: &Context) -> anyhow::Result<()> {
     let request = match command {
         StatusCommand::Status => {
-            return context.print_value(&context.client.get_status().await?, format_status);
+            return context.print_value(&context.get_client().get_status().await?, format_status);
         }
         StatusCommand::Quality { window_s } => {
             let query = QualityQuery { window_s: Some(window_s) };
             let request = Request::get("/v1/quality").with_query(&query).allow_stale(true);
             return context.print_response(request, format_quality).await;
         }
+        StatusCommand::Watch => return watch_board(context).await,
         StatusCommand::Alert(AlertCommand::List) => Request::get("/v1/alerts"),
         StatusCommand::Alert(AlertCommand::Acknowledge { id }) => {
             Request::post_json("/v1/alerts/acknowledge", &quayvox_api::types::AlertRequest { id })
         }
     };
     context.print_response(request.allow_stale(true), |alerts: &Vec<_>| format_alerts(alerts)).await
+}
+
+async fn watch_board(context: &Context) -> anyhow::Result<()> {
+    let request = Request::get("/v1/board").allow_stale(true);
+    let mut chunks = std::pin::pin!(context.get_client().open_stream(&request).await?);
+    while let Some(chunk) = chunks.next().await {
+        print_bytes(&chunk)?;
+    }
+    anyhow::bail!("the board's stream ended; run the command again")
 }
 
 pub fn format_status(status: &ClusterStatus) -> String {

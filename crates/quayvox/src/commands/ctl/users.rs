@@ -141,7 +141,7 @@ pub async fn run_command(command: UserCommand, context: &Context) -> anyhow::Res
         UserCommand::Revoke { name, mut headsets } => {
             if headsets.is_empty() {
                 headsets
-                    .extend(context.client.get_user(&name).await?.headsets.iter().map(|id| id.0));
+                    .extend(context.get_client().get_user(&name).await?.headsets.iter().map(|id| id.0));
             }
             anyhow::ensure!(!headsets.is_empty(), "user {name:?} has no headset to revoke");
             let to_operation = |headset| RevokeHeadset { user: name.clone(), headset };
@@ -159,7 +159,7 @@ async fn issue_credentials(name: String, output: &Path, context: &Context) -> an
     let body = CredentialsRequest { key: context.key.clone(), users: vec![name] };
     let request = Request::post_json("/v1/credentials", &body);
     let IssuedCredentials { version, ca_certificate, topology, mut headsets } =
-        context.client.fetch_json(request).await?;
+        context.get_client().fetch_json(request).await?;
     let IssuedHeadset { user_name, site, certificate, private_key, .. } =
         headsets.pop().context("the response holds no headset")?;
     let site = site.or(topology.sites.keys().next().copied()).unwrap_or_default();

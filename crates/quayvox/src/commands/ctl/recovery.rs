@@ -1,0 +1,106 @@
+//! `ctl backup`, `ctl restore` and `ctl recover`.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context as _, ensure};
+use quayvox_api::types::{Acknowledgement, RecoveryStatus, RestoreQuery};
+use quayvox_api::{Client, ClientConfig, Request, RequestError};
+use quayvox_node::Credentials;
+
+use super::status::format_status;
+use super::{CommandError, Context};
+
+const RECOVERY_REQUEST_TIMEOUT: Duration = Duration::from_millis(1500);
+
+#[derive(clap::Subcommand)]
+pub enum RecoveryCommand {
+    /// Save a consistent copy of users, channels, accounts, schedules and the audit log
+    #[command(after_help = "Example:\n  quayvox ctl backup --output port.backup")]
+    Backup {
+        /// The file to write; it holds password hashes
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
+    },
+    /// Replace all users and channels with a backup's; running relays and headsets follow
+    #[command(after_help = "Example:\n  quayvox ctl restore port.backup --confirm")]
+    Restore { file: PathBuf },
+    /// Show what blocks the control nodes' recovery; with --confirm, stop waiting for it
+    #[command(after_help = "Example:\n  quayvox ctl recover --confirm")]
+    Recover {
+        /// A control node's credentials file; needed for a node whose disk holds no admin token
+        #[arg(long, value_name = "FILE")]
+        node_credentials: Option<PathBuf>,
+    },
+}
+
+pub async fn run_command(command: RecoveryCommand, context: &Context) -> anyhow::Result<()> {
+    match command {
+        RecoveryCommand::Backup { output } => context.download_file(Request::get("/v1/backup"), &output).await,
+        RecoveryCommand::Restore { file } => restore_backup(&file, context).await,
+        RecoveryCommand::Recover { node_credentials } => recover_cluster(node_credentials.as_deref(), context).await,
+    }
+}
+
+async fn restore_backup(path: &Path, context: &Context) -> anyhow::Result<()> {
+    let backup = std::fs::read(path).with_context(|| format!("cannot read {path:?}"))?;
+    ensure!(
+        context.options.confirm,
+        "a restore discards every change since the backup, and their audit records; \
+         take a new backup, then pass --confirm"
+    );
+    let request = Request::post_bytes("/v1/restore", "application/octet-stream", backup.into());
+    let request = request.with_query(&RestoreQuery { key: context.key.clone() });
+    context.print_response(request, |restored: &Acknowledgement| {
+        format!("acknowledged: version {} of lineage {}", restored.version, restored.lineage)
+    }).await
+}
+
+async fn recover_cluster(credentials: Option<&Path>, context: &Context) -> anyhow::Result<()> {
+    let tls = credentials.map(Credentials::load).transpose()?.map(|credentials| credentials.tls);
+    let client = &Client::new(ClientConfig {
+        identity: tls.map(|tls| (tls.certificate, tls.private_key)),
+        timeout: RECOVERY_REQUEST_TIMEOUT,
+        ..context.client_config.clone()
+    })?;
+    let statuses = collect_statuses(client, Request::get("/v1/recovery")).await?;
+    context.print_value(&statuses, |statuses| {
+        let texts: Vec<_> = statuses.iter().map(|recovery| format_status(&recovery.status)).collect();
+        texts.join("\n\n")
+    })?;
+    let is_any_ready = |statuses: &[RecoveryStatus]| statuses.iter().any(|status| !status.blocked);
+    if is_any_ready(&statuses) {
+        eprintln!("The cluster accepts changes, so there is nothing to force.");
+        return Ok(());
+    }
+    ensure!(
+        context.options.confirm,
+        "forcing recovery loses the acknowledged changes that only unreachable nodes hold; \
+         start those nodes, or make sure that they stay down and pass --confirm"
+    );
+    let force_recovery = async || {
+        let statuses = collect_statuses(client, Request::post_json("/v1/recovery", &())).await;
+        statuses.is_ok_and(|statuses| is_any_ready(&statuses))
+    };
+    if !context.wait_until(force_recovery).await {
+        let message = "recovery was forced, but changes are still refused; check that a majority \
+                       of control nodes runs, with empty disks if need be, and repeat the command";
+        return Err(CommandError::NotInEffect(message.into()).into());
+    }
+    eprintln!("The cluster accepts changes again.");
+    Ok(())
+}
+
+/// Returns the answers of the reachable nodes, of which there is at least one.
+async fn collect_statuses(client: &Client, request: Request) -> anyhow::Result<Vec<RecoveryStatus>> {
+    let mut statuses = Vec::new();
+    for result in client.broadcast_request(&request).await {
+        match result {
+            Ok(body) => statuses.push(serde_json::from_slice(&body)?),
+            Err(error @ RequestError::Invalid(_)) => return Err(error.into()),
+            Err(_) => {}
+        }
+    }
+    ensure!(!statuses.is_empty(), RequestError::Refused("no control node is reachable".into()));
+    Ok(statuses)
+}

@@ -1,0 +1,140 @@
+//! Presence, alerts and the effect of changes, with real headsets.
+
+use std::io::{BufRead, BufReader, Write};
+use std::process::Stdio;
+use std::time::{Duration, Instant};
+
+use quayvox_api::jiff::Timestamp;
+use quayvox_api::types::BoardMessage;
+
+use crate::fixture::*;
+
+fn start_crane_crew(arguments: &[&str]) -> (DevCluster, [ChildGuard; 2]) {
+    let cluster = DevCluster::start(arguments);
+    cluster.run_lines(&["channel add Crane --safety-critical", "channel add Yard"]);
+    let headsets = ["Anna", "Bo"].map(|user| {
+        cluster.run_lines(&[&format!("user add {user} --site site-0"), &format!("join {user} Crane")]);
+        cluster.start_headset(user)
+    });
+    (cluster, headsets)
+}
+
+fn send_command(headset: &mut ChildGuard, command: &str) {
+    writeln!(headset.0.stdin.as_mut().unwrap(), "{command}").unwrap();
+}
+
+/// Ends with the stream, or after `TIMEOUT`.
+fn watch_board(cluster: &DevCluster, line: &str) -> impl Iterator<Item = BoardMessage> + use<> {
+    let mut process = ChildGuard::spawn(cluster.create_ctl(line).stdout(Stdio::piped()));
+    let lines = BufReader::new(process.0.stdout.take().unwrap()).lines();
+    let deadline = Instant::now() + TIMEOUT;
+    lines.take_while(move |_| Instant::now() < deadline).map(move |line| {
+        let _keep_running = &process;
+        serde_json::from_str(&line.unwrap()).unwrap()
+    })
+}
+
+#[test]
+fn board_sends_a_snapshot_and_then_increments_until_the_token_is_revoked() {
+    let (cluster, [mut anna, bo]) = start_crane_crew(&[]);
+    let token = get_text(&cluster.run_line("token add wall --role viewer")["token"]);
+    let mut board = watch_board(&cluster, &format!("watch --token {token}"));
+    let snapshot = board.next().unwrap();
+    assert_eq!((snapshot.users.len(), snapshot.channels.len()), (2, 2));
+    let (anna_id, bo_id, crane_id) = (snapshot.users[0].0, snapshot.users[1].0, snapshot.channels[0].0);
+
+    send_command(&mut anna, "press");
+    assert!(board.any(|message| message.presence.iter().any(|row| (row.0, row.3) == (anna_id, Some(crane_id)))));
+    cluster.run_line("mute Bo");
+    let increment = board.find(|message| message.version > snapshot.version).unwrap();
+    let rows: Vec<_> = increment.users.iter().map(|row| (row.0, row.3 & 1)).collect();
+    assert_eq!((rows, increment.channels.len()), (vec![(bo_id, 1)], 0));
+    drop(bo);
+    assert!(board.any(|message| message.offline_users.contains(&bo_id)));
+
+    cluster.run_lines(&["token revoke wall", "unmute Bo"]);
+    assert!(board.all(|message| message.version == increment.version));
+}
+
+#[test]
+fn alert_is_shown_and_acknowledged_without_a_majority() {
+    let (cluster, [mut anna, _bo]) = start_crane_crew(&[]);
+    cluster.kill_majority();
+    let mut board = watch_board(&cluster, "watch");
+    assert!(!board.next().unwrap().status.unwrap().has_majority);
+    send_command(&mut anna, "emergency");
+    let alert = board.find_map(|message| message.alerts?.pop()).unwrap();
+    assert_eq!((&*alert.user_name, &*alert.site, alert.acknowledged_by), ("Anna", "site-0", None));
+    assert_eq!(cluster.run_line(&format!("alert acknowledge {}", alert.id))[0]["acknowledged_by"], "admin");
+    cluster.wait_for_headset_event("Anna", "emergency_acknowledged");
+}
+
+#[test]
+fn change_is_not_in_effect_while_the_headsets_site_is_unreachable() {
+    let (cluster, _headsets) = start_crane_crew(&[]);
+    let relays = ["relay-0-0", "relay-0-1"];
+    relays.iter().for_each(|name| cluster.signal_node(name, libc::SIGSTOP));
+    let version = cluster.run_line("mute Anna")["version"].clone();
+    let effect = cluster.wait_for_result(&format!("effect {version}"), |effect| {
+        assert_eq!(effect["in_effect"], false);
+        effect["unreachable_sites"] == json!(["site-0"])
+    });
+    assert_eq!(collect_field(&effect["lagging_headsets"], "user"), ["Anna", "Bo"]);
+    cluster.expect_failure("mute Bo --wait --timeout-ms 4500", 5, "not in effect");
+    relays.iter().for_each(|name| cluster.signal_node(name, libc::SIGCONT));
+    assert_eq!(cluster.run_line(&format!("effect {version} --wait"))["in_effect"], true);
+}
+
+#[test]
+fn leaving_a_safety_critical_channel_in_use_needs_confirmation() {
+    let (cluster, _headsets) = start_crane_crew(&[]);
+    for line in ["move Anna --from Crane --to Yard", "leave Bo Crane", "user remove Bo", "channel remove Crane"] {
+        cluster.expect_failure(line, 1, "--confirm");
+    }
+    let held_back = json!({"op": "move", "user": "Anna", "from": "Crane", "to": "Yard"});
+    cluster.write_batch("shift.json", json!([held_back, {"op": "join", "user": "Bo", "channel": "Yard"}]));
+    cluster.run_line(&format!("schedule add shift.json --at {}", Timestamp::now() + Duration::from_secs(5)));
+    let schedule = &cluster.wait_for_result("schedule list", |schedules| schedules[0]["state"] == "applied")[0];
+    assert_eq!(schedule["held_back"], json!([held_back]));
+    let get_channels = || collect_field(&cluster.run_line("user list"), "channels");
+    assert_eq!(get_channels(), [json!(["Crane"]), json!(["Crane", "Yard"])]);
+
+    cluster.run_line(&format!("schedule confirm {} --wait", get_text(&schedule["id"])));
+    // With one member left, the channel is no longer in use.
+    cluster.run_line("leave Bo Crane");
+    assert_eq!(get_channels(), [json!(["Yard"]), json!(["Yard"])]);
+}
+
+#[test]
+fn running_headsets_follow_a_restore() {
+    let (cluster, _headsets) = start_crane_crew(&[]);
+    cluster.run_line("backup --output port.backup");
+    cluster.run_lines(&["user add Later", "join Anna Yard --wait"]);
+    cluster.expect_failure("restore port.backup", 1, "--confirm");
+    let restored = cluster.run_line("restore port.backup --confirm");
+    assert!(restored["lineage"].as_u64() > Some(1));
+    assert_eq!(collect_field(&cluster.run_line("user list"), "channels"), vec![json!(["Crane"]); 2]);
+    cluster.run_line("channel update Crane --name Restored --wait");
+    cluster.wait_for_headset_event("Anna", r#""channels":["Restored"]"#);
+}
+
+#[test]
+fn headsets_move_to_an_added_relay_when_theirs_is_drained() {
+    let (cluster, _headsets) = start_crane_crew(&["--relays-per-site", "1"]);
+    let wait_for_listeners = |name: &str| {
+        cluster.wait_for_result("status", |status| {
+            let mut nodes = status["nodes"].as_array().unwrap().iter();
+            nodes.any(|node| node["name"] == name && node["load"]["listener_count"] == 2)
+        })
+    };
+    wait_for_listeners("relay-0-0");
+    cluster.expect_failure("node remove relay-0-0", 1, "drain it first");
+    let _relay = crate::operations::start_new_node(&cluster, "add spare --role relay --site site-0", "relay");
+    cluster.wait_until_healthy();
+    cluster.run_line("node drain relay-0-0 --wait");
+    wait_for_listeners("spare");
+    cluster.run_line("node remove relay-0-0");
+    cluster.kill_node("relay-0-0");
+    cluster.run_line("join Anna Yard --wait");
+    cluster.wait_for_headset_event("Anna", "Yard");
+}

@@ -1,0 +1,13 @@
+//! `quayvox ctl` and the HTTPS API, against a `quayvox dev` cluster.
+
+#[path = "../support/mod.rs"]
+mod support;
+
+mod access;
+mod fixture;
+mod http;
+#[cfg(feature = "headset")]
+mod live;
+mod measurements;
+mod operations;
+mod routing;

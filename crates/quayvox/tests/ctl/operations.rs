@@ -1,0 +1,129 @@
+//! Changes to the control group, restarts and recovery.
+
+use std::net::Ipv4Addr;
+
+use quayvox_api::Request;
+use quayvox_cluster::ports::{DEFAULT_PORT_RANGE, PortAllocator};
+use quayvox_routing::Role;
+
+use crate::fixture::*;
+
+/// Runs `ctl node LINE` with a free address, then enrols and starts that node.
+pub fn start_new_node(cluster: &DevCluster, line: &str, role: &str) -> ChildGuard {
+    let mut ports = PortAllocator::new(Ipv4Addr::LOCALHOST.into(), DEFAULT_PORT_RANGE);
+    let address = ports.allocate_address().unwrap();
+    let token = get_text(&cluster.run_line(&format!("node {line} --address {address}"))["token"]);
+    let directory = address.port().to_string();
+    let enrol_node = |directory: &str| {
+        cluster.run_with_input(&format!("node enrol {token} --directory {directory} --runtime-dir {directory}-run"), "")
+    };
+    expect_success(enrol_node(&directory));
+    assert_failure(enrol_node("second"), 1, "already been used");
+    ChildGuard::spawn(create_command(&[role, "--config"]).arg(cluster.get_path(&directory).join("node.toml")))
+}
+
+fn wait_for_voter_count(cluster: &DevCluster, count: usize) {
+    wait_until("the voters have changed", || {
+        let metrics = block_on(cluster.create_client().send_request(Request::get("/metrics"))).unwrap();
+        let metrics = String::from_utf8_lossy(&metrics);
+        let line = metrics.lines().find(|line| line.starts_with("quayvox_control_voters")).unwrap();
+        line.ends_with(&format!(" {count}.0"))
+    });
+}
+
+fn erase_disk(cluster: &DevCluster, name: &str) {
+    let node = cluster.get_node(name);
+    for directory in [&node.data_dir, &node.runtime_dir] {
+        std::fs::remove_dir_all(directory).unwrap();
+    }
+}
+
+#[test]
+fn audit_log_survives_the_replacement_of_every_control_node() {
+    let cluster = DevCluster::start(&[]);
+    cluster.run_line("user add Anna");
+    cluster.kill_node("control-2");
+    let _replacement = start_new_node(&cluster, "replace control-2", "control");
+    cluster.wait_until_healthy();
+    let _added = ["control-3", "control-4"]
+        .map(|name| start_new_node(&cluster, &format!("add {name} --role control --site site-0"), "control"));
+    wait_for_voter_count(&cluster, 5);
+    cluster.run_lines(&["node refresh", "node remove control-1"]);
+    cluster.kill_node("control-1");
+    wait_for_voter_count(&cluster, 4);
+    cluster.run_line("node remove control-0");
+    cluster.kill_node("control-0");
+    cluster.run_line("mute Anna");
+    assert_eq!(collect_field(&cluster.run_line("audit --search Anna")["records"], "summary"), ["mute Anna", "add user Anna"]);
+    assert_eq!(collect_field(&cluster.wait_until_healthy()["nodes"], "name").len(), 5);
+}
+
+#[test]
+fn every_change_is_acknowledged_during_a_rolling_restart() {
+    let mut cluster = DevCluster::start(&[]);
+    let names = [Role::Control, Role::Relay].map(|role| cluster.list_node_names(role)).concat();
+    let mut user_count = 0;
+    for name in &names {
+        let pid = cluster.get_node(name).pid.unwrap();
+        send_signal(pid, libc::SIGTERM);
+        wait_until("the node exits", || {
+            user_count += 1;
+            cluster.run_line(&format!("user add user-{user_count}"));
+            !is_process_running(pid)
+        });
+        cluster.restart_node(name);
+        cluster.wait_until_healthy();
+    }
+    assert_eq!(collect_field(&cluster.run_line("user list"), "name").len(), user_count);
+
+    let leader = cluster.get_leader_name();
+    cluster.run_line(&format!("node drain {leader} --wait"));
+    cluster.wait_for_result("status", |status| status["leader"].as_str().is_some_and(|name| name != leader));
+}
+
+#[test]
+fn operator_forces_recovery_when_a_control_node_never_returns() {
+    let mut cluster = DevCluster::start(&[]);
+    let version = cluster.run_line("user add Anna")["version"].clone();
+    cluster.wait_for_result("status", |status| {
+        collect_field(&status["nodes"], "applied_version").iter().all(|applied| *applied == version)
+    });
+    cluster.run_line("recover");
+    cluster.list_node_names(Role::Control).iter().for_each(|name| cluster.kill_node(name));
+    std::fs::remove_dir_all(&cluster.get_node("control-0").runtime_dir).unwrap();
+    erase_disk(&cluster, "control-1");
+    ["control-0", "control-1"].iter().for_each(|name| cluster.restart_node(name));
+
+    let recover = "recover --node-credentials nodes/control-0/credentials.json";
+    cluster.wait_for_result(recover, |statuses| {
+        let status = &statuses[1]["status"];
+        status["message"].as_str().is_some_and(|message| message.ends_with("waiting for control-2"))
+            && status["nodes"][3]["applied_version"] == version
+    });
+    cluster.expect_failure("mute Anna --timeout-ms 4500", 3, "refused");
+    cluster.expect_failure("recover --confirm", 1, "--node-credentials");
+    cluster.expect_failure(recover, 1, "--confirm");
+    cluster.run_line(&format!("{recover} --confirm"));
+    cluster.run_line("mute Anna");
+}
+
+#[test]
+fn backup_restarts_a_cluster_that_lost_every_control_disk() {
+    let mut cluster = DevCluster::start(&[]);
+    cluster.run_lines(&["user add Anna", "backup --output port.backup"]);
+    let version = cluster.run_line("user add Later")["version"].clone();
+    cluster.wait_for_result("status", |status| status["nodes"][3]["applied_version"] == version);
+    let names = cluster.list_node_names(Role::Control);
+    names.iter().for_each(|name| cluster.kill_node(name));
+    for name in &names {
+        let arguments = &cluster.get_node(name).command[1..];
+        let mut command = create_command(&[]);
+        command.args(arguments).arg("--restore-disk").arg(cluster.get_path("port.backup"));
+        assert_failure(command.output().unwrap(), 1, "not empty");
+        erase_disk(&cluster, name);
+        expect_success(command.output().unwrap());
+    }
+    names.iter().for_each(|name| cluster.restart_node(name));
+    cluster.wait_until_healthy();
+    assert_eq!(collect_field(&cluster.run_line("user list"), "name"), ["Anna", "Later"]);
+}

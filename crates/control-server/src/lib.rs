@@ -2,6 +2,7 @@
 //! copies of its state; a Tokio runtime serves the HTTPS API from those copies.
 
 mod analysis;
+mod backup;
 mod board;
 mod checkpoints;
 mod driver;
@@ -31,6 +32,7 @@ use quayvox_routing::Node;
 use tokio::net::TcpListener;
 use tokio::time::sleep;
 
+pub use crate::backup::restore_disk;
 use crate::driver::Driver;
 use crate::handle::ControlHandle;
 use crate::http::{SignInLimiter, TlsSource};

@@ -95,7 +95,10 @@ impl Connection {
     }
 
     /// Sends `request` once. `Refused` means that this attempt never applies.
-    pub async fn open_response(&self, request: &Request) -> Result<reqwest::Response, RequestError> {
+    pub async fn open_response(
+        &self,
+        request: &Request,
+    ) -> Result<reqwest::Response, RequestError> {
         let url = format!("https://{API_SERVER_NAME}:{}{}", self.address.port(), request.path);
         let mut builder = match &request.body {
             Some((content_type, body)) => {

@@ -6,8 +6,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::{Stream, StreamExt};
 use futures_util::stream::FuturesUnordered;
+use futures_util::{Stream, StreamExt};
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
@@ -89,20 +89,26 @@ impl Client {
     pub async fn broadcast_request(&self, request: &Request) -> Vec<Result<Bytes, RequestError>> {
         let attempts = self.connections.iter().map(async |connection| {
             let result = timeout(self.timeout, connection.send_request(request)).await;
-            result.map_err(|_| RequestError::Unknown(format!("no answer from {}", connection.address)))?
+            result.map_err(|_| {
+                RequestError::Unknown(format!("no answer from {}", connection.address))
+            })?
         });
         futures_util::future::join_all(attempts).await
     }
 
     /// Opens a streamed response, with no retry. The stream ends on an error, or if it is silent
     /// for the client's timeout.
-    pub async fn open_stream(&self, request: &Request) -> Result<impl Stream<Item = Bytes> + use<>, RequestError> {
+    pub async fn open_stream(
+        &self,
+        request: &Request,
+    ) -> Result<impl Stream<Item = Bytes> + use<>, RequestError> {
         let (mut reason, limit) = (UNREACHABLE_MESSAGE.to_string(), self.timeout);
         let open_response = async {
             let index = self.select_node(request, Duration::ZERO, &[], &mut reason).await;
             self.connections[index].open_response(request).await
         };
-        let response = timeout(limit, open_response).await.map_err(|_| RequestError::Refused(reason))??;
+        let response =
+            timeout(limit, open_response).await.map_err(|_| RequestError::Refused(reason))??;
         Ok(futures_util::stream::unfold(response, move |mut response| async move {
             Some((timeout(limit, response.chunk()).await.ok()?.ok()??, response))
         }))

@@ -121,7 +121,10 @@ impl Caller {
     pub fn authorize_operations(&self, operations: &[Operation]) -> HttpResult<()> {
         use Operation::{AddNode, AddSite, RemoveNode, RemoveSite, UpdateNode};
         let changes_topology = operations.iter().any(|operation| {
-            matches!(operation, AddSite(_) | RemoveSite(_) | AddNode(_) | UpdateNode(_) | RemoveNode(_))
+            matches!(
+                operation,
+                AddSite(_) | RemoveSite(_) | AddNode(_) | UpdateNode(_) | RemoveNode(_)
+            )
         });
         self.require_role(if changes_topology { AccessRole::Admin } else { AccessRole::Dispatcher })
     }

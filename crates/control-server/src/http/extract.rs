@@ -33,6 +33,12 @@ impl<S: Sync> FromRequest<S> for Body {
     async fn from_request(request: Request, _: &S) -> HttpResult<Self> {
         let is_authenticated = request.extensions().get::<Authenticated>().is_some();
         let limit = if is_authenticated { MAX_BODY_SIZE } else { MAX_ANONYMOUS_BODY_SIZE };
+        Self::read_with_limit(request, limit).await
+    }
+}
+
+impl Body {
+    pub async fn read_with_limit(request: Request, limit: usize) -> HttpResult<Self> {
         let mut chunks = request.into_body().into_data_stream();
         let read_body = async {
             let mut body = Vec::new();

@@ -114,7 +114,11 @@ async fn undo_change(
 }
 
 /// `base_version` protects only users, so this protects the channels that an undo would alter.
-fn check_channels_unchanged(state: &NodeState, undone: Revision, operations: &[Operation]) -> HttpResult<()> {
+fn check_channels_unchanged(
+    state: &NodeState,
+    undone: Revision,
+    operations: &[Operation],
+) -> HttpResult<()> {
     let old_snapshot = LazyCell::new(|| state.checkpoints.rebuild_snapshot(state, undone));
     for operation in operations {
         let (name, compares_members) = match operation {
@@ -128,7 +132,10 @@ fn check_channels_unchanged(state: &NodeState, undone: Revision, operations: &[O
             Some((channel.id, channel.site, channel.priority, channel.safety_critical, members))
         });
         if old != new {
-            let message = format!("channel {name:?} was changed after version {}; review that change first", undone.version);
+            let message = format!(
+                "channel {name:?} was changed after version {}; review that change first",
+                undone.version
+            );
             return Err(HttpError::new(ErrorCode::Conflict, message));
         }
     }

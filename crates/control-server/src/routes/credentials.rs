@@ -79,13 +79,12 @@ async fn create_enrolment_token(
     let topology = &state.snapshot.topology;
     let (user, node) = match (&request.user, &request.node) {
         (Some(user), None) => (Some(require_user(&state.snapshot, user)?.id.0), None),
-        (None, Some(_)) if caller.permissions.role() != control::AccessRole::Admin => {
-            return Err(HttpError::new(ErrorCode::Forbidden, "only an admin may enrol a node"));
+        (None, Some(name)) => {
+            caller.require_role(control::AccessRole::Admin)?;
+            let node =
+                topology.find_node(name).ok_or_else(|| HttpError::not_found("node", name))?;
+            (None, Some(node.id.0))
         }
-        (None, Some(name)) => (
-            None,
-            Some(topology.find_node(name).ok_or_else(|| HttpError::not_found("node", name))?.id.0),
-        ),
         _ => return Err(HttpError::invalid("exactly one of user and node must be set")),
     };
     let lifetime_s = request.lifetime_s.unwrap_or(DEFAULT_TOKEN_LIFETIME_S);

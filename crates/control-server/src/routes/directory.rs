@@ -107,7 +107,9 @@ fn describe_user(state: &NodeState, user: &User) -> UserDetails {
         listen_only_channels: listen_only.map(|channel| channel.name.to_string()).collect(),
         headsets: user.headsets.clone(),
         online: state.soft.is_online(user.id),
-        talking_on: talk_channel.and_then(|id| state.snapshot.channels.get(&id)).map(|channel| channel.name.to_string()),
+        talking_on: talk_channel
+            .and_then(|id| state.snapshot.channels.get(&id))
+            .map(|channel| channel.name.to_string()),
         poor_link: state.soft.has_poor_link(user.id),
         changed_at: user.changed_at,
         version: state.snapshot.revision.version,

@@ -6,7 +6,7 @@ use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use jiff::Timestamp;
 use quayvox_api::types::*;
-use quayvox_control::{self as control, Command, Restore, State};
+use quayvox_control::{self as control, Command, Restore};
 use quayvox_node::monitoring::{Monitor, encode_metrics};
 use quayvox_protocol::transport::Identity;
 use quayvox_routing::Revision;
@@ -16,6 +16,8 @@ use super::prelude::*;
 use crate::Server;
 use crate::handle::Input;
 use crate::http::{Body, Peer, authenticate_token, get_bearer_token};
+
+const MAX_BACKUP_SIZE: usize = 512 * 1024 * 1024;
 
 pub fn build_router() -> ApiRouter {
     ApiRouter::new()
@@ -40,10 +42,11 @@ async fn get_backup(caller: Admin) -> HttpResult<Vec<u8>> {
 async fn restore_backup(
     caller: Admin,
     Query(RestoreQuery { key }): Query<RestoreQuery>,
-    Body(backup): Body,
+    request: axum::extract::Request,
 ) -> JsonResult<Acknowledgement> {
-    block_in_place(|| State::decode(&backup).map(drop))
-        .map_err(|error| HttpError::invalid(format!("the file is not a usable backup: {error}")))?;
+    let Body(backup) = Body::read_with_limit(request, MAX_BACKUP_SIZE).await?;
+    let backup = block_in_place(|| crate::backup::fit_into_request(backup))
+        .map_err(|error| HttpError::invalid(format!("{error:#}")))?;
     let min_lineage = Timestamp::now().as_second().try_into().unwrap_or_default();
     let command = Command::Restore(Restore { backup, min_lineage });
     let Revision { lineage, version } = caller.submit_command(&key, command).await?;

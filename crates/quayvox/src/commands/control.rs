@@ -31,6 +31,9 @@ pub struct Arguments {
     /// The TCP address of /metrics, /healthz, /readyz and /status; overrides `monitoring_listen`
     #[arg(long, value_name = "ADDRESS")]
     monitoring_listen: Option<SocketAddr>,
+    /// After the loss of every control disk: write this backup to the empty data_dir, and exit
+    #[arg(long, value_name = "BACKUP")]
+    restore_disk: Option<PathBuf>,
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
@@ -38,6 +41,11 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     config.control.api_listen = arguments.api_listen.or(config.control.api_listen);
     config.listen = arguments.listen.or(config.listen);
     config.monitoring_listen = arguments.monitoring_listen.or(config.monitoring_listen);
+    if let Some(backup_path) = arguments.restore_disk {
+        quayvox_control_server::restore_disk(&config, &backup_path)?;
+        println!("Restored {}. Now start all control nodes.", config.data_dir.display());
+        return Ok(ExitCode::SUCCESS);
+    }
     init_logging(config.log);
     quayvox_control_server::run_control_node(&config, arguments.api_hosts)?;
     Ok(ExitCode::SUCCESS)

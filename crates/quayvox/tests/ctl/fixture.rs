@@ -86,7 +86,7 @@ impl DevCluster {
     }
 
     /// Enrols and starts a silent headset, and waits until `user` is online.
-    #[cfg(feature = "headset")]
+    #[cfg(feature = "sound")]
     pub fn start_headset(&self, user: &str) -> ChildGuard {
         self.run_line(&format!("user credentials {user} --output {user}.json"));
         let mut command = create_command(&["headset", "--input", "none", "--output", "none", "--credentials"]);
@@ -98,7 +98,7 @@ impl DevCluster {
         headset
     }
 
-    #[cfg(feature = "headset")]
+    #[cfg(feature = "sound")]
     #[track_caller]
     pub fn wait_for_headset_event(&self, user: &str, expected_text: &str) {
         let path = self.get_path(&format!("{user}.events"));

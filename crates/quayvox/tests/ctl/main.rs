@@ -6,7 +6,7 @@ mod support;
 mod access;
 mod fixture;
 mod http;
-#[cfg(feature = "headset")]
+#[cfg(feature = "sound")]
 mod live;
 mod measurements;
 mod operations;

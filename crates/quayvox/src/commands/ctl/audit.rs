@@ -81,14 +81,17 @@ pub async fn run_command(command: AuditCommand, context: &Context) -> anyhow::Re
                 max_operation_count: (!context.options.json).then_some(0),
             };
             match output {
-                Some(path) => context.download_file(Request::get("/v1/audit.csv").with_query(&query), &path).await,
+                Some(path) => {
+                    context
+                        .download_file(Request::get("/v1/audit.csv").with_query(&query), &path)
+                        .await
+                }
                 None if administration => {
                     let request = Request::get("/v1/administration-log").with_query(&query);
                     context.print_response(request, |log: &Vec<_>| format_administration(log)).await
                 }
-                None => {
-                    context.print_value(&context.get_client().search_audit(&query).await?, format_page)
-                }
+                None => context
+                    .print_value(&context.get_client().search_audit(&query).await?, format_page),
             }
         }
         AuditCommand::Explain { talker, listener, at } => {

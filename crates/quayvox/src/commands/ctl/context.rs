@@ -66,7 +66,14 @@ impl Context {
         config.token = options.token.clone().or(config.token);
         config.timeout = Duration::from_millis(options.timeout_ms);
         let deadline = OnceCell::new();
-        Ok(Self { options, cluster_path, client: Client::new(config.clone())?, client_config: config, key, deadline })
+        Ok(Self {
+            options,
+            cluster_path,
+            client: Client::new(config.clone())?,
+            client_config: config,
+            key,
+            deadline,
+        })
     }
 
     /// Returns a client whose timeout is what remains of the command's.

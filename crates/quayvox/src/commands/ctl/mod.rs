@@ -5,8 +5,8 @@ mod audit;
 mod changes;
 mod channels;
 mod context;
-mod nodes;
 mod node_enrolment;
+mod nodes;
 mod output;
 mod recovery;
 mod schedules;
@@ -97,7 +97,10 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     Ok(result.map_or_else(|error| report_error(&error, &key), |()| ExitCode::SUCCESS))
 }
 
-async fn dispatch_command(command: Command, context: anyhow::Result<Context>) -> anyhow::Result<()> {
+async fn dispatch_command(
+    command: Command,
+    context: anyhow::Result<Context>,
+) -> anyhow::Result<()> {
     match command {
         Command::User(command) => users::run_command(command, &context?).await,
         Command::Channel(command) => channels::run_command(command, &context?).await,

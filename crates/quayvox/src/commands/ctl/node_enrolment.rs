@@ -35,7 +35,10 @@ pub async fn enrol_node(options: EnrolOptions) -> anyhow::Result<()> {
     let token: EnrolmentToken = enrolment_token.parse()?;
     let runtime_dir = runtime_dir.map(std::path::absolute).transpose()?;
     fs::create_dir_all(&directory).with_context(|| format!("cannot create {directory:?}"))?;
-    ensure!(fs::read_dir(&directory)?.next().is_none(), "--directory must be empty, got {directory:?}");
+    ensure!(
+        fs::read_dir(&directory)?.next().is_none(),
+        "--directory must be empty, got {directory:?}"
+    );
     // Proves that the directory is writable before the token is used up.
     let config_path = directory.join(NodeDirectory::CONFIG);
     write_private_file(&config_path, b"")?;
@@ -46,14 +49,19 @@ pub async fn enrol_node(options: EnrolOptions) -> anyhow::Result<()> {
         quayvox_api::enrol_node(&token, &request).await?;
     let node = topology.nodes.get(&node).context("the node was removed")?.clone();
     let tls = TlsCredentials { ca_certificate, certificate, private_key };
-    Credentials::new(&node.name, node.site, topology.into(), tls).save(&directory.join(NodeDirectory::CREDENTIALS))?;
+    Credentials::new(&node.name, node.site, topology.into(), tls)
+        .save(&directory.join(NodeDirectory::CREDENTIALS))?;
     if let Some(key) = ca_private_key {
         write_private_file(&directory.join(NodeDirectory::CA_KEY), key.as_bytes())?;
     }
     let description = NodeDescription::new(&node.name, node.role, "", node.address);
-    NodeDescription { runtime_dir, monitoring_listen, ..description }.build_config().save(&config_path)?;
+    NodeDescription { runtime_dir, monitoring_listen, ..description }
+        .build_config()
+        .save(&config_path)?;
     print_text(&format!(
         "Enrolled {}. Start it with:\n  quayvox {} --config {}",
-        node.name, node.role, config_path.display()
+        node.name,
+        node.role,
+        config_path.display()
     ))
 }

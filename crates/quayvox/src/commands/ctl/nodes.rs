@@ -36,10 +36,14 @@ pub enum NodeCommand {
     },
     /// On the new node's host: create its key, credentials and configuration from a token
     #[command(alias = "enroll")]
-    #[command(after_help = "Example:\n  quayvox ctl node enrol QV1-... --directory /var/lib/quayvox/north-3")]
+    #[command(
+        after_help = "Example:\n  quayvox ctl node enrol QV1-... --directory /var/lib/quayvox/north-3"
+    )]
     Enrol(EnrolOptions),
     /// Replace a node by a new one of the same name, and print the new one's token
-    #[command(after_help = "Example:\n  quayvox ctl node replace control-2 --address 10.3.0.9:7300")]
+    #[command(
+        after_help = "Example:\n  quayvox ctl node replace control-2 --address 10.3.0.9:7300"
+    )]
     Replace {
         name: String,
         /// The new UDP address [default: the old one]
@@ -68,20 +72,32 @@ fn parse_role(text: &str) -> serde_json::Result<Role> {
 }
 
 /// `node enrol` needs no cluster file, so it does not use `context`.
-pub async fn run_command(command: NodeCommand, context: anyhow::Result<Context>) -> anyhow::Result<()> {
+pub async fn run_command(
+    command: NodeCommand,
+    context: anyhow::Result<Context>,
+) -> anyhow::Result<()> {
     match command {
         NodeCommand::Enrol(options) => enrol_node(options).await,
         NodeCommand::Add { name, role, site, address, api_address } => {
-            let node = NodeDescription { api_address, ..NodeDescription::new(&name, role, &site, address) };
+            let node = NodeDescription {
+                api_address,
+                ..NodeDescription::new(&name, role, &site, address)
+            };
             add_node(&node, None, &context?).await
         }
         NodeCommand::Replace { name, address, api_address } => {
             let context = &context?;
             let old = get_node_status(&name, context).await?;
-            let old_api_address = old.api_address.filter(|_| address.is_none()).map(|text| text.parse());
+            let old_api_address =
+                old.api_address.filter(|_| address.is_none()).map(|text| text.parse());
             let node = NodeDescription {
                 api_address: api_address.or(old_api_address.transpose()?),
-                ..NodeDescription::new(&old.name, old.role, &old.site, address.unwrap_or(old.address.parse()?))
+                ..NodeDescription::new(
+                    &old.name,
+                    old.role,
+                    &old.site,
+                    address.unwrap_or(old.address.parse()?),
+                )
             };
             add_node(&node, Some(RemoveNode { node: name }.into()), context).await
         }
@@ -99,23 +115,35 @@ async fn get_node_status(name: &str, context: &Context) -> anyhow::Result<NodeSt
         .with_context(|| format!("node {name:?} does not exist; `ctl status` lists the nodes"))
 }
 
-async fn add_node(node: &NodeDescription, removal: Option<Operation>, context: &Context) -> anyhow::Result<()> {
+async fn add_node(
+    node: &NodeDescription,
+    removal: Option<Operation>,
+    context: &Context,
+) -> anyhow::Result<()> {
     let change: Change = removal.into_iter().chain([node.to_operation()?]).collect();
-    let version = context.get_client().submit_change(&context.build_change_request(change)).await?.version;
+    let version =
+        context.get_client().submit_change(&context.build_change_request(change)).await?.version;
     let key = format!("{}/token", context.key);
-    let body = EnrolmentTokenRequest { key, user: None, node: Some(node.name.clone()), lifetime_s: None };
-    let issued = context.get_client().fetch_json(Request::post_json("/v1/enrolment-tokens", &body)).await;
+    let body =
+        EnrolmentTokenRequest { key, user: None, node: Some(node.name.clone()), lifetime_s: None };
+    let issued =
+        context.get_client().fetch_json(Request::post_json("/v1/enrolment-tokens", &body)).await;
     // Reported as unknown, because the same command with the same key completes the work.
     let IssuedEnrolmentToken { token, expires_at } = issued.map_err(|_| {
-        quayvox_api::RequestError::Unknown(format!("version {version} added the node, but it has no token yet"))
+        quayvox_api::RequestError::Unknown(format!(
+            "version {version} added the node, but it has no token yet"
+        ))
     })?;
-    context.print_value(&json!({ "version": version, "token": token, "expires_at": expires_at }), |_| {
-        format!(
-            "acknowledged: version {version}\nOn the node's host, run:\n  \
+    context.print_value(
+        &json!({ "version": version, "token": token, "expires_at": expires_at }),
+        |_| {
+            format!(
+                "acknowledged: version {version}\nOn the node's host, run:\n  \
              quayvox ctl node enrol '{token}' --directory /var/lib/quayvox/{}",
-            node.name
-        )
-    })
+                node.name
+            )
+        },
+    )
 }
 
 fn build_drain(name: &str, draining: bool) -> Operation {
@@ -130,20 +158,24 @@ async fn drain_node(name: &str, context: &Context) -> anyhow::Result<()> {
     let request = context.build_change_request(build_drain(name, true));
     let acknowledgement = context.get_client().submit_change(&request).await?;
     let is_drained = async || {
-        get_node_status(name, context).await.is_ok_and(|node| !node.leader && get_listener_count(&node) == 0)
+        get_node_status(name, context)
+            .await
+            .is_ok_and(|node| !node.leader && get_listener_count(&node) == 0)
     };
     if context.options.wait && !context.wait_until(is_drained).await {
         return Err(CommandError::NotInEffect(format!(
             "version {} is acknowledged, but {name:?} is not drained yet; see `ctl status`",
             acknowledgement.version
-        )).into());
+        ))
+        .into());
     }
     context.report_change(acknowledgement).await
 }
 
 async fn remove_node(name: String, context: &Context) -> anyhow::Result<()> {
     // An unknown name is left to the server, which recognizes a repeated key.
-    let listener_count = get_node_status(&name, context).await.map_or(0, |node| get_listener_count(&node));
+    let listener_count =
+        get_node_status(&name, context).await.map_or(0, |node| get_listener_count(&node));
     ensure!(
         listener_count == 0 || context.options.confirm,
         "relay {name:?} is the primary of {listener_count} headsets; drain it first, or pass --confirm"
@@ -163,5 +195,7 @@ async fn refresh_cluster_file(context: &Context) -> anyhow::Result<()> {
     });
     file.nodes = nodes.collect();
     write_private_file(&context.cluster_path, &serde_json::to_vec_pretty(&file)?)?;
-    context.print_value(&file.nodes, |nodes| format!("{:?} lists {} nodes", context.cluster_path, nodes.len()))
+    context.print_value(&file.nodes, |nodes| {
+        format!("{:?} lists {} nodes", context.cluster_path, nodes.len())
+    })
 }

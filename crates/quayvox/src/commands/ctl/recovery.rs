@@ -36,9 +36,13 @@ pub enum RecoveryCommand {
 
 pub async fn run_command(command: RecoveryCommand, context: &Context) -> anyhow::Result<()> {
     match command {
-        RecoveryCommand::Backup { output } => context.download_file(Request::get("/v1/backup"), &output).await,
+        RecoveryCommand::Backup { output } => {
+            context.download_file(Request::get("/v1/backup"), &output).await
+        }
         RecoveryCommand::Restore { file } => restore_backup(&file, context).await,
-        RecoveryCommand::Recover { node_credentials } => recover_cluster(node_credentials.as_deref(), context).await,
+        RecoveryCommand::Recover { node_credentials } => {
+            recover_cluster(node_credentials.as_deref(), context).await
+        }
     }
 }
 
@@ -51,9 +55,11 @@ async fn restore_backup(path: &Path, context: &Context) -> anyhow::Result<()> {
     );
     let request = Request::post_bytes("/v1/restore", "application/octet-stream", backup.into());
     let request = request.with_query(&RestoreQuery { key: context.key.clone() });
-    context.print_response(request, |restored: &Acknowledgement| {
-        format!("acknowledged: version {} of lineage {}", restored.version, restored.lineage)
-    }).await
+    context
+        .print_response(request, |restored: &Acknowledgement| {
+            format!("acknowledged: version {} of lineage {}", restored.version, restored.lineage)
+        })
+        .await
 }
 
 async fn recover_cluster(credentials: Option<&Path>, context: &Context) -> anyhow::Result<()> {
@@ -65,7 +71,8 @@ async fn recover_cluster(credentials: Option<&Path>, context: &Context) -> anyho
     })?;
     let statuses = collect_statuses(client, Request::get("/v1/recovery")).await?;
     context.print_value(&statuses, |statuses| {
-        let texts: Vec<_> = statuses.iter().map(|recovery| format_status(&recovery.status)).collect();
+        let texts: Vec<_> =
+            statuses.iter().map(|recovery| format_status(&recovery.status)).collect();
         texts.join("\n\n")
     })?;
     let is_any_ready = |statuses: &[RecoveryStatus]| statuses.iter().any(|status| !status.blocked);
@@ -92,7 +99,10 @@ async fn recover_cluster(credentials: Option<&Path>, context: &Context) -> anyho
 }
 
 /// Returns the answers of the reachable nodes, of which there is at least one.
-async fn collect_statuses(client: &Client, request: Request) -> anyhow::Result<Vec<RecoveryStatus>> {
+async fn collect_statuses(
+    client: &Client,
+    request: Request,
+) -> anyhow::Result<Vec<RecoveryStatus>> {
     let mut statuses = Vec::new();
     for result in client.broadcast_request(&request).await {
         match result {

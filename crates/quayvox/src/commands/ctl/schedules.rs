@@ -14,7 +14,9 @@ use super::output::{format_optional, format_table, format_time};
 #[derive(clap::Subcommand)]
 pub enum ScheduleCommand {
     /// Schedule a JSON batch of operations, as `apply` takes it
-    #[command(after_help = "Example:\n  quayvox ctl schedule add night.json --at '2027-03-28 22:00'")]
+    #[command(
+        after_help = "Example:\n  quayvox ctl schedule add night.json --at '2027-03-28 22:00'"
+    )]
     Add {
         /// The batch; - is standard input
         file: PathBuf,
@@ -47,19 +49,26 @@ pub async fn run_command(command: ScheduleCommand, context: &Context) -> anyhow:
             let operations = read_change(&file)?.operations;
             let body = ScheduleRequest { key, at, time_zone, description, operations };
             let format_text = |schedule: &_| format_schedules(std::slice::from_ref(schedule));
-            return context.print_response(Request::post_json("/v1/schedules", &body), format_text).await;
+            return context
+                .print_response(Request::post_json("/v1/schedules", &body), format_text)
+                .await;
         }
         ScheduleCommand::Confirm { id } => return confirm_held_back(&id, context).await,
         ScheduleCommand::List => Request::get("/v1/schedules"),
-        ScheduleCommand::Cancel { id } => Request::post_json("/v1/schedules/cancel", &CancelRequest { key, id }),
+        ScheduleCommand::Cancel { id } => {
+            Request::post_json("/v1/schedules/cancel", &CancelRequest { key, id })
+        }
     };
     context.print_response(request, |schedules: &Vec<_>| format_schedules(schedules)).await
 }
 
 async fn confirm_held_back(id: &str, context: &Context) -> anyhow::Result<()> {
-    let schedules: Vec<Schedule> = context.get_client().fetch_json(Request::get("/v1/schedules")).await?;
-    let schedule = schedules.into_iter().find(|schedule| schedule.id == id && !schedule.held_back.is_empty());
-    let schedule = schedule.with_context(|| format!("no scheduled change {id:?} has held-back moves"))?;
+    let schedules: Vec<Schedule> =
+        context.get_client().fetch_json(Request::get("/v1/schedules")).await?;
+    let schedule =
+        schedules.into_iter().find(|schedule| schedule.id == id && !schedule.held_back.is_empty());
+    let schedule =
+        schedule.with_context(|| format!("no scheduled change {id:?} has held-back moves"))?;
     let request = context.build_change_request(Change { operations: schedule.held_back });
     let base_version = request.base_version.or(schedule.version);
     let request = ChangeRequest { base_version, confirmed: true, ..request };
@@ -69,7 +78,8 @@ async fn confirm_held_back(id: &str, context: &Context) -> anyhow::Result<()> {
 pub fn format_schedules(schedules: &[Schedule]) -> String {
     let rows = schedules.iter().map(|schedule| {
         let error = schedule.error.iter().map(|error| format!("\n  error: {error}"));
-        let held_back = schedule.held_back_descriptions.iter().map(|text| format!("\n  held back: {text}"));
+        let held_back =
+            schedule.held_back_descriptions.iter().map(|text| format!("\n  held back: {text}"));
         [
             schedule.id.clone(),
             format_time(schedule.at),

@@ -22,9 +22,13 @@ pub enum SiteCommand {
 pub async fn run_command(command: SiteCommand, context: &Context) -> anyhow::Result<()> {
     match command {
         SiteCommand::Add { name } => context.submit_change(Operation::add_site(&name)).await,
-        SiteCommand::Remove { site } => context.submit_change(Operation::from(RemoveSite { site })).await,
+        SiteCommand::Remove { site } => {
+            context.submit_change(Operation::from(RemoveSite { site })).await
+        }
         SiteCommand::List => {
-            context.print_response(Request::get("/v1/sites"), |names: &Vec<String>| names.join("\n")).await
+            context
+                .print_response(Request::get("/v1/sites"), |names: &Vec<String>| names.join("\n"))
+                .await
         }
     }
 }

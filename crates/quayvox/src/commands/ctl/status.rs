@@ -1,7 +1,7 @@
 //! `ctl status`, `ctl quality`, `ctl watch` and `ctl alert`.
 
-use quayvox_api::{Request, StreamExt};
 use quayvox_api::types::{Alert, ClusterStatus, NodeLoad, Quality, QualityQuery};
+use quayvox_api::{Request, StreamExt};
 
 use super::Context;
 use super::output::{format_optional, format_table, format_time, print_bytes};

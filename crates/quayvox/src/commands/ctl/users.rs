@@ -140,8 +140,9 @@ pub async fn run_command(command: UserCommand, context: &Context) -> anyhow::Res
         }
         UserCommand::Revoke { name, mut headsets } => {
             if headsets.is_empty() {
-                headsets
-                    .extend(context.get_client().get_user(&name).await?.headsets.iter().map(|id| id.0));
+                headsets.extend(
+                    context.get_client().get_user(&name).await?.headsets.iter().map(|id| id.0),
+                );
             }
             anyhow::ensure!(!headsets.is_empty(), "user {name:?} has no headset to revoke");
             let to_operation = |headset| RevokeHeadset { user: name.clone(), headset };

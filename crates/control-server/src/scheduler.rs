@@ -20,6 +20,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 #[serde(rename_all = "snake_case")]
 pub enum ScheduledWork {
     Operations(Vec<Operation>),
+    Roster(quayvox_roster::Roster, quayvox_roster::PlanOptions),
 }
 
 pub async fn run_due_schedules(server: Arc<Server>) {
@@ -42,11 +43,15 @@ pub async fn run_due_schedules(server: Arc<Server>) {
 }
 
 fn derive_operations(
-    _state: &NodeState,
+    state: &NodeState,
     schedule: &ScheduledChange,
 ) -> Result<Vec<Operation>, String> {
     match serde_json::from_slice(&schedule.payload).map_err(|error| error.to_string())? {
         ScheduledWork::Operations(operations) => Ok(operations),
+        ScheduledWork::Roster(roster, options) => {
+            let plan = roster.plan_change(&state.snapshot, options, |_| false);
+            plan.into_operations().map_err(|error| error.to_string())
+        }
     }
 }
 

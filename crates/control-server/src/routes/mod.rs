@@ -8,6 +8,7 @@ mod directory;
 mod explain;
 mod live;
 mod operations;
+mod rosters;
 mod schedules;
 
 use std::sync::Arc;
@@ -54,6 +55,7 @@ pub(crate) fn build_router(server: Arc<crate::Server>) -> Router {
         .merge(explain::build_router())
         .merge(live::build_router())
         .merge(operations::build_router())
+        .merge(rosters::build_router())
         .merge(schedules::build_router())
         .split_for_parts();
     add_shared_definitions(&mut document);

@@ -9,6 +9,7 @@ mod node_enrolment;
 mod nodes;
 mod output;
 mod recovery;
+mod rosters;
 mod schedules;
 mod sites;
 mod status;
@@ -50,6 +51,9 @@ enum Command {
     /// Manage channels
     #[command(subcommand, after_help = "Example:\n  quayvox ctl channel add 'Gang 1'")]
     Channel(channels::ChannelCommand),
+    /// Import and export rosters
+    #[command(subcommand, after_help = "Example:\n  quayvox ctl roster preview night.xlsx")]
+    Roster(rosters::RosterCommand),
     #[command(flatten)]
     Change(changes::ChangeCommand),
     #[command(flatten)]
@@ -108,6 +112,7 @@ async fn dispatch_command(
         Command::Status(command) => status::run_command(command, &context?).await,
         Command::Audit(command) => audit::run_command(command, &context?).await,
         Command::Schedule(command) => schedules::run_command(command, &context?).await,
+        Command::Roster(command) => rosters::run_command(command, &context?).await,
         Command::Site(command) => sites::run_command(command, &context?).await,
         Command::Node(command) => nodes::run_command(command, context).await,
         Command::Recovery(command) => recovery::run_command(command, &context?).await,

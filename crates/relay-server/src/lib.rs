@@ -2,6 +2,7 @@
 
 mod coordinator;
 mod mesh;
+mod moderation;
 mod monitor;
 mod revision_log;
 pub mod sender;

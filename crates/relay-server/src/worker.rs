@@ -14,6 +14,7 @@ use quayvox_relay::{Counters, Forwarder, WorkerCommand};
 
 use crate::coordinator::CoordinatorInput;
 use crate::mesh::{Mailbox, MeshPort, create_mesh};
+use crate::moderation::Moderation;
 use crate::sender::{SEND_BATCH_SIZE, SEND_RETRY_INTERVAL, SendCounters, Sender, create_senders};
 use crate::settings::Settings;
 
@@ -59,7 +60,7 @@ pub(crate) fn spawn_workers(
             inputs,
             mesh,
             coordinator: coordinator.clone(),
-            batch_interval: settings.batch_interval,
+            moderation: Moderation::new(settings.batch_interval, clock.now()),
             backlog_start: None,
         };
         std::thread::Builder::new().name(format!("worker-{index}")).spawn(move || {
@@ -81,7 +82,7 @@ struct Worker {
     inputs: mpsc::Receiver<WorkerInput>,
     mesh: MeshPort,
     coordinator: Mailbox<CoordinatorInput>,
-    batch_interval: Duration,
+    moderation: Moderation,
     /// Since when each receive call has returned a full batch.
     backlog_start: Option<LocalTime>,
 }
@@ -90,11 +91,10 @@ impl Worker {
     fn run(&mut self) -> io::Result<std::convert::Infallible> {
         loop {
             let start_time = self.clock.now();
-            let has_traffic = self.process_until_idle()?;
+            let arrival_count = self.process_until_idle()?;
             let now = self.clock.now();
-            if has_traffic && !self.batch_interval.is_zero() {
-                // Interrupt moderation: a wake-up costs more than the datagram that causes it.
-                std::thread::sleep(start_time + self.batch_interval - now);
+            if let Some(poll_time) = self.moderation.schedule_poll(start_time, arrival_count) {
+                std::thread::sleep(poll_time - now);
             } else {
                 let max_wait =
                     if self.sender.has_backlog() { SEND_RETRY_INTERVAL } else { MAX_WAIT };
@@ -107,9 +107,9 @@ impl Worker {
         }
     }
 
-    /// Alternates input and output batches until none is full. Returns whether any voice arrived.
-    fn process_until_idle(&mut self) -> io::Result<bool> {
-        let mut has_traffic = false;
+    /// Alternates input and output batches until none is full. Returns the number of arrivals.
+    fn process_until_idle(&mut self) -> io::Result<u32> {
+        let mut arrival_count = 0u32;
         loop {
             let input_count = self.handle_inputs();
             let datagram_count = self.receive_datagrams()?;
@@ -124,13 +124,13 @@ impl Worker {
             let sent_count = self
                 .sender
                 .send(&self.socket, now, |buffer| self.forwarder.poll_transmit(now, buffer));
-            has_traffic |= datagram_count + message_count > 0;
+            arrival_count = arrival_count.saturating_add((datagram_count + message_count) as u32);
             if input_count < INPUT_BATCH_SIZE
                 && datagram_count < RECEIVE_BATCH_SIZE
                 && sent_count < SEND_BATCH_SIZE
             {
                 self.notify_threads();
-                return Ok(has_traffic);
+                return Ok(arrival_count);
             }
         }
     }

@@ -9,6 +9,7 @@ use std::net::{SocketAddr, UdpSocket};
 
 use nix::sys::socket::{setsockopt, sockopt};
 pub use receive::ReceiveBatch;
+use rustix::net::sockopt::{Ipv4PathMtuDiscovery, set_ip_mtu_discover};
 pub use send::SendBatch;
 use socket2::{Domain, Socket, Type};
 
@@ -39,6 +40,8 @@ pub fn create_server_socket(address: SocketAddr) -> io::Result<Socket> {
     setsockopt(&socket, sockopt::RcvBufForce, &SERVER_BUFFER_SIZE)
         .or_else(|_| socket.set_recv_buffer_size(SERVER_BUFFER_SIZE))?;
     enlarge_send_buffer(&socket)?;
+    // Never fragments, as QUIC requires, and so spares the kernel generating IP identifiers.
+    set_ip_mtu_discover(&socket, Ipv4PathMtuDiscovery::PROBE)?;
     Ok(socket)
 }
 

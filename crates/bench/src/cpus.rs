@@ -17,6 +17,11 @@ impl Cpus {
         Ok(Self((0..CpuSet::count()).filter(|&cpu| set.is_set(cpu) == Ok(true)).collect()))
     }
 
+    /// Returns `count` CPUs from position `start` on, wrapping around.
+    pub fn select(&self, start: usize, count: usize) -> Self {
+        Self(self.0.iter().copied().cycle().skip(start).take(count).collect())
+    }
+
     /// Confines the calling thread, and the threads and processes that it starts.
     pub fn set_affinity(&self) -> anyhow::Result<()> {
         let mut set = CpuSet::new();

@@ -9,6 +9,8 @@ use std::process::Command;
 use anyhow::{Context, ensure};
 use nix::sched::{CloneFlags, setns, unshare};
 
+use crate::cpus::Cpus;
+
 /// The name of both ends of the veth pair.
 pub const INTERFACE: &str = "veth0";
 pub const SERVER_IP: Ipv4Addr = Ipv4Addr::new(198, 18, 0, 1);
@@ -16,8 +18,11 @@ pub const SERVER_IP: Ipv4Addr = Ipv4Addr::new(198, 18, 0, 1);
 pub const GATEWAY_IP: Ipv4Addr = Ipv4Addr::new(198, 18, 0, 2);
 const CLIENT_NETWORK: Ipv4Addr = Ipv4Addr::new(198, 19, 0, 0);
 const FIRST_CLIENT_PORT: u16 = 1024;
-/// Corresponds to interrupt moderation at 10,000 interrupts per second.
-const POLL_INTERVAL_NS: u32 = 100_000;
+const POLL_INTERVAL_NS: u32 = 50_000;
+/// The rings are polled throughout a run, so that no server pays for waking a polling thread.
+const MAX_EMPTY_POLL_COUNT: u32 = 20_000;
+/// One CPU cannot deliver to sockets as fast as `AF_XDP` fills one ring.
+const CPUS_PER_RING: usize = 2;
 const CURRENT_NAMESPACE: &str = "/proc/thread-self/ns/net";
 
 /// Each client has its own address, as on a real network.
@@ -56,34 +61,6 @@ impl Namespace {
         ensure!(status.success(), "this script ended with {status}:\n{script}");
         Ok(())
     }
-
-    /// Spreads the protocol processing of receive queue `queue_index` over the CPUs in `mask`.
-    pub fn steer_queue(&self, queue_index: usize, mask: &str) -> anyhow::Result<()> {
-        self.run_script(&format!(
-            "echo {mask} >/sys/class/net/{INTERFACE}/queues/rx-{queue_index}/rps_cpus"
-        ))
-    }
-
-    /// Makes the interface receive like a network card: the sender only fills a ring, and kernel
-    /// threads on the CPUs in `mask` poll it every `POLL_INTERVAL_NS` until `empty_poll_count`
-    /// polls find nothing. Plain veth would charge reception to the sender. The queueing discipline
-    /// makes a full ring hold the sender back, where it would otherwise drop.
-    pub fn offload_reception(&self, mask: &str, empty_poll_count: u32) -> anyhow::Result<()> {
-        // The threads take the interface's name, so a temporary unique name identifies them.
-        let name = format!("q{:07x}", rand::random::<u32>() >> 4);
-        self.run_script(&format!(
-            "ethtool -K {INTERFACE} gro on tso off tx-udp-segmentation off >/dev/null
-            tc qdisc replace dev {INTERFACE} root mq
-            ip link set {INTERFACE} name {name}
-            cd /sys/class/net/{name}
-            echo {POLL_INTERVAL_NS} >gro_flush_timeout
-            echo {empty_poll_count} >napi_defer_hard_irqs
-            echo 1 >threaded
-            threads=$(pgrep ^napi/{name})
-            for thread in $threads; do taskset -p {mask} $thread >/dev/null; chrt -f -p 1 $thread; done
-            ip link set {name} name {INTERFACE}"
-        ))
-    }
 }
 
 pub struct Network {
@@ -112,5 +89,48 @@ impl Network {
             ))?;
         }
         Ok(Self { server, client })
+    }
+
+    /// Moves reception off the sender's CPU, where plain veth runs it, so that each side pays for
+    /// its own packets only. journal/relay-benchmark.md compares the ways to do that.
+    pub(crate) fn assign_cpus(
+        &self,
+        server: &Cpus,
+        pollers: &Cpus,
+        clients: &Cpus,
+    ) -> anyhow::Result<()> {
+        let queues = format!("/sys/class/net/{INTERFACE}/queues");
+        let interrupt_mask = server.select(0, server.0.len().div_ceil(4)).format_mask();
+        for index in 0..server.0.len() {
+            let send_mask = server.select(index, 1).format_mask();
+            self.server.run_script(&format!(
+                "echo {interrupt_mask} >{queues}/rx-{index}/rps_cpus
+                echo {send_mask} >{queues}/tx-{index}/xps_cpus"
+            ))?;
+            let mask = clients.select(index * CPUS_PER_RING, CPUS_PER_RING).format_mask();
+            self.client.run_script(&format!("echo {mask} >{queues}/rx-{index}/rps_cpus"))?;
+        }
+        // The server only fills a ring, as with a network card. The queueing discipline makes a
+        // full ring hold it back, where veth would otherwise drop.
+        self.server.run_script(&format!(
+            "ethtool -K {INTERFACE} tso off tx-udp-segmentation off >/dev/null
+            tc qdisc replace dev {INTERFACE} root mq"
+        ))?;
+        // The polling threads take the interface's name, so a temporary unique one identifies them.
+        let name = format!("q{:07x}", rand::random::<u32>() >> 4);
+        let masks: Vec<_> =
+            (0..server.0.len()).map(|index| pollers.select(index, 1).format_mask()).collect();
+        self.client.run_script(&format!(
+            "ethtool -K {INTERFACE} gro on
+            ip link set {INTERFACE} name {name}
+            cd /sys/class/net/{name}
+            echo {POLL_INTERVAL_NS} >gro_flush_timeout
+            echo {MAX_EMPTY_POLL_COUNT} >napi_defer_hard_irqs
+            echo 1 >threaded
+            set -- $(pgrep ^napi/{name})
+            for mask in {}; do taskset -p $mask ${{1:?}} >/dev/null; shift; done
+            ip link set {name} name {INTERFACE}",
+            masks.join(" ")
+        ))
     }
 }

@@ -12,12 +12,10 @@ use quayvox_protocol::time::LocalTime;
 use crate::cpus::Cpus;
 use crate::delivery::{Deliveries, create_histogram};
 use crate::fleet::Fleet;
-use crate::network::{INTERFACE, Network};
+use crate::network::Network;
 use crate::servers::Server;
 use crate::workload::{Class, RunPlan, Workload};
 
-const SERVER_CPUS_PER_RING: usize = 4;
-const CLIENT_CPUS_PER_RING: usize = 3;
 const CLASSES: [Class; 3] = [Class::Team, Class::Dispatch, Class::Priority];
 
 pub struct Testbed {
@@ -37,29 +35,19 @@ impl Testbed {
         experiment: impl FnOnce(&Self) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
         let all_cpus = Cpus::get_affinity()?;
-        let cpu_count = all_cpus.0.len();
+        let other_count = all_cpus.0.len().saturating_sub(server_cpu_count);
         ensure!(
-            (1..cpu_count).contains(&server_cpu_count),
-            "--server-cpus must be in 1..{cpu_count} on this machine, got {server_cpu_count}"
+            server_cpu_count >= 2 && other_count >= 3,
+            "--server-cpus must be at least 2 and leave 3 of the {} CPUs, got {server_cpu_count}",
+            all_cpus.0.len()
         );
-        let (server_cpus, client_cpus) = all_cpus.0.split_at(server_cpu_count);
-        let [server_cpus, client_cpus] = [server_cpus, client_cpus].map(|cpus| Cpus(cpus.to_vec()));
-        let queue_count = server_cpu_count.max(2);
-        let network = Network::create(queue_count)?;
-        let server_ring_count = server_cpu_count.div_ceil(SERVER_CPUS_PER_RING);
-        network.client.run_script(&format!("ethtool -L {INTERFACE} tx {server_ring_count}"))?;
-        network.server.offload_reception(&server_cpus.format_mask(), 1)?;
-        // The clients' side polls throughout, so that no server pays for waking it.
-        network.client.offload_reception(&client_cpus.format_mask(), 10_000)?;
-        // One thread cannot deliver to sockets as fast as AF_XDP fills one queue.
-        for queue_index in 0..queue_count {
-            let cpus =
-                client_cpus.0.iter().copied().cycle().skip(queue_index * CLIENT_CPUS_PER_RING);
-            network.client.steer_queue(
-                queue_index,
-                &Cpus(cpus.take(CLIENT_CPUS_PER_RING).collect()).format_mask(),
-            )?;
-        }
+        let poller_count = server_cpu_count.min(other_count / 3);
+        let server_cpus = all_cpus.select(0, server_cpu_count);
+        let poller_cpus = all_cpus.select(server_cpu_count, poller_count);
+        let client_cpus =
+            all_cpus.select(server_cpu_count + poller_count, other_count - poller_count);
+        let network = Network::create(server_cpu_count)?;
+        network.assign_cpus(&server_cpus, &poller_cpus, &client_cpus)?;
         client_cpus.set_affinity()?;
         let testbed = Self { network, server_cpus, client_cpus, clock: Clock::new(), program };
         testbed.network.client.run_inside(|| experiment(&testbed))?;

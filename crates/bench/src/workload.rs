@@ -10,7 +10,7 @@ use quayvox_protocol::time::LocalTime;
 const RAMP_DURATION: Duration = Duration::from_millis(600);
 const DISPATCH_MEMBER_COUNT: usize = 501;
 /// In a scaled workload, one channel in this many has priority.
-const PRIORITY_STRIDE: usize = 8;
+const PRIORITY_STRIDE: usize = 7;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Shape {

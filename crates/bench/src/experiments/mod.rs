@@ -42,7 +42,7 @@ pub struct Options {
     #[arg(long)]
     talkers: Option<usize>,
     /// Copies of the workload's population on the relay in `saturation`
-    #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u8).range(1..=12))]
+    #[arg(long, default_value_t = 7, value_parser = clap::value_parser!(u8).range(1..=12))]
     scale: u8,
     /// Overrides each relay's `relay.batch_interval_us`
     #[arg(long)]

@@ -104,10 +104,9 @@ impl Device {
             let deadline = self.stack_deadline.min(self.get_agent_deadline());
             let Some(stack) = self.stack.as_mut().filter(|_| deadline <= now) else { return };
             self.time = self.time.max(deadline).max(now - MAX_TIMER_LAG);
-            if deadline == self.stack_deadline {
+            self.agent.handle_timeout(self.time, &mut stack.engine);
+            if self.stack_deadline <= self.time {
                 stack.handle_timeout(self.agent.get_local_time(self.time));
-            } else {
-                self.agent.handle_timeout(self.time, &mut stack.engine);
             }
             self.drain_stack(radio);
         }

@@ -1,0 +1,44 @@
+#!/bin/bash
+# Packs a quayvox binary into a Debian package.
+# Example: packaging/build-deb.sh target/release/quayvox output
+set -euo pipefail
+umask 022
+
+binary=$(realpath "${1:?usage: $0 BINARY OUTPUT_DIRECTORY}")
+mkdir -p "${2:?usage: $0 BINARY OUTPUT_DIRECTORY}"
+output_directory=$(realpath "$2")
+packaging=$(dirname "$(realpath "$0")")
+version=$("$binary" --version | cut -d ' ' -f 2)
+work_directory=$(mktemp -d)
+trap 'rm -rf "$work_directory"' EXIT
+cd "$work_directory"
+
+root=debian/tmp
+documentation=$root/usr/share/doc/quayvox
+install -D -s "$binary" $root/usr/bin/quayvox
+install -D -t $root/DEBIAN "$packaging"/debian/{postinst,prerm}
+install -D -m 644 "$packaging/sysusers.conf" $root/usr/lib/sysusers.d/quayvox.conf
+install -D -m 644 "$packaging/sysctl.conf" $root/usr/lib/sysctl.d/60-quayvox.conf
+install -D -m 644 "$packaging/../LICENSE" $documentation/copyright
+install -D -m 644 -t $documentation/examples "$packaging"/{alerts.yml,port.toml}
+cp -r "$packaging"/../{docs/*,scenarios} $documentation
+
+write_file() {
+    mkdir -p "$(dirname "$root/$1")"
+    cat >"$root/$1"
+}
+for role in control relay; do
+    sed "s/ROLE/$role/g" "$packaging/quayvox-ROLE@.service" |
+        write_file "usr/lib/systemd/system/quayvox-$role@.service"
+done
+"$binary" completions bash | write_file usr/share/bash-completion/completions/quayvox
+"$binary" completions fish | write_file usr/share/fish/vendor_completions.d/quayvox.fish
+"$binary" completions zsh | write_file usr/share/zsh/vendor-completions/_quayvox
+
+# dpkg-gencontrol reads the version from a changelog.
+cp "$packaging/debian/control" debian
+printf 'quayvox (%s) unstable; urgency=medium\n\n  * Release.\n\n -- %s  %s\n' \
+    "$version" "$(sed -n 's/^Maintainer: //p' debian/control)" "$(date -R)" >debian/changelog
+dpkg-shlibdeps $root/usr/bin/quayvox
+dpkg-gencontrol
+dpkg-deb --root-owner-group --build $root "$output_directory"

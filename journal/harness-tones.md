@@ -49,3 +49,11 @@ period turns the same distortion into a smaller time error.
 
 Through real engines, 2 of 434 tones are now mismatched, with an error of 0.7 ms at the median and 1.6 ms at p99. The cost
 is that a delay error within 5 ms of a multiple of 106.7 ms goes unnoticed.
+
+## A carrier that the codec moves
+
+The first full-size runs each reported a few `unrecorded_audio` violations, always of the 2,000 Hz carrier. The first
+guess was concealment, but a small run with 100 ms outages showed none. Decoding each carrier alone, from each of the 16
+start frames and with 20 loss patterns, at a third of the detector's threshold, found the cause: the 1,900 Hz tone
+produced 2,000 Hz in 417 of 640 windows, 38 of them with no loss. No other carrier reached a neighbour in more than 15
+windows, and none without loss. The carriers now skip 1,900 Hz. The threshold and the checker are unchanged.

@@ -38,9 +38,11 @@ pub fn get_carrier_index(talker: UserId) -> u8 {
     (talker.0 % CARRIER_COUNT as u32) as u8
 }
 
-/// The 100 Hz spacing puts each carrier on a null of its neighbours' 20 ms Hann windows.
+/// The 100 Hz spacing puts each carrier on a null of its neighbours' 20 ms Hann windows. 1,900 Hz
+/// is skipped, because SILK decodes it with a strong component at 2,000 Hz.
 fn get_carrier_hertz(carrier_index: usize) -> f64 {
-    300.0 + 100.0 * carrier_index as f64
+    let hertz = 300.0 + 100.0 * carrier_index as f64;
+    if hertz < 1900.0 { hertz } else { hertz + 100.0 }
 }
 
 /// Returns the index, in the tone's cycle, of a spurt's frame.

@@ -4,7 +4,7 @@ TEST_PACKAGES := chromium iproute2 libasound2-plugins pocketsphinx-testdata puls
 QUAYVOX := target/release/quayvox
 PYTHON := .venv/bin/python
 
-.PHONY: build demo test lint acceptance bench build-packages test-packages
+.PHONY: build demo test lint acceptance bench package build-packages test-packages
 .NOTPARALLEL:
 
 build: build-packages
@@ -24,10 +24,14 @@ lint: test-packages .venv/test.installed crates/console/node_modules
 	$(PYTHON) -m ruff check
 	$(PYTHON) -m mypy
 	npm --prefix crates/console run --silent lint
-	shellcheck .ci/run tools/*.sh
+	shellcheck .ci/run tools/*.sh packaging/*.sh packaging/debian/p*
 
 acceptance: build test-packages .venv/test.installed
 	$(PYTHON) tools/acceptance.py
+
+package: build
+	@tools/install-packages.sh dpkg-dev
+	packaging/build-deb.sh $(QUAYVOX) output
 
 # Needs root, for network namespaces.
 bench: build

@@ -1,0 +1,43 @@
+use quayvox_harness::scenario::generate_small_scenario;
+use quayvox_harness::{Scenario, analyze};
+use quayvox_simulator::{check_seeds, simulate_scenario};
+
+#[test]
+fn keeps_each_promise_under_300_random_fault_schedules() {
+    assert_eq!(check_seeds(0..300, |seed, reason| eprintln!("seed {seed} failed: {reason}")), 0);
+}
+
+#[test]
+fn replays_a_seed_exactly() {
+    for seed in 0..10 {
+        let scenario = generate_small_scenario(seed);
+        let reparsed = Scenario::parse(&scenario.to_toml(), &[]).unwrap();
+        assert!(
+            simulate_scenario(&scenario).unwrap() == simulate_scenario(&reparsed).unwrap(),
+            "seed {seed}"
+        );
+    }
+}
+
+#[test]
+fn gives_the_same_history_on_any_number_of_threads() {
+    let text = include_str!("../../../scenarios/demo.toml");
+    let overrides =
+        ["population.enrolled_users=500", "population.online_users=500"].map(String::from);
+    let scenario = Scenario::parse(text, &overrides).unwrap();
+    let [serial, parallel] = [1, 4].map(|thread_count| {
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count).build().unwrap();
+        pool.install(|| simulate_scenario(&scenario).unwrap())
+    });
+    assert!(serial == parallel);
+}
+
+#[test]
+fn plays_on_time_through_loss_moves_and_a_relay_crash() {
+    let scenario = Scenario::parse(include_str!("../../../scenarios/demo.toml"), &[]).unwrap();
+    let report = analyze(&simulate_scenario(&scenario).unwrap());
+    let summary = report.format_summary();
+    assert!(report.is_success(), "{summary}");
+    assert!(report.on_time_percent.all.unwrap() >= 99.8, "{summary}");
+    assert!(report.gap_ms.is_none_or(|gap| gap.max <= 200.0), "{summary}");
+}

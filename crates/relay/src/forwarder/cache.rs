@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use quayvox_protocol::datagram::{FrameId, StreamId, get_sequence_distance};
+use quayvox_protocol::datagram::{FrameId, Stamp, StreamId, get_sequence_distance};
 use quayvox_protocol::time::LocalTime;
-use quayvox_routing::{NodeId, Revision, Snapshot, UserId, Verdict};
+use quayvox_routing::{NodeId, Revision, Route, Snapshot, UserId, Verdict};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
@@ -41,7 +41,10 @@ pub(super) struct CachedFrame {
     pub frame: StoredFrame,
 }
 
+#[repr(C)] // The fields before `slots` share a cache line.
 struct Stream {
+    /// The route of the last inserted frame, and the revision at which it passed the gate.
+    passed: (Route, Revision),
     last_insert: LocalTime,
     /// The final sequence of the latest burst that has ended.
     end_sequence: Option<u32>,
@@ -92,6 +95,17 @@ impl FrameCache {
         Ok(&entry.frame)
     }
 
+    /// Evaluates the gate, unless the stream's previous frame passed it with the same arguments.
+    pub fn check_talker(&self, stamp: &Stamp, snapshot: &Snapshot) -> Verdict {
+        let stream = self
+            .find_handle(stamp.get_id())
+            .map(|handle| &self.streams[handle.stream_index as usize]);
+        if stream.is_some_and(|stream| stream.passed == (stamp.route, snapshot.revision)) {
+            return Verdict::Pass;
+        }
+        snapshot.check_talker(&stamp.route)
+    }
+
     /// Stores a frame that is not cached, and that passed the gate at revision `passed_at`.
     pub fn insert(
         &mut self,
@@ -100,9 +114,11 @@ impl FrameCache {
         passed_at: Revision,
     ) -> Result<FrameHandle, DropReason> {
         let FrameId { talker, stream, sequence } = frame.stamp.get_id();
+        let passed = (frame.stamp.route, passed_at);
         let stream_index = *self.indices.entry((talker, stream)).or_insert_with(|| {
             let slots = [const { None }; SLOT_COUNT];
-            self.streams.insert(Stream { last_insert: now, end_sequence: None, slots }) as u32
+            self.streams.insert(Stream { passed, last_insert: now, end_sequence: None, slots })
+                as u32
         });
         let handle = FrameHandle { stream_index, sequence };
         let stream = &mut self.streams[stream_index as usize];
@@ -115,7 +131,7 @@ impl FrameCache {
         }
         let sent_paths = Paths::empty();
         *slot = Some(CachedFrame { passed_at, sent_paths, mesh_source: None, frame: *frame });
-        stream.last_insert = now;
+        (stream.passed, stream.last_insert) = (passed, now);
         if frame.stamp.is_last {
             stream.end_sequence = Some(sequence);
         }

@@ -28,7 +28,7 @@ impl Forwarder {
             self.propagate_frame(now, handle, origin, is_from_network, false);
             return Err(DropReason::Duplicate);
         }
-        match self.snapshot.check_talker(&frame.stamp.route) {
+        match self.cache.check_talker(&frame.stamp, &self.snapshot) {
             Verdict::Deny(_) => Err(DropReason::NotRouted),
             Verdict::Hold => self.hold_frame(now, frame, origin, is_from_network),
             Verdict::Pass => {

@@ -9,6 +9,7 @@ mod failure_detector;
 mod fan_out;
 mod liveness;
 mod partners;
+mod prefetch;
 mod scheduler;
 mod session;
 mod trunk;

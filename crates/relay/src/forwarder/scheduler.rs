@@ -117,6 +117,10 @@ impl Scheduler {
         Some((index, class))
     }
 
+    pub fn peek_session(&self, class: TrafficClass) -> Option<u32> {
+        self.queues[class as usize].front().map(|(index, _)| *index)
+    }
+
     pub fn report_overload(&mut self, now: LocalTime) {
         self.overloaded_until = now + OVERLOAD_HOLD_TIME;
     }

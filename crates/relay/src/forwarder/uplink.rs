@@ -6,6 +6,7 @@ use quayvox_protocol::datagram::{Delivery, Frame, FrameId, PeerTime, Ping, Recor
 use quayvox_protocol::time::LocalTime;
 
 use super::Forwarder;
+use super::prefetch::prefetch_value;
 use super::scheduler::TrafficClass;
 use super::session::{Pending, Session};
 use crate::worker::{Observation, Origin, Paths, StoredFrame};
@@ -22,6 +23,7 @@ impl Forwarder {
         // Taken out of the table, so that forwarding can borrow the rest of the forwarder.
         let slot = self.table.sessions.get_mut(index as usize);
         let mut session = slot.and_then(Option::take).ok_or(DropReason::UnknownSession)?;
+        prefetch_value(&*session);
         let result = self.process_headset_datagram(now, (index, &mut session), source, datagram);
         self.table.sessions[index as usize] = Some(session);
         result

@@ -1,0 +1,16 @@
+#!/usr/bin/env bash
+# Usage: fuzz.sh [SECONDS_PER_TARGET]. Runs each fuzz target, and fails if any finds a crash.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+command -v cargo-fuzz >/dev/null || cargo install --locked cargo-fuzz
+cp Cargo.lock fuzz/
+mkdir -p fuzz/corpus/scenario
+cp scenarios/*.toml fuzz/corpus/scenario/
+exit_status=0
+for target in $(cargo fuzz list); do
+    # Sanitizers need a nightly toolchain.
+    cargo fuzz run --sanitizer none --codegen-units 16 "$target" -- \
+        -max_total_time="${1:-60}" -verbosity=0 -print_final_stats=1 || exit_status=1
+done
+exit "$exit_status"

@@ -74,6 +74,8 @@ pub struct RepairConfig {
     pub redundancy: bool,
     /// Both relays send the first frames of a burst.
     pub start_copies: bool,
+    /// Both relays send every frame while the link is lossy and too slow for NACKs.
+    pub slow_link_copies: bool,
     /// Both relays send every frame, which repairs loss with no round trip. Off because it doubles
     /// downlink airtime; enable it where airtime is plentiful and the round trip is too long for a
     /// NACK. See `journal/loss-repair.md`.
@@ -88,6 +90,7 @@ impl Default for RepairConfig {
             downlink_nacks: true,
             redundancy: true,
             start_copies: true,
+            slow_link_copies: true,
             dual_downlink: false,
         }
     }

@@ -113,6 +113,13 @@ impl Headset {
             Outgoing::End(id) => writer.push(&Record::End(id)),
             Outgoing::Ping => {
                 let connections = &mut self.connections;
+                let needs_mirror = connections.sessions[session_index]
+                    .link
+                    .clock
+                    .get_best_round_trip()
+                    .is_some_and(|best| {
+                        connections.estimator.needs_mirror(self.listener.get_network_budget(), best)
+                    });
                 let ping = Ping {
                     primary: connections
                         .get_primary()
@@ -120,7 +127,7 @@ impl Headset {
                         .node,
                     standby: connections.get_standby().map(|session| session.node),
                     applied: self.views.get_revision(),
-                    policy: connections.estimator.build_policy(&self.config.repair),
+                    policy: connections.estimator.build_policy(&self.config.repair, needs_mirror),
                 };
                 let echo = connections.sessions[session_index].link.clock.take_echo();
                 echo.is_none_or(|echo| writer.push(&Record::Clock(echo)))

@@ -16,7 +16,7 @@ const LOSSY_THRESHOLD_PERCENT: f32 = 0.5;
 const MIN_ROUND_TRIP: Duration = Duration::from_millis(3);
 const MAX_SECOND_COPY_DELAY: Duration = Duration::from_millis(3);
 const START_FRAME_COUNT: u8 = 2;
-const UPLINK_NACK_COUNT: u8 = 3;
+const UPLINK_NACK_COUNT: u8 = 4;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct LossEstimator {
@@ -62,12 +62,22 @@ impl LinkEstimator {
         (self.get_round_trip().p50 * 2 / 3).min(MAX_SECOND_COPY_DELAY)
     }
 
-    pub fn build_policy(&self, config: &RepairConfig) -> RepairPolicy {
+    /// Returns whether a lossy link is too slow for NACKs, yet fast enough for a second copy to meet
+    /// the deadline. If the median is far above `best_round_trip`, the delay is queueing, which more
+    /// traffic would increase.
+    pub fn needs_mirror(&self, network_budget: Duration, best_round_trip: Duration) -> bool {
+        let round_trip = self.get_round_trip().p50;
+        self.downlink_loss.is_lossy()
+            && (network_budget * 2 / 7..network_budget).contains(&round_trip)
+            && round_trip < best_round_trip * 4
+    }
+
+    pub fn build_policy(&self, config: &RepairConfig, needs_mirror: bool) -> RepairPolicy {
         let round_trip = self.get_round_trip();
         let nack_delay = self.get_second_copy_delay() + round_trip.p90 * 2 / 3;
         RepairPolicy {
             has_redundancy: config.redundancy && self.downlink_loss.is_lossy(),
-            is_mirror: config.dual_downlink,
+            is_mirror: config.dual_downlink || (config.slow_link_copies && needs_mirror),
             start_frame_count: if config.start_copies { START_FRAME_COUNT } else { 0 },
             nack_count: if config.uplink_nacks { UPLINK_NACK_COUNT } else { 0 },
             nack_delay_micros: nack_delay.as_micros() as u32,

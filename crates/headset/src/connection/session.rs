@@ -72,8 +72,8 @@ impl Session {
             (self.link.get_received_count() as u32, self.link.get_expected_count() as u32),
         ];
         let previous_counts = std::mem::replace(&mut self.reported_counts, counts);
-        // Datagrams lost to a relay fault or a long roam say nothing about the link's loss rate.
-        if self.is_silent(now) {
+        // Datagrams lost at attachment, to a relay fault or in a long roam are not link loss.
+        if !self.is_live(now) {
             return;
         }
         let directions = [&mut estimator.uplink_loss, &mut estimator.downlink_loss];

@@ -10,9 +10,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use quayvox_audio::{Bus, CodecMode, Mixer};
-use quayvox_protocol::datagram::{
-    CaptureTime, FRAME_DURATION, Frame, FrameId, MAX_FRAME_AGE, Stamp,
-};
+use quayvox_protocol::datagram::{CaptureTime, FRAME_DURATION, Frame, FrameId, Stamp};
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{SiteId, UserId, Verdict, View};
 
@@ -111,6 +109,13 @@ impl Listener {
         talker.insert_frame(now, (frame, capture), budget, &connections.estimator, is_routed);
     }
 
+    /// Returns the time that the on-site deadline leaves for the network and the jitter buffer.
+    pub fn get_network_budget(&self) -> Duration {
+        let fixed_delay =
+            FRAME_DURATION + CodecMode::default().get_pipeline_delay() + self.device_delay;
+        ON_SITE_DEADLINE.saturating_sub(fixed_delay).max(MIN_NETWORK_BUDGET)
+    }
+
     fn compute_budget(&self, deadline: Duration, capture: CaptureTime) -> Budget {
         let clock_error = Duration::from_micros(capture.error_micros.into());
         let lead_time = CodecMode::default().get_pipeline_delay() + self.block_duration / 2;
@@ -120,7 +125,7 @@ impl Listener {
         };
         Budget {
             deadline: subtract_margin(deadline, clock_error.min(MAX_CLOCK_MARGIN)),
-            max_delay: subtract_margin(MAX_FRAME_AGE, clock_error + FRAME_DURATION),
+            max_delay: subtract_margin(capture.get_max_age(), FRAME_DURATION),
             lead_time,
         }
     }

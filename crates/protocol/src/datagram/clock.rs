@@ -38,6 +38,12 @@ pub struct ClockEcho {
 }
 
 impl ClockEcho {
+    fn is_better_than(self, earlier: Self) -> bool {
+        let age = self.received_at_micros.wrapping_sub(earlier.received_at_micros) as i64;
+        self.get_transit_micros().wrapping_sub(earlier.get_transit_micros())
+            <= age / ECHO_AGING_DIVISOR
+    }
+
     fn get_transit_micros(self) -> i64 {
         self.received_at_micros.wrapping_sub(self.sent_at_micros) as i64
     }
@@ -97,8 +103,10 @@ impl Filter {
 #[derive(Clone, Debug, Default)]
 pub struct LinkClock {
     filter: Option<Filter>,
-    /// The least delayed recent datagram from the peer.
+    /// The least delayed datagram from the peer since the last `take_echo`.
     echo: Option<ClockEcho>,
+    /// The same since the last sample. Filtering only one direction would bias the offset.
+    inbound: Option<ClockEcho>,
     sample_count: u32,
     /// Minimum round trip of the current and the previous window, in microseconds.
     best_round_trips: [u32; 2],
@@ -109,13 +117,10 @@ impl LinkClock {
     pub(super) fn record_arrival(&mut self, now: LocalTime, sent_at: PeerTime) {
         let candidate =
             ClockEcho { sent_at_micros: sent_at.0, received_at_micros: now.as_micros() };
-        let is_better = self.echo.is_none_or(|best| {
-            let age = now.signed_micros_since(LocalTime::from_micros(best.received_at_micros));
-            candidate.get_transit_micros().wrapping_sub(best.get_transit_micros())
-                <= age / ECHO_AGING_DIVISOR
-        });
-        if is_better {
-            self.echo = Some(candidate);
+        for best in [&mut self.echo, &mut self.inbound] {
+            if best.is_none_or(|best| candidate.is_better_than(best)) {
+                *best = Some(candidate);
+            }
         }
     }
 
@@ -127,7 +132,8 @@ impl LinkClock {
 
     /// Adds the sample that `echo` completes. `sent_at` is that of the datagram that carried it.
     pub fn handle_echo(&mut self, now: LocalTime, sent_at: PeerTime, echo: ClockEcho) {
-        let inbound_transit = now.as_micros().wrapping_sub(sent_at.0) as i64;
+        let carrier = ClockEcho { sent_at_micros: sent_at.0, received_at_micros: now.as_micros() };
+        let inbound_transit = self.inbound.take().unwrap_or(carrier).get_transit_micros();
         let round_trip = echo.get_transit_micros().wrapping_add(inbound_transit);
         // Skew during the peer's hold time can make a very short round trip slightly negative.
         if !(-1000..=MAX_ROUND_TRIP_MICROS).contains(&round_trip) {

@@ -11,7 +11,7 @@ use quayvox_protocol::transport::Identity;
 use quayvox_routing::{Lineage, Role, Snapshot};
 
 use crate::layout::write_cluster_file;
-use crate::{ClusterDescription, NodeDirectory};
+use crate::{CLUSTER_FILE_NAME, ClusterDescription, NodeDirectory};
 
 /// Creates `directory`, whole or not at all, with `cluster.json` and one directory per node.
 pub fn create_cluster(
@@ -85,6 +85,6 @@ fn write_cluster(
         token: Some(token),
         nodes,
     };
-    write_cluster_file(&file, directory)?;
+    write_cluster_file(&file, &directory.join(CLUSTER_FILE_NAME))?;
     Ok(file)
 }

@@ -48,6 +48,6 @@ impl NodeDirectory {
 }
 
 /// Replaces the file atomically. Only its owner can read it, because it holds an admin token.
-pub(crate) fn write_cluster_file(file: &ClusterFile, directory: &Path) -> anyhow::Result<()> {
-    Ok(write_private_file(&directory.join(CLUSTER_FILE_NAME), &serde_json::to_vec_pretty(file)?)?)
+pub fn write_cluster_file(file: &ClusterFile, path: &Path) -> anyhow::Result<()> {
+    Ok(write_private_file(path, &serde_json::to_vec_pretty(file)?)?)
 }

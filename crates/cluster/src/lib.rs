@@ -10,6 +10,6 @@ mod readiness;
 
 pub use creation::create_cluster;
 pub use description::{ClusterDescription, NodeDescription};
-pub use layout::{CLUSTER_FILE_NAME, NodeDirectory};
+pub use layout::{CLUSTER_FILE_NAME, NodeDirectory, write_cluster_file};
 pub use local::{ClusterSize, LocalCluster};
 pub use readiness::wait_until_ready;

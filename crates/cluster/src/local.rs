@@ -119,7 +119,7 @@ impl LocalCluster {
 
     /// Writes `cluster.json`, which tells scripts that the cluster is ready.
     pub fn publish_file(&self) -> anyhow::Result<()> {
-        write_cluster_file(&self.file, &self.directory)
+        write_cluster_file(&self.file, &self.directory.join(CLUSTER_FILE_NAME))
     }
 
     /// Reaps one node that has exited, and returns a message that describes it.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use quayvox_api::{Client, ClientConfig, ClusterFile};
+use quayvox_api::{Client, ClusterFile};
 use quayvox_cluster::{
     ClusterDescription, NodeDescription, NodeDirectory, create_cluster, wait_until_ready,
 };
@@ -30,7 +30,7 @@ pub async fn start_cluster(
     scenario: &Scenario,
     population: &Population,
     workers: &mut WorkerGroup,
-) -> anyhow::Result<ClientConfig> {
+) -> anyhow::Result<ClusterFile> {
     eprintln!("Starting {} servers", population.nodes.len());
     let placement = Placement::new(population, workers.get_worker_count());
     let addresses = allocate_addresses(population, &placement, workers).await?;
@@ -72,7 +72,7 @@ pub async fn start_cluster(
     let client = Client::new(file.to_client_config())?;
     let names: Vec<_> = population.nodes.iter().map(|node| node.name.as_str()).collect();
     wait_until_ready(&client, &names, START_TIMEOUT, || workers.check_servers()).await?;
-    Ok(file.to_client_config())
+    Ok(file)
 }
 
 /// Fits `population` to the running cluster that the file at `cluster_path` describes.
@@ -81,9 +81,9 @@ pub async fn adopt_cluster(
     scenario: &Scenario,
     population: &mut Population,
     workers: &WorkerGroup,
-) -> anyhow::Result<ClientConfig> {
-    let config = ClusterFile::read_file(cluster_path)?.to_client_config();
-    let snapshot = Client::new(config.clone())?.get_snapshot().await;
+) -> anyhow::Result<ClusterFile> {
+    let file = ClusterFile::read_file(cluster_path)?;
+    let snapshot = Client::new(file.to_client_config())?.get_snapshot().await;
     let topology = snapshot.context("cannot read the cluster's sites and nodes")?.topology;
     ensure!(
         scenario.cluster.sites == topology.sites.len(),
@@ -94,7 +94,7 @@ pub async fn adopt_cluster(
     );
     population.add_name_prefix(&format!("load-{:08x}-", rand::random::<u32>()));
     configure_workers(scenario, adopt_topology(population, &topology), workers);
-    Ok(config)
+    Ok(file)
 }
 
 fn configure_workers(scenario: &Scenario, nodes: Vec<NodeAddresses>, workers: &WorkerGroup) {

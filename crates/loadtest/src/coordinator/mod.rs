@@ -15,6 +15,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use quayvox_api::Client;
+use quayvox_cluster::write_cluster_file;
 use quayvox_harness::history::FinalState;
 use quayvox_harness::population::ChannelSpec;
 use quayvox_harness::scenario::{EventAction, LinkConfig, LinkKind};
@@ -48,6 +49,9 @@ pub struct LoadtestOptions {
     /// channels stay in it
     #[arg(long, value_name = "FILE")]
     pub cluster: Option<PathBuf>,
+    /// Write a cluster.json for `quayvox ctl` and the console, once the headsets are connected
+    #[arg(long, value_name = "FILE")]
+    pub write_cluster: Option<PathBuf>,
     /// Run the servers and headsets on N machines, each of which connects with --join
     #[arg(long = "workers", value_name = "N", requires = "listen")]
     pub worker_count: Option<NonZeroUsize>,
@@ -69,12 +73,13 @@ pub async fn coordinate_run(
     let clock = HarnessClock::new();
     let mut population = Population::new(scenario);
     let mut workers = WorkerGroup::connect(options, &clock).await?;
-    let config = match &options.cluster {
+    let cluster_file = match &options.cluster {
         Some(path) => deployment::adopt_cluster(path, scenario, &mut population, &workers).await?,
         None => deployment::start_cluster(scenario, &population, &mut workers).await?,
     };
 
     eprintln!("Adding {} users and {} channels", population.users.len(), population.channels.len());
+    let config = cluster_file.to_client_config();
     let client = Client::new(config.clone())?;
     let topology = create_population(&client, &mut population).await?;
     let thread_count = options.machine.get_thread_count() * workers.get_worker_count();
@@ -89,6 +94,9 @@ pub async fn coordinate_run(
     });
     wait_until_connected(&mut workers, population.online_count).await?;
     let clients = ApiClients::connect(&config, scenario, &population, &topology, &clock).await?;
+    if let Some(path) = &options.write_cluster {
+        write_cluster_file(&cluster_file, path)?;
+    }
 
     let mut director = Director::new(scenario, Arc::new(population), clock.get_time());
     let node_ids = topology.nodes.keys().copied().collect();

@@ -20,12 +20,21 @@ impl Placement {
         let mut weights = vec![0; population.site_names.len()];
         users.iter().for_each(|user| weights[user.site] += 1);
         population.nodes.iter().for_each(|node| weights[node.site] += NODE_WEIGHT);
-        let mut sites: Vec<usize> = (0..weights.len()).collect();
-        sites.sort_by_key(|&site| Reverse(weights[site]));
 
-        let mut site_workers = vec![Vec::new(); sites.len()];
+        // With more workers than sites, the largest parts are split until each worker has one.
+        let mut part_counts = vec![1; weights.len()];
+        let mut parts: Vec<usize> = (0..weights.len()).collect();
+        loop {
+            parts.sort_by_key(|&site| Reverse(weights[site] / part_counts[site]));
+            if parts.len() >= worker_count {
+                break;
+            }
+            part_counts[parts[0]] += 1;
+            parts.push(parts[0]);
+        }
+        let mut site_workers = vec![Vec::new(); weights.len()];
         let mut loads = vec![0; worker_count];
-        for &site in sites.iter().cycle().take(sites.len().max(worker_count)) {
+        for site in parts {
             let worker = (0..worker_count).min_by_key(|&index| loads[index]).expect("has a worker");
             loads[worker] += weights[site];
             site_workers[site].push(worker);

@@ -5,6 +5,7 @@ mod backoff;
 mod catch_up;
 mod channels;
 mod controls;
+mod dialer;
 mod lifecycle;
 mod outbox;
 mod peer_connections;
@@ -240,16 +241,22 @@ impl MessageEndpoint for Coordinator {
             TransportEvent::Connected { connection, peer: Identity::Control(node), .. } => {
                 self.accept_control(now, node, connection);
             }
-            TransportEvent::Connected { connection, peer, address, keys, .. } => {
+            TransportEvent::Connected { connection, peer, address, keys, is_initiator } => {
                 if let Identity::Relay(node) = peer {
                     let hello = TrunkMessage::Hello(self.create_hello(node, connection));
                     self.outbox.send_message(connection, hello.into_bytes());
+                    if is_initiator {
+                        self.finish_dial(now, node, false);
+                    }
                 }
                 self.handshakes.insert(connection, Handshake { connection, peer, address, keys });
                 self.close_deadlines.insert(connection, now + FIRST_MESSAGE_TIMEOUT);
             }
             TransportEvent::ConnectFailed { peer, reason } => {
-                tracing::debug!(?peer, reason, "connection failed")
+                tracing::debug!(?peer, reason, "connection failed");
+                if let Identity::Relay(node) = peer {
+                    self.finish_dial(now, node, true);
+                }
             }
             TransportEvent::Message { connection, message } => {
                 self.handle_message(now, connection, message)

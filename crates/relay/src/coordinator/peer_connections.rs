@@ -4,21 +4,18 @@ use std::time::Duration;
 
 use quayvox_protocol::datagram::{Link, SessionAddress};
 use quayvox_protocol::time::LocalTime;
-use quayvox_protocol::transport::{ConnectionId, Identity, TransportCommand};
+use quayvox_protocol::transport::ConnectionId;
 use quayvox_protocol::trunk::envelope::DecodeEnvelopeError;
 use quayvox_protocol::trunk::{Hello, TrunkMessage};
 use quayvox_routing::{NodeId, Role, compute_rendezvous_score};
 
 use super::alerts::AlertSource;
 use super::backoff::Backoff;
-use super::peers::{Peer, PeerConnection, Scope};
+use super::peers::{Peer, PeerConnection, RECONNECT_THRESHOLD, Scope};
 use super::timers::Timer;
 use super::{Coordinator, Handshake};
 use crate::worker::{Instruction, TRUNK_WORKER, TrunkId, TrunkSetup, TrunkState};
 
-/// A trunk that was down this long gets a new connection, because the peer may have restarted, and
-/// the old connection's retransmission timer has backed off.
-const RECONNECT_THRESHOLD: Duration = Duration::from_secs(1);
 /// Connections that are established within this time of each other are duplicates.
 const DUPLICATE_WINDOW: Duration = Duration::from_millis(800);
 const UNUSED_TIMEOUT: Duration = Duration::from_secs(5);
@@ -53,18 +50,10 @@ impl Coordinator {
             } else if now - peer.last_used_at > UNUSED_TIMEOUT {
                 unused.push(node);
             }
-            let needs_connection = peer.connection.as_ref().is_none_or(|connection| {
-                !peer.state.is_up
-                    && now - peer.state_since.max(connection.established_at) > RECONNECT_THRESHOLD
-            });
-            if is_needed && needs_connection && peer.backoff.try_attempt(now) {
-                let connect =
-                    |address| TransportCommand::Connect { peer: Identity::Relay(node), address };
-                self.outbox.transport.extend(peer.address.map(connect));
-            }
         }
         released.into_iter().for_each(|node| self.clear_peer_presence(now, node));
         unused.into_iter().for_each(|node| self.remove_peer(now, node));
+        self.dial_peers(now);
     }
 
     pub(super) fn update_peers_from_topology(&mut self, now: LocalTime) {
@@ -157,6 +146,7 @@ impl Coordinator {
             hello,
             established_at: now,
             is_installed: false,
+            is_stale: false,
         }));
         peer.state.revision = hello.revision.map(Into::into);
         peer.state.readiness.is_current = hello.is_current;
@@ -216,10 +206,11 @@ impl Coordinator {
                     })
                     > RECONNECT_THRESHOLD;
             if has_healed {
-                if let Some(connection) = peer.connection.as_ref().filter(|_| peer.is_needed) {
-                    let connection = connection.handshake.connection;
-                    self.close_connection(now, connection);
+                if let Some(connection) = &mut peer.connection {
+                    connection.is_stale = true;
                 }
+                // A pending handshake has backed off too.
+                peer.is_dialing = false;
                 self.controls.expedite_reconnection();
             }
             if has_healed || !state.is_up {

@@ -18,8 +18,11 @@ use super::Handshake;
 use super::backoff::Backoff;
 use crate::worker::{INGRESS_COUNT, TrunkState};
 
-/// How long an ingress candidate has to come up before the next one is tried.
-const CANDIDATE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A trunk that was down this long gets a new connection, because the peer may have restarted, and
+/// the old connection's retransmission timer has backed off.
+pub(super) const RECONNECT_THRESHOLD: Duration = Duration::from_secs(1);
+/// How long a substitute ingress has to come up before the next one is tried.
+const CANDIDATE_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Scope {
@@ -34,6 +37,8 @@ pub(super) struct PeerConnection {
     pub established_at: LocalTime,
     /// The trunk worker has this connection's keys.
     pub is_installed: bool,
+    /// The connection has been through an outage of at least `RECONNECT_THRESHOLD`.
+    pub is_stale: bool,
 }
 
 #[derive(Default)]
@@ -54,9 +59,19 @@ pub(super) struct Peer {
     pub has_presence: bool,
     pub last_used_at: LocalTime,
     pub backoff: Backoff,
+    pub is_dialing: bool,
+    pub has_dial_failed: bool,
 }
 
 impl Peer {
+    pub fn needs_connection(&self, now: LocalTime) -> bool {
+        self.is_needed
+            && self.connection.as_ref().is_none_or(|connection| {
+                let down_since = self.state_since.max(connection.established_at);
+                connection.is_stale || (!self.state.is_up && now - down_since > RECONNECT_THRESHOLD)
+            })
+    }
+
     pub fn is_healthy(&self) -> bool {
         self.state.is_up && self.state.readiness.accepts_ingress
     }
@@ -97,7 +112,7 @@ impl Peers {
 
     pub fn rank_relays(&mut self, topology: &Topology, own_node: NodeId) {
         self.own_site = topology.nodes.get(&own_node).map(|node| node.site);
-        self.rankings.clear();
+        self.rankings.values_mut().for_each(|ranking| ranking.relays.clear());
         if self.own_site.is_none() {
             return;
         }
@@ -127,7 +142,8 @@ impl Peers {
             // One substitute at a time, so that a partition does not cause a connection to every relay.
             let attempt_index = (now - *ranking.degraded_since.get_or_insert(now))
                 .div_duration_f32(CANDIDATE_TIMEOUT) as usize;
-            if ranking.has_been_healthy || attempt_index > 0 {
+            let has_failed = |node| self.by_node.get(node).is_some_and(|peer| peer.has_dial_failed);
+            if ranking.has_been_healthy || preferred.iter().any(has_failed) {
                 let mut candidates = substitutes.iter().filter(|node| !is_healthy(node)).cycle();
                 needed.extend(candidates.nth(attempt_index % substitutes.len()));
             }

@@ -1,4 +1,7 @@
-use quayvox_protocol::machine::DatagramEndpoint;
+use std::time::Duration;
+
+use quayvox_protocol::machine::{DatagramEndpoint, MessageEndpoint, Timed};
+use quayvox_protocol::transport::{Identity, TransportCommand};
 use quayvox_relay::{Counter, DropReason};
 use quayvox_routing::operation::UpdateChannel;
 use quayvox_routing::{Operation, Version};
@@ -112,4 +115,15 @@ fn an_idle_trunk_carries_one_heartbeat_per_second() {
     cluster.run_for_ms(5000);
     let trunk_count = cluster.get_relay(1).get_status().trunk_connection_count as u64;
     assert_eq!(cluster.get_count(1, Counter::TrunkDatagramsSent) - initial_count, 5 * trunk_count);
+}
+
+#[test]
+fn unanswered_dials_are_limited() {
+    let mut cluster = Cluster::start(8, 10, &[]);
+    cluster.restart_relay(1);
+    let (start, relay) = (cluster.now, cluster.get_relay(1));
+    (1..=20).for_each(|seconds| relay.handle_timeout(start + Duration::from_secs(seconds)));
+    let is_dial =
+        |command: &_| matches!(command, TransportCommand::Connect { peer: Identity::Relay(_), .. });
+    assert_eq!(std::iter::from_fn(|| relay.poll_transport()).filter(is_dial).count(), 16);
 }

@@ -128,6 +128,10 @@ impl Cluster {
                         (port, Identity::Relay(NodeId(port.into()))),
                         (other, peer),
                     ]);
+                } else {
+                    let event =
+                        TransportEvent::ConnectFailed { peer, reason: "unreachable".into() };
+                    self.packets.push((port, port, Packet::Reliable(event)));
                 }
                 return;
             }

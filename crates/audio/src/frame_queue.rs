@@ -15,6 +15,8 @@ pub struct Frame<T> {
     pub sequence: u32,
     /// When the frame's first sample entered the talker's engine, on the listener's clock.
     pub capture_time: AudioTime,
+    /// The latest play time, whatever the delay limit.
+    pub expiry_time: AudioTime,
     pub starts_spurt: bool,
     pub ends_spurt: bool,
     pub payload: Payload,

@@ -245,6 +245,7 @@ impl<T: Copy> Playout<T> {
                 0.0
             };
             if !self.queue.is_first_frame_overtaken()
+                && origin.add_samples(start) + self.pipeline_delay <= frame.expiry_time
                 && start
                     <= self.convert_delay_to_offset(frame, self.get_limit(delay), origin)
                         + tolerance

@@ -42,6 +42,7 @@ fn create_spurt(frame_count: usize, frame_period_micros: u64) -> Vec<Arrival> {
             tag: index,
             sequence: (index as u32).wrapping_sub(15),
             capture_time: AudioTime::from_micros(capture_micros),
+            expiry_time: AudioTime::from_micros(u64::MAX),
             starts_spurt: index == 0,
             ends_spurt: index == frame_count - 1,
             payload: TONE_PAYLOADS[index % TONE_PAYLOADS.len()],
@@ -292,4 +293,14 @@ proptest! {
         }
         prop_assert!(LISTENER.play_arrivals(arrivals).samples.iter().all(|sample| sample.is_finite()));
     }
+}
+
+#[test]
+fn a_frame_never_plays_after_its_own_expiry_time() {
+    let mut arrivals = create_spurt(30, 20_000);
+    for index in [0, 10] {
+        let (_, frame) = &mut arrivals[index];
+        frame.expiry_time = frame.capture_time + (DELAY.target - Duration::from_millis(1));
+    }
+    assert_eq!(LISTENER.play_arrivals(arrivals).list_missing_indices(30), [0, 10]);
 }

@@ -10,7 +10,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use quayvox_audio::{Bus, CodecMode, Mixer};
-use quayvox_protocol::datagram::{CaptureTime, FRAME_DURATION, Frame, FrameId, Stamp};
+use quayvox_protocol::datagram::{
+    CaptureTime, FRAME_DURATION, Frame, FrameId, MAX_FRAME_AGE, Stamp,
+};
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{SiteId, UserId, Verdict, View};
 
@@ -120,12 +122,11 @@ impl Listener {
         let clock_error = Duration::from_micros(capture.error_micros.into());
         let lead_time = CodecMode::default().get_pipeline_delay() + self.block_duration / 2;
         let min_delay = FRAME_DURATION + MIN_NETWORK_BUDGET + lead_time;
-        let subtract_margin = |delay: Duration, margin| {
-            delay.saturating_sub(self.device_delay + margin).max(min_delay)
-        };
+        let subtract_margin =
+            |delay: Duration, margin| delay.saturating_sub(self.device_delay + margin);
         Budget {
-            deadline: subtract_margin(deadline, clock_error.min(MAX_CLOCK_MARGIN)),
-            max_delay: subtract_margin(capture.get_max_age(), FRAME_DURATION),
+            deadline: subtract_margin(deadline, clock_error.min(MAX_CLOCK_MARGIN)).max(min_delay),
+            max_delay: subtract_margin(MAX_FRAME_AGE, clock_error + FRAME_DURATION),
             lead_time,
         }
     }

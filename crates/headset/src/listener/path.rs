@@ -13,6 +13,8 @@ use crate::quantiles::{QuantileWindow, Quantiles};
 pub(super) const NACK_ROUND_COUNT: u32 = 4;
 const MIN_SAMPLE_COUNT: u64 = 16;
 const MIN_SPREAD: Duration = Duration::from_millis(1);
+/// Keeps the schedule clear of `Budget::max_delay`, which varies from frame to frame.
+const EXPIRY_MARGIN: Duration = Duration::from_millis(10);
 /// A path counts as lossy for this many frames after an earlier hop repaired a frame.
 const LOSSY_FRAME_COUNT: u16 = 250;
 
@@ -29,7 +31,7 @@ const MIN_WINDOW_LATE_COUNT: u32 = 3;
 pub(super) struct Budget {
     /// 60 or 150 ms, less the device delay and the clock error.
     pub deadline: Duration,
-    /// 300 ms, less the same.
+    /// 300 ms, less the same and one frame. No frame ever plays later.
     pub max_delay: Duration,
     /// How long before its play time a frame must arrive: the pipeline delay plus half a block.
     pub lead_time: Duration,
@@ -101,8 +103,9 @@ impl PathEstimator {
 
         let mut limit = budget.deadline;
         if self.is_extended {
-            limit = limit.max(ages.p98 + budget.lead_time + round_trip.p90).min(budget.max_delay);
+            limit = limit.max(ages.p98 + budget.lead_time + round_trip.p90);
         }
+        let limit = limit.min(budget.max_delay.saturating_sub(EXPIRY_MARGIN));
         let arrival_limit = limit.saturating_sub(budget.lead_time);
 
         // With time to spare, a NACK waits until the frame or the previous answer is very unlikely

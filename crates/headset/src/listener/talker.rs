@@ -68,6 +68,7 @@ impl Talker {
             tag: stamp,
             sequence: stamp.sequence,
             capture_time: AudioTime::from_micros(captured_at.as_micros()),
+            expiry_time: AudioTime::from_micros((capture.estimate + budget.max_delay).as_micros()),
             starts_spurt: stamp.burst_index == 0,
             ends_spurt: stamp.is_last,
             payload: Payload::from_bytes(frame.payload).unwrap_or(Payload::EMPTY),

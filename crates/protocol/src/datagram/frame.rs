@@ -15,9 +15,6 @@ pub const MAX_FRAME_AGE: Duration = Duration::from_millis(300);
 /// 64 kbit/s.
 pub const MAX_PAYLOAD_SIZE: usize = 160;
 
-/// On a long WAN the error bound equals the whole one-way delay, and would expire every frame.
-const MAX_AGE_MARGIN_MICROS: u32 = 50_000;
-
 const DELIVERY_MASK: u8 = 0x07;
 const IS_LAST_FLAG: u8 = 0x08;
 const IS_RECOVERED_FLAG: u8 = 0x10;
@@ -85,13 +82,7 @@ impl CaptureTime {
     /// Returns whether the frame may be older than `MAX_FRAME_AGE` at `now`.
     #[inline]
     pub fn is_expired(self, now: LocalTime) -> bool {
-        now > self.estimate + self.get_max_age()
-    }
-
-    /// Returns `MAX_FRAME_AGE`, less a margin for the clock error.
-    #[inline]
-    pub fn get_max_age(self) -> Duration {
-        MAX_FRAME_AGE - Duration::from_micros(self.error_micros.min(MAX_AGE_MARGIN_MICROS).into())
+        now > self.get_earliest() + MAX_FRAME_AGE
     }
 
     /// Returns the age to send in a datagram that is sealed with the same `now`.

@@ -11,12 +11,13 @@ use quayvox_control::{Outcome, Refusal, RejectionKind, Request};
 use quayvox_node::Waker;
 use quayvox_protocol::access::Alert;
 use quayvox_routing::Revision;
-use tokio::sync::oneshot;
+use tokio::sync::{Semaphore, oneshot};
 
 use crate::http::{HttpError, HttpResult};
 use crate::state::NodeState;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
+const MAX_ANONYMOUS_READ_COUNT: usize = 256;
 
 pub enum Input {
     Submit(Box<Request>, oneshot::Sender<Outcome>),
@@ -39,12 +40,19 @@ pub struct ControlHandle {
     inputs: mpsc::Sender<Input>,
     waker: Waker,
     state: Arc<ArcSwap<NodeState>>,
+    anonymous_reads: Semaphore,
     pub outcome_counts: OutcomeCounts,
 }
 
 impl ControlHandle {
     pub fn new(inputs: mpsc::Sender<Input>, waker: Waker, state: Arc<ArcSwap<NodeState>>) -> Self {
-        Self { inputs, waker, state, outcome_counts: OutcomeCounts::default() }
+        Self {
+            inputs,
+            waker,
+            state,
+            anonymous_reads: Semaphore::new(MAX_ANONYMOUS_READ_COUNT),
+            outcome_counts: OutcomeCounts::default(),
+        }
     }
 
     /// Returns this node's state, which may be old.
@@ -62,6 +70,15 @@ impl ControlHandle {
     pub async fn read_state(&self) -> HttpResult<Arc<NodeState>> {
         convert_outcome(self.request_outcome(Input::Read).await)?;
         Ok(self.get_state())
+    }
+
+    /// Like `read_state`, but limited so that callers with no valid token cannot fill the state
+    /// machine's request queue.
+    pub async fn read_state_anonymously(&self) -> HttpResult<Arc<NodeState>> {
+        let permit = self.anonymous_reads.try_acquire();
+        let _permit =
+            permit.map_err(|_| HttpError::new(ErrorCode::Refused, Refusal::Overloaded))?;
+        self.read_state().await
     }
 
     /// Sets the request's time. `Ok` means acknowledged, and included in `get_state`.

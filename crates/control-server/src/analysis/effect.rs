@@ -1,12 +1,10 @@
 //! Whether each affected online headset has applied a change.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use quayvox_api::types::{Effect, LaggingHeadset};
-use quayvox_routing::{HeadsetId, Revision, SiteId, User, Version};
+use quayvox_routing::{HeadsetId, Revision, Snapshot, User, Version};
 
-use crate::soft_state::Session;
 use crate::state::NodeState;
 
 const MAX_LISTED_COUNT: usize = 100;
@@ -25,22 +23,29 @@ impl EffectTracker {
             true => state.snapshot.clone(),
             false => before.apply_delta(delta).ok()?.snapshot,
         };
+        Some(Self::from_snapshots(&before, &after))
+    }
+
+    pub fn from_snapshots(before: &Snapshot, after: &Snapshot) -> Self {
         // `before` has the headsets that the change revokes; one that it enrols holds no older view.
-        let user_ids = after.diff(&before).collect_view_users(&after);
+        let user_ids = after.diff(before).collect_view_users(after);
         let users = user_ids.iter().filter_map(|id| before.users.get(id));
         let headsets = users.flat_map(|user| user.headsets.iter().map(|id| (user.clone(), *id)));
-        Some(Self { revision: after.revision, lagging: headsets.collect() })
+        Self { revision: after.revision, lagging: headsets.collect() }
     }
 
     /// Drops the headsets that no longer lag, and returns whether none is left.
     pub fn update_lagging(&mut self, state: &NodeState) -> bool {
         let unreachable_sites = state.soft.collect_unreachable_sites(&state.snapshot.topology);
         self.lagging.retain(|(user, headset)| {
-            let sessions = state.soft.iter_sessions(user.id);
+            let sessions = state.soft.iter_possible_sessions(user.id);
             let sessions = sessions.filter(|session| session.headset == *headset);
             match sessions.map(|session| session.applied).max() {
                 Some(applied) => applied < Some(self.revision),
-                None => may_be_at_sites(state, user, *headset, &unreachable_sites, self.revision),
+                // The headset may have been switched on after its site was cut off.
+                None => {
+                    unreachable_sites.iter().any(|site| user.site.is_none_or(|home| home == *site))
+                }
             }
         });
         self.lagging.is_empty()
@@ -62,23 +67,4 @@ impl EffectTracker {
             unreachable_sites: sites.into_iter().map(|site| state.get_site_name(site)).collect(),
         }
     }
-}
-
-/// Returns whether a headset that no reachable relay hears may be online at one of `sites`, with a
-/// view older than `revision`. A cut-off site keeps talking, so silence does not mean offline.
-fn may_be_at_sites(
-    state: &NodeState,
-    user: &User,
-    headset: HeadsetId,
-    sites: &BTreeSet<SiteId>,
-    revision: Revision,
-) -> bool {
-    if sites.is_empty() {
-        return false;
-    }
-    let sessions = state.soft.iter_last_sessions(user.id);
-    let sessions: Vec<&Session> = sessions.filter(|session| session.headset == headset).collect();
-    let is_located_there = user.site.is_none_or(|home| sites.contains(&home))
-        || sessions.iter().any(|session| sites.contains(&session.site));
-    is_located_there && sessions.iter().all(|session| session.applied < Some(revision))
 }

@@ -54,7 +54,10 @@ impl<'a> SafetyCheck<'a> {
         let is_in_use = || {
             let members = || channel.listeners.iter().copied();
             let mut sessions = members().flat_map(|user| soft.iter_sessions(user));
-            members().filter(|user| soft.is_online(*user)).nth(1).is_some()
+            members()
+                .filter(|user| soft.iter_possible_sessions(*user).next().is_some())
+                .nth(1)
+                .is_some()
                 || sessions.any(|session| session.talk_channel == Some(channel.id))
         };
         channel.safety_critical && *self.is_protected.entry(channel.id).or_insert_with(is_in_use)

@@ -63,7 +63,11 @@ impl FromRequestParts<Arc<Server>> for Caller {
         let state = server.control.get_state();
         let (actor, permissions) = match authenticate_token(server, &state, &bearer_token) {
             Ok(authenticated) if !state.status.is_recovering => authenticated,
-            _ => authenticate_token(server, &*server.control.read_state().await?, &bearer_token)?,
+            _ => authenticate_token(
+                server,
+                &*server.control.read_state_anonymously().await?,
+                &bearer_token,
+            )?,
         };
         parts.extensions.insert(Authenticated);
         Ok(Self { server: server.clone(), actor, permissions, bearer_token })

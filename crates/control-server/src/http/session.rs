@@ -89,3 +89,33 @@ impl SignInLimiter {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
+
+    use super::*;
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..Default::default() })]
+
+        #[test]
+        fn accepts_only_the_exact_unexpired_token(name in "\\PC{1,20}", index: prop::sample::Index, character: char) {
+            let secret = ClusterSecret::new("key");
+            let account = Account { name, password_hash: "hash".into(), ..Account::default() };
+            let token = issue_session_token(&secret, &account, 1000);
+            let mut state = State::default();
+            state.accounts.insert(quayvox_routing::fold_name(&account.name), account.into());
+            let is_valid = |text: &str, time_ms| {
+                let now = Timestamp::from_millisecond(time_ms).unwrap();
+                verify_session_token(&secret, &state, text, now).is_some()
+            };
+            prop_assert!(is_valid(&token, 999) && !is_valid(&token, 1000));
+
+            let (mut altered, index) = (token.clone(), index.index(token.len()));
+            altered.replace_range(index..=index, &character.to_string());
+            prop_assert_eq!(is_valid(&altered, 999), altered == token);
+        }
+    }
+}

@@ -48,7 +48,7 @@ async fn sign_in(
     Json(request): Json<SignInRequest>,
 ) -> JsonResult<IssuedToken> {
     let local_state = server.control.get_state();
-    let state = match server.control.read_state().await {
+    let state = match server.control.read_state_anonymously().await {
         Err(_) if !local_state.status.is_recovering => local_state,
         result => result?,
     };

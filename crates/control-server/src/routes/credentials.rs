@@ -164,7 +164,8 @@ async fn renew_certificate(
     let identity = peer.identity.ok_or_else(|| {
         HttpError::new(ErrorCode::Unauthenticated, "renewal needs a TLS client certificate")
     })?;
-    let subject = require_member(&server.control.read_state().await?.snapshot, identity)?;
+    let subject =
+        require_member(&server.control.read_state_anonymously().await?.snapshot, identity)?;
     let certificate = sign_request(&server, &request.certificate_request, &subject)?;
     Ok(Json(RenewedCertificate { certificate }))
 }
@@ -177,7 +178,7 @@ async fn redeem_token<T>(
     find_subject: impl FnOnce(&Snapshot, &control::EnrolmentToken) -> Option<(Identity, T)>,
 ) -> HttpResult<(T, String)> {
     let hash = hash_secret(&request.token.parse().map_err(HttpError::invalid)?);
-    let state = server.control.read_state().await?;
+    let state = server.control.read_state_anonymously().await?;
     let token = state.enrolment_tokens.get(&hash);
     let (identity, subject) =
         token.and_then(|token| find_subject(&state.snapshot, token)).ok_or_else(|| {

@@ -2,6 +2,8 @@
 
 mod alerts;
 mod quality;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeSet;
 use std::time::Instant;
@@ -25,6 +27,8 @@ pub struct Session {
     pub applied: Option<Revision>,
     pub talk_channel: Option<ChannelId>,
     pub has_poor_link: bool,
+    /// The newest report on this headset says that another relay no longer hears it.
+    is_lost_elsewhere: bool,
 }
 
 #[derive(Clone, Default)]
@@ -67,22 +71,31 @@ impl SoftState {
         if let Some(statistics) = &report.statistics {
             self.quality.add_statistics(wall_time, site, statistics);
         }
-        let was_poor = |session: &Session| session.headset == headset && session.has_poor_link;
-        let had_poor_link = self.iter_last_sessions(user).any(was_poor);
+        let is_heard = report.is_attached && report.is_reachable;
+        let sessions = self.iter_last_sessions(user).filter(|session| session.headset == headset);
+        let sessions: Vec<Session> = sessions.copied().collect();
+        let had_poor_link = sessions.iter().any(|session| session.has_poor_link);
         let has_poor_link = report.statistics.as_ref().map_or(had_poor_link, quality::is_poor_link);
-        if had_poor_link && !has_poor_link {
-            // The headset reports its statistics to only one of its relays.
-            for session in Vec::from_iter(self.iter_last_sessions(user).copied().filter(was_poor)) {
-                self.sessions[&(user, headset, session.relay)].has_poor_link = false;
+        for session in sessions {
+            let updated = Session { has_poor_link, is_lost_elsewhere: !is_heard, ..session };
+            if updated != session {
+                self.sessions.insert((user, headset, session.relay), updated);
             }
         }
-        if !(report.is_attached && report.is_reachable) {
+        if !is_heard {
             self.sessions.remove(&(user, headset, relay));
             return;
         }
-        let applied = report.applied.map(Revision::from);
-        let talk_channel = report.talk_channel.map(ChannelId);
-        let session = Session { user, headset, relay, site, applied, talk_channel, has_poor_link };
+        let session = Session {
+            user,
+            headset,
+            relay,
+            site,
+            applied: report.applied.map(Revision::from),
+            talk_channel: report.talk_channel.map(ChannelId),
+            has_poor_link,
+            is_lost_elsewhere: false,
+        };
         self.sessions.insert((user, headset, relay), session);
     }
 
@@ -127,10 +140,18 @@ impl SoftState {
     }
 
     /// Includes the last sessions of unreachable relays.
-    pub fn iter_last_sessions(&self, user: UserId) -> impl Iterator<Item = &Session> {
+    fn iter_last_sessions(&self, user: UserId) -> impl Iterator<Item = &Session> {
         let first = (user, HeadsetId(0), NodeId(0));
         let last = (user, HeadsetId(u32::MAX), NodeId(u32::MAX));
         self.sessions.range(first..=last).map(|(_, session)| session)
+    }
+
+    /// Includes the sessions that an unreachable relay may still serve: a cut-off relay keeps
+    /// forwarding.
+    pub fn iter_possible_sessions(&self, user: UserId) -> impl Iterator<Item = &Session> {
+        self.iter_last_sessions(user).filter(|session| {
+            !session.is_lost_elsewhere || self.relays.contains_key(&session.relay)
+        })
     }
 
     pub fn iter_sessions(&self, user: UserId) -> impl Iterator<Item = &Session> {

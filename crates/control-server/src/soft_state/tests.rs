@@ -1,0 +1,145 @@
+use std::time::Duration;
+
+use quayvox_protocol::access::{Alert, AlertId, ListenerStatistics};
+use quayvox_protocol::distribution::SessionReports;
+use quayvox_routing::operation::{AddHeadset, AddNode};
+use quayvox_routing::{Lineage, Operation, Snapshot};
+
+use super::*;
+use crate::analysis::effect::EffectTracker;
+use crate::state::NodeState;
+
+const ANNA: UserId = UserId(1);
+
+/// One site with three relays. Anna's headset is at version 1 on relays 1 and 2; version 2 mutes her.
+struct Fixture {
+    state: NodeState,
+    before_mute: Snapshot,
+    wall_time: Timestamp,
+}
+
+fn build_report(applied_version: u64) -> SessionReport {
+    let applied = Some(Revision::new(1, applied_version).into());
+    SessionReport {
+        user: 1,
+        headset: 7,
+        is_attached: true,
+        is_reachable: true,
+        applied,
+        ..Default::default()
+    }
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let add_relay = |index| AddNode {
+            name: format!("relay-{index}"),
+            site: "North".into(),
+            address: format!("192.0.2.{index}:7400"),
+            ..AddNode::default()
+        };
+        let headset = AddHeadset { user: "Anna".into(), headset: 7 };
+        let operations =
+            [Operation::add_site("North"), Operation::add_user("Anna"), headset.into()];
+        let change =
+            operations.into_iter().chain((1..=3).map(|index| add_relay(index).into())).collect();
+        let before_mute = Snapshot::new(Lineage(1)).apply_change(&change).unwrap().snapshot;
+        let mut state = NodeState::default();
+        state.replicated.snapshot =
+            before_mute.apply_change(&Operation::mute_user("Anna").into()).unwrap().snapshot;
+        let mut fixture = Self { state, before_mute, wall_time: Timestamp::UNIX_EPOCH };
+        (1..=3).for_each(|relay| {
+            fixture.send_message(relay, RelayToControl::Status(RelayReport::default()))
+        });
+        (1..=2).for_each(|relay| fixture.send_report(relay, build_report(1)));
+        fixture
+    }
+
+    fn send_message(&mut self, relay: u32, message: RelayToControl) {
+        self.state.soft.handle_message(Instant::now(), self.wall_time, NodeId(relay), message);
+    }
+
+    fn send_report(&mut self, relay: u32, report: SessionReport) {
+        let reports = SessionReports { is_complete: false, sessions: vec![report] };
+        self.send_message(relay, RelayToControl::Sessions(reports));
+    }
+
+    fn send_statistics(&mut self, relay: u32, played_frame_count: u32, concealed_frame_count: u32) {
+        let statistics = Some(ListenerStatistics {
+            played_frame_count,
+            concealed_frame_count,
+            ..Default::default()
+        });
+        self.send_report(relay, SessionReport { statistics, ..build_report(1) });
+    }
+
+    fn is_mute_in_effect(&self) -> bool {
+        EffectTracker::from_snapshots(&self.before_mute, &self.state.snapshot)
+            .update_lagging(&self.state)
+    }
+}
+
+#[test]
+fn one_relays_report_puts_a_change_in_effect() {
+    let mut fixture = Fixture::new();
+    assert!(!fixture.is_mute_in_effect());
+    fixture.send_report(2, build_report(2));
+    assert!(fixture.is_mute_in_effect());
+}
+
+#[test]
+fn headset_lags_while_both_of_its_relays_are_unreachable() {
+    let mut fixture = Fixture::new();
+    (1..=2).for_each(|relay| fixture.state.soft.mark_unreachable(NodeId(relay)));
+    assert!(!fixture.state.soft.is_online(ANNA) && !fixture.is_mute_in_effect());
+}
+
+#[test]
+fn crashed_relay_does_not_keep_a_stopped_headset_lagging() {
+    let mut fixture = Fixture::new();
+    fixture.send_report(2, SessionReport { is_reachable: false, ..build_report(1) });
+    assert!(fixture.state.soft.is_online(ANNA) && !fixture.is_mute_in_effect());
+    fixture.state.soft.mark_unreachable(NodeId(1));
+    assert!(fixture.is_mute_in_effect());
+}
+
+#[test]
+fn restarted_control_node_claims_no_effect_at_an_unreachable_site() {
+    let mut fixture = Fixture::new();
+    fixture.state.soft = SoftState::default();
+    assert!(!fixture.is_mute_in_effect());
+}
+
+#[test]
+fn statistics_set_link_quality_and_bounded_history() {
+    let mut fixture = Fixture::new();
+    let collect_percentages = |fixture: &Fixture, window_s| {
+        let samples =
+            fixture.state.soft.quality.collect_samples(SiteId(0), fixture.wall_time, window_s);
+        Vec::from_iter(samples.iter().map(|sample| sample.on_time_percent))
+    };
+    fixture.send_statistics(1, 90, 10);
+    assert_eq!(fixture.state.soft.collect_presence(), [PresenceRow(ANNA, SiteId(0), 1, None)]);
+    fixture.wall_time += Duration::from_secs(10);
+    fixture.send_statistics(2, 300, 0);
+    assert!(!fixture.state.soft.has_poor_link(ANNA));
+    assert_eq!(collect_percentages(&fixture, 3600), [90.0, 100.0]);
+    assert_eq!(collect_percentages(&fixture, 7200), [97.5]);
+    fixture.wall_time += Duration::from_hours(13);
+    fixture.send_statistics(2, 1, 1);
+    assert_eq!(collect_percentages(&fixture, 2 * HISTORY_DURATION_S), [50.0]);
+}
+
+#[test]
+fn late_repetition_does_not_reactivate_an_acknowledged_alert() {
+    let mut fixture = Fixture::new();
+    let alert = Alert { id: AlertId { user: 1, nonce: 9 }, ..Alert::default() };
+    for acknowledged_by in [None, Some("Mette".into()), None] {
+        fixture.send_message(1, RelayToControl::Alert(Alert { acknowledged_by, ..alert.clone() }));
+    }
+    let alerts = fixture.state.list_alerts();
+    assert_eq!(
+        Vec::from_iter(alerts.iter().map(|alert| alert.acknowledged_by.as_deref())),
+        [Some("Mette")]
+    );
+}

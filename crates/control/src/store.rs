@@ -75,6 +75,8 @@ pub(crate) struct Store {
     base: LogPosition,
     entries: VecDeque<Entry>,
     checkpoint_index: u64,
+    /// In bytes.
+    checkpoint_size: usize,
     /// Bytes appended since the last checkpoint.
     appended_size: usize,
     operations: Vec<WriteOperation>,
@@ -179,9 +181,11 @@ impl Store {
         checkpoint.encode_to_vec().into()
     }
 
+    /// The log must also reach an eighth of the checkpoint, which bounds write amplification.
     pub fn needs_compaction(&self, max_entry_count: u64, max_size: usize) -> bool {
         let entry_count = self.applied.index - self.checkpoint_index;
-        entry_count >= max_entry_count || (entry_count > 0 && self.appended_size >= max_size)
+        (entry_count >= max_entry_count && self.appended_size >= self.checkpoint_size / 8)
+            || (entry_count > 0 && self.appended_size >= max_size)
     }
 
     pub fn compact_log(&mut self) {
@@ -196,6 +200,7 @@ impl Store {
 
     fn write_checkpoint(&mut self, value: Bytes) {
         (self.checkpoint_index, self.appended_size) = (self.applied.index, 0);
+        self.checkpoint_size = value.len();
         self.operations.push(WriteOperation::Put { key: CHECKPOINT_KEY.to_vec(), value });
     }
 

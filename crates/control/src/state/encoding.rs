@@ -29,6 +29,9 @@ pub enum StoredDataError {
     Routing(#[from] DecodeError),
 }
 
+const AUDIT_TAG: u32 = 6;
+const RESULTS_TAG: u32 = 9;
+
 #[derive(Message)]
 struct StateRecord {
     #[prost(bytes = "bytes", tag = 1)]
@@ -93,14 +96,20 @@ impl State {
             tokens: clone_records(self.tokens.values()),
             enrolment_tokens: clone_records(self.enrolment_tokens.values()),
             schedules: clone_records(self.schedules.values()),
-            audit: clone_records(&self.audit),
+            audit: Vec::new(),
             audit_bases: self.audit_bases.values().map(|base| base.encode().into()).collect(),
             administration_log: clone_records(&self.administration_log),
-            results: results.collect(),
+            results: Vec::new(),
             removed_nodes: self.removed_nodes.iter().map(|node| node.0).collect(),
         };
         let mut bytes = [MAGIC, &[FORMAT_VERSION]].concat();
         record.encode(&mut bytes).expect("a Vec grows as needed");
+        // These two fields are most of the state, so they are encoded without a copy.
+        for record in &self.audit {
+            prost::encoding::message::encode(AUDIT_TAG, record.as_ref(), &mut bytes);
+        }
+        results
+            .for_each(|record| prost::encoding::message::encode(RESULTS_TAG, &record, &mut bytes));
         bytes.extend_from_slice(digest(&SHA256, &bytes).as_ref());
         bytes
     }

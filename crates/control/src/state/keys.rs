@@ -31,30 +31,38 @@ pub(super) struct KeyResult {
     pub result: CommandResult,
 }
 
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct KeyResults {
-    results: OrdMap<u128, KeyResult>,
-    order: Vector<u128>,
+    /// Oldest first.
+    results: Vector<(u128, KeyResult)>,
+    /// Each digest's index in `results`, plus `dropped_count`.
+    indexes: OrdMap<u128, usize>,
+    dropped_count: usize,
+}
+
+impl PartialEq for KeyResults {
+    fn eq(&self, other: &Self) -> bool {
+        self.results == other.results
+    }
 }
 
 impl KeyResults {
     pub fn get(&self, digest: u128) -> Option<&KeyResult> {
-        self.results.get(&digest)
+        Some(&self.results.get(self.indexes.get(&digest)? - self.dropped_count)?.1)
     }
 
     pub fn insert(&mut self, digest: u128, result: KeyResult) {
-        if self.results.insert(digest, result).is_none() {
-            self.order.push_back(digest);
-        }
-        if self.order.len() > MAX_KEY_COUNT
-            && let Some(oldest) = self.order.pop_front()
+        self.indexes.insert(digest, self.dropped_count + self.results.len());
+        self.results.push_back((digest, result));
+        if self.results.len() > MAX_KEY_COUNT
+            && let Some((oldest, _)) = self.results.pop_front()
         {
-            self.results.remove(&oldest);
+            self.indexes.remove(&oldest);
+            self.dropped_count += 1;
         }
     }
 
-    /// Oldest first.
     pub fn iter(&self) -> impl Iterator<Item = (u128, &KeyResult)> {
-        self.order.iter().map(|digest| (*digest, &self.results[digest]))
+        self.results.iter().map(|(digest, result)| (*digest, result))
     }
 }

@@ -2,6 +2,7 @@
 
 pub(crate) mod cluster;
 mod distribution;
+mod formats;
 mod random_faults;
 mod recovery;
 mod replication;

@@ -126,7 +126,7 @@ fn late_follower_gets_a_checkpoint_with_the_audit_log() {
         (0..5000).map(|index| Operation::add_user(&format!("docker{index}"))).collect();
     assert_eq!(cluster.execute_request(leader, Request::new("users", &users)), SECOND_VERSION);
     (0..100).for_each(|index| cluster.add_user(leader, &format!("user{index}")));
-    assert!(cluster.copy_disk(leader).len() < 30);
+    assert!(cluster.copy_disk(leader).len() < 100, "the log was not compacted");
     cluster.start_node(late);
     cluster.wait_until_converged();
     cluster.start_node(late);

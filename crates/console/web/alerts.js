@@ -2,25 +2,33 @@
 
 import { canChange, postJson } from "./api.js";
 import { createButton, createElement, formatTime } from "./dom.js";
-import { store, subscribeTo } from "./store.js";
+import { listOpenAlerts, store, subscribeTo } from "./store.js";
 
 /** @typedef {{id: string, user: number, user_name: string, site: string, raised_at: string, acknowledged_by: string | null}} Alert */
 
 const TONE_INTERVAL_MS = 1000;
 const TONE_DURATION_S = 0.3;
 
-/** @type {() => Alert[]} */
-const listOpenAlerts = () => store.alerts.filter((alert) => alert.acknowledged_by === null);
+/** The ids of acknowledged alerts that this page no longer shows. */
+const dismissedIds = new Set();
 
 /** @param {Alert} alert */
 function createAlertRow({ id, user, user_name, site, raised_at, acknowledged_by }) {
   const details = `${site}, ${formatTime(raised_at)}`;
   if (acknowledged_by !== null) {
-    return createElement(
-      "p",
-      "banner danger",
-      `Emergency of ${user_name} (${details}): acknowledged by ${acknowledged_by}`,
+    const text = `Emergency of ${user_name} (${details}): acknowledged by ${acknowledged_by}`;
+    const row = createElement("div", { className: "row banner danger", hidden: dismissedIds.has(id) }, text);
+    row.append(
+      createButton(
+        "Dismiss",
+        () => {
+          dismissedIds.add(id);
+          row.remove();
+        },
+        "link",
+      ),
     );
+    return row;
   }
   const channels = store.users.get(user)?.channels.map((channel) => store.channels.get(channel)?.name) ?? [];
   return createElement(
@@ -37,8 +45,6 @@ export function createAlertList() {
   subscribeTo("alerts", () => {
     const alerts = new Set([...listOpenAlerts(), ...store.alerts]);
     list.replaceChildren(...[...alerts].map(createAlertRow));
-    const names = listOpenAlerts().map((alert) => alert.user_name);
-    document.title = names.length ? `EMERGENCY: ${names.join(", ")}` : "Quayvox";
   });
 
   /** @type {AudioContext | undefined} */

@@ -2,7 +2,7 @@
 
 import { ApiError, getJson, postJson } from "./api.js";
 import { createBadge, createButton, createElement, createRow, formatError } from "./dom.js";
-import { showMessage } from "./forms.js";
+import { showConfirmation } from "./forms.js";
 
 const MAX_ENTRY_COUNT = 30;
 const EFFECT_POLL_MS = 1000;
@@ -17,19 +17,19 @@ export const changeList = createElement("ol", { className: "changes", ariaLive: 
 
 /**
  * The change is a conflict if one of its users has changed after `baseVersion`.
- * @type {(summary: string, operations: object[], baseVersion?: number) => Promise<void>}
+ * @type {(summary: string, operations: object[], baseVersion?: number) => Promise<boolean>}
  */
 export const submitChange = (summary, operations, baseVersion) =>
   trackChange(summary, (options) =>
     postJson("/v1/changes", { ...options, operations, base_version: baseVersion }),
   );
 
-/** @type {(version: number, summary: string) => Promise<void>} */
+/** @type {(version: number, summary: string) => Promise<boolean>} */
 export const undoChange = (version, summary) =>
   trackChange(`Undo: ${summary}`, (options) => postJson(`/v1/changes/${version}/undo`, options));
 
 /**
- * Resolves when the first attempt has its result.
+ * Resolves to true if the first attempt is acknowledged.
  * @param {string} summary
  * @param {SendChange} sendChange
  */
@@ -47,7 +47,7 @@ export async function trackChange(summary, sendChange) {
   const options = { key: crypto.randomUUID(), confirmed: false };
   let mayHaveApplied = false;
 
-  /** @returns {Promise<void>} */
+  /** @returns {Promise<boolean>} */
   async function sendAttempt() {
     showState(createBadge("Sending"));
     try {
@@ -57,12 +57,13 @@ export async function trackChange(summary, sendChange) {
         showState,
         createButton("Undo", () => undoChange(version, summary)),
       );
+      return true;
     } catch (error) {
       const { code, committed } = error instanceof ApiError ? error : { code: "unknown", committed: false };
       const message = formatError(error);
       if (
         code === "confirmation_required" &&
-        (await showMessage("Safety-critical channel in use", message, "Change anyway", () => {}))
+        (await showConfirmation("Safety-critical channel in use", message, "Change anyway"))
       ) {
         options.confirmed = true;
         return sendAttempt();
@@ -80,9 +81,10 @@ export async function trackChange(summary, sendChange) {
           `Nothing was changed: ${message}`,
         );
       }
+      return false;
     }
   }
-  await sendAttempt();
+  return sendAttempt();
 }
 
 /**
@@ -94,25 +96,20 @@ async function followEffect(version, showState, undoButton) {
   const badge = createBadge("Acknowledged", "accent");
   showState(badge, `Version ${version}`, undoButton);
   while (badge.isConnected) {
-    /** @type {{in_effect: boolean, lagging_headset_count: number, lagging_headsets: {user: string}[], lagging_relays: string[], unreachable_relays: string[]} | undefined} */
+    /** @type {{in_effect: boolean, lagging_headset_count: number, lagging_headsets: {user: string}[], unreachable_sites: string[]} | undefined} */
     const effect = await getJson(`/v1/changes/${version}/effect`, { wait_ms: EFFECT_POLL_MS }).catch(
       () => new Promise((resolve) => setTimeout(resolve, EFFECT_POLL_MS)),
     );
     if (!effect) continue;
-    const unknown = effect.unreachable_relays.length
-      ? ` Unknown for headsets on ${effect.unreachable_relays.join(", ")}.`
-      : "";
-    if (effect.in_effect) {
-      return showState(
-        createBadge("In effect", unknown ? "warning" : "success"),
-        `Version ${version}.${unknown}`,
-        undoButton,
-      );
-    }
+    if (effect.in_effect)
+      return showState(createBadge("In effect", "success"), `Version ${version}`, undoButton);
     const names = effect.lagging_headsets.slice(0, MAX_LAGGING_NAME_COUNT).map((headset) => headset.user);
     const omittedCount = effect.lagging_headset_count - names.length;
-    const lagging =
-      [...effect.lagging_relays, ...names].join(", ") + (omittedCount ? ` and ${omittedCount} more` : "");
-    showState(badge, `Version ${version}.${lagging && ` Waiting for ${lagging}.`}${unknown}`, undoButton);
+    const sentences = [
+      `Version ${version}.`,
+      names.length && `Waiting for ${names.join(", ")}${omittedCount ? ` and ${omittedCount} more` : ""}.`,
+      effect.unreachable_sites.length && `Unreachable: ${effect.unreachable_sites.join(", ")}.`,
+    ];
+    showState(badge, sentences.filter(Boolean).join(" "), undoButton);
   }
 }

@@ -38,13 +38,21 @@ export const createRow = (...children) => createElement("div", "row", ...childre
 export const createField = (label, name, properties = { required: true }) =>
   createElement("label", {}, label, createElement("input", { name, autocomplete: "off", ...properties }));
 
+/** @type {(label: string, name: string, checked?: boolean) => HTMLElement} */
+export const createCheckbox = (label, name, checked = false) =>
+  createField(label, name, { type: "checkbox", checked });
+
 /** @type {(label: string, name: string, values: string[]) => HTMLElement} */
 export const createSelectField = (label, name, values) =>
   createElement(
     "label",
     {},
     label,
-    createElement("select", { name, ariaLabel: label }, ...values.map((value) => new Option(value))),
+    createElement(
+      "select",
+      { name, ariaLabel: label },
+      ...values.map((value) => new Option(value || "None", value)),
+    ),
   );
 
 /** @type {(headings: string[], rows: Child[][], emptyText: string) => HTMLElement} */
@@ -64,6 +72,9 @@ export const createTable = (headings, rows, emptyText) => {
 /** @type {(time: string | number) => string} */
 export const formatTime = (time) =>
   new Date(time).toLocaleString([], { dateStyle: "medium", timeStyle: "medium", hourCycle: "h23" });
+
+/** @type {(time: string) => HTMLElement} */
+export const createTime = (time) => createElement("time", { dateTime: time }, formatTime(time));
 
 /** @type {(count: number, noun: string) => string} */
 export const formatCount = (count, noun) => `${count.toLocaleString()} ${noun}${count === 1 ? "" : "s"}`;

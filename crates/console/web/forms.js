@@ -39,9 +39,10 @@ export const showDialog = (title, fields, label, handleSubmit) => {
     await handleSubmit?.(values, data);
     dialog.close("submitted");
   };
-  dialog.append(
-    createForm(fields, label, submitAndClose, handleSubmit && createButton("Cancel", () => dialog.close())),
-  );
+  const cancelButton = createButton("Cancel", () => dialog.close());
+  dialog.append(createForm(fields, label, submitAndClose, handleSubmit && cancelButton));
+  // A repeated Enter must not confirm.
+  cancelButton.autofocus = !dialog.querySelector("input");
   document.body.append(dialog);
   dialog.showModal();
   return new Promise((resolve) => {
@@ -52,9 +53,12 @@ export const showDialog = (title, fields, label, handleSubmit) => {
   });
 };
 
-/** @type {(title: string, text: string, label: string, handleSubmit?: SubmitHandler) => Promise<boolean>} */
-export const showMessage = (title, text, label, handleSubmit) =>
-  showDialog(title, [createElement("p", {}, text)], label, handleSubmit);
+/** @type {(title: string, text: string) => void} */
+export const showMessage = (title, text) => showDialog(title, [createElement("p", {}, text)], "Close");
+
+/** @type {(title: string, text: string, label?: string) => Promise<boolean>} */
+export const showConfirmation = (title, text, label = "Confirm") =>
+  showDialog(title, [createElement("p", {}, text)], label, () => {});
 
 /** @type {(title: string, text: string, secret: string) => void} */
 export const showSecret = (title, text, secret) => {

@@ -3,6 +3,7 @@
 import { createAlertList } from "./alerts.js";
 import { getPrincipal, getToken, postJson, session, setToken } from "./api.js";
 import { changeList } from "./changes.js";
+import { createConnectionState } from "./connection.js";
 import { createButton, createElement, createField, createPanel, formatError } from "./dom.js";
 import { createForm, showMessage } from "./forms.js";
 import { createAccessPage } from "./pages/access.js";
@@ -10,7 +11,8 @@ import { createAuditPage } from "./pages/audit.js";
 import { createBoardPage } from "./pages/board.js";
 import { createClusterPage } from "./pages/cluster.js";
 import { createRosterPage } from "./pages/rosters.js";
-import { followStream, store, subscribeTo } from "./store.js";
+import { createScheduleBanner } from "./schedules.js";
+import { followStream } from "./store.js";
 
 /** @type {Record<string, (signal: AbortSignal) => HTMLElement[]>} */
 const PAGES = {
@@ -72,6 +74,7 @@ async function startSession(token) {
     header,
     banner,
     createAlertList(),
+    createScheduleBanner(),
     createElement("div", "workspace", main, sidebar),
   );
 
@@ -89,39 +92,12 @@ async function startSession(token) {
   followStream();
 }
 
-async function endSession() {
-  await Promise.allSettled([postJson("/v1/session/end", {})]);
+function endSession() {
   setToken("");
   location.reload();
 }
 
-/** @returns {HTMLElement[]} The header's indicator, and the banner. */
-function createConnectionState() {
-  const indicator = createElement("span", { className: "badge", id: "connection" }, "Connecting");
-  const banner = createElement("p", { className: "banner", role: "status" });
-  subscribeTo("status", () => {
-    const [label, kind, text] = !store.isLive
-      ? [
-          "Not live",
-          "danger",
-          "Connection lost. This page is out of date, and shows no new emergency alerts. Reconnecting; you can also open another control node's address.",
-        ]
-      : store.status?.has_majority === false
-        ? [
-            "No majority",
-            "warning",
-            "No control majority: changes are refused. Voice continues on existing routes, and presence and alerts are live for the sites that this node reaches.",
-          ]
-        : ["Live", "success", ""];
-    if (indicator.textContent === label) return;
-    Object.assign(indicator, { textContent: label, className: `badge ${kind}` });
-    Object.assign(banner, { textContent: text, className: `banner ${kind}` });
-    document.body.classList.toggle("disconnected", !store.isLive);
-  });
-  return [indicator, banner];
-}
-
-window.onunhandledrejection = (event) => showMessage("Request failed", formatError(event.reason), "Close");
+window.onunhandledrejection = (event) => showMessage("Request failed", formatError(event.reason));
 
 const linkToken = new URLSearchParams(location.hash.slice(1)).get("token");
 if (linkToken) history.replaceState(null, "", "/");

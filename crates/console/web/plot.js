@@ -2,7 +2,7 @@
 
 /** @typedef {{time: string, frame_count: number, on_time_percent: number}} Sample */
 
-const [LEFT, RIGHT, TOP, BOTTOM] = [48, 396, 8, 120];
+const [LEFT, RIGHT, TOP, BOTTOM] = [50, 396, 14, 120];
 const AXIS_PERCENTS = [0, 90, 99, 99.9, 99.99];
 
 /** @type {(tag: string, attributes: Record<string, string | number>, ...children: (Node | string)[]) => SVGElement} */

@@ -19,6 +19,7 @@ export const store = {
   channels: /** @type {Map<number, Channel>} */ (new Map()),
   presence: /** @type {Map<number, Presence>} */ (new Map()),
   alerts: /** @type {import("./alerts.js").Alert[]} */ ([]),
+  schedules: /** @type {import("./schedules.js").Schedule[]} */ ([]),
   status: /** @type {import("./pages/cluster.js").ClusterStatus | null} */ (null),
 };
 
@@ -35,16 +36,32 @@ export const unassigned = /** @type {Channel} */ ({
 
 const updates = new EventTarget();
 
-/** @typedef {"routes" | "presence" | "alerts" | "status"} Topic */
+/** @typedef {"routes" | "presence" | "alerts" | "status" | "schedules"} Topic */
 
 /** @type {(topic: Topic, listener: () => void, signal?: AbortSignal) => void} */
 export const subscribeTo = (topic, listener, signal) => updates.addEventListener(topic, listener, { signal });
 
 /** @type {(topic: Topic) => void} */
-const publishUpdate = (topic) => updates.dispatchEvent(new Event(topic));
+export const publishUpdate = (topic) => updates.dispatchEvent(new Event(topic));
+
+/** @type {Record<string, string>} */
+const DANISH_SPELLINGS = { æ: "ae", ø: "oe", å: "aa" };
 
 /** @type {(text: string) => string} */
-export const toSearchText = (text) => text.normalize().toLowerCase();
+export const foldCase = (text) => text.trim().normalize().toLowerCase();
+
+/**
+ * Returns the spellings that find `name`, one per line: søren, soeren and soren.
+ * @param {string} name
+ */
+function toSearchText(name) {
+  if (/^[ -~]*$/.test(name)) return name.toLowerCase();
+  const text = foldCase(name);
+  const unaccented = text.normalize("NFD").replace(/\p{M}/gu, "").replaceAll("ø", "o").replaceAll("æ", "ae");
+  return [text, text.replace(/[æøå]/g, (letter) => DANISH_SPELLINGS[letter]), unaccented].join("\n");
+}
+
+export const listOpenAlerts = () => store.alerts.filter((alert) => alert.acknowledged_by === null);
 
 /** @type {(user: User) => Channel[]} */
 const listChannels = (user) =>
@@ -80,8 +97,10 @@ function applyMessage(message) {
     });
   }
   for (const [id, name, site, flags, channels, listenOnly] of message.users ?? []) {
+    // The object is reused, so that the user's rows keep the keyboard focus.
+    const previous = store.users.get(id) ?? {};
     removeUser(id);
-    const user = {
+    const user = Object.assign(previous, {
       id,
       name,
       searchText: toSearchText(name),
@@ -90,7 +109,7 @@ function applyMessage(message) {
       dispatcher: !!(flags & 2),
       channels,
       listenOnly,
-    };
+    });
     store.users.set(id, user);
     listChannels(user).forEach((channel) => channel.members.add(user));
   }

@@ -110,11 +110,12 @@ export class Card {
       row = createElement(
         "button",
         { className: "member", onclick: () => this.#toggleUsers([user]) },
-        createElement("span", "name", user.name),
+        createElement("span", "name"),
         createElement("span", "state"),
       );
       this.#rows.set(user, row);
     }
+    setText(row.children[0], user.name);
     const presence = store.presence.get(user.id);
     const states = [
       !presence && "offline",

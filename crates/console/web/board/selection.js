@@ -1,15 +1,19 @@
 // The selected memberships, and the actions on them.
 
 import { submitChange } from "../changes.js";
-import { createButton, createElement, createField, formatCount } from "../dom.js";
+import { createButton, createCheckbox, createElement, createField, formatCount } from "../dom.js";
 import { showDialog } from "../forms.js";
-import { store, toSearchText, unassigned } from "../store.js";
+import { store, foldCase, unassigned } from "../store.js";
 import { showUserDialog } from "./editors.js";
 
 /** @typedef {{user: import("../store.js").User, channel: import("../store.js").Channel}} Membership */
 
 /** @type {(membership: Membership) => string} */
 export const getMembershipKey = ({ user, channel }) => `${channel.id}/${user.id}`;
+
+/** @type {(names: string[], noun: string) => string} */
+const describeNames = (names, noun) =>
+  names.length <= 3 ? names.join(", ") : formatCount(names.length, noun);
 
 export class Selection {
   /** @type {Map<string, Membership>} */
@@ -25,7 +29,10 @@ export class Selection {
     l: createButton("Leave", () => this.#leaveChannels()),
     x: createButton("Mute", () => this.#setMuted("Mute")),
     u: createButton("Unmute", () => this.#setMuted("Unmute")),
-    h: createButton("Headsets", () => showUserDialog(this.#listNames()[0])),
+    d: createButton("Details", () => {
+      showUserDialog([...this.memberships.values()][0].user);
+      this.clearAll();
+    }),
     Escape: createButton("Clear", () => this.clearAll()),
   };
   toolbar = createElement(
@@ -56,7 +63,7 @@ export class Selection {
       else this.memberships.set(getMembershipKey(membership), membership);
     }
     this.toolbar.hidden = this.memberships.size === 0;
-    this.buttons.h.disabled = this.#listNames().length !== 1;
+    this.buttons.d.disabled = this.#listNames().length !== 1;
     this.#label.textContent = this.#describeUsers();
     this.#handleChange();
   }
@@ -70,8 +77,14 @@ export class Selection {
   }
 
   #describeUsers() {
-    const names = this.#listNames();
-    return names.length <= 3 ? names.join(", ") : formatCount(names.length, "user");
+    return describeNames(this.#listNames(), "user");
+  }
+
+  #describeChannels() {
+    const memberships = [...this.memberships.values()].filter(({ channel }) => channel !== unassigned);
+    return (
+      describeNames([...new Set(memberships.map(({ channel }) => channel.name))], "channel") || "no channel"
+    );
   }
 
   /**
@@ -98,11 +111,7 @@ export class Selection {
       user: user.name,
       channel: channel.name,
     }));
-    const names = [...new Set(operations.map(({ channel }) => channel))];
-    this.#submitOperations(
-      `Remove ${this.#describeUsers()} from ${names.length === 1 ? names[0] : formatCount(names.length, "channel")}`,
-      operations,
-    );
+    this.#submitOperations(`Remove ${this.#describeUsers()} from ${this.#describeChannels()}`, operations);
   }
 
   /** @param {"Move" | "Join"} verb */
@@ -118,10 +127,12 @@ export class Selection {
     const fields = [
       field,
       list,
-      verb === "Join" && createField("Listen only", "listenOnly", { type: "checkbox" }),
+      verb === "Join"
+        ? createCheckbox("Listen only", "listenOnly")
+        : createElement("p", {}, `From ${this.#describeChannels()}.`),
     ];
     showDialog(`${verb} ${this.#describeUsers()}`, fields, verb, ({ name, listenOnly }) => {
-      const to = channels.find((channel) => channel.searchText === toSearchText(name.trim()));
+      const to = channels.find((channel) => foldCase(channel.name) === foldCase(name));
       if (!to) throw new Error(`No channel is named "${name}".`);
       const memberships = [...this.memberships.values()].filter(
         ({ channel }) => verb === "Join" || channel.id !== to.id,

@@ -9,17 +9,26 @@ import {
   createRow,
   createSelectField,
   createTable,
-  formatTime,
+  createTime,
 } from "../dom.js";
-import { showDialog, showMessage, showSecret } from "../forms.js";
+import { showConfirmation, showDialog, showSecret } from "../forms.js";
 import { store } from "../store.js";
 
 /** @typedef {{name: string, role: string, sites: string[], expires_at: string | null}} Principal */
 
 export function createAccessPage() {
+  const history = createElement("div", {});
+  async function loadHistory() {
+    /** @type {{time: string, actor: string, summary: string}[]} */
+    const records = await getJson("/v1/administration-log", { stale: true });
+    const rows = records.map(({ time, actor, summary }) => [createTime(time), actor, summary]);
+    history.replaceChildren(createTable(["Time", "By", "Change"], rows, "There is no record yet."));
+  }
+  loadHistory();
   return [
-    createPrincipalPanel("Accounts", "account", "Remove"),
-    createPrincipalPanel("API tokens", "token", "Revoke"),
+    createPrincipalPanel("Accounts", "account", "Remove", loadHistory),
+    createPrincipalPanel("API tokens", "token", "Revoke", loadHistory),
+    createPanel("Recent administration", history),
   ];
 }
 
@@ -27,8 +36,9 @@ export function createAccessPage() {
  * @param {string} title
  * @param {"account" | "token"} kind
  * @param {string} removalVerb
+ * @param {() => Promise<void>} loadHistory
  */
-function createPrincipalPanel(title, kind, removalVerb) {
+function createPrincipalPanel(title, kind, removalVerb, loadHistory) {
   const path = `/v1/${kind}s`;
   const list = createElement("div", {});
 
@@ -39,11 +49,16 @@ function createPrincipalPanel(title, kind, removalVerb) {
       name,
       role,
       sites.join(", ") || "All",
-      expires_at ? formatTime(expires_at) : "Never",
-      createButton(removalVerb, () =>
-        showMessage(`${removalVerb} ${name}`, "It stops working at once.", `${removalVerb} ${kind}`, () =>
-          postJson(`${path}/${removalVerb.toLowerCase()}`, { name }).then(loadList),
-        ),
+      expires_at ? createTime(expires_at) : "Never",
+      createButton(
+        removalVerb,
+        async () => {
+          if (!(await showConfirmation(`${removalVerb} ${kind} ${name}`, "It stops working at once.")))
+            return;
+          await postJson(`${path}/${removalVerb.toLowerCase()}`, { name });
+          await Promise.all([loadList(), loadHistory()]);
+        },
+        "danger",
       ),
     ]);
     list.replaceChildren(
@@ -76,10 +91,10 @@ function createPrincipalPanel(title, kind, removalVerb) {
       const result = await postJson(path, { ...values, sites: data.getAll("sites") });
       if (kind === "token")
         showSecret("New API token", "Copy it now; it cannot be shown again.", result.token);
-      await loadList();
+      await Promise.all([loadList(), loadHistory()]);
     });
   }
 
-  loadList();
+  loadList().catch((error) => list.append(createElement("p", "error", error.message)));
   return createPanel(title, list, createRow(createButton(`Add ${kind}`, showAddDialog, "primary")));
 }

@@ -10,11 +10,11 @@ import {
   createPanel,
   createRow,
   createTable,
-  formatTime,
+  createTime,
 } from "../dom.js";
-import { createForm } from "../forms.js";
+import { createForm, showConfirmation } from "../forms.js";
 
-/** @typedef {{version: number, time: string, actor: string, summary: string}} AuditRecord */
+/** @typedef {{version: number, time: string, actor: string, summary: string, undoable: boolean}} AuditRecord */
 
 /** @type {(localTime: string) => string} */
 const toTimestamp = (localTime) => localTime && new Date(localTime).toISOString();
@@ -23,12 +23,19 @@ const toTimestamp = (localTime) => localTime && new Date(localTime).toISOString(
 const createAuditTable = (records) =>
   createTable(
     ["Version", "Time", "By", "Change", ""],
-    records.map(({ version, time, actor, summary }) => [
+    records.map(({ version, time, actor, summary, undoable }) => [
       String(version),
-      formatTime(time),
+      createTime(time),
       actor,
       summary,
-      canChange() && createButton("Undo", () => undoChange(version, summary), "link"),
+      canChange() &&
+        undoable &&
+        createButton(
+          "Undo",
+          async () =>
+            (await showConfirmation(`Undo version ${version}`, summary)) && undoChange(version, summary),
+          "link",
+        ),
     ]),
     "No change matches.",
   );
@@ -54,7 +61,7 @@ function createExplanationPanel() {
     result.replaceChildren(
       createRow(routed ? createBadge("Routed", "success") : createBadge("Not routed", "danger")),
       ...reasons.map((reason) => createElement("p", {}, reason)),
-      createAuditTable(changes),
+      changes.length ? createAuditTable(changes) : "",
     );
   });
   return createPanel("Who hears whom", form, result);
@@ -69,6 +76,7 @@ function createLogPanel() {
   async function loadPage(loaded) {
     const page = await getJson("/v1/changes", {
       ...filters,
+      stale: true,
       newest_first: true,
       max_operation_count: 0,
       before: loaded.at(-1)?.version,

@@ -2,10 +2,10 @@
 
 import { canChange } from "../api.js";
 import { Card, compareNames, reconcileChildren } from "../board/card.js";
-import { showChannelDialog, showNewUserDialog } from "../board/editors.js";
+import { showChannelDialog, showUserDialog } from "../board/editors.js";
 import { Selection } from "../board/selection.js";
 import { createButton, createElement, createRow, formatCount } from "../dom.js";
-import { store, subscribeTo, toSearchText, unassigned } from "../store.js";
+import { foldCase, store, subscribeTo, unassigned } from "../store.js";
 
 /** Cards are rendered as the page scrolls, this many at a time. */
 const CARD_PAGE_SIZE = 24;
@@ -44,7 +44,7 @@ export function createBoardPage(signal) {
 
   /** @param {number} limit */
   function findGroups(limit) {
-    const text = toSearchText(search.value.trim());
+    const text = foldCase(search.value);
     const site = siteFilter.value ? Number(siteFilter.value) : null;
     const hasState = STATE_FILTERS[stateFilter.value];
     const groups = [];
@@ -155,7 +155,7 @@ export function createBoardPage(signal) {
     search,
     siteFilter,
     stateFilter,
-    canChange() && createButton("Add user", showNewUserDialog),
+    canChange() && createButton("Add user", () => showUserDialog()),
     canChange() && createButton("Add channel", () => showChannelDialog()),
   );
   filters.oninput = () => {

@@ -54,7 +54,7 @@ export function createClusterPage(signal) {
     nodes.replaceChildren(
       createElement("p", "secondary", `As ${store.status.node} sees them.`),
       createTable(
-        ["Node", "Role", "Site", "Health", "Version", "Lag", "Primary for", "Connected", "Datagrams/s"],
+        ["Node", "Role", "Site", "Health", "Version", "Version lag", "Listeners", "Headsets", "Datagrams/s"],
         rows,
         "",
       ),

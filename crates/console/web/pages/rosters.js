@@ -1,19 +1,20 @@
 // Roster preview, application and export, and scheduled changes.
 
-import { appendQuery, canChange, downloadFile, getJson, postJson, sendRequest } from "../api.js";
-import { submitChange, trackChange } from "../changes.js";
+import { appendQuery, canChange, downloadFile, sendRequest } from "../api.js";
+import { trackChange } from "../changes.js";
 import {
   createBadge,
   createButton,
+  createCheckbox,
   createElement,
   createField,
   createPanel,
   createRow,
   createTable,
   formatCount,
-  formatTime,
 } from "../dom.js";
 import { createForm, showDialog } from "../forms.js";
+import { createSchedulePanel, loadSchedules } from "../schedules.js";
 
 /** @typedef {{channel: string, listen_only: boolean}} Assignment */
 /**
@@ -26,22 +27,8 @@ import { createForm, showDialog } from "../forms.js";
  * @property {number} issue_count
  * @property {{row: number, message: string, suggestion: string | null}[]} issues
  */
-/**
- * @typedef {object} Schedule
- * @property {string} id
- * @property {string} at
- * @property {string} description
- * @property {string} actor
- * @property {"pending" | "applied" | "failed"} state
- * @property {number | null} version
- * @property {object[]} held_back
- * @property {string[]} held_back_descriptions
- * @property {string | null} error
- */
 
 const ROW_PAGE_SIZE = 200;
-const SCHEDULE_POLL_MS = 2000;
-const STATE_KINDS = { pending: "accent", applied: "success", failed: "danger" };
 
 /** @param {AbortSignal} signal */
 export function createRosterPage(signal) {
@@ -55,23 +42,26 @@ export function createRosterPage(signal) {
     createElement("p", "secondary", "An export can be edited and imported again."),
     createRow(...buttons),
   );
-  return [...(canChange() ? [createImportPanel()] : []), createSchedulePanel(signal), exportPanel];
+  return [createSchedulePanel(signal), ...(canChange() ? [createImportPanel()] : []), exportPanel];
 }
 
 function createImportPanel() {
   const result = createElement("div", "stack");
   const fields = [
     createField("CSV or XLSX file", "file", { type: "file", required: true, accept: ".csv,.tsv,.txt,.xlsx" }),
-    createField("Create unknown users", "users", { type: "checkbox" }),
-    createField("Create unknown channels", "channels", { type: "checkbox" }),
+    createField("Worksheet", "sheet", { placeholder: "If there are several", size: 15 }),
+    createCheckbox("Create unknown users", "users"),
+    createCheckbox("Create unknown channels", "channels"),
   ];
-  const form = createForm(fields, "Preview", async ({ users, channels }, data) => {
+  const form = createForm(fields, "Preview", async ({ sheet, users, channels }, data) => {
+    result.replaceChildren();
     const file = /** @type {File} */ (data.get("file"));
     // Read once, so that the previewed bytes are the ones applied.
     const body = await file.arrayBuffer();
     /** @type {(action: string, query?: import("../api.js").Query) => Promise<any>} */
     const sendRoster = async (action, query) => {
       const path = appendQuery(`/v1/rosters/${action}`, {
+        sheet,
         create_users: !!users,
         create_channels: !!channels,
         ...query,
@@ -99,6 +89,7 @@ function createImportPanel() {
       });
       showDialog(`Schedule ${file.name}`, [field], "Schedule roster", async ({ at }) => {
         await sendRoster("schedule", { key, at, time_zone: timeZone });
+        await loadSchedules();
         result.replaceChildren();
       });
     });
@@ -177,51 +168,4 @@ function describeChanges({ row_count, changes, new_channels, ignored_columns }, 
     buttons,
     table,
   ];
-}
-
-/** @param {AbortSignal} signal */
-function createSchedulePanel(signal) {
-  const list = createElement("div", {});
-  let renderedJson = "";
-
-  /** @param {Schedule} schedule */
-  function createActions({ id, state, version, held_back, held_back_descriptions, error }) {
-    if (state === "pending")
-      return (
-        canChange() && createButton("Cancel", () => postJson("/v1/schedules/cancel", { id }).then(loadList))
-      );
-    if (held_back.length === 0) return error;
-    return createElement(
-      "div",
-      "stack",
-      createRow(createBadge("Held back", "warning")),
-      ...held_back_descriptions.map((text) => createElement("p", {}, text)),
-      createRow(
-        canChange() &&
-          createButton("Apply held-back moves", () =>
-            submitChange("Apply held-back moves", held_back, version ?? undefined),
-          ),
-      ),
-    );
-  }
-
-  async function loadList() {
-    /** @type {Schedule[] | null} The connection banner reports a failure. */
-    const schedules = await getJson("/v1/schedules").catch(() => null);
-    if (!schedules || JSON.stringify(schedules) === renderedJson) return;
-    renderedJson = JSON.stringify(schedules);
-    const rows = schedules.map((schedule) => [
-      formatTime(schedule.at),
-      schedule.description,
-      schedule.actor,
-      createBadge(schedule.state, STATE_KINDS[schedule.state]),
-      createActions(schedule),
-    ]);
-    list.replaceChildren(createTable(["Time", "Change", "By", "State", ""], rows, "Nothing is scheduled."));
-  }
-
-  const interval = setInterval(loadList, SCHEDULE_POLL_MS);
-  signal.addEventListener("abort", () => clearInterval(interval));
-  loadList();
-  return createPanel("Scheduled changes", list);
 }

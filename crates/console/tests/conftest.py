@@ -1,0 +1,89 @@
+"""One cluster and one browser for all tests. Each test has its own users, channels and pages."""
+
+import itertools
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack
+
+import pytest
+from console_page import Console, Crew
+from console_support import TIMEOUT_S, Cluster, Headset, launch_browser, run_cluster
+from playwright.sync_api import Browser, Error, expect
+
+CREW_NUMBERS = itertools.count(100)
+
+
+@pytest.fixture(scope="session")
+def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    with run_cluster(tmp_path_factory.mktemp("console") / "cluster", "--sites=2") as cluster:
+        yield cluster
+
+
+@pytest.fixture(scope="session")
+def browser() -> Iterator[Browser]:
+    with launch_browser() as browser:
+        yield browser
+
+
+@pytest.fixture
+def crew(cluster: Cluster) -> Crew:
+    suffix = str(next(CREW_NUMBERS))
+    names = ["Søren Ågård", "Anna Bæk", "Kran", "Sjak"]
+    crew = Crew(suffix, *(f"{name} {suffix}" for name in names))
+    users, channels = [crew.talker, crew.listener], [crew.channel, crew.other_channel]
+    cluster.apply_operations(
+        *({"op": "add_channel", "name": name, "site": "site-0"} for name in channels),
+        *({"op": "add_user", "name": name, "site": "site-0"} for name in users),
+        *({"op": "join", "user": name, "channel": crew.channel} for name in users),
+    )
+    return crew
+
+
+@pytest.fixture
+def talker(cluster: Cluster, crew: Crew) -> Iterator[Headset]:
+    with cluster.run_headset(crew.talker) as headset:
+        yield headset
+
+
+@pytest.fixture
+def listener(cluster: Cluster, crew: Crew) -> Iterator[Headset]:
+    with cluster.run_headset(crew.listener) as headset:
+        yield headset
+
+
+@pytest.fixture
+def open_console(cluster: Cluster, browser: Browser) -> Iterator[Callable[[str], Console]]:
+    """Yields a function of a token; an empty token opens the sign-in form."""
+    uncaught_errors: list[Error] = []
+
+    def open_with_token(token: str) -> Console:
+        page = browser.new_page(
+            ignore_https_errors=True, locale="en-GB", timezone_id="Europe/Copenhagen"
+        )
+        stack.callback(page.close)
+        page.set_default_timeout(TIMEOUT_S * 1000)
+        page.on("pageerror", lambda error: uncaught_errors.append(error))
+        page.goto(f"{cluster.url}/#token={token}" if token else cluster.url)
+        return Console(page)
+
+    with ExitStack() as stack:
+        yield open_with_token
+    assert not uncaught_errors
+
+
+@pytest.fixture
+def console(cluster: Cluster, crew: Crew, open_console: Callable[[str], Console]) -> Console:
+    """An admin's live board, filtered to `crew`."""
+    console = open_console(cluster.token)
+    expect(console.connection).to_have_text("Live")
+    console.search_board(crew.suffix)
+    return console
+
+
+@pytest.fixture
+def safety_channel_in_use(console: Console, crew: Crew, talker: Headset, listener: Headset) -> None:
+    card = console.find_region(crew.channel)
+    card.get_by_role("button", name="Edit").click()
+    console.dialog.get_by_label("Safety-critical").check()
+    console.submit_dialog()
+    expect(card).to_contain_text("Safety-critical")
+    expect(card).to_contain_text("2 of 2 online")

@@ -1,0 +1,80 @@
+"""Actions and locators that the tests share."""
+
+from dataclasses import dataclass
+from pathlib import Path
+
+from console_support import TIMEOUT_S
+from playwright.sync_api import Locator, Page, expect
+
+PASSWORD = "correct-horse"
+
+expect.set_options(timeout=TIMEOUT_S * 1000)
+
+
+@dataclass
+class Crew:
+    """Names that only one test uses. Both users start in `channel`; `other_channel` is empty."""
+
+    suffix: str
+    talker: str
+    listener: str
+    channel: str
+    other_channel: str
+
+
+class Console:
+    def __init__(self, page: Page) -> None:
+        self.page = page
+        self.dialog = page.get_by_role("dialog").last
+        self.last_change = page.locator(".changes li").first
+        self.connection = page.locator("#connection")
+
+    def open_page(self, name: str) -> None:
+        link = self.page.get_by_role("navigation").get_by_role("link", name=name)
+        link.click()
+        expect(link).to_have_attribute("aria-current", "page")
+
+    def click_button(self, name: str) -> None:
+        self.page.get_by_role("button", name=name, exact=True).click()
+
+    def submit_dialog(self, **values: str) -> None:
+        """`values` maps the names of inputs to their text."""
+        for name, value in values.items():
+            self.dialog.locator(f"[name={name}]").fill(value)
+        self.dialog.locator("button.primary").click()
+
+    def submit_sign_in(self, name: str, password: str = PASSWORD) -> None:
+        self.page.get_by_label("Name").fill(name)
+        self.page.get_by_label("Password").fill(password)
+        self.click_button("Sign in")
+
+    def find_region(self, name: str) -> Locator:
+        return self.page.get_by_role("region", name=name, exact=True)
+
+    def find_member(self, channel: str, user: str) -> Locator:
+        return self.find_region(channel).locator(".member", has_text=user)
+
+    def find_row(self, text: str) -> Locator:
+        return self.page.get_by_role("row").filter(has_text=text)
+
+    def search_board(self, text: str) -> None:
+        self.page.get_by_role("searchbox").fill(text)
+
+    def move_selection(self, channel: str) -> None:
+        self.click_button("Move")
+        self.submit_dialog(name=channel)
+
+    def expect_change(self, summary: str, state: str = "In effect") -> None:
+        expect(self.last_change).to_contain_text(summary)
+        expect(self.last_change).to_contain_text(state)
+
+    def preview_roster(self, content: bytes, name: str = "roster.csv") -> None:
+        self.page.get_by_label("CSV or XLSX file").set_input_files(
+            {"name": name, "mimeType": "application/octet-stream", "buffer": content}
+        )
+        self.click_button("Preview")
+
+    def download_file(self, button_name: str) -> bytes:
+        with self.page.expect_download() as download:
+            self.click_button(button_name)
+        return Path(download.value.path()).read_bytes()

@@ -1,0 +1,133 @@
+"""Drives a local cluster, headsets and Chromium, for the console's tests and benchmark."""
+
+import json
+import os
+import shutil
+import signal
+import ssl
+import subprocess
+import time
+import urllib.request
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any, TypeVar
+
+from playwright.sync_api import Browser, sync_playwright
+
+REPOSITORY = Path(__file__).resolve().parents[1]
+QUAYVOX = os.environ.get("QUAYVOX", str(REPOSITORY / "target/debug/quayvox"))
+TIMEOUT_S = 40.0
+
+Value = TypeVar("Value")
+
+
+def wait_until(condition: Callable[[], Value | None], timeout_s: float = TIMEOUT_S) -> Value:
+    """Returns the first truthy result of `condition`."""
+    deadline = time.monotonic() + timeout_s
+    while not (result := condition()):
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"condition is still false after timeout_s={timeout_s}")
+        time.sleep(0.02)
+    return result
+
+
+@contextmanager
+def run_process(*arguments: str | Path, **options: Any) -> Iterator[subprocess.Popen[str]]:
+    with subprocess.Popen(arguments, text=True, **options) as process:
+        try:
+            yield process
+        finally:
+            process.terminate()
+
+
+@contextmanager
+def pause_processes(*process_ids: int) -> Iterator[None]:
+    for process_id in process_ids:
+        os.kill(process_id, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        for process_id in process_ids:
+            os.kill(process_id, signal.SIGCONT)
+
+
+@contextmanager
+def launch_browser() -> Iterator[Browser]:
+    path = os.environ.get("CHROMIUM") or shutil.which("chromium")
+    if not path:
+        raise FileNotFoundError("chromium is not on PATH; install it, or set CHROMIUM to its path")
+    flags = ["--disable-gpu", "--disable-quic", "--disable-background-networking", "--disable-sync"]
+    with sync_playwright() as playwright:
+        yield playwright.chromium.launch(executable_path=path, args=flags)
+
+
+class Headset:
+    """A `quayvox headset` process."""
+
+    def __init__(self, process: subprocess.Popen[str], event_path: Path) -> None:
+        self.process = process
+        self.event_path = event_path
+
+    def send_command(self, command: str) -> None:
+        print(command, file=self.process.stdin, flush=True)
+
+    def find_events(self, name: str, **fields: object) -> list[dict[str, Any]]:
+        expected = {"event": name, **fields}
+        events = map(json.loads, self.event_path.read_bytes().split(b"\n")[:-1])
+        return [event for event in events if expected.items() <= event.items()]
+
+
+class Cluster:
+    """The running cluster that `directory`/cluster.json describes."""
+
+    def __init__(self, directory: Path) -> None:
+        file = json.loads((directory / "cluster.json").read_bytes())
+        self.directory = directory
+        self.token: str = file["token"]
+        self.nodes: list[dict[str, Any]] = file["nodes"]
+        self.control_nodes = [node for node in self.nodes if node["role"] == "control"]
+        self.url = f"https://{self.control_nodes[0]['api_address']}"
+        self.tls_context = ssl.create_default_context(cadata=file["ca_certificate"])
+
+    def open_request(self, path: str, body: object = None) -> Any:
+        data = None if body is None else json.dumps(body).encode()
+        headers = {"Authorization": f"Bearer {self.token}", "Content-Type": "application/json"}
+        request = urllib.request.Request(self.url + path, data, headers)
+        return urllib.request.urlopen(request, timeout=TIMEOUT_S, context=self.tls_context)
+
+    def call_api(self, path: str, body: object = None) -> Any:
+        with self.open_request(path, body) as response:
+            return json.loads(response.read() or "null")
+
+    def run_ctl(self, *arguments: str, standard_input: str = "") -> Any:
+        """Unlike `call_api`, this retries during an election."""
+        options = ["--json", f"--timeout-ms={TIMEOUT_S * 1000:.0f}"]
+        command = [QUAYVOX, "ctl", f"--cluster={self.directory}/cluster.json", *options, *arguments]
+        return json.loads(subprocess.check_output(command, input=standard_input, text=True))
+
+    def apply_operations(self, *operations: dict[str, object]) -> None:
+        self.run_ctl("apply", "-", standard_input=json.dumps({"operations": operations}))
+
+    @contextmanager
+    def run_headset(self, user: str, enrolment_token: str = "") -> Iterator[Headset]:
+        """Enrols a headset whose microphone is noise, and waits until it has connected."""
+        token = enrolment_token or self.run_ctl("user", "enrol", user)["token"]
+        credentials = f"--credentials={self.directory / user}.json"
+        subprocess.check_output([QUAYVOX, "headset", "enrol", token, credentials])
+        command = [QUAYVOX, "headset", credentials, "--input=none", "--output=none"]
+        event_path = self.directory / f"{user}.events"
+        with (
+            event_path.open("w") as events,
+            run_process(*command, stdin=subprocess.PIPE, stdout=events) as process,
+        ):
+            headset = Headset(process, event_path)
+            wait_until(lambda: headset.find_events("ready"))
+            yield headset
+
+
+@contextmanager
+def run_cluster(directory: Path, *options: str) -> Iterator[Cluster]:
+    with run_process(QUAYVOX, "dev", "--data-dir", directory, *options, stdout=subprocess.DEVNULL):
+        wait_until((directory / "cluster.json").exists)
+        yield Cluster(directory)

@@ -106,12 +106,12 @@ class Cluster:
         command = [QUAYVOX, "ctl", f"--cluster={self.directory}/cluster.json", *options, *arguments]
         return json.loads(subprocess.check_output(command, input=standard_input, text=True))
 
-    def apply_operations(self, *operations: dict[str, object]) -> None:
+    def apply_operations(self, *operations: dict[str, Any]) -> None:
         self.run_ctl("apply", "-", standard_input=json.dumps({"operations": operations}))
 
     @contextmanager
     def run_headset(self, user: str, enrolment_token: str = "") -> Iterator[Headset]:
-        """Enrols a headset whose microphone is noise, and waits until it has connected."""
+        """Enrols and starts a headset, and waits until it has connected."""
         token = enrolment_token or self.run_ctl("user", "enrol", user)["token"]
         credentials = f"--credentials={self.directory / user}.json"
         subprocess.check_output([QUAYVOX, "headset", "enrol", token, credentials])

@@ -1,5 +1,6 @@
 """Presence, search, routing changes and alerts."""
 
+import time
 from collections.abc import Callable
 
 import pytest
@@ -18,6 +19,19 @@ def test_presence_follows_headset(console: Console, crew: Crew, talker: Headset)
     expect(member).not_to_contain_text("talking")
     talker.process.kill()
     expect(member).to_contain_text("offline")
+
+
+def test_late_audio_shows_poor_link(
+    console: Console, crew: Crew, talker: Headset, listener: Headset
+) -> None:
+    def stall_and_check_listener() -> bool:
+        with pause_processes(listener.process.pid):
+            time.sleep(0.2)
+        time.sleep(0.2)
+        return "poor link" in console.find_member(crew.channel, crew.listener).inner_text()
+
+    talker.send_command("press")
+    wait_until(stall_and_check_listener)
 
 
 def test_search_and_filters(console: Console, crew: Crew, talker: Headset) -> None:

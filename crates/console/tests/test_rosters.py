@@ -1,0 +1,83 @@
+"""Roster import, scheduling and export."""
+
+from datetime import datetime, timedelta
+from zoneinfo import ZoneInfo
+
+import pytest
+from console_page import Console, Crew
+from console_support import Cluster, Headset, wait_until
+from playwright.sync_api import expect
+
+SCHEDULE_DELAY = timedelta(seconds=8)
+
+
+def preview_rows(console: Console, *rows: tuple[str, str]) -> None:
+    """Uploads `rows`, from row 4 on, as Danish Excel saves a CSV file."""
+    lines = ["Nattevagt, uge 12;", ";", "NAVN;kanal", *map(";".join, rows), ";"]
+    console.open_page("Rosters")
+    console.preview_roster("\r\n".join(lines).encode("cp1252"))
+
+
+def test_preview_and_apply(console: Console, crew: Crew, talker: Headset) -> None:
+    preview_rows(console, (crew.talker, crew.other_channel), (crew.listener, crew.channel))
+    expect(console.page.get_by_text("1 change in 2 rows")).to_be_visible()
+    cells = console.find_row(crew.talker).get_by_role("cell")
+    expect(cells).to_have_text(["4", crew.talker, crew.channel, crew.other_channel, ""])
+    console.click_button("Apply now")
+    console.expect_change("Apply roster")
+    talker.send_command("press")
+    wait_until(lambda: talker.find_events("burst_started", channel=crew.other_channel))
+
+
+def test_invalid_rows_are_listed(console: Console, crew: Crew) -> None:
+    names = [crew.talker.replace("ø", "o"), crew.listener, crew.listener]
+    preview_rows(console, *((name, crew.other_channel) for name in names))
+    rows = console.find_region("Import").locator("tbody tr")
+    expect(rows.locator("td:first-child")).to_have_text(["4", "6"])
+    expect(rows.first.get_by_role("cell").last).to_contain_text(crew.talker)
+    expect(console.page.get_by_role("button", name="Apply now")).to_have_count(0)
+
+
+def test_export_round_trip(console: Console, cluster: Cluster) -> None:
+    cluster.apply_operations({"op": "add_user", "name": "=1+1"})
+    console.open_page("Rosters")
+    files = {name: console.download_file(f"Export {name.upper()}") for name in ["csv", "xlsx"]}
+    assert b"'=1+1" in files["csv"]
+    for extension, content in files.items():
+        console.preview_roster(content, f"roster.{extension}")
+        expect(console.page.get_by_text("matches the current routes")).to_be_visible()
+
+
+def test_schedule_across_daylight_saving(console: Console, cluster: Cluster, crew: Crew) -> None:
+    preview_rows(console, (crew.talker, crew.other_channel))
+    console.click_button("Schedule")
+    # In Copenhagen, this day has no hour from 02:00 to 03:00.
+    console.submit_dialog(at="2047-03-31T02:30")
+    expect(console.dialog.get_by_role("alert")).to_contain_text("02:30")
+    console.submit_dialog(at="2047-03-31T06:00")
+    expect(console.find_row("pending")).to_contain_text("31 Mar 2047, 06:00")
+    assert [item["at"] for item in cluster.call_api("/v1/schedules")] == ["2047-03-31T04:00:00Z"]
+    console.find_row("pending").get_by_role("button", name="Cancel").click()
+    expect(console.page.get_by_text("Nothing is scheduled")).to_be_visible()
+
+
+@pytest.mark.usefixtures("safety_channel_in_use")
+def test_schedule_holds_back_safety_critical_move(
+    console: Console, cluster: Cluster, crew: Crew
+) -> None:
+    new_user = f"Ida {crew.suffix}"
+    cluster.apply_operations({"op": "add_user", "name": new_user})
+    preview_rows(console, (crew.talker, crew.other_channel), (new_user, crew.other_channel))
+    console.click_button("Schedule")
+    due_time = datetime.now(ZoneInfo("Europe/Copenhagen")) + SCHEDULE_DELAY
+    console.submit_dialog(at=f"{due_time:%Y-%m-%dT%H:%M:%S}".removesuffix(":00"))
+    console.open_page("Board")
+    console.page.get_by_role("link", name="held back 1 safety-critical move").click()
+    expect(console.find_row("Held back")).to_contain_text(crew.talker)
+    assert cluster.run_ctl("user", "show", new_user)["channels"] == [crew.other_channel]
+    assert cluster.run_ctl("user", "show", crew.talker)["channels"] == [crew.channel]
+    console.click_button("Apply held-back moves")
+    console.click_button("Change anyway")
+    console.expect_change("held-back")
+    expect(console.page.get_by_text("Nothing is scheduled")).to_be_visible()
+    assert cluster.run_ctl("user", "show", crew.talker)["channels"] == [crew.other_channel]

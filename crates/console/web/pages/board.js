@@ -8,7 +8,7 @@ import { createButton, createElement, createRow, formatCount } from "../dom.js";
 import { foldCase, store, subscribeTo, unassigned } from "../store.js";
 
 /** Cards are rendered as the page scrolls, this many at a time. */
-const CARD_PAGE_SIZE = 24;
+const CARD_PAGE_SIZE = 12;
 
 /** @type {Record<string, ((user: import("../store.js").User) => unknown) | null>} */
 const STATE_FILTERS = {
@@ -20,19 +20,21 @@ const STATE_FILTERS = {
   "Poor link": (user) => store.presence.get(user.id)?.poorLink,
 };
 
+// The filters keep their values while another page is open.
+const search = createElement("input", {
+  type: "search",
+  placeholder: "Search people and channels  ( / )",
+  ariaLabel: "Search",
+});
+const siteFilter = createElement("select", { ariaLabel: "Site" });
+const stateFilter = createElement(
+  "select",
+  { ariaLabel: "State" },
+  ...Object.keys(STATE_FILTERS).map((name) => new Option(name)),
+);
+
 /** @param {AbortSignal} signal */
 export function createBoardPage(signal) {
-  const search = createElement("input", {
-    type: "search",
-    placeholder: "Search people and channels  ( / )",
-    ariaLabel: "Search",
-  });
-  const siteFilter = createElement("select", { ariaLabel: "Site" });
-  const stateFilter = createElement(
-    "select",
-    { ariaLabel: "State" },
-    ...Object.keys(STATE_FILTERS).map((name) => new Option(name)),
-  );
   const totals = createElement("p", { className: "secondary", id: "totals" });
   const grid = createElement("div", "cards");
   const end = createElement("p", "secondary end");

@@ -61,6 +61,24 @@ def test_keyboard_move_and_undo(console: Console, crew: Crew, talker: Headset) -
     expect(console.find_region(crew.channel).locator(".member")).to_have_count(2)
 
 
+def test_exact_match_and_truncated_card(
+    console: Console, cluster: Cluster, crew: Crew, talker: Headset
+) -> None:
+    names = [f"{crew.listener}-{index}" for index in range(8)]
+    cluster.apply_operations(
+        *({"op": "add_user", "name": name} for name in names),
+        *({"op": "join", "user": name, "channel": crew.channel} for name in names),
+    )
+    talker.send_command("press")
+    console.click_button(f"2 more · {crew.talker} talking")
+    expect(console.page.locator(".member")).to_have_count(10)
+    console.search_board(crew.listener)
+    console.page.keyboard.press("Enter")
+    expect(console.page.get_by_role("button", pressed=True).locator(".name")).to_have_text(
+        [crew.listener]
+    )
+
+
 def test_mute_stops_audio(console: Console, crew: Crew, talker: Headset, listener: Headset) -> None:
     talker.send_command("press")
     wait_until(lambda: listener.find_events("talker_started", talker=crew.talker))

@@ -37,7 +37,7 @@ export class Card {
       this.#limit += MEMBER_PAGE_SIZE;
       this.renderPresence();
     },
-    "link",
+    "link more",
   );
   element = createElement("section", "card", this.#title, this.#summary, this.#list, this.#moreButton);
   #limit = INITIAL_MEMBER_COUNT;
@@ -81,10 +81,8 @@ export class Card {
 
   renderPresence() {
     const channel = this.#channel;
-    // A talker is shown even when the list is truncated.
-    const shown = this.#users.filter(
-      (user, index) => index < this.#limit || store.presence.get(user.id)?.talkChannel === channel.id,
-    );
+    const shown = this.#users.slice(0, this.#limit);
+    const omitted = this.#users.slice(this.#limit);
     reconcileChildren(
       this.#list,
       shown.map((user) => this.#renderRow(user)),
@@ -93,8 +91,14 @@ export class Card {
     channel.members.forEach((user) => (onlineCount += Number(store.presence.has(user.id))));
     const site = channel.site === null ? "All sites" : store.sites[channel.site];
     setText(this.#summary, `${site} · ${onlineCount} of ${channel.members.size} online`);
-    this.#moreButton.hidden = shown.length === this.#users.length;
-    setText(this.#moreButton, `${this.#users.length - shown.length} more`);
+    // Omitted talkers get no row, because a changing height would move other rows under the pointer.
+    const talkers = omitted.filter(
+      (user) => !user.muted && store.presence.get(user.id)?.talkChannel === channel.id,
+    );
+    const names = talkers.map((user) => user.name).join(", ");
+    this.#moreButton.hidden = omitted.length === 0;
+    this.#moreButton.classList.toggle("success", talkers.length > 0);
+    setText(this.#moreButton, `${omitted.length} more${names && ` · ${names} talking`}`);
   }
 
   /** @param {User[]} users */

@@ -113,6 +113,18 @@ export function createBoardPage(signal) {
     ].join(" · ");
   }
 
+  /** An exact name excludes partial matches, so "Crane 1" does not also select Crane 10. */
+  function selectMatches() {
+    const text = foldCase(search.value);
+    const matches = findGroups(Infinity).flatMap(({ channel, users }) =>
+      users.map((user) => ({ user, channel })),
+    );
+    const exactMatches = matches.filter(({ user, channel }) =>
+      [user, channel].some(({ searchText }) => searchText.split("\n").includes(text)),
+    );
+    selection.toggleAll(exactMatches.length ? exactMatches : matches);
+  }
+
   /** @param {KeyboardEvent} event */
   function handleKey(event) {
     if (
@@ -132,9 +144,7 @@ export function createBoardPage(signal) {
       ];
       stops[stops.findIndex((stop) => stop === event.target) + (event.key === "ArrowDown" ? 1 : -1)]?.focus();
     } else if (isSearching && event.key === "Enter" && search.value.trim() && canChange()) {
-      selection.toggleAll(
-        findGroups(Infinity).flatMap(({ channel, users }) => users.map((user) => ({ user, channel }))),
-      );
+      selectMatches();
       search.blur();
     } else if (!isSearching && event.key === "/") {
       search.select();

@@ -63,6 +63,7 @@ fn disk_that_lacks_a_committed_entry_is_refused() {
 
 #[test]
 #[ignore = "a measurement"]
+#[expect(clippy::disallowed_methods, reason = "measures real time")]
 fn measure_checkpoint_cost() {
     for (user_count, change_count) in [(9000, 20_000), (9000, 400_000), (90_000, 400_000)] {
         let mut state = State::new(&build_snapshot(3), "secret");

@@ -45,7 +45,7 @@ impl RecoveryModel {
     fn can_elect_leader(&self, mut group: Group) -> bool {
         let indexes = 0..self.protocol.voter_count;
         for index in indexes.clone() {
-            group = self.apply_steps(group, index, [Step::StepDown]);
+            group = self.apply_steps(group, index, [Step::BecomeFollower]);
         }
         for index in indexes.clone().flat_map(|index| [index; 3]) {
             if group.nodes[index].recovery.is_some() {

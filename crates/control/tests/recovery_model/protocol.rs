@@ -168,7 +168,7 @@ pub enum Step {
     Campaign,
     RequestVote(usize),
     Lead,
-    StepDown,
+    BecomeFollower,
     Append(usize),
     Commit,
     ProposeNonce(usize),

@@ -127,6 +127,8 @@ fn paused_leader_of_an_older_term_is_not_acknowledged() {
     let [new_leader, follower] = cluster.get_roles();
     cluster.add_user(new_leader, "anna");
 
+    // After this much silence, the old leader reconnects as soon as it resumes.
+    cluster.advance_ms(1000);
     cluster.isolated = [new_leader].into();
     cluster.drop_messages(follower, old_leader);
     cluster.replace_disk(follower, old_disk);

@@ -3,8 +3,9 @@ TEST_PACKAGES := chromium iproute2 libasound2-plugins pocketsphinx-testdata puls
 	python3-dev python3-venv shellcheck tmux
 QUAYVOX := target/release/quayvox
 PYTHON := .venv/bin/python
+ACCEPTANCE_TARGETS := $(addprefix acceptance-,scenarios faults audio console sweeps)
 
-.PHONY: build demo test lint acceptance bench package build-packages test-packages
+.PHONY: $(ACCEPTANCE_TARGETS) build demo test lint acceptance bench package build-packages test-packages
 .NOTPARALLEL:
 
 build: build-packages
@@ -16,9 +17,11 @@ demo: build
 
 test: lint
 	cargo test --locked --workspace --no-fail-fast
+	$(PYTHON) -m pytest --quiet crates/console/tests
 
 lint: test-packages .venv/test.installed crates/console/node_modules
 	cargo fmt --all --check
+	rustfmt --edition 2024 --check fuzz/fuzz_targets/*.rs
 	cargo clippy --locked --workspace --all-targets -- --deny warnings
 	$(PYTHON) -m ruff format --check
 	$(PYTHON) -m ruff check
@@ -26,8 +29,28 @@ lint: test-packages .venv/test.installed crates/console/node_modules
 	npm --prefix crates/console run --silent lint
 	shellcheck .ci/run tools/*.sh packaging/*.sh packaging/debian/p*
 
-acceptance: build test-packages .venv/test.installed
+# Hours of full-size runs, for 16 idle cores or more. `make -k acceptance` continues after a miss.
+acceptance: $(ACCEPTANCE_TARGETS)
+$(ACCEPTANCE_TARGETS): build .venv/test.installed
+
+acceptance-scenarios:
 	$(PYTHON) tools/acceptance.py
+
+acceptance-faults:
+	$(QUAYVOX) simulate --random 100000
+	$(PYTHON) tools/seed_bugs.py
+	cargo test --locked --release --package quayvox-control -- --ignored
+	tools/fuzz.sh
+
+acceptance-audio: .venv/acceptance.installed
+	cargo test --locked --release --package quayvox --test headset -- --ignored --test-threads 1
+	$(PYTHON) tools/measure_speech_quality.py
+
+acceptance-console:
+	QUAYVOX=$(QUAYVOX) $(PYTHON) tools/console_benchmark.py shift-change
+
+acceptance-sweeps:
+	$(PYTHON) tools/sweep.py
 
 package: build
 	@tools/install-packages.sh dpkg-dev

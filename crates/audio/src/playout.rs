@@ -104,6 +104,11 @@ impl<T: Copy> Playout<T> {
         self.segment.as_ref().map(|segment| &segment.tag)
     }
 
+    /// Returns whether the next queued frame is the first of a spurt.
+    pub fn is_spurt_pending(&self) -> bool {
+        self.queue.frames.front().is_some_and(|frame| frame.starts_spurt)
+    }
+
     /// Returns whether nothing is playing or queued.
     pub fn is_idle(&self) -> bool {
         self.segment.is_none() && self.queue.frames.is_empty()
@@ -238,12 +243,7 @@ impl<T: Copy> Playout<T> {
         loop {
             let frame = self.queue.frames.front()?;
             let start = self.compute_start_offset(frame, delay, origin).max(cursor);
-            // The limit varies with the clock error, so it can drop just before a spurt starts.
-            let tolerance = if frame.starts_spurt || self.is_segment_end(start) {
-                JOIN_TOLERANCE_SAMPLES
-            } else {
-                0.0
-            };
+            let tolerance = if self.is_segment_end(start) { JOIN_TOLERANCE_SAMPLES } else { 0.0 };
             if !self.queue.is_first_frame_overtaken()
                 && origin.add_samples(start) + self.pipeline_delay <= frame.expiry_time
                 && start

@@ -64,6 +64,7 @@ impl Talker {
         let stamp = frame.stamp;
         let captured_at = self.smooth_capture_time(&stamp, capture.estimate).min(now);
         let age = now - captured_at;
+        let is_starting = self.playout.is_spurt_pending();
         let outcome = self.playout.insert_frame(quayvox_audio::Frame {
             tag: stamp,
             sequence: stamp.sequence,
@@ -85,7 +86,12 @@ impl Talker {
         let is_repair =
             frame.is_recovered || matches!(frame.delivery, Delivery::Redundant | Delivery::Repair);
         self.path.record_lateness(is_late && !is_repair);
+        let previous_limit = self.delay.limit;
         (self.delay, self.nack_schedule) = self.path.compute_timing(budget, link);
+        // The limit varies with each relay's clock error, and must not drop under a queued first frame.
+        if is_starting {
+            self.delay.limit = self.delay.limit.max(previous_limit);
+        }
         if is_routed {
             self.nacks.record_frame(&stamp, captured_at, self.nack_schedule);
         }

@@ -11,7 +11,15 @@ import tempfile
 from pathlib import Path
 
 import numpy as np
-from speech_scoring import RELEASE_DIRECTORY, SAMPLE_RATE, Samples, load_utterances, measure_pesq, read_wav, run_stage, write_wav
+from speech_scoring import (
+    RELEASE_DIRECTORY,
+    Samples,
+    load_utterances,
+    measure_pesq,
+    read_wav,
+    run_stage,
+    write_wav,
+)
 
 MAX_PESQ_DECREASE = 0.1
 SITES = ["site-0", "site-1"]
@@ -25,12 +33,20 @@ def measure_click_level(samples: Samples) -> float:
 
 
 def run_cargo(arguments: str, **variables: str) -> None:
-    subprocess.run(["cargo", "-q", *arguments.split()], cwd=RELEASE_DIRECTORY.parent.parent, env=os.environ | variables, check=True)
+    subprocess.run(
+        ["cargo", "-q", *arguments.split()],
+        cwd=RELEASE_DIRECTORY.parent.parent,
+        env=os.environ | variables,
+        check=True,
+    )
 
 
 def score_recording(name: str, speech: Samples, recording: Samples) -> float:
     score = measure_pesq(speech, recording)
-    print(f"{name}: PESQ {score:.2f}, click level {measure_click_level(recording):.0f} dBFS", flush=True)
+    print(
+        f"{name}: PESQ {score:.2f}, click level {measure_click_level(recording):.0f} dBFS",
+        flush=True,
+    )
     return score
 
 
@@ -43,8 +59,19 @@ def main() -> None:
         speech_path = Path(directory, "speech.wav")
         write_wav(speech_path, speech)
         for seed in sys.argv[1:] or ["1", "2", "3"]:
-            run_cargo("test --release -p quayvox --test headset speech_survives -- --ignored --nocapture", QUAYVOX_SPEECH=str(speech_path), QUAYVOX_SEED=seed)
-            scores.append([score_recording(f"seed {seed}, {site}", speech, read_wav(speech_path.with_stem(site))) for site in SITES])
+            run_cargo(
+                "test --release -p quayvox --test headset speech_survives -- --ignored --nocapture",
+                QUAYVOX_SPEECH=str(speech_path),
+                QUAYVOX_SEED=seed,
+            )
+            scores.append(
+                [
+                    score_recording(
+                        f"seed {seed}, {site}", speech, read_wav(speech_path.with_stem(site))
+                    )
+                    for site in SITES
+                ]
+            )
     decrease = codec_score - np.mean(scores, axis=0).min()
     if decrease > MAX_PESQ_DECREASE:
         sys.exit(f"PESQ decrease must be at most {MAX_PESQ_DECREASE}, got {decrease:.2f}")

@@ -28,9 +28,18 @@ fn get_channels(cluster: &DevCluster, user: &str) -> Value {
 fn a_roster_applies_whole_and_once_or_not_at_all() {
     let (cluster, path) = start_day_shift();
     let preview = cluster.run_ctl_json(&["roster", "preview", &path]);
-    assert_eq!(preview["changes"][0]["after"], json!([{"channel": "Sjak 2", "listen_only": false}]));
+    assert_eq!(
+        preview["changes"][0]["after"],
+        json!([{"channel": "Sjak 2", "listen_only": false}])
+    );
     cluster.run_ctl_json(&["mute", "Åse"]);
-    let conflict = cluster.run_ctl(&["roster", "apply", &path, "--base-version", &preview["version"].to_string()]);
+    let conflict = cluster.run_ctl(&[
+        "roster",
+        "apply",
+        &path,
+        "--base-version",
+        &preview["version"].to_string(),
+    ]);
     assert_eq!(conflict.status.code(), Some(1));
 
     let apply_roster = || cluster.run_ctl_json(&["roster", "apply", &path, "--key", "night"]);
@@ -40,12 +49,18 @@ fn a_roster_applies_whole_and_once_or_not_at_all() {
 
     fs::write(&path, "Navn;Kanal\nSøren;Sjak 2\nAase;Sjak 2\n").unwrap();
     let message = String::from_utf8(cluster.run_ctl(&["roster", "apply", &path]).stderr).unwrap();
-    assert!(message.contains(r#"row 3: user "Aase" does not exist; did you mean "Åse"?"#), "{message}");
+    assert!(
+        message.contains(r#"row 3: user "Aase" does not exist; did you mean "Åse"?"#),
+        "{message}"
+    );
     assert_eq!(get_channels(&cluster, "Søren"), json!(["Sjak 1"]));
 
     for export_path in [path.clone(), path.replace(".csv", ".xlsx")] {
         cluster.run_ctl_json(&["roster", "export", "--output", &export_path]);
-        assert_eq!(expect_success(cluster.run_ctl(&["roster", "preview", &export_path])), "0 of 2 users change\n");
+        assert_eq!(
+            expect_success(cluster.run_ctl(&["roster", "preview", &export_path])),
+            "0 of 2 users change\n"
+        );
     }
 }
 

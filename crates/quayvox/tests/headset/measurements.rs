@@ -12,17 +12,27 @@ use crate::fixtures::*;
 #[ignore = "needs an idle machine"]
 fn speech_survives_the_reference_link_and_a_relay_crash() {
     let (cluster, credentials) = start_crew(2, ["anna", "ben", "carl"]);
-    let speech_path = env::var_os("QUAYVOX_SPEECH").map_or_else(|| cluster.get_path("speech.wav"), PathBuf::from);
+    let speech_path =
+        env::var_os("QUAYVOX_SPEECH").map_or_else(|| cluster.get_path("speech.wav"), PathBuf::from);
     if !speech_path.exists() {
         fs::copy(SPEECH_PATH, &speech_path).unwrap();
     }
     let seed: u64 = env::var("QUAYVOX_SEED").map_or(1, |seed| seed.parse().unwrap());
-    let _proxies: Vec<_> = credentials.iter().zip(3 * seed..).map(|(path, seed)| WifiProxy::start(path, seed)).collect();
+    let _proxies: Vec<_> = credentials
+        .iter()
+        .zip(3 * seed..)
+        .map(|(path, seed)| WifiProxy::start(path, seed))
+        .collect();
     let mut listeners = [0, 1].map(|site| {
         let output_path = speech_path.with_file_name(format!("site-{site}.wav"));
-        HeadsetProcess::start(&credentials[site + 1], "none", &format!("--site site-{site} --output {}", output_path.display()))
+        HeadsetProcess::start(
+            &credentials[site + 1],
+            "none",
+            &format!("--site site-{site} --output {}", output_path.display()),
+        )
     });
-    let mut talker = HeadsetProcess::start(&credentials[0], &speech_path, "--site site-0 --talk open");
+    let mut talker =
+        HeadsetProcess::start(&credentials[0], &speech_path, "--site site-0 --talk open");
     thread::sleep(Duration::from_secs(4));
     cluster.kill_node(listeners[0].get_status()["primary"].as_str().unwrap());
     talker.wait_for_event(json!({"event": "input_ended"}));
@@ -50,7 +60,8 @@ fn read_cpu_time(process_directory: &Path) -> Duration {
 #[ignore = "needs an idle machine"]
 fn measures_a_client_that_talks_and_hears_three_talkers() {
     const INTERVAL: Duration = Duration::from_secs(5);
-    let (cluster, [anna, feeder, talkers @ ..]) = start_crew(1, ["anna", "feeder", "ben", "carl", "dora"]);
+    let (cluster, [anna, feeder, talkers @ ..]) =
+        start_crew(1, ["anna", "feeder", "ben", "carl", "dora"]);
     let server = SoundServer::start(&cluster);
     let _wifi = WifiProxy::start(&anna, 1);
     let _feeder = server.start_headset(&feeder, "none", "--output microphone");
@@ -60,12 +71,14 @@ fn measures_a_client_that_talks_and_hears_three_talkers() {
         ("microphone", "--output earpiece"),
         ("microphone", "--output earpiece --period-ms 10"),
     ] {
-        let _talkers = talkers.each_ref().map(|path| HeadsetProcess::start(path, SPEECH_PATH, "--talk open"));
+        let _talkers =
+            talkers.each_ref().map(|path| HeadsetProcess::start(path, SPEECH_PATH, "--talk open"));
         let mut headset = server.start_headset(&anna, input, &format!("--talk open {options}"));
         let process_directory = PathBuf::from(format!("/proc/{}", headset.child.0.id()));
         let start_time = read_cpu_time(&process_directory);
         thread::sleep(INTERVAL);
-        let cpu_percent = 100.0 * (read_cpu_time(&process_directory) - start_time).div_duration_f64(INTERVAL);
+        let cpu_percent =
+            100.0 * (read_cpu_time(&process_directory) - start_time).div_duration_f64(INTERVAL);
         let process_status = fs::read_to_string(process_directory.join("status")).unwrap();
         let peak_memory = process_status.lines().find(|line| line.starts_with("VmHWM")).unwrap();
         let status = headset.get_status();

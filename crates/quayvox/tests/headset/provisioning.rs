@@ -53,8 +53,10 @@ fn a_certificate_past_its_half_life_is_renewed() {
     credentials.save(&anna).unwrap();
 
     let headset = HeadsetProcess::start(&anna, "none", "");
-wait_until("the file has a new key", || Credentials::load(&anna).unwrap().tls.private_key != credentials.tls.private_key);
-drop(headset);
+    wait_until("the file has a new key", || {
+        Credentials::load(&anna).unwrap().tls.private_key != credentials.tls.private_key
+    });
+    drop(headset);
     let renewed_subject = Credentials::load(&anna).unwrap().tls.parse_subject().unwrap();
     assert_eq!(renewed_subject.identity, subject.identity);
     let lifetime = renewed_subject.expires_at.duration_since(SystemTime::now()).unwrap();

@@ -10,7 +10,8 @@ use quayvox_roster::{MAX_FILE_SIZE, Membership, RosterPreview};
 use serde_json::{Value, json};
 
 use super::Context;
-use super::output::{format_flags, format_optional, format_table, format_time};
+use super::output::{format_flags, format_optional, format_table};
+use super::schedules::format_schedules;
 
 #[derive(clap::Subcommand)]
 pub enum RosterCommand {
@@ -80,7 +81,7 @@ pub async fn run_command(command: RosterCommand, context: &Context) -> anyhow::R
     match command {
         RosterCommand::Preview(roster) => {
             let request = roster.build_request("preview", json!({}))?.mark_read_only();
-            let preview: RosterPreview = context.client.fetch_json(request).await?;
+            let preview: RosterPreview = context.get_client().fetch_json(request).await?;
             context.print_value(&preview, format_preview)?;
             Ok(preview.check_issues()?)
         }
@@ -94,7 +95,7 @@ pub async fn run_command(command: RosterCommand, context: &Context) -> anyhow::R
             });
             context
                 .report_change(
-                    context.client.fetch_json(roster.build_request("apply", query)?).await?,
+                    context.get_client().fetch_json(roster.build_request("apply", query)?).await?,
                 )
                 .await
         }
@@ -102,22 +103,16 @@ pub async fn run_command(command: RosterCommand, context: &Context) -> anyhow::R
             let at = quayvox_api::parse_time(&at, time_zone.as_deref())?;
             let request =
                 roster.build_request("schedule", json!({"key": context.key, "at": at}))?;
-            let format_text = |schedule: &Schedule| {
-                format!("scheduled {} for {}", schedule.id, format_time(schedule.at))
-            };
+            let format_text =
+                |schedule: &Schedule| format_schedules(std::slice::from_ref(schedule));
             context.print_response(request, format_text).await
         }
         RosterCommand::Export { output } => {
             let is_csv =
                 output.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("csv"));
             let query = [("format", if is_csv { "csv" } else { "xlsx" })];
-            let file = context
-                .client
-                .send_request(Request::get("/v1/rosters/export").with_query(&query))
-                .await?;
-            std::fs::write(&output, file)
-                .with_context(|| format!("cannot write {}", output.display()))?;
-            context.print_value(&json!({"path": output}), |_| format!("wrote {}", output.display()))
+            let request = Request::get("/v1/rosters/export").with_query(&query);
+            context.download_file(request, &output).await
         }
     }
 }

@@ -86,7 +86,7 @@ def compare_suppressors(speech: Samples) -> None:
 
 
 def find_onset(utterance: Samples) -> int:
-    """Returns the start of the first 5 ms whose pre-emphasized power is within 30 dB of the peak."""
+    """Finds the first 5 ms whose pre-emphasized power is within 30 dB of the peak."""
     block_length = 5 * SAMPLES_PER_MILLISECOND
     differences = np.diff(utterance)
     blocks = differences[: len(differences) // block_length * block_length].reshape(
@@ -120,7 +120,8 @@ def measure_voice_activation(name: str, utterances: list[Samples]) -> None:
                         np.argmax(np.append(is_sent[onset:], 1)) / SAMPLES_PER_MILLISECOND
                     )
             print(
-                f"  SNR {snr_db:2} dB, pre-roll {pre_roll_frame_count}: median {np.median(clipped_ms):.0f},"
+                f"  SNR {snr_db:2} dB, pre-roll {pre_roll_frame_count}:"
+                f" median {np.median(clipped_ms):.0f},"
                 f" mean {np.mean(clipped_ms):.1f}, max {np.max(clipped_ms):.0f}"
             )
         is_sent, _ = run_stage(create_noise(300 * SAMPLE_RATE, snr_db), "voice-activation 0")
@@ -132,7 +133,8 @@ def measure_levels(speech: Samples) -> None:
         output, _ = run_stage(speech * 10 ** (gain_db / 20), "gain-control")
         level_db = 20 * np.log10(measure_rms(output[len(output) // 2 :]))
         print(
-            f"Gain control, input {gain_db:+} dB: output {level_db:.1f} dBFS, PESQ {measure_pesq(speech, output):.2f}"
+            f"Gain control, input {gain_db:+} dB: output {level_db:.1f} dBFS,"
+            f" PESQ {measure_pesq(speech, output):.2f}"
         )
     talker = speech / np.abs(speech).max()
     mix = np.sum([np.roll(talker, index * len(talker) // 8) for index in range(8)], axis=0)
@@ -143,7 +145,8 @@ def measure_levels(speech: Samples) -> None:
         }
         for name, output in outputs.items():
             print(
-                f"Eight talkers, input peak {scale * np.abs(mix).max():.1f}, {name}: peak {np.abs(output).max():.3f},"
+                f"Eight talkers, input peak {scale * np.abs(mix).max():.1f}, {name}:"
+                f" peak {np.abs(output).max():.3f},"
                 f" PESQ {measure_pesq(mix, output):.2f}"
             )
 

@@ -53,7 +53,9 @@ def score_recording(name: str, speech: Samples, recording: Samples) -> float:
 def main() -> None:
     run_cargo("build --release -p quayvox-audio --example process_speech")
     speech = np.concatenate(load_utterances())
-    codec_score = score_recording("codec alone", speech, run_stage(speech, "codec")[0])
+    decoded, _ = run_stage(speech, "codec")
+    codec_score = score_recording("codec alone", speech, decoded)
+    score_recording("codec and limiter", speech, run_stage(decoded, "limiter")[0])
     scores = []
     with tempfile.TemporaryDirectory() as directory:
         speech_path = Path(directory, "speech.wav")

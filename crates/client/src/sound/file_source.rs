@@ -3,6 +3,7 @@
 use std::io::{self, BufReader, Read};
 use std::path::Path;
 use std::thread;
+use std::time::Duration;
 
 use anyhow::Context as _;
 use crossbeam_channel::{Receiver, Sender};
@@ -19,6 +20,7 @@ use crate::context::Context;
 use crate::notice::Notice;
 
 const QUEUE_CAPACITY: usize = convert_millis_to_blocks(500);
+const REFILL_INTERVAL: Duration = Duration::from_millis(100);
 /// After an underrun, a live writer gets this much of a lead, which absorbs its jitter.
 const PREFILL_BLOCK_COUNT: usize = convert_millis_to_blocks(10);
 const BACKLOG_WINDOW_TICK_COUNT: usize = convert_millis_to_blocks(2000);
@@ -184,6 +186,10 @@ fn send_blocks(
         }
         pending.extend_from_slice(converter.convert_samples(&mono_block));
         while let Some(block) = pending.first_chunk() {
+            // A blocked sender would cost one wake-up per block.
+            while sender.is_full() {
+                thread::sleep(REFILL_INTERVAL);
+            }
             sender.send(*block)?;
             pending.drain(..BLOCK_LENGTH);
         }

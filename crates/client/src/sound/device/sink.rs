@@ -86,7 +86,7 @@ impl DeviceSink {
                     self.underrun_count += 1;
                     self.margin = (self.margin + MARGIN_INCREASE_PER_UNDERRUN).min(MAX_MARGIN);
                 }
-            } else if let Some(time) = clock.get_time(report.start_position) {
+            } else if let Some(time) = clock.get_time(report.end_position) {
                 clock.record_latency(
                     report.time + report.latency - (time - self.margin) + converter.get_delay(),
                 );

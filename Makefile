@@ -50,7 +50,7 @@ acceptance-console:
 	QUAYVOX=$(QUAYVOX) $(PYTHON) tools/console_benchmark.py shift-change
 
 acceptance-sweeps:
-	$(PYTHON) tools/sweep.py
+	$(PYTHON) tools/sweep.py --output-directory output/sweeps --jobs 8
 
 package: build
 	@tools/install-packages.sh dpkg-dev

@@ -195,8 +195,8 @@ def main() -> int:
             for row in rows:
                 failure_count += not row["is_success"]
                 print(
-                    f"{name} {row['value']:g}: {row['on_time_percent']['on_site'] or 0:.3f}% on site"
-                    f" (limit {row['limit_percent']['on_site']:.3f}%),"
+                    f"{name} {row['value']:g}: {row['on_time_percent']['on_site'] or 0:.3f}%"
+                    f" on site (limit {row['limit_percent']['on_site']:.3f}%),"
                     f" {row['datagrams_per_pair'] or 0:.2f} datagrams per pair"
                     f"{'' if row['is_success'] else '; INVALID RUN OR VIOLATION'}",
                     flush=True,

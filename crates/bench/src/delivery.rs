@@ -60,6 +60,8 @@ pub struct Deliveries {
     pub wrong_count: u64,
     /// Datagrams of any kind that clients received in the measurement window.
     pub datagram_count: u64,
+    /// Likewise, those that clients sent.
+    pub uplink_count: u64,
     /// Bitmaps of received frames, by listener, talker and frame index / 64.
     received_frames: FxHashMap<[u32; 3], u64>,
 }
@@ -108,6 +110,7 @@ impl Deliveries {
             self.record_fan_out_delay(frame, delay);
         }
         self.duplicate_count += other.duplicate_count;
+        self.uplink_count += other.uplink_count;
         self.wrong_count += other.wrong_count;
         self.datagram_count += other.datagram_count;
     }

@@ -46,6 +46,7 @@ pub trait Participant: Send {
 }
 
 enum Command {
+    Connect(Duration),
     StartRun(RunPlan),
     Report(mpsc::Sender<Deliveries>),
 }
@@ -82,10 +83,10 @@ impl Fleet {
         Ok(Self { shards: shards.into_iter().map(spawn_shard).collect(), unready_count })
     }
 
-    /// Starts all clients at once, and waits until each is ready.
-    pub fn connect_clients(&self) -> anyhow::Result<()> {
-        let deadline = Instant::now() + READY_TIMEOUT;
-        self.start_run(&RunPlan::default());
+    /// Starts the clients evenly over `ramp`, and waits until each is ready.
+    pub fn connect_clients(&self, ramp: Duration) -> anyhow::Result<()> {
+        let deadline = Instant::now() + ramp + READY_TIMEOUT;
+        self.broadcast_command(|| Command::Connect(ramp));
         while let count @ 1.. = self.unready_count.load(Ordering::Relaxed) {
             ensure!(
                 Instant::now() < deadline,
@@ -195,6 +196,7 @@ impl Shard {
         let mut events = [EpollEvent::empty(); 64];
         loop {
             match commands.try_recv() {
+                Ok(Command::Connect(ramp)) => self.schedule_connections(ramp),
                 Ok(Command::StartRun(plan)) => self.start_run(plan),
                 Ok(Command::Report(reply)) => {
                     drop(reply.send(std::mem::take(&mut self.deliveries)))
@@ -219,6 +221,13 @@ impl Shard {
                     self.timers.first().map_or(POLL_INTERVAL, |timer| timer.0 - self.clock.now());
                 std::thread::sleep(timeout.min(POLL_INTERVAL));
             }
+        }
+    }
+
+    fn schedule_connections(&mut self, ramp: Duration) {
+        for (slot, client) in self.clients.iter_mut().enumerate() {
+            let time = client.wake_time.insert(self.clock.now() + ramp.mul_f32(rand::random()));
+            self.timers.insert((*time, slot));
         }
     }
 
@@ -268,7 +277,9 @@ impl Shard {
         if participant.poll_timeout().is_some_and(|deadline| deadline <= now) {
             participant.handle_timeout(now);
         }
-        self.send_batch.send_all(socket, |buffer| participant.poll_transmit(now, buffer));
+        while self.send_batch.send(socket, |buffer| participant.poll_transmit(now, buffer)) > 0 {
+            self.deliveries.uplink_count += u64::from(self.window.contains(&now));
+        }
         if !*is_ready && participant.is_ready() {
             *is_ready = true;
             self.unready_count.fetch_sub(1, Ordering::Relaxed);

@@ -96,11 +96,12 @@ impl Network {
     pub(crate) fn assign_cpus(
         &self,
         server: &Cpus,
+        interrupt_cpu_count: usize,
         pollers: &Cpus,
         clients: &Cpus,
     ) -> anyhow::Result<()> {
         let queues = format!("/sys/class/net/{INTERFACE}/queues");
-        let interrupt_mask = server.select(0, server.0.len().div_ceil(4)).format_mask();
+        let interrupt_mask = server.select(0, interrupt_cpu_count).format_mask();
         for index in 0..server.0.len() {
             let send_mask = server.select(index, 1).format_mask();
             self.server.run_script(&format!(

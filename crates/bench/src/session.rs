@@ -16,6 +16,9 @@ use crate::network::Network;
 use crate::servers::Server;
 use crate::workload::{Class, RunPlan, Workload};
 
+const CONNECT_INTERVAL: Duration = Duration::from_millis(1);
+/// Headsets request redundancy until they have measured their link as clean.
+const WARM_UP_DURATION: Duration = Duration::from_secs(4);
 const CLASSES: [Class; 3] = [Class::Team, Class::Dispatch, Class::Priority];
 
 pub struct Testbed {
@@ -32,6 +35,7 @@ impl Testbed {
     pub fn run_experiment(
         program: PathBuf,
         server_cpu_count: usize,
+        interrupt_cpu_count: usize,
         experiment: impl FnOnce(&Self) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
         let all_cpus = Cpus::get_affinity()?;
@@ -47,19 +51,20 @@ impl Testbed {
         let client_cpus =
             all_cpus.select(server_cpu_count + poller_count, other_count - poller_count);
         let network = Network::create(server_cpu_count)?;
-        network.assign_cpus(&server_cpus, &poller_cpus, &client_cpus)?;
+        network.assign_cpus(&server_cpus, interrupt_cpu_count, &poller_cpus, &client_cpus)?;
         client_cpus.set_affinity()?;
         let testbed = Self { network, server_cpus, client_cpus, clock: Clock::new(), program };
         testbed.network.client.run_inside(|| experiment(&testbed))?;
         all_cpus.set_affinity()
     }
 
-    /// Threads and processes that `action` starts stay in the server's namespace and on its CPUs.
+    /// Threads and processes that `action` starts stay in the server's namespace and on `cpus`.
     pub fn run_as_server<T>(
         &self,
+        cpus: &Cpus,
         action: impl FnOnce() -> anyhow::Result<T>,
     ) -> anyhow::Result<T> {
-        self.server_cpus.set_affinity()?;
+        cpus.set_affinity()?;
         let result = self.network.server.run_inside(action);
         self.client_cpus.set_affinity()?;
         result
@@ -88,10 +93,14 @@ impl<'a> Session<'a> {
             server.create_participants(client_count)?.into_iter().enumerate().collect();
         let fleet =
             Fleet::spawn(participants, workload, testbed.clock, testbed.client_cpus.0.len())?;
-        fleet.connect_clients()?;
+        fleet.connect_clients(CONNECT_INTERVAL * client_count as u32)?;
         println!("  {client_count} clients created and connected in {:.2?}", start_time.elapsed());
-        // Lets the announcements of the new clients finish.
-        std::thread::sleep(Duration::from_secs(2));
+        let plan =
+            workload.plan_run(workload.default_talker_count, testbed.clock.now(), WARM_UP_DURATION);
+        fleet.start_run(&plan);
+        server.start_run(&plan);
+        testbed.sleep_until(plan.end_time);
+        ensure!(fleet.collect_deliveries().wrong_count == 0, "the warm-up had wrong deliveries");
         Ok(Self { testbed, server, workload: workload.clone(), fleet })
     }
 
@@ -194,9 +203,10 @@ impl fmt::Display for Measurement {
         write!(
             formatter,
             "{:.0}k pairs/s | per pair: {total_cpu:.2} us CPU ({process_cpu:.2} in process), \
-             {:.2} datagrams, {:.3} duplicates",
+             {:.2} datagrams down, {:.2} up, {:.3} duplicates",
             self.get_pair_rate() / 1e3,
             *datagram_count as f64 / self.count_pairs(),
+            self.deliveries.uplink_count as f64 / self.count_pairs(),
             *duplicate_count as f64 / self.count_pairs(),
         )?;
         let empty = create_histogram();

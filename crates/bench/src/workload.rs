@@ -128,7 +128,7 @@ impl Spurt {
     }
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub struct RunPlan {
     pub spurts: Vec<Spurt>,
     /// Frames that are scheduled in this range are measured.

@@ -100,9 +100,15 @@ pub fn run_experiments(options: &Options) -> anyhow::Result<()> {
             }
         };
         let cpu_count = options.server_cpus.unwrap_or(default_cpu_count);
-        Testbed::run_experiment(options.find_program()?, cpu_count, |testbed| {
-            measure(testbed, options).map(|lines| summary.extend(lines))
-        })?;
+        // At a light load, one CPU takes all receive interrupts, so that the others can sleep.
+        let is_light = matches!(experiment, Experiment::Cost | Experiment::Moves);
+        let interrupt_cpu_count = if is_light { 1 } else { cpu_count };
+        Testbed::run_experiment(
+            options.find_program()?,
+            cpu_count,
+            interrupt_cpu_count,
+            |testbed| measure(testbed, options).map(|lines| summary.extend(lines)),
+        )?;
     }
     println!("\nSummary\n{}", summary.join("\n"));
     Ok(())

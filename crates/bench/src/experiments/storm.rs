@@ -1,7 +1,7 @@
 //! 2,500 headsets connect at once to two relays that already carry the port's teams.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use super::{Options, format_spread};
 use crate::fleet::Fleet;
@@ -27,12 +27,12 @@ pub fn measure_storm(testbed: &Testbed, options: &Options) -> anyhow::Result<Vec
             workload: workload.clone(),
             fleet: spawn_fleet(clients)?,
         };
-        session.fleet.connect_clients()?;
+        session.fleet.connect_clients(Duration::from_secs(3))?;
         // These talkers and their listeners are all in the first half of the population.
         let talker_count = workload.default_talker_count / 2;
         session.measure_run_during(talker_count, options.get_run_duration(), || {
             let start_time = Instant::now();
-            new_clients.connect_clients()?;
+            new_clients.connect_clients(Duration::ZERO)?;
             durations.push(start_time.elapsed().as_secs_f64());
             Ok(())
         })?;

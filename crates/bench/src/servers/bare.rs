@@ -33,7 +33,7 @@ pub struct BareLoop {
 impl BareLoop {
     pub fn start(testbed: &Testbed, backend: Backend) -> anyhow::Result<Self> {
         let ((plans, plan_receiver), clock) = (mpsc::channel(), testbed.clock);
-        let thread = testbed.run_as_server(|| {
+        let thread = testbed.run_as_server(&testbed.server_cpus, || {
             let sockets = [bind_server_socket((SERVER_IP, 0).into())?];
             let mut senders = create_senders(backend, Some(INTERFACE), &sockets)?;
             Ok(std::thread::spawn(move || {

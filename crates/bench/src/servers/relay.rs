@@ -71,12 +71,15 @@ impl RelaySite {
             create_cluster(&ClusterDescription { sites: vec![SITE.into()], nodes }, &path)?;
 
         let mut processes = Vec::new();
-        for node in &cluster.nodes {
-            processes.push(spawn_node(
-                testbed,
-                &NodeDirectory::new(&path, &node.name, node.role),
-                config,
-            )?);
+        // Each relay has its own share of the CPUs, as it would have its own machine.
+        let share = testbed.server_cpus.0.len() / usize::from(config.relay_count);
+        let relay_cpus = (0..).map(|index| testbed.server_cpus.select(index * share, share));
+        let node_cpus = std::iter::once(testbed.client_cpus.clone()).chain(relay_cpus);
+        for (node, cpus) in cluster.nodes.iter().zip(node_cpus) {
+            let directory = NodeDirectory::new(&path, &node.name, node.role);
+            write_relay_settings(&directory, config)?;
+            processes
+                .push(testbed.run_as_server(&cpus, || directory.spawn_process(&testbed.program))?);
         }
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let mut client_config = cluster.to_client_config();
@@ -135,23 +138,14 @@ impl RelaySite {
     }
 }
 
-fn spawn_node(
-    testbed: &Testbed,
-    directory: &NodeDirectory,
-    site: SiteConfig,
-) -> anyhow::Result<NodeProcess> {
-    let spawn_process = || directory.spawn_process(&testbed.program);
-    if directory.role == Role::Control {
-        return testbed.network.server.run_inside(spawn_process);
-    }
+fn write_relay_settings(directory: &NodeDirectory, site: SiteConfig) -> anyhow::Result<()> {
     let path = directory.path.join(NodeDirectory::CONFIG);
     let mut config = NodeConfig::load(&path)?;
     config.relay.workers = Some(site.worker_count);
     config.relay.backend = site.backend;
     config.relay.interface = Some(INTERFACE.into());
     config.relay.batch_interval_us = site.batch_interval_us;
-    config.save(&path)?;
-    testbed.run_as_server(spawn_process)
+    Ok(config.save(&path)?)
 }
 
 impl Server for RelaySite {

@@ -55,7 +55,7 @@ impl MumbleServer {
 
         let command = [PROGRAM, "-fg", "-ini", &settings].map(String::from);
         let password = format!("{:x}", rand::random::<u128>());
-        let process = testbed.run_as_server(|| {
+        let process = testbed.run_as_server(&testbed.server_cpus, || {
             (Command::new(PROGRAM).args(&command[1..]).args(["-supw", &password]).output())
                 .with_context(|| format!("cannot run {PROGRAM}; install mumble-server"))?;
             NodeProcess::spawn(&command, &directory.path().join("murmur.log"))

@@ -12,6 +12,7 @@ use crate::udp::{ReceiveBatch, SendBatch};
 use crate::{Clock, Disk, QuicTransport, Waker};
 
 const BATCH_SIZE: usize = 64;
+const MAX_RECEIVE_DURATION: Duration = Duration::from_millis(5);
 
 /// The caller owns the loop: it passes its own inputs to the machine, takes the machine's own
 /// outputs, and calls [`EventLoop::run_once`]. Threads that queue an input call [`Waker::wake`].
@@ -65,10 +66,8 @@ impl EventLoop {
         let deadline = deadlines.into_iter().flatten().fold(now + max_wait, Ord::min);
         self.waker.wait(Some(self.socket.as_fd()), deadline - now)?;
 
-        let datagrams = self.receive_batch.receive(&self.socket)?;
-        for (source, datagram) in datagrams {
-            self.transport.handle_datagram(self.clock.now(), source, datagram);
-        }
+        let is_socket_empty = self.receive_datagrams(machine)?;
+        self.transport.set_accepting(is_socket_empty);
         let now = self.clock.now();
         self.transport.handle_timeout(now);
         self.transport.exchange_messages(now, machine);
@@ -86,6 +85,24 @@ impl EventLoop {
     pub fn shut_down(mut self) {
         self.transport.close_all(self.clock.now());
         self.send_datagrams();
+    }
+
+    /// Empties the socket before the transport's timers run. Otherwise a backlog causes needless
+    /// retransmissions and new handshakes, which make it longer. Returns whether it succeeded.
+    fn receive_datagrams(&mut self, machine: &mut impl MessageEndpoint) -> io::Result<bool> {
+        let deadline = self.clock.now() + MAX_RECEIVE_DURATION;
+        loop {
+            let datagrams = self.receive_batch.receive(&self.socket)?;
+            let is_empty = datagrams.len() < BATCH_SIZE;
+            for (source, datagram) in datagrams {
+                self.transport.handle_datagram(self.clock.now(), source, datagram);
+            }
+            if is_empty || self.clock.now() >= deadline {
+                return Ok(is_empty);
+            }
+            self.transport.exchange_messages(self.clock.now(), machine);
+            self.send_datagrams();
+        }
     }
 
     /// Returns whether `machine` received a transport event.

@@ -18,7 +18,9 @@ use crate::moderation::Moderation;
 use crate::sender::{SEND_BATCH_SIZE, SEND_RETRY_INTERVAL, SendCounters, Sender, create_senders};
 use crate::settings::Settings;
 
-const RECEIVE_BATCH_SIZE: usize = 32;
+/// Several times `SEND_BATCH_SIZE`, so that under overload work waits in the forwarder, which can
+/// merge and prioritize it, and not in the socket. See journal/relay-overload.md.
+const RECEIVE_BATCH_SIZE: usize = 256;
 /// Bounds the time for which a burst of new sessions or snapshots delays voice.
 const INPUT_BATCH_SIZE: usize = 16;
 /// A worker whose socket has not been empty for this long is overloaded.

@@ -45,6 +45,7 @@ pub struct QuicTransport {
     handles: FxHashMap<ConnectionId, ConnectionHandle>,
     next_id: u64,
     accept_queue: AcceptQueue,
+    accepts_per_timeout: usize,
     /// `None` while `accept_queue` is empty.
     accept_time: Option<LocalTime>,
     timers: BTreeSet<(LocalTime, ConnectionHandle)>,
@@ -92,6 +93,7 @@ impl QuicTransport {
             next_id: 0,
             accept_queue: AcceptQueue::default(),
             accept_time: None,
+            accepts_per_timeout: ACCEPTS_PER_TIMEOUT,
             timers: BTreeSet::new(),
             transmit_queue: VecDeque::new(),
             responses: VecDeque::new(),
@@ -107,6 +109,11 @@ impl QuicTransport {
         self.client_config = client_config;
         self.endpoint.set_server_config(server_config);
         Ok(())
+    }
+
+    /// While `is_accepting` is false, incoming connections wait in a queue.
+    pub fn set_accepting(&mut self, is_accepting: bool) {
+        self.accepts_per_timeout = if is_accepting { ACCEPTS_PER_TIMEOUT } else { 0 };
     }
 
     pub fn get_statistics(&self) -> Statistics {
@@ -201,7 +208,7 @@ impl QuicTransport {
         while let Some(incoming) = self.accept_queue.pop_expired(now) {
             self.refuse(now, incoming, "too many clients are connecting");
         }
-        for _ in 0..ACCEPTS_PER_TIMEOUT {
+        for _ in 0..self.accepts_per_timeout {
             match self.accept_queue.pop_newest() {
                 Some(incoming) if self.connections.len() < MAX_CONNECTIONS => {
                     self.accept(now, incoming)

@@ -193,7 +193,7 @@ impl Shard {
     }
 
     fn run(mut self, commands: &mpsc::Receiver<Command>) -> anyhow::Result<()> {
-        let mut events = [EpollEvent::empty(); 64];
+        let mut events = [EpollEvent::empty(); 256];
         loop {
             match commands.try_recv() {
                 Ok(Command::Connect(ramp)) => self.schedule_connections(ramp),
@@ -232,7 +232,7 @@ impl Shard {
     }
 
     fn start_run(&mut self, plan: RunPlan) {
-        self.window = plan.window;
+        (self.window, self.deliveries) = (plan.window, Deliveries::default());
         for spurt in plan.spurts {
             if let Ok(slot) =
                 self.clients.binary_search_by_key(&spurt.client_index, |client| client.index)

@@ -6,6 +6,7 @@ mod delivery;
 pub mod experiments;
 mod fleet;
 pub mod network;
+mod reception;
 mod servers;
 mod session;
 mod workload;

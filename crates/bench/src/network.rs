@@ -9,8 +9,6 @@ use std::process::Command;
 use anyhow::{Context, ensure};
 use nix::sched::{CloneFlags, setns, unshare};
 
-use crate::cpus::Cpus;
-
 /// The name of both ends of the veth pair.
 pub const INTERFACE: &str = "veth0";
 pub const SERVER_IP: Ipv4Addr = Ipv4Addr::new(198, 18, 0, 1);
@@ -18,11 +16,6 @@ pub const SERVER_IP: Ipv4Addr = Ipv4Addr::new(198, 18, 0, 1);
 pub const GATEWAY_IP: Ipv4Addr = Ipv4Addr::new(198, 18, 0, 2);
 const CLIENT_NETWORK: Ipv4Addr = Ipv4Addr::new(198, 19, 0, 0);
 const FIRST_CLIENT_PORT: u16 = 1024;
-const POLL_INTERVAL_NS: u32 = 50_000;
-/// The rings are polled throughout a run, so that no server pays for waking a polling thread.
-const MAX_EMPTY_POLL_COUNT: u32 = 20_000;
-/// One CPU cannot deliver to sockets as fast as `AF_XDP` fills one ring.
-const CPUS_PER_RING: usize = 2;
 const CURRENT_NAMESPACE: &str = "/proc/thread-self/ns/net";
 
 /// Each client has its own address, as on a real network.
@@ -89,49 +82,5 @@ impl Network {
             ))?;
         }
         Ok(Self { server, client })
-    }
-
-    /// Moves reception off the sender's CPU, where plain veth runs it, so that each side pays for
-    /// its own packets only. journal/relay-benchmark.md compares the ways to do that.
-    pub(crate) fn assign_cpus(
-        &self,
-        server: &Cpus,
-        interrupt_cpu_count: usize,
-        pollers: &Cpus,
-        clients: &Cpus,
-    ) -> anyhow::Result<()> {
-        let queues = format!("/sys/class/net/{INTERFACE}/queues");
-        let interrupt_mask = server.select(0, interrupt_cpu_count).format_mask();
-        for index in 0..server.0.len() {
-            let send_mask = server.select(index, 1).format_mask();
-            self.server.run_script(&format!(
-                "echo {interrupt_mask} >{queues}/rx-{index}/rps_cpus
-                echo {send_mask} >{queues}/tx-{index}/xps_cpus"
-            ))?;
-            let mask = clients.select(index * CPUS_PER_RING, CPUS_PER_RING).format_mask();
-            self.client.run_script(&format!("echo {mask} >{queues}/rx-{index}/rps_cpus"))?;
-        }
-        // The server only fills a ring, as with a network card. The queueing discipline makes a
-        // full ring hold it back, where veth would otherwise drop.
-        self.server.run_script(&format!(
-            "ethtool -K {INTERFACE} tso off tx-udp-segmentation off >/dev/null
-            tc qdisc replace dev {INTERFACE} root mq"
-        ))?;
-        // The polling threads take the interface's name, so a temporary unique one identifies them.
-        let name = format!("q{:07x}", rand::random::<u32>() >> 4);
-        let masks: Vec<_> =
-            (0..server.0.len()).map(|index| pollers.select(index, 1).format_mask()).collect();
-        self.client.run_script(&format!(
-            "ethtool -K {INTERFACE} gro on
-            ip link set {INTERFACE} name {name}
-            cd /sys/class/net/{name}
-            echo {POLL_INTERVAL_NS} >gro_flush_timeout
-            echo {MAX_EMPTY_POLL_COUNT} >napi_defer_hard_irqs
-            echo 1 >threaded
-            set -- $(pgrep ^napi/{name})
-            for mask in {}; do taskset -p $mask ${{1:?}} >/dev/null; shift; done
-            ip link set {name} name {INTERFACE}",
-            masks.join(" ")
-        ))
     }
 }

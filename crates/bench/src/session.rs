@@ -13,6 +13,7 @@ use crate::cpus::Cpus;
 use crate::delivery::{Deliveries, create_histogram};
 use crate::fleet::Fleet;
 use crate::network::Network;
+use crate::reception::Reception;
 use crate::servers::Server;
 use crate::workload::{Class, RunPlan, Workload};
 
@@ -35,7 +36,7 @@ impl Testbed {
     pub fn run_experiment(
         program: PathBuf,
         server_cpu_count: usize,
-        interrupt_cpu_count: usize,
+        reception: Reception,
         experiment: impl FnOnce(&Self) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
         let all_cpus = Cpus::get_affinity()?;
@@ -51,7 +52,7 @@ impl Testbed {
         let client_cpus =
             all_cpus.select(server_cpu_count + poller_count, other_count - poller_count);
         let network = Network::create(server_cpu_count)?;
-        network.assign_cpus(&server_cpus, interrupt_cpu_count, &poller_cpus, &client_cpus)?;
+        reception.configure_network(&network, &server_cpus, &poller_cpus, &client_cpus)?;
         client_cpus.set_affinity()?;
         let testbed = Self { network, server_cpus, client_cpus, clock: Clock::new(), program };
         testbed.network.client.run_inside(|| experiment(&testbed))?;

@@ -12,6 +12,7 @@ use std::time::Duration;
 use clap::ValueEnum;
 use quayvox_node::config::Backend;
 
+use crate::reception::Reception;
 use crate::servers::ServerKind;
 use crate::servers::relay::SiteConfig;
 use crate::session::Testbed;
@@ -89,26 +90,21 @@ pub fn run_experiments(options: &Options) -> anyhow::Result<()> {
     println!("Each channel class shows its delivered share and its p50/p99/max forwarding delay.");
     let mut summary = Vec::new();
     for experiment in &options.experiments {
-        let (measure, default_cpu_count): (fn(&Testbed, &Options) -> _, _) = match experiment {
-            Experiment::Cost => (cost::measure_cost, 4),
-            Experiment::Saturation => (saturation::measure_saturation, 8),
-            Experiment::Storm => (storm::measure_storm, 4),
-            Experiment::Moves => (moves::measure_moves, 4),
-            Experiment::Faults => {
-                summary.extend(faults::run_fault_scenario(options)?);
-                continue;
-            }
-        };
+        let (measure, default_cpu_count, reception): (fn(&Testbed, &Options) -> _, _, _) =
+            match experiment {
+                Experiment::Cost => (cost::measure_cost, 4, Reception::Interrupts),
+                Experiment::Saturation => (saturation::measure_saturation, 8, Reception::Polling),
+                Experiment::Storm => (storm::measure_storm, 4, Reception::Polling),
+                Experiment::Moves => (moves::measure_moves, 4, Reception::Interrupts),
+                Experiment::Faults => {
+                    summary.extend(faults::run_fault_scenario(options)?);
+                    continue;
+                }
+            };
         let cpu_count = options.server_cpus.unwrap_or(default_cpu_count);
-        // At a light load, one CPU takes all receive interrupts, so that the others can sleep.
-        let is_light = matches!(experiment, Experiment::Cost | Experiment::Moves);
-        let interrupt_cpu_count = if is_light { 1 } else { cpu_count };
-        Testbed::run_experiment(
-            options.find_program()?,
-            cpu_count,
-            interrupt_cpu_count,
-            |testbed| measure(testbed, options).map(|lines| summary.extend(lines)),
-        )?;
+        Testbed::run_experiment(options.find_program()?, cpu_count, reception, |testbed| {
+            measure(testbed, options).map(|lines| summary.extend(lines))
+        })?;
     }
     println!("\nSummary\n{}", summary.join("\n"));
     Ok(())

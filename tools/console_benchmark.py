@@ -1,12 +1,14 @@
 """Measures the console in Chromium, and prints one JSON object. QUAYVOX is the binary's path.
 
 shift-change   latencies under the load of scenarios/shift-change.toml
+talker         the time to show a real headset's talker under that load, with no WAN model
 streams COUNT  that scenario's on-time share with COUNT open consoles
 idle COUNT     latencies with COUNT users and no voice load, to compare sizes
 """
 
 import argparse
 import json
+import re
 import statistics
 import subprocess
 import tempfile
@@ -32,8 +34,8 @@ from playwright.sync_api import Browser, Page
 
 SCENARIO = REPOSITORY / "scenarios/shift-change.toml"
 REPEAT_COUNT = 3
-PRESS_COUNT = 10
-ROSTER_PHASE_S = 10
+PRESS_COUNT = 20
+ROSTER_PHASE_S = 20
 USERS_PER_CHANNEL = 15
 # Resolves to the page's clock after the first frame that shows `selector`.
 PAINT_TIMER = """
@@ -90,10 +92,8 @@ class Benchmark:
             for text in ["user-8123", "team-41", "absent"]:
                 for length in range(1, len(text) + 1):
                     self.record_sample("search_ms", search.evaluate(SEARCH_TIMER, text[:length]))
-            search.fill("")
-            self.measure_talker(page)
 
-    def measure_talker(self, page: Page) -> None:
+    def measure_talker(self) -> None:
         """Times a real headset, from its button to the frame that shows it talking."""
         name, site = "0 probe", self.cluster.nodes[-1]["site"]
         self.cluster.apply_operations(
@@ -102,7 +102,7 @@ class Benchmark:
             {"op": "join", "user": name, "channel": name},
         )
         selector = f'[aria-label="{name}"] [data-state*=talking]'
-        with self.cluster.run_headset(name) as headset:
+        with self.cluster.run_headset(name) as headset, self.open_board() as page:
             for _ in range(PRESS_COUNT):
                 page.evaluate(
                     "(selector) => { window.talkTime = waitForPaint(selector).then(Date.now) }",
@@ -148,7 +148,7 @@ def build_roster(user_count: int, offset: int) -> bytes:
 
 @contextmanager
 def run_shift_change(
-    directory: Path, time_scale: float, extra_s: int
+    directory: Path, time_scale: float, extra_s: int, cluster: Cluster | None = None
 ) -> Iterator[tuple[Cluster, float]]:
     """Yields the cluster, and the time at which the scenario's events end."""
     scenario = tomllib.loads(SCENARIO.read_text())
@@ -159,7 +159,12 @@ def run_shift_change(
         for key in ["at_s", "over_s", "count"]
     ]
     options += [f"--write-cluster={directory}/cluster.json", f"--report={directory}/report.json"]
-    with run_process(QUAYVOX, "loadtest", SCENARIO, *options, stdout=subprocess.DEVNULL) as process:
+    path = SCENARIO
+    if cluster:
+        path = directory / "scenario.toml"
+        path.write_text(re.sub(r"\[network\.wan\][^[]*", "", SCENARIO.read_text()))
+        options.append(f"--cluster={cluster.directory}/cluster.json")
+    with run_process(QUAYVOX, "loadtest", path, *options, stdout=subprocess.DEVNULL) as process:
         wait_until(lambda: (directory / "cluster.json").exists() or process.poll(), timeout_s=120)
         yield Cluster(directory), time.monotonic() + duration_s
         process.wait()
@@ -181,6 +186,18 @@ def measure_shift_change(directory: Path, time_scale: float) -> dict[str, Any]:
             benchmark.measure_roster(user_count, offset, should_apply=True)
         online_count = cluster.call_api("/v1/status")["online_user_count"]
     return {**benchmark.summarize_samples(), "final_online_user_count": online_count}
+
+
+def measure_loaded_talker(directory: Path, time_scale: float) -> dict[str, Any]:
+    """Uses a `quayvox dev` cluster, because the load test's WAN proxy drops other headsets."""
+    with (
+        launch_browser() as browser,
+        run_cluster(directory / "cluster", "--sites=4", "--control-nodes=5") as cluster,
+        run_shift_change(directory, time_scale, 1, cluster) as (_, end_time),
+    ):
+        benchmark = Benchmark(cluster, browser)
+        benchmark.measure_talker()
+        return {**benchmark.summarize_samples(), "ended_under_load": time.monotonic() < end_time}
 
 
 def measure_idle(directory: Path, user_count: int) -> dict[str, Any]:
@@ -216,7 +233,7 @@ def measure_streams(directory: Path, time_scale: float, stream_count: int) -> di
             threading.Thread(target=follow_stream, daemon=True).start()
     report = json.loads((directory / "report.json").read_bytes())
     return {
-        **{key: report[key] for key in ["valid", "on_time_percent"]},
+        **{key: report[key] for key in ["valid", "on_time_percent", "harness"]},
         "unbroken_stream_count": len(byte_counts),
         "bytes_per_stream": max(byte_counts, default=0),
     }
@@ -226,7 +243,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawTextHelpFormatter
     )
-    parser.add_argument("mode", choices=["shift-change", "streams", "idle"])
+    parser.add_argument("mode", choices=["shift-change", "talker", "streams", "idle"])
     parser.add_argument("count", type=int, nargs="?", default=0)
     parser.add_argument(
         "--time-scale", type=float, default=1, help="shortens the scenario, at the same event rates"
@@ -235,6 +252,8 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as directory:
         if arguments.mode == "idle":
             result = measure_idle(Path(directory), arguments.count or 9000)
+        elif arguments.mode == "talker":
+            result = measure_loaded_talker(Path(directory), arguments.time_scale)
         elif arguments.mode == "streams":
             result = measure_streams(Path(directory), arguments.time_scale, arguments.count)
         else:

@@ -8,6 +8,7 @@
 mod config;
 mod coordinator;
 mod counters;
+mod experiment;
 mod forwarder;
 mod rate_limit;
 mod relay;

@@ -92,9 +92,8 @@ impl Forwarder {
             }
             let delivery = if listener.is_primary {
                 Delivery::First
-            } else if listener
-                .partner
-                .is_some_and(|partner| self.partners.check_failure(now, partner))
+            } else if !crate::experiment::is_variant("no-takeover")
+                && listener.partner.is_some_and(|partner| self.partners.check_failure(now, partner))
             {
                 Delivery::Takeover
             } else {
@@ -129,7 +128,10 @@ impl Forwarder {
         is_new: bool,
     ) {
         let Some(entry) = self.cache.get_entry(handle) else { return };
-        let paths = origin.paths - entry.sent_paths;
+        let mut paths = origin.paths - entry.sent_paths;
+        if entry.mesh_source.is_some() && crate::experiment::is_variant("single-mesh-copy") {
+            paths -= Paths::MESH;
+        }
         entry.sent_paths |= paths;
         entry.mesh_source = entry.mesh_source.or(origin.mesh_source);
         if paths.is_empty() && !is_new {

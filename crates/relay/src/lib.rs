@@ -8,7 +8,6 @@
 mod config;
 mod coordinator;
 mod counters;
-mod experiment;
 mod forwarder;
 mod rate_limit;
 mod relay;

@@ -136,8 +136,7 @@ impl Coordinator {
 
     fn update_control_subscriptions(&mut self, now: LocalTime) {
         let revision = self.replica.get_revision();
-        let is_distributor = crate::experiment::is_variant("all-subscribe")
-            || self.iter_distributors().any(|node| node == self.config.node);
+        let is_distributor = self.iter_distributors().any(|node| node == self.config.node);
         let mut next_catch_up_at = self.controls.next_catch_up_at;
         for connection in self.controls.iter_connections_mut() {
             let is_behind = connection.revision > revision;

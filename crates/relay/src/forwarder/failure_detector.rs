@@ -129,10 +129,7 @@ impl FailureDetector {
         // The request for the fast rate may have been lost.
         let is_overdue =
             is_monitoring && self.is_receiving && self.get_silence(now) > FAST_INTERVAL * 3 / 2;
-        let interval = if now < self.fast_rate_until
-            || is_overdue
-            || crate::experiment::is_variant("always-fast")
-        {
+        let interval = if now < self.fast_rate_until || is_overdue {
             FAST_INTERVAL
         } else if is_monitoring || (!self.is_receiving && self.get_silence(now) < PROBE_DURATION) {
             PROBE_INTERVAL

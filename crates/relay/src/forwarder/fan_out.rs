@@ -92,8 +92,9 @@ impl Forwarder {
             }
             let delivery = if listener.is_primary {
                 Delivery::First
-            } else if !crate::experiment::is_variant("no-takeover")
-                && listener.partner.is_some_and(|partner| self.partners.check_failure(now, partner))
+            } else if listener
+                .partner
+                .is_some_and(|partner| self.partners.check_failure(now, partner))
             {
                 Delivery::Takeover
             } else {
@@ -128,10 +129,7 @@ impl Forwarder {
         is_new: bool,
     ) {
         let Some(entry) = self.cache.get_entry(handle) else { return };
-        let mut paths = origin.paths - entry.sent_paths;
-        if entry.mesh_source.is_some() && crate::experiment::is_variant("single-mesh-copy") {
-            paths -= Paths::MESH;
-        }
+        let paths = origin.paths - entry.sent_paths;
         entry.sent_paths |= paths;
         entry.mesh_source = entry.mesh_source.or(origin.mesh_source);
         if paths.is_empty() && !is_new {

@@ -99,9 +99,6 @@ impl TrunkTable {
             selected.extend(ranking.take(INGRESS_COUNT));
             return selected;
         }
-        if crate::experiment::is_variant("one-ingress") {
-            selected.truncate(1);
-        }
         if selected.len() == INGRESS_COUNT && !paths.contains(Paths::FIRST_INGRESS) {
             selected.remove(0);
         } else if !paths.contains(Paths::SECOND_INGRESS) {

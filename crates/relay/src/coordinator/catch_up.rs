@@ -17,10 +17,14 @@ use super::timers::Timer;
 use crate::worker::TrunkState;
 
 const DISTRIBUTOR_COUNT: usize = 2;
+/// A distributor is replaced once its trunk has been down this long.
+const DISTRIBUTOR_TIMEOUT: Duration = Duration::from_millis(500);
 const SUBSCRIPTION_DURATION: Duration = Duration::from_secs(10);
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(8);
 /// A peer's newer revision normally arrives from the usual source within this time.
-const LAG_TOLERANCE: Duration = Duration::from_millis(10);
+const LAG_TOLERANCE: Duration = Duration::from_millis(50);
+/// A relay that is slow, and not cut off, would otherwise get each delta from every peer.
+const MAX_SUBSCRIPTION_COUNT: usize = DISTRIBUTOR_COUNT + 1;
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(250);
 
 struct Subscription {
@@ -123,18 +127,28 @@ impl Coordinator {
     /// Subscribes to one peer that is ahead: the one asked least recently, on this site if possible.
     pub(super) fn request_missing_revisions(&mut self, now: LocalTime) {
         let revision = self.replica.get_revision();
-        let sources = self
-            .peers
-            .by_node
-            .iter()
-            .filter(|(_, peer)| can_serve(peer) && peer.state.revision > revision);
+        let is_distributor = self.is_distributor(now);
+        let sources = self.peers.by_node.iter().filter(|(_, peer)| {
+            can_serve(peer)
+                && peer.state.revision > revision
+                && (is_distributor || peer.scope != Some(Scope::Remote))
+        });
         let source = sources.min_by_key(|(node, peer)| {
             (self.catch_up.requested_at.get(node), peer.scope == Some(Scope::Remote), **node)
         });
         let is_overdue = self.catch_up.awaited_revision.take() > revision;
         let Some((&node, peer)) = source else { return };
         self.catch_up.awaited_revision = peer.state.revision;
-        if is_overdue {
+        let subscription_count = self
+            .catch_up
+            .requested_at
+            .iter()
+            .filter(|(node, at)| {
+                now - **at < SUBSCRIPTION_DURATION
+                    && self.peers.by_node.get(node).is_some_and(can_serve)
+            })
+            .count();
+        if is_overdue && subscription_count < MAX_SUBSCRIPTION_COUNT {
             self.subscribe_to_peer(now, node);
         }
         self.timers.schedule(
@@ -144,32 +158,34 @@ impl Coordinator {
     }
 
     /// Returns the first working relays of this site. This relay always counts as working.
-    pub(super) fn iter_distributors(&self) -> impl Iterator<Item = NodeId> {
+    fn iter_distributors(&self, now: LocalTime) -> impl Iterator<Item = NodeId> {
         let ranking = self
             .peers
             .own_site
             .map_or(std::slice::from_ref(&self.config.node), |site| self.peers.get_ranking(site));
-        let is_working = |node: &NodeId| {
+        let is_working = move |node: &NodeId| {
             *node == self.config.node
-                || self
-                    .peers
-                    .by_node
-                    .get(node)
-                    .is_some_and(|peer| can_serve(peer) && peer.state.readiness.is_current)
+                || self.peers.by_node.get(node).is_some_and(|peer| {
+                    peer.state.is_up || now - peer.state_since < DISTRIBUTOR_TIMEOUT
+                })
         };
         ranking.iter().copied().filter(is_working).take(DISTRIBUTOR_COUNT)
     }
 
+    pub(super) fn is_distributor(&self, now: LocalTime) -> bool {
+        self.iter_distributors(now).any(|node| node == self.config.node)
+    }
+
     pub(super) fn renew_subscriptions(&mut self, now: LocalTime) {
         let is_due = |node: &NodeId| {
-            *node != self.config.node
+            self.peers.by_node.get(node).is_some_and(can_serve)
                 && self
                     .catch_up
                     .requested_at
                     .get(node)
                     .is_none_or(|at| now - *at >= RENEWAL_INTERVAL)
         };
-        for node in self.iter_distributors().filter(is_due).collect::<Vec<_>>() {
+        for node in self.iter_distributors(now).filter(is_due).collect::<Vec<_>>() {
             self.subscribe_to_peer(now, node);
         }
     }

@@ -1,6 +1,6 @@
 //! Connections to the control nodes, and subscriptions to their deltas.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use quayvox_protocol::distribution::{
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::{ConnectionId, Identity, TransportCommand};
 use quayvox_protocol::trunk::envelope::DecodeEnvelopeError;
-use quayvox_routing::{NodeId, Revision, Role};
+use quayvox_routing::{NodeId, Revision, Role, compute_rendezvous_score};
 
 use super::Coordinator;
 use super::alerts::AlertSource;
@@ -21,6 +21,16 @@ use super::backoff::Backoff;
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(1);
 /// A connection that has been silent this long yields to a new one.
 const STALE_THRESHOLD: Duration = STATUS_INTERVAL.saturating_add(Duration::from_millis(500));
+
+const DELTA_SOURCE_COUNT: usize = 2;
+/// A relay that is behind a control node, and receives nothing for this long, subscribes to it.
+const DISTRIBUTOR_STALL_TIMEOUT: Duration = Duration::from_millis(200);
+const MEMBER_STALL_TIMEOUT: Duration = Duration::from_secs(10);
+const FALLBACK_DURATION: Duration = Duration::from_secs(5);
+/// The silence after which a relay of a large site, other than a distributor, reconnects. An
+/// overloaded control node is silent too, and must not get a handshake from every relay.
+const MEMBER_RECONNECT_TIMEOUT: Duration = Duration::from_secs(20);
+const MAX_SMALL_SITE_SIZE: usize = 4;
 
 struct Control {
     address: SocketAddr,
@@ -36,12 +46,15 @@ struct ControlConnection {
     /// `None` unless the node is current.
     revision: Option<Revision>,
     is_subscribed: bool,
+    fallback_until: LocalTime,
 }
 
 #[derive(Default)]
 pub(super) struct Controls {
     nodes: BTreeMap<NodeId, Control>,
     next_catch_up_at: LocalTime,
+    /// Since when the relay has been behind a control node, and the revision that it holds.
+    lagging_since: Option<(LocalTime, Option<Revision>)>,
 }
 
 impl Controls {
@@ -93,11 +106,14 @@ impl Coordinator {
     }
 
     pub(super) fn maintain_controls(&mut self, now: LocalTime) {
+        let site_size = self.peers.own_site.map_or(0, |site| self.peers.get_ranking(site).len());
+        let reconnects_promptly = site_size <= MAX_SMALL_SITE_SIZE || self.is_distributor(now);
+        let min_timeout =
+            if reconnects_promptly { STATUS_TIMEOUT } else { MEMBER_RECONNECT_TIMEOUT };
         for (&node, control) in &mut self.controls.nodes {
-            let is_silent = control
-                .connection
-                .as_ref()
-                .is_none_or(|connection| now - connection.last_received > connection.timeout);
+            let is_silent = control.connection.as_ref().is_none_or(|connection| {
+                now - connection.last_received > connection.timeout.max(min_timeout)
+            });
             if is_silent && control.backoff.try_attempt(now) {
                 let command = TransportCommand::Connect {
                     peer: Identity::Control(node),
@@ -127,6 +143,7 @@ impl Coordinator {
             timeout,
             revision: None,
             is_subscribed: false,
+            fallback_until: now,
         };
         if let Some(replaced) = control.connection.replace(connection) {
             self.outbox.close_connection(replaced.id);
@@ -134,13 +151,48 @@ impl Coordinator {
         self.send_complete_report(id);
     }
 
+    /// Returns the connections from which this relay normally takes deltas.
+    fn select_delta_sources(&self, now: LocalTime) -> Vec<ConnectionId> {
+        if !self.is_distributor(now) {
+            return Vec::new();
+        }
+        let get_site = |node| Some(self.snapshot.as_ref()?.topology.nodes.get(node)?.site);
+        let candidates = self.controls.nodes.iter().filter_map(|(node, control)| {
+            let connection =
+                control.connection.as_ref().filter(|connection| connection.revision.is_some())?;
+            let is_silent = now - connection.last_received > STATUS_TIMEOUT;
+            let score = compute_rendezvous_score(self.config.node.0.into(), *node);
+            Some((is_silent, get_site(node) != self.peers.own_site, score, connection.id))
+        });
+        BTreeSet::from_iter(candidates)
+            .into_iter()
+            .take(DELTA_SOURCE_COUNT)
+            .map(|(.., id)| id)
+            .collect()
+    }
+
     fn update_control_subscriptions(&mut self, now: LocalTime) {
         let revision = self.replica.get_revision();
-        let is_distributor = self.iter_distributors().any(|node| node == self.config.node);
+        let sources = self.select_delta_sources(now);
+        let newest =
+            self.controls.iter_connections_mut().filter_map(|connection| connection.revision).max();
+        if newest <= revision
+            || self.controls.lagging_since.is_none_or(|(_, held)| held != revision)
+        {
+            self.controls.lagging_since = (newest > revision).then_some((now, revision));
+        }
+        let stall_timeout =
+            if sources.is_empty() { MEMBER_STALL_TIMEOUT } else { DISTRIBUTOR_STALL_TIMEOUT };
+        let is_stalled =
+            self.controls.lagging_since.is_some_and(|(since, _)| now - since >= stall_timeout);
+
         let mut next_catch_up_at = self.controls.next_catch_up_at;
         for connection in self.controls.iter_connections_mut() {
             let is_behind = connection.revision > revision;
-            let is_needed = connection.revision.is_some() && (is_distributor || is_behind);
+            if is_behind && is_stalled && now >= next_catch_up_at {
+                connection.fallback_until = now + FALLBACK_DURATION;
+            }
+            let is_needed = sources.contains(&connection.id) || now < connection.fallback_until;
             if is_needed == connection.is_subscribed || (is_behind && now < next_catch_up_at) {
                 continue;
             }

@@ -7,9 +7,11 @@ use std::time::Duration;
 
 use quayvox_protocol::time::LocalTime;
 
-pub(super) const MESH_TIMEOUT: Duration = Duration::from_millis(60);
-pub(super) const INGRESS_TIMEOUT: Duration = Duration::from_millis(100);
-const FAST_INTERVAL: Duration = Duration::from_millis(20);
+pub(super) const MESH_FAST_INTERVAL: Duration = Duration::from_millis(20);
+/// The second ingress already carries each frame, so no gap waits for this detection.
+pub(super) const REMOTE_FAST_INTERVAL: Duration = Duration::from_millis(100);
+/// The silence that counts as a failure, in fast intervals.
+const MISSED_HEARTBEAT_COUNT: u32 = 3;
 /// The heartbeat interval of a monitoring relay, and of a trunk that is down.
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
@@ -21,7 +23,7 @@ const PROBE_DURATION: Duration = Duration::from_secs(600);
 const TIMER_GRANULARITY_MICROS: u64 = 10_000;
 
 pub(super) struct FailureDetector {
-    timeout: Duration,
+    fast_interval: Duration,
     round_trip: Duration,
     is_receiving: bool,
     last_received: LocalTime,
@@ -32,9 +34,9 @@ pub(super) struct FailureDetector {
 }
 
 impl FailureDetector {
-    pub fn new(now: LocalTime, timeout: Duration) -> Self {
+    pub fn new(now: LocalTime, fast_interval: Duration) -> Self {
         Self {
-            timeout,
+            fast_interval,
             round_trip: Duration::ZERO,
             is_receiving: false,
             last_received: now,
@@ -103,13 +105,19 @@ impl FailureDetector {
         now >= self.get_heartbeat_deadline(now)
     }
 
+    /// Returns whether a datagram with frames should carry the heartbeat, which would otherwise be
+    /// due before the next frames.
+    pub fn is_heartbeat_imminent(&self, now: LocalTime) -> bool {
+        now + (self.fast_interval / 2) >= self.get_heartbeat_deadline(now)
+    }
+
     /// Returns a time after `now` at which to call `check_silence` and `is_heartbeat_due`.
     pub fn get_next_deadline(&self, now: LocalTime) -> LocalTime {
         let mut deadline = self.get_heartbeat_deadline(now);
         if self.is_receiving {
             deadline = deadline.min(self.get_silence_deadline(now));
             if self.is_monitoring(now) {
-                deadline = deadline.min(now + FAST_INTERVAL);
+                deadline = deadline.min(now + self.fast_interval);
             }
         }
         let micros = deadline.as_micros().max(now.as_micros() + 1);
@@ -118,7 +126,8 @@ impl FailureDetector {
 
     fn get_silence_deadline(&self, now: LocalTime) -> LocalTime {
         if self.is_monitoring(now) {
-            self.last_received.max(self.monitored_since + self.round_trip) + self.timeout
+            self.last_received.max(self.monitored_since + self.round_trip)
+                + self.fast_interval * MISSED_HEARTBEAT_COUNT
         } else {
             self.last_received + IDLE_INTERVAL + PROBE_INTERVAL
         }
@@ -127,10 +136,11 @@ impl FailureDetector {
     fn get_heartbeat_deadline(&self, now: LocalTime) -> LocalTime {
         let is_monitoring = self.is_monitoring(now);
         // The request for the fast rate may have been lost.
-        let is_overdue =
-            is_monitoring && self.is_receiving && self.get_silence(now) > FAST_INTERVAL * 3 / 2;
+        let is_overdue = is_monitoring
+            && self.is_receiving
+            && self.get_silence(now) > self.fast_interval * 3 / 2;
         let interval = if now < self.fast_rate_until || is_overdue {
-            FAST_INTERVAL
+            self.fast_interval
         } else if is_monitoring || (!self.is_receiving && self.get_silence(now) < PROBE_DURATION) {
             PROBE_INTERVAL
         } else {

@@ -10,7 +10,7 @@ use quayvox_protocol::trunk::Heartbeat;
 use quayvox_routing::SiteId;
 
 use super::cache::FrameHandle;
-use super::failure_detector::{FailureDetector, INGRESS_TIMEOUT, MESH_TIMEOUT};
+use super::failure_detector::{FailureDetector, MESH_FAST_INTERVAL, REMOTE_FAST_INTERVAL};
 use crate::worker::{Readiness, TrunkId, TrunkSetup, TrunkState};
 
 /// After a reconnection, the previous keys send for this long, so that the peer has the new ones.
@@ -43,13 +43,14 @@ pub(super) struct Trunk {
 
 impl Trunk {
     pub fn new(now: LocalTime, setup: TrunkSetup) -> Self {
-        let timeout = if setup.remote_site.is_some() { INGRESS_TIMEOUT } else { MESH_TIMEOUT };
+        let fast_interval =
+            if setup.remote_site.is_some() { REMOTE_FAST_INTERVAL } else { MESH_FAST_INTERVAL };
         Self {
             id: setup.id,
             remote_site: setup.remote_site,
             ingress_score: setup.ingress_score,
             address: setup.address,
-            detector: FailureDetector::new(now, timeout),
+            detector: FailureDetector::new(now, fast_interval),
             heartbeat: Heartbeat::default(),
             pending_frames: VecDeque::new(),
             needs_heartbeat: false,

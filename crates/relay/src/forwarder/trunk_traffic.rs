@@ -77,7 +77,10 @@ impl Forwarder {
             let index = self.trunks.pop_queued_trunk()?;
             let trunk = &mut self.trunks.trunks[index];
             let mut writer = DatagramWriter::new(buffer);
-            if std::mem::take(&mut trunk.needs_heartbeat) {
+            if std::mem::take(&mut trunk.needs_heartbeat)
+                || trunk.detector.is_heartbeat_imminent(now)
+            {
+                trunk.detector.record_heartbeat_sent(now);
                 if let Some(echo) = trunk.get_sending_link(now).clock.take_echo() {
                     writer.push(&Record::Clock(echo));
                 }

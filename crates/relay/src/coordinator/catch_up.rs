@@ -108,7 +108,11 @@ impl Coordinator {
         if self.catch_up.awaited_revision.is_none() && Some(revision) > self.replica.get_revision()
         {
             self.catch_up.awaited_revision = Some(revision);
-            self.timers.schedule(Timer::CatchUp, now + LAG_TOLERANCE);
+            if self.readiness.is_current {
+                self.timers.schedule(Timer::CatchUp, now + LAG_TOLERANCE);
+            } else {
+                self.request_missing_revisions(now);
+            }
         }
     }
 
@@ -127,11 +131,11 @@ impl Coordinator {
     /// Subscribes to one peer that is ahead: the one asked least recently, on this site if possible.
     pub(super) fn request_missing_revisions(&mut self, now: LocalTime) {
         let revision = self.replica.get_revision();
-        let is_distributor = self.is_distributor(now);
+        let may_use_remote = self.is_distributor(now);
         let sources = self.peers.by_node.iter().filter(|(_, peer)| {
             can_serve(peer)
                 && peer.state.revision > revision
-                && (is_distributor || peer.scope != Some(Scope::Remote))
+                && (may_use_remote || peer.scope != Some(Scope::Remote))
         });
         let source = sources.min_by_key(|(node, peer)| {
             (self.catch_up.requested_at.get(node), peer.scope == Some(Scope::Remote), **node)

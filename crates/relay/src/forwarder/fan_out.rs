@@ -150,8 +150,12 @@ impl Forwarder {
 
         let mut worker_mask = if is_new { destinations.worker_mask } else { 0 };
         if self.worker_index == TRUNK_WORKER {
+            // A frame from another site has a later deadline, and one that a peer has already
+            // copied within the site is only a backup.
+            let is_urgent = has_ingress_path && origin.mesh_source.is_none();
             for peer in mesh_peers {
-                self.counters.count_error(self.trunks.queue_for_mesh_peer(now, peer, handle));
+                self.counters
+                    .count_error(self.trunks.queue_for_mesh_peer(now, peer, handle, is_urgent));
             }
             for &site in remote_sites {
                 self.counters.count_error(self.trunks.queue_for_site(now, site, paths, handle));

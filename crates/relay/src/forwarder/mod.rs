@@ -200,6 +200,7 @@ impl Timed for Forwarder {
     fn handle_timeout(&mut self, now: LocalTime) {
         self.process_nack_timers(now);
         self.process_liveness_timers(now);
+        self.trunks.flush_overdue_frames(now);
     }
 
     fn poll_timeout(&self) -> Option<LocalTime> {

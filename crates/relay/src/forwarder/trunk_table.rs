@@ -19,6 +19,9 @@ const MAX_PENDING_FRAME_COUNT: usize = 16_384;
 /// A mesh peer that has been silent this long gets no more frames.
 const MESH_SEND_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// The longest that a frame with time to spare waits to share a mesh datagram.
+const MAX_BATCH_DELAY: Duration = Duration::from_millis(4);
+
 #[derive(Default)]
 pub(super) struct TrunkTable {
     pub trunks: Slab<Trunk>,
@@ -26,6 +29,8 @@ pub(super) struct TrunkTable {
     /// Each site's trunks, the preferred ingress first. The key `None` is this relay's site.
     rankings: FxHashMap<Option<SiteId>, Vec<usize>>,
     send_queue: VecDeque<usize>,
+    /// When to send the mesh frames that still wait for a datagram.
+    flush_at: Option<LocalTime>,
     /// An entry is stale once it differs from the trunk's `timer_at`.
     timers: BinaryHeap<Reverse<(LocalTime, usize)>>,
 }
@@ -65,9 +70,15 @@ impl TrunkTable {
         now: LocalTime,
         node: NodeId,
         handle: FrameHandle,
+        is_urgent: bool,
     ) -> Result<(), DropReason> {
         match self.find_index(node) {
             Some(index) if self.trunks[index].detector.get_silence(now) < MESH_SEND_TIMEOUT => {
+                if is_urgent {
+                    self.queue_trunk(index);
+                } else {
+                    self.flush_at.get_or_insert(now + MAX_BATCH_DELAY);
+                }
                 self.queue_frame(index, handle)
             }
             _ => Ok(()),
@@ -84,6 +95,7 @@ impl TrunkTable {
         let mut result = Ok(());
         for index in self.select_ingresses(site, paths) {
             self.monitor_trunk(now, index);
+            self.queue_trunk(index);
             result = self.queue_frame(index, handle).and(result);
         }
         result
@@ -116,7 +128,6 @@ impl TrunkTable {
             return Err(DropReason::QueueFull);
         }
         frames.push_back(handle);
-        self.queue_trunk(index);
         Ok(())
     }
 
@@ -178,12 +189,28 @@ impl TrunkTable {
     }
 
     pub fn get_next_deadline(&self) -> Option<LocalTime> {
+        self.get_timer_deadline().into_iter().chain(self.flush_at).min()
+    }
+
+    fn get_timer_deadline(&self) -> Option<LocalTime> {
         self.timers.peek().map(|Reverse((deadline, _))| *deadline)
+    }
+
+    pub fn flush_overdue_frames(&mut self, now: LocalTime) {
+        if self.flush_at.take_if(|flush_at| *flush_at <= now).is_none() {
+            return;
+        }
+        for position in 0..self.get_mesh_indices().len() {
+            let index = self.get_mesh_indices()[position];
+            if !self.trunks[index].pending_frames.is_empty() {
+                self.queue_trunk(index);
+            }
+        }
     }
 
     /// Runs one timer that is due, and returns its trunk's index.
     pub fn run_due_timer(&mut self, now: LocalTime) -> Option<usize> {
-        while self.get_next_deadline()? <= now {
+        while self.get_timer_deadline()? <= now {
             let Reverse((deadline, index)) = self.timers.pop()?;
             let Some(trunk) = self.trunks.get_mut(index) else { continue };
             if trunk.timer_at.take_if(|timer_at| *timer_at == deadline).is_none() {

@@ -3,6 +3,7 @@
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
@@ -22,6 +23,8 @@ enum Reply {
     Error(ErrorCode),
     CommittedError(ErrorCode),
     Hang,
+    /// Acknowledges after one second, and answers probes meanwhile.
+    Delay,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -37,14 +40,20 @@ struct Script {
     received_keys: Mutex<Vec<String>>,
 }
 
-async fn answer_change(script: Arc<Script>, key: String) -> Response {
+/// A hanging change holds it, so that the whole node hangs.
+type NodeLock = State<Arc<tokio::sync::Mutex<()>>>;
+
+async fn answer_change(script: Arc<Script>, lock: NodeLock, key: String) -> Response {
     let reply = {
         let mut keys = script.received_keys.lock().unwrap();
         keys.push(key.clone());
         script.replies[keys.len().min(script.replies.len()) - 1]
     };
+    if matches!(reply, Reply::Delay) {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
     match reply {
-        Reply::Acknowledge => {
+        Reply::Acknowledge | Reply::Delay => {
             Json(Acknowledgement { version: Version(7), lineage: Lineage(1), key }).into_response()
         }
         Reply::Error(code) | Reply::CommittedError(code) => {
@@ -52,7 +61,10 @@ async fn answer_change(script: Arc<Script>, key: String) -> Response {
             let status = StatusCode::from_u16(code.get_http_status()).unwrap();
             (status, Json(ApiError { code, message: "scripted".into(), committed })).into_response()
         }
-        Reply::Hang => std::future::pending().await,
+        Reply::Hang => {
+            let _guard = lock.lock().await;
+            std::future::pending().await
+        }
     }
 }
 
@@ -62,10 +74,17 @@ async fn serve_node(
     ready: bool,
     script: Arc<Script>,
 ) {
-    let health = Json(Health { ready, recovering: false, message: "no leader".into() });
-    let post_change = move |Json(body): Json<ChangeRequest>| answer_change(script, body.key);
-    let router =
-        Router::new().route("/healthz", get(health)).route("/v1/changes", post(post_change));
+    let get_health = move |lock: NodeLock| async move {
+        let _guard = lock.lock().await;
+        Json(Health { ready, recovering: false, message: "no leader".into() })
+    };
+    let post_change = move |lock: NodeLock, Json(body): Json<ChangeRequest>| {
+        answer_change(script, lock, body.key)
+    };
+    let router = Router::new()
+        .route("/healthz", get(get_health))
+        .route("/v1/changes", post(post_change))
+        .with_state(Arc::default());
     while let Ok((stream, _)) = listener.accept().await {
         let (handshake, service) =
             (acceptor.accept(stream), TowerToHyperService::new(router.clone()));
@@ -119,7 +138,7 @@ async fn submit_change(
 
 use ErrorCode::{Conflict, Refused, Unauthenticated, Unknown};
 use MockNode::{NoLeader, Ready, Stopped};
-use Reply::{Acknowledge, CommittedError, Error, Hang};
+use Reply::{Acknowledge, CommittedError, Delay, Error, Hang};
 
 #[tokio::test]
 async fn skips_nodes_that_cannot_serve() {
@@ -162,4 +181,10 @@ async fn committed_error_resolves_unknown_attempt() {
 async fn tries_another_node_while_one_hangs() {
     let outcome = submit_change(&[Ready, Ready], &[Hang, Acknowledge]).await;
     assert!(matches!(outcome, (Ok(_), 2)), "{outcome:?}");
+}
+
+#[tokio::test]
+async fn does_not_duplicate_a_slow_attempt_on_a_responsive_node() {
+    let outcome = submit_change(&[Ready, Ready], &[Delay]).await;
+    assert!(matches!(outcome, (Ok(_), 1)), "{outcome:?}");
 }

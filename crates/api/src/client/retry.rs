@@ -16,6 +16,8 @@ use super::{Client, Request, RequestError};
 use crate::types::Health;
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
+/// How often a node with an open attempt is probed, and how long it has to answer.
+const LIVENESS_TIMEOUT: Duration = Duration::from_millis(350);
 /// How long a probe round waits for a ready node after a node that is not ready has answered.
 const PROBE_GRACE_PERIOD: Duration = Duration::from_millis(400);
 const UNREACHABLE_MESSAGE: &str =
@@ -31,8 +33,8 @@ impl Client {
             .map_err(|error| RequestError::Unknown(format!("cannot parse the response: {error}")))
     }
 
-    /// Sends `request` until a node gives a final answer or the timeout expires. A slow attempt
-    /// stays open while the next node is tried.
+    /// Sends `request` until a node gives a final answer or the timeout expires. An attempt on a
+    /// node that stops answering probes stays open while the next node is tried.
     pub async fn send_request(&self, request: Request) -> Result<Bytes, RequestError> {
         let request = &request;
         let start = Instant::now();
@@ -73,7 +75,7 @@ impl Client {
                     pending_indexes.push(index);
                     let connection = &self.connections[index];
                     attempts.push(async move { (index, connection.send_request(request).await) });
-                    delay = self.timeout / 6;
+                    delay = LIVENESS_TIMEOUT;
                 }
             }
         }
@@ -118,12 +120,12 @@ impl Client {
         *self.preferred_index.lock().expect("no panic while locked") = index;
     }
 
-    /// Waits for `delay`, then until a node outside `excluded_indexes` can serve `request`.
+    /// Waits for `delay`, then until a node outside `pending_indexes` can serve `request`.
     async fn select_node(
         &self,
         request: &Request,
         delay: Duration,
-        excluded_indexes: &[usize],
+        pending_indexes: &[usize],
         refusal_reason: &mut String,
     ) -> usize {
         if delay.is_zero() {
@@ -141,8 +143,14 @@ impl Client {
             let body = self.connections[index].send_request(probe).await.ok();
             (index, body.and_then(|body| serde_json::from_slice::<Health>(&body).ok()))
         };
+        // A responsive node answers by itself. A second attempt would only delay a refusal.
+        if let Some(&index) = pending_indexes.last() {
+            while let Ok((_, Some(_))) = timeout(LIVENESS_TIMEOUT, probe_node(index, None)).await {
+                sleep(LIVENESS_TIMEOUT).await;
+            }
+        }
         let mut probes: FuturesUnordered<_> = (0..self.connections.len())
-            .filter(|index| !excluded_indexes.contains(index))
+            .filter(|index| !pending_indexes.contains(index))
             .map(|index| probe_node(index, None))
             .collect();
         let mut fallback: Option<(usize, Instant)> = None;

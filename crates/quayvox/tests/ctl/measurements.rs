@@ -67,14 +67,14 @@ async fn move_repeatedly(client: Client, user_index: usize, interval: Option<Dur
 #[test]
 #[ignore = "benchmark"]
 fn measure_change_throughput() {
-    for concurrency in [1, 64, 256] {
+    for concurrency in [1, 256, 1000] {
         let cluster = start_port(9000);
         let config = cluster.file.to_client_config();
         let create_client = |address| Client::new(ClientConfig { addresses: vec![address], ..config.clone() }).unwrap();
         let clients: Vec<_> = config.addresses.iter().copied().map(create_client).collect();
         let (start, start_cpu_time) = (Instant::now(), read_control_cpu_time(&cluster));
         let mut latencies = block_on(async {
-            let writers = (0..concurrency).map(|index| move_repeatedly(clients[index % clients.len()].clone(), index * 31, None));
+            let writers = (0..concurrency).map(|index| move_repeatedly(clients[index % clients.len()].clone(), index * 8, None));
             JoinSet::from_iter(writers).join_all().await.concat()
         });
         let (rate, count) = (latencies.len() as f64 / start.elapsed().as_secs_f64(), latencies.len());
@@ -136,6 +136,26 @@ fn measure_board_cost() {
                 "{user_count} users, {console_count} consoles: slowest snapshot {delay:.0?} for {size} bytes, \
                  then {rate} bytes/s each; control CPU {cpu_time:?} in {RUN_DURATION:?}"
             );
+        }
+    }
+}
+
+#[test]
+#[ignore = "benchmark"]
+fn measure_outcome_times_under_faults() {
+    for (fault, signal) in [("killed", libc::SIGKILL), ("paused", libc::SIGSTOP)] {
+        for targets_leader in [true, false] {
+            let results = [(); 5].map(|()| {
+                let cluster = DevCluster::start(&["--control-nodes", "5"]);
+                let (leader, names) = (cluster.get_leader_name(), cluster.list_node_names(Role::Control));
+                let targets = names.iter().filter(|name| (**name == leader) == targets_leader);
+                targets.take(3).for_each(|name| cluster.signal_node(name, signal));
+                let start = Instant::now();
+                let status = cluster.run_ctl(&["user", "add", "Anna"]).status;
+                format!("exit {} in {:.2?}", status.code().unwrap(), start.elapsed())
+            });
+            let targets = if targets_leader { "leader" } else { "three followers" };
+            println!("{targets} {fault}: {}", results.join(", "));
         }
     }
 }

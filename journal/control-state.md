@@ -30,3 +30,9 @@ Operations refer to names, and a batch can rename. So the limit is checked on th
 
 The leader sends no reply for a proposed request. The receiving node finds the result under its key when it applies the entry. So an
 answer survives the leader's crash, and a client reads its own write on that node. The cost is that a follower with a slow disk answers late.
+
+## Pacing of large deltas
+
+The first version sent each delta to all subscribers at once. With 1,000 relays on 40 machines, batches of 5,000 operations saturated the
+control nodes' links, Raft's heartbeats were delayed, and the group had no leader 55 s later. A window of unacknowledged bytes would adapt to the
+link, but relays report their version only once a second. Large updates now pass through a leaky bucket, and small ones to up-to-date relays bypass it.

@@ -8,12 +8,20 @@ use quayvox_protocol::transport::{ConnectionId, TransportCommand};
 use quayvox_protocol::trunk::envelope::DecodeEnvelopeError;
 use quayvox_routing::{NodeId, Revision, Snapshot};
 
+/// Updates of at least this many bytes are paced, so that they cannot starve Raft's heartbeats.
+const MIN_BULK_SIZE: usize = 4 << 10;
+const BULK_BURST_SIZE: usize = 4 << 20;
+/// 126 Mbit/s.
+const BULK_SIZE_PER_TICK: usize = 768 << 10;
+
 struct RelayLink {
     connection: ConnectionId,
     report: Option<(RelayReport, LocalTime)>,
     is_subscribed: bool,
     /// The newest revision that a subscriber holds or has been sent.
     sent: Option<Revision>,
+    /// The value of `Relays::bulk_count` at this relay's last paced update.
+    bulk_sequence: u64,
 }
 
 #[derive(Default)]
@@ -23,6 +31,10 @@ pub(crate) struct Relays {
     pub deltas: DeltaLog,
     /// `None` if a subscriber may be behind.
     distributed: Option<Revision>,
+    head: Option<Revision>,
+    /// A leaky bucket of the bytes in paced updates.
+    bulk_size: usize,
+    bulk_count: u64,
     pub commands: VecDeque<TransportCommand>,
 }
 
@@ -61,7 +73,13 @@ impl Relays {
     ) -> Option<(NodeId, RelayToControl)> {
         let relay = *self.connections.get(&connection)?;
         if self.links.get(&relay).is_none_or(|link| link.connection != connection) {
-            let link = RelayLink { connection, report: None, is_subscribed: false, sent: None };
+            let link = RelayLink {
+                connection,
+                report: None,
+                is_subscribed: false,
+                sent: None,
+                bulk_sequence: 0,
+            };
             if let Some(RelayLink { connection, .. }) = self.links.insert(relay, link) {
                 self.connections.remove(&connection);
                 self.commands.push_back(TransportCommand::Close { connection });
@@ -109,20 +127,46 @@ impl Relays {
         }
     }
 
-    /// Brings each subscriber to `head`. Subscribers at one revision share one encoded update.
+    /// Called once for each tick.
+    pub fn replenish_budget(&mut self) {
+        if self.bulk_size >= BULK_BURST_SIZE {
+            self.distributed = None;
+        }
+        self.bulk_size = self.bulk_size.saturating_sub(BULK_SIZE_PER_TICK);
+    }
+
+    /// Brings subscribers to `head`, those that have waited longest first. Subscribers at one
+    /// revision share one encoded update.
     pub fn distribute_snapshot(&mut self, head: &Snapshot) {
         let revision = Some(head.revision);
         if std::mem::replace(&mut self.distributed, revision) == revision {
             return;
         }
+        let previous_head = std::mem::replace(&mut self.head, revision);
+        let mut links: Vec<_> = self
+            .links
+            .values_mut()
+            .filter(|link| link.is_subscribed && link.sent < revision)
+            .collect();
+        links.sort_by_key(|link| link.bulk_sequence);
         let mut updates = BTreeMap::new();
-        for link in
-            self.links.values_mut().filter(|link| link.is_subscribed && link.sent < revision)
-        {
-            let base = std::mem::replace(&mut link.sent, revision);
+        for link in links {
+            let has_budget = self.bulk_size < BULK_BURST_SIZE;
+            if !has_budget && link.sent != previous_head {
+                continue;
+            }
             let build_update =
-                || ControlToRelay::Update(self.deltas.build_update(base, head)).into_bytes();
-            let message = updates.entry(base).or_insert_with(build_update).clone();
+                || ControlToRelay::Update(self.deltas.build_update(link.sent, head)).into_bytes();
+            let message = updates.entry(link.sent).or_insert_with(build_update).clone();
+            if message.len() >= MIN_BULK_SIZE {
+                if !has_budget {
+                    continue;
+                }
+                self.bulk_size += message.len();
+                self.bulk_count += 1;
+                link.bulk_sequence = self.bulk_count;
+            }
+            link.sent = revision;
             self.commands
                 .push_back(TransportCommand::Send { connection: link.connection, message });
         }

@@ -178,6 +178,7 @@ impl Control {
             self.peers.iter_nodes().filter(|node| self.is_removed(*node)).collect();
         removed.into_iter().for_each(|node| self.peers.remove_peer(node));
         self.peers.connect_silent_peers(self.now);
+        self.relays.replenish_budget();
         if self.now >= self.announced.next_heartbeat_at {
             self.announced.next_heartbeat_at = self.now + HEARTBEAT_INTERVAL;
             self.peers.broadcast_heartbeat(self.build_heartbeat());

@@ -3,10 +3,10 @@
 use quayvox_protocol::distribution::*;
 use quayvox_protocol::machine::MessageEndpoint;
 use quayvox_protocol::transport::{ConnectionId, TransportEvent};
-use quayvox_routing::{Revision, Role, SiteId};
+use quayvox_routing::{Change, Operation, Revision, Role, SiteId};
 
 use super::cluster::{Cluster, build_add_node, build_request};
-use crate::{Outcome, Refusal};
+use crate::{Outcome, Refusal, Request};
 
 fn send_message(cluster: &mut Cluster, connection: ConnectionId, message: RelayToControl) {
     let (now, message) = (cluster.now, message.into_bytes());
@@ -54,4 +54,21 @@ fn change_lost_by_every_control_disk_is_recovered_from_a_relay() {
         cluster.execute_request(1, build_request("bo")),
         Outcome::Acknowledged(Revision::new(1, 4))
     );
+}
+
+#[test]
+fn large_delta_to_many_subscribers_is_paced() {
+    let mut cluster = Cluster::start(1, 1);
+    let request = CatchUpRequest { revision: Some(Revision::new(1, 1).into()) };
+    for relay in 2..202 {
+        let connection = cluster.connect_relay(relay, 1);
+        send_message(&mut cluster, connection, RelayToControl::Subscribe(request));
+    }
+    let users: Change =
+        (0..5000).map(|index| Operation::add_user(&format!("docker{index}"))).collect();
+    cluster.execute_request(1, Request::new("users", &users));
+    let first_count = take_messages(&mut cluster).len();
+    assert!((1..100).contains(&first_count), "{first_count}");
+    cluster.advance_ms(2000);
+    assert_eq!(first_count + take_messages(&mut cluster).len(), 200);
 }

@@ -1,0 +1,42 @@
+# Rendering the board
+
+The board holds 9,000 users in 600 channels. It must be usable within 1 s, and answer a search within
+50 ms. The page keeps all routes in memory (a 327 kB snapshot, then increments), so a search needs no
+request. The question was how much to render.
+
+## Options
+
+Chromium without a GPU, 1440 x 900, no voice load; 2,500 users in 596 channels and 6,500 in none. The
+variants ran alternately, three page loads and 81 keystrokes each. `CARD_PAGE_SIZE` in
+`pages/board.js` is the number of cards rendered at a time; more follow as the page scrolls.
+
+| Variant | Board usable, median / slowest (ms) | Search, median / slowest (ms) |
+| --- | --- | --- |
+| All cards | 673 / 724 | 17 / 350 |
+| 24 cards | 316 / 328 | 6 / 43 |
+| 24 cards, `content-visibility: auto` | 303 / 323 | 5 / 27 |
+| 24 cards, cached member order | 326 / 346 | 5 / 26 |
+| **12 cards** | 276 / 378 | 7 / 18 |
+| 12 cards, cached member order | 274 / 301 | 7 / 20 |
+
+We chose 12 cards, which fill that screen. Caching the order adds nothing to it, and would need
+invalidation. The slowest keystroke is noisy: later runs with 12 cards, and 15 users on each, reached
+39 ms.
+
+## What use in a browser changed
+
+- A talker beyond a card's first eight members got an extra row, which moved every later row under the
+  pointer. Such talkers are now named on the card's last line.
+- Enter after searching for "Crane 1" would also select Crane 10. An exact name now excludes partial
+  matches.
+- People at an unreachable site looked offline on a page marked "Live". It now says "Partly live".
+- Moves that a schedule held back were visible only on the roster page. Every page now has a banner.
+
+## What failed
+
+- `shift-change` on 12 cores, beside compilers on the other 20, was invalid with 50 board streams and
+  with none (86% late timers), so those runs say nothing about the consoles' cost.
+- A real headset cannot join the load test's own cluster, whose WAN proxy drops unknown sources. The
+  talker's latency is measured on a `quayvox dev` cluster instead, with no WAN delay.
+- A roster that moves 90,000 users is acknowledged in 2 to 3 s. In two of four finished runs, one
+  application exceeded the request timeout and was reported as unknown. The cause has not been profiled.

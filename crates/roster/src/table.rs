@@ -44,7 +44,8 @@ impl TableBuilder {
         column: usize,
         text: &str,
     ) -> Result<(), ParseRosterError> {
-        let text: String = text.chars().take(MAX_CELL_LENGTH).collect();
+        // Text that is pasted from a web page has no-break spaces.
+        let text = text.chars().take(MAX_CELL_LENGTH).collect::<String>().replace('\u{a0}', " ");
         if !text.trim().is_empty() {
             let cell = (column, text.trim().into());
             match self.rows.last_mut().filter(|row| row.number == number) {

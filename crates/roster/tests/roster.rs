@@ -53,6 +53,7 @@ fn each_way_of_saving_a_file_gives_the_same_change_and_row_number() {
     let text = "Vagtplan, uge 12;;\r\n\r\n NAVN ;kanal;Telefon\r\n;;\r\n\r\nsøren ågård;SJAK 2;12345678\r\nAnna Bæk;Sjak 1;\r\n";
     for file in [
         text.into(),
+        text.replace(' ', "\u{a0}").into(),
         format!("\u{feff}{text}").into(),
         text.replace(';', ",").replace("\r\n", "\r").into(),
         text.chars().map(|character| character as u8).collect(),

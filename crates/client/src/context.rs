@@ -49,13 +49,18 @@ impl Context {
     }
 
     /// Has no effect after the engine thread has ended.
-    pub fn send_input(&self, input: Input) {
+    fn send_input(&self, input: Input) {
         let _ = self.inputs.send(input);
         self.waker.wake();
     }
 
     pub fn stop_client(&self, result: anyhow::Result<()>) {
         self.send_input(Input::Stop(result));
+    }
+
+    /// For the engine thread, which must not wait on its own queue. Has no effect if that is full.
+    pub fn try_stop_client(&self, result: anyhow::Result<()>) {
+        let _ = self.inputs.try_send(Input::Stop(result));
     }
 
     /// Waits for the engine thread's reply; `Stopped` if that thread has ended.

@@ -1,4 +1,4 @@
-//! A WAV file or standard output as the earpiece. A thread writes it, so the engine never blocks.
+//! A WAV file or standard output as the earpiece.
 
 use std::fs::File;
 use std::io::{self, BufWriter, Write};
@@ -10,6 +10,7 @@ use std::time::Duration;
 use anyhow::{Context as _, ensure};
 use crossbeam_channel::{Receiver, Sender};
 use hound::{SampleFormat, WavSpec, WavWriter};
+use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use quayvox_audio::SAMPLE_RATE;
 use quayvox_protocol::time::LocalTime;
 
@@ -17,8 +18,6 @@ use super::Sink;
 use super::ticker::{BLOCK_LENGTH, SILENT_BLOCK, Tick, Ticker, convert_millis_to_blocks};
 use crate::context::Context;
 
-/// Blocks that a stalled reader leaves beyond this are dropped.
-const PIPE_QUEUE_CAPACITY: usize = convert_millis_to_blocks(250);
 const WAV_QUEUE_CAPACITY: usize = convert_millis_to_blocks(10_000);
 /// The file is valid after each flush, so killing the process loses at most this much.
 const WAV_FLUSH_INTERVAL: Duration = Duration::from_millis(50);
@@ -27,35 +26,59 @@ const MAX_WAV_HOURS: u32 = 12;
 
 type PcmBlock = [i16; BLOCK_LENGTH];
 
+#[derive(Default)]
+enum Destination {
+    #[default]
+    None,
+    Pipe(File, Context),
+    /// A thread writes the file, so that the engine never waits for a disk.
+    Wav(Sender<PcmBlock>, JoinHandle<()>),
+}
+
+impl Destination {
+    /// Returns false if `block` was dropped because its reader has stalled or failed.
+    fn write_block(&mut self, block: PcmBlock) -> bool {
+        match self {
+            Self::None => true,
+            Self::Wav(blocks, _) => blocks.try_send(block).is_ok(),
+            Self::Pipe(output, context) => {
+                // A writable pipe takes a whole block, which is smaller than `PIPE_BUF`.
+                if poll(&mut [PollFd::new(output.as_fd(), PollFlags::POLLOUT)], PollTimeout::ZERO)
+                    == Ok(0)
+                {
+                    return false;
+                }
+                match output.write_all(block.map(i16::to_le_bytes).as_flattened()) {
+                    Ok(()) => return true,
+                    Err(error) if error.kind() == io::ErrorKind::BrokenPipe => {
+                        context.try_stop_client(Ok(()))
+                    }
+                    result => context
+                        .try_stop_client(result.context("cannot write audio to standard output")),
+                }
+                false
+            }
+        }
+    }
+}
+
 /// The default discards its audio.
 #[derive(Default)]
 pub struct FileSink {
-    blocks: Option<Sender<PcmBlock>>,
-    wav_thread: Option<JoinHandle<()>>,
+    destination: Destination,
     ticker: Ticker,
     dropped_block_count: u64,
 }
 
 impl FileSink {
-    fn new(blocks: Sender<PcmBlock>, wav_thread: Option<JoinHandle<()>>) -> Self {
-        Self { blocks: Some(blocks), wav_thread, ticker: Ticker::default(), dropped_block_count: 0 }
+    fn new(destination: Destination) -> Self {
+        Self { destination, ticker: Ticker::default(), dropped_block_count: 0 }
     }
 
     pub fn open_pipe(context: &Context) -> io::Result<Self> {
         // `Stdout` buffers by line, which would hold samples back.
-        let mut output = File::from(io::stdout().as_fd().try_clone_to_owned()?);
-        let (sender, receiver) = crossbeam_channel::bounded::<PcmBlock>(PIPE_QUEUE_CAPACITY);
-        let context = context.clone();
-        thread::spawn(move || {
-            let result = receiver
-                .iter()
-                .try_for_each(|block| output.write_all(block.map(i16::to_le_bytes).as_flattened()));
-            context.stop_client(match result {
-                Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
-                result => result.context("cannot write audio to standard output"),
-            });
-        });
-        Ok(Self::new(sender, None))
+        let output = File::from(io::stdout().as_fd().try_clone_to_owned()?);
+        Ok(Self::new(Destination::Pipe(output, context.clone())))
     }
 
     pub fn open_wav(path: &Path, context: &Context) -> anyhow::Result<Self> {
@@ -74,7 +97,7 @@ impl FileSink {
                 context.stop_client(Err(error.context(description)));
             }
         });
-        Ok(Self::new(sender, Some(thread)))
+        Ok(Self::new(Destination::Wav(sender, thread)))
     }
 }
 
@@ -104,10 +127,9 @@ impl Sink for FileSink {
             if let Tick::Due(time) = tick {
                 render(time, &mut block);
             }
-            if let Some(blocks) = &self.blocks {
-                let result = blocks.try_send(block.map(|sample| (sample * 32768.0) as i16));
-                self.dropped_block_count += u64::from(result.is_err());
-            }
+            let is_written =
+                self.destination.write_block(block.map(|sample| (sample * 32768.0) as i16));
+            self.dropped_block_count += u64::from(!is_written);
         }
     }
 
@@ -122,8 +144,8 @@ impl Sink for FileSink {
 
 impl Drop for FileSink {
     fn drop(&mut self) {
-        self.blocks = None;
-        if let Some(thread) = self.wav_thread.take() {
+        if let Destination::Wav(blocks, thread) = std::mem::take(&mut self.destination) {
+            drop(blocks);
             thread.join().expect("the WAV thread does not panic");
         }
     }

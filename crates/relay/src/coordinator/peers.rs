@@ -139,6 +139,9 @@ impl Peers {
                 (ranking.degraded_since, ranking.has_been_healthy) = (None, true);
                 continue;
             }
+            let is_up =
+                |node: &&NodeId| self.by_node.get(node).is_some_and(|peer| peer.state.is_up);
+            needed.extend(ranking.relays.iter().filter(is_up).take(INGRESS_COUNT));
             // One substitute at a time, so that a partition does not cause a connection to every relay.
             let attempt_index = (now - *ranking.degraded_since.get_or_insert(now))
                 .div_duration_f32(CANDIDATE_TIMEOUT) as usize;

@@ -108,7 +108,11 @@ impl TrunkTable {
             ranking.clone().filter(is_healthy).take(INGRESS_COUNT).collect();
         if selected.is_empty() {
             // Sending regardless makes speech resume at the instant that a partition heals.
-            selected.extend(ranking.take(INGRESS_COUNT));
+            selected.extend(ranking.clone().take(INGRESS_COUNT));
+            // The last relay of a site has no mesh, and so is never healthy.
+            let substitutes =
+                ranking.skip(INGRESS_COUNT).filter(|index| self.trunks[*index].is_up());
+            selected.extend(substitutes.take(INGRESS_COUNT));
             return selected;
         }
         if selected.len() == INGRESS_COUNT && !paths.contains(Paths::FIRST_INGRESS) {

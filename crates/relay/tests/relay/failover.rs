@@ -91,3 +91,20 @@ fn a_draining_relay_forwards_until_its_headsets_have_left() {
     cluster.run_for_ms(2000);
     assert!(is_drained(&mut cluster));
 }
+
+#[test]
+fn the_last_relay_of_a_site_becomes_its_ingress() {
+    for survivor in 6..=10 {
+        let mut cluster =
+            Cluster::start(2, 5, &[("a", &[1]), ("a", &[2]), ("a", &[3]), ("a", &[survivor])]);
+        (6..=10)
+            .filter(|port| *port != survivor)
+            .for_each(|port| cluster.get_host(port).relay = None);
+        cluster.run_for_ms(12_000);
+        for talker_index in 0..3 {
+            cluster.send_frames(talker_index, 250);
+            assert_eq!(cluster.take_frame_counts()[3], 250, "survivor {survivor}");
+            assert!(!cluster.headsets[talker_index].reachability.is_partitioned);
+        }
+    }
+}

@@ -24,7 +24,7 @@ const STALE_THRESHOLD: Duration = STATUS_INTERVAL.saturating_add(Duration::from_
 
 const DELTA_SOURCE_COUNT: usize = 2;
 /// A relay that is behind a control node, and receives nothing for this long, subscribes to it.
-const DISTRIBUTOR_STALL_TIMEOUT: Duration = Duration::from_millis(200);
+const STALL_TIMEOUT: Duration = Duration::from_millis(200);
 const MEMBER_STALL_TIMEOUT: Duration = Duration::from_secs(10);
 const FALLBACK_DURATION: Duration = Duration::from_secs(5);
 /// The silence after which a relay of a large site, other than a distributor, reconnects. An
@@ -106,10 +106,8 @@ impl Coordinator {
     }
 
     pub(super) fn maintain_controls(&mut self, now: LocalTime) {
-        let site_size = self.peers.own_site.map_or(0, |site| self.peers.get_ranking(site).len());
-        let reconnects_promptly = site_size <= MAX_SMALL_SITE_SIZE || self.is_distributor(now);
         let min_timeout =
-            if reconnects_promptly { STATUS_TIMEOUT } else { MEMBER_RECONNECT_TIMEOUT };
+            if self.is_large_site_member(now) { MEMBER_RECONNECT_TIMEOUT } else { STATUS_TIMEOUT };
         for (&node, control) in &mut self.controls.nodes {
             let is_silent = control.connection.as_ref().is_none_or(|connection| {
                 now - connection.last_received > connection.timeout.max(min_timeout)
@@ -151,6 +149,12 @@ impl Coordinator {
         self.send_complete_report(id);
     }
 
+    /// Returns whether this is one of the many relays that leave the control group to distributors.
+    fn is_large_site_member(&self, now: LocalTime) -> bool {
+        let site_size = self.peers.own_site.map_or(0, |site| self.peers.get_ranking(site).len());
+        site_size > MAX_SMALL_SITE_SIZE && !self.is_distributor(now)
+    }
+
     /// Returns the connections from which this relay normally takes deltas.
     fn select_delta_sources(&self, now: LocalTime) -> Vec<ConnectionId> {
         if !self.is_distributor(now) {
@@ -182,7 +186,7 @@ impl Coordinator {
             self.controls.lagging_since = (newest > revision).then_some((now, revision));
         }
         let stall_timeout =
-            if sources.is_empty() { MEMBER_STALL_TIMEOUT } else { DISTRIBUTOR_STALL_TIMEOUT };
+            if self.is_large_site_member(now) { MEMBER_STALL_TIMEOUT } else { STALL_TIMEOUT };
         let is_stalled =
             self.controls.lagging_since.is_some_and(|(since, _)| now - since >= stall_timeout);
 

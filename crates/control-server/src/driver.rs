@@ -106,7 +106,14 @@ impl Driver {
     fn handle_event(&mut self, event: Event) {
         match event {
             Event::RelayMessage { relay, message } => {
-                self.state.soft.handle_message(Instant::now(), Timestamp::now(), relay, message);
+                let snapshot = &self.control.get_state().snapshot;
+                self.state.soft.handle_message(
+                    Instant::now(),
+                    Timestamp::now(),
+                    relay,
+                    message,
+                    snapshot,
+                );
             }
             Event::RelayLost { relay } => self.state.soft.mark_unreachable(relay),
             _ => {}

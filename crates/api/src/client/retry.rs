@@ -39,7 +39,7 @@ impl Client {
         let request = &request;
         let start = Instant::now();
         // 1.7 s by default: longer than an election, and short enough for a prompt refusal.
-        let refusal_deadline = start + self.timeout * 3 / 8;
+        let mut refusal_deadline = start + self.timeout * 3 / 8;
         let is_write = request.kind == RequestKind::Write;
         let mut attempts = FuturesUnordered::new();
         let mut pending_indexes = Vec::new();
@@ -65,6 +65,8 @@ impl Client {
                         }
                         Err(RequestError::Unknown(reason) | RequestError::Refused(reason)) => {
                             refusal_reason = reason;
+                            // A node waits 1.4 s for an election; do not wait for a second node too.
+                            refusal_deadline = start + self.timeout * 3 / 10;
                         }
                         Ok(_) | Err(RequestError::Invalid(_)) => return result,
                     }

@@ -92,6 +92,8 @@ pub struct AuditQuery {
     pub until: Option<Timestamp>,
     /// Text in the actor or in an operation, in any letter case. Other operations are omitted.
     pub search: Option<String>,
+    /// Only changes with this idempotency key.
+    pub key: Option<String>,
     /// 1 to 10,000; default 100.
     pub limit: Option<usize>,
     pub newest_first: bool,

@@ -117,6 +117,7 @@ fn iter_matching_changes(state: &State, query: &AuditQuery) -> impl Iterator<Ite
         query.after.is_none_or(|after| version > after)
             && query.before.is_none_or(|before| version < before)
             && is_in_period(query, record.time_ms)
+            && query.key.as_ref().is_none_or(|key| *key == record.key)
     });
     let next_record = move || if query.newest_first { records.next_back() } else { records.next() };
     std::iter::from_fn(next_record).filter_map(move |record| {

@@ -6,18 +6,21 @@ mod quality;
 mod tests;
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Instant;
 
 use imbl::OrdMap;
 use jiff::Timestamp;
 use quayvox_api::types::PresenceRow;
 use quayvox_protocol::distribution::{RelayReport, RelayToControl, STATUS_TIMEOUT, SessionReport};
-use quayvox_routing::{ChannelId, HeadsetId, NodeId, Revision, Role, SiteId, Topology, UserId};
+use quayvox_routing::{
+    ChannelId, HeadsetId, NodeId, Revision, Role, SiteId, Snapshot, Topology, UserId, View,
+};
 
 pub use quality::HISTORY_DURATION_S;
 
 /// One headset's connection to one relay that hears it.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone)]
 pub struct Session {
     pub user: UserId,
     pub headset: HeadsetId,
@@ -25,6 +28,8 @@ pub struct Session {
     pub site: SiteId,
     /// The revision of the headset's view.
     pub applied: Option<Revision>,
+    /// That view, unless this node held another version of it when the report arrived.
+    pub view: Option<Arc<View>>,
     pub talk_channel: Option<ChannelId>,
     pub has_poor_link: bool,
     /// The newest report on this headset says that another relay no longer hears it.
@@ -49,6 +54,7 @@ impl SoftState {
         wall_time: Timestamp,
         relay: NodeId,
         message: RelayToControl,
+        snapshot: &Snapshot,
     ) {
         match message {
             RelayToControl::Status(report) => drop(self.relays.insert(relay, (report, now))),
@@ -57,7 +63,7 @@ impl SoftState {
                     self.remove_sessions(|session| session.relay == relay);
                 }
                 for report in reports.sessions {
-                    self.update_session(wall_time, relay, &report);
+                    self.update_session(wall_time, relay, &report, snapshot);
                 }
             }
             RelayToControl::Alert(alert) => self.alerts.merge_alert(now, wall_time, alert),
@@ -65,7 +71,13 @@ impl SoftState {
         }
     }
 
-    fn update_session(&mut self, wall_time: Timestamp, relay: NodeId, report: &SessionReport) {
+    fn update_session(
+        &mut self,
+        wall_time: Timestamp,
+        relay: NodeId,
+        report: &SessionReport,
+        snapshot: &Snapshot,
+    ) {
         let (user, headset, site) =
             (UserId(report.user), HeadsetId(report.headset), SiteId(report.site));
         if let Some(statistics) = &report.statistics {
@@ -73,12 +85,15 @@ impl SoftState {
         }
         let is_heard = report.is_attached && report.is_reachable;
         let sessions = self.iter_last_sessions(user).filter(|session| session.headset == headset);
-        let sessions: Vec<Session> = sessions.copied().collect();
+        let sessions: Vec<Session> = sessions.cloned().collect();
         let had_poor_link = sessions.iter().any(|session| session.has_poor_link);
         let has_poor_link = report.statistics.as_ref().map_or(had_poor_link, quality::is_poor_link);
-        for session in sessions {
-            let updated = Session { has_poor_link, is_lost_elsewhere: !is_heard, ..session };
-            if updated != session {
+        let is_lost_elsewhere = !is_heard;
+        for session in &sessions {
+            if (session.has_poor_link, session.is_lost_elsewhere)
+                != (has_poor_link, is_lost_elsewhere)
+            {
+                let updated = Session { has_poor_link, is_lost_elsewhere, ..session.clone() };
                 self.sessions.insert((user, headset, session.relay), updated);
             }
         }
@@ -86,12 +101,16 @@ impl SoftState {
             self.sessions.remove(&(user, headset, relay));
             return;
         }
+        let applied = report.applied.map(Revision::from);
+        let is_applied = |view: &Arc<View>| Some(view.revision) == applied;
+        let known_view = sessions.into_iter().filter_map(|session| session.view).find(is_applied);
         let session = Session {
             user,
             headset,
             relay,
             site,
-            applied: report.applied.map(Revision::from),
+            applied,
+            view: known_view.or_else(|| snapshot.build_view(user).map(Arc::new).filter(is_applied)),
             talk_channel: report.talk_channel.map(ChannelId),
             has_poor_link,
             is_lost_elsewhere: false,
@@ -140,6 +159,10 @@ impl SoftState {
     }
 
     /// Includes the last sessions of unreachable relays.
+    pub fn iter_all_sessions(&self) -> impl Iterator<Item = &Session> {
+        self.sessions.values()
+    }
+
     fn iter_last_sessions(&self, user: UserId) -> impl Iterator<Item = &Session> {
         let first = (user, HeadsetId(0), NodeId(0));
         let last = (user, HeadsetId(u32::MAX), NodeId(u32::MAX));

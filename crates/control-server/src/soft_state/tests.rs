@@ -56,7 +56,13 @@ impl Fixture {
     }
 
     fn send_message(&mut self, relay: u32, message: RelayToControl) {
-        self.state.soft.handle_message(Instant::now(), self.wall_time, NodeId(relay), message);
+        self.state.soft.handle_message(
+            Instant::now(),
+            self.wall_time,
+            NodeId(relay),
+            message,
+            &self.state.replicated.snapshot,
+        );
     }
 
     fn send_report(&mut self, relay: u32, report: SessionReport) {
@@ -74,7 +80,16 @@ impl Fixture {
     }
 
     fn is_mute_in_effect(&self) -> bool {
-        EffectTracker::from_snapshots(&self.before_mute, &self.state.snapshot)
+        let (state, change) = (&self.state, Operation::mute_user("Anna").into());
+        EffectTracker::from_snapshots(state, &self.before_mute, &state.snapshot, &change)
+            .update_lagging(state)
+    }
+
+    /// Applies `operations`, and returns whether they are in effect at once.
+    fn apply_operations(&mut self, operations: &[Operation]) -> bool {
+        let (before, change) = (self.state.snapshot.clone(), operations.iter().cloned().collect());
+        self.state.replicated.snapshot = before.apply_change(&change).unwrap().snapshot;
+        EffectTracker::from_snapshots(&self.state, &before, &self.state.snapshot, &change)
             .update_lagging(&self.state)
     }
 }
@@ -85,6 +100,30 @@ fn one_relays_report_puts_a_change_in_effect() {
     assert!(!fixture.is_mute_in_effect());
     fixture.send_report(2, build_report(2));
     assert!(fixture.is_mute_in_effect());
+}
+
+#[test]
+fn change_waits_for_earlier_changes_to_the_same_user_only() {
+    let mut fixture = Fixture::new();
+    let [join_anna, join_bo] =
+        ["Anna", "Bo"].map(|user| Operation::join_channel(user, "Crane", false));
+    let [add_bo, add_carl] = ["Bo", "Carl"].map(Operation::add_user);
+    fixture.apply_operations(&[
+        Operation::add_channel("Crane"),
+        add_bo,
+        add_carl,
+        join_anna,
+        join_bo,
+    ]);
+    (1..=2).for_each(|relay| fixture.send_report(relay, build_report(3)));
+
+    // Anna's headset stays at version 3, where she hears Bo.
+    assert!(!fixture.apply_operations(&[Operation::leave_channel("Bo", "Crane")]));
+    assert!(!fixture.apply_operations(&[Operation::mute_user("Bo")]));
+    assert!(!fixture.apply_operations(&[Operation::mute_user("Bo")]));
+    assert!(fixture.apply_operations(&[Operation::mute_user("Carl")]));
+    fixture.send_report(1, build_report(4));
+    assert!(fixture.apply_operations(&[Operation::mute_user("Bo")]));
 }
 
 #[test]

@@ -1,5 +1,9 @@
 //! Roles, site limits, tokens and sessions.
 
+use quayvox_api::types::ChangeRequest;
+use quayvox_api::{Client, ClientConfig, RequestError};
+use quayvox_routing::Operation;
+
 use crate::fixture::*;
 
 #[test]
@@ -68,4 +72,27 @@ fn repeated_wrong_passwords_are_rate_limited() {
         assert_failure(cluster.run_with_input("sign-in mette", "wrong"), 1, "name or password");
     }
     assert_failure(cluster.run_with_input("sign-in mette", "wrong"), 1, "wait a minute");
+}
+
+#[test]
+fn revoked_token_cannot_write_through_a_node_that_missed_the_revocation() {
+    let cluster = DevCluster::start(&[]);
+    let token = get_text(&cluster.run_line("token add rostering --role dispatcher")["token"]);
+    let leader = cluster.get_leader_name();
+    let follower = cluster.file.nodes.iter().find(|node| node.name != leader).unwrap();
+    let config = ClientConfig::new(vec![follower.api_address.unwrap()], cluster.file.ca_certificate.clone(), Some(token));
+    let client = Client::new(ClientConfig { timeout: TIMEOUT, ..config }).unwrap();
+    let result = block_on(async {
+        client.get_snapshot().await.unwrap();
+        cluster.signal_node(&follower.name, libc::SIGSTOP);
+        cluster.run_line("token revoke rostering");
+        let request = ChangeRequest::new(Operation::add_user("Anna"));
+        let resume_follower = async {
+            tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+            cluster.signal_node(&follower.name, libc::SIGCONT);
+        };
+        tokio::join!(client.submit_change(&request), resume_follower).0
+    });
+    assert!(matches!(result, Err(RequestError::Invalid(_))), "{result:?}");
+    assert_eq!(cluster.run_line("user list"), json!([]));
 }

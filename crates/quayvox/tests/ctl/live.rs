@@ -80,7 +80,7 @@ fn change_is_not_in_effect_while_the_headsets_site_is_unreachable() {
         effect["unreachable_sites"] == json!(["site-0"])
     });
     assert_eq!(collect_field(&effect["lagging_headsets"], "user"), ["Anna", "Bo"]);
-    cluster.expect_failure("mute Bo --wait --timeout-ms 4500", 5, "not in effect");
+    cluster.expect_failure("mute Anna --wait --timeout-ms 4500", 5, "not in effect");
     relays.iter().for_each(|name| cluster.signal_node(name, libc::SIGCONT));
     assert_eq!(cluster.run_line(&format!("effect {version} --wait"))["in_effect"], true);
 }

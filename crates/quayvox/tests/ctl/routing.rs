@@ -26,6 +26,9 @@ fn applies_valid_changes_once_and_invalid_ones_never() {
     let user = cluster.run_line("user show søren");
     assert_eq!([&user["channels"], &user["muted"], &user["version"]], [&json!(["Kran"]), &json!(false), &moved["version"]]);
 
+    cluster.run_line("user credentials Åse --output headset.json");
+    assert_eq!(cluster.run_line("user revoke Åse --key revoke-1"), cluster.run_line("user revoke Åse --key revoke-1"));
+
     for name in ["..", "a/b?c=%20&d#e", "<b>+</b>"] {
         cluster.run_line(&format!("user add {name}"));
         assert_eq!(cluster.run_line(&format!("user show {name}"))["name"], name);

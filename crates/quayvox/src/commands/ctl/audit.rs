@@ -78,6 +78,7 @@ pub async fn run_command(command: AuditCommand, context: &Context) -> anyhow::Re
                 limit,
                 newest_first: true,
                 stale: false,
+                key: None,
                 max_operation_count: (!context.options.json).then_some(0),
             };
             match output {

@@ -138,17 +138,32 @@ pub async fn run_command(command: UserCommand, context: &Context) -> anyhow::Res
                 .print_response(request, |issued: &IssuedEnrolmentToken| issued.token.clone())
                 .await
         }
-        UserCommand::Revoke { name, mut headsets } => {
-            if headsets.is_empty() {
-                headsets.extend(
-                    context.get_client().get_user(&name).await?.headsets.iter().map(|id| id.0),
-                );
-            }
-            anyhow::ensure!(!headsets.is_empty(), "user {name:?} has no headset to revoke");
-            let to_operation = |headset| RevokeHeadset { user: name.clone(), headset };
-            context.submit_change(Change::from_iter(headsets.into_iter().map(to_operation))).await
+        UserCommand::Revoke { name, headsets } if headsets.is_empty() => {
+            context.submit_change(build_full_revocation(&name, context).await?).await
+        }
+        UserCommand::Revoke { name, headsets } => {
+            context.submit_change(build_revocation(&name, headsets)).await
         }
     }
+}
+
+fn build_revocation(name: &str, headsets: impl IntoIterator<Item = u32>) -> Change {
+    headsets.into_iter().map(|headset| RevokeHeadset { user: name.into(), headset }).collect()
+}
+
+/// A repeated `--key` repeats the first attempt's change, whose headsets the user no longer has.
+async fn build_full_revocation(name: &str, context: &Context) -> anyhow::Result<Change> {
+    let headsets = context.get_client().get_user(name).await?.headsets;
+    if context.options.key.is_some() {
+        let query = AuditQuery { key: context.options.key.clone(), ..AuditQuery::default() };
+        let is_revocation = |operation: &_| matches!(operation, Operation::RevokeHeadset(revoked) if revoked.user == name);
+        let mut records = context.get_client().search_audit(&query).await?.records.into_iter();
+        if let Some(record) = records.rfind(|record| record.operations.iter().all(is_revocation)) {
+            return Ok(Change { operations: record.operations });
+        }
+    }
+    anyhow::ensure!(!headsets.is_empty(), "user {name:?} has no headset to revoke");
+    Ok(build_revocation(name, headsets.iter().map(|id| id.0)))
 }
 
 async fn issue_credentials(name: String, output: &Path, context: &Context) -> anyhow::Result<()> {

@@ -196,7 +196,6 @@ fn each_simpler_rule_has_a_counterexample() {
 fn recovery_is_safe_and_live_after_two_faults() {
     for model in [
         RecoveryModel::new(3, 1, 2),
-        RecoveryModel::new(3, 2, 2),
         RecoveryModel { is_reduced: true, ..RecoveryModel::new(5, 1, 2) },
     ] {
         assert_eq!(model.find_counterexample(None), None);

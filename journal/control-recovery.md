@@ -31,6 +31,8 @@ The chosen rules had no counterexample in these searches:
 | 3 | 2 | 1 | all 259,217 |
 | 3 | 1 | 2 | all 3,233,166 |
 | 5 | 1 | 1 | all 1,639,518 |
+| 5 | 1 | 2, empty disks only, no admission | all 20,870,280 |
+| 3 | 2 | 2 | stopped unfinished |
 | 3 | 3 | 4 | 10 million on random paths |
 | 5 | 3 | 4 | 3 million on random paths |
 

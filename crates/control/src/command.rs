@@ -25,8 +25,20 @@ pub struct Request {
     /// The ids of the sites that the actor may change; empty means all.
     #[prost(uint32, repeated, tag = 4)]
     pub sites: Vec<u32>,
+    /// What authenticated the actor, on a node whose state may have been old.
+    #[prost(oneof = "Credential", tags = "5, 6")]
+    pub credential: Option<Credential>,
     #[prost(oneof = "Command", tags = "10, 11, 12, 13, 14, 16, 17, 18, 19, 20, 21")]
     pub command: Option<Command>,
+}
+
+/// A request is forbidden unless this record is still in the state, unchanged, when it applies.
+#[derive(Clone, PartialEq, Oneof)]
+pub enum Credential {
+    #[prost(message, tag = 5)]
+    Token(Box<Token>),
+    #[prost(message, tag = 6)]
+    Account(Box<Account>),
 }
 
 impl Request {

@@ -54,6 +54,18 @@ impl State {
 
     /// Each command validates before it mutates, so a rejected one changes nothing.
     fn execute_command(&mut self, request: &Request) -> Result<(), Rejection> {
+        let is_authentic = request.credential.as_ref().is_none_or(|credential| match credential {
+            Credential::Token(token) => {
+                self.tokens.get(&token.hash).is_some_and(|stored| **stored == **token)
+            }
+            Credential::Account(account) => {
+                self.find_account(&account.name).is_some_and(|stored| **stored == **account)
+            }
+        });
+        if !is_authentic {
+            let message = format!("the credential of {:?} was revoked or changed", request.actor);
+            return Err(RejectionKind::Forbidden.with_message(message));
+        }
         let Some(command) = &request.command else {
             return Err(RejectionKind::Invalid.with_message("the request has no known command"));
         };

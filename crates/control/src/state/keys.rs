@@ -18,10 +18,20 @@ pub(super) fn digest_key(actor: &str, key: &str) -> u128 {
     u128::from_be_bytes(*context.finish().as_ref().first_chunk().expect("SHA-256 yields 32 bytes"))
 }
 
-/// Identifies a routing change. Other commands hold expiry times, which differ between retries.
+/// Identifies a command. It omits expiry times and what else may differ between retries.
 pub(super) fn compute_fingerprint(request: &Request) -> u64 {
-    let Some(Command::Change(command)) = &request.command else { return 0 };
-    let hash = digest::digest(&digest::SHA256, &command.change);
+    let Some(mut command) = request.command.clone() else { return 0 };
+    match &mut command {
+        Command::Change(change) => (change.expected_version, change.base_version) = (None, None),
+        Command::AddToken(token) => token.expires_at_ms = None,
+        Command::AddEnrolmentToken(token) => token.expires_at_ms = 0,
+        Command::Schedule(schedule) => schedule.due_at_ms = 0,
+        Command::Restore(restore) => restore.min_lineage = 0,
+        _ => {}
+    }
+    let mut bytes = Vec::new();
+    command.encode(&mut bytes);
+    let hash = digest::digest(&digest::SHA256, &bytes);
     u64::from_be_bytes(*hash.as_ref().first_chunk().expect("SHA-256 yields 32 bytes"))
 }
 

@@ -268,3 +268,18 @@ fn every_corrupt_byte_of_a_backup_is_detected() {
         assert!(State::decode(&corrupt).is_err() && State::decode(&backup[..index]).is_err());
     }
 }
+
+#[test]
+fn revocation_needs_its_own_key_and_stops_requests_in_flight() {
+    let mut state = create_state();
+    let token = Token { hash: hash_token("text"), name: "roster".into(), ..Default::default() };
+    state.apply_request(&Request::new("first", Command::AddToken(token.clone()))).unwrap();
+    let credential = Some(Credential::Token(Box::new(token)));
+    let [before, after] = ["carl", "dora"]
+        .map(|name| Request { credential: credential.clone(), ..build_request(name) });
+    let [reused, revocation] =
+        ["first", "second"].map(|key| Request::new(key, Command::RevokeToken("roster".into())));
+    let errors = [before, reused, revocation, after]
+        .map(|request| state.apply_request(&request).err().map(|error| error.kind()));
+    assert_eq!(errors, [None, Some(Conflict), None, Some(Forbidden)]);
+}

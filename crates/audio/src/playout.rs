@@ -283,9 +283,10 @@ impl<T: Copy> Playout<T> {
             }
         }
         let early_samples = self.convert_delay_to_offset(frame, delay.target, origin) - start;
+        let headroom_samples = self.convert_delay_to_offset(frame, delay.limit, origin) - start;
         self.segment = Some(Segment {
             tag: frame.tag,
-            span: start..start + compute_frame_length(early_samples),
+            span: start..start + compute_frame_length(early_samples, headroom_samples),
             is_concealment: false,
             concealment_budget: if frame.ends_spurt { 0 } else { MAX_CONCEALED_RUN },
             limit: delay.limit.max(self.get_limit(delay).saturating_sub(LIMIT_DECREASE_PER_FRAME)),

@@ -177,12 +177,12 @@ fn resamples_at_the_greatest_rate_without_clicks() {
 
 #[test]
 fn plays_a_delayed_frame_inside_the_limit_and_returns_to_the_target() {
-    let mut arrivals = create_spurt(100, 20_000);
+    let mut arrivals = create_spurt(700, 20_000);
     arrivals[5].0 += 18_000;
     let recording = LISTENER.play_arrivals(arrivals);
-    assert_eq!(recording.indices.len(), 100);
+    assert_eq!(recording.indices.len(), 700);
     assert!((48_000..=54_000).contains(&recording.delays_micros[5]));
-    assert!(recording.delays_micros[99] < 45_100);
+    assert!(recording.delays_micros[699] < 45_100);
     recording.assert_no_clicks();
 }
 

@@ -182,6 +182,7 @@ impl Timed for Headset {
         self.listener.handle_timeout(now, sends_nacks, &mut self.connections, &mut self.outputs);
         self.update_connections(now);
         self.update_link_alarm(now);
+        self.expire_alerts(now);
         self.alarms.handle_timeout(now, &mut self.outputs);
         self.repeat_emergency(now);
         if self.next_statistics_at <= now {

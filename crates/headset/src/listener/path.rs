@@ -119,7 +119,9 @@ impl PathEstimator {
         let last_age = arrival_limit.saturating_sub(round_trip.p50 * 2 / 3);
 
         let is_lossy = link.downlink_loss.is_lossy() || self.remaining_lossy_frames > 0;
-        let repair_duration = if is_lossy { round_trip.p90 * 3 } else { round_trip.p50 };
+        // A lossy path leaves time for a repair on each leg, so that speech does not stall mid-word.
+        let repair_duration =
+            if is_lossy { round_trip.p90 * 3 + FRAME_DURATION } else { round_trip.p50 };
         let target =
             if self.is_extended { limit } else { first_age + repair_duration + budget.lead_time };
         (

@@ -14,6 +14,8 @@ use crate::{Event, Headset};
 /// detection sooner than its own timeout does.
 const MIN_REPEAT_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_REPEAT_INTERVAL: Duration = Duration::from_secs(1);
+/// Less than the time for which relays retain an acknowledgement.
+const OFFLINE_ALERT_LIFETIME: Duration = Duration::from_secs(300);
 const ACKNOWLEDGED_HISTORY_LENGTH: usize = 256;
 
 struct OwnAlert {
@@ -59,6 +61,17 @@ impl Headset {
             alert.interval = (alert.interval * 2).min(MAX_REPEAT_INTERVAL);
             self.connections
                 .broadcast_message(HeadsetMessage::RaiseAlert(alert.nonce), &mut self.outputs);
+        }
+    }
+
+    /// Drops the alerts whose acknowledgement may have been missed. Relays send those that are still
+    /// active at the next attachment.
+    pub(crate) fn expire_alerts(&mut self, now: LocalTime) {
+        if !self.emergencies.active.is_empty()
+            && now > self.get_link_deadline() + OFFLINE_ALERT_LIFETIME
+        {
+            self.emergencies.active.clear();
+            self.alarms.set_active(now, Cue::Emergency, false, &mut self.outputs);
         }
     }
 

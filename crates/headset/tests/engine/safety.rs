@@ -6,6 +6,12 @@ use quayvox_routing::operation::UpdateUser;
 
 use crate::testbed::*;
 
+const DISPATCHER: usize = 2;
+
+fn appoint_dispatcher() -> Operation {
+    UpdateUser { user: "user-2".into(), dispatcher: Some(true), ..UpdateUser::default() }.into()
+}
+
 #[test]
 fn the_link_alarm_sounds_within_1100_ms_of_losing_either_direction_and_repeats() {
     for states in [(LinkState::Down, LinkState::Up), (LinkState::Up, LinkState::Down)] {
@@ -93,11 +99,9 @@ fn a_site_partition_sounds_the_unreachable_alarm_until_it_heals() {
 
 #[test]
 fn a_muted_users_emergency_arrives_through_a_relay_crash_without_control() {
-    const DISPATCHER: usize = 2;
     let mut testbed = Testbed::start(3);
     testbed.apply_change([
-        UpdateUser { user: "user-2".into(), dispatcher: Some(true), ..UpdateUser::default() }
-            .into(),
+        appoint_dispatcher(),
         Operation::leave_channel("user-2", "crew"),
         Operation::mute_user("user-0"),
     ]);
@@ -125,5 +129,25 @@ fn a_muted_users_emergency_arrives_through_a_relay_crash_without_control() {
     for index in 0..3 {
         assert_eq!(testbed.clients[index].find_cue_times(Cue::EmergencyAcknowledged).len(), 1);
         assert_eq!(testbed.get_alarms(index), []);
+    }
+}
+
+#[test]
+fn a_headset_that_was_offline_for_11_minutes_sounds_only_unacknowledged_emergencies() {
+    for (is_acknowledged, expected) in [(true, vec![]), (false, vec![Cue::Emergency])] {
+        let mut testbed = Testbed::start(3);
+        testbed.apply_change([appoint_dispatcher()]);
+        testbed.clients.iter_mut().for_each(|client| client.amplitude = 0.0);
+        testbed.clients[TALKER].engine.raise_emergency(testbed.now);
+        testbed.advance_millis(500);
+        testbed.set_link_state(LISTENER, LinkState::Down);
+        if is_acknowledged {
+            let engine = &mut testbed.clients[DISPATCHER].engine;
+            engine.acknowledge_alert(testbed.now, engine.get_status(testbed.now).alerts[0].id);
+        }
+        testbed.advance_millis(11 * 60_000);
+        testbed.set_link_state(LISTENER, LinkState::Up);
+        testbed.advance_millis(5000);
+        assert_eq!(testbed.get_alarms(LISTENER), expected);
     }
 }

@@ -109,6 +109,17 @@ fn a_headset_falls_back_to_another_site_and_returns() {
 }
 
 #[test]
+fn a_headset_that_is_carried_to_another_site_finds_its_relays() {
+    let (_cluster, [anna]) = start_crew(2, ["anna"]);
+    let _wifi = WifiProxy::start_with_wan(&anna, 1, Some("site-0"));
+    let start_unix_ms = get_unix_ms();
+    let mut headset = HeadsetProcess::start(&anna, "none", "--site site-0");
+    let event = headset
+        .wait_for_event(json!({"event": "site_changed", "site": "site-1", "is_fallback": false}));
+    print_latency("site discovery", start_unix_ms, &event);
+}
+
+#[test]
 fn losing_a_site_warns_that_its_members_are_unreachable() {
     let (cluster, [anna, ben]) = start_crew(2, ["anna", "ben"]);
     let mut listener = HeadsetProcess::start(&ben, "none", "--site site-0");

@@ -50,7 +50,7 @@ fn write_cluster(
     let genesis = quayvox_control::create_genesis(snapshot, &token);
     let mut nodes = Vec::new();
     for (described, node) in description.nodes.iter().zip(snapshot.topology.nodes.values()) {
-        let path = NodeDirectory::new(directory, &described.name, node.role).path;
+        let path = NodeDirectory::new(directory, &node.name, node.role).path;
         fs::create_dir(&path)?;
         let identity = match node.role {
             Role::Control => Identity::Control(node.id),
@@ -67,17 +67,7 @@ fn write_cluster(
                 Disk::open(&path.join(NodeDirectory::DATA), runtime_directory.path())?;
             disk.write(&genesis)?;
         }
-        nodes.push(ClusterNode {
-            name: described.name.clone(),
-            role: node.role,
-            site: described.site.clone(),
-            address: node.address,
-            api_address: node.api_address,
-            pid: None,
-            data_dir: Default::default(),
-            runtime_dir: Default::default(),
-            command: Vec::new(),
-        });
+        nodes.push(ClusterNode::new(node, &snapshot.topology));
     }
     let file = ClusterFile {
         format_version: ClusterFile::FORMAT_VERSION,

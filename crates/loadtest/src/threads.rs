@@ -5,6 +5,10 @@ use std::thread::JoinHandle;
 
 use crate::worker::WorkerRecord;
 
+pub fn count_cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
 pub struct CommandThread<Command> {
     name: &'static str,
     commands: Sender<Command>,

@@ -53,3 +53,28 @@ impl Placement {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use quayvox_harness::Scenario;
+
+    use super::*;
+
+    #[test]
+    fn splits_the_largest_sites_only_if_workers_outnumber_sites() {
+        let scenario =
+            Scenario::parse(include_str!("../../../../scenarios/peak.toml"), &[]).unwrap();
+        let population = Population::new(&scenario);
+        for (worker_count, expected) in [(3, [1, 1, 1, 1]), (4, [1, 1, 1, 1]), (6, [2, 2, 1, 1])] {
+            let user_workers = Placement::new(&population, worker_count).user_workers;
+            let mut site_workers: [BTreeSet<usize>; 4] = Default::default();
+            for (user, &worker) in population.users.iter().zip(&user_workers) {
+                site_workers[user.site].insert(worker);
+            }
+            assert_eq!(site_workers.map(|workers| workers.len()), expected);
+            assert_eq!(BTreeSet::from_iter(user_workers).len(), worker_count);
+        }
+    }
+}

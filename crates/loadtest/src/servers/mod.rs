@@ -5,19 +5,21 @@ mod server;
 mod usage;
 
 use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 pub use disk::DirectoryImage;
 use quayvox_harness::director::NodeCommand;
+use quayvox_routing::Role;
 pub use server::{REVISION_LOG, ServerSpec};
 pub use usage::{NodeUsage, UsageSample};
 
 use self::server::Server;
-use crate::threads::CommandThread;
+use crate::threads::{CommandThread, count_cores};
 use crate::worker::{Response, ResponseSender, WorkerRecord};
 
+const MAX_RELAY_THREAD_COUNT: usize = 4;
 const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 pub enum SupervisorCommand {
@@ -34,10 +36,15 @@ pub fn start_supervisor(
     sample_interval: Duration,
     responses: ResponseSender,
 ) -> anyhow::Result<CommandThread<SupervisorCommand>> {
-    let directory = PathBuf::from(directory);
+    let directory = std::path::absolute(directory)?;
+    // The relays share half of the cores, and the headsets get the rest.
+    let relay_count = specs.iter().filter(|spec| spec.role == Role::Relay).count();
+    let relay_thread_count =
+        (count_cores() / 2 / relay_count.max(1)).clamp(1, MAX_RELAY_THREAD_COUNT);
     CommandThread::spawn("supervisor", move |commands| {
-        let start_server =
-            |spec: ServerSpec| anyhow::Ok((spec.node_index, Server::start(&directory, spec)?));
+        let start_server = |spec: ServerSpec| {
+            anyhow::Ok((spec.node_index, Server::start(&directory, spec, relay_thread_count)?))
+        };
         let result =
             specs.into_iter().map(start_server).collect::<Result<_, _>>().and_then(|servers| {
                 supervise_servers(servers, &commands, sample_interval, &responses)

@@ -8,6 +8,7 @@ use quayvox_cluster::process::{NodeProcess, Signal};
 use quayvox_harness::director::NodeCommand;
 use quayvox_harness::history::RelayRevision;
 use quayvox_harness::scenario::DiskMode;
+use quayvox_node::NodeConfig;
 use quayvox_routing::{Revision, Role};
 use serde::{Deserialize, Serialize};
 
@@ -37,9 +38,19 @@ pub struct Server {
 }
 
 impl Server {
-    pub fn start(parent_directory: &Path, spec: ServerSpec) -> anyhow::Result<Self> {
+    pub fn start(
+        parent_directory: &Path,
+        spec: ServerSpec,
+        relay_thread_count: usize,
+    ) -> anyhow::Result<Self> {
         let directory = NodeDirectory::new(parent_directory, &spec.name, spec.role);
         spec.files.write_directory(&directory.path)?;
+        if spec.role == Role::Relay {
+            let config_path = directory.path.join(NodeDirectory::CONFIG);
+            let mut config = NodeConfig::load(&config_path)?;
+            config.relay.workers = Some(relay_thread_count);
+            config.save(&config_path)?;
+        }
         let program = std::env::current_exe()?;
         Ok(Self {
             process: Some(directory.spawn_process(&program)?),

@@ -20,7 +20,7 @@ use crate::clock::HarnessClock;
 use crate::headsets::{DeviceCommand, HeadsetPool};
 use crate::network::{AddressTable, UdpProxy};
 use crate::servers::{ServerSpec, SupervisorCommand, start_supervisor};
-use crate::threads::CommandThread;
+use crate::threads::{CommandThread, count_cores};
 
 const STATUS_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -43,8 +43,7 @@ pub struct MachineOptions {
 
 impl MachineOptions {
     pub(crate) fn get_thread_count(&self) -> usize {
-        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-        self.thread_count.map_or((core_count * 2 / 3).max(1), usize::from)
+        self.thread_count.map_or((count_cores() * 2 / 3).max(1), usize::from)
     }
 
     fn get_port_range(&self) -> RangeInclusive<u16> {

@@ -45,6 +45,7 @@ fn the_largest_heartbeat_fits() {
         has_lost_headsets: true,
         is_receiving: true,
         requests_fast_rate: true,
+        requests_reply: true,
     };
     assert!(heartbeat.write_record(&mut DatagramWriter::new(&mut [0; MAX_DATAGRAM_SIZE])));
 }

@@ -25,11 +25,14 @@ pub struct Heartbeat {
     /// Speech depends on the recipient, which therefore sends heartbeats at the fast rate.
     #[prost(bool, tag = "6")]
     pub requests_fast_rate: bool,
+    /// The recipient's heartbeat is overdue, and it sends one at once.
+    #[prost(bool, tag = "7")]
+    pub requests_reply: bool,
 }
 
 impl Heartbeat {
     pub const RECORD_KIND: u8 = MIN_EXTENSION_KIND;
-    const MAX_SIZE: usize = 32;
+    const MAX_SIZE: usize = 40;
 
     /// Returns false if the record does not fit.
     pub fn write_record(&self, writer: &mut DatagramWriter<'_>) -> bool {

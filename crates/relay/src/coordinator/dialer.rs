@@ -10,25 +10,30 @@ use super::peers::{Peer, Scope};
 
 /// Applies to the mesh and to remote sites separately, so that a partition does not delay the mesh.
 const MAX_PENDING_DIAL_COUNT: usize = 8;
+/// With this many failed peers the network is partitioned or congested, and one dial is pending.
+const MAX_FAILED_PEER_COUNT: usize = 12;
 
 impl Coordinator {
     pub(super) fn dial_peers(&mut self, now: LocalTime) {
+        let reconnect_threshold = self.peers.get_reconnect_threshold();
         for is_remote in [false, true] {
-            let (mut pending_count, mut candidates) = (0, Vec::new());
+            let (mut pending_count, mut failed_count, mut candidates) = (0, 0, Vec::new());
             let is_in_scope = |peer: &Peer| (peer.scope == Some(Scope::Remote)) == is_remote;
             for (&node, peer) in self.peers.by_node.iter_mut().filter(|(_, peer)| is_in_scope(peer))
             {
+                let needs_connection = peer.needs_connection(now, reconnect_threshold);
+                failed_count += usize::from(needs_connection && peer.has_dial_failed);
                 if peer.is_dialing {
                     pending_count += 1;
-                } else if peer.needs_connection(now)
-                    && let Some(address) = peer.address
-                {
+                } else if needs_connection && let Some(address) = peer.address {
                     candidates.push((node, address, peer));
                 }
             }
+            let max_pending_count =
+                if failed_count < MAX_FAILED_PEER_COUNT { MAX_PENDING_DIAL_COUNT } else { 1 };
             candidates.sort_by_key(|(.., peer)| peer.backoff.get_next_attempt_time());
             for (node, address, peer) in
-                candidates.into_iter().take(MAX_PENDING_DIAL_COUNT.saturating_sub(pending_count))
+                candidates.into_iter().take(max_pending_count.saturating_sub(pending_count))
             {
                 if peer.backoff.try_attempt(now) {
                     peer.is_dialing = true;

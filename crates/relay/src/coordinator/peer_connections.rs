@@ -11,7 +11,7 @@ use quayvox_routing::{NodeId, Role, compute_rendezvous_score};
 
 use super::alerts::AlertSource;
 use super::backoff::Backoff;
-use super::peers::{Peer, PeerConnection, RECONNECT_THRESHOLD, Scope};
+use super::peers::{Peer, PeerConnection, Scope};
 use super::timers::Timer;
 use super::{Coordinator, Handshake};
 use crate::worker::{Instruction, TRUNK_WORKER, TrunkId, TrunkSetup, TrunkState};
@@ -194,23 +194,25 @@ impl Coordinator {
     }
 
     pub(super) fn update_trunk_state(&mut self, now: LocalTime, node: NodeId, state: TrunkState) {
+        let reconnect_threshold = self.peers.get_reconnect_threshold();
         let Some(peer) = self.peers.by_node.get_mut(&node) else { return };
         if std::mem::replace(&mut peer.state, state).is_up != state.is_up {
             tracing::debug!(%node, is_up = state.is_up, "trunk state changed");
             let previous_change = std::mem::replace(&mut peer.state_since, now);
-            peer.backoff = Backoff::default();
+
             let has_healed = state.is_up
                 && now
                     - peer.connection.as_ref().map_or(previous_change, |connection| {
                         connection.established_at.max(previous_change)
                     })
-                    > RECONNECT_THRESHOLD;
+                    > reconnect_threshold;
             if has_healed {
                 if let Some(connection) = &mut peer.connection {
                     connection.is_stale = true;
                 }
                 // A pending handshake has backed off too.
-                peer.is_dialing = false;
+                (peer.is_dialing, peer.has_dial_failed) = (false, false);
+                peer.backoff = Backoff::default();
                 self.controls.expedite_reconnection();
             }
             if has_healed || !state.is_up {

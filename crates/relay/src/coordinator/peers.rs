@@ -20,7 +20,9 @@ use crate::worker::{INGRESS_COUNT, TrunkState};
 
 /// A trunk that was down this long gets a new connection, because the peer may have restarted, and
 /// the old connection's retransmission timer has backed off.
-pub(super) const RECONNECT_THRESHOLD: Duration = Duration::from_secs(1);
+const MIN_RECONNECT_THRESHOLD: Duration = Duration::from_secs(1);
+/// The threshold grows with the number of peers, so that congestion causes no handshake storm.
+const RECONNECT_THRESHOLD_PER_PEER: Duration = Duration::from_millis(60);
 /// How long a substitute ingress has to come up before the next one is tried.
 const CANDIDATE_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -37,7 +39,7 @@ pub(super) struct PeerConnection {
     pub established_at: LocalTime,
     /// The trunk worker has this connection's keys.
     pub is_installed: bool,
-    /// The connection has been through an outage of at least `RECONNECT_THRESHOLD`.
+    /// The connection has been through an outage longer than the reconnect threshold.
     pub is_stale: bool,
 }
 
@@ -64,11 +66,11 @@ pub(super) struct Peer {
 }
 
 impl Peer {
-    pub fn needs_connection(&self, now: LocalTime) -> bool {
+    pub fn needs_connection(&self, now: LocalTime, reconnect_threshold: Duration) -> bool {
         self.is_needed
             && self.connection.as_ref().is_none_or(|connection| {
                 let down_since = self.state_since.max(connection.established_at);
-                connection.is_stale || (!self.state.is_up && now - down_since > RECONNECT_THRESHOLD)
+                connection.is_stale || (!self.state.is_up && now - down_since > reconnect_threshold)
             })
     }
 
@@ -94,6 +96,10 @@ pub(super) struct Peers {
 }
 
 impl Peers {
+    pub fn get_reconnect_threshold(&self) -> Duration {
+        MIN_RECONNECT_THRESHOLD.max(RECONNECT_THRESHOLD_PER_PEER * self.by_node.len() as u32)
+    }
+
     pub fn compute_score(&self, node: NodeId) -> u64 {
         compute_rendezvous_score(self.own_site.unwrap_or_default().0.into(), node)
     }

@@ -12,18 +12,21 @@ pub(super) const MESH_FAST_INTERVAL: Duration = Duration::from_millis(20);
 pub(super) const REMOTE_FAST_INTERVAL: Duration = Duration::from_millis(100);
 /// The silence that counts as a failure, in fast intervals.
 const MISSED_HEARTBEAT_COUNT: u32 = 3;
-/// The heartbeat interval of a monitoring relay, and of a trunk that is down.
+/// The heartbeat interval of a monitoring relay, and the shortest of a trunk that is down.
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 /// How long monitoring, and a request for the fast rate, last without renewal.
 const LEASE_DURATION: Duration = Duration::from_millis(350);
-/// A trunk that has been down this long is probed at `IDLE_INTERVAL`.
-const PROBE_DURATION: Duration = Duration::from_secs(600);
+/// An idle trunk is probed once a heartbeat is overdue, and is down after this much silence.
+const IDLE_TIMEOUT: Duration = Duration::from_millis(1450);
+/// Shared by all trunks that are down, so that congestion does not sustain itself.
+const MAX_PROBES_PER_SECOND: u32 = 200;
 /// Deadlines are multiples of this, so that many trunks share one wake-up.
 const TIMER_GRANULARITY_MICROS: u64 = 10_000;
 
 pub(super) struct FailureDetector {
     fast_interval: Duration,
+    pub trunk_count: u32,
     round_trip: Duration,
     is_receiving: bool,
     last_received: LocalTime,
@@ -37,6 +40,7 @@ impl FailureDetector {
     pub fn new(now: LocalTime, fast_interval: Duration) -> Self {
         Self {
             fast_interval,
+            trunk_count: 1,
             round_trip: Duration::ZERO,
             is_receiving: false,
             last_received: now,
@@ -91,14 +95,16 @@ impl FailureDetector {
     }
 
     pub fn check_silence(&mut self, now: LocalTime) {
-        if !self.is_receiving || now < self.get_silence_deadline(now) {
-            return;
-        }
-        if self.is_monitoring(now) {
-            self.is_receiving = false;
-        } else {
-            self.renew_monitoring(now);
-        }
+        self.is_receiving &= now < self.get_silence_deadline(now);
+    }
+
+    /// Returns whether an idle trunk's heartbeat is overdue.
+    pub fn is_suspecting(&self, now: LocalTime) -> bool {
+        self.is_receiving && now >= self.get_suspicion_time()
+    }
+
+    fn get_suspicion_time(&self) -> LocalTime {
+        self.last_received + IDLE_INTERVAL + PROBE_INTERVAL / 2
     }
 
     pub fn is_heartbeat_due(&self, now: LocalTime) -> bool {
@@ -116,6 +122,9 @@ impl FailureDetector {
         let mut deadline = self.get_heartbeat_deadline(now);
         if self.is_receiving {
             deadline = deadline.min(self.get_silence_deadline(now));
+            if !self.is_suspecting(now) {
+                deadline = deadline.min(self.get_suspicion_time());
+            }
             if self.is_monitoring(now) {
                 deadline = deadline.min(now + self.fast_interval);
             }
@@ -129,7 +138,7 @@ impl FailureDetector {
             self.last_received.max(self.monitored_since + self.round_trip)
                 + self.fast_interval * MISSED_HEARTBEAT_COUNT
         } else {
-            self.last_received + IDLE_INTERVAL + PROBE_INTERVAL
+            (self.last_received + IDLE_TIMEOUT).max(self.monitored_since + LEASE_DURATION)
         }
     }
 
@@ -141,8 +150,11 @@ impl FailureDetector {
             && self.get_silence(now) > self.fast_interval * 3 / 2;
         let interval = if now < self.fast_rate_until || is_overdue {
             self.fast_interval
-        } else if is_monitoring || (!self.is_receiving && self.get_silence(now) < PROBE_DURATION) {
+        } else if is_monitoring || self.is_suspecting(now) {
             PROBE_INTERVAL
+        } else if !self.is_receiving {
+            (IDLE_INTERVAL * self.trunk_count / MAX_PROBES_PER_SECOND)
+                .clamp(PROBE_INTERVAL, IDLE_INTERVAL)
         } else {
             IDLE_INTERVAL
         };

@@ -157,7 +157,7 @@ impl Forwarder {
             self.observations.push_back(Observation::TrunkChanged(node, state));
         }
         if state.is_up != previous_state.is_up {
-            if is_mesh && !state.is_up {
+            if is_mesh && !self.cache.is_empty() && self.trunks.is_mesh_silent(now) {
                 // The failure may be this relay's own.
                 self.trunks.monitor_mesh(now, usize::MAX);
             }

@@ -11,6 +11,7 @@ use slab::Slab;
 use smallvec::SmallVec;
 
 use super::cache::FrameHandle;
+use super::failure_detector::MESH_FAST_INTERVAL;
 use super::trunk::Trunk;
 use crate::DropReason;
 use crate::worker::{INGRESS_COUNT, Paths, TrunkSetup};
@@ -157,6 +158,12 @@ impl TrunkTable {
         }
     }
 
+    pub fn is_mesh_silent(&self, now: LocalTime) -> bool {
+        self.get_mesh_indices()
+            .iter()
+            .all(|index| self.trunks[*index].detector.get_silence(now) >= MESH_FAST_INTERVAL * 2)
+    }
+
     /// Monitors up to `count` mesh trunks that are up.
     pub fn monitor_mesh(&mut self, now: LocalTime, count: usize) {
         let indices = self.get_mesh_indices().iter().copied();
@@ -184,7 +191,9 @@ impl TrunkTable {
     }
 
     fn schedule_timer(&mut self, now: LocalTime, index: usize) {
+        let trunk_count = self.trunks.len() as u32;
         let trunk = &mut self.trunks[index];
+        trunk.detector.trunk_count = trunk_count;
         let deadline = trunk.detector.get_next_deadline(now);
         if trunk.timer_at.is_none_or(|timer_at| deadline < timer_at) {
             trunk.timer_at = Some(deadline);

@@ -47,6 +47,7 @@ impl Forwarder {
         }
         if let Some(heartbeat) = heartbeat {
             needs_reply |= heartbeat.requests_fast_rate && trunk.detector.grant_fast_rate(now);
+            needs_reply |= heartbeat.requests_reply;
             needs_reply |= !heartbeat.is_receiving && trunk.detector.is_receiving();
             trunk.heartbeat = heartbeat;
         }
@@ -90,6 +91,7 @@ impl Forwarder {
                     accepts_ingress: self.readiness.accepts_ingress && !self.liveness.has_lost_mesh,
                     has_lost_headsets: self.liveness.has_lost_headsets,
                     is_receiving: trunk.detector.is_receiving(),
+                    requests_reply: trunk.detector.is_suspecting(now),
                     requests_fast_rate: trunk.detector.is_monitoring(now),
                 };
                 heartbeat.write_record(&mut writer);

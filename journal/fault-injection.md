@@ -32,4 +32,6 @@ which would stall every load thread while the page tables are copied, at the ver
 restarts. The child sets it itself instead, when an environment variable names its parent.
 
 Ports come from below the ephemeral range. Otherwise one of 2,500 headset sockets could take the port of a
-killed relay.
+killed relay. Probing a random port was not enough: with 18 clusters starting at once, one start in about 75
+failed, most likely because two chose the same port before either node had bound it. Each port is now also
+reserved by an abstract socket name.

@@ -31,7 +31,7 @@ pub struct ClusterSize {
 }
 
 impl ClusterSize {
-    fn describe_cluster(self) -> anyhow::Result<ClusterDescription> {
+    fn describe_cluster(self, ports: &mut PortAllocator) -> anyhow::Result<ClusterDescription> {
         let sites: Vec<_> = (0..self.site_count).map(|site| format!("site-{site}")).collect();
         let control_nodes = (0..self.control_node_count)
             .map(|index| (format!("control-{index}"), Role::Control, index % self.site_count));
@@ -39,7 +39,6 @@ impl ClusterSize {
             let site = index / self.relays_per_site;
             (format!("relay-{site}-{}", index % self.relays_per_site), Role::Relay, site)
         });
-        let mut ports = PortAllocator::new(Ipv4Addr::LOCALHOST.into(), DEFAULT_PORT_RANGE);
         let nodes = control_nodes.chain(relays).map(|(name, role, site)| {
             Ok(NodeDescription {
                 monitoring_listen: Some(ports.allocate_address()?),
@@ -60,6 +59,7 @@ pub struct LocalCluster {
     /// The name and process of each running node.
     processes: Vec<(String, NodeProcess)>,
     _directory_lock: File,
+    _ports: PortAllocator,
 }
 
 impl LocalCluster {
@@ -74,6 +74,8 @@ impl LocalCluster {
             format!("another `quayvox dev` uses {}; stop it first", directory.display())
         })?;
 
+        quayvox_node::process::raise_file_limit()?;
+        let mut ports = PortAllocator::new(Ipv4Addr::LOCALHOST.into(), DEFAULT_PORT_RANGE);
         let nodes_directory = directory.join("nodes");
         let published_path = directory.join(CLUSTER_FILE_NAME);
         let is_resumed = nodes_directory.exists();
@@ -85,7 +87,7 @@ impl LocalCluster {
                 "{} belongs to another cluster; name a new data directory",
                 published_path.display()
             );
-            create_cluster(&size.describe_cluster()?, &nodes_directory)?
+            create_cluster(&size.describe_cluster(&mut ports)?, &nodes_directory)?
         };
         if published_path.exists() {
             fs::remove_file(&published_path)?;
@@ -102,7 +104,14 @@ impl LocalCluster {
             node.pid = Some(process.get_pid());
             processes.push((node.name.clone(), process));
         }
-        Ok(Self { directory, file, is_resumed, processes, _directory_lock: directory_lock })
+        Ok(Self {
+            directory,
+            file,
+            is_resumed,
+            processes,
+            _directory_lock: directory_lock,
+            _ports: ports,
+        })
     }
 
     /// Fails if a node exits, or if `shutdown` is set.

@@ -20,7 +20,9 @@ use self::shard::{Shard, ShardCommand};
 use crate::threads::CommandThread;
 use crate::worker::{Environment, RunEvent, WorkerRecord};
 
-/// Descriptors that a process needs besides its headsets' sockets and its proxy sockets.
+/// A proxy socket, and two port reservations.
+const DESCRIPTORS_PER_NODE: usize = 3;
+/// Descriptors that a process needs besides those of its headsets and nodes.
 const RESERVED_DESCRIPTOR_COUNT: usize = 512;
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -62,7 +64,9 @@ impl HeadsetPool {
         mut specs: Vec<HeadsetSpec>,
     ) -> anyhow::Result<Self> {
         let descriptor_limit = quayvox_node::process::raise_file_limit()?;
-        let required = specs.len() + environment.addresses.nodes.len() + RESERVED_DESCRIPTOR_COUNT;
+        let required = specs.len()
+            + DESCRIPTORS_PER_NODE * environment.addresses.nodes.len()
+            + RESERVED_DESCRIPTOR_COUNT;
         anyhow::ensure!(
             required as u64 <= descriptor_limit,
             "{} headsets need {required} file descriptors, but the hard limit is \

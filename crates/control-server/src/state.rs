@@ -122,6 +122,14 @@ impl NodeState {
         };
         let is_draining = node.draining || report.is_some_and(|report| report.is_draining);
         let current = self.snapshot.revision;
+        let relay_load = report.map(|report| NodeLoad {
+            headset_count: report.session_count,
+            listener_count: report.primary_listener_count,
+            sent_datagrams_per_s: report.sent_datagrams_per_s.into(),
+            requests_per_s: 0,
+        });
+        let own_rate = (node.id == self.status.node).then_some(self.status.requests_per_s);
+        let requests_per_s = own_rate.or(peer.map(|peer| peer.requests_per_s));
         NodeStatus {
             id: node.id,
             name: node.name.to_string(),
@@ -141,11 +149,8 @@ impl NodeState {
             version_lag: revision
                 .filter(|revision| revision.lineage == current.lineage)
                 .map(|revision| current.version.0.saturating_sub(revision.version.0)),
-            load: report.map(|report| NodeLoad {
-                headset_count: report.session_count,
-                listener_count: report.primary_listener_count,
-                sent_datagrams_per_s: report.sent_datagrams_per_s.into(),
-            }),
+            load: relay_load.or(requests_per_s
+                .map(|requests_per_s| NodeLoad { requests_per_s, ..NodeLoad::default() })),
         }
     }
 }

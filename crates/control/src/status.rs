@@ -15,6 +15,8 @@ pub struct Status {
     /// The sites from which the leader needs a relay's version before it accepts changes.
     pub awaited_sites: Vec<SiteId>,
     pub voters: Vec<NodeId>,
+    /// Writes and linearizable reads that the node received in the last second.
+    pub requests_per_s: u32,
     /// The other control nodes.
     pub peers: Vec<PeerStatus>,
     /// The last write's error, while the disk fails.
@@ -31,6 +33,7 @@ impl Status {
 pub struct PeerStatus {
     pub node: NodeId,
     pub is_reachable: bool,
+    pub requests_per_s: u32,
     pub is_recovering: bool,
     /// The last one that the peer reported.
     pub revision: Option<Revision>,

@@ -79,6 +79,8 @@ pub(crate) struct Heartbeat {
     /// The sender's term, if it knows that term's leader.
     #[prost(uint64, optional, tag = 5)]
     pub leader_term: Option<u64>,
+    #[prost(uint32, tag = 10)]
+    pub requests_per_s: u32,
 }
 
 #[derive(Clone, PartialEq, Message)]

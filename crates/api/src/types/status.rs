@@ -31,6 +31,8 @@ pub struct NodeLoad {
     /// Headsets that use this relay as primary.
     pub listener_count: u32,
     pub sent_datagrams_per_s: f64,
+    /// Writes and linearizable reads at a control node, whose other fields are 0.
+    pub requests_per_s: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -46,7 +48,7 @@ pub struct NodeStatus {
     pub applied_version: Option<Version>,
     /// How many versions the node is behind the answering node.
     pub version_lag: Option<u64>,
-    /// Only for a reachable relay.
+    /// Only for a reachable node.
     pub load: Option<NodeLoad>,
 }
 

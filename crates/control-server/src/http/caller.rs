@@ -1,5 +1,5 @@
 //! Authentication and roles. A handler states the role that it needs by its extractor: [`Caller`]
-//! for any, [`Dispatcher`] or [`Admin`]. Site limits are checked when a request is applied.
+//! for any, [`Dispatcher`] or [`Admin`]. Site limits, and the token again, are checked at apply.
 
 use std::sync::Arc;
 
@@ -8,7 +8,7 @@ use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
 use jiff::Timestamp;
 use quayvox_api::types::ErrorCode;
-use quayvox_control::{AccessRole, Command, Request, State, Token};
+use quayvox_control::{AccessRole, Account, Command, Credential, Request, State, Token};
 use quayvox_routing::{Operation, Revision, SiteId};
 
 use super::extract::Authenticated;
@@ -23,6 +23,7 @@ pub struct Caller {
     pub actor: String,
     /// The caller's name, role, sites and expiry.
     pub permissions: Arc<Token>,
+    credential: Credential,
     bearer_token: String,
 }
 
@@ -37,21 +38,30 @@ pub fn get_bearer_token(parts: &Parts) -> HttpResult<&str> {
     }
 }
 
-/// Returns the actor's name and permissions for an API token or a session token.
+/// Returns the actor's name, permissions and credential for an API token or a session token.
 pub fn authenticate_token(
     server: &Server,
     state: &State,
     text: &str,
-) -> HttpResult<(String, Arc<Token>)> {
+) -> HttpResult<(String, Arc<Token>, Credential)> {
     let now = Timestamp::now();
     if let Some(token) = state.find_token(text, now.as_millisecond()) {
-        return Ok((format!("token:{}", token.name), token.clone()));
+        return Ok((
+            format!("token:{}", token.name),
+            token.clone(),
+            Credential::Token(Token::clone(token).into()),
+        ));
     }
     let session = verify_session_token(&server.secret, state, text, now).ok_or_else(|| {
         let message = "the token is unknown, expired or revoked; sign in, or ask for a new token";
         HttpError::new(ErrorCode::Unauthenticated, message)
     })?;
-    Ok((session.name.clone(), Arc::new(session)))
+    let account = state.find_account(&session.name).expect("a valid session has an account");
+    Ok((
+        session.name.clone(),
+        Arc::new(session),
+        Credential::Account(Account::clone(account).into()),
+    ))
 }
 
 impl FromRequestParts<Arc<Server>> for Caller {
@@ -61,16 +71,17 @@ impl FromRequestParts<Arc<Server>> for Caller {
         let bearer_token = get_bearer_token(parts)?.to_owned();
         // A recovering node's disk may hold revoked tokens, and a follower may lack a new one.
         let state = server.control.get_state();
-        let (actor, permissions) = match authenticate_token(server, &state, &bearer_token) {
-            Ok(authenticated) if !state.status.is_recovering => authenticated,
-            _ => authenticate_token(
-                server,
-                &*server.control.read_state_anonymously().await?,
-                &bearer_token,
-            )?,
-        };
+        let (actor, permissions, credential) =
+            match authenticate_token(server, &state, &bearer_token) {
+                Ok(authenticated) if !state.status.is_recovering => authenticated,
+                _ => authenticate_token(
+                    server,
+                    &*server.control.read_state_anonymously().await?,
+                    &bearer_token,
+                )?,
+            };
         parts.extensions.insert(Authenticated);
-        Ok(Self { server: server.clone(), actor, permissions, bearer_token })
+        Ok(Self { server: server.clone(), actor, permissions, credential, bearer_token })
     }
 }
 
@@ -102,7 +113,8 @@ impl Caller {
         command: impl Into<Command>,
     ) -> HttpResult<Revision> {
         let (actor, sites) = (self.actor.clone(), self.permissions.sites.clone());
-        let request = Request { actor, sites, ..Request::new(key, command) };
+        let credential = Some(self.credential.clone());
+        let request = Request { actor, sites, credential, ..Request::new(key, command) };
         self.server.control.submit_request(request).await
     }
 

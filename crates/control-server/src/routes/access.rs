@@ -90,8 +90,9 @@ async fn put_account(
         return Err(HttpError::invalid(message));
     }
     let (role, sites) = resolve_permissions(&caller, role, &sites).await?;
-    let password_hash =
-        password.map(|password| block_in_place(|| hash_password(&password, rand::random())));
+    let password_hash = password.map(|password| {
+        block_in_place(|| hash_password(&password, caller.derive_bytes("password salt", &key)))
+    });
     let account = Account {
         name: name.trim().into(),
         role,

@@ -65,7 +65,7 @@ impl FromRequestParts<Arc<Server>> for Operator {
         let identity = parts.extensions.get::<Peer>().and_then(|peer| peer.identity);
         let caller =
             get_bearer_token(parts).and_then(|token| authenticate_token(server, &state, token));
-        let is_admin = caller.is_ok_and(|(_, token)| token.role() == control::AccessRole::Admin);
+        let is_admin = caller.is_ok_and(|(_, token, _)| token.role() == control::AccessRole::Admin);
         if is_admin || matches!(identity, Some(Identity::Control(_))) {
             return Ok(Self);
         }

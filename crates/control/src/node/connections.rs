@@ -150,6 +150,7 @@ impl Control {
     fn build_heartbeat(&self) -> PeerEnvelope {
         let snapshot = &self.get_state().snapshot;
         self.build_envelope(PeerMessage::Heartbeat(Heartbeat {
+            requests_per_s: self.requests.rate_per_s,
             admission_nonce: (!self.is_raft_started()).then_some(self.incarnation),
             is_recovering: self.is_recovering(),
             leader_term: self.get_leader().map(|_| self.raft.raft.term),

@@ -100,6 +100,7 @@ impl Control {
             let heartbeat = self.peers.get_heartbeat(self.now, node);
             PeerStatus {
                 node,
+                requests_per_s: heartbeat.map_or(0, |heartbeat| heartbeat.requests_per_s),
                 is_reachable: heartbeat.is_some(),
                 is_recovering: heartbeat.is_some_and(|heartbeat| heartbeat.is_recovering),
                 revision: heartbeat.map(|heartbeat| heartbeat.revision.into()),
@@ -114,6 +115,7 @@ impl Control {
             awaited_nodes: self.collect_awaited_nodes(),
             awaited_sites: self.collect_awaited_sites(),
             voters: self.raft.store().voters.iter().copied().collect(),
+            requests_per_s: self.requests.rate_per_s,
             peers: peers.collect(),
             disk_error: self.writes.get_error().map(ToString::to_string),
         }

@@ -37,6 +37,9 @@ pub(super) struct Requests {
     leader: Option<(NodeId, u64)>,
     unready_since: Option<LocalTime>,
     responses: VecDeque<Response>,
+    /// The start of the current second, and the requests received in it.
+    rate_window: (LocalTime, u32),
+    pub rate_per_s: u32,
 }
 
 impl Requests {
@@ -92,6 +95,7 @@ impl Control {
         let requests = &mut self.requests;
         let id = requests.next_id;
         requests.next_id += 1;
+        requests.rate_window.1 += 1;
         let has_valid_size = request.as_ref().is_none_or(|request| {
             (1..=MAX_KEY_LENGTH).contains(&request.key.len())
                 && request.encoded_len() <= MAX_REQUEST_SIZE
@@ -183,6 +187,9 @@ impl Control {
         let (now, is_ready) = (self.now, self.is_ready());
         let refusal = self.find_refusal().unwrap_or(Refusal::NoMajority);
         let requests = &mut self.requests;
+        if now - requests.rate_window.0 >= Duration::from_secs(1) {
+            requests.rate_per_s = std::mem::replace(&mut requests.rate_window, (now, 0)).1;
+        }
         requests.unready_since = requests.unready_since.or(Some(now)).filter(|_| !is_ready);
         let timeout = match requests.unready_since {
             None => COMMIT_TIMEOUT,

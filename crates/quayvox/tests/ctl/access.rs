@@ -57,7 +57,10 @@ fn sessions_follow_the_account_and_start_without_a_majority() {
 
     cluster.run_line("account set Mette --role viewer --keep-password");
     cluster.run_line(&format!("user list --token {session}"));
-    expect_success(set_password("second password"));
+    for _ in 0..2 {
+        let line = "account set Mette --role dispatcher --key repeated";
+        expect_success(cluster.run_with_input(line, "second password"));
+    }
     cluster.expect_failure(&format!("user list --token {session}"), 1, "sign in");
 
     cluster.kill_majority();

@@ -53,7 +53,7 @@ pub struct Context {
     pub cluster_path: PathBuf,
     pub client_config: ClientConfig,
     pub key: String,
-    pub client: Client,
+    client: Client,
     deadline: OnceCell<Instant>,
 }
 

@@ -2,6 +2,7 @@
 
 use quayvox_api::types::{Alert, ClusterStatus, NodeLoad, Quality, QualityQuery};
 use quayvox_api::{Request, StreamExt};
+use quayvox_routing::Role;
 
 use super::Context;
 use super::output::{format_optional, format_table, format_time, print_bytes};
@@ -65,12 +66,13 @@ async fn watch_board(context: &Context) -> anyhow::Result<()> {
 }
 
 pub fn format_status(status: &ClusterStatus) -> String {
-    let format_load =
-        |NodeLoad { headset_count, listener_count, sent_datagrams_per_s }: &NodeLoad| {
-            format!(
-                "{headset_count} headsets, {listener_count} primary, {sent_datagrams_per_s} datagrams/s"
-            )
-        };
+    let format_load = |role, load: &NodeLoad| match role {
+        Role::Control => format!("{} requests/s", load.requests_per_s),
+        Role::Relay => format!(
+            "{} headsets, {} primary, {} datagrams/s",
+            load.headset_count, load.listener_count, load.sent_datagrams_per_s
+        ),
+    };
     let rows = status.nodes.iter().map(|node| {
         [
             node.name.clone(),
@@ -78,7 +80,7 @@ pub fn format_status(status: &ClusterStatus) -> String {
             node.site.clone(),
             format!("{:?}", node.health).to_lowercase(),
             format_optional(node.applied_version),
-            format_optional(node.load.as_ref().map(format_load)),
+            format_optional(node.load.as_ref().map(|load| format_load(node.role, load))),
         ]
     });
     let table = format_table(["NODE", "ROLE", "SITE", "HEALTH", "VERSION", "LOAD"], rows);

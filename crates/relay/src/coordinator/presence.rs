@@ -19,6 +19,7 @@ use super::timers::Timer;
 
 const MESH_BATCH_DELAY: Duration = Duration::from_millis(2);
 const SITE_BATCH_DELAY: Duration = Duration::from_millis(100);
+const SITE_BATCH_DELAY_PER_PEER: Duration = Duration::from_millis(6);
 
 #[derive(Clone, Copy)]
 pub(super) struct Attachment {
@@ -117,7 +118,7 @@ impl Coordinator {
         self.presence.set_attachment(user, node, is_reachable);
         if is_on_site {
             self.presence.announcements[Scope::Remote as usize].dirty_users.insert(user);
-            self.timers.schedule(Timer::SitePresence, now + SITE_BATCH_DELAY);
+            self.timers.schedule(Timer::SitePresence, now + self.get_site_batch_delay(user));
         }
         let Some(user) = self.snapshot.as_ref().and_then(|snapshot| snapshot.users.get(&user))
         else {
@@ -126,6 +127,18 @@ impl Coordinator {
         for &channel in &user.channels {
             self.channels.mark_dirty(channel, is_on_site);
         }
+    }
+
+    /// Large clusters batch for longer, except where speech or a safety warning would wait.
+    fn get_site_batch_delay(&self, user: UserId) -> Duration {
+        let is_urgent = self.snapshot.as_ref().is_some_and(|snapshot| {
+            snapshot.users.get(&user).is_some_and(|user| {
+                user.site != self.peers.own_site
+                    || snapshot.iter_user_channels(user).any(|channel| channel.safety_critical)
+            })
+        });
+        let peer_count = if is_urgent { 0 } else { self.peers.by_node.len() as u32 };
+        SITE_BATCH_DELAY.max(SITE_BATCH_DELAY_PER_PEER * peer_count)
     }
 
     /// Recomputes everything that depends on which peers are up.

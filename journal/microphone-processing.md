@@ -6,7 +6,8 @@ quay, so impacts, wind and reversing alarms are untested.
 
 ## Noise suppressor: none
 
-Each suppressor is followed by the codec. Cells are PESQ / STOI; STOI estimates intelligibility.
+Each suppressor is followed by the codec, at complexity 9.
+Cells are PESQ / STOI; STOI estimates intelligibility.
 
 | Suppressor | Delay | Share of a core | SNR 60 dB | 20 dB | 10 dB | 0 dB |
 | --- | --- | --- | --- | --- | --- | --- |

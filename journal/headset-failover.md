@@ -1,0 +1,33 @@
+# When a headset changes its primary relay
+
+## Problem
+
+To a headset, a dead relay and a Wi-Fi outage both look like silence. A timeout short enough for the
+first causes constant promotions on a bursty link.
+
+## Decision
+
+Silence is never evidence by itself. A relay has failed after eight probes, 25 ms apart, that went
+unanswered *while the other relay was heard*. An outage silences both relays, so it counts for nothing
+at any length. Promotion need not be fast, because NACKs alternate between the relays and the standby
+takes over by itself. A plain timeout was not built.
+
+Silent sessions stay open while new handshakes run, since a roam usually ends first.
+
+Simulated, at commit faa3542: over three seeds of `dispatch-failover`, each event's gap was 20 ms at
+p99 and at most 60 ms. `bursty-wifi` had no failover.
+
+## What failed
+
+`bursty-wifi` first showed 510 failovers, and `peak` 193 with no fault at all, so the detector was not
+the cause. Headsets that started while their first-choice relay was still starting took the other as
+primary, and returned 10-40 s later, as they do after a relay restart. Applying the rendezvous order at
+once until both relays were attached left 137: a relay with no trunks yet reports itself as isolated.
+The order now applies at once until the roles have matched it once, which gave 0.
+
+## Limits
+
+- With outages of 200 ms on average, 500 headsets made 13 failovers in 30 s. Each costs only duplicate
+  datagrams.
+- A relay keeps hearing a headset whose downlink is dead, so it would never report that member as
+  dropped. The headset now marks its datagrams while its link alarm is active.

@@ -1,0 +1,55 @@
+# Jitter buffer and playout
+
+## Problem
+
+On site, a frame must play within 60 ms, and every millisecond before that is time for repair. A
+buffer that follows the worst recent delay passes the deadline, and a fixed one wastes a clean link.
+
+## Design
+
+Each talker has a *target* and a *limit*. A frame starts at its capture time plus the target. One that
+misses the target still plays on arrival, up to the limit, and resampling steers back. So the target
+decides the delay and the smoothness, and the limit decides the on-time share.
+
+The target is the first NACK's time plus the time for repair: one median round trip on a clean path,
+and three 90th-percentile round trips plus one frame on a lossy one. Quantiles cover the last 128
+frames that no hop repaired. A new talker inherits the latest statistics from the same site.
+In simulation, the on-site median is 47.3 ms on `peak-clean`, and about 58.5 ms on the reference link.
+
+A first estimator followed a decaying peak and added fixed margins of 2 and 25 ms (commit ef60f97). It
+was replaced before any comparison, because the NACK timers need quantiles anyway and fixed margins do
+not follow the link.
+
+## What failed
+
+- **First frames were dropped by the listener.** `peak` had 99.38-99.46% on first frames, and 16 were
+  lost even with no loss. We suspected too few copies. The cause was the limit: it depends on each
+  relay's clock error, and the second frame, arriving through the other relay, lowered it under the
+  queued first frame. A 3 ms tolerance for first frames gave 99.998%, but one late first frame then
+  pushed 14 frames past the deadline: a 280 ms gap in `dispatch-failover`. Holding the limit while a
+  first frame is queued keeps the gain, and that gap is 40 ms.
+- **Shrinking at 0.5% cost quality.** Between sites every frame played, yet PESQ was 3.64-3.77 against
+  the codec's 4.37: late repairs stalled words, and the delay was then pulled back at the full rate.
+  Excess delay under 15 ms and inside the limit now shrinks at 0.05%, and a lossy path has one more
+  frame of margin. A nearly identical variant scored 4.29-4.30; see `speech-quality.md`.
+- **A frame played at 374 ms.** A floor on the budget, meant for slow sound devices, also overrode the
+  300 ms limit when a new link's clock error was large. Random fault seed 3413 found it. Each frame now
+  has its own expiry time, which no floor, smoothing or tolerance affects.
+
+## When to pass the deadline
+
+Recorded speech through the codec, with independently concealed frames:
+
+| Concealed | 0% | 5% | 10% | 15% | 20% | 30% | 50% |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| STOI | 0.992 | 0.968 | 0.936 | 0.898 | 0.867 | 0.815 | 0.650 |
+| Extended STOI | 0.977 | 0.940 | 0.892 | 0.851 | 0.806 | 0.731 | 0.536 |
+
+There is no knee, so the threshold is a judgement. Passing the deadline makes *every* frame late, so
+we took the high end: 20% of the last 100 frames, with at least three in each quarter so that one
+stall never qualifies. The delay returns at 8%.
+
+## Known cost
+
+A frame whose predecessor is missing waits for it until the limit. Between sites, under 40 ms outages,
+that holds the median delay near 122 ms where independent loss gave 81 ms. It is inside the deadline.

@@ -31,3 +31,11 @@ The order now applies at once until the roles have matched it once, which gave 0
   datagrams.
 - A relay keeps hearing a headset whose downlink is dead, so it would never report that member as
   dropped. The headset now marks its datagrams while its link alarm is active.
+
+## Site discovery
+
+A headset whose primary is more than 10 ms away measures the other sites. It first moved to any site
+at less than half that round trip. Random fault seed 4210, the one failure in 100,000, broke this: the
+home relay was measured at 400 ms during a bad Wi-Fi period, and a remote one at 29 ms afterwards. Two
+headsets adopted the remote site, and applied the 60 ms deadline to two WAN legs. The new site must now
+be under 10 ms itself. On Wi-Fi whose best round trip exceeds that, the site must be configured.

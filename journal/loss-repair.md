@@ -45,7 +45,7 @@ CPU was not measured per mechanism. A relay's cost is mostly per datagram, so th
 
 - **Timer NACKs, not two downlink copies.** They miss 27 pairs where two copies miss 992, with 29% fewer
   datagrams. A NACK repeats until the frame arrives; two copies fail together 0.36% of the time.
-- **Two uplink copies are free.** We expected them to cost 0.2 datagrams. In combination they cost
+- **Two uplink copies add no datagrams.** Alone they cost 0.2. In combination they cost
   nothing, because one frame lost on the uplink makes every listener send NACKs.
 - **Redundancy stays, on lossy links only.** It is the weakest trade: 58% more bytes for 0.005 points
   on the reference link. It adds no datagram, and in outages it gains 0.3 points on site and 1.9

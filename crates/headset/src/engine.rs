@@ -52,7 +52,11 @@ impl Headset {
             views: ViewStore::default(),
             listener: Listener::new(&config, now),
             talk: TalkState::default(),
-            uplink: Uplink::new(config.repair, StreamId(rng.random()), first_sequence),
+            uplink: Uplink::new(
+                config.repair,
+                StreamId::new(config.headset, rng.random()),
+                first_sequence,
+            ),
             alarms: Alarms::default(),
             presence: Presence::default(),
             emergencies: Emergencies::default(),

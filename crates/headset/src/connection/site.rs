@@ -94,8 +94,8 @@ impl SiteSelector {
 }
 
 impl Connections {
-    /// Moves to a site whose relay is less than half as far as the primary, and starts measuring
-    /// the other sites when the primary is remote.
+    /// If the primary seems remote, measures the other sites and moves to one that is local. A lower
+    /// round trip alone proves nothing, because the Wi-Fi delay may have changed in between.
     pub(super) fn discover_site(&mut self, now: LocalTime) {
         let get_round_trip = |session: &Session| {
             session.link.clock.get_best_round_trip().filter(|_| session.heartbeat.is_synchronized())
@@ -110,7 +110,8 @@ impl Connections {
         };
         let nearer = self.sessions.iter().find(|session| {
             session.site != primary.site
-                && get_round_trip(session).is_some_and(|time| time < current / 2)
+                && get_round_trip(session)
+                    .is_some_and(|time| time < REMOTE_ROUND_TRIP.min(current / 2))
         });
         if let Some(site) = nearer.map(|session| session.site) {
             self.sites.set_site(site);

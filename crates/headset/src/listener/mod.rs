@@ -39,7 +39,7 @@ const MAX_BUFFERED_TALKERS: usize = 64;
 pub(crate) struct Listener {
     /// In the order in which they started.
     active: Vec<Talker>,
-    idle: BTreeMap<UserId, Box<Talker>>,
+    idle: BTreeMap<TalkerKey, Box<Talker>>,
     mixer: Mixer,
     is_decoding: bool,
     pub device_delay: Duration,
@@ -47,6 +47,13 @@ pub(crate) struct Listener {
     /// The end of the latest rendered block.
     rendered_until: LocalTime,
     pub output_level: f32,
+}
+
+/// A user and a device tag, so that two headsets of one user are both heard.
+type TalkerKey = (UserId, u8);
+
+fn get_talker_key(stamp: &Stamp) -> TalkerKey {
+    (stamp.route.talker, stamp.stream.get_device_tag())
 }
 
 fn get_deadline(stamp: &Stamp, local_site: Option<SiteId>) -> Duration {
@@ -138,8 +145,9 @@ impl Listener {
         capture: CaptureTime,
         bus: Bus,
     ) -> Option<&mut Talker> {
-        let user = stamp.route.talker;
-        if let Some(index) = self.active.iter().position(|talker| talker.stamp.route.talker == user)
+        let key = get_talker_key(&stamp);
+        if let Some(index) =
+            self.active.iter().position(|talker| get_talker_key(&talker.stamp) == key)
         {
             return Some(&mut self.active[index]);
         }
@@ -152,7 +160,7 @@ impl Listener {
             .filter(|talker| talker.stamp.site == stamp.site && talker.path.has_history())
             .max_by_key(|talker| talker.received_at)
             .map_or_else(PathEstimator::default, |talker| talker.path.clone());
-        self.active.push(match self.idle.remove(&user) {
+        self.active.push(match self.idle.remove(&key) {
             Some(mut talker) => {
                 talker.path = path;
                 *talker
@@ -219,7 +227,7 @@ impl Listener {
             report_silence(&mut talker, outputs);
             talker.release_buffer();
             self.idle.retain(|_, talker| now - talker.received_at < HISTORY_LIFETIME);
-            self.idle.insert(talker.stamp.route.talker, Box::new(talker));
+            self.idle.insert(get_talker_key(&talker.stamp), Box::new(talker));
         }
     }
 

@@ -97,3 +97,24 @@ fn a_headset_carried_to_another_site_finds_its_relays() {
     testbed.send_burst(1000);
     assert_eq!(testbed.count_missed_frames(ON_SITE_DEADLINE), 0);
 }
+
+#[test]
+fn slow_wifi_at_attachment_does_not_make_a_remote_site_seem_nearer() {
+    for slow_millis in (300..1000).step_by(20) {
+        let mut testbed = Testbed::start(1);
+        testbed.restart_client(0);
+        testbed.clients[0].profile = create_clean_link(150.0);
+        testbed.advance_millis(slow_millis);
+        testbed.paused_relay = testbed.clients[0]
+            .engine
+            .get_status(testbed.now)
+            .primary
+            .map(|_| testbed.get_primary_index(0));
+        testbed.clients[0].profile = create_clean_link(2.0);
+        testbed.advance_millis(3000);
+        let is_remote = |event: &Event| {
+            matches!(event, Event::SiteChanged { site: SiteId(1), is_fallback: false })
+        };
+        assert_eq!(testbed.clients[0].count_events(is_remote), 0, "after {slow_millis} ms");
+    }
+}

@@ -188,3 +188,17 @@ fn a_safety_critical_talker_is_mixed_beyond_the_talker_limit_without_clipping() 
     assert!(talkers.iter().any(|talker| talker.channel == CRANE));
     assert!((0.5..1.0).contains(&listener.output_peak), "peak {}", listener.output_peak);
 }
+
+#[test]
+fn two_headsets_of_one_user_are_both_heard() {
+    let mut testbed = Testbed::start(2);
+    testbed.add_second_headset(TALKER);
+    testbed.clients[2].harmonic = 2;
+    testbed.press_talk(2);
+    testbed.advance_millis(500);
+    testbed.press_talk(TALKER);
+    testbed.advance_millis(500);
+    assert!((1..=2).all(|harmonic| testbed.clients[LISTENER].measure_harmonic(harmonic) > 0.15));
+    testbed.finish_burst(500);
+    assert_eq!(testbed.count_missed_frames(ON_SITE_DEADLINE), 0);
+}

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::{Buf, BufMut};
-use quayvox_routing::{ChannelId, Lineage, Route, SiteId, Version};
+use quayvox_routing::{ChannelId, HeadsetId, Lineage, Route, SiteId, Version};
 
 use super::wire::{read_optional, read_varint, write_optional, write_varint};
 use super::{DatagramError, FrameId};
@@ -19,9 +19,20 @@ const DELIVERY_MASK: u8 = 0x07;
 const IS_LAST_FLAG: u8 = 0x08;
 const IS_RECOVERED_FLAG: u8 = 0x10;
 
-/// Drawn at random each time that a headset starts.
+/// A device tag in the top 8 bits, and 24 bits that are drawn each time that the headset starts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct StreamId(pub u32);
+
+impl StreamId {
+    pub fn new(headset: HeadsetId, random_bits: u32) -> Self {
+        Self(headset.0 << 24 | random_bits >> 8)
+    }
+
+    /// Distinguishes a user's second headset from a restart of the first.
+    pub fn get_device_tag(self) -> u8 {
+        (self.0 >> 24) as u8
+    }
+}
 
 /// Returns `sequence - base` in serial number arithmetic. Sequences start anywhere, and wrap.
 #[inline]

@@ -9,6 +9,7 @@ use quayvox_harness::scenario::LinkConfig;
 use quayvox_headset::{Cue, Event, Headset, HeadsetConfig};
 use quayvox_protocol::datagram::Stamp;
 use quayvox_protocol::time::LocalTime;
+use quayvox_protocol::transport::Identity;
 use quayvox_routing::SiteId;
 
 pub const BLOCK_DURATION: Duration = Duration::from_micros(2500);
@@ -40,6 +41,7 @@ pub enum LinkState {
 
 pub struct Client {
     pub engine: Headset,
+    pub(super) identity: Identity,
     /// Where the headset physically is.
     pub site: SiteId,
     pub profile: LinkProfile,
@@ -64,6 +66,7 @@ impl Client {
     pub fn new(config: HeadsetConfig, now: LocalTime) -> Self {
         let seed = now.as_micros() + u64::from(config.user.0);
         Self {
+            identity: Identity::Headset { user: config.user, headset: config.headset },
             site: config.site,
             profile: create_clean_link(2.0),
             uplink: LinkState::Up,

@@ -109,18 +109,19 @@ impl Testbed {
         };
         (0..2 * relays_per_site).for_each(|index| testbed.start_relay(index));
         testbed.advance_millis(3000);
-        testbed.clients =
-            (0..client_count).map(|index| testbed.create_client(index, SiteId(0))).collect();
+        testbed.clients = (0..client_count)
+            .map(|index| testbed.create_client(index, HEADSET_ID, SiteId(0)))
+            .collect();
         testbed.advance_millis(1000);
         assert!(testbed.clients.iter().all(|client| client.engine.is_ready()));
         testbed.clear_events();
         testbed
     }
 
-    fn create_client(&self, index: usize, site: SiteId) -> Client {
+    fn create_client(&self, index: usize, headset: HeadsetId, site: SiteId) -> Client {
         let defaults = HeadsetConfig::new(
             UserId(index as u32 + 1),
-            HEADSET_ID,
+            headset,
             site,
             self.control.get_state().snapshot.topology.clone(),
         );
@@ -176,8 +177,15 @@ impl Testbed {
         self.network.disconnect_host(Host::Relay(index));
     }
 
+    /// Enrols a second headset for the user of `client_index`, and appends its client.
+    pub fn add_second_headset(&mut self, client_index: usize) {
+        self.apply_change([AddHeadset { user: format!("user-{client_index}"), headset: 2 }.into()]);
+        self.clients.push(self.create_client(client_index, HeadsetId(2), SiteId(0)));
+        self.advance_millis(1000);
+    }
+
     pub fn restart_client(&mut self, index: usize) {
-        self.clients[index] = self.create_client(index, self.clients[index].site);
+        self.clients[index] = self.create_client(index, HEADSET_ID, self.clients[index].site);
         self.network.disconnect_host(Host::Client(index));
     }
 

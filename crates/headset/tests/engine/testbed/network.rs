@@ -8,9 +8,9 @@ use quayvox_harness::{HarnessTime, TimerQueue};
 use quayvox_protocol::machine::{DatagramEndpoint, MAX_DATAGRAM_SIZE, MessageEndpoint, Timed};
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::*;
-use quayvox_routing::{NodeId, SiteId, UserId};
+use quayvox_routing::{NodeId, SiteId};
 
-use super::{HEADSET_ID, LinkState, Testbed};
+use super::{LinkState, Testbed};
 
 const WAN_DELAY: Duration = Duration::from_millis(15);
 const MESSAGE_DELAY: Duration = Duration::from_millis(2);
@@ -38,16 +38,6 @@ impl Host {
         };
         [Self::Control, Self::Relay(index), Self::Client(index)][usize::from(ip.octets()[3]) - 1]
     }
-
-    fn get_identity(self) -> Identity {
-        match self {
-            Self::Control => Identity::Control(NodeId(1)),
-            Self::Relay(index) => Identity::Relay(NodeId(index as u32 + 2)),
-            Self::Client(index) => {
-                Identity::Headset { user: UserId(index as u32 + 1), headset: HEADSET_ID }
-            }
-        }
-    }
 }
 
 trait Machine: Timed + MessageEndpoint {}
@@ -74,6 +64,14 @@ impl Network {
 }
 
 impl Testbed {
+    fn get_identity(&self, host: Host) -> Identity {
+        match host {
+            Host::Control => Identity::Control(NodeId(1)),
+            Host::Relay(index) => Identity::Relay(NodeId(index as u32 + 2)),
+            Host::Client(index) => self.clients[index].identity,
+        }
+    }
+
     fn get_machine(&mut self, host: Host) -> Option<&mut dyn Machine> {
         Some(match host {
             Host::Control => &mut self.control,
@@ -250,7 +248,7 @@ impl Testbed {
                 self.open_connection(initiator, acceptor);
             } else if started_at + CONNECT_TIMEOUT <= now {
                 let event = TransportEvent::ConnectFailed {
-                    peer: acceptor.get_identity(),
+                    peer: self.get_identity(acceptor),
                     reason: "timeout".into(),
                 };
                 self.get_machine(initiator).unwrap().handle_transport(now, event);
@@ -270,7 +268,7 @@ impl Testbed {
         for (host, peer) in [(initiator, acceptor), (acceptor, initiator)] {
             let event = TransportEvent::Connected {
                 connection,
-                peer: peer.get_identity(),
+                peer: self.get_identity(peer),
                 address: peer.get_address(),
                 keys: VoiceKeys { send: derive_key(host), receive: derive_key(peer) },
                 is_initiator: host == initiator,

@@ -31,7 +31,8 @@ not follow the link.
 - **Shrinking at 0.5% cost quality.** Between sites every frame played, yet PESQ was 3.64-3.77 against
   the codec's 4.37: late repairs stalled words, and the delay was then pulled back at the full rate.
   Excess delay under 15 ms and inside the limit now shrinks at 0.05%, and a lossy path has one more
-  frame of margin. A nearly identical variant scored 4.29-4.30; see `speech-quality.md`.
+  frame of margin. The margin raises the median between sites from 81 to 102 ms.
+  A nearly identical variant scored 4.29-4.30; see `speech-quality.md`.
 - **A frame played at 374 ms.** A floor on the budget, meant for slow sound devices, also overrode the
   300 ms limit when a new link's clock error was large. Random fault seed 3413 found it. Each frame now
   has its own expiry time, which no floor, smoothing or tolerance affects.

@@ -152,7 +152,7 @@ impl Testbed {
     }
 
     pub fn submit_change(&mut self, operations: impl IntoIterator<Item = Operation>) {
-        let request = Request::new(&format!("{:?}", self.now), &operations.into_iter().collect());
+        let request = Request::new(format!("{:?}", self.now), &operations.into_iter().collect());
         self.control.submit(self.now, request);
     }
 

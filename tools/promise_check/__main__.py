@@ -1,0 +1,120 @@
+"""Record clients of a local cluster while its nodes fail, and check the record.
+
+Exit status: 0 if each promise held, 1 on a violation, 2 if a check missed its mutation.
+Example: python -m tools.promise_check --binary target/release/quayvox --seed 1 --duration-s 120
+"""
+
+import argparse
+import collections
+import contextlib
+import dataclasses
+import json
+import sys
+import tempfile
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from .checks import collect_gaps, sum_stalls
+from .clients import Clients
+from .cluster import Cluster
+from .faults import Faults, stop_nodes
+from .headsets import start_headset
+from .history import LISTENERS, REVOKED_LISTENER, TALKERS, History, Interval
+from .mutations import build_mutations
+
+
+def record_scheduler_stalls(history: History, is_stopping: threading.Event) -> None:
+    previous_time = time.time()
+    while not is_stopping.wait(0.01):
+        if (now := time.time()) - previous_time > 0.06:
+            history.scheduler_stalls.append(Interval("stall", previous_time, now))
+        previous_time = now
+
+
+def run_workload(clients: Clients, seed: int, duration_s: float) -> None:
+    cluster, history = clients.cluster, clients.history
+    with ThreadPoolExecutor(16) as pool:
+        tasks = [pool.submit(record_scheduler_stalls, history, clients.is_stopping)]
+        tasks += [pool.submit(clients.run_reader, node, seed) for node in cluster.controls]
+        for index in range(len(clients.writer_locks)):
+            tasks.append(pool.submit(clients.run_writer, index, seed))
+        try:
+            time.sleep(3)
+            Faults(clients, seed).inject_faults(duration_s)
+            headset = cluster.retry_ctl("user", "show", REVOKED_LISTENER)["headsets"][0]
+            operation = {"op": "revoke_headset", "user": REVOKED_LISTENER, "headset": headset}
+            clients.run_ctl_change("revocation", operation)
+            # A disk from before the revocation must not admit the headset again.
+            with stop_nodes(cluster.relays[-1:], "stale"):
+                pass
+            time.sleep(3)
+        finally:
+            clients.is_stopping.set()
+        for task in tasks:
+            task.result()
+
+
+def record_history(binary: Path, directory: Path, seed: int, duration_s: float) -> History:
+    history = History()
+    with contextlib.ExitStack() as cleanup:
+        cluster = Cluster(binary, directory / "cluster", cleanup)
+        clients = Clients(cluster, history)
+        clients.create_users()
+        cluster.wait_for_recovery()
+        for node in cluster.nodes:
+            with stop_nodes([node], "paused"):
+                node.save_disk()
+        headsets = [start_headset(cluster, user, history, cleanup) for user in TALKERS + LISTENERS]
+        time.sleep(1)
+        history.start = time.time()
+        try:
+            run_workload(clients, seed, duration_s)
+            clients.record_audit_log()
+        except TimeoutError as error:
+            history.process_failures.append(str(error))
+        history.end = time.time()
+        exited = [node.name for node in cluster.nodes if node.has_exited()]
+        exited += [str(process.args) for process in headsets[:-1] if process.poll() is not None]
+        history.process_failures += [f"{name} exited by itself" for name in exited]
+    return history
+
+
+def report_results(history: History) -> int:
+    outcomes = dict(collections.Counter(write.outcome for write in history.writes))
+    gap_s = max(gap.end - gap.start for gap in collect_gaps(history))
+    print(f"writes {outcomes}, {len(history.reads)} reads, {len(history.tones)} tones")
+    print(f"longest gap {gap_s:.2f} s, stalls {sum_stalls(history, 0, history.end):.2f} s")
+    has_violation = has_missed_mutation = False
+    for check, mutated_history in build_mutations(history).items():
+        violations = list(check(history))
+        is_detected = len(list(check(mutated_history))) > len(violations)
+        print(f"{check.__name__}: {len(violations)} violations; detects mutation: {is_detected}")
+        for violation in violations[:5]:
+            print(f"    {violation}")
+        has_violation |= bool(violations)
+        has_missed_mutation |= not is_detected
+    return 1 if has_violation else 2 if has_missed_mutation else 0
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument("--binary", type=Path, default=Path("target/release/quayvox"))
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument(
+        "--duration-s", type=float, default=0, help="minimum; each fault runs at least once"
+    )
+    arguments = parser.parse_args()
+    directory = Path(tempfile.mkdtemp(prefix="promise-check-"))
+    print(f"logs and history.json: {directory}", flush=True)
+    binary = arguments.binary.resolve()
+    history = record_history(binary, directory, arguments.seed, arguments.duration_s)
+    (directory / "history.json").write_text(json.dumps(dataclasses.asdict(history)))
+    return report_results(history)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

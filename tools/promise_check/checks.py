@@ -1,0 +1,214 @@
+"""Each check yields a message for each violation of one promise."""
+
+import itertools
+import math
+from collections.abc import Iterator
+
+from .faults import ALL_RELAYS_PAUSED
+from .headsets import SYMBOL_COUNT, SYMBOL_DURATION_S
+from .history import LISTENERS, REVOKED_LISTENER, TALKERS, History, Interval, Tone, Write
+from .model import build_routes, is_routed
+
+# The detector's three windows, and the pipe.
+DETECTION_DELAY_S = 0.2
+MAX_AGE_S = 0.3
+MAX_GAP_S = 1.0
+MAX_CTL_DURATION_S = 5.0
+
+
+def sum_stalls(history: History, start: float, end: float) -> float:
+    """Return how long this tool itself was not scheduled between `start` and `end`."""
+    stalls = history.scheduler_stalls
+    return sum(max(0.0, min(end, stall.end) - max(start, stall.start)) for stall in stalls)
+
+
+def get_earliest_play_time(history: History, tone: Tone) -> float:
+    return tone.time - DETECTION_DELAY_S - sum_stalls(history, tone.time - 1, tone.time)
+
+
+def collect_versions_by_key(history: History) -> dict[str, set[int]]:
+    pairs = [(write.key, write.version) for write in history.writes if write.version]
+    records = (record for record in history.audit_records if record["actor"] != "recovery")
+    versions: dict[str, set[int]] = {}
+    for key, version in pairs + [(record["key"], record["version"]) for record in records]:
+        versions.setdefault(key, set()).add(version)
+    return versions
+
+
+def check_durability(history: History) -> Iterator[str]:
+    keys: dict[int, str] = {}
+    for key, versions in collect_versions_by_key(history).items():
+        for version in versions:
+            if keys.setdefault(version, key) != key:
+                yield f"version {version} has the keys {keys[version]} and {key}"
+    hashes: dict[int, str] = {}
+    for record in history.audit_records:
+        if hashes.setdefault(record["version"], record["hash"]) != record["hash"]:
+            yield f"version {record['version']} has two hashes"
+
+
+def check_idempotency(history: History) -> Iterator[str]:
+    for key, versions in collect_versions_by_key(history).items():
+        if len(versions) > 1:
+            yield f"key {key} applied as versions {sorted(versions)}"
+
+
+def check_refusals(history: History) -> Iterator[str]:
+    writes, versions = history.writes, collect_versions_by_key(history)
+    open_keys = {write.key for write in writes if write.outcome in ("acknowledged", "unknown")}
+    for write in writes:
+        if write.key in versions and write.key not in open_keys:
+            yield f"{write} applied as version {versions[write.key]}"
+
+
+def check_preconditions(history: History) -> Iterator[str]:
+    for write in history.writes:
+        if write.version and write.expected_version not in (None, write.version - 1):
+            yield f"{write} ignored expected_version"
+
+
+def check_token_revocation(history: History) -> Iterator[str]:
+    versions = collect_versions_by_key(history)
+    for write in history.writes:
+        if write.uses_revoked_token and write.key in versions:
+            yield f"{write} applied with a revoked token"
+
+
+def collect_answers(history: History) -> list[tuple[float, float, int]]:
+    """Return the start, end and version of each read and each key's first acknowledgement."""
+    starts = {write.key: write.start for write in reversed(history.writes)}
+    writes = {write.key: write for write in reversed(history.writes) if write.version}
+    answers = [(starts[key], write.end, write.version) for key, write in writes.items()]
+    return answers + [(read.start, read.end, read.user["version"]) for read in history.reads]
+
+
+def check_real_time_order(history: History) -> Iterator[str]:
+    answers, newest_version = collect_answers(history), 0
+    events = [(start, False, version) for start, _, version in answers]
+    events += [(end, True, version) for _, end, version in answers]
+    for time, is_end, version in sorted(events):
+        if is_end:
+            newest_version = max(newest_version, version)
+        elif version < newest_version:
+            yield f"a request at {time:.2f} got version {version} after {newest_version}"
+
+
+def check_read_values(history: History) -> Iterator[str]:
+    routes = build_routes(history)
+    for read in history.reads:
+        expected = routes.get(read.user["version"], {}).get(read.user["name"])
+        actual = (frozenset(read.user["channels"]), read.user["muted"])
+        if not expected or actual != (expected.channels, expected.is_muted):
+            yield f"expected {expected}, got {read}"
+
+
+def check_majority(history: History) -> Iterator[str]:
+    for start, end, version in collect_answers(history):
+        if any(outage.start < start and end < outage.end for outage in history.majority_outages):
+            yield f"a request at {start:.2f} got version {version} without a majority"
+
+
+def check_ctl_duration(history: History) -> Iterator[str]:
+    for write in (write for write in history.writes if write.uses_ctl):
+        duration_s = write.end - write.start - sum_stalls(history, write.start, write.end)
+        if duration_s > MAX_CTL_DURATION_S:
+            yield f"{write} took {duration_s:.2f} s"
+
+
+def check_view_order(history: History) -> Iterator[str]:
+    versions: dict[str, int] = {}
+    for view in history.views:
+        if view.version < versions.get(view.listener, 0):
+            yield f"{view} follows version {versions[view.listener]}"
+        versions[view.listener] = view.version
+
+
+def get_applied_version(history: History, listener: str, time: float) -> int:
+    views = (view for view in history.views if view.listener == listener and view.time <= time)
+    return max((view.version for view in views), default=0)
+
+
+def check_routing(history: History) -> Iterator[str]:
+    routes = build_routes(history)
+    for tone in history.tones:
+        oldest = get_applied_version(history, tone.listener, get_earliest_play_time(history, tone))
+        newest = get_applied_version(history, tone.listener, tone.time)
+        candidates = (routes.get(version, {}) for version in range(oldest, newest + 1))
+        if not any(is_routed(candidate, tone.talker, tone.listener) for candidate in candidates):
+            yield f"{tone} is unrouted at versions {oldest} to {newest}"
+
+
+def check_effect(history: History) -> Iterator[str]:
+    """After `--wait`, no view has a route of the named user that the change's version lacks."""
+    routes = build_routes(history)
+    for write in (write for write in history.writes if write.is_in_effect):
+        operation = write.operations[0]
+        if operation["op"] not in ("mute", "leave", "move"):
+            continue
+        for talker, listener in itertools.product(TALKERS, LISTENERS[:-1]):
+            users = [talker] if operation["op"] == "mute" else [talker, listener]
+            # An event's timestamp is taken when it is printed, after the view has applied.
+            deadline = write.end + DETECTION_DELAY_S + sum_stalls(history, write.end, write.end + 1)
+            version = get_applied_version(history, listener, deadline)
+            if (
+                operation["user"] in users
+                and version < write.version
+                and is_routed(routes[version], talker, listener)
+                and not is_routed(routes[write.version], talker, listener)
+            ):
+                yield f"{listener} still hears {talker} at version {version} after {write}"
+
+
+def find_revocation(history: History) -> Write | None:
+    writes = (write for write in history.writes if write.is_in_effect)
+    return next((write for write in writes if write.operations[0]["op"] == "revoke_headset"), None)
+
+
+def check_headset_revocation(history: History) -> Iterator[str]:
+    if revocation := find_revocation(history):
+        for tone in (tone for tone in history.tones if tone.listener == REVOKED_LISTENER):
+            if get_earliest_play_time(history, tone) > revocation.end:
+                yield f"{tone} follows the revocation at {revocation.end:.2f}"
+
+
+def get_symbol_index(tone: Tone) -> int:
+    """Return the index of the latest symbol period in which the talker sent `tone`."""
+    current_index = math.floor(tone.time / SYMBOL_DURATION_S)
+    return current_index - (current_index - tone.symbol) % SYMBOL_COUNT
+
+
+def check_audio_order(history: History) -> Iterator[str]:
+    indexes: dict[tuple[str, str], int] = {}
+    for tone in history.tones:
+        if get_symbol_index(tone) < indexes.get((tone.talker, tone.listener), 0):
+            yield f"{tone} follows a later symbol"
+        indexes[tone.talker, tone.listener] = get_symbol_index(tone)
+
+
+def check_audio_age(history: History) -> Iterator[str]:
+    for tone in history.tones:
+        symbol_end = (get_symbol_index(tone) + 1) * SYMBOL_DURATION_S
+        if (age_s := get_earliest_play_time(history, tone) - symbol_end) > MAX_AGE_S:
+            yield f"{tone} is at least {age_s:.2f} s old"
+
+
+def collect_gaps(history: History) -> Iterator[Interval]:
+    """Yield the intervals between the first talker's tones, unless no relay was running."""
+    pauses = [fault for fault in history.faults if fault.name == ALL_RELAYS_PAUSED]
+    for listener in LISTENERS[:-1]:
+        tones = (tone for tone in history.tones if tone.listener == listener)
+        times = [tone.time for tone in tones if tone.talker == TALKERS[0]]
+        for start, end in itertools.pairwise([history.start, *times, history.end]):
+            overlaps = (pause.end for pause in pauses if start < pause.end and pause.start < end)
+            yield Interval(listener, max(start, history.start, *overlaps), end)
+
+
+def check_audio_gaps(history: History) -> Iterator[str]:
+    for gap in collect_gaps(history):
+        if gap.end - gap.start - sum_stalls(history, gap.start, gap.end) > MAX_GAP_S:
+            offset_s = gap.start - history.start
+            yield f"{gap.name} heard nothing for {gap.end - gap.start:.2f} s from {offset_s:.1f} s"
+
+
+def check_processes(history: History) -> Iterator[str]:
+    yield from history.process_failures

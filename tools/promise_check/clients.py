@@ -1,0 +1,123 @@
+"""Concurrent API and `ctl` clients that make conflicting changes to the same users."""
+
+import random
+import threading
+import time
+import uuid
+from http.client import HTTPSConnection
+
+from .cluster import Cluster, Node
+from .history import CHANNELS, LISTENERS, TALKERS, History, Json, Outcome, Read, Write
+
+# These users have no headset. They change too often for a tone to be attributed to one version.
+CONTENDED_USERS = [f"contended-{index}" for index in range(3)]
+CTL_OUTCOMES: dict[int, Outcome] = {
+    0: "acknowledged",
+    1: "invalid",
+    3: "refused",
+    4: "unknown",
+    5: "acknowledged",
+}
+
+
+def draw_operation(rng: random.Random, users: list[str]) -> Json:
+    kind = rng.choice(["mute", "unmute", "unmute", "join", "leave", "move"])
+    source, target = rng.sample(CHANNELS, 2)
+    operation = {"op": kind, "user": rng.choice(users)}
+    if kind == "move":
+        return operation | {"from": source, "to": target}
+    return operation | ({"channel": source} if kind in ("join", "leave") else {})
+
+
+class Clients:
+    def __init__(self, cluster: Cluster, history: History) -> None:
+        self.cluster, self.history = cluster, history
+        self.is_stopping = threading.Event()
+        # Each writer holds its lock from a change's first attempt to its last.
+        self.writer_locks = [threading.Lock() for _ in range(6)]
+
+    def create_users(self) -> None:
+        operations: list[Json] = [
+            {"op": "add_channel", "name": name} for name in [*CHANNELS, "fixed"]
+        ]
+        for index, user in enumerate(TALKERS + LISTENERS + CONTENDED_USERS):
+            operations.append({"op": "add_user", "name": user, "site": f"site-{index % 2}"})
+            if user != TALKERS[0]:
+                operations.append({"op": "join", "user": user, "channel": CHANNELS[0]})
+            if user in [TALKERS[0], *LISTENERS]:
+                operations.append({"op": "join", "user": user, "channel": "fixed"})
+        self.post_change(
+            self.cluster.create_connection(self.cluster.controls[0]), "setup", operations
+        )
+        for user in TALKERS + LISTENERS:
+            output_option = f"--output={self.cluster.directory / user}.json"
+            self.cluster.retry_ctl("user", "credentials", user, output_option)
+
+    def post_change(
+        self,
+        connection: HTTPSConnection,
+        key: str,
+        operations: list[Json],
+        expected_version: int | None = None,
+        revoked_token: str | None = None,
+    ) -> Outcome:
+        start = time.time()
+        request = {"key": key, "operations": operations, "expected_version": expected_version}
+        status, body = self.cluster.send_request(connection, "/v1/changes", request, revoked_token)
+        outcomes: dict[int, Outcome] = {200: "acknowledged", 503: "refused"}
+        outcome = outcomes.get(status, "invalid" if 400 <= status < 500 else "unknown")
+        write = Write(key, operations, start, time.time(), outcome, body.get("version", 0))
+        write.expected_version, write.uses_revoked_token = expected_version, bool(revoked_token)
+        self.history.writes.append(write)
+        return outcome
+
+    def run_ctl_change(self, key: str, operation: Json) -> Outcome:
+        arguments = [
+            f"--{name}={value}" if name in ("from", "to", "headset") else value
+            for name, value in operation.items()
+        ]
+        if operation["op"] == "revoke_headset":
+            arguments[:1] = ["user", "revoke"]
+        start = time.time()
+        status, body = self.cluster.run_ctl(*arguments, "--wait", "--key", key)
+        outcome = CTL_OUTCOMES[status]
+        write = Write(key, [operation], start, time.time(), outcome, body.get("version", 0))
+        write.is_in_effect, write.uses_ctl = status == 0, True
+        self.history.writes.append(write)
+        return outcome
+
+    def run_writer(self, index: int, seed: int) -> None:
+        rng, uses_ctl = random.Random(f"{seed}/writer/{index}"), index < 2
+        while not self.is_stopping.wait(0.4 if uses_ctl else 0.03):
+            key, reads = uuid.uuid4().hex, self.history.reads
+            users = TALKERS[1:] + LISTENERS if uses_ctl else CONTENDED_USERS
+            operations = [draw_operation(rng, users) for _ in range(rng.randint(1, 2))]
+            expected_version = reads[-1].user["version"] if reads and rng.random() < 0.2 else None
+            with self.writer_locks[index]:
+                for _ in range(4):
+                    if uses_ctl:
+                        outcome = self.run_ctl_change(key, operations[0])
+                    else:
+                        node = rng.choice(self.cluster.controls)
+                        connection = self.cluster.create_connection(node)
+                        outcome = self.post_change(connection, key, operations, expected_version)
+                    if outcome != "unknown" and rng.random() < 0.8:
+                        break
+
+    def run_reader(self, node: Node, seed: int) -> None:
+        rng = random.Random(f"{seed}/reader/{node.name}")
+        while not self.is_stopping.wait(0.05):
+            start, user = time.time(), rng.choice(CONTENDED_USERS * 3 + TALKERS + LISTENERS)
+            connection = self.cluster.create_connection(node)
+            status, body = self.cluster.send_request(connection, f"/v1/user?name={user}")
+            if status == 200:
+                self.history.reads.append(Read(start, time.time(), body))
+
+    def record_audit_log(self) -> None:
+        arguments = ["audit", "--limit=10000"]
+        while True:
+            page = self.cluster.retry_ctl(*arguments)
+            self.history.audit_records += page["records"]
+            if not page["has_more"]:
+                return
+            arguments[2:] = [f"--before={page['records'][-1]['version']}"]

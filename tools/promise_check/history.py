@@ -1,0 +1,79 @@
+"""What the clients sent and received. Times are Unix seconds."""
+
+from dataclasses import dataclass, field
+from typing import Any, Literal
+
+Json = dict[str, Any]
+Outcome = Literal["acknowledged", "invalid", "refused", "unknown"]
+
+# The first talker's routes never change, so that each gap in its audio is an outage.
+TALKERS = [f"talker-{index}" for index in range(4)]
+LISTENERS = [f"listener-{index}" for index in range(4)]
+REVOKED_LISTENER = LISTENERS[-1]
+CHANNELS = ["crew-0", "crew-1"]
+
+
+@dataclass
+class Write:
+    """One attempt of a routing change."""
+
+    key: str
+    operations: list[Json]
+    start: float
+    end: float
+    outcome: Outcome
+    version: int = 0
+    expected_version: int | None = None
+    is_in_effect: bool = False
+    uses_ctl: bool = False
+    uses_revoked_token: bool = False
+
+
+@dataclass
+class Read:
+    """A linearizable read of one user."""
+
+    start: float
+    end: float
+    user: Json
+
+
+@dataclass
+class View:
+    """A `view_applied` event."""
+
+    listener: str
+    time: float
+    version: int
+
+
+@dataclass
+class Tone:
+    """A talker's symbol in a listener's output."""
+
+    listener: str
+    talker: str
+    time: float
+    symbol: int
+
+
+@dataclass
+class Interval:
+    name: str
+    start: float
+    end: float
+
+
+@dataclass
+class History:
+    start: float = 0.0
+    end: float = 0.0
+    writes: list[Write] = field(default_factory=list)
+    reads: list[Read] = field(default_factory=list)
+    views: list[View] = field(default_factory=list)
+    tones: list[Tone] = field(default_factory=list)
+    audit_records: list[Json] = field(default_factory=list)
+    faults: list[Interval] = field(default_factory=list)
+    majority_outages: list[Interval] = field(default_factory=list)
+    scheduler_stalls: list[Interval] = field(default_factory=list)
+    process_failures: list[str] = field(default_factory=list)

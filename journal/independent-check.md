@@ -51,7 +51,7 @@ Each was suspected from the code, and then reproduced by hand. The random worklo
 | A revoked token wrote through a lagging follower, in 6 of 6 attempts | Pause a follower, revoke, send the change to it, resume it | Fixed in 1d69f58 and 50b7865; 0 of 6 |
 | `token revoke` succeeded and revoked nothing | Give it the `--key` of an earlier `token add` | Fixed in 1d69f58 |
 | A retry of `user revoke` exited with 1, although the first attempt had applied | Run it twice with one `--key` | Fixed |
-| A user's second talking headset silenced the first, with no cue | Two credentials of one user, each with `--talk open` | Fixed in 09e22e8 |
+| A user's second talking headset silenced the first, with no cue | Two credentials of one user, each with `--talk open` | Fixed in 09e22e8, except for the 1 pair in 256 whose ids share their low 8 bits |
 | A relay that is behind tells a valid headset to "enrol it again"; it connects once the relay catches up | Kill the relays, issue credentials, pause the control nodes, restart the relays | Open; only the message is wrong |
 
 The first two are now faults of the tool. Its first version missed both. It opened a new TLS connection, which gave the
@@ -66,6 +66,7 @@ Development profile, 100 s each, on a 32-vCPU AMD EPYC virtual machine with a lo
 | Before the fixes | 1-3 | 17,477 | 8,906 | 0.44 s | `effect` and `token_revocation`, in each run |
 | 7e69b0c, with half of the token fix | 1-4 | 13,058 | 6,640 | 0.75 s | `token_revocation`, in each run |
 | 50b7865 | 1-4 | 19,801 | 10,887 | 0.52 s | None |
+| 09e22e8, each fault once | 5 | 7,487 | 4,009 | 0.28 s | None |
 
 A gap includes the detector's 120 ms and the machine's scheduling stalls, so it is an upper bound.
 

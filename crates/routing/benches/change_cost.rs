@@ -1,4 +1,5 @@
 //! Prints the cost of routing changes at the port's size and at ten times that.
+#![expect(clippy::disallowed_methods, reason = "a benchmark reads the clock")]
 
 use std::time::Instant;
 

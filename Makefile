@@ -39,6 +39,7 @@ acceptance-scenarios:
 acceptance-faults:
 	$(QUAYVOX) simulate --random 100000
 	$(PYTHON) tools/seed_bugs.py
+	$(PYTHON) -m tools.promise_check --binary $(QUAYVOX) --duration-s 100
 	cargo test --locked --release --package quayvox-control -- --ignored
 	tools/fuzz.sh
 

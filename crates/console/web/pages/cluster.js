@@ -14,7 +14,7 @@ import { store, subscribeTo } from "../store.js";
  * @property {boolean} leader
  * @property {number | null} applied_version
  * @property {number | null} version_lag
- * @property {{headset_count: number, listener_count: number, sent_datagrams_per_s: number} | null} load
+ * @property {{headset_count: number, listener_count: number, sent_datagrams_per_s: number, requests_per_s: number} | null} load
  */
 /** @typedef {{node: string, has_majority: boolean, nodes: NodeStatus[]}} ClusterStatus */
 
@@ -45,16 +45,27 @@ export function createClusterPage(signal) {
         ...[
           applied_version,
           version_lag,
-          load?.listener_count,
-          load?.headset_count,
-          load?.sent_datagrams_per_s,
+          ...(role === "relay"
+            ? [load?.listener_count, load?.headset_count, load?.sent_datagrams_per_s, null]
+            : [null, null, null, load?.requests_per_s]),
         ].map((value) => value?.toLocaleString([], { maximumFractionDigits: 0 })),
       ],
     );
     nodes.replaceChildren(
       createElement("p", "secondary", `As ${store.status.node} sees them.`),
       createTable(
-        ["Node", "Role", "Site", "Health", "Version", "Version lag", "Listeners", "Headsets", "Datagrams/s"],
+        [
+          "Node",
+          "Role",
+          "Site",
+          "Health",
+          "Version",
+          "Version lag",
+          "Listeners",
+          "Headsets",
+          "Datagrams/s",
+          "Requests/s",
+        ],
         rows,
         "",
       ),

@@ -20,6 +20,7 @@ use crate::threads::CommandThread;
 use crate::worker::{Environment, RunEvent, WorkerRecord};
 
 const COMMAND_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// Each thread draws a link's outages separately, so a cluster of the port's size gets only one.
 const NODES_PER_THREAD: usize = 40;
 
 /// Keyed by the indexes of the source and the destination node.
@@ -37,11 +38,8 @@ impl UdpProxy {
         let thread_count = sockets.len().div_ceil(NODES_PER_THREAD).min(environment.thread_count);
         let start_thread = |thread_index| {
             let mut poller = SocketPoller::new(environment.clock.clone())?;
-            // One thread per destination site, so that all packets on a link share its outages.
-            for (index, node) in environment.addresses.nodes.iter().enumerate() {
-                if node.endpoint.site % thread_count == thread_index {
-                    poller.insert_socket(index, sockets[index].clone())?;
-                }
+            for index in (thread_index..sockets.len()).step_by(thread_count) {
+                poller.insert_socket(index, sockets[index].clone())?;
             }
             let forwarder = Forwarder {
                 clock: environment.clock.clone(),

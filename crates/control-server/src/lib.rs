@@ -6,6 +6,8 @@ mod backup;
 mod board;
 mod checkpoints;
 mod driver;
+#[cfg(test)]
+mod format_tests;
 mod handle;
 mod http;
 mod monitor;

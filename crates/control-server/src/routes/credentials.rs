@@ -1,5 +1,7 @@
 //! Issue, enrolment and renewal of certificates.
 
+use std::collections::HashMap;
+
 use axum::Extension;
 use data_encoding::HEXLOWER;
 use quayvox_api::types::*;
@@ -49,10 +51,15 @@ async fn issue_credentials(
         return Err(HttpError::invalid(message));
     }
     let first_id = u32::from_be_bytes(caller.derive_bytes("headset id", &key));
-    let operations: Vec<_> = (0..)
-        .zip(users)
-        .map(|(index, user)| AddHeadset { user, headset: first_id.wrapping_add(index) })
-        .collect();
+    let state = caller.read_state().await?;
+    let (mut operations, mut enrolled_ids) = (Vec::new(), HashMap::new());
+    for (index, name) in (0..).zip(users) {
+        let user = state.snapshot.find_user(&name).cloned().unwrap_or_default();
+        let enrolled = enrolled_ids.entry(user.id).or_insert_with(|| user.headsets.clone());
+        let headset = choose_headset_id(first_id.wrapping_add(index << 8), enrolled);
+        enrolled.push(headset);
+        operations.push(AddHeadset { user: name, headset: headset.0 });
+    }
     let revision = caller.submit_command(&key, &Change::from_iter(operations.clone())).await?;
     let (server, state) = (&caller.server, caller.get_state());
     let issue_headset = |operation: &AddHeadset| {
@@ -118,13 +125,14 @@ async fn enrol_headset(
     server: Anonymous,
     Json(request): Json<EnrolmentRequest>,
 ) -> JsonResult<IssuedCredentials> {
-    let headset =
-        HeadsetId(u32::from_be_bytes(derive_from_request(&server, "headset id", &request)));
+    let random_id = u32::from_be_bytes(derive_from_request(&server, "headset id", &request));
     let find_subject = |snapshot: &Snapshot, token: &control::EnrolmentToken| {
         let user = snapshot.users.get(&UserId(token.user?))?.clone();
-        Some((Identity::Headset { user: user.id, headset }, user))
+        let headset = choose_headset_id(random_id, &user.headsets);
+        Some((Identity::Headset { user: user.id, headset }, (user, headset)))
     };
-    let (user, certificate) = redeem_token(&server, &request, "user", find_subject).await?;
+    let ((user, headset), certificate) =
+        redeem_token(&server, &request, "user", find_subject).await?;
     let snapshot = &server.control.get_state().snapshot;
     let headsets = vec![describe_headset(&user, headset, certificate, String::new())];
     Ok(build_response(&server, snapshot, snapshot.revision.version, headsets))
@@ -206,6 +214,15 @@ fn derive_from_request<const N: usize>(
         .derive_bytes(purpose, &[request.token.as_bytes(), request.certificate_request.as_bytes()])
 }
 
+/// Varies the low 8 bits of `random_id`, by which listeners tell one user's headsets apart. A retry
+/// gets the id that its first attempt enrolled.
+fn choose_headset_id(random_id: u32, enrolled: &[HeadsetId]) -> HeadsetId {
+    let previous = enrolled.iter().copied().find(|id| id.0 >> 8 == random_id >> 8);
+    let is_free = |candidate: &HeadsetId| enrolled.iter().all(|id| id.0 as u8 != candidate.0 as u8);
+    let mut candidates = (0..=0xff).map(|bits| HeadsetId(random_id ^ bits));
+    previous.or_else(|| candidates.find(is_free)).unwrap_or(HeadsetId(random_id))
+}
+
 fn hash_secret(token: &EnrolmentToken) -> bytes::Bytes {
     hash_token(&HEXLOWER.encode(&token.secret))
 }
@@ -252,4 +269,13 @@ fn build_response(
         topology: (*snapshot.topology).clone(),
         headsets,
     })
+}
+
+#[test]
+fn headset_id_has_unused_low_bits_and_is_stable_on_retry() {
+    let mut enrolled = vec![HeadsetId(0x1110), HeadsetId(0x2211)];
+    for _ in 0..2 {
+        assert_eq!(choose_headset_id(0x3310, &enrolled), HeadsetId(0x3312));
+        enrolled.push(HeadsetId(0x3312));
+    }
 }

@@ -3,30 +3,19 @@
 use std::time::Duration;
 
 use anyhow::Context;
-use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
-use nix::unistd::{Pid, SysconfVar, sysconf};
-
-const CURRENT_THREAD: Pid = Pid::from_raw(0);
+use nix::unistd::{SysconfVar, sysconf};
 
 #[derive(Clone, Debug)]
 pub struct Cpus(pub Vec<usize>);
 
 impl Cpus {
-    pub fn get_affinity() -> anyhow::Result<Self> {
-        let set = sched_getaffinity(CURRENT_THREAD)?;
-        Ok(Self((0..CpuSet::count()).filter(|&cpu| set.is_set(cpu) == Ok(true)).collect()))
-    }
-
     /// Returns `count` CPUs from position `start` on, wrapping around.
     pub fn select(&self, start: usize, count: usize) -> Self {
         Self(self.0.iter().copied().cycle().skip(start).take(count).collect())
     }
 
-    /// Confines the calling thread, and the threads and processes that it starts.
     pub fn set_affinity(&self) -> anyhow::Result<()> {
-        let mut set = CpuSet::new();
-        self.0.iter().try_for_each(|&cpu| set.set(cpu))?;
-        Ok(sched_setaffinity(CURRENT_THREAD, &set)?)
+        Ok(quayvox_node::process::set_affinity(&self.0)?)
     }
 
     /// Returns the hexadecimal mask that sysfs expects.

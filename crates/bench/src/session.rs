@@ -39,7 +39,7 @@ impl Testbed {
         reception: Reception,
         experiment: impl FnOnce(&Self) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
-        let all_cpus = Cpus::get_affinity()?;
+        let all_cpus = Cpus(quayvox_node::process::get_affinity()?);
         let other_count = all_cpus.0.len().saturating_sub(server_cpu_count);
         ensure!(
             server_cpu_count >= 2 && other_count >= 3,

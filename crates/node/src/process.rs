@@ -1,11 +1,15 @@
-//! Process-wide settings: signals, panics and resource limits.
+//! Process-wide settings: signals, panics, CPU affinity and resource limits.
 
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
+use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use nix::unistd::Pid;
 use signal_hook::consts::{SIGINT, SIGTERM};
+
+const CURRENT_THREAD: Pid = Pid::from_raw(0);
 
 /// Returns a flag that SIGINT and SIGTERM set.
 pub fn register_shutdown_flag() -> io::Result<Arc<AtomicBool>> {
@@ -30,4 +34,17 @@ pub fn raise_file_limit() -> io::Result<u64> {
     let (_, hard_limit) = getrlimit(Resource::RLIMIT_NOFILE)?;
     setrlimit(Resource::RLIMIT_NOFILE, hard_limit, hard_limit)?;
     Ok(hard_limit)
+}
+
+/// Returns the CPUs on which the calling thread may run.
+pub fn get_affinity() -> io::Result<Vec<usize>> {
+    let set = sched_getaffinity(CURRENT_THREAD)?;
+    Ok((0..CpuSet::count()).filter(|&cpu| set.is_set(cpu) == Ok(true)).collect())
+}
+
+/// Confines the calling thread, and the threads and processes that it starts, to `cpus`.
+pub fn set_affinity(cpus: &[usize]) -> io::Result<()> {
+    let mut set = CpuSet::new();
+    cpus.iter().try_for_each(|&cpu| set.set(cpu))?;
+    Ok(sched_setaffinity(CURRENT_THREAD, &set)?)
 }

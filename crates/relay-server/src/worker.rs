@@ -6,6 +6,7 @@ use std::os::fd::AsFd;
 use std::sync::mpsc;
 use std::time::Duration;
 
+use quayvox_node::process::{get_affinity, set_affinity};
 use quayvox_node::udp::ReceiveBatch;
 use quayvox_node::{Clock, Waker};
 use quayvox_protocol::machine::{DatagramEndpoint, Timed};
@@ -46,6 +47,8 @@ pub(crate) fn spawn_workers(
     coordinator: &Mailbox<CoordinatorInput>,
 ) -> anyhow::Result<Vec<Mailbox<WorkerInput>>> {
     let wakers = sockets.iter().map(|_| Waker::new()).collect::<io::Result<Vec<_>>>()?;
+    // With one CPU per worker, the scheduler must not put two on one; see journal/relay-overload.md.
+    let pinned_cpus = Some(get_affinity()?).filter(|cpus| cpus.len() == sockets.len());
     let mut mailboxes = Vec::new();
     let senders = create_senders(settings.backend, settings.interface.as_deref(), &sockets)?;
     let parts = sockets.into_iter().zip(senders).zip(create_mesh(&wakers));
@@ -65,7 +68,11 @@ pub(crate) fn spawn_workers(
             moderation: Moderation::new(settings.batch_interval, clock.now()),
             backlog_start: None,
         };
+        let cpu = pinned_cpus.as_ref().map(|cpus| cpus[index]);
         std::thread::Builder::new().name(format!("worker-{index}")).spawn(move || {
+            if let Some(Err(error)) = cpu.map(|cpu| set_affinity(&[cpu])) {
+                tracing::warn!(index, %error, "cannot pin a worker to its CPU");
+            }
             let Err(error) = worker.run();
             tracing::error!(index, %error, "a worker failed");
             std::process::exit(1);

@@ -52,9 +52,10 @@ pub struct RelaySection {
     pub revision_log: Option<PathBuf>,
 }
 
-/// How a relay sends voice. The last two bypass the kernel's UDP and IP layers. They are off by
-/// default because they need CAP_NET_RAW and skip the host's firewall and IPsec; select one when a
-/// relay is short of CPU. See journal/relay-send-path.md.
+/// How a relay sends voice. The last two bypass the kernel's UDP and IP layers, which saves 21% and
+/// 33% of the CPU time of a large fan-out. They are off by default because they need CAP_NET_RAW and
+/// skip the host's firewall and IPsec; select one when a relay is short of CPU. See
+/// journal/relay-send-path.md.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Backend {

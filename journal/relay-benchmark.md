@@ -1,0 +1,43 @@
+# A fair network path for the benchmark
+
+## Problem
+
+Loopback and plain veth run the receiver's network stack on the sender's CPU, so a server pays for its listeners and not
+for its talkers. We need each side to pay for its own packets, as with a network card.
+
+## Options
+
+The figures are CPU per pair of the bare loop, on dispatch, in microseconds.
+
+| Clients' side | `socket` | `af_packet` | `af_xdp` | Result |
+| --- | --- | --- | --- | --- |
+| RPS to the clients' CPUs | 14.3 | 11.7 | 10.5 | The sender interrupts an idle virtual CPU for each packet, which hides the differences |
+| Threads poll veth's rings | 4.2 | 2.1-2.4 | 1.4 | `af_xdp` overflows the ring: 9-12% lost |
+| The same, with RPS after the ring | 3.9-4.3 | 2.4-2.8 | 1.6 | Up to 4.7% lost |
+| The same, with a queueing discipline for back-pressure and dedicated polling CPUs (adopted) | 4.2 | 3.1 | 2.0 | No loss |
+
+The server's side has no model that is cheap at every rate:
+
+| Server's side | Cost outside the process | Used for |
+| --- | --- | --- |
+| A polling thread that sleeps when idle | 5.5 µs per pair on teams, 2.7 on dispatch | nothing |
+| RPS: one interrupt per packet | 2.9 and 1.1. Near saturation the interrupts land inside the workers: 17 µs per pair in process, against 9.4 with polling | `cost`, `moves` |
+| One thread per CPU that polls every 200 µs | 1.0 to 1.8 of 8 CPUs, at any load | `saturation`, `storm` |
+
+Saturation figures therefore understate the relay by up to a fifth of its CPUs. Mumble has one voice thread, so it loses a
+similar share of that thread's CPU.
+
+## Mistakes
+
+- veth applies queue 0's RPS mask to both ring 0 and ring 1. Two client CPUs had double work and dropped packets.
+- One Mumble client in 501 never got a ping reply. The server's replay history starts as zeros, so we believe that it
+  rejects a nonce whose second byte is 0. The client now sets its own nonce, and the failure has not recurred.
+- The first run of each series showed 0.4 to 1.0 duplicates per pair. Headsets request redundancy until they have measured
+  their link, so each series now starts with a warm-up. The storm has none.
+
+## Limits
+
+Servers run one after another, three runs each, and do not alternate: an idle Mumble with 2,500 clients would load the
+measured CPUs, and it takes a minute to reconnect. The published mix, moves, fault and Mumble saturation runs shared the
+machine with another experiment on other CPUs. With two dispatch talkers, the cost falls by a third when their random phases
+overlap and their frames share datagrams; none of the published runs had that.

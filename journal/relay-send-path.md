@@ -1,0 +1,42 @@
+# The relay's send path
+
+## Problem
+
+A profile of the teams workload put 71% of a worker's time in the kernel, most of it in the UDP and IP send path.
+
+## Options
+
+CPU per pair on dispatch, in microseconds: the total, and in parentheses the part inside the process.
+
+| Path | Bare loop | Two relays | Decision |
+| --- | --- | --- | --- |
+| UDP socket, `sendmmsg` | 4.2 (4.0) | 6.7 (5.6) | Default: needs no privileges |
+| `AF_PACKET`, `sendmmsg` | 3.1 (2.7) | 5.3 (4.0) | Optional: keeps the queueing discipline and packet capture |
+| `AF_XDP`, copy mode | 2.0 (1.4) | 4.5 (3.2) | Optional: the fastest |
+
+`__ip_select_ident` took 3.3% of the profile. `IP_PMTUDISC_PROBE` forbids fragmentation, so the kernel needs no identifier.
+By itself, on teams, it moved the in-process cost from 13.5-13.9 to 12.6-12.8 µs. That is more than the profile predicts,
+and processes differ by about 1 µs, so the true gain is probably smaller.
+
+Both bypass paths only send. Receiving on UDP sockets needs no XDP program, keeps the inbound firewall, and lets a classic
+BPF filter steer each datagram to its worker. Next hops come from the kernel over netlink, on a thread of their own. A worker
+never waits for one: that datagram takes the UDP socket, which also makes the kernel resolve the neighbour.
+
+`dispatch-failover` over veth, with two workers per relay, one run each:
+
+| Path | On time | Gap at the faults, p99 / maximum | Datagrams that bypassed UDP |
+| --- | --- | --- | --- |
+| `socket` | 99.964% | 20 / 60 ms | none |
+| `af_packet` | 99.969% | 20 / 220 ms | 2.7 million |
+| `af_xdp` | 99.973% | 20 / 240 ms | 2.7 million |
+
+No run had a violation. Both long gaps were at the first kill; we have not found their cause.
+
+## Distance from the roofline
+
+On dispatch the relays cost 2.2 to 2.5 µs more than the bare loop on every path, so the excess is not in sending. We attribute
+most of it to 1,500 pings a second, each of which wakes an idle virtual CPU: with 21 times the load, `af_xdp` costs 2.1 µs in
+process. On teams the relays also receive 0.75 headset datagrams per pair where Mumble receives 0.32, because each frame
+goes to both. That is the price of an inaudible failover and a 1 s link alarm, and we keep it.
+
+Not tried: `AF_XDP` reception, zero-copy mode (veth has none), and segmentation offload on trunks.

@@ -19,7 +19,7 @@ use super::{settings, tls};
 use crate::Clock;
 
 /// Caps QUIC's exponential backoff, so that messages flow soon after an outage of any length.
-const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(200);
+const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 /// Nodes decrypt at most this many QUIC datagrams of one headset per second.
 const MAX_HEADSET_DATAGRAM_RATE: u32 = 1000;
 
@@ -229,7 +229,9 @@ impl Connection {
         let state_deadline = match &self.state {
             State::Handshaking { deadline, .. } => Some(*deadline),
             State::Open { liveness, .. } => {
-                let probe_deadline = self.probe_deadline.unwrap_or(now + MAX_PROBE_INTERVAL);
+                // A probe must be acknowledged before the next is due, or probing never ends.
+                let interval = PROBE_INTERVAL.max(4 * self.quic.rtt());
+                let probe_deadline = self.probe_deadline.unwrap_or(now + interval);
                 // The timer is kept while quinn's earliest timer is a short one, such as the
                 // acknowledgement delay, because that can hide a backed-off probe timeout.
                 self.probe_deadline = quic_deadline

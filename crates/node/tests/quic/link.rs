@@ -68,6 +68,7 @@ pub struct Link {
     pub server: End,
     pub now: LocalTime,
     pub loss_probability: f64,
+    pub queueing_delay: Duration,
     random: SmallRng,
     /// Source, destination and payload, by arrival time and a random tie-breaker.
     in_flight: BTreeMap<(LocalTime, u64), (SocketAddr, SocketAddr, Vec<u8>)>,
@@ -85,6 +86,7 @@ impl Link {
             server: End::new(server, 2000, now),
             now,
             loss_probability: 0.0,
+            queueing_delay: Duration::ZERO,
             random: SmallRng::seed_from_u64(1),
             in_flight: BTreeMap::new(),
         }
@@ -173,7 +175,8 @@ impl Link {
             while let Some(transmit) = end.transport.poll_transmit(self.now, &mut buffer) {
                 assert!(buffer[0] >= 0x40, "a QUIC datagram must not look like voice");
                 if !self.random.random_bool(self.loss_probability) {
-                    let key = (self.now + draw_wifi_delay(&mut self.random), self.random.random());
+                    let delay = self.queueing_delay + draw_wifi_delay(&mut self.random);
+                    let key = (self.now + delay, self.random.random());
                     let payload = buffer[..transmit.length].to_vec();
                     self.in_flight.insert(key, (end.address, transmit.destination, payload));
                 }

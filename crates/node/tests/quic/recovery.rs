@@ -110,3 +110,15 @@ fn spends_no_handshake_on_clients_that_have_timed_out() {
     let statistics = link.server.transport.get_statistics();
     assert_eq!((statistics.connection_count, statistics.failed_handshakes), (1, 100));
 }
+
+#[test]
+fn probes_stop_on_congested_link() {
+    let mut link = Link::with_connected_client(CONTROL);
+    link.queueing_delay = Duration::from_millis(300);
+    link.measure_downlink(100);
+    let previous_count = link.count_datagrams();
+    link.run_for(Duration::from_secs(60));
+    let idle_count = link.count_datagrams() - previous_count;
+    println!("{idle_count} datagrams in one idle minute");
+    assert!(idle_count < 40);
+}

@@ -28,6 +28,10 @@ cannot leave while the window is full of lost packets.
 **A misleading first test.** It used one outage of 13 s, and measured 449 ms without the probes, so they looked
 unnecessary. A backed-off probe happened to fall just after that outage. Sweeping the length showed the real figure.
 
+**The probes fed a storm.** With 1,000 relays on congested links, each idle trunk sent ten QUIC datagrams a second. Once the
+round trip passes 200 ms, a probe is always in flight, which is itself the condition for the next. The interval is now at least
+four round trips: in the minute after one message over a 600 ms round trip, 39 datagrams where there were 607.
+
 ## Other decisions
 
 - **Idle connections.** State machines have their own heartbeats, so QUIC only has to free dead connections. Each end

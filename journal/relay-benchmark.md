@@ -24,7 +24,7 @@ The server's side has no model that is cheap at every rate:
 | RPS: one interrupt per packet | 2.9 and 1.1. Near saturation the interrupts land inside the workers: 17 µs per pair in process, against 9.4 with polling | `cost`, `moves` |
 | One thread per CPU that polls every 200 µs | 1.0 to 1.8 of 8 CPUs, at any load | `saturation`, `storm` |
 
-Saturation figures therefore understate the relay by up to a fifth of its CPUs. Mumble has one voice thread, so it loses a
+Saturation figures therefore understate the relay by up to 23% of its CPUs. Mumble has one voice thread, so it loses a
 similar share of that thread's CPU.
 
 ## Mistakes

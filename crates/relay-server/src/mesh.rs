@@ -67,8 +67,8 @@ pub(crate) fn create_mesh(wakers: &[Waker]) -> Vec<MeshPort> {
 impl MeshPort {
     /// Drops and counts `message` if the ring is full.
     pub fn push_message(&mut self, destination: usize, message: WorkerMessage) {
-        match self.producers[destination].as_mut().map(|producer| producer.push(message)) {
-            Some(Ok(())) => self.wake_mask |= 1 << destination,
+        match self.producers[destination].as_mut().map(|producer| producer.push(message).is_ok()) {
+            Some(true) => self.wake_mask |= 1 << destination,
             _ => self.dropped_count += 1,
         }
     }

@@ -127,3 +127,14 @@ fn unanswered_dials_are_limited() {
         |command: &_| matches!(command, TransportCommand::Connect { peer: Identity::Relay(_), .. });
     assert_eq!(std::iter::from_fn(|| relay.poll_transport()).filter(is_dial).count(), 16);
 }
+
+#[test]
+fn a_standing_queue_on_a_trunk_does_not_hide_the_age_of_frames() {
+    let mut cluster = Cluster::start(2, 1, &[("a", &[1]), ("a", &[2])]);
+    cluster.one_way_delay = Duration::from_millis(350);
+    cluster.send_frames(0, 3000);
+    assert_eq!(cluster.take_frame_counts(), [0, 0]);
+    cluster.one_way_delay = Duration::ZERO;
+    cluster.send_frames(0, 100);
+    assert!(cluster.take_frame_counts()[1] >= 90);
+}

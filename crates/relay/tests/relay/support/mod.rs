@@ -3,7 +3,8 @@
 mod headset;
 mod network;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use quayvox_protocol::access::{Attach, HeadsetMessage};
 use quayvox_protocol::datagram::{FrameId, Record, Stamp};
@@ -44,6 +45,9 @@ pub struct Cluster {
     pub headsets: Vec<MockHeadset>,
     /// Takes the source and destination ports.
     pub is_blocked: fn(u16, u16) -> bool,
+    /// Added to the packets from relay 1 to relay 2.
+    pub one_way_delay: Duration,
+    delayed_packets: VecDeque<(LocalTime, Packet)>,
     hosts: BTreeMap<u16, Host>,
     connections: Vec<[u16; 2]>,
     packets: Vec<(u16, u16, Packet)>,
@@ -60,6 +64,8 @@ impl Cluster {
             headsets: Vec::new(),
             is_blocked: |_, _| false,
             hosts: ports.clone().map(|port| (port, Host::default())).collect(),
+            one_way_delay: Duration::ZERO,
+            delayed_packets: VecDeque::new(),
             connections: Vec::new(),
             packets: Vec::new(),
             delivered_count: 0,

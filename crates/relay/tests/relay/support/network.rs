@@ -43,11 +43,18 @@ impl Cluster {
                 self.packets.extend(packets);
             }
             for (source, destination, packet) in std::mem::take(&mut self.packets) {
-                if !(self.is_blocked)(source, destination) {
+                if (source, destination) == (1, 2) && !self.one_way_delay.is_zero() {
+                    self.delayed_packets.push_back((self.now + self.one_way_delay, packet));
+                } else if !(self.is_blocked)(source, destination) {
                     self.deliver_packet(source, destination, packet);
                 } else if matches!(packet, Packet::Reliable(_)) {
                     self.packets.push((source, destination, packet));
                 }
+            }
+            while let Some((_, packet)) =
+                self.delayed_packets.pop_front_if(|(due_at, _)| *due_at <= self.now)
+            {
+                self.deliver_packet(1, 2, packet);
             }
             for port in self.hosts.keys().copied().collect::<Vec<_>>() {
                 self.run_relay(port);

@@ -55,3 +55,15 @@ to see alerts. So a session token is signed, and the signature covers the passwo
 A wrong guess: that checking a token on the receiving node is enough, since a follower lags by milliseconds. A paused follower accepted a
 write from a revoked token in six of six attempts. A read barrier before each write would add a round trip to the leader. The request now
 carries its credential, which is checked again at apply.
+
+## Node changes under load
+
+During 40 s of `existing-cluster` with no events, `ctl` added a relay, drained and removed another, replaced a control node and took a backup.
+
+| Online users | Result |
+| --- | --- |
+| 2,500, debug build of the load test | Invalid: 82% of the harness's timers were late. The drain did not finish in 4.5 s, and one frame played 302.6 ms old |
+| 2,500, release build, with no added relay | Invalid: 48% of the harness's timers were late. The drain took 0.98 s |
+| 500 | Valid, no violations, 99.995% on time, longest gap 20 ms. The drain took 0.33 s |
+
+Twelve cores of a busy machine could not carry the peak, so these operations are not measured at peak.

@@ -277,7 +277,11 @@ impl Directory {
 
 fn describe_refusal(reason: RefusalReason) -> &'static str {
     match reason {
-        RefusalReason::NotEnrolled => "this headset is revoked or unknown; enrol it again",
+        RefusalReason::NotEnrolled => {
+            "either the relay has not received this headset's enrolment yet (wait, the client \
+             retries; check that the relay reaches the control nodes), or the headset was revoked \
+             (enrol it again with a new token)"
+        }
         RefusalReason::Draining => "the relay is draining",
         RefusalReason::Overloaded => "the relay is overloaded",
         _ => "the relay is not ready",

@@ -8,7 +8,7 @@ use ratatui::layout::Constraint::{Fill, Length};
 use ratatui::layout::Layout;
 use ratatui::style::{Style, Stylize};
 use ratatui::text::Line;
-use ratatui::widgets::{Block, LineGauge, Paragraph, Row, Table};
+use ratatui::widgets::{Block, LineGauge, Paragraph, Row, Table, Wrap};
 
 use crate::notice::{ChannelStatus, ClientStatus, LinkFigures, Notice};
 use crate::options::TalkOption;
@@ -69,7 +69,8 @@ impl Screen {
                 Line::from(vec![time.as_str().dim(), " ".into(), message.into()])
             })
             .collect();
-        frame.render_widget(Paragraph::new(lines).block(Block::bordered().title(" Events ")), log);
+        let events = Paragraph::new(lines).wrap(Wrap { trim: true });
+        frame.render_widget(events.block(Block::bordered().title(" Events ")), log);
         frame.render_widget(Paragraph::new(KEY_HELP).dim(), help);
     }
 }

@@ -35,7 +35,13 @@ fn a_token_enrols_one_headset_which_can_be_revoked() {
     let mut headset = HeadsetProcess::start(&path, "none", "");
     headset.wait_for_event(json!({"event": "view_applied", "channels": ["crew"]}));
     run_ctl(&cluster, "user revoke anna");
-    headset.wait_for_cue("link_lost");
+    wait_until("a refusal names both causes and their remedies", || {
+        let event = headset.wait_for_event(json!({"event": "relay_unavailable"}));
+        ["enrolment yet (wait", "revoked (enrol it again"]
+            .iter()
+            .all(|expected_text| event["reason"].as_str().unwrap().contains(expected_text))
+    });
+    wait_until("the link alarm sounds", || headset.count_events(json!({"cue": "link_lost"})) > 0);
 }
 
 #[test]

@@ -9,6 +9,7 @@ mod devices;
 mod fixtures;
 mod measurements;
 mod provisioning;
+mod rosters;
 mod speech;
 mod talking;
 mod terminal;

@@ -168,7 +168,6 @@ impl EngineLoop {
             alarm.mix_sound(block);
         });
         self.source.read_blocks(now, &mut |end_time, block| engine.capture(end_time, block));
-        self.source.defer_wake_up(engine.get_missing_sample_count());
         if let Some(cue) = alarm.poll_cue(now, self.source.is_connected()) {
             self.context.publish_notice(Notice::Cue { cue });
         }

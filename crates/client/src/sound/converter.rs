@@ -60,14 +60,6 @@ impl RateConverter {
         })
     }
 
-    /// Returns a lower bound of the number of input samples that yields `output_length`.
-    pub fn get_min_input_length(&self, output_length: usize) -> usize {
-        self.resampler.as_ref().map_or(output_length, |resampler| {
-            let input_length = output_length as f64 / resampler.resample_ratio();
-            (input_length as usize).saturating_sub(2 * resampler.input_frames_next())
-        })
-    }
-
     /// Returns the output that `samples` completes. Less than 0.5 ms of input stays buffered.
     pub fn convert_samples<'a>(&'a mut self, samples: &'a [f32]) -> &'a [f32] {
         let Some(resampler) = &mut self.resampler else { return samples };

@@ -53,8 +53,6 @@ impl FromStr for Endpoint {
 pub(crate) trait Source {
     /// Passes each block that is due to `capture`, with the time of its end.
     fn read_blocks(&mut self, now: LocalTime, capture: &mut dyn FnMut(LocalTime, &[f32]));
-    /// Suppresses wake-ups of the engine thread until `sample_count` more samples are available.
-    fn defer_wake_up(&mut self, _sample_count: usize) {}
     fn get_deadline(&self) -> Option<LocalTime>;
     /// Returns the time from the microphone to a sample's capture time.
     fn get_latency(&self) -> Duration {

@@ -82,10 +82,6 @@ impl Microphone {
         frame
     }
 
-    pub fn get_missing_sample_count(&self) -> usize {
-        FRAME_SAMPLE_COUNT - self.sample_count
-    }
-
     pub fn has_unsent_audio(&self) -> bool {
         self.encoder.is_some() || self.sample_count > 0
     }

@@ -85,14 +85,6 @@ impl Headset {
         }
     }
 
-    /// Returns the number of samples that `capture` needs to complete the next frame.
-    pub fn get_missing_sample_count(&self) -> usize {
-        let microphone = self.talk.microphone.as_ref();
-        microphone.map_or(quayvox_audio::FRAME_SAMPLE_COUNT, |microphone| {
-            microphone.get_missing_sample_count()
-        })
-    }
-
     /// Takes one already encoded 20 ms frame of the current burst, in place of `capture`.
     /// `is_last` ends the burst. An oversized `payload` is sent as an empty one.
     pub fn capture_encoded(&mut self, end_time: LocalTime, payload: &[u8], is_last: bool) {

@@ -1,7 +1,7 @@
 //! The code that runs in a device's callback. It never locks or allocates.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use cpal::{FromSample, Sample};
@@ -37,8 +37,6 @@ pub struct Callback {
     pub reports: Producer<CallbackReport>,
     /// Set by each callback, and cleared by the supervisor.
     pub has_run: Arc<AtomicBool>,
-    /// An input callback wakes the engine thread only if `position` has reached this value.
-    pub wake_position: Arc<AtomicU64>,
 }
 
 impl Callback {
@@ -56,9 +54,7 @@ impl Callback {
         });
         let transferred_count = samples.map_while(|sample| ring.push(sample).ok()).count();
         self.send_report(data.len() / self.channel_count, transferred_count, latency);
-        if self.position >= self.wake_position.load(Ordering::Relaxed) {
-            self.waker.wake();
-        }
+        self.waker.wake();
     }
 
     pub fn process_output<T: Sample + FromSample<f32>>(
@@ -109,7 +105,6 @@ mod tests {
             position: 0,
             reports,
             has_run: Arc::default(),
-            wake_position: Arc::default(),
         };
         let mut output = [1i16; 6];
         let allocations = allocation_counter::measure(|| {

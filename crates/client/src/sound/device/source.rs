@@ -1,6 +1,5 @@
 //! The engine thread's end of a microphone.
 
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use cpal::traits::DeviceTrait;
@@ -64,8 +63,7 @@ impl Source for DeviceSource {
             self.connection = connection;
             self.fallback = FileSource::open_silence();
         }
-        let Some(Connection { ring, reports, clock, converter, position, .. }) =
-            &mut self.connection
+        let Some(Connection { ring, reports, clock, converter, position }) = &mut self.connection
         else {
             return self.fallback.read_blocks(now, capture);
         };
@@ -86,13 +84,6 @@ impl Source for DeviceSource {
                 );
                 capture(end_time, converter.convert_samples(&self.samples));
             }
-        }
-    }
-
-    fn defer_wake_up(&mut self, sample_count: usize) {
-        if let Some(Connection { converter, position, wake_position, .. }) = &self.connection {
-            let input_length = converter.get_min_input_length(sample_count);
-            wake_position.store(position + input_length as u64, Ordering::Relaxed);
         }
     }
 

@@ -123,6 +123,16 @@ impl Recording {
         assert!(measure_peak(&self.samples) > TONE_AMPLITUDE / 2.0);
     }
 
+    /// Asserts that each frame plays once, in order and without a click, and from index 5 on
+    /// within 0.5% of the nominal rate.
+    #[track_caller]
+    fn assert_only_resampled(&self, frame_count: usize) {
+        assert_eq!(self.indices, Vec::from_iter(0..frame_count));
+        let mut delay_changes = self.delays_micros[5..].windows(2);
+        assert_eq!(delay_changes.find(|pair| pair[0].abs_diff(pair[1]) > 101), None);
+        self.assert_no_clicks();
+    }
+
     fn list_missing_indices(&self, frame_count: usize) -> Vec<usize> {
         (0..frame_count).filter(|index| self.indices.binary_search(index).is_err()).collect()
     }
@@ -180,10 +190,24 @@ fn plays_a_delayed_frame_inside_the_limit_and_returns_to_the_target() {
     let mut arrivals = create_spurt(700, 20_000);
     arrivals[5].0 += 18_000;
     let recording = LISTENER.play_arrivals(arrivals);
-    assert_eq!(recording.indices.len(), 700);
-    assert!((48_000..=54_000).contains(&recording.delays_micros[5]));
-    assert!(recording.delays_micros[699] < 45_100);
-    recording.assert_no_clicks();
+    recording.assert_only_resampled(700);
+    let delays = &recording.delays_micros;
+    assert!(delays.iter().all(|delay| (44_998..=54_000).contains(delay)));
+    assert!(delays[5] >= 48_000);
+    // The excess delay decreases by at least 0.05% of each frame's duration, which is 10 µs.
+    for (frame_count, delay) in (0..).zip(&delays[5..]) {
+        let max_delay = (delays[5] + 2 - 10 * frame_count).max(45_099);
+        assert!(*delay <= max_delay, "delay {delay} > {max_delay} after {frame_count} frames");
+    }
+}
+
+#[test]
+fn removes_an_excess_delay_above_15_ms_within_100_frames() {
+    let get_delay = |now| create_delay(if now < 200_000 { 65 } else { 45 }, 140);
+    let recording = Listener { get_delay, ..LISTENER }.play_arrivals(create_spurt(100, 20_000));
+    recording.assert_only_resampled(100);
+    assert!(recording.delays_micros[5] > 64_900);
+    assert!(recording.delays_micros[99] < 60_100);
 }
 
 #[test]

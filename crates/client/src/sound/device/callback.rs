@@ -9,6 +9,10 @@ use quayvox_node::{Clock, Waker};
 use quayvox_protocol::time::LocalTime;
 use rtrb::{Consumer, Producer};
 
+/// An output with no callback for this long is stalled: rendering into its ring stops, and the
+/// next callback discards the ring's stale samples.
+pub const MAX_CALLBACK_INTERVAL: Duration = Duration::from_millis(100);
+
 /// The timing of one callback. Positions count mono samples through the ring, at the device's rate.
 #[derive(Clone, Copy, Debug)]
 pub struct CallbackReport {
@@ -34,6 +38,7 @@ pub struct Callback {
     pub waker: Waker,
     pub channel_count: usize,
     pub position: u64,
+    pub last_output_time: Option<LocalTime>,
     pub reports: Producer<CallbackReport>,
     /// Set by each callback, and cleared by the supervisor.
     pub has_run: Arc<AtomicBool>,
@@ -63,6 +68,11 @@ impl Callback {
         latency: Duration,
         ring: &mut Consumer<f32>,
     ) {
+        let now = self.clock.now();
+        if self.last_output_time.replace(now).is_some_and(|time| now - time > MAX_CALLBACK_INTERVAL)
+        {
+            self.position += (0..ring.slots()).map_while(|_| ring.pop().ok()).count() as u64;
+        }
         data.fill(T::EQUILIBRIUM);
         let mut transferred_count = 0;
         for frame in data.chunks_exact_mut(self.channel_count) {
@@ -93,19 +103,38 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn converts_channels_and_reports_an_underrun_without_allocating() {
-        let (reports, mut report_consumer) = RingBuffer::new(4);
-        let (mut producer, mut consumer) = RingBuffer::new(4);
-        let waker = Waker::new().unwrap();
-        let mut callback = Callback {
+    fn create_stereo_callback() -> (Callback, Consumer<CallbackReport>) {
+        let (reports, report_consumer) = RingBuffer::new(4);
+        let callback = Callback {
             clock: Clock::new(),
-            waker,
+            waker: Waker::new().unwrap(),
             channel_count: 2,
             position: 0,
+            last_output_time: None,
             reports,
             has_run: Arc::default(),
         };
+        (callback, report_consumer)
+    }
+
+    #[test]
+    fn discards_queued_samples_after_an_output_stall() {
+        let (mut callback, mut reports) = create_stereo_callback();
+        let (mut producer, mut consumer) = RingBuffer::new(4);
+        (0..4).for_each(|_| producer.push(0.5).unwrap());
+        callback.last_output_time = Some(callback.clock.now() - 2 * MAX_CALLBACK_INTERVAL);
+        let mut output = [1i16; 4];
+        callback.process_output(&mut output, Duration::ZERO, &mut consumer);
+        assert_eq!(output, [0; 4]);
+        let report = reports.pop().unwrap();
+        assert!(report.is_dropout() && consumer.is_empty());
+        assert_eq!(report.next_position, 4);
+    }
+
+    #[test]
+    fn converts_channels_and_reports_an_underrun_without_allocating() {
+        let (mut callback, mut report_consumer) = create_stereo_callback();
+        let (mut producer, mut consumer) = RingBuffer::new(4);
         let mut output = [1i16; 6];
         let allocations = allocation_counter::measure(|| {
             callback.process_input(&[100i16, 300, -50, -150], Duration::ZERO, &mut producer);

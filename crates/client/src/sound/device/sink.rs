@@ -8,7 +8,7 @@ use cpal::{Device, FromSample, OutputCallbackInfo, SizedSample, Stream, StreamCo
 use quayvox_protocol::time::LocalTime;
 use rtrb::{Producer, RingBuffer};
 
-use super::callback::{Callback, CallbackReport};
+use super::callback::{Callback, CallbackReport, MAX_CALLBACK_INTERVAL};
 use super::supervisor::{
     Connection, ConnectionUpdates, RingEnd, handle_stream_error, spawn_supervisor,
 };
@@ -23,8 +23,6 @@ const MAX_MARGIN: Duration = Duration::from_millis(20);
 const MARGIN_INCREASE_PER_UNDERRUN: Duration = Duration::from_millis(1);
 /// 1 ms in 25 s at the default period.
 const MARGIN_DECREASE_PER_BLOCK: Duration = Duration::from_nanos(200);
-/// Rendering into the ring stops this long after the last callback, so no stale audio queues up.
-const MAX_CALLBACK_INTERVAL: Duration = Duration::from_millis(100);
 
 impl RingEnd for Producer<f32> {
     const DIRECTION: Direction = Direction::Output;
@@ -87,9 +85,15 @@ impl DeviceSink {
                     self.margin = (self.margin + MARGIN_INCREASE_PER_UNDERRUN).min(MAX_MARGIN);
                 }
             } else if let Some(time) = clock.get_time(report.end_position) {
-                clock.record_latency(
-                    report.time + report.latency - (time - self.margin) + converter.get_delay(),
-                );
+                // The ring queues as much audio as the device lags `clock`. With a full ring,
+                // `write_blocks` would render the same block in a busy loop.
+                if report.time - time > MAX_CALLBACK_INTERVAL {
+                    clock.reset_origin();
+                } else {
+                    clock.record_latency(
+                        report.time + report.latency - (time - self.margin) + converter.get_delay(),
+                    );
+                }
             }
             clock.record_report(&report);
             self.last_report = Some(report);
@@ -147,5 +151,46 @@ impl Sink for DeviceSink {
 
     fn get_dropout_count(&self) -> u64 {
         self.underrun_count
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::sound::converter::RateConverter;
+    use crate::sound::device::clock::DeviceClock;
+
+    #[test]
+    fn renders_no_backlog_after_a_device_stall() {
+        let (ring, _consumer) = RingBuffer::new(12_000);
+        let (mut report_producer, reports) = RingBuffer::new(4);
+        let clock = DeviceClock::new(48_000);
+        let converter = RateConverter::new(48_000, 48_000).unwrap();
+        let mut sink = DeviceSink {
+            updates: crossbeam_channel::never(),
+            connection: Some(Connection { ring, reports, clock, converter, position: 240 }),
+            fallback: FileSink::default(),
+            margin: MIN_MARGIN,
+            samples: Vec::new(),
+            last_report: None,
+            underrun_count: 0,
+        };
+        for (index, millis) in (0..).zip([0, 5, 10, 360, 365, 370]) {
+            let time = LocalTime::MIN_START + Duration::from_millis(millis);
+            let report = CallbackReport {
+                time,
+                start_position: index * 240,
+                end_position: (index + 1) * 240,
+                latency: Duration::ZERO,
+                next_position: (index + 1) * 240,
+            };
+            report_producer.push(report).unwrap();
+            let mut block_count = 0;
+            sink.write_blocks(time + Duration::from_millis(4), &mut |start_time, _| {
+                assert!(start_time > time, "rendered a block in the past at {millis} ms");
+                block_count += 1;
+            });
+            assert_eq!(block_count, 1);
+        }
     }
 }

@@ -141,6 +141,7 @@ impl<Ring: RingEnd> Supervisor<Ring> {
             waker: self.context.waker.clone(),
             channel_count: config.channels.into(),
             position: 0,
+            last_output_time: None,
             reports: report_producer,
             has_run: self.has_run.clone(),
         };

@@ -39,4 +39,41 @@ losses.
 The same test varies by a factor of two with the machine's other load. In a profile, 45% of the time
 was in the kernel, mostly in waking and switching threads; an idle wake-up cost about 50 µs. With
 devices, an idle client spent 10 of its 13% in the four threads of the plugin and its callbacks.
-Not tried: waking the engine only for the capture callback that completes a frame.
+
+### Second profile
+
+At a load average of 45 on 32 vCPUs, three runs gave 5.2 to 9.5% with files or pipes, and 17.0, 33.1
+and 21.2% through PulseAudio. With files, `perf` attributes 33% of the time to libopus, 31% to the
+kernel, 5% to playout's interpolation and 2% to voice detection. Through PulseAudio, it attributes
+53% to the kernel and 21% to our binary.
+
+| Option | Effect | Decision |
+| --- | --- | --- |
+| Wake the engine only for the capture callback that completes a frame | Five 3 s intervals, both versions running concurrently. Engine thread: 578 to 611 context switches a second fell to 422 to 474, and it used 0.2 to 1.0% of a core less. Whole process: 17.0 to 19.2% before, 17.7 to 18.4% after | Reverted: the total is within the noise, and a mute or move can fall up to one period further from its sample. The code is in the commit "Wake the engine only for a complete capture frame" |
+| Multiply by reciprocals in the interpolation | Microbenchmark, alternating, per frame: 9.9, 14.3 and 17.9 µs before; 9.9, 9.5 and 13.4 µs after | Rejected: at most 0.07% of a core with three talkers |
+| Skip `recvmmsg` when the socket is not readable | Not built: the receive functions take 2.5% of the profile with files, or about 0.1% of a core | |
+| Resynchronize after a device stall | See below | Kept |
+
+The four threads of the plugin and its callbacks use 9 to 15% of a core, so no change to the engine
+thread reaches 5% through it. Not tried: a backend that drives PulseAudio or ALSA directly from the
+engine thread's `ppoll`.
+
+## A busy loop after a device stall
+
+In some 3 s intervals the engine thread used 14 to 22% of a core, not 7%. The first guess was an
+expired timer, but the profile showed rendering. After a stall, the device clock needs up to 500 ms
+to step. Until then the sink rendered every block that the stall had skipped, filled the 250 ms ring,
+and rendered one block repeatedly until the ring had capacity. The queued audio played late, and the
+loop blocked capture and the network.
+
+A callback that follows the previous one by more than 100 ms now discards the ring's samples, and a
+lag of more than 100 ms resets the device clock at once. Both versions ran concurrently while
+PulseAudio was paused for 350 ms, three times:
+
+| Share of a core in the 3 s with the pause | Before | After |
+| --- | --- | --- |
+| Engine thread | 16.6, 15.9, 18.4% | 6.6, 6.9, 7.4% |
+| Whole process | 26.6, 26.2, 29.1% | 16.6, 17.6, 18.3% |
+
+Without a pause there is no gain: 15.8 to 22.2% before, and 15.2 to 23.4% after. A stall of under
+100 ms still adds its duration to the output delay until the clock steps.

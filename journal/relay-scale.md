@@ -26,6 +26,17 @@ meanwhile, and gap p99 in `relay-faults` stayed at 20 ms.
 
 The last is in use. It costs 11 ms, probably because both sources can be followers.
 
+## Growth
+
+The same population and moves, simulated at `ca98fac`; means over the nodes, with the maximum in parentheses.
+
+| | 2 sites of 5 | 10 sites of 10 | 40 sites of 25 |
+| --- | --- | --- | --- |
+| Packets/s from a control node | 559 (1,014) | 1,477 (2,016) | 4,246 (4,862) |
+| kB/s from a control node | 25 (49) | 66 (96) | 208 (246) |
+| Connections per relay, headsets included | 1,034 (1,169) | 151 (262) | 189 (324) |
+| Packets/s from a relay, speech included | 27,519 (32,403) | 4,188 (10,559) | 1,098 (4,458) |
+
 ## What failed on real machines
 
 `thousand-nodes` passed in the simulator at the first attempt (99.994%), and that was wrongly taken as evidence of
@@ -38,8 +49,8 @@ became a feedback loop:
 | Batches of 5,000 operations left the control group with no leader | Each lagging relay subscribed to the control nodes | Only distributors do; others wait 10 s (`d7dabc6`). The batches then committed |
 | 36,000 heartbeats and 537 failed handshakes per second and site, with no speech | A lost idle heartbeat started the fast rate; any failure started it on the whole mesh; a trunk down for 1 s was redialed | One probe and reply; a probe budget; redial thresholds that grow with the peer count (`7e69b0c`); longer presence batches (`9212e13`) |
 
-The last causes were inferred from counters, and changed together with the transport, so their separate gains are
-unknown. The real run then completed, but overloaded its machines: it was invalid, with 35% on time.
+The last causes were inferred from counters, and changed together with a fix to the transport's own probes, so their
+separate gains are unknown. The real run then completed, but overloaded its machines: it was invalid, with 35% on time.
 
 On real machines, `ten-times` with even sites cost 52 µs per pair before the heartbeat and batching changes and 48 after,
 against 22 for `peak` on such machines. Those runs saturated their links, and the target of 1.3 times is missed. With 40

@@ -51,3 +51,8 @@ remote frames instead wait up to 4 ms to share a datagram (`20726a9`), which cut
   code found it. `the_last_relay_of_a_site_becomes_its_ingress` failed with 0 of 250 frames before `13a865e`.
 - The first simulation showed gaps of up to 1,600 ms, which looked like failover. They were frames that the listener
   played at 60.0-60.8 ms.
+- An overloaded run on 1,000 real relays played 19 frames that were too old. A standing queue in one direction shifts a
+  trunk's clock estimate by half of the round trip, and the clock caps its error bound at 40 ms. A test with 350 ms of
+  queueing forwarded 1,551 of 3,000 such frames. Since `9b0ce38`, trunks count the whole half round trip, and it
+  forwards none. The cost: a WAN of over about 130 ms each way, far past the 150 ms deadline, carries no speech. The real
+  run was not repeated.

@@ -22,8 +22,8 @@ acknowledged. So one coordinator runs the director, and a local run is the same 
 Whole sites go to one machine. On our virtual machines, traffic between machines passes a user-space tunnel:
 `dispatch-failover`, with one site, was 94.0% on time when split over four machines and 99.86% on one (a
 slightly later commit). Virtual machines also differ. Of 16 that ran the same quarter of `peak`, 15 had at most
-0.2% late timers, and one, whose hypervisor took 40% of its time, had 26%. We screen machines with that short
-run before measuring, and never after seeing a result.
+0.2% late timers, and one, whose hypervisor took 40% of its time, had 26%. We choose machines by that short
+run before measuring.
 
 ## Child processes
 

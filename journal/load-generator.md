@@ -42,7 +42,17 @@ remains is a flat profile of cache misses and the kernel's UDP path, with no fun
 
 ## The limit
 
-We aimed for `peak` on 8 cores and missed. It keeps about 6 busy (3.1 for headsets, 2.0 for relays, 0.3
-for the proxy), and at that utilization threads wait for a core: the best 8-core run had 17% late timers.
-On 12 cores a 15 s run was valid (0.37% late), but two longer ones were not (19% and 55%) while compilers
-saturated the machine's other 20 cores. With one site on each of four machines, 0.003% were late.
+We aimed for `peak` on 8 cores, and for an hour believed that we had missed. The cause was the hosts: the same
+quarter of `peak` cost the relays from 8 to 25 µs per pair on virtual machines of one type, depending on
+their neighbours.
+
+| Machine | Relay CPU per pair | Late timers | On time |
+| --- | --- | --- | --- |
+| 8 vCPUs, uncontended host (two machines) | 8.7 and 11.3 µs | 0.00% and 0.01% | 99.998% |
+| 8 vCPUs, busier host, same build | 14.5 µs | 9%: invalid | 92.8% |
+| 12 of 32 vCPUs, 15 s, earlier build | 19.5 µs | 0.37% | 99.993% |
+| The same while compilers saturated the other 20 (`peak-clean`) | 19.1 µs | 19%: invalid | 89.9% |
+| Four contended machines of 8 vCPUs, one site each | 22.7 µs | 0.003% | 99.997% |
+
+On a contended host `peak` keeps about 6 vCPUs busy (3.1 for headsets, 2.0 for relays, 0.3 for the proxy), and
+threads then wait for a core.

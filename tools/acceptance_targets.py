@@ -30,7 +30,7 @@ class Target:
 
 @dataclass(frozen=True)
 class Suite:
-    """The runs of one scenario. The default suites take minutes on one 12-core machine."""
+    """The runs of one scenario. The default suites take minutes on one 8-core machine."""
 
     targets: list[Target]
     seed_count: int = 3

@@ -36,3 +36,4 @@ answer survives the leader's crash, and a client reads its own write on that nod
 The first version sent each delta to all subscribers at once. With 1,000 relays on 40 machines, batches of 5,000 operations saturated the
 control nodes' links, Raft's heartbeats were delayed, and the group had no leader 55 s later. A window of unacknowledged bytes would adapt to the
 link, but relays report their version only once a second. Large updates now pass through a leaky bucket, and small ones to up-to-date relays bypass it.
+With pacing, and deltas distributed through the sites, the same batches committed on 40 machines; the two were not measured apart.

@@ -52,7 +52,7 @@ Each was suspected from the code, and then reproduced by hand. The random worklo
 | `token revoke` succeeded and revoked nothing | Give it the `--key` of an earlier `token add` | Fixed in 1d69f58 |
 | A retry of `user revoke` exited with 1, although the first attempt had applied | Run it twice with one `--key` | Fixed |
 | A user's second talking headset silenced the first, with no cue | Two credentials of one user, each with `--talk open` | Fixed in 09e22e8, except for the 1 pair in 256 whose ids share their low 8 bits |
-| A relay that is behind tells a valid headset to "enrol it again"; it connects once the relay catches up | Kill the relays, issue credentials, pause the control nodes, restart the relays | Open; only the message is wrong |
+| A relay that is behind tells a valid headset to "enrol it again"; it connects once the relay catches up | Kill the relays, issue credentials, pause the control nodes, restart the relays | Fixed; the message names both a lagging relay and a revocation |
 
 The first two are now faults of the tool. Its first version missed both. It opened a new TLS connection, which gave the
 follower time to catch up, and it resumed the relays within the detection allowance.
@@ -69,6 +69,28 @@ Development profile, 100 s each, on a 32-vCPU AMD EPYC virtual machine with a lo
 | 09e22e8, each fault once | 5 | 7,487 | 4,009 | 0.28 s | None |
 
 A gap includes the detector's 120 ms and the machine's scheduling stalls, so it is an upper bound.
+
+## Repeat at 77d7943, after the last fixes
+
+Release profile, 100 s each, with three new seeds run concurrently. The load average rose from 21 to 84. In each run, all
+17 checks also detected their corrupted history.
+
+| Seed | Change attempts | Acknowledged | Reads | Longest gap | Checks with violations |
+| --- | --- | --- | --- | --- | --- |
+| 17 | 7,082 | 2,743 | 4,001 | 0.21 s | None |
+| 4242 | 7,240 | 2,783 | 3,867 | 0.23 s | None |
+| 90210 | 9,046 | 3,215 | 4,499 | 0.28 s | None |
+
+The README's cluster commands work with WAV files in place of sound devices: each headset plays the other's tone. All 111
+relative links in the README and `docs/` resolve.
+
+Each checker, test and scenario that `docs/promises.md` names exists. They were matched to the promises by name, and not
+run. Those named for promise 5 omit two of its claims:
+
+| Needs no control node | Covered by |
+| --- | --- |
+| Emergency alerts | `a_muted_users_emergency_arrives_through_a_relay_crash_without_control` |
+| Roaming | `crates/simulator/tests/cut_off_site.toml` |
 
 ## Review of 65f87b4, which drops the harness's 1,900 Hz tone
 

@@ -35,7 +35,9 @@ from playwright.sync_api import Browser, Page
 SCENARIO = REPOSITORY / "scenarios/shift-change.toml"
 REPEAT_COUNT = 3
 PRESS_COUNT = 20
-ROSTER_PHASE_S = 20
+# The last unmute follows the end of the events by its `for_s` and the warm-up.
+SETTLING_S = 7
+ROSTER_PHASE_S = SETTLING_S + 20
 USERS_PER_CHANNEL = 15
 # Resolves to the page's clock after the first frame that shows `selector`.
 PAINT_TIMER = """
@@ -181,7 +183,7 @@ def measure_shift_change(directory: Path, time_scale: float) -> dict[str, Any]:
         for offset in range(REPEAT_COUNT):
             benchmark.measure_roster(user_count, offset, should_apply=False)
         # A roster that moves everyone conflicts with any concurrent move, so it follows the last.
-        time.sleep(max(0, end_time - time.monotonic()))
+        time.sleep(max(0, end_time + SETTLING_S - time.monotonic()))
         for offset in range(REPEAT_COUNT):
             benchmark.measure_roster(user_count, offset, should_apply=True)
         online_count = cluster.call_api("/v1/status")["online_user_count"]

@@ -45,7 +45,8 @@ fn roles_and_sites_limit_changes() {
 #[test]
 fn sessions_follow_the_account_and_start_without_a_majority() {
     let cluster = DevCluster::start(&[]);
-    let set_password = |password| cluster.run_with_input("account set Mette --role dispatcher", password);
+    let set_password =
+        |password| cluster.run_with_input("account set Mette --role dispatcher", password);
     let sign_in = |password| cluster.run_with_input("sign-in mette", password);
     assert_failure(set_password("short"), 1, "password must have");
     expect_success(set_password("first password"));
@@ -83,7 +84,11 @@ fn revoked_token_cannot_write_through_a_node_that_missed_the_revocation() {
     let token = get_text(&cluster.run_line("token add rostering --role dispatcher")["token"]);
     let leader = cluster.get_leader_name();
     let follower = cluster.file.nodes.iter().find(|node| node.name != leader).unwrap();
-    let config = ClientConfig::new(vec![follower.api_address.unwrap()], cluster.file.ca_certificate.clone(), Some(token));
+    let config = ClientConfig::new(
+        vec![follower.api_address.unwrap()],
+        cluster.file.ca_certificate.clone(),
+        Some(token),
+    );
     let client = Client::new(ClientConfig { timeout: TIMEOUT, ..config }).unwrap();
     let result = block_on(async {
         client.get_snapshot().await.unwrap();

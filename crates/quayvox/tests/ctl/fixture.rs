@@ -32,7 +32,8 @@ impl DevCluster {
     /// Runs a command that must succeed, and returns its JSON.
     #[track_caller]
     pub fn run_line(&self, line: &str) -> Value {
-        serde_json::from_str(&expect_success(self.run_with_input(&format!("--json {line}"), ""))).unwrap()
+        serde_json::from_str(&expect_success(self.run_with_input(&format!("--json {line}"), "")))
+            .unwrap()
     }
 
     #[track_caller]
@@ -69,7 +70,9 @@ impl DevCluster {
     pub fn wait_until_healthy(&self) -> Value {
         self.wait_for_result("status", |status| {
             status["has_majority"] == true
-                && collect_field(&status["nodes"], "health").iter().all(|health| health == "healthy")
+                && collect_field(&status["nodes"], "health")
+                    .iter()
+                    .all(|health| health == "healthy")
         })
     }
 
@@ -89,7 +92,8 @@ impl DevCluster {
     #[cfg(feature = "sound")]
     pub fn start_headset(&self, user: &str) -> ChildGuard {
         self.run_line(&format!("user credentials {user} --output {user}.json"));
-        let mut command = create_command(&["headset", "--input", "none", "--output", "none", "--credentials"]);
+        let mut command =
+            create_command(&["headset", "--input", "none", "--output", "none", "--credentials"]);
         command.arg(self.get_path(&format!("{user}.json"))).stdin(Stdio::piped());
         let events = std::fs::File::create(self.get_path(&format!("{user}.events"))).unwrap();
         let headset = ChildGuard::spawn(command.stdout(events));

@@ -28,10 +28,16 @@ fn each_endpoint_needs_a_token_unless_documented_as_public() {
                     public_paths.push(path.clone());
                     continue;
                 }
-                let request = if method == "get" { Request::get(&path) } else { build_post(&path, "{}") };
+                let request =
+                    if method == "get" { Request::get(&path) } else { build_post(&path, "{}") };
                 let result = client.send_request(request).await;
-                let Err(RequestError::Invalid(error)) = result else { panic!("{path}: {result:?}") };
-                assert!(matches!(error.code, ErrorCode::Unauthenticated | ErrorCode::Forbidden), "{path}");
+                let Err(RequestError::Invalid(error)) = result else {
+                    panic!("{path}: {result:?}")
+                };
+                assert!(
+                    matches!(error.code, ErrorCode::Unauthenticated | ErrorCode::Forbidden),
+                    "{path}"
+                );
             }
         }
     });
@@ -47,7 +53,10 @@ fn bad_input_gets_an_error_that_names_the_cause() {
     let cases = [
         (build_post("/v1/changes", "{"), "line 1"),
         (build_post("/v1/changes", [0xff; 8]), "JSON"),
-        (build_post("/v1/changes", format!(r#"{{"operations":[{{"a":{}"#, "[".repeat(9999))), "recursion limit"),
+        (
+            build_post("/v1/changes", format!(r#"{{"operations":[{{"a":{}"#, "[".repeat(9999))),
+            "recursion limit",
+        ),
         (build_post("/v1/changes", r#"{"operations": []}"#), "got 0"),
         (build_post("/v1/changes", r#"{"operations": [{"op": "mute", "usr": "A"}]}"#), "`usr`"),
         (build_post("/v1/changes", r#"{"operations": [], "base_version": -1}"#), "base_version"),

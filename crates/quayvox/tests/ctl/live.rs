@@ -13,7 +13,8 @@ fn start_crane_crew(arguments: &[&str]) -> (DevCluster, [ChildGuard; 2]) {
     let cluster = DevCluster::start(arguments);
     cluster.run_lines(&["channel add Crane --safety-critical", "channel add Yard"]);
     let headsets = ["Anna", "Bo"].map(|user| {
-        cluster.run_lines(&[&format!("user add {user} --site site-0"), &format!("join {user} Crane")]);
+        cluster
+            .run_lines(&[&format!("user add {user} --site site-0"), &format!("join {user} Crane")]);
         cluster.start_headset(user)
     });
     (cluster, headsets)
@@ -41,10 +42,13 @@ fn board_sends_a_snapshot_and_then_increments_until_the_token_is_revoked() {
     let mut board = watch_board(&cluster, &format!("watch --token {token}"));
     let snapshot = board.next().unwrap();
     assert_eq!((snapshot.users.len(), snapshot.channels.len()), (2, 2));
-    let (anna_id, bo_id, crane_id) = (snapshot.users[0].0, snapshot.users[1].0, snapshot.channels[0].0);
+    let (anna_id, bo_id, crane_id) =
+        (snapshot.users[0].0, snapshot.users[1].0, snapshot.channels[0].0);
 
     send_command(&mut anna, "press");
-    assert!(board.any(|message| message.presence.iter().any(|row| (row.0, row.3) == (anna_id, Some(crane_id)))));
+    assert!(board.any(|message| {
+        message.presence.iter().any(|row| (row.0, row.3) == (anna_id, Some(crane_id)))
+    }));
     cluster.run_line("mute Bo");
     let increment = board.find(|message| message.version > snapshot.version).unwrap();
     let rows: Vec<_> = increment.users.iter().map(|row| (row.0, row.3 & 1)).collect();
@@ -65,7 +69,10 @@ fn alert_is_shown_and_acknowledged_without_a_majority() {
     send_command(&mut anna, "emergency");
     let alert = board.find_map(|message| message.alerts?.pop()).unwrap();
     assert_eq!((&*alert.user_name, &*alert.site, alert.acknowledged_by), ("Anna", "site-0", None));
-    assert_eq!(cluster.run_line(&format!("alert acknowledge {}", alert.id))[0]["acknowledged_by"], "admin");
+    assert_eq!(
+        cluster.run_line(&format!("alert acknowledge {}", alert.id))[0]["acknowledged_by"],
+        "admin"
+    );
     cluster.wait_for_headset_event("Anna", "emergency_acknowledged");
 }
 
@@ -88,13 +95,25 @@ fn change_is_not_in_effect_while_the_headsets_site_is_unreachable() {
 #[test]
 fn leaving_a_safety_critical_channel_in_use_needs_confirmation() {
     let (cluster, _headsets) = start_crane_crew(&[]);
-    for line in ["move Anna --from Crane --to Yard", "leave Bo Crane", "user remove Bo", "channel remove Crane"] {
+    for line in [
+        "move Anna --from Crane --to Yard",
+        "leave Bo Crane",
+        "user remove Bo",
+        "channel remove Crane",
+    ] {
         cluster.expect_failure(line, 1, "--confirm");
     }
     let held_back = json!({"op": "move", "user": "Anna", "from": "Crane", "to": "Yard"});
-    cluster.write_batch("shift.json", json!([held_back, {"op": "join", "user": "Bo", "channel": "Yard"}]));
-    cluster.run_line(&format!("schedule add shift.json --at {}", Timestamp::now() + Duration::from_secs(5)));
-    let schedule = &cluster.wait_for_result("schedule list", |schedules| schedules[0]["state"] == "applied")[0];
+    cluster.write_batch(
+        "shift.json",
+        json!([held_back, {"op": "join", "user": "Bo", "channel": "Yard"}]),
+    );
+    cluster.run_line(&format!(
+        "schedule add shift.json --at {}",
+        Timestamp::now() + Duration::from_secs(5)
+    ));
+    let schedule = &cluster
+        .wait_for_result("schedule list", |schedules| schedules[0]["state"] == "applied")[0];
     assert_eq!(schedule["held_back"], json!([held_back]));
     let get_channels = || collect_field(&cluster.run_line("user list"), "channels");
     assert_eq!(get_channels(), [json!(["Crane"]), json!(["Crane", "Yard"])]);
@@ -113,7 +132,10 @@ fn running_headsets_follow_a_restore() {
     cluster.expect_failure("restore port.backup", 1, "--confirm");
     let restored = cluster.run_line("restore port.backup --confirm");
     assert!(restored["lineage"].as_u64() > Some(1));
-    assert_eq!(collect_field(&cluster.run_line("user list"), "channels"), vec![json!(["Crane"]); 2]);
+    assert_eq!(
+        collect_field(&cluster.run_line("user list"), "channels"),
+        vec![json!(["Crane"]); 2]
+    );
     cluster.run_line("channel update Crane --name Restored --wait");
     cluster.wait_for_headset_event("Anna", r#""channels":["Restored"]"#);
 }
@@ -129,7 +151,11 @@ fn headsets_move_to_an_added_relay_when_theirs_is_drained() {
     };
     wait_for_listeners("relay-0-0");
     cluster.expect_failure("node remove relay-0-0", 1, "drain it first");
-    let _relay = crate::operations::start_new_node(&cluster, "add spare --role relay --site site-0", "relay");
+    let _relay = crate::operations::start_new_node(
+        &cluster,
+        "add spare --role relay --site site-0",
+        "relay",
+    );
     cluster.wait_until_healthy();
     cluster.run_line("node drain relay-0-0 --wait");
     wait_for_listeners("spare");

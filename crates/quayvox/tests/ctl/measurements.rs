@@ -16,7 +16,8 @@ const RUN_DURATION: Duration = Duration::from_secs(10);
 /// Starts five control nodes and four sites, with users `u0`... in channels `c0`...
 fn start_port(user_count: usize) -> DevCluster {
     let cluster = DevCluster::start(&["--sites", "4", "--control-nodes", "5"]);
-    let channels = (0..user_count / USERS_PER_CHANNEL).map(|index| Operation::add_channel(&format!("c{index}")));
+    let channels = (0..user_count / USERS_PER_CHANNEL)
+        .map(|index| Operation::add_channel(&format!("c{index}")));
     let users = (0..user_count).flat_map(|index| {
         let (user, channel) = (format!("u{index}"), format!("c{}", index / USERS_PER_CHANNEL));
         [Operation::add_user(&user), Operation::join_channel(&user, &channel, false)]
@@ -41,14 +42,22 @@ fn print_command_time(cluster: &DevCluster, line: &str, run_count: usize) {
 /// Sums the CPU time of the control nodes.
 fn read_control_cpu_time(cluster: &DevCluster) -> Duration {
     let read_ticks = |name: &String| {
-        let stat = std::fs::read_to_string(format!("/proc/{}/stat", cluster.get_node(name).pid.unwrap())).unwrap();
+        let stat =
+            std::fs::read_to_string(format!("/proc/{}/stat", cluster.get_node(name).pid.unwrap()))
+                .unwrap();
         stat.split(' ').skip(13).take(2).map(|field| field.parse::<u64>().unwrap()).sum::<u64>()
     };
-    Duration::from_millis(10 * cluster.list_node_names(Role::Control).iter().map(read_ticks).sum::<u64>())
+    Duration::from_millis(
+        10 * cluster.list_node_names(Role::Control).iter().map(read_ticks).sum::<u64>(),
+    )
 }
 
 /// Moves one user back and forth for `RUN_DURATION`, and returns each acknowledgement's latency.
-async fn move_repeatedly(client: Client, user_index: usize, interval: Option<Duration>) -> Vec<Duration> {
+async fn move_repeatedly(
+    client: Client,
+    user_index: usize,
+    interval: Option<Duration>,
+) -> Vec<Duration> {
     let mut channels = [0, 1].map(|offset| format!("c{}", user_index / USERS_PER_CHANNEL + offset));
     let (deadline, mut latencies) = (Instant::now() + RUN_DURATION, Vec::new());
     while Instant::now() < deadline {
@@ -70,19 +79,27 @@ fn measure_change_throughput() {
     for concurrency in [1, 256, 1000] {
         let cluster = start_port(9000);
         let config = cluster.file.to_client_config();
-        let create_client = |address| Client::new(ClientConfig { addresses: vec![address], ..config.clone() }).unwrap();
+        let create_client = |address| {
+            Client::new(ClientConfig { addresses: vec![address], ..config.clone() }).unwrap()
+        };
         let clients: Vec<_> = config.addresses.iter().copied().map(create_client).collect();
         let (start, start_cpu_time) = (Instant::now(), read_control_cpu_time(&cluster));
         let mut latencies = block_on(async {
-            let writers = (0..concurrency).map(|index| move_repeatedly(clients[index % clients.len()].clone(), index * 8, None));
+            let writers = (0..concurrency).map(|index| {
+                move_repeatedly(clients[index % clients.len()].clone(), index * 8, None)
+            });
             JoinSet::from_iter(writers).join_all().await.concat()
         });
-        let (rate, count) = (latencies.len() as f64 / start.elapsed().as_secs_f64(), latencies.len());
+        let (rate, count) =
+            (latencies.len() as f64 / start.elapsed().as_secs_f64(), latencies.len());
         let cpu_time = (read_control_cpu_time(&cluster) - start_cpu_time) / count as u32;
         assert_eq!(cluster.run_line("user show u0")["version"], count + 2);
         latencies.sort();
-        let [p50, p99, max] = [count / 2, count * 99 / 100, count - 1].map(|index| latencies[index]);
-        println!("{concurrency} writers: {rate:.0} changes/s, p50 {p50:.1?}, p99 {p99:.1?}, max {max:.1?}, CPU {cpu_time:.0?} per change");
+        let [p50, p99, max] =
+            [count / 2, count * 99 / 100, count - 1].map(|index| latencies[index]);
+        println!(
+            "{concurrency} writers: {rate:.0} changes/s, p50 {p50:.1?}, p99 {p99:.1?}, max {max:.1?}, CPU {cpu_time:.0?} per change"
+        );
     }
 }
 
@@ -111,7 +128,8 @@ fn measure_board_cost() {
         for (user_index, console_count) in [0, 1, 50].into_iter().enumerate() {
             let watch_board = async |client: Client| {
                 let start = Instant::now();
-                let mut chunks = std::pin::pin!(client.open_stream(&Request::get("/v1/board")).await.unwrap());
+                let mut chunks =
+                    std::pin::pin!(client.open_stream(&Request::get("/v1/board")).await.unwrap());
                 let (mut snapshot, mut size) = (None, 0);
                 while start.elapsed() < RUN_DURATION {
                     let chunk = chunks.next().await.unwrap();
@@ -124,7 +142,9 @@ fn measure_board_cost() {
             };
             let start_cpu_time = read_control_cpu_time(&cluster);
             let results = block_on(async {
-                let consoles = JoinSet::from_iter((0..console_count).map(|_| watch_board(cluster.create_client())));
+                let consoles = JoinSet::from_iter(
+                    (0..console_count).map(|_| watch_board(cluster.create_client())),
+                );
                 // The rate of a shift change: 2,000 moves in 90 s per 9,000 users.
                 let interval = Duration::from_millis(45) * 9000 / user_count as u32;
                 move_repeatedly(cluster.create_client(), user_index, Some(interval)).await;
@@ -147,7 +167,8 @@ fn measure_outcome_times_under_faults() {
         for targets_leader in [true, false] {
             let results = [(); 5].map(|()| {
                 let cluster = DevCluster::start(&["--control-nodes", "5"]);
-                let (leader, names) = (cluster.get_leader_name(), cluster.list_node_names(Role::Control));
+                let (leader, names) =
+                    (cluster.get_leader_name(), cluster.list_node_names(Role::Control));
                 let targets = names.iter().filter(|name| (**name == leader) == targets_leader);
                 targets.take(3).for_each(|name| cluster.signal_node(name, signal));
                 let start = Instant::now();

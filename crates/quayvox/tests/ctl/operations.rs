@@ -15,16 +15,22 @@ pub fn start_new_node(cluster: &DevCluster, line: &str, role: &str) -> ChildGuar
     let token = get_text(&cluster.run_line(&format!("node {line} --address {address}"))["token"]);
     let directory = address.port().to_string();
     let enrol_node = |directory: &str| {
-        cluster.run_with_input(&format!("node enrol {token} --directory {directory} --runtime-dir {directory}-run"), "")
+        cluster.run_with_input(
+            &format!("node enrol {token} --directory {directory} --runtime-dir {directory}-run"),
+            "",
+        )
     };
     expect_success(enrol_node(&directory));
     assert_failure(enrol_node("second"), 1, "already been used");
-    ChildGuard::spawn(create_command(&[role, "--config"]).arg(cluster.get_path(&directory).join("node.toml")))
+    ChildGuard::spawn(
+        create_command(&[role, "--config"]).arg(cluster.get_path(&directory).join("node.toml")),
+    )
 }
 
 fn wait_for_voter_count(cluster: &DevCluster, count: usize) {
     wait_until("the voters have changed", || {
-        let metrics = block_on(cluster.create_client().send_request(Request::get("/metrics"))).unwrap();
+        let metrics =
+            block_on(cluster.create_client().send_request(Request::get("/metrics"))).unwrap();
         let metrics = String::from_utf8_lossy(&metrics);
         let line = metrics.lines().find(|line| line.starts_with("quayvox_control_voters")).unwrap();
         line.ends_with(&format!(" {count}.0"))
@@ -45,8 +51,9 @@ fn audit_log_survives_the_replacement_of_every_control_node() {
     cluster.kill_node("control-2");
     let _replacement = start_new_node(&cluster, "replace control-2", "control");
     cluster.wait_until_healthy();
-    let _added = ["control-3", "control-4"]
-        .map(|name| start_new_node(&cluster, &format!("add {name} --role control --site site-0"), "control"));
+    let _added = ["control-3", "control-4"].map(|name| {
+        start_new_node(&cluster, &format!("add {name} --role control --site site-0"), "control")
+    });
     wait_for_voter_count(&cluster, 5);
     cluster.run_lines(&["node refresh", "node remove control-1"]);
     cluster.kill_node("control-1");
@@ -54,7 +61,10 @@ fn audit_log_survives_the_replacement_of_every_control_node() {
     cluster.run_line("node remove control-0");
     cluster.kill_node("control-0");
     cluster.run_line("mute Anna");
-    assert_eq!(collect_field(&cluster.run_line("audit --search Anna")["records"], "summary"), ["mute Anna", "add user Anna"]);
+    assert_eq!(
+        collect_field(&cluster.run_line("audit --search Anna")["records"], "summary"),
+        ["mute Anna", "add user Anna"]
+    );
     assert_eq!(collect_field(&cluster.wait_until_healthy()["nodes"], "name").len(), 5);
 }
 
@@ -78,7 +88,9 @@ fn every_change_is_acknowledged_during_a_rolling_restart() {
 
     let leader = cluster.get_leader_name();
     cluster.run_line(&format!("node drain {leader} --wait"));
-    cluster.wait_for_result("status", |status| status["leader"].as_str().is_some_and(|name| name != leader));
+    cluster.wait_for_result("status", |status| {
+        status["leader"].as_str().is_some_and(|name| name != leader)
+    });
 }
 
 #[test]

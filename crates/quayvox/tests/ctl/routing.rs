@@ -17,23 +17,37 @@ fn start_cluster() -> DevCluster {
 fn applies_valid_changes_once_and_invalid_ones_never() {
     let cluster = start_cluster();
     let moved = cluster.run_line("move Søren --from Kaj --to Kran --key move-1 --wait");
-    assert_eq!(cluster.run_line("move Søren --from Kaj --to Kran --key move-1")["version"], moved["version"]);
+    assert_eq!(
+        cluster.run_line("move Søren --from Kaj --to Kran --key move-1")["version"],
+        moved["version"]
+    );
     cluster.expect_failure("mute Søren --key move-1", 1, "different request");
     cluster.expect_failure("user add SØREN", 1, "already exists");
     cluster.expect_failure("mute Søren --expected-version 1", 1, "expected_version");
     cluster.expect_failure("move Søren --from Kaj", 2, "--to");
-    cluster.expect_failure("mute Søren Nobody", 1, r#"operations[1]: user "Nobody" does not exist"#);
+    cluster.expect_failure(
+        "mute Søren Nobody",
+        1,
+        r#"operations[1]: user "Nobody" does not exist"#,
+    );
     let user = cluster.run_line("user show søren");
-    assert_eq!([&user["channels"], &user["muted"], &user["version"]], [&json!(["Kran"]), &json!(false), &moved["version"]]);
+    assert_eq!(
+        [&user["channels"], &user["muted"], &user["version"]],
+        [&json!(["Kran"]), &json!(false), &moved["version"]]
+    );
 
     cluster.run_line("user credentials Åse --output headset.json");
-    assert_eq!(cluster.run_line("user revoke Åse --key revoke-1"), cluster.run_line("user revoke Åse --key revoke-1"));
+    assert_eq!(
+        cluster.run_line("user revoke Åse --key revoke-1"),
+        cluster.run_line("user revoke Åse --key revoke-1")
+    );
 
     for name in ["..", "a/b?c=%20&d#e", "<b>+</b>"] {
         cluster.run_line(&format!("user add {name}"));
         assert_eq!(cluster.run_line(&format!("user show {name}"))["name"], name);
     }
-    let operations = (0..5000).map(|index| json!({"op": "add_user", "name": format!("Lasher {index}")}));
+    let operations =
+        (0..5000).map(|index| json!({"op": "add_user", "name": format!("Lasher {index}")}));
     cluster.write_batch("users.json", Value::from_iter(operations));
     cluster.run_line("apply users.json");
     assert_eq!(collect_field(&cluster.run_line("user list --search LASHER"), "name").len(), 5000);
@@ -71,14 +85,24 @@ fn audit_log_explains_past_routes_and_exports_names_as_text() {
     let before_mute = Timestamp::now();
     let token = get_text(&cluster.run_line("token add rostering --role dispatcher")["token"]);
     cluster.run_line(&format!("mute Søren --token {token}"));
-    assert_eq!(cluster.run_line(&format!("explain Søren Åse --at {before_mute}"))["channels"], json!(["Kaj"]));
-    for (line, reason) in [("explain Søren Åse", "Søren is muted."), ("explain Åse Søren", "Åse may only listen in Kaj.")] {
+    assert_eq!(
+        cluster.run_line(&format!("explain Søren Åse --at {before_mute}"))["channels"],
+        json!(["Kaj"])
+    );
+    for (line, reason) in [
+        ("explain Søren Åse", "Søren is muted."),
+        ("explain Åse Søren", "Åse may only listen in Kaj."),
+    ] {
         let explanation = cluster.run_line(line);
-        assert_eq!((&explanation["routed"], &explanation["reasons"][1]), (&json!(false), &json!(reason)));
+        assert_eq!(
+            (&explanation["routed"], &explanation["reasons"][1]),
+            (&json!(false), &json!(reason))
+        );
     }
     cluster.expect_failure("explain Søren Åse --at 2001-01-01T00:00Z", 1, "no change at or before");
 
-    let records = &cluster.run_line(&format!("audit --search SØREN --since {before_mute}"))["records"];
+    let records =
+        &cluster.run_line(&format!("audit --search SØREN --since {before_mute}"))["records"];
     assert_eq!(collect_field(records, "actor"), ["token:rostering"]);
     expect_success(cluster.run_with_input("account set =1+1 --role admin", "long password"));
     let session = expect_success(cluster.run_with_input("sign-in =1+1", "long password"));
@@ -105,7 +129,8 @@ fn scheduled_change_applies_once_through_a_leader_crash() {
     let mut cluster = start_cluster();
     cluster.write_batch("night.json", json!([{"op": "mute", "user": "Søren"}]));
     cluster.expect_failure("schedule add night.json --at 2001-01-01T00:00Z", 1, "future");
-    let cancelled = cluster.run_line("schedule add night.json --at 2099-07-01T06:00 --time-zone Europe/Copenhagen");
+    let cancelled = cluster
+        .run_line("schedule add night.json --at 2099-07-01T06:00 --time-zone Europe/Copenhagen");
     assert_eq!(cancelled["at"], "2099-07-01T04:00:00Z");
     cluster.run_line(&format!("schedule cancel {}", get_text(&cancelled["id"])));
 
@@ -114,7 +139,8 @@ fn scheduled_change_applies_once_through_a_leader_crash() {
     cluster.run_line(&format!("schedule add night.json --at {due_at}"));
     std::thread::sleep(due_at.duration_since(Timestamp::now()).try_into().unwrap_or_default());
     cluster.kill_node(&leader);
-    let schedules = cluster.wait_for_result("schedule list", |schedules| schedules[0]["state"] == "applied");
+    let schedules =
+        cluster.wait_for_result("schedule list", |schedules| schedules[0]["state"] == "applied");
     cluster.restart_node(&leader);
     cluster.wait_until_healthy();
     let records = &cluster.run_line("audit --search mute")["records"];
@@ -128,8 +154,10 @@ fn each_command_has_help_with_an_example() {
         let help = expect_success(create_command(&[]).args(&path).arg("-h").output().unwrap());
         assert!(help.contains("Example"), "{path:?} has no example");
         let lines = help.lines().skip_while(|line| *line != "Commands:").skip(1);
-        let lines = lines.take_while(|line| !line.is_empty()).filter(|line| !line.starts_with("   "));
-        let names = lines.filter_map(|line| line.split_whitespace().next()).filter(|name| *name != "help");
+        let lines =
+            lines.take_while(|line| !line.is_empty()).filter(|line| !line.starts_with("   "));
+        let names =
+            lines.filter_map(|line| line.split_whitespace().next()).filter(|name| *name != "help");
         paths.extend(names.map(|name| [&path[..], &[name.to_owned()]].concat()));
     }
 }

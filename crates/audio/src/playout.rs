@@ -94,6 +94,14 @@ impl<T: Copy> Playout<T> {
         self.queue.insert_frame(frame)
     }
 
+    /// Discards the frames that would expire if they started at `time`.
+    pub fn discard_expired_frames(&mut self, time: AudioTime) {
+        let play_time = time + self.pipeline_delay;
+        while self.queue.frames.front().is_some_and(|frame| frame.expiry_time < play_time) {
+            self.queue.pop_frame();
+        }
+    }
+
     /// Returns the sequence of the last frame that played or expired.
     pub fn get_high_water_mark(&self) -> Option<u32> {
         self.queue.high_water_mark

@@ -12,6 +12,7 @@ use crate::connection::Outgoing;
 
 impl DatagramEndpoint for Headset {
     fn handle_datagram(&mut self, now: LocalTime, _source: SocketAddr, datagram: &mut [u8]) {
+        self.listener.input_at = now;
         let Err(error) = self.process_datagram(now, datagram) else { return };
         let counters = &mut self.outputs.counters;
         match error {

@@ -180,6 +180,7 @@ impl Headset {
 
 impl Timed for Headset {
     fn handle_timeout(&mut self, now: LocalTime) {
+        self.listener.input_at = now;
         self.handle_talk_timeout(now);
         self.uplink.handle_timeout(now, &mut self.connections);
         let sends_nacks = self.config.repair.downlink_nacks;

@@ -14,6 +14,7 @@ use crate::{Event, Headset};
 
 impl MessageEndpoint for Headset {
     fn handle_transport(&mut self, now: LocalTime, event: TransportEvent) {
+        self.listener.input_at = now;
         let (connections, outputs) = (&mut self.connections, &mut self.outputs);
         match event {
             TransportEvent::Connected { connection, peer, address, keys, .. } => {

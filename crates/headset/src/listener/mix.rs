@@ -46,6 +46,13 @@ impl Listener {
             .count();
         let mut free_count = MAX_MIXED_TALKERS.saturating_sub(reserved_count);
         for talker in self.active.iter_mut().filter(|talker| !talker.playout.is_idle()) {
+            // A stalled caller renders blocks that are overdue, whose frames are older than scheduled.
+            if self.input_at > start_time {
+                let block_end = self.input_at + self.block_duration;
+                talker
+                    .playout
+                    .discard_expired_frames(AudioTime::from_micros(block_end.as_micros()));
+            }
             let is_mixed = talker.bus != Bus::Normal || free_count > 0;
             let record_frame = |frame: PlayedFrame<Stamp>| {
                 let played_at = LocalTime::from_micros(frame.play_time.as_micros());

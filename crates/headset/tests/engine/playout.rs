@@ -202,3 +202,22 @@ fn two_headsets_of_one_user_are_both_heard() {
     testbed.finish_burst(500);
     assert_eq!(testbed.count_missed_frames(ON_SITE_DEADLINE), 0);
 }
+
+#[test]
+fn overdue_blocks_after_a_stall_play_no_expired_frame() {
+    use quayvox_protocol::machine::Timed;
+
+    let mut testbed = Testbed::start(2);
+    testbed.use_reference_links();
+    testbed.press_talk(TALKER);
+    testbed.advance_millis(3000);
+    let (stalled_at, listener) = (testbed.now, &mut testbed.clients[LISTENER]);
+    listener.engine.handle_timeout(stalled_at + Duration::from_millis(320));
+    for index in 1..20 {
+        listener
+            .engine
+            .render(stalled_at + Duration::from_micros(2500) * index, &mut listener.output);
+    }
+    let mut events = std::iter::from_fn(|| listener.engine.poll_event());
+    assert!(!events.any(|event| matches!(event, quayvox_headset::Event::FramePlayed { .. })));
+}

@@ -21,9 +21,6 @@ const STEP_THRESHOLD_MICROS: f64 = 2000.0;
 const MAX_ROUND_TRIP_MICROS: i64 = 2_000_000;
 /// The best round trip is the minimum over this many samples, or up to twice as many.
 const BEST_ROUND_TRIP_WINDOW: u32 = 32;
-/// The best delays of the two directions are assumed to differ by at most twice this. Otherwise the
-/// error bound of a long WAN would equal its whole delay, and every frame would expire.
-const MAX_STEADY_ERROR_MICROS: u32 = 40_000;
 /// An echo candidate loses 1 µs per this many microseconds of age, which exceeds any skew.
 const ECHO_AGING_DIVISOR: i64 = 200;
 
@@ -182,10 +179,7 @@ impl LinkClock {
     #[inline]
     pub fn get_error_micros(&self) -> u32 {
         let deviation = self.filter.as_ref().map_or(0.0, |filter| filter.offset_variance.sqrt());
-        let mut asymmetry = self.get_best_round_trip_micros() / 2;
-        if self.sample_count >= BEST_ROUND_TRIP_WINDOW {
-            asymmetry = asymmetry.min(MAX_STEADY_ERROR_MICROS);
-        }
+        let asymmetry = self.get_best_round_trip_micros() / 2;
         asymmetry.max((3.0 * deviation) as u32)
     }
 

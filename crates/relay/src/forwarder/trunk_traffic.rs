@@ -1,6 +1,6 @@
 //! Datagrams to and from other relays.
 
-use quayvox_protocol::datagram::{CaptureTime, DatagramWriter, Delivery, Record};
+use quayvox_protocol::datagram::{DatagramWriter, Delivery, Record};
 use quayvox_protocol::machine::Transmit;
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::trunk::Heartbeat;
@@ -58,11 +58,6 @@ impl Forwarder {
             self.report_trunk_changes(now, index);
         }
 
-        // A standing queue in one direction shifts the clock estimate by up to half of the round
-        // trip, which can exceed the clock's own error bound.
-        let half_round_trip = clock.get_best_round_trip().unwrap_or_default() / 2;
-        let excess_error_micros =
-            (half_round_trip.as_micros() as u32).saturating_sub(clock.get_error_micros());
         for record in records {
             let Record::Frame(frame) = record? else { continue };
             if origin.mesh_source.is_none() {
@@ -70,11 +65,6 @@ impl Forwarder {
             }
             let result = super::estimate_capture_time(&clock, now, opened.sent_at, &frame)
                 .and_then(|capture| {
-                    let error_micros = capture.error_micros.saturating_add(excess_error_micros);
-                    let capture = CaptureTime { error_micros, ..capture };
-                    if capture.is_expired(now) {
-                        return Err(DropReason::TooOld);
-                    }
                     let cached = self.cache.find_cached(frame.stamp.get_id());
                     self.accept_frame(now, &StoredFrame::new(&frame, capture), cached, origin, true)
                 });

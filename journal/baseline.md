@@ -16,3 +16,15 @@ Loss repair and the standby's takeover were built together with plain forwarding
 comparison with it does not show their gain. The `[repair]` switches of a scenario do; see `loss-repair.md`.
 
 One 8-vCPU machine could not carry `peak` with its 13 servers at this commit: the load test missed its own timers.
+
+## Commit 57c9a43 against it
+
+`peak` for 15 s on one shared 32-vCPU machine, alternately, three runs each:
+
+| | Baseline | 57c9a43 |
+| --- | --- | --- |
+| On time, % | 99.448 (invalid), 99.996, 99.997 | 99.995, 99.997, 99.997 |
+| Relay CPU per pair, µs | 20.8, 15.6, 18.3 | 24.1, 20.6, 20.0 |
+
+The relay optimizations between the two show no gain here: the median is 12% worse, inside the baseline's range. The cause
+was not investigated. The load test also changed between them, in how many workers it gives a relay.

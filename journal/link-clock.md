@@ -31,3 +31,18 @@ Half of the round trip is the only rigorous bound, and on a 140 ms WAN it expire
 Capping the margin in the expiry check restored audio, but weakened it for a new link's first, poor
 sample too. The cap (40 ms) is now in the clock, and applies only after 32 samples. It assumes that the
 best delays of the two directions differ by at most 80 ms.
+
+That cap was wrong, and is gone. Overloaded real-process runs played frames 337 to 711 ms old, and a
+test with one-way queueing on a trunk reproduced it. Trunks lost the cap first, then every link. The
+price: 1.8% of frames are on time over a 120 ms WAN, against 84% at 100 ms.
+
+## Age that an overloaded host hides
+
+One overloaded `relay-faults` run still had 49 `too_old` frames after the trunk fix. Attempts to
+reproduce that failed: with `dispatch-failover` on two cores, the oldest played frames were 268, 274
+and 285 ms with the cap, and 270, 273 and 298 ms without it. Buffers then stopped at about 270 ms, so
+up to 28 ms of age is hidden by something else, which was not found. Two more defences were added, and
+their gain is not measured:
+
+- A listener that renders overdue blocks after a stall skips frames that have expired since.
+- Buffers stop at 220 ms, which leaves 80 ms of slack. A link that needs more is silent.

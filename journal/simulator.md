@@ -22,6 +22,7 @@ schedules, and a failure must replay exactly.
 | --- | --- | --- |
 | Panic in the Raft library | 2 of the first 100 seeds | A campaign just after a checkpoint was installed; see `control-recovery.md` |
 | A frame played 374 ms after capture | Seed 3413, the only failure of that search | A new session's only clock sample had a 200 ms asymmetry. The listener's minimum delay overrode its age limit. Each frame now has its own expiry |
+| Two headsets stayed at a remote site, and could not hear each other | Seed 4210, 1 of 100,000 | Site discovery adopted the fallback site after a period of slow Wi-Fi |
 
 ## What failed
 

@@ -19,6 +19,8 @@ const TIMESTAMP_NOISE_MICROS: f64 = 50.0;
 /// An estimate this far outside a sample's bounds means that a clock stepped.
 const STEP_THRESHOLD_MICROS: f64 = 2000.0;
 const MAX_ROUND_TRIP_MICROS: i64 = 2_000_000;
+/// The part of the worst-case error that is left to the listener's margin.
+const ERROR_TOLERANCE_MICROS: u32 = 4000;
 /// The best round trip is the minimum over this many samples, or up to twice as many.
 const BEST_ROUND_TRIP_WINDOW: u32 = 32;
 /// An echo candidate loses 1 µs per this many microseconds of age, which exceeds any skew.
@@ -60,6 +62,8 @@ struct Filter {
     offset_variance: f64,
     covariance: f64,
     skew_variance: f64,
+    /// Holds for any asymmetry of the samples, which the variance does not.
+    worst_error: f64,
 }
 
 impl Filter {
@@ -72,6 +76,7 @@ impl Filter {
             offset_variance,
             covariance: 0.0,
             skew_variance: INITIAL_SKEW_VARIANCE,
+            worst_error: 3.0 * offset_variance.sqrt(),
         }
     }
 
@@ -80,7 +85,7 @@ impl Filter {
         self.offset + self.skew * now.signed_micros_since(self.updated_at) as f64
     }
 
-    fn update(&mut self, now: LocalTime, innovation: f64, sample_variance: f64) {
+    fn update(&mut self, now: LocalTime, innovation: f64, sample_variance: f64, round_trip: u32) {
         let elapsed = now.signed_micros_since(self.updated_at).max(0) as f64;
         self.offset = self.predict_offset(now);
         self.updated_at = now;
@@ -92,7 +97,10 @@ impl Filter {
         let total_variance = self.offset_variance + sample_variance;
         let offset_gain = self.offset_variance / total_variance;
         let skew_gain = self.covariance / total_variance;
-        self.offset += offset_gain * innovation;
+        let correction = offset_gain * innovation;
+        self.offset += correction;
+        let sample_error = (innovation - correction).abs() + f64::from(round_trip / 2);
+        self.worst_error = (self.worst_error + correction.abs()).min(sample_error);
         self.skew = (self.skew + skew_gain * innovation).clamp(-MAX_SKEW, MAX_SKEW);
         self.skew_variance -= skew_gain * self.covariance;
         self.covariance *= 1.0 - offset_gain;
@@ -148,7 +156,7 @@ impl LinkClock {
             let innovation =
                 sample.wrapping_sub(filter.base_offset) as f64 - filter.predict_offset(now);
             if innovation.abs() <= f64::from(round_trip / 2) + STEP_THRESHOLD_MICROS {
-                return filter.update(now, innovation, variance);
+                return filter.update(now, innovation, variance, round_trip);
             }
             self.sample_count = 0;
             self.record_round_trip(round_trip);
@@ -175,12 +183,15 @@ impl LinkClock {
     }
 
     /// Returns the bound on the offset's error: half of the best recent round trip, or three
-    /// standard deviations while the filter converges.
+    /// standard deviations while the filter converges, or more after biased samples.
     #[inline]
     pub fn get_error_micros(&self) -> u32 {
         let deviation = self.filter.as_ref().map_or(0.0, |filter| filter.offset_variance.sqrt());
         let asymmetry = self.get_best_round_trip_micros() / 2;
-        asymmetry.max((3.0 * deviation) as u32)
+        let worst_error = self.filter.as_ref().map_or(0, |filter| filter.worst_error.ceil() as u32);
+        asymmetry
+            .max((3.0 * deviation) as u32)
+            .max(worst_error.saturating_sub(ERROR_TOLERANCE_MICROS))
     }
 
     fn get_best_round_trip_micros(&self) -> u32 {
@@ -213,5 +224,26 @@ impl LinkClock {
             estimate: now.add_signed_micros(-transit).add_signed_micros(-i64::from(age.micros)),
             error_micros: age.error_micros.saturating_add(self.get_error_micros()),
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn error_covers_the_offset_while_a_one_way_queue_drains() {
+        let (mut clock, mut now) = (LinkClock::default(), LocalTime::MIN_START);
+        // Both ends have the same clock, so any estimated offset is an error.
+        for queue_ms in [[400; 20], [300; 20], [210; 20], [120; 20]].concat() {
+            now += Duration::from_millis(500);
+            let sent_at = now - Duration::from_millis(queue_ms);
+            let micros = sent_at.as_micros();
+            let echo = ClockEcho { sent_at_micros: micros, received_at_micros: micros };
+            clock.handle_echo(now, PeerTime(micros), echo);
+            let error = clock.convert_to_local(now, PeerTime(micros)).unwrap() - sent_at;
+            let bound = clock.get_error_micros() + ERROR_TOLERANCE_MICROS;
+            assert!(error.as_micros() <= bound.into(), "{error:?} exceeds {bound} us");
+        }
     }
 }

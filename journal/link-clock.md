@@ -41,8 +41,16 @@ price: 1.8% of frames are on time over a 120 ms WAN, against 84% at 100 ms.
 One overloaded `relay-faults` run still had 49 `too_old` frames after the trunk fix. Attempts to
 reproduce that failed: with `dispatch-failover` on two cores, the oldest played frames were 268, 274
 and 285 ms with the cap, and 270, 273 and 298 ms without it. Buffers then stopped at about 270 ms, so
-up to 28 ms of age is hidden by something else, which was not found. Two more defences were added, and
+up to 28 ms of age is hidden by something else. Two more defences were added, and
 their gain is not measured:
 
 - A listener that renders overdue blocks after a stall skips frames that have expired since.
 - Buffers stop at 220 ms, which leaves 80 ms of slack. A link that needs more is silent.
+
+A 200 s soak with a fault every 2 s, on 18 overloaded vCPUs, then reproduced it: 17,336 `too_old`
+frames, up to 452 ms, with no cap but before the 220 ms ceiling. The first guess, a relay that reads
+its clock before it receives, was wrong. The cause is that the filter stays where asymmetric samples
+put it, while "half of the best round trip" falls with the next shorter sample: the true error can be
+twice the bound. A unit test shows an error of 196 ms against a bound of 154. The filter now carries
+a worst-case error through each correction. With that and the ceiling together, the same run had no
+violation, and its oldest frame was 283 ms. That is 63 ms past the ceiling; neither was run alone.

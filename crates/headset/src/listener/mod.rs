@@ -27,8 +27,8 @@ const ON_SITE_DEADLINE: Duration = Duration::from_millis(60);
 const CROSS_SITE_DEADLINE: Duration = Duration::from_millis(150);
 /// The bound on the clock error is loose on a WAN, so the margin for it is capped.
 const MAX_CLOCK_MARGIN: Duration = Duration::from_micros(2500);
-/// Slack below `MAX_FRAME_AGE` for age that an overloaded host hides; see `journal/link-clock.md`.
-const MIN_AGE_MARGIN: Duration = Duration::from_millis(80);
+/// Slack below `MAX_FRAME_AGE`, for error in the sound devices' timestamps.
+const AGE_MARGIN: Duration = Duration::from_millis(5);
 /// The network keeps this much of the budget, however slow the sound device is.
 const MIN_NETWORK_BUDGET: Duration = Duration::from_millis(18);
 /// A talker's buffer is freed this long after its latest frame arrived.
@@ -138,10 +138,7 @@ impl Listener {
             |delay: Duration, margin| delay.saturating_sub(self.device_delay + margin);
         Budget {
             deadline: subtract_margin(deadline, clock_error.min(MAX_CLOCK_MARGIN)).max(min_delay),
-            max_delay: subtract_margin(
-                MAX_FRAME_AGE,
-                (clock_error + FRAME_DURATION).max(MIN_AGE_MARGIN),
-            ),
+            max_delay: subtract_margin(MAX_FRAME_AGE, clock_error + AGE_MARGIN),
             lead_time,
         }
     }

@@ -31,7 +31,7 @@ const MIN_WINDOW_LATE_COUNT: u32 = 3;
 pub(super) struct Budget {
     /// 60 or 150 ms, less the device delay and the clock error.
     pub deadline: Duration,
-    /// 300 ms, less the same and one frame. No frame ever plays later.
+    /// 300 ms, less the same and a margin. No frame ever plays later.
     pub max_delay: Duration,
     /// How long before its play time a frame must arrive: the pipeline delay plus half a block.
     pub lead_time: Duration,

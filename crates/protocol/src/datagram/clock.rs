@@ -1,7 +1,8 @@
 //! Estimates the offset and skew between the two monotonic clocks of a link.
 //!
 //! Each [`ClockEcho`] completes the four timestamps of an NTP exchange. A two-state Kalman filter
-//! weights each sample by its round trip, so a delayed datagram has almost no effect.
+//! weights each sample by its round trip, so a delayed datagram has almost no effect. The estimate
+//! schedules playout. Expiry uses a separate bound, which holds for any delay in either direction.
 
 use std::time::Duration;
 
@@ -19,8 +20,8 @@ const TIMESTAMP_NOISE_MICROS: f64 = 50.0;
 /// An estimate this far outside a sample's bounds means that a clock stepped.
 const STEP_THRESHOLD_MICROS: f64 = 2000.0;
 const MAX_ROUND_TRIP_MICROS: i64 = 2_000_000;
-/// The part of the worst-case error that is left to the listener's margin.
-const ERROR_TOLERANCE_MICROS: u32 = 4000;
+/// The offset bound grows by 1 µs per this many microseconds: two clocks of up to ±500 ppm.
+const BOUND_AGING_DIVISOR: u64 = 1000;
 /// The best round trip is the minimum over this many samples, or up to twice as many.
 const BEST_ROUND_TRIP_WINDOW: u32 = 32;
 /// An echo candidate loses 1 µs per this many microseconds of age, which exceeds any skew.
@@ -51,6 +52,27 @@ impl ClockEcho {
     }
 }
 
+/// An upper bound on the peer's clock minus the local clock. No datagram arrives before it is sent,
+/// so each echo's transit time is one.
+#[derive(Clone, Copy, Debug, Default)]
+struct OffsetBound {
+    micros: i64,
+    measured_at: LocalTime,
+}
+
+impl OffsetBound {
+    fn from_echo(echo: ClockEcho) -> Self {
+        let measured_at = LocalTime::from_micros(echo.sent_at_micros);
+        Self { micros: echo.get_transit_micros(), measured_at }
+    }
+
+    #[inline]
+    fn get_micros(self, now: LocalTime) -> i64 {
+        let drift = now.signed_micros_since(self.measured_at).unsigned_abs() / BOUND_AGING_DIVISOR;
+        self.micros.wrapping_add(drift as i64)
+    }
+}
+
 /// The state (peer clock minus local clock, skew) and its covariance, in microseconds.
 #[derive(Clone, Copy, Debug)]
 struct Filter {
@@ -62,8 +84,6 @@ struct Filter {
     offset_variance: f64,
     covariance: f64,
     skew_variance: f64,
-    /// Holds for any asymmetry of the samples, which the variance does not.
-    worst_error: f64,
 }
 
 impl Filter {
@@ -76,7 +96,6 @@ impl Filter {
             offset_variance,
             covariance: 0.0,
             skew_variance: INITIAL_SKEW_VARIANCE,
-            worst_error: 3.0 * offset_variance.sqrt(),
         }
     }
 
@@ -85,7 +104,7 @@ impl Filter {
         self.offset + self.skew * now.signed_micros_since(self.updated_at) as f64
     }
 
-    fn update(&mut self, now: LocalTime, innovation: f64, sample_variance: f64, round_trip: u32) {
+    fn update(&mut self, now: LocalTime, innovation: f64, sample_variance: f64) {
         let elapsed = now.signed_micros_since(self.updated_at).max(0) as f64;
         self.offset = self.predict_offset(now);
         self.updated_at = now;
@@ -97,10 +116,7 @@ impl Filter {
         let total_variance = self.offset_variance + sample_variance;
         let offset_gain = self.offset_variance / total_variance;
         let skew_gain = self.covariance / total_variance;
-        let correction = offset_gain * innovation;
-        self.offset += correction;
-        let sample_error = (innovation - correction).abs() + f64::from(round_trip / 2);
-        self.worst_error = (self.worst_error + correction.abs()).min(sample_error);
+        self.offset += offset_gain * innovation;
         self.skew = (self.skew + skew_gain * innovation).clamp(-MAX_SKEW, MAX_SKEW);
         self.skew_variance -= skew_gain * self.covariance;
         self.covariance *= 1.0 - offset_gain;
@@ -111,6 +127,8 @@ impl Filter {
 #[derive(Clone, Debug, Default)]
 pub struct LinkClock {
     filter: Option<Filter>,
+    /// Valid while `filter` is set.
+    bound: OffsetBound,
     /// The least delayed datagram from the peer since the last `take_echo`.
     echo: Option<ClockEcho>,
     /// The same since the last sample. Filtering only one direction would bias the offset.
@@ -149,6 +167,7 @@ impl LinkClock {
         }
         let round_trip = round_trip.max(0) as u32;
         self.record_round_trip(round_trip);
+        self.update_bound(now, OffsetBound::from_echo(echo), round_trip);
         let sample = i64::from(round_trip / 2).wrapping_sub(inbound_transit);
         let asymmetry = f64::from(round_trip - self.get_best_round_trip_micros() / 2) / 3.0;
         let variance = asymmetry.powi(2) + TIMESTAMP_NOISE_MICROS.powi(2);
@@ -156,12 +175,20 @@ impl LinkClock {
             let innovation =
                 sample.wrapping_sub(filter.base_offset) as f64 - filter.predict_offset(now);
             if innovation.abs() <= f64::from(round_trip / 2) + STEP_THRESHOLD_MICROS {
-                return filter.update(now, innovation, variance, round_trip);
+                return filter.update(now, innovation, variance);
             }
             self.sample_count = 0;
             self.record_round_trip(round_trip);
         }
         self.filter = Some(Filter::new(now, sample, variance));
+    }
+
+    /// Keeps the current bound only if it is tighter than `candidate`, and consistent with it.
+    fn update_bound(&mut self, now: LocalTime, candidate: OffsetBound, round_trip: u32) {
+        let excess = candidate.get_micros(now).wrapping_sub(self.bound.get_micros(now));
+        if self.filter.is_none() || !(0..=i64::from(round_trip)).contains(&excess) {
+            self.bound = candidate;
+        }
     }
 
     fn record_round_trip(&mut self, round_trip: u32) {
@@ -176,22 +203,6 @@ impl LinkClock {
 
     pub fn is_synchronized(&self) -> bool {
         self.filter.is_some()
-    }
-
-    pub fn get_sample_count(&self) -> u32 {
-        self.sample_count
-    }
-
-    /// Returns the bound on the offset's error: half of the best recent round trip, or three
-    /// standard deviations while the filter converges, or more after biased samples.
-    #[inline]
-    pub fn get_error_micros(&self) -> u32 {
-        let deviation = self.filter.as_ref().map_or(0.0, |filter| filter.offset_variance.sqrt());
-        let asymmetry = self.get_best_round_trip_micros() / 2;
-        let worst_error = self.filter.as_ref().map_or(0, |filter| filter.worst_error.ceil() as u32);
-        asymmetry
-            .max((3.0 * deviation) as u32)
-            .max(worst_error.saturating_sub(ERROR_TOLERANCE_MICROS))
     }
 
     fn get_best_round_trip_micros(&self) -> u32 {
@@ -219,31 +230,70 @@ impl LinkClock {
         sent_at: PeerTime,
         age: FrameAge,
     ) -> Option<CaptureTime> {
-        let transit = now.signed_micros_since(self.convert_to_local(now, sent_at)?).max(0);
+        let min_sent_at = sent_at.0.wrapping_sub(self.bound.get_micros(now) as u64);
+        let max_transit = now.signed_micros_since(LocalTime::from_micros(min_sent_at)).max(0);
+        let transit =
+            now.signed_micros_since(self.convert_to_local(now, sent_at)?).clamp(0, max_transit);
+        let error_micros = u32::try_from(max_transit - transit).unwrap_or(u32::MAX);
         Some(CaptureTime {
             estimate: now.add_signed_micros(-transit).add_signed_micros(-i64::from(age.micros)),
-            error_micros: age.error_micros.saturating_add(self.get_error_micros()),
+            error_micros: age.error_micros.saturating_add(error_micros),
         })
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use rand::rngs::SmallRng;
+    use rand::{RngExt, SeedableRng};
+
     use super::*;
 
-    #[test]
-    fn error_covers_the_offset_while_a_one_way_queue_drains() {
+    /// Makes one exchange for each (idle time, outbound delay, inbound delay), in milliseconds.
+    /// Returns by how many microseconds each reply's earliest send time precedes the true one.
+    fn measure_margins(drift_ppm: i64, exchanges: &[[u64; 3]]) -> Vec<i64> {
+        let get_peer_time = |time: LocalTime| {
+            let drift = time.as_micros() as i64 * drift_ppm / 1_000_000;
+            PeerTime(time.add_signed_micros((1 << 40) + drift).as_micros())
+        };
         let (mut clock, mut now) = (LinkClock::default(), LocalTime::MIN_START);
-        // Both ends have the same clock, so any estimated offset is an error.
-        for queue_ms in [[400; 20], [300; 20], [210; 20], [120; 20]].concat() {
-            now += Duration::from_millis(500);
-            let sent_at = now - Duration::from_millis(queue_ms);
-            let micros = sent_at.as_micros();
-            let echo = ClockEcho { sent_at_micros: micros, received_at_micros: micros };
-            clock.handle_echo(now, PeerTime(micros), echo);
-            let error = clock.convert_to_local(now, PeerTime(micros)).unwrap() - sent_at;
-            let bound = clock.get_error_micros() + ERROR_TOLERANCE_MICROS;
-            assert!(error.as_micros() <= bound.into(), "{error:?} exceeds {bound} us");
+        let measure_margin = |exchange: &[u64; 3]| {
+            let [idle_time, outbound_delay, inbound_delay] = exchange.map(Duration::from_millis);
+            let sent_at = now + idle_time;
+            let replied_at = sent_at + outbound_delay;
+            now = replied_at + inbound_delay;
+            let peer_time = get_peer_time(replied_at);
+            let echo =
+                ClockEcho { sent_at_micros: sent_at.as_micros(), received_at_micros: peer_time.0 };
+            clock.handle_echo(now, peer_time, echo);
+            let capture = clock.estimate_capture_time(now, peer_time, FrameAge::default());
+            replied_at.signed_micros_since(capture.unwrap().get_earliest())
+        };
+        exchanges.iter().map(measure_margin).collect()
+    }
+
+    #[test]
+    fn earliest_capture_time_holds_for_any_queueing() {
+        for seed in 0..200 {
+            let mut rng = SmallRng::seed_from_u64(seed);
+            let mut exchanges = Vec::new();
+            for _ in 0..10 {
+                let exchange = [5000, 500, 500]
+                    .map(|limit| if rng.random() { rng.random_range(0..limit) } else { 0 });
+                exchanges.extend(vec![exchange; rng.random_range(1..100)]);
+            }
+            let margins = measure_margins(rng.random_range(-900..900), &exchanges);
+            let min_margin = margins.into_iter().min().unwrap();
+            assert!(min_margin >= -1, "seed {seed} understates an age by {} us", -min_margin);
+        }
+    }
+
+    #[test]
+    fn a_short_queue_in_either_direction_keeps_the_bound_tight() {
+        for congested_exchange in [[100, 400, 1], [100, 1, 400]] {
+            let margins =
+                measure_margins(100, &[[[500, 1, 1]; 20], [congested_exchange; 20]].concat());
+            assert!(margins.iter().all(|margin| (0..12_000).contains(margin)), "{margins:?}");
         }
     }
 }

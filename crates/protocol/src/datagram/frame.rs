@@ -73,7 +73,7 @@ impl Stamp {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct FrameAge {
     pub micros: u32,
-    /// The sum of the clock error bounds of the hops so far.
+    /// The true age is at most `micros` plus this. Each hop adds to it.
     pub error_micros: u32,
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use quayvox_headset::{BurstEndReason, Counters, Cue, Event, LinkQuality};
+use quayvox_headset::{BurstEndReason, Counters, Cue, DeviceFaults, Event, LinkQuality};
 use quayvox_protocol::access::RefusalReason;
 use quayvox_routing::{ChannelId, NodeId, SiteId, Topology, UserId, View};
 use serde::Serialize;
@@ -116,6 +116,8 @@ pub struct ClientStatus {
     pub output_level: f32,
     pub device_delay_ms: f64,
     pub output_dropout_count: u64,
+    #[serde(flatten)]
+    pub devices: DeviceFaults,
     pub alarms: Vec<Cue>,
     /// The users whose emergency alerts are not acknowledged.
     pub emergencies: Vec<String>,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quayvox_audio::CuePlayer;
-use quayvox_protocol::access::{HeadsetMessage, ListenerStatistics};
+use quayvox_protocol::access::{DeviceFaults, HeadsetMessage, ListenerStatistics};
 use quayvox_protocol::datagram::StreamId;
 use quayvox_protocol::machine::Timed;
 use quayvox_protocol::time::LocalTime;
@@ -33,6 +33,7 @@ pub struct Headset {
     pub(crate) talk: TalkState,
     pub(crate) uplink: Uplink,
     pub(crate) alarms: Alarms,
+    pub(crate) device_faults: DeviceFaults,
     pub(crate) presence: Presence,
     pub(crate) emergencies: Emergencies,
     pub(crate) outputs: Outputs,
@@ -58,6 +59,7 @@ impl Headset {
                 first_sequence,
             ),
             alarms: Alarms::default(),
+            device_faults: DeviceFaults::default(),
             presence: Presence::default(),
             emergencies: Emergencies::default(),
             outputs: Outputs {

@@ -21,5 +21,6 @@ pub use engine::Headset;
 pub use event::{BurstEndReason, Event, RadioCheckResult};
 pub use listener::MAX_MIXED_TALKERS;
 pub use quayvox_audio::Cue;
+pub use quayvox_protocol::access::DeviceFaults;
 pub use status::{Counters, LinkQuality, Status, TalkerStatus};
 pub use talk::TalkError;

@@ -61,6 +61,7 @@ impl Headset {
                     SessionAddress::from_bits(attached.session),
                     outputs,
                 );
+                self.report_device_faults(connection);
             }
             RelayMessage::Refused(refused) => {
                 connections.handle_refused(now, connection, refused.reason(), outputs)

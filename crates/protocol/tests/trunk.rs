@@ -5,8 +5,11 @@ use proptest::test_runner::RngSeed;
 use prost::Message;
 use quayvox_protocol::datagram::DatagramWriter;
 use quayvox_protocol::machine::MAX_DATAGRAM_SIZE;
-use quayvox_protocol::trunk::{Heartbeat, Presence, TRUNK_VERSION, TrunkMessage};
+use quayvox_protocol::trunk::{Availability, Heartbeat, Presence, TRUNK_VERSION, TrunkMessage};
 use quayvox_routing::{Revision, UserId};
+
+const AVAILABILITIES: &[Availability] =
+    &[Availability::Unreachable, Availability::ListenOnly, Availability::Reachable];
 
 proptest! {
     #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), failure_persistence: None, cases: 2000, ..Default::default() })]
@@ -22,7 +25,7 @@ proptest! {
     }
 
     #[test]
-    fn presence_survives_encoding_and_not_truncation(users in prop::collection::btree_map(any::<u32>().prop_map(UserId), any::<Option<bool>>(), 0..20)) {
+    fn presence_survives_encoding_and_not_truncation(users in prop::collection::btree_map(any::<u32>().prop_map(UserId), prop::option::of(prop::sample::select(AVAILABILITIES)), 0..20)) {
         let bytes = TrunkMessage::Presence(Presence::new(true, users.clone())).into_bytes();
         let Ok(TrunkMessage::Presence(decoded)) = TrunkMessage::decode(&bytes) else { panic!("expected presence") };
         prop_assert_eq!(users, decoded.iter_users().collect());

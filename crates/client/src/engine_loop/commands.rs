@@ -30,10 +30,7 @@ impl EngineLoop {
                 }
             }
             Command::RaiseEmergency => engine.raise_emergency(now),
-            Command::AcknowledgeAlarms => {
-                engine.acknowledge_alarms();
-                self.microphone_alarm.acknowledge_alarm();
-            }
+            Command::AcknowledgeAlarms => engine.acknowledge_alarms(),
             Command::AcknowledgeEmergency(user) => {
                 self.acknowledge_emergency(now, user.as_deref())?
             }
@@ -122,11 +119,8 @@ impl EngineLoop {
             output_level: status.output_level,
             device_delay_ms: convert_to_millis(self.get_device_delay()),
             output_dropout_count: self.sink.get_dropout_count(),
-            alarms: status
-                .alarms
-                .into_iter()
-                .chain(self.microphone_alarm.get_active_cue())
-                .collect(),
+            devices: self.get_device_faults(),
+            alarms: status.alarms,
             emergencies: status.alerts.into_iter().map(|alert| alert.user_name).collect(),
             counters: *self.stack.engine.get_counters(),
         }

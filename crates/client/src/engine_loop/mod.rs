@@ -1,7 +1,6 @@
 //! The thread that drives the engine with datagrams, audio blocks, commands and timers.
 
 mod commands;
-mod microphone_alarm;
 
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::os::fd::AsFd;
@@ -12,7 +11,7 @@ use std::time::Duration;
 
 use anyhow::{Context as _, bail};
 use crossbeam_channel::Receiver;
-use quayvox_headset::{Event, Headset, HeadsetConfig, TalkMode};
+use quayvox_headset::{DeviceFaults, Event, Headset, HeadsetConfig, TalkMode};
 use quayvox_node::process::register_shutdown_flag;
 use quayvox_node::udp::{ReceiveBatch, SendBatch, bind_client_socket};
 use quayvox_node::{Credentials, HeadsetStack, Renewal};
@@ -25,7 +24,6 @@ use crate::context::{Context, Input};
 use crate::notice::{Directory, Notice};
 use crate::options::{Options, TalkOption};
 use crate::sound::{Sink, Source, open_sink, open_source};
-use microphone_alarm::MicrophoneAlarm;
 
 const BATCH_CAPACITY: usize = 32;
 /// After its first view, the headset waits this long for a standby relay before it counts as ready.
@@ -41,7 +39,6 @@ pub struct EngineLoop {
     send_batch: SendBatch,
     source: Box<dyn Source>,
     sink: Box<dyn Sink>,
-    microphone_alarm: MicrophoneAlarm,
     directory: Directory,
     user_name: Arc<str>,
     talk_mode: TalkOption,
@@ -99,7 +96,6 @@ impl EngineLoop {
             send_batch: SendBatch::new(BATCH_CAPACITY),
             source,
             sink,
-            microphone_alarm: MicrophoneAlarm::new(!options.no_cues),
             directory: Directory::new(topology),
             talk_mode: options.talk,
             pending_channel: options.channel.clone(),
@@ -162,14 +158,16 @@ impl EngineLoop {
 
     fn process_audio(&mut self, now: LocalTime) {
         self.stack.engine.set_device_delay(self.get_device_delay());
-        let (engine, alarm) = (&mut self.stack.engine, &mut self.microphone_alarm);
-        self.sink.write_blocks(now, &mut |start_time, block| {
-            engine.render(start_time, block);
-            alarm.mix_sound(block);
-        });
+        let engine = &mut self.stack.engine;
+        self.sink.write_blocks(now, &mut |start_time, block| engine.render(start_time, block));
         self.source.read_blocks(now, &mut |end_time, block| engine.capture(end_time, block));
-        if let Some(cue) = alarm.poll_cue(now, self.source.is_connected()) {
-            self.context.publish_notice(Notice::Cue { cue });
+        self.stack.engine.set_device_faults(now, self.get_device_faults());
+    }
+
+    fn get_device_faults(&self) -> DeviceFaults {
+        DeviceFaults {
+            is_microphone_lost: self.source.is_lost(),
+            is_earpiece_lost: self.sink.is_lost(),
         }
     }
 

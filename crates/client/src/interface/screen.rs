@@ -111,7 +111,8 @@ fn create_banners(status: &ClientStatus) -> Vec<Line<'_>> {
         .alarms
         .iter()
         .filter(|cue| **cue != Cue::Emergency)
-        .map(|cue| describe_cue(*cue).into());
+        .map(|cue| describe_cue(*cue).into())
+        .chain(status.devices.is_earpiece_lost.then(|| "The earpiece is disconnected".into()));
     [talk_state]
         .into_iter()
         .chain(emergencies.chain(alarms).map(|text| Line::from(text).white().on_red()))

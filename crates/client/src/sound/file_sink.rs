@@ -10,14 +10,19 @@ use std::time::Duration;
 use anyhow::{Context as _, ensure};
 use crossbeam_channel::{Receiver, Sender};
 use hound::{SampleFormat, WavSpec, WavWriter};
+use nix::fcntl::{FcntlArg, fcntl};
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use quayvox_audio::SAMPLE_RATE;
 use quayvox_protocol::time::LocalTime;
 
 use super::Sink;
-use super::ticker::{BLOCK_LENGTH, SILENT_BLOCK, Tick, Ticker, convert_millis_to_blocks};
+use super::ticker::{
+    BLOCK_LENGTH, SILENT_BLOCK, STALL_BLOCK_COUNT, Tick, Ticker, convert_millis_to_blocks,
+};
 use crate::context::Context;
 
+/// 340 ms of audio, in bytes.
+const PIPE_CAPACITY: i32 = 32_768;
 const WAV_QUEUE_CAPACITY: usize = convert_millis_to_blocks(10_000);
 /// The file is valid after each flush, so killing the process loses at most this much.
 const WAV_FLUSH_INTERVAL: Duration = Duration::from_millis(50);
@@ -68,16 +73,24 @@ pub struct FileSink {
     destination: Destination,
     ticker: Ticker,
     dropped_block_count: u64,
+    consecutive_drop_count: usize,
 }
 
 impl FileSink {
     fn new(destination: Destination) -> Self {
-        Self { destination, ticker: Ticker::default(), dropped_block_count: 0 }
+        Self {
+            destination,
+            ticker: Ticker::default(),
+            dropped_block_count: 0,
+            consecutive_drop_count: 0,
+        }
     }
 
     pub fn open_pipe(context: &Context) -> io::Result<Self> {
         // `Stdout` buffers by line, which would hold samples back.
         let output = File::from(io::stdout().as_fd().try_clone_to_owned()?);
+        // The default capacity would hide a stalled reader for 680 ms. This fails for a regular file.
+        let _ = fcntl(&output, FcntlArg::F_SETPIPE_SZ(PIPE_CAPACITY));
         Ok(Self::new(Destination::Pipe(output, context.clone())))
     }
 
@@ -130,11 +143,17 @@ impl Sink for FileSink {
             let is_written =
                 self.destination.write_block(block.map(|sample| (sample * 32768.0) as i16));
             self.dropped_block_count += u64::from(!is_written);
+            self.consecutive_drop_count =
+                if is_written { 0 } else { self.consecutive_drop_count + 1 };
         }
     }
 
     fn get_deadline(&self) -> LocalTime {
         self.ticker.get_deadline()
+    }
+
+    fn is_lost(&self) -> bool {
+        self.consecutive_drop_count >= STALL_BLOCK_COUNT
     }
 
     fn get_dropout_count(&self) -> u64 {

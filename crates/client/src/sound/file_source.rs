@@ -14,7 +14,8 @@ use quayvox_protocol::time::LocalTime;
 use super::Source;
 use super::converter::RateConverter;
 use super::ticker::{
-    BLOCK_LENGTH, SILENT_BLOCK, SampleBlock, Tick, Ticker, convert_millis_to_blocks,
+    BLOCK_LENGTH, SILENT_BLOCK, STALL_BLOCK_COUNT, SampleBlock, Tick, Ticker,
+    convert_millis_to_blocks,
 };
 use crate::context::Context;
 use crate::notice::Notice;
@@ -38,6 +39,7 @@ pub struct FileSource {
     window_tick_count: usize,
     window_min_backlog: usize,
     excess_block_count: usize,
+    consecutive_underrun_count: usize,
 }
 
 impl FileSource {
@@ -51,6 +53,7 @@ impl FileSource {
             window_tick_count: 0,
             window_min_backlog: 0,
             excess_block_count: 0,
+            consecutive_underrun_count: 0,
         }
     }
 
@@ -92,6 +95,9 @@ impl FileSource {
     fn take_block(&mut self) -> Option<SampleBlock> {
         let backlog = self.blocks.len();
         self.is_recording |= backlog == QUEUE_CAPACITY;
+        let is_underrun = backlog == 0 && self.is_ready && !self.is_recording;
+        self.consecutive_underrun_count =
+            if is_underrun { self.consecutive_underrun_count + 1 } else { 0 };
         if self.is_recording {
             return self.is_ready.then(|| self.blocks.try_recv().ok())?;
         }
@@ -135,6 +141,10 @@ impl Source for FileSource {
 
     fn get_deadline(&self) -> Option<LocalTime> {
         Some(self.ticker.get_deadline())
+    }
+
+    fn is_lost(&self) -> bool {
+        self.consecutive_underrun_count >= STALL_BLOCK_COUNT
     }
 
     fn mark_ready(&mut self) {

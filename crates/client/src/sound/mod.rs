@@ -19,6 +19,9 @@ use device::{DeviceSink, DeviceSource};
 use file_sink::FileSink;
 use file_source::FileSource;
 
+/// A device or a pipe that transfers no samples for this long is lost.
+const STALL_TIMEOUT: Duration = Duration::from_millis(400);
+
 /// The value of `--input` or `--output`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Endpoint {
@@ -60,9 +63,8 @@ pub(crate) trait Source {
     }
     /// Starts a recording, which waits for the headset to be ready so that none of it is lost.
     fn mark_ready(&mut self) {}
-    fn is_connected(&self) -> bool {
-        true
-    }
+    /// Returns whether the input is unplugged or stalled.
+    fn is_lost(&self) -> bool;
 }
 
 pub(crate) trait Sink {
@@ -75,6 +77,8 @@ pub(crate) trait Sink {
     }
     /// Returns how often the output has had a gap or dropped a block.
     fn get_dropout_count(&self) -> u64;
+    /// Returns whether the output is unplugged or stalled.
+    fn is_lost(&self) -> bool;
 }
 
 pub(crate) fn open_source(

@@ -12,6 +12,7 @@ use std::time::Instant;
 use imbl::OrdMap;
 use jiff::Timestamp;
 use quayvox_api::types::PresenceRow;
+use quayvox_protocol::access::DeviceFaults;
 use quayvox_protocol::distribution::{RelayReport, RelayToControl, STATUS_TIMEOUT, SessionReport};
 use quayvox_routing::{
     ChannelId, HeadsetId, NodeId, Revision, Role, SiteId, Snapshot, Topology, UserId, View,
@@ -32,6 +33,7 @@ pub struct Session {
     pub view: Option<Arc<View>>,
     pub talk_channel: Option<ChannelId>,
     pub has_poor_link: bool,
+    pub device_faults: DeviceFaults,
     /// The newest report on this headset says that another relay no longer hears it.
     is_lost_elsewhere: bool,
 }
@@ -113,6 +115,7 @@ impl SoftState {
             view: known_view.or_else(|| snapshot.build_view(user).map(Arc::new).filter(is_applied)),
             talk_channel: report.talk_channel.map(ChannelId),
             has_poor_link,
+            device_faults: report.device_faults.unwrap_or_default(),
             is_lost_elsewhere: false,
         };
         self.sessions.insert((user, headset, relay), session);
@@ -194,7 +197,9 @@ impl SoftState {
         let mut rows: Vec<PresenceRow> = Vec::new();
         let sessions = self.sessions.values();
         for session in sessions.filter(|session| self.relays.contains_key(&session.relay)) {
-            let flags = u8::from(session.has_poor_link);
+            let flags = u8::from(session.has_poor_link)
+                | u8::from(session.device_faults.is_microphone_lost) << 1
+                | u8::from(session.device_faults.is_earpiece_lost) << 2;
             match rows.last_mut() {
                 Some(PresenceRow(user, _, merged_flags, channel)) if *user == session.user => {
                     *merged_flags |= flags;

@@ -134,6 +134,18 @@ fn headset_lags_while_both_of_its_relays_are_unreachable() {
 }
 
 #[test]
+fn presence_flags_follow_device_faults() {
+    let mut fixture = Fixture::new();
+    for (is_microphone_lost, is_earpiece_lost, expected) in
+        [(true, false, 2), (false, true, 4), (false, false, 0)]
+    {
+        let device_faults = Some(DeviceFaults { is_microphone_lost, is_earpiece_lost });
+        fixture.send_report(2, SessionReport { device_faults, ..build_report(1) });
+        assert_eq!(fixture.state.soft.collect_presence()[0].2, expected);
+    }
+}
+
+#[test]
 fn crashed_relay_does_not_keep_a_stopped_headset_lagging() {
     let mut fixture = Fixture::new();
     fixture.send_report(2, SessionReport { is_reachable: false, ..build_report(1) });

@@ -1,6 +1,7 @@
 //! Everything that keeps silence from being mistaken for "all clear".
 
 mod alarms;
+mod devices;
 mod emergency;
 mod presence;
 

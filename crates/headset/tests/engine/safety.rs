@@ -1,6 +1,6 @@
 //! Link, member and emergency alarms.
 
-use quayvox_headset::{Cue, Event};
+use quayvox_headset::{Cue, DeviceFaults, Event};
 use quayvox_routing::Operation;
 use quayvox_routing::operation::UpdateUser;
 
@@ -81,6 +81,42 @@ fn a_dropped_member_of_a_safety_critical_channel_is_reported_but_a_relay_crash_i
     testbed.clients[TALKER].downlink = LinkState::Down;
     testbed.advance_millis(2000);
     assert_eq!(testbed.get_alarms(LISTENER), [Cue::MemberDropped]);
+}
+
+#[test]
+fn a_device_fault_warns_a_safety_critical_channel_on_any_site_and_after_reattaching() {
+    for (site, is_microphone_lost) in [(0, true), (0, false), (1, true), (1, false)] {
+        let faults = DeviceFaults { is_microphone_lost, is_earpiece_lost: !is_microphone_lost };
+        let mut testbed = Testbed::start(2);
+        testbed.clients[TALKER].site.0 = site;
+        testbed.restart_client(TALKER);
+        testbed.use_reference_links();
+        testbed.apply_change(
+            ["user-0", "user-1"].map(|user| Operation::move_user(user, "crew", "crane")),
+        );
+        testbed.advance_millis(3000);
+        testbed.clients[TALKER].engine.set_device_faults(testbed.now, faults);
+        testbed.advance_millis(1000);
+        assert_eq!(testbed.get_alarms(LISTENER), [Cue::MemberDropped]);
+
+        testbed.set_link_state(TALKER, LinkState::Down);
+        testbed.advance_millis(20_000);
+        testbed.set_link_state(TALKER, LinkState::Up);
+        testbed.advance_millis(10_000);
+        assert!(testbed.clients[TALKER].engine.is_ready());
+        assert_eq!(testbed.get_alarms(LISTENER), [Cue::MemberDropped]);
+
+        // A member without a microphone still listens.
+
+        testbed.press_talk(LISTENER);
+        testbed.advance_millis(100);
+        let cue_count = testbed.clients[LISTENER].find_cue_times(Cue::NoListeners).len();
+        assert_eq!(cue_count, usize::from(faults.is_earpiece_lost));
+
+        testbed.clients[TALKER].engine.set_device_faults(testbed.now, DeviceFaults::default());
+        testbed.advance_millis(1000);
+        assert_eq!([TALKER, LISTENER].map(|index| testbed.get_alarms(index)), [[], []]);
+    }
 }
 
 #[test]

@@ -25,11 +25,14 @@ pub enum HeadsetMessage {
     /// Ignored unless the sender is a dispatcher.
     #[prost(message, tag = "6")]
     AcknowledgeAlert(AlertId),
+    /// Sent to both relays at each change, and after `Attached` if there is a fault.
+    #[prost(message, tag = "7")]
+    DeviceFaults(DeviceFaults),
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
 struct Envelope {
-    #[prost(oneof = "HeadsetMessage", tags = "1, 2, 3, 4, 5, 6")]
+    #[prost(oneof = "HeadsetMessage", tags = "1, 2, 3, 4, 5, 6, 7")]
     message: Option<HeadsetMessage>,
 }
 
@@ -69,6 +72,15 @@ pub struct AlertId {
     pub user: u32,
     #[prost(uint64, tag = "2")]
     pub nonce: u64,
+}
+
+/// The sound devices of a headset that are unplugged or stalled.
+#[derive(Clone, Copy, PartialEq, Eq, prost::Message, serde::Serialize, serde::Deserialize)]
+pub struct DeviceFaults {
+    #[prost(bool, tag = "1")]
+    pub is_microphone_lost: bool,
+    #[prost(bool, tag = "2")]
+    pub is_earpiece_lost: bool,
 }
 
 /// Counts cover the time since the previous report.

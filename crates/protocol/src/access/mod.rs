@@ -13,7 +13,7 @@ use quayvox_routing::Revision;
 
 pub use crate::trunk::envelope::DecodeEnvelopeError as DecodeMessageError;
 use crate::trunk::envelope::{decode_envelope, encode_envelope};
-pub use headset::{AlertId, Attach, HeadsetMessage, ListenerStatistics};
+pub use headset::{AlertId, Attach, DeviceFaults, HeadsetMessage, ListenerStatistics};
 pub use relay::{Alert, Attached, Reachability, RefusalReason, Refused, RelayMessage};
 
 /// The first byte of each message.

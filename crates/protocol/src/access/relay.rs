@@ -79,14 +79,14 @@ pub struct Refused {
 pub struct Reachability {
     #[prost(uint32, tag = "1")]
     pub channel: u32,
-    /// At least one other user who hears the channel is online and reachable.
+    /// At least one other user who hears the channel is reachable, with a working earpiece.
     #[prost(bool, tag = "2")]
     pub has_listeners: bool,
     /// Members were online at a site that this relay can no longer reach.
     #[prost(bool, tag = "3")]
     pub is_partitioned: bool,
-    /// On a safety-critical channel, the ids of the reachable members in ascending order;
-    /// otherwise empty. The headset warns when a user who is still a member leaves this list.
+    /// On a safety-critical channel, the ids of the reachable members without `DeviceFaults`, in
+    /// ascending order; otherwise empty. The headset warns when a user leaves this list.
     #[prost(uint32, repeated, tag = "4")]
     pub online_members: Vec<u32>,
 }

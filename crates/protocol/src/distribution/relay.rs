@@ -3,7 +3,7 @@
 use bytes::Bytes;
 
 use super::{CatchUpRequest, DISTRIBUTION_VERSION, Update};
-use crate::access::{Alert, ListenerStatistics, WireRevision};
+use crate::access::{Alert, DeviceFaults, ListenerStatistics, WireRevision};
 use crate::trunk::envelope::{DecodeEnvelopeError, decode_envelope, encode_envelope};
 
 #[derive(Clone, PartialEq, prost::Oneof)]
@@ -101,4 +101,7 @@ pub struct SessionReport {
     /// Present once for each report of the headset, so that the counts can be summed.
     #[prost(message, optional, tag = "9")]
     pub statistics: Option<ListenerStatistics>,
+    /// Unset by relays that predate this field.
+    #[prost(message, optional, tag = "10")]
+    pub device_faults: Option<DeviceFaults>,
 }

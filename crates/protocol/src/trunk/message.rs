@@ -66,6 +66,16 @@ pub struct Hello {
     pub is_current: bool,
 }
 
+/// What an attached user can do. A user with several sessions has the greatest of their values.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Availability {
+    /// Silent for `access::PRESENCE_TIMEOUT`, or without a working earpiece.
+    Unreachable,
+    /// Without a working microphone.
+    ListenOnly,
+    Reachable,
+}
+
 /// The users attached to the sender or, between sites, to any relay of the sender's site.
 #[derive(Clone, PartialEq, Message)]
 pub struct Presence {
@@ -74,33 +84,47 @@ pub struct Presence {
     pub is_complete: bool,
     #[prost(uint32, repeated, tag = "2")]
     reachable: Vec<u32>,
-    /// Attached, but silent for `access::PRESENCE_TIMEOUT`.
     #[prost(uint32, repeated, tag = "3")]
     unreachable: Vec<u32>,
     #[prost(uint32, repeated, tag = "4")]
     detached: Vec<u32>,
+    /// Also listed in `unreachable`, for relays that predate this field.
+    #[prost(uint32, repeated, tag = "5")]
+    listen_only: Vec<u32>,
 }
 
 impl Presence {
-    /// `users` has, for each user, whether the user is reachable, or `None` if detached.
-    pub fn new(is_complete: bool, users: impl IntoIterator<Item = (UserId, Option<bool>)>) -> Self {
+    /// `users` has, for each user, the availability, or `None` if detached.
+    pub fn new(
+        is_complete: bool,
+        users: impl IntoIterator<Item = (UserId, Option<Availability>)>,
+    ) -> Self {
         let mut presence = Self { is_complete, ..Self::default() };
-        for (user, is_reachable) in users {
-            match is_reachable {
-                Some(true) => presence.reachable.push(user.0),
-                Some(false) => presence.unreachable.push(user.0),
+        for (user, availability) in users {
+            match availability {
+                Some(Availability::Reachable) => presence.reachable.push(user.0),
+                Some(Availability::ListenOnly) => {
+                    presence.unreachable.push(user.0);
+                    presence.listen_only.push(user.0);
+                }
+                Some(Availability::Unreachable) => presence.unreachable.push(user.0),
                 None => presence.detached.push(user.0),
             }
         }
         presence
     }
 
-    /// Yields the items that were passed to `new`.
-    pub fn iter_users(&self) -> impl Iterator<Item = (UserId, Option<bool>)> {
-        [(&self.reachable, Some(true)), (&self.unreachable, Some(false)), (&self.detached, None)]
-            .into_iter()
-            .flat_map(|(users, is_reachable)| {
-                users.iter().map(move |user| (UserId(*user), is_reachable))
-            })
+    /// Yields the items that were passed to `new`. A later item overrides an earlier one.
+    pub fn iter_users(&self) -> impl Iterator<Item = (UserId, Option<Availability>)> {
+        [
+            (&self.reachable, Some(Availability::Reachable)),
+            (&self.unreachable, Some(Availability::Unreachable)),
+            (&self.listen_only, Some(Availability::ListenOnly)),
+            (&self.detached, None),
+        ]
+        .into_iter()
+        .flat_map(|(users, availability)| {
+            users.iter().map(move |user| (UserId(*user), availability))
+        })
     }
 }

@@ -6,4 +6,4 @@ mod heartbeat;
 mod message;
 
 pub use heartbeat::Heartbeat;
-pub use message::{Hello, Presence, TRUNK_VERSION, TrunkMessage};
+pub use message::{Availability, Hello, Presence, TRUNK_VERSION, TrunkMessage};

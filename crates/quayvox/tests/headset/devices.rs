@@ -2,6 +2,40 @@
 
 use crate::fixtures::*;
 
+#[test]
+fn a_safety_critical_channel_is_warned_of_a_lost_or_stalled_device() {
+    let (cluster, []) = start_crew(2, []);
+    run_ctl(&cluster, "channel add crane --safety-critical");
+    let [anna, sam] = ["anna", "sam"].map(|user| cluster.add_member(user, "crane"));
+    let _proxies = [WifiProxy::start(&anna, 1), WifiProxy::start(&sam, 2)];
+    for (fault, input, output, signal) in [
+        ("is_microphone_lost", "microphone", "none", libc::SIGKILL),
+        ("is_microphone_lost", "microphone", "none", libc::SIGSTOP),
+        ("is_earpiece_lost", "none", "earpiece", libc::SIGKILL),
+        ("is_earpiece_lost", "none", "earpiece", libc::SIGSTOP),
+    ] {
+        let server = SoundServer::start(&cluster);
+        let mut signaller = server.start_headset(
+            &sam,
+            input,
+            &format!("--site site-1 --period-ms 20 --output {output}"),
+        );
+        wait_until("the device runs", || signaller.get_status()["device_delay_ms"] != 0.0);
+        let mut driver = HeadsetProcess::start(&anna, "none", "--site site-0");
+        driver.assert_silence();
+        let start_unix_ms = get_unix_ms();
+        server.send_signal(signal);
+        let event = driver.wait_for_event(json!({"event": "member_dropped", "user": "sam"}));
+        print_latency(&format!("warning of {fault}, signal {signal}"), start_unix_ms, &event);
+        assert_eq!(signaller.get_status()[fault], true);
+
+        server.send_signal(libc::SIGKILL);
+        drop(server);
+        let _server = SoundServer::start(&cluster);
+        wait_until("the alarm clears", || driver.get_status()["alarms"] == json!([]));
+    }
+}
+
 /// Anna's tone plays on Ben's earpiece, which Carl captures and sends to Dora in another channel.
 #[test]
 fn audio_passes_through_devices_at_other_rates_and_after_the_server_restarts() {

@@ -7,6 +7,7 @@ use std::time::Duration;
 use quayvox_protocol::access::{Reachability, RelayMessage};
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::ConnectionId;
+use quayvox_protocol::trunk::Availability;
 use quayvox_routing::{Affected, Channel, ChannelId, Snapshot, UserId};
 use smallvec::{Array, SmallVec};
 
@@ -47,7 +48,7 @@ impl Channels {
 struct Audience {
     destinations: Destinations,
     /// In id order.
-    reachable_members: Vec<UserId>,
+    reachable_members: Vec<(UserId, Availability)>,
     is_partitioned: bool,
 }
 
@@ -134,7 +135,13 @@ impl Coordinator {
         let Audience { mut destinations, reachable_members, is_partitioned } =
             channel.map(|channel| self.locate_audience(snapshot, channel)).unwrap_or_default();
         let is_safety_critical = channel.is_some_and(|channel| channel.safety_critical);
-        let listed_members = if is_safety_critical { &reachable_members[..] } else { &[] };
+        let online_members: Vec<_> = reachable_members
+            .iter()
+            .filter(|(_, availability)| {
+                is_safety_critical && *availability == Availability::Reachable
+            })
+            .map(|(member, _)| member.0)
+            .collect();
 
         let tracked = self.channels.tracked.entry(id).or_default();
         for (connection, sent) in &mut tracked.listeners {
@@ -142,9 +149,9 @@ impl Coordinator {
             destinations.worker_mask |= 1 << session.address.worker;
             let reachability = Reachability {
                 channel: id.0,
-                has_listeners: reachable_members.iter().any(|member| *member != session.user),
+                has_listeners: reachable_members.iter().any(|(member, _)| *member != session.user),
                 is_partitioned,
-                online_members: listed_members.iter().map(|member| member.0).collect(),
+                online_members: online_members.clone(),
             };
             if sent.as_ref() != Some(&reachability) {
                 *sent = Some(reachability.clone());
@@ -183,24 +190,24 @@ impl Coordinator {
             if let Some(site) = snapshot.users.get(&member).and_then(|user| user.site) {
                 insert_sorted(&mut destinations.remote_sites, site);
             }
-            let (mut is_reachable, mut is_partitioned) = (false, false);
+            let (mut availability, mut is_partitioned) = (Availability::Unreachable, false);
             for attachment in self.presence.get_attachments(member) {
                 let Some(peer) = self.peers.by_node.get(&attachment.node) else {
-                    is_reachable |= attachment.is_reachable;
+                    availability = availability.max(attachment.availability);
                     continue;
                 };
-                is_reachable |= attachment.is_reachable && peer.state.is_up;
+                availability = availability.max(attachment.get_availability(peer.state.is_up));
                 if peer.scope == Some(Scope::Mesh) {
                     insert_sorted(&mut destinations.mesh_peers, attachment.node);
                 } else {
                     insert_sorted(&mut destinations.remote_sites, peer.site);
-                    is_partitioned |= attachment.is_reachable
+                    is_partitioned |= attachment.availability > Availability::Unreachable
                         && !peer.state.is_up
                         && !self.peers.is_site_up(peer.site);
                 }
             }
-            if is_reachable {
-                audience.reachable_members.push(member);
+            if availability > Availability::Unreachable {
+                audience.reachable_members.push((member, availability));
             } else {
                 audience.is_partitioned |= is_partitioned;
             }

@@ -8,13 +8,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use quayvox_protocol::time::LocalTime;
-use quayvox_protocol::trunk::{Presence, TrunkMessage};
+use quayvox_protocol::trunk::{Availability, Presence, TrunkMessage};
 use quayvox_routing::{NodeId, UserId};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::Coordinator;
 use super::peers::Scope;
+use super::sessions::Session;
 use super::timers::Timer;
 
 const MESH_BATCH_DELAY: Duration = Duration::from_millis(2);
@@ -25,14 +26,29 @@ const SITE_BATCH_DELAY_PER_PEER: Duration = Duration::from_millis(6);
 pub(super) struct Attachment {
     /// A relay of this site, or the ingress that represents a remote site.
     pub node: NodeId,
-    pub is_reachable: bool,
+    pub availability: Availability,
+}
+
+impl Attachment {
+    pub fn get_availability(&self, is_node_up: bool) -> Availability {
+        if is_node_up { self.availability } else { Availability::Unreachable }
+    }
+}
+
+fn get_session_availability(session: &Session) -> Availability {
+    if !session.state.is_reachable || session.device_faults.is_earpiece_lost {
+        Availability::Unreachable
+    } else if session.device_faults.is_microphone_lost {
+        Availability::ListenOnly
+    } else {
+        Availability::Reachable
+    }
 }
 
 /// What has been announced in one scope.
 #[derive(Default)]
 struct Announcement {
-    /// Whether each attached user is reachable.
-    users: BTreeMap<UserId, bool>,
+    users: BTreeMap<UserId, Availability>,
     dirty_users: BTreeSet<UserId>,
 }
 
@@ -48,11 +64,11 @@ impl PresenceTable {
         self.attachments.get(&user).map_or(&[], SmallVec::as_slice)
     }
 
-    /// `is_reachable` is `None` if `user` is not attached to `node`.
-    fn set_attachment(&mut self, user: UserId, node: NodeId, is_reachable: Option<bool>) {
+    /// `availability` is `None` if `user` is not attached to `node`.
+    fn set_attachment(&mut self, user: UserId, node: NodeId, availability: Option<Availability>) {
         let attachments = self.attachments.entry(user).or_default();
         attachments.retain(|attachment| attachment.node != node);
-        attachments.extend(is_reachable.map(|is_reachable| Attachment { node, is_reachable }));
+        attachments.extend(availability.map(|availability| Attachment { node, availability }));
         if attachments.is_empty() {
             self.attachments.remove(&user);
         }
@@ -65,8 +81,8 @@ impl Coordinator {
             .sessions
             .iter_connections(user)
             .map(|connection| &self.sessions.by_connection[&connection]);
-        let is_reachable = sessions.map(|session| session.state.is_reachable).max();
-        self.record_attachment(now, user, self.config.node, is_reachable, true);
+        let availability = sessions.map(get_session_availability).max();
+        self.record_attachment(now, user, self.config.node, availability, true);
         self.presence.announcements[Scope::Mesh as usize].dirty_users.insert(user);
         self.timers.schedule(Timer::MeshPresence, now + MESH_BATCH_DELAY);
     }
@@ -86,8 +102,8 @@ impl Coordinator {
         peer.has_presence |= presence.is_complete;
         if peer.has_presence {
             let is_on_site = peer.scope == Some(Scope::Mesh);
-            for (user, is_reachable) in presence.iter_users() {
-                self.record_attachment(now, user, node, is_reachable, is_on_site);
+            for (user, availability) in presence.iter_users() {
+                self.record_attachment(now, user, node, availability, is_on_site);
             }
         }
     }
@@ -112,10 +128,10 @@ impl Coordinator {
         now: LocalTime,
         user: UserId,
         node: NodeId,
-        is_reachable: Option<bool>,
+        availability: Option<Availability>,
         is_on_site: bool,
     ) {
-        self.presence.set_attachment(user, node, is_reachable);
+        self.presence.set_attachment(user, node, availability);
         if is_on_site {
             self.presence.announcements[Scope::Remote as usize].dirty_users.insert(user);
             self.timers.schedule(Timer::SitePresence, now + self.get_site_batch_delay(user));
@@ -154,14 +170,14 @@ impl Coordinator {
     pub(super) fn announce_presence(&mut self, scope: Scope) {
         let mut changes = Vec::new();
         for user in std::mem::take(&mut self.presence.announcements[scope as usize].dirty_users) {
-            let is_reachable = self.compute_presence(user, scope);
+            let availability = self.compute_presence(user, scope);
             let users = &mut self.presence.announcements[scope as usize].users;
-            let previous = match is_reachable {
-                Some(is_reachable) => users.insert(user, is_reachable),
+            let previous = match availability {
+                Some(availability) => users.insert(user, availability),
                 None => users.remove(&user),
             };
-            if previous != is_reachable {
-                changes.push((user, is_reachable));
+            if previous != availability {
+                changes.push((user, availability));
             }
         }
         if !changes.is_empty() {
@@ -175,21 +191,21 @@ impl Coordinator {
         if let Some(scope) = peer.and_then(|peer| peer.scope) {
             let users = self.presence.announcements[scope as usize].users.iter();
             let presence =
-                Presence::new(true, users.map(|(user, is_reachable)| (*user, Some(*is_reachable))));
+                Presence::new(true, users.map(|(user, availability)| (*user, Some(*availability))));
             self.send_to_peer(node, TrunkMessage::Presence(presence));
         }
     }
 
-    /// Returns whether `user` is reachable through this relay or, for `Scope::Remote`, this site;
+    /// Returns the availability of `user` through this relay or, for `Scope::Remote`, this site;
     /// `None` if the user is not attached there.
-    pub(super) fn compute_presence(&self, user: UserId, scope: Scope) -> Option<bool> {
+    pub(super) fn compute_presence(&self, user: UserId, scope: Scope) -> Option<Availability> {
         let states = self.presence.get_attachments(user).iter().filter_map(|attachment| {
             if attachment.node == self.config.node {
-                return Some(attachment.is_reachable);
+                return Some(attachment.availability);
             }
             let peer = self.peers.by_node.get(&attachment.node)?;
             (scope == Scope::Remote && peer.scope == Some(Scope::Mesh))
-                .then_some(attachment.is_reachable && peer.state.is_up)
+                .then_some(attachment.get_availability(peer.state.is_up))
         });
         states.max()
     }

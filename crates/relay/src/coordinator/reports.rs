@@ -106,5 +106,6 @@ fn describe_session(session: &Session) -> SessionReport {
         applied: session.state.applied.map(Into::into),
         talk_channel: session.state.talk_channel.map(|channel| channel.0),
         statistics: None,
+        device_faults: Some(session.device_faults),
     }
 }

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use quayvox_protocol::access::{
-    Attach, Attached, DecodeMessageError, HeadsetMessage, ListenerStatistics, RefusalReason,
-    Refused, RelayMessage,
+    Attach, Attached, DecodeMessageError, DeviceFaults, HeadsetMessage, ListenerStatistics,
+    RefusalReason, Refused, RelayMessage,
 };
 use quayvox_protocol::datagram::{Link, SessionAddress};
 use quayvox_protocol::time::LocalTime;
@@ -33,6 +33,7 @@ pub(super) struct Session {
     pub sent_view: Option<View>,
     pub sent_topology: Revision,
     pub statistics: Option<ListenerStatistics>,
+    pub device_faults: DeviceFaults,
     request_limiter: RateLimiter<20, 40>,
 }
 
@@ -153,6 +154,7 @@ impl Coordinator {
             sent_view: None,
             sent_topology: attach.topology.into(),
             statistics: None,
+            device_faults: DeviceFaults::default(),
             request_limiter: RateLimiter::default(),
         };
         self.sessions.by_connection.insert(connection, session);
@@ -225,6 +227,15 @@ impl Coordinator {
                 let state = SessionState { applied: Some(revision.into()), ..session.state };
                 self.update_session_state(now, connection, state);
             }
+            Ok(HeadsetMessage::DeviceFaults(faults))
+                if session.request_limiter.try_acquire(now) =>
+            {
+                session.device_faults = faults;
+                self.update_local_presence(now, user);
+                self.report_session(now, user, headset);
+            }
+            // A fault must not be dropped. The headset reports it again when it reattaches.
+            Ok(HeadsetMessage::DeviceFaults(_)) => self.close_connection(now, connection),
             _ if !session.request_limiter.try_acquire(now) => {}
             Ok(HeadsetMessage::RequestView(())) => self.send_whole_view(now, connection),
             Ok(HeadsetMessage::Statistics(statistics)) => {

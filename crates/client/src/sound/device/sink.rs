@@ -58,6 +58,7 @@ pub struct DeviceSink {
     samples: Vec<f32>,
     last_report: Option<CallbackReport>,
     underrun_count: u64,
+    is_lost: bool,
 }
 
 impl DeviceSink {
@@ -70,6 +71,7 @@ impl DeviceSink {
             samples: Vec::new(),
             last_report: None,
             underrun_count: 0,
+            is_lost: false,
         })
     }
 
@@ -96,6 +98,7 @@ impl DeviceSink {
                 }
             }
             clock.record_report(&report);
+            self.is_lost = false;
             self.last_report = Some(report);
         }
     }
@@ -119,6 +122,7 @@ impl DeviceSink {
 impl Sink for DeviceSink {
     fn write_blocks(&mut self, now: LocalTime, render: &mut dyn FnMut(LocalTime, &mut [f32])) {
         if let Ok(connection) = self.updates.try_recv() {
+            self.is_lost |= connection.is_none();
             self.connection = connection;
             self.last_report = None;
         }
@@ -149,6 +153,10 @@ impl Sink for DeviceSink {
             .unwrap_or_default()
     }
 
+    fn is_lost(&self) -> bool {
+        self.is_lost
+    }
+
     fn get_dropout_count(&self) -> u64 {
         self.underrun_count
     }
@@ -174,6 +182,7 @@ mod tests {
             samples: Vec::new(),
             last_report: None,
             underrun_count: 0,
+            is_lost: false,
         };
         for (index, millis) in (0..).zip([0, 5, 10, 360, 365, 370]) {
             let time = LocalTime::MIN_START + Duration::from_millis(millis);

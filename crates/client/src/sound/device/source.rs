@@ -43,6 +43,7 @@ pub struct DeviceSource {
     /// Supplies silence while the device is lost, so that a burst can end.
     fallback: FileSource,
     samples: Vec<f32>,
+    is_lost: bool,
 }
 
 impl DeviceSource {
@@ -53,6 +54,7 @@ impl DeviceSource {
             connection: None,
             fallback: FileSource::open_silence(),
             samples: Vec::new(),
+            is_lost: false,
         })
     }
 }
@@ -60,6 +62,7 @@ impl DeviceSource {
 impl Source for DeviceSource {
     fn read_blocks(&mut self, now: LocalTime, capture: &mut dyn FnMut(LocalTime, &[f32])) {
         if let Ok(connection) = self.updates.try_recv() {
+            self.is_lost |= connection.is_none();
             self.connection = connection;
             self.fallback = FileSource::open_silence();
         }
@@ -73,6 +76,7 @@ impl Source for DeviceSource {
                 continue;
             }
             clock.record_report(&report);
+            self.is_lost = false;
             self.samples.clear();
             self.samples.extend((*position..report.end_position).map_while(|_| ring.pop().ok()));
             *position = report.end_position;
@@ -98,7 +102,7 @@ impl Source for DeviceSource {
             .unwrap_or_default()
     }
 
-    fn is_connected(&self) -> bool {
-        self.connection.is_some()
+    fn is_lost(&self) -> bool {
+        self.is_lost
     }
 }

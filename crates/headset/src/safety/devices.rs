@@ -1,0 +1,30 @@
+//! Faults of this headset's sound devices, which its user and the relays must learn of.
+
+use quayvox_audio::Cue;
+use quayvox_protocol::access::{DeviceFaults, HeadsetMessage};
+use quayvox_protocol::time::LocalTime;
+use quayvox_protocol::transport::ConnectionId;
+
+use crate::Headset;
+use crate::connection::send_message;
+
+impl Headset {
+    /// Sets which sound devices are unplugged or stalled. With either fault, the user counts as
+    /// dropped out of safety-critical channels. Call it within 1 s of a fault, so that the other
+    /// members are warned within 2 s. An unchanged value has no effect.
+    pub fn set_device_faults(&mut self, now: LocalTime, faults: DeviceFaults) {
+        if std::mem::replace(&mut self.device_faults, faults) != faults {
+            let outputs = &mut self.outputs;
+            self.connections.broadcast_message(HeadsetMessage::DeviceFaults(faults), outputs);
+            self.alarms.set_active(now, Cue::MicrophoneLost, faults.is_microphone_lost, outputs);
+        }
+    }
+
+    /// A relay assumes that a new session has no fault.
+    pub(crate) fn report_device_faults(&mut self, connection: ConnectionId) {
+        if self.device_faults != DeviceFaults::default() {
+            let message = HeadsetMessage::DeviceFaults(self.device_faults);
+            send_message(connection, message, &mut self.outputs);
+        }
+    }
+}

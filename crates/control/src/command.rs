@@ -28,6 +28,10 @@ pub struct Request {
     /// What authenticated the actor, on a node whose state may have been old.
     #[prost(oneof = "Credential", tags = "5, 6")]
     pub credential: Option<Credential>,
+    /// An entry replays under the rules of the build that wrote it. Under version 0, a revocation
+    /// takes no routing version, and a restore revives revoked headsets.
+    #[prost(uint32, tag = 7)]
+    pub rules_version: u32,
     #[prost(oneof = "Command", tags = "10, 11, 12, 13, 14, 16, 17, 18, 19, 20, 21")]
     pub command: Option<Command>,
 }
@@ -44,7 +48,7 @@ pub enum Credential {
 impl Request {
     /// Returns a request with no actor, time or site limit.
     pub fn new(key: impl Into<String>, command: impl Into<Command>) -> Self {
-        Self { key: key.into(), command: Some(command.into()), ..Self::default() }
+        Self { key: key.into(), command: Some(command.into()), rules_version: 1, ..Self::default() }
     }
 }
 
@@ -146,6 +150,9 @@ pub struct Restore {
     /// lineages that only an unreachable relay knows.
     #[prost(uint32, tag = 2)]
     pub min_lineage: u32,
+    /// Gives users who were removed after the backup their headsets back.
+    #[prost(bool, tag = 3)]
+    pub revives_removed_users: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -10,6 +10,8 @@ pub struct Status {
     pub term: u64,
     pub revision: Revision,
     pub is_recovering: bool,
+    /// Relays may hold acknowledged changes that the control disks have lost.
+    pub is_unverified: bool,
     /// The voters whose answer a recovering node needs, if no leader admits it.
     pub awaited_nodes: Vec<NodeId>,
     /// The sites from which the leader needs a relay's version before it accepts changes.
@@ -24,6 +26,11 @@ pub struct Status {
 }
 
 impl Status {
+    /// Returns whether the state may hold credentials that were revoked long ago.
+    pub fn may_be_rolled_back(&self) -> bool {
+        self.is_recovering || self.is_unverified
+    }
+
     pub fn is_leader(&self) -> bool {
         self.leader == Some(self.node)
     }

@@ -16,6 +16,8 @@ pub struct Delta {
     /// Kept encoded, because the hash chain covers these exact bytes.
     #[prost(bytes = "bytes", tag = 4)]
     change: Bytes,
+    #[prost(message, optional, tag = 5)]
+    recovery: Option<RecoveryUpdate>,
 }
 
 impl Delta {
@@ -61,13 +63,36 @@ pub enum ApplyDeltaError {
 impl Snapshot {
     /// Returns the next version. A valid change that alters nothing still gets a version.
     pub fn apply_change(&self, change: &Change) -> Result<Applied, ApplyChangeError> {
-        let delta = Delta {
+        self.apply_requested_change(change, None)
+    }
+
+    /// Like [`Self::apply_change`], and the delta also carries `recovery`.
+    pub fn apply_requested_change(
+        &self,
+        change: &Change,
+        recovery: Option<RecoveryUpdate>,
+    ) -> Result<Applied, ApplyChangeError> {
+        if change.operations.is_empty() {
+            return Err(ApplyChangeError::OperationCount(0));
+        }
+        self.advance_version(change, self.build_delta(change, recovery))
+    }
+
+    /// Returns the next version with the same routes, whose delta carries only `recovery`.
+    pub fn apply_empty_change(&self, recovery: RecoveryUpdate) -> Applied {
+        let change = Change { operations: Vec::new() };
+        let applied = self.advance_version(&change, self.build_delta(&change, Some(recovery)));
+        applied.expect("only an operation can fail")
+    }
+
+    fn build_delta(&self, change: &Change, recovery: Option<RecoveryUpdate>) -> Delta {
+        Delta {
             lineage: self.revision.lineage.0,
             base_version: self.revision.version.0,
             base_hash: Bytes::copy_from_slice(&self.hash.0),
             change: change.encode().into(),
-        };
-        self.advance_version(change, delta)
+            recovery,
+        }
     }
 
     pub fn apply_delta(&self, delta: &Delta) -> Result<Applied, ApplyDeltaError> {
@@ -88,7 +113,10 @@ impl Snapshot {
         let mut snapshot = self.clone();
         snapshot.revision = delta.get_revision();
         snapshot.hash = self.hash.extend_with(&delta.change);
-        snapshot.apply_operations(&change.operations)?;
+        snapshot.recovery.apply_update(delta.recovery.as_ref());
+        if !change.operations.is_empty() {
+            snapshot.apply_operations(&change.operations)?;
+        }
         Ok(Applied { affected: snapshot.diff(self), snapshot, delta })
     }
 }

@@ -53,6 +53,7 @@ pub struct Snapshot {
     pub topology: Arc<Topology>,
     pub users: OrdMap<UserId, Arc<User>>,
     pub channels: OrdMap<ChannelId, Arc<Channel>>,
+    pub recovery: RecoveryData,
     pub(crate) user_ids: OrdMap<Arc<str>, UserId>,
     pub(crate) channel_ids: OrdMap<Arc<str>, ChannelId>,
     pub(crate) created: records::CreatedCounts,

@@ -11,6 +11,9 @@ use super::ClusterStatus;
 pub struct RestoreQuery {
     #[serde(default = "crate::generate_key")]
     pub key: String,
+    /// Gives users who were removed after the backup their headsets back.
+    #[serde(default)]
+    pub revive_removed_users: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

@@ -73,7 +73,7 @@ impl FromRequestParts<Arc<Server>> for Caller {
         let state = server.control.get_state();
         let (actor, permissions, credential) =
             match authenticate_token(server, &state, &bearer_token) {
-                Ok(authenticated) if !state.status.is_recovering => authenticated,
+                Ok(authenticated) if !state.status.may_be_rolled_back() => authenticated,
                 _ => authenticate_token(
                     server,
                     &*server.control.read_state_anonymously().await?,

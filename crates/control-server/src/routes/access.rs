@@ -49,7 +49,7 @@ async fn sign_in(
 ) -> JsonResult<IssuedToken> {
     let local_state = server.control.get_state();
     let state = match server.control.read_state_anonymously().await {
-        Err(_) if !local_state.status.is_recovering => local_state,
+        Err(_) if !local_state.status.may_be_rolled_back() => local_state,
         result => result?,
     };
     let account = state.find_account(&request.name);

@@ -125,10 +125,11 @@ fn iter_matching_changes(state: &State, query: &AuditQuery) -> impl Iterator<Ite
         describe_record(record, |operation| {
             is_actor_match || has_text(&describe_operation(operation))
         })
+        .filter(|record| is_actor_match || !record.operations.is_empty())
     })
 }
 
-/// Keeps the operations that `is_match` accepts, and returns `None` if there is none.
+/// Keeps the operations that `is_match` accepts, and returns `None` if it rejects all.
 pub fn describe_record(
     record: &control::AuditRecord,
     is_match: impl FnMut(&quayvox_routing::Operation) -> bool,
@@ -137,14 +138,17 @@ pub fn describe_record(
     let operation_count = operations.len();
     operations.retain(is_match);
     let Revision { lineage, version } = record.get_revision();
-    (!operations.is_empty()).then(|| AuditRecord {
+    (operation_count == 0 || !operations.is_empty()).then(|| AuditRecord {
         version,
         lineage,
         hash: HEXLOWER.encode(&record.hash),
         key: record.key.clone(),
         actor: record.actor.clone(),
         time: to_timestamp(record.time_ms),
-        summary: summarize_operations(&operations),
+        summary: match operation_count {
+            0 => "end a credential or a schedule; see the administration log".into(),
+            _ => summarize_operations(&operations),
+        },
         undoable: record.inverse.is_some(),
         operation_count,
         operations,

@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 
+use axum::Extension;
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use jiff::Timestamp;
+use quayvox_api::generate_key;
 use quayvox_api::types::*;
 use quayvox_control::{self as control, Command, Restore};
 use quayvox_node::monitoring::{Monitor, encode_metrics};
@@ -12,18 +14,21 @@ use quayvox_protocol::transport::Identity;
 use quayvox_routing::Revision;
 use tokio::task::block_in_place;
 
+use super::compute_expiry;
 use super::prelude::*;
 use crate::Server;
 use crate::handle::Input;
 use crate::http::{Body, Peer, authenticate_token, get_bearer_token};
 
 const MAX_BACKUP_SIZE: usize = 512 * 1024 * 1024;
+const RECOVERY_TOKEN_LIFETIME_S: u64 = 3600;
 
 pub fn build_router() -> ApiRouter {
     ApiRouter::new()
         .routes(routes!(get_backup))
         .routes(routes!(restore_backup))
         .routes(routes!(get_recovery, force_recovery))
+        .routes(routes!(issue_recovery_token))
         .routes(routes!(get_metrics))
 }
 
@@ -41,14 +46,18 @@ async fn get_backup(caller: Admin) -> HttpResult<Vec<u8>> {
     responses((status = OK, body = Acknowledgement)))]
 async fn restore_backup(
     caller: Admin,
-    Query(RestoreQuery { key }): Query<RestoreQuery>,
+    Query(RestoreQuery { key, revive_removed_users }): Query<RestoreQuery>,
     request: axum::extract::Request,
 ) -> JsonResult<Acknowledgement> {
     let Body(backup) = Body::read_with_limit(request, MAX_BACKUP_SIZE).await?;
     let backup = block_in_place(|| crate::backup::fit_into_request(backup))
         .map_err(|error| HttpError::invalid(format!("{error:#}")))?;
     let min_lineage = Timestamp::now().as_second().try_into().unwrap_or_default();
-    let command = Command::Restore(Restore { backup, min_lineage });
+    let command = Command::Restore(Restore {
+        backup,
+        min_lineage,
+        revives_removed_users: revive_removed_users,
+    });
     let Revision { lineage, version } = caller.submit_command(&key, command).await?;
     Ok(Json(Acknowledgement { version, lineage, key }))
 }
@@ -88,6 +97,31 @@ async fn force_recovery(operator: Operator, server: Anonymous) -> Json<RecoveryS
     tracing::warn!("an operator forced recovery");
     server.control.send_input(Input::ForceRecovery);
     get_recovery(operator, server).await
+}
+
+/// Issue an admin token for one hour to the holder of a control node's credentials
+#[utoipa::path(post, path = "/v1/recovery/token",
+    responses((status = OK, body = String, content_type = "application/json")))]
+async fn issue_recovery_token(
+    server: Anonymous,
+    Extension(peer): Extension<Peer>,
+) -> JsonResult<String> {
+    let message =
+        "a recovery token needs a present control node's credentials; ctl takes --node-credentials";
+    let error = HttpError::new(ErrorCode::Forbidden, message);
+    let Some(Identity::Control(node)) = peer.identity else { return Err(error) };
+    server.control.read_state().await?.snapshot.topology.nodes.get(&node).ok_or(error)?;
+    let (key, text) = (generate_key(), format!("qvt1_{}", generate_key()));
+    let token = control::Token {
+        hash: control::hash_token(&text),
+        name: format!("recovery-{key}"),
+        role: control::AccessRole::Admin.into(),
+        sites: Vec::new(),
+        expires_at_ms: Some(compute_expiry(RECOVERY_TOKEN_LIFETIME_S, RECOVERY_TOKEN_LIFETIME_S)?),
+    };
+    let request = control::Request::new(key, Command::AddToken(token));
+    server.control.submit_request(control::Request { actor: "recovery".into(), ..request }).await?;
+    Ok(Json(text))
 }
 
 /// Get this node's metrics, in the OpenMetrics text format

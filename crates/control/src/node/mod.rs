@@ -112,6 +112,7 @@ impl Control {
             term: self.raft.raft.term,
             revision: self.get_state().snapshot.revision,
             is_recovering: self.is_recovering(),
+            is_unverified: self.raft.store().is_unverified(),
             awaited_nodes: self.collect_awaited_nodes(),
             awaited_sites: self.collect_awaited_sites(),
             voters: self.raft.store().voters.iter().copied().collect(),

@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use imbl::OrdMap;
 use quayvox_routing::operation::AddHeadset;
 use quayvox_routing::{Change, MAX_NAME_LENGTH, NodeId, UserId, fold_name};
 
 use super::apply::{check_limit, reject_as_invalid};
 use super::changes::check_site;
+use super::revocations::retain_records;
 use crate::*;
 
 const MAX_PRINCIPAL_COUNT: usize = 10_000;
@@ -80,6 +80,12 @@ impl State {
         })
     }
 
+    fn has_permanent_admin(&self) -> bool {
+        let tokens = self.tokens.values().filter(|token| token.expires_at_ms.is_none());
+        let account_roles = self.accounts.values().map(|account| account.role());
+        account_roles.chain(tokens.map(|token| token.role())).any(|role| role == AccessRole::Admin)
+    }
+
     /// Applies `edit` unless it would lock every administrator out.
     fn edit_access(
         &mut self,
@@ -89,14 +95,15 @@ impl State {
     ) -> Result<(), Rejection> {
         let mut edited = self.clone();
         edit(&mut edited);
-        let tokens = edited.tokens.values().filter(|token| token.expires_at_ms.is_none());
-        let account_roles = edited.accounts.values().map(|account| account.role());
-        if account_roles.chain(tokens.map(|token| token.role())).max() != Some(AccessRole::Admin) {
+        if self.has_permanent_admin() && !edited.has_permanent_admin() {
             return Err(reject_as_invalid(
                 "one admin account, or one admin token with no expiry, must remain; create another first",
             ));
         }
         edited.log_administration(request, summary);
+        if !self.tokens.is_submap(&edited.tokens) || !self.accounts.is_submap(&edited.accounts) {
+            edited.publish_revocation(request);
+        }
         *self = edited;
         Ok(())
     }
@@ -119,10 +126,9 @@ impl State {
         };
         check_site(request, kind, &name, site)?;
         if self.enrolment_tokens.len().is_multiple_of(EXPIRY_SCAN_INTERVAL) {
-            let tokens = std::mem::take(&mut self.enrolment_tokens).into_iter();
-            self.enrolment_tokens = OrdMap::from_iter(
-                tokens.filter(|(_, token)| request.time_ms < token.expires_at_ms),
-            );
+            retain_records(&mut self.enrolment_tokens, |token| {
+                request.time_ms < token.expires_at_ms
+            });
         }
         check_limit("enrolment tokens", self.enrolment_tokens.len(), MAX_ENROLMENT_TOKEN_COUNT)?;
         self.enrolment_tokens.entry(token.hash.clone()).or_insert_with(|| Arc::new(token.clone()));
@@ -162,8 +168,12 @@ impl State {
             let operation = AddHeadset { user: user.name.to_string(), headset: redemption.headset };
             self.execute_change(request, &ChangeCommand::new(&Change::from_iter([operation])))?;
         }
+        let is_for_node = token.node.is_some();
         let redeemed = EnrolmentToken { is_redeemed: true, ..Arc::unwrap_or_clone(token) };
         self.enrolment_tokens.insert(redemption.hash.clone(), Arc::new(redeemed));
+        if is_for_node {
+            self.publish_revocation(request);
+        }
         Ok(())
     }
 }

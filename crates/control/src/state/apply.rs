@@ -44,7 +44,7 @@ impl State {
 
     pub(crate) fn find_result(&self, request: &Request) -> Option<CommandResult> {
         let stored = self.results.get(digest_key(&request.actor, &request.key))?;
-        if stored.fingerprint != compute_fingerprint(request) {
+        if !stored.matches_command(request) {
             let message =
                 format!("key {:?} belongs to a different request; use a new key", request.key);
             return Some(Err(RejectionKind::Conflict.with_message(message)));

@@ -16,7 +16,10 @@ impl State {
         let before = &self.snapshot;
         let change = Change::decode(&command.change).map_err(reject_as_invalid)?;
         check_versions(before, command, &change)?;
-        let applied = before.apply_change(&change).map_err(reject_as_invalid)?;
+        let ends_schedule = matches!(request.command, Some(Command::RunScheduled(_)));
+        let recovery = Some(self.build_recovery_update(request, ends_schedule));
+        let applied =
+            before.apply_requested_change(&change, recovery).map_err(reject_as_invalid)?;
         check_sites(request, before, &applied)?;
         check_control_nodes(before, &applied.snapshot)?;
         self.install_change(request, applied);

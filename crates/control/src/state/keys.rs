@@ -1,6 +1,7 @@
 //! The results of recent idempotency keys.
 
 use imbl::{OrdMap, Vector};
+use quayvox_routing::Revision;
 use ring::digest;
 
 use super::CommandResult;
@@ -8,6 +9,7 @@ use crate::{Command, Request};
 
 /// A retry is recognized until this many later requests have committed.
 const MAX_KEY_COUNT: usize = 200_000;
+const SHORT_FINGERPRINT_MASK: u64 = 0xffff;
 
 /// Keys are scoped to the actor, so two clients that number their requests do not collide.
 pub(super) fn digest_key(actor: &str, key: &str) -> u128 {
@@ -31,7 +33,21 @@ pub(super) fn compute_fingerprint(request: &Request) -> u64 {
     }
     let mut bytes = Vec::new();
     command.encode(&mut bytes);
-    let hash = digest::digest(&digest::SHA256, &bytes);
+    digest_bytes(&bytes)
+}
+
+/// Returns the digest that relays hold: the start of the key's, and the end of the fingerprint.
+pub(super) fn digest_request(request: &Request) -> u64 {
+    shorten_key_digest(digest_key(&request.actor, &request.key))
+        | compute_fingerprint(request) & SHORT_FINGERPRINT_MASK
+}
+
+fn shorten_key_digest(digest: u128) -> u64 {
+    (digest >> 64) as u64 & !SHORT_FINGERPRINT_MASK
+}
+
+pub(super) fn digest_bytes(bytes: &[u8]) -> u64 {
+    let hash = digest::digest(&digest::SHA256, bytes);
     u64::from_be_bytes(*hash.as_ref().first_chunk().expect("SHA-256 yields 32 bytes"))
 }
 
@@ -39,6 +55,13 @@ pub(super) fn compute_fingerprint(request: &Request) -> u64 {
 pub(super) struct KeyResult {
     pub fingerprint: u64,
     pub result: CommandResult,
+}
+
+impl KeyResult {
+    pub fn matches_command(&self, request: &Request) -> bool {
+        let fingerprint = compute_fingerprint(request);
+        [fingerprint, fingerprint & SHORT_FINGERPRINT_MASK].contains(&self.fingerprint)
+    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -58,7 +81,16 @@ impl PartialEq for KeyResults {
 
 impl KeyResults {
     pub fn get(&self, digest: u128) -> Option<&KeyResult> {
-        Some(&self.results.get(self.indexes.get(&digest)? - self.dropped_count)?.1)
+        let find_adopted = || self.indexes.get(&u128::from(shorten_key_digest(digest)));
+        let index = self.indexes.get(&digest).or_else(find_adopted)?;
+        Some(&self.results.get(index - self.dropped_count)?.1)
+    }
+
+    /// Records a request of which only a relay's `request_digest` remains.
+    pub fn insert_adopted(&mut self, request_digest: u64, revision: Revision) {
+        let fingerprint = request_digest & SHORT_FINGERPRINT_MASK;
+        let digest = request_digest & !SHORT_FINGERPRINT_MASK;
+        self.insert(digest.into(), KeyResult { fingerprint, result: Ok(revision) });
     }
 
     pub fn insert(&mut self, digest: u128, result: KeyResult) {

@@ -9,6 +9,9 @@ mod inverse;
 mod keys;
 mod records;
 mod restore;
+mod revocations;
+#[cfg(test)]
+mod rollback_tests;
 mod schedules;
 #[cfg(test)]
 mod tests;

@@ -1,7 +1,9 @@
 //! Replaces the routes: from a backup, or from a relay that is ahead of every control disk.
 
+use std::sync::Arc;
+
 use quayvox_protocol::distribution::Update;
-use quayvox_routing::{Lineage, Snapshot};
+use quayvox_routing::{Lineage, RecoveryData, Revision, Snapshot};
 
 use super::apply::reject_as_invalid;
 use crate::*;
@@ -20,7 +22,10 @@ impl State {
             .ok_or_else(|| reject_as_invalid("the lineage is at its maximum"))?;
         let lineage = Lineage(next.max(restore.min_lineage));
         let summary = format!("restore {} as lineage {lineage}", restored.snapshot.revision);
-        restored.replace_snapshot(self.snapshot.restore_routes(&restored.snapshot, lineage));
+        let mut snapshot = self.snapshot.restore_routes(&restored.snapshot, lineage);
+        if request.rules_version > 0 {
+            self.keep_running_headsets(&mut snapshot, restore.revives_removed_users);
+        }
         restored.results = self.results.clone();
         restored.removed_nodes = self.removed_nodes.clone();
         // A restore must not revive a revoked or used token, or repeat a schedule that has run.
@@ -32,18 +37,38 @@ impl State {
         for schedule in restored.clone().iter_due_schedules(request.time_ms) {
             restored.schedules.remove(&schedule.id);
         }
+        restored.snapshot.revision = snapshot.revision;
+        snapshot.recovery = RecoveryData::default();
+        snapshot.recovery.apply_update(Some(&restored.build_recovery_update(request, true)));
+        restored.replace_snapshot(snapshot);
         restored.log_administration(request, summary);
         *self = restored;
         Ok(())
     }
 
-    /// Applies the part of a relay's `update` that is newer. Its actors, times and keys are lost.
+    /// Leaves in `restored` only headsets that are enrolled now. A user's removal revokes them too.
+    fn keep_running_headsets(&self, restored: &mut Snapshot, revives_removed_users: bool) {
+        for (id, user) in restored.users.clone() {
+            let mut headsets = match self.snapshot.users.get(&id) {
+                Some(running) => running.headsets.clone(),
+                None if revives_removed_users => continue,
+                None => Vec::new(),
+            };
+            // In another cluster's backup, the id can belong to a different person.
+            if self.snapshot.find_user(&user.name).is_none_or(|running| running.id != id) {
+                headsets.retain(|headset| user.headsets.contains(headset));
+            }
+            Arc::make_mut(&mut restored.users[&id]).headsets = headsets;
+        }
+    }
+
+    /// Applies the part of a relay's `update` that is newer. Its actors and times are lost.
     pub(crate) fn adopt_update(&mut self, update: &Update) {
         let time_ms = self.audit.last().map_or(0, |record| record.time_ms);
         let request = Request { actor: "recovery".into(), time_ms, ..Request::default() };
-        let base = self.snapshot.revision;
+        let base = self.snapshot.clone();
         let snapshot = update.snapshot.as_ref().and_then(|bytes| Snapshot::decode(bytes).ok());
-        if let Some(snapshot) = snapshot.filter(|snapshot| snapshot.revision > base) {
+        if let Some(snapshot) = snapshot.filter(|snapshot| snapshot.revision > base.revision) {
             self.replace_snapshot(snapshot);
         }
         for delta in &update.deltas {
@@ -51,11 +76,24 @@ impl State {
                 self.install_change(&request, applied);
             }
         }
-        if self.snapshot.revision != base {
+        if self.snapshot.revision != base.revision {
+            self.adopt_keys(base.revision);
+            self.adopt_revocations(&base);
             self.log_administration(
                 &request,
-                format!("adopt {} from a relay, after {base}", self.snapshot.revision),
+                format!("adopt {} from a relay, after {}", self.snapshot.revision, base.revision),
             );
+        }
+    }
+
+    /// Records the request of each version after `base`, so that its retry does not apply again.
+    fn adopt_keys(&mut self, base: Revision) {
+        let (head, digests) = (self.snapshot.revision, &self.snapshot.recovery.request_digests);
+        for (digest, age) in digests.iter().zip((0..digests.len() as u64).rev()) {
+            let revision = Revision::new(head.lineage.0, head.version.0.saturating_sub(age));
+            if revision > base {
+                self.results.insert_adopted(*digest, revision);
+            }
         }
     }
 }

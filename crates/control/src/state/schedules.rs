@@ -54,6 +54,9 @@ impl State {
             request,
             format!("{verb} scheduled change {:?}", schedule.description),
         );
+        if schedule.result.is_none() {
+            self.publish_revocation(request);
+        }
         Ok(())
     }
 
@@ -72,17 +75,23 @@ impl State {
             held_back: run.held_back.clone(),
             error: run.error.clone(),
         };
+        // The change's delta lists the schedules that remain pending.
+        self.schedules.remove(&run.id);
         if let Some(change) = &run.change {
             let (actor, sites) = (schedule.actor.clone(), schedule.sites.clone());
             match self.execute_change(&Request { actor, sites, ..request.clone() }, change) {
                 Ok(()) => result.version = Some(self.snapshot.revision.version.0),
                 Err(rejection) if rejection.kind() == RejectionKind::Conflict => {
+                    self.schedules.insert(run.id.clone(), Arc::new(schedule));
                     return Err(rejection);
                 }
                 Err(rejection) => {
                     (result.error, result.held_back) = (Some(rejection.message), None)
                 }
             }
+        }
+        if result.version.is_none() {
+            self.publish_revocation(request);
         }
         let finished = ScheduledChange { payload: Bytes::new(), result: Some(result), ..schedule };
         self.schedules.insert(run.id.clone(), Arc::new(finished));

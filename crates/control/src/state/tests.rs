@@ -7,7 +7,7 @@ use crate::tests::cluster::{build_add_node, build_request, build_snapshot};
 use crate::{RejectionKind::*, *};
 
 /// Has `anna` and `crane` at the north site (id 0), and `bo` and `yard` at the south one.
-fn create_state() -> State {
+pub(super) fn create_state() -> State {
     let mut state = State::new(&build_snapshot(1), "secret");
     let mut operations = vec![Operation::add_channel("all")];
     for (site, user, channel) in [("north", "anna", "crane"), ("south", "bo", "yard")] {
@@ -42,11 +42,14 @@ fn apply_at_sites(
     result.map(|revision| revision.version.0).map_err(|rejection| rejection.kind())
 }
 
-fn apply_command(state: &mut State, command: impl Into<Command>) -> Result<u64, RejectionKind> {
+pub(super) fn apply_command(
+    state: &mut State,
+    command: impl Into<Command>,
+) -> Result<u64, RejectionKind> {
     apply_at_sites(state, &[], command)
 }
 
-fn build_command(operation: impl Into<Operation>) -> ChangeCommand {
+pub(super) fn build_command(operation: impl Into<Operation>) -> ChangeCommand {
     ChangeCommand::new(&Change::from(operation.into()))
 }
 
@@ -171,9 +174,9 @@ fn restore_starts_a_lineage_and_keeps_the_running_nodes() {
         &Change::from_iter([Operation::mute_user("bo"), build_add_node(2, Role::Relay)]),
     )
     .unwrap();
-    let truncated = Restore { backup: backup.slice(..backup.len() - 1), min_lineage: 0 };
+    let truncated = Restore { backup: backup.slice(..backup.len() - 1), ..Default::default() };
     assert_eq!(apply_command(&mut state, Command::Restore(truncated)), Err(Invalid));
-    apply_command(&mut state, Command::Restore(Restore { backup, min_lineage: 0 })).unwrap();
+    apply_command(&mut state, Command::Restore(Restore { backup, ..Default::default() })).unwrap();
     assert_eq!(state.snapshot.revision, Revision::new(2, 2));
     assert!(!state.snapshot.find_user("bo").unwrap().muted);
     assert_eq!(state.snapshot.topology.nodes.len(), 2);

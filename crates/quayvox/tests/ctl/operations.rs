@@ -122,9 +122,15 @@ fn operator_forces_recovery_when_a_control_node_never_returns() {
 #[test]
 fn backup_restarts_a_cluster_that_lost_every_control_disk() {
     let mut cluster = DevCluster::start(&[]);
+    let old_token = get_text(&cluster.run_line("token add old --role dispatcher")["token"]);
+    let late_change = format!("user add Later --key later --token {old_token}");
     cluster.run_lines(&["user add Anna", "backup --output port.backup"]);
-    let version = cluster.run_line("user add Later")["version"].clone();
-    cluster.wait_for_result("status", |status| status["nodes"][3]["applied_version"] == version);
+    let version = cluster.run_line(&late_change)["version"].clone();
+    let new_token = get_text(&cluster.run_line("token add new --role admin")["token"]);
+    cluster.run_line(&format!("token revoke admin --token {new_token}"));
+    cluster.wait_for_result(&format!("status --token {new_token}"), |status| {
+        status["nodes"][3]["applied_version"].as_u64() > version.as_u64()
+    });
     let names = cluster.list_node_names(Role::Control);
     names.iter().for_each(|name| cluster.kill_node(name));
     for name in &names {
@@ -136,6 +142,11 @@ fn backup_restarts_a_cluster_that_lost_every_control_disk() {
         expect_success(command.output().unwrap());
     }
     names.iter().for_each(|name| cluster.restart_node(name));
-    cluster.wait_until_healthy();
-    assert_eq!(collect_field(&cluster.run_line("user list"), "name"), ["Anna", "Later"]);
+
+    let issue_token = "recover --issue-token --node-credentials nodes/control-0/credentials.json";
+    let token = get_text(&cluster.wait_for_result(issue_token, |_| true));
+    cluster.expect_failure("user list", 1, "revoked");
+    let users = cluster.run_line(&format!("user list --token {token}"));
+    assert_eq!(cluster.run_line(&late_change)["version"], version);
+    assert_eq!(collect_field(&users, "name"), ["Anna", "Later"]);
 }

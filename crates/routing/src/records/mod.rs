@@ -58,6 +58,10 @@ struct SnapshotRecord {
     users: Vec<UserRecord>,
     #[prost(message, repeated, tag = 8)]
     channels: Vec<ChannelRecord>,
+    #[prost(fixed64, repeated, tag = 9)]
+    request_digests: Vec<u64>,
+    #[prost(bytes, tag = 10)]
+    credential_list: Vec<u8>,
 }
 
 /// Listeners are derived from the users' channel lists.
@@ -112,6 +116,8 @@ impl Snapshot {
             topology: self.topology.as_ref().into(),
             users: self.users.values().map(|user| user.as_ref().into()).collect(),
             channels: channels.collect(),
+            request_digests: self.recovery.request_digests.iter().copied().collect(),
+            credential_list: self.recovery.credential_list.to_vec(),
         };
         record.encode_to_vec()
     }
@@ -126,6 +132,10 @@ impl Snapshot {
             hash: ChainHash::from_slice(&record.hash)?,
             topology: Arc::new(record.topology.try_into()?),
             created: record.created,
+            recovery: RecoveryData {
+                request_digests: record.request_digests.into(),
+                credential_list: record.credential_list.into(),
+            },
             ..Self::default()
         };
         for ChannelRecord { slice, site } in record.channels {

@@ -24,13 +24,21 @@ pub enum RecoveryCommand {
     },
     /// Replace all users and channels with a backup's; running relays and headsets follow
     #[command(after_help = "Example:\n  quayvox ctl restore port.backup --confirm")]
-    Restore { file: PathBuf },
+    Restore {
+        file: PathBuf,
+        /// Let the headsets of users who were removed after the backup work again
+        #[arg(long)]
+        revive_removed_users: bool,
+    },
     /// Show what blocks the control nodes' recovery; with --confirm, stop waiting for it
     #[command(after_help = "Example:\n  quayvox ctl recover --confirm")]
     Recover {
         /// A control node's credentials file; needed for a node whose disk holds no admin token
         #[arg(long, value_name = "FILE")]
         node_credentials: Option<PathBuf>,
+        /// Only print an admin token that is valid for one hour, for when no other works
+        #[arg(long, requires = "node_credentials")]
+        issue_token: bool,
     },
 }
 
@@ -39,14 +47,26 @@ pub async fn run_command(command: RecoveryCommand, context: &Context) -> anyhow:
         RecoveryCommand::Backup { output } => {
             context.download_file(Request::get("/v1/backup"), &output).await
         }
-        RecoveryCommand::Restore { file } => restore_backup(&file, context).await,
-        RecoveryCommand::Recover { node_credentials } => {
-            recover_cluster(node_credentials.as_deref(), context).await
+        RecoveryCommand::Restore { file, revive_removed_users } => {
+            restore_backup(&file, revive_removed_users, context).await
+        }
+        RecoveryCommand::Recover { node_credentials, issue_token } => {
+            let client = create_recovery_client(node_credentials.as_deref(), context)?;
+            if !issue_token {
+                return recover_cluster(&client, context).await;
+            }
+            let token: String =
+                client.fetch_json(Request::post_json("/v1/recovery/token", &())).await?;
+            context.print_value(&token, String::clone)
         }
     }
 }
 
-async fn restore_backup(path: &Path, context: &Context) -> anyhow::Result<()> {
+async fn restore_backup(
+    path: &Path,
+    revive_removed_users: bool,
+    context: &Context,
+) -> anyhow::Result<()> {
     let backup = std::fs::read(path).with_context(|| format!("cannot read {path:?}"))?;
     ensure!(
         context.options.confirm,
@@ -54,7 +74,8 @@ async fn restore_backup(path: &Path, context: &Context) -> anyhow::Result<()> {
          take a new backup, then pass --confirm"
     );
     let request = Request::post_bytes("/v1/restore", "application/octet-stream", backup.into());
-    let request = request.with_query(&RestoreQuery { key: context.key.clone() });
+    let request =
+        request.with_query(&RestoreQuery { key: context.key.clone(), revive_removed_users });
     context
         .print_response(request, |restored: &Acknowledgement| {
             format!("acknowledged: version {} of lineage {}", restored.version, restored.lineage)
@@ -62,13 +83,16 @@ async fn restore_backup(path: &Path, context: &Context) -> anyhow::Result<()> {
         .await
 }
 
-async fn recover_cluster(credentials: Option<&Path>, context: &Context) -> anyhow::Result<()> {
+fn create_recovery_client(credentials: Option<&Path>, context: &Context) -> anyhow::Result<Client> {
     let tls = credentials.map(Credentials::load).transpose()?.map(|credentials| credentials.tls);
-    let client = &Client::new(ClientConfig {
+    Ok(Client::new(ClientConfig {
         identity: tls.map(|tls| (tls.certificate, tls.private_key)),
         timeout: RECOVERY_REQUEST_TIMEOUT,
         ..context.client_config.clone()
-    })?;
+    })?)
+}
+
+async fn recover_cluster(client: &Client, context: &Context) -> anyhow::Result<()> {
     let statuses = collect_statuses(client, Request::get("/v1/recovery")).await?;
     context.print_value(&statuses, |statuses| {
         let texts: Vec<_> =

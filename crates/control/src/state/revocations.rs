@@ -1,0 +1,118 @@
+//! Revocations that survive a rollback of every control disk.
+//!
+//! Each revocation takes a version, whose delta lists the digests of the credentials that remain.
+//! A state that adopts a newer list from a relay drops every credential that the list omits. A
+//! pending schedule counts as a credential, because it acts for its author.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use imbl::OrdMap;
+use prost::Message;
+use quayvox_protocol::access::WireRevision;
+use quayvox_routing::{RecoveryUpdate, Snapshot, UserId};
+
+use super::keys::{digest_bytes, digest_request};
+use crate::*;
+
+#[derive(Message)]
+struct CredentialList {
+    /// Distinguishes two lists with the same digests.
+    #[prost(message, required, tag = 1)]
+    revision: WireRevision,
+    #[prost(fixed64, repeated, tag = 2)]
+    digests: Vec<u64>,
+}
+
+trait Revocable {
+    /// Returns `None` for a record that is not listed.
+    fn compute_digest(&self) -> Option<u64>;
+}
+
+impl Revocable for Account {
+    fn compute_digest(&self) -> Option<u64> {
+        Some(digest_bytes(&self.encode_to_vec()))
+    }
+}
+
+impl Revocable for Token {
+    fn compute_digest(&self) -> Option<u64> {
+        Some(digest_bytes(&self.hash))
+    }
+}
+
+impl Revocable for ScheduledChange {
+    fn compute_digest(&self) -> Option<u64> {
+        self.result.is_none().then(|| digest_bytes(self.id.as_bytes()))
+    }
+}
+
+/// Users' tokens are too many to list, and their redemption shows in the routes.
+impl Revocable for EnrolmentToken {
+    fn compute_digest(&self) -> Option<u64> {
+        (self.node.is_some() && !self.is_redeemed).then(|| digest_bytes(&self.hash))
+    }
+}
+
+fn iter_digests<K: Ord>(records: &OrdMap<K, Arc<impl Revocable>>) -> impl Iterator<Item = u64> {
+    records.values().filter_map(|record| record.compute_digest())
+}
+
+pub(super) fn retain_records<K: Ord + Clone, V>(
+    records: &mut OrdMap<K, Arc<V>>,
+    is_retained: impl Fn(&V) -> bool,
+) {
+    *records =
+        std::mem::take(records).into_iter().filter(|(_, value)| is_retained(value)).collect();
+}
+
+impl State {
+    pub(super) fn build_recovery_update(
+        &self,
+        request: &Request,
+        is_revocation: bool,
+    ) -> RecoveryUpdate {
+        let credential_list = is_revocation.then(|| self.encode_credential_list());
+        RecoveryUpdate { request_digest: digest_request(request), credential_list }
+    }
+
+    fn encode_credential_list(&self) -> Bytes {
+        let digests = iter_digests(&self.accounts)
+            .chain(iter_digests(&self.tokens))
+            .chain(iter_digests(&self.schedules))
+            .chain(iter_digests(&self.enrolment_tokens));
+        let revision = self.snapshot.revision.into();
+        CredentialList { revision, digests: digests.collect() }.encode_to_vec().into()
+    }
+
+    /// Adds a version with no operations, after `request` has removed or changed a credential.
+    pub(super) fn publish_revocation(&mut self, request: &Request) {
+        if request.rules_version == 0 {
+            return;
+        }
+        let applied = self.snapshot.apply_empty_change(self.build_recovery_update(request, true));
+        self.install_change(request, applied);
+    }
+
+    /// Drops what was revoked, changed or used after `base`, the snapshot before an adoption.
+    pub(super) fn adopt_revocations(&mut self, base: &Snapshot) {
+        retain_records(&mut self.enrolment_tokens, |token| {
+            let is_unchanged = |id| base.users.get(&id) == self.snapshot.users.get(&id);
+            token.is_redeemed || token.user.map(UserId).is_none_or(is_unchanged)
+        });
+        let list = &self.snapshot.recovery.credential_list;
+        if *list == base.recovery.credential_list {
+            return;
+        }
+        let list = CredentialList::decode(list.as_ref()).unwrap_or_default();
+        let digests = BTreeSet::from_iter(list.digests);
+        let is_valid = |record: &dyn Revocable| {
+            record.compute_digest().is_none_or(|digest| digests.contains(&digest))
+        };
+        retain_records(&mut self.accounts, |record| is_valid(record));
+        retain_records(&mut self.tokens, |record| is_valid(record));
+        retain_records(&mut self.schedules, |record| is_valid(record));
+        retain_records(&mut self.enrolment_tokens, |record| is_valid(record));
+    }
+}

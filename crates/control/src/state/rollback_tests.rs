@@ -1,0 +1,111 @@
+//! What a restore, or an adoption from a relay, must not bring back.
+
+use quayvox_protocol::distribution::Update;
+use quayvox_routing::operation::*;
+use quayvox_routing::{HeadsetId, Snapshot};
+
+use super::tests::{apply_command, build_command, create_state};
+use crate::*;
+
+/// Returns `old` after it has adopted `new` from a relay's deltas, and from a relay's snapshot.
+fn adopt_state(old: &State, new: &State) -> [State; 2] {
+    let deltas = new.audit.iter().skip(old.audit.len()).map(|record| record.delta.clone());
+    let deltas = Vec::from_iter(deltas);
+    let apply_delta = |snapshot: Snapshot, delta| snapshot.apply_delta(delta).unwrap().snapshot;
+    let snapshot = Some(deltas.iter().fold(old.snapshot.clone(), apply_delta).encode().into());
+    [Update { snapshot: None, deltas }, Update { snapshot, deltas: Vec::new() }].map(|update| {
+        let mut state = old.clone();
+        state.adopt_update(&update);
+        assert_eq!(state.snapshot, new.snapshot);
+        State::decode(&state.encode()).unwrap()
+    })
+}
+
+#[test]
+fn retry_after_a_rollback_gets_its_first_result() {
+    let old = create_state();
+    let mut new = old.clone();
+    let mute = Request::new("mute", build_command(Operation::mute_user("anna")));
+    let first_result = new.apply_request(&mute);
+    apply_command(&mut new, build_command(Operation::unmute_user("anna"))).unwrap();
+    for mut state in adopt_state(&old, &new) {
+        assert_eq!(state.apply_request(&mute), first_result);
+        let different = Request::new("mute", build_command(Operation::mute_user("bo")));
+        assert_eq!(state.apply_request(&different).unwrap_err().kind(), RejectionKind::Conflict);
+        assert_eq!(state.snapshot, new.snapshot);
+    }
+}
+
+#[test]
+fn each_kind_of_revocation_survives_a_rollback() {
+    let build_account = |name: &str, password_hash: &str| {
+        let (name, password_hash) = (name.into(), password_hash.into());
+        Command::PutAccount(Account { name, password_hash, ..Default::default() })
+    };
+    let build_enrolment = |text, user, node| {
+        let (hash, expires_at_ms) = (hash_token(text), i64::MAX);
+        Command::AddEnrolmentToken(EnrolmentToken {
+            hash,
+            user,
+            node,
+            expires_at_ms,
+            is_redeemed: false,
+        })
+    };
+    let build_redemption =
+        |text| Command::RedeemEnrolmentToken(Redemption { hash: hash_token(text), headset: 1 });
+    let build_run = |change| {
+        Command::RunScheduled(ScheduledRun { id: "night".into(), change, ..Default::default() })
+    };
+    let count_credentials = |state: &State| {
+        let unredeemed = state.enrolment_tokens.values().filter(|token| !token.is_redeemed);
+        let pending_count = state.iter_due_schedules(i64::MAX).count();
+        [state.tokens.len(), state.accounts.len(), pending_count, unredeemed.count()]
+    };
+    let mut old = create_state();
+    for command in [
+        Command::AddToken(Token { hash: hash_token("t"), name: "t".into(), ..Default::default() }),
+        build_account("dora", "old"),
+        Command::Schedule(ScheduledChange { id: "night".into(), ..Default::default() }),
+        build_enrolment("user", Some(1), None),
+        build_enrolment("node", None, Some(1)),
+    ] {
+        apply_command(&mut old, command).unwrap();
+    }
+    for (command, expected_counts) in [
+        (build_command(Operation::mute_user("bo")).into(), [2, 1, 1, 2]),
+        (Command::RevokeToken("t".into()), [1, 1, 1, 2]),
+        (Command::RemoveAccount("dora".into()), [2, 0, 1, 2]),
+        (build_account("dora", "new"), [2, 0, 1, 2]),
+        (Command::CancelScheduled("night".into()), [2, 1, 0, 2]),
+        (build_run(None), [2, 1, 0, 2]),
+        (build_run(Some(build_command(Operation::mute_user("bo")))), [2, 1, 0, 2]),
+        (build_redemption("user"), [2, 1, 1, 1]),
+        (build_redemption("node"), [2, 1, 1, 1]),
+    ] {
+        let mut new = old.clone();
+        apply_command(&mut new, command.clone()).unwrap();
+        for state in adopt_state(&old, &new) {
+            assert_eq!(count_credentials(&state), expected_counts, "{command:?}");
+        }
+    }
+}
+
+#[test]
+fn restore_keeps_revocations_and_newer_enrolments() {
+    let mut state = create_state();
+    let enrol = |user: &str, headset| Operation::from(AddHeadset { user: user.into(), headset });
+    let change = Change::from_iter([enrol("anna", 1), enrol("anna", 2), enrol("bo", 3)]);
+    apply_command(&mut state, &change).unwrap();
+    let backup = bytes::Bytes::from(state.encode());
+    let revocation = RevokeHeadset { user: "anna".into(), headset: 1 }.into();
+    let removal = RemoveUser { user: "bo".into() }.into();
+    apply_command(&mut state, &Change::from_iter([revocation, enrol("anna", 4), removal])).unwrap();
+    for (revives_removed_users, expected) in [(false, vec![]), (true, vec![HeadsetId(3)])] {
+        let (mut state, backup) = (state.clone(), backup.clone());
+        let restore = Restore { backup, min_lineage: 0, revives_removed_users };
+        apply_command(&mut state, Command::Restore(restore)).unwrap();
+        let get_headsets = |name| state.snapshot.find_user(name).unwrap().headsets.clone();
+        assert_eq!(["anna", "bo"].map(get_headsets), [vec![HeadsetId(2), HeadsetId(4)], expected]);
+    }
+}

@@ -1,0 +1,40 @@
+//! What relays hold besides routes, for a control group whose disks have all rolled back.
+//! The values are opaque here, and outside the hash chain.
+
+use bytes::Bytes;
+use imbl::Vector;
+
+/// A retry is recognized after a rollback until this many later versions exist.
+const MAX_REQUEST_DIGEST_COUNT: usize = 16_384;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct RecoveryData {
+    /// Identifies the request of each recent version. The last is for the snapshot's version.
+    pub request_digests: Vector<u64>,
+    /// Identifies the credentials that were valid after the last revocation.
+    pub credential_list: Bytes,
+}
+
+/// One version's addition to [`RecoveryData`].
+#[derive(Clone, PartialEq, Eq, prost::Message)]
+pub struct RecoveryUpdate {
+    #[prost(fixed64, tag = 1)]
+    pub request_digest: u64,
+    /// `None` if the version revokes nothing.
+    #[prost(bytes = "bytes", optional, tag = 2)]
+    pub credential_list: Option<Bytes>,
+}
+
+impl RecoveryData {
+    /// Advances by one version.
+    pub fn apply_update(&mut self, update: Option<&RecoveryUpdate>) {
+        let Some(update) = update else { return self.request_digests.clear() };
+        if self.request_digests.len() >= MAX_REQUEST_DIGEST_COUNT {
+            self.request_digests.pop_front();
+        }
+        self.request_digests.push_back(update.request_digest);
+        if let Some(list) = &update.credential_list {
+            self.credential_list = Bytes::copy_from_slice(list);
+        }
+    }
+}

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use prost::{Enumeration, Message, Oneof};
 use quayvox_routing::{Change, Revision};
 
-use crate::{Account, EnrolmentToken, ScheduledChange, Token};
+use crate::{Account, EnrolmentToken, ScheduledChange, Session, Token};
 
 /// In bytes.
 pub const MAX_KEY_LENGTH: usize = 256;
@@ -32,7 +32,10 @@ pub struct Request {
     /// takes no routing version, and a restore revives revoked headsets.
     #[prost(uint32, tag = 7)]
     pub rules_version: u32,
-    #[prost(oneof = "Command", tags = "10, 11, 12, 13, 14, 16, 17, 18, 19, 20, 21")]
+    /// The actor's sign-in session. The request is forbidden if that is revoked when it applies.
+    #[prost(string, optional, tag = 31)]
+    pub session_id: Option<String>,
+    #[prost(oneof = "Command", tags = "10, 11, 12, 13, 14, 16, 17, 18, 19, 20, 21, 30")]
     pub command: Option<Command>,
 }
 
@@ -80,6 +83,9 @@ pub enum Command {
     RunScheduled(ScheduledRun),
     #[prost(message, tag = 21)]
     Restore(Restore),
+    /// Records or revokes a sign-in session. A revocation is final.
+    #[prost(message, tag = 30)]
+    PutSession(Session),
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -93,6 +99,19 @@ pub struct ChangeCommand {
     /// A conflict if a user that `change` names has changed after this version.
     #[prost(uint64, optional, tag = 3)]
     pub base_version: Option<u64>,
+    #[prost(enumeration = "ConflictRule", tag = 10)]
+    pub conflict_rule: i32,
+}
+
+/// Which changes to a named user, after `base_version`, are conflicts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Enumeration)]
+#[repr(i32)]
+pub enum ConflictRule {
+    AnyChange = 0,
+    /// A join, leave or move conflicts only with a change to the memberships that it names.
+    SameMembership = 1,
+    /// Like `SameMembership`, but a leave or move is omitted if its user has already left.
+    SkipSuperseded = 2,
 }
 
 impl ChangeCommand {

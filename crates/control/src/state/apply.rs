@@ -62,7 +62,7 @@ impl State {
                 self.find_account(&account.name).is_some_and(|stored| **stored == **account)
             }
         });
-        if !is_authentic {
+        if !is_authentic || request.session_id.iter().any(|id| self.is_session_revoked(id)) {
             let message = format!("the credential of {:?} was revoked or changed", request.actor);
             return Err(RejectionKind::Forbidden.with_message(message));
         }
@@ -73,6 +73,7 @@ impl State {
             Command::Change(command) => self.execute_change(request, command),
             Command::PutAccount(account) => self.put_account(request, account),
             Command::RemoveAccount(name) => self.remove_account(request, name),
+            Command::PutSession(session) => self.put_session(request, session),
             Command::AddToken(token) => self.add_token(request, token),
             Command::RevokeToken(name) => self.revoke_token(request, name),
             Command::AddEnrolmentToken(token) => self.add_enrolment_token(request, token),

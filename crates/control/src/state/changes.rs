@@ -5,6 +5,7 @@ use quayvox_routing::{Applied, Change, Role, SiteId, Snapshot};
 
 use super::apply::reject_as_invalid;
 use super::inverse::build_inverse;
+use super::merge::merge_change;
 use crate::*;
 
 impl State {
@@ -15,7 +16,7 @@ impl State {
     ) -> Result<(), Rejection> {
         let before = &self.snapshot;
         let change = Change::decode(&command.change).map_err(reject_as_invalid)?;
-        check_versions(before, command, &change)?;
+        let change = resolve_conflicts(before, command, change)?;
         let ends_schedule = matches!(request.command, Some(Command::RunScheduled(_)));
         let recovery = Some(self.build_recovery_update(request, ends_schedule));
         let applied =
@@ -46,25 +47,20 @@ impl State {
     }
 }
 
-fn check_versions(
+fn resolve_conflicts(
     snapshot: &Snapshot,
     command: &ChangeCommand,
-    change: &Change,
-) -> Result<(), Rejection> {
+    change: Change,
+) -> Result<Change, Rejection> {
     let current = snapshot.revision.version.0;
     if let Some(expected) = command.expected_version.filter(|expected| *expected != current) {
         let message =
             format!("expected_version is {expected}, but the current version is {current}");
         return Err(RejectionKind::Conflict.with_message(message));
     }
-    let Some(base) = command.base_version else { return Ok(()) };
-    let names = change.operations.iter().filter_map(|operation| operation.get_user_name());
-    match names.filter_map(|name| snapshot.find_user(name)).find(|user| user.changed_at.0 > base) {
-        Some(user) => Err(RejectionKind::Conflict.with_message(format!(
-            "user {:?} was changed at version {}, after base_version {base}; review that change first",
-            user.name, user.changed_at
-        ))),
-        None => Ok(()),
+    match command.base_version.filter(|base| *base < current) {
+        Some(base) => merge_change(snapshot, change, base, command.conflict_rule()),
+        None => Ok(change),
     }
 }
 

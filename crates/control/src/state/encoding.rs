@@ -40,6 +40,8 @@ struct StateRecord {
     accounts: Vec<Account>,
     #[prost(message, repeated, tag = 3)]
     tokens: Vec<Token>,
+    #[prost(message, repeated, tag = 11)]
+    sessions: Vec<Session>,
     #[prost(message, repeated, tag = 4)]
     enrolment_tokens: Vec<EnrolmentToken>,
     #[prost(message, repeated, tag = 5)]
@@ -94,6 +96,7 @@ impl State {
             snapshot: self.snapshot.encode().into(),
             accounts: clone_records(self.accounts.values()),
             tokens: clone_records(self.tokens.values()),
+            sessions: clone_records(self.sessions.values()),
             enrolment_tokens: clone_records(self.enrolment_tokens.values()),
             schedules: clone_records(self.schedules.values()),
             audit: Vec::new(),
@@ -124,6 +127,7 @@ impl State {
                 .map(|account| (fold_name(&account.name), account))
                 .collect(),
             tokens: record.tokens.into_iter().map(|token| (token.hash.clone(), token)).collect(),
+            sessions: record.sessions.into_iter().map(|item| (item.id.clone(), item)).collect(),
             enrolment_tokens: record
                 .enrolment_tokens
                 .into_iter()

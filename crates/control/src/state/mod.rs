@@ -7,12 +7,14 @@ mod changes;
 mod encoding;
 mod inverse;
 mod keys;
+mod merge;
 mod records;
 mod restore;
 mod revocations;
 #[cfg(test)]
 mod rollback_tests;
 mod schedules;
+mod sessions;
 #[cfg(test)]
 mod tests;
 
@@ -39,6 +41,8 @@ pub struct State {
     pub enrolment_tokens: OrdMap<Bytes, Arc<EnrolmentToken>>,
     /// By id.
     pub schedules: OrdMap<String, Arc<ScheduledChange>>,
+    /// By id.
+    pub sessions: OrdMap<String, Arc<Session>>,
     /// In revision order.
     pub audit: Vector<Arc<AuditRecord>>,
     /// Oldest first.

@@ -30,6 +30,22 @@ pub struct Account {
     pub password_hash: String,
 }
 
+/// A sign-in session.
+#[derive(Clone, PartialEq, Message)]
+pub struct Session {
+    #[prost(string, tag = 1)]
+    pub id: String,
+    #[prost(string, tag = 2)]
+    pub account: String,
+    #[prost(int64, tag = 3)]
+    pub expires_at_ms: i64,
+    /// The IP address that signed in.
+    #[prost(string, tag = 4)]
+    pub address: String,
+    #[prost(bool, tag = 5)]
+    pub is_revoked: bool,
+}
+
 /// An API token.
 #[derive(Clone, PartialEq, Message)]
 pub struct Token {

@@ -30,6 +30,7 @@ impl State {
         restored.removed_nodes = self.removed_nodes.clone();
         // A restore must not revive a revoked or used token, or repeat a schedule that has run.
         restored.tokens = self.tokens.clone();
+        restored.sessions.extend(self.sessions.clone());
         restored.enrolment_tokens.clear();
         if !self.accounts.is_empty() {
             restored.accounts = self.accounts.clone();

@@ -23,6 +23,9 @@ struct CredentialList {
     revision: WireRevision,
     #[prost(fixed64, repeated, tag = 2)]
     digests: Vec<u64>,
+    /// A session is valid without a record, so these are listed instead of the valid ones.
+    #[prost(message, repeated, tag = 3)]
+    revoked_sessions: Vec<Session>,
 }
 
 trait Revocable {
@@ -83,7 +86,11 @@ impl State {
             .chain(iter_digests(&self.schedules))
             .chain(iter_digests(&self.enrolment_tokens));
         let revision = self.snapshot.revision.into();
-        CredentialList { revision, digests: digests.collect() }.encode_to_vec().into()
+        let revoked = self.sessions.values().filter(|session| session.is_revoked);
+        let revoked_sessions = revoked.map(|session| Session::clone(session)).collect();
+        CredentialList { revision, digests: digests.collect(), revoked_sessions }
+            .encode_to_vec()
+            .into()
     }
 
     /// Adds a version with no operations, after `request` has removed or changed a credential.
@@ -106,6 +113,8 @@ impl State {
             return;
         }
         let list = CredentialList::decode(list.as_ref()).unwrap_or_default();
+        self.sessions
+            .extend(list.revoked_sessions.into_iter().map(|session| (session.id.clone(), session)));
         let digests = BTreeSet::from_iter(list.digests);
         let is_valid = |record: &dyn Revocable| {
             record.compute_digest().is_none_or(|digest| digests.contains(&digest))

@@ -72,6 +72,8 @@ fn demo_crews_come_online_again_after_a_resume() {
     cluster.resume_cluster(&["--demo"]);
     wait_until("the crews are online again", || is_online(&cluster));
     assert_eq!(cluster.run_ctl_json(&["status"])["user_count"], 84);
+    let user = cluster.run_ctl_json(&["user", "show", "Anna Holm"]);
+    assert_eq!(user["headsets"].as_array().unwrap().len(), 1);
 }
 
 fn describe_cluster() -> String {

@@ -3,9 +3,12 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use quayvox_api::types::ChangeRequest;
 use quayvox_api::{Client, ClusterFile};
 use quayvox_harness::network::NetworkConditions;
 use quayvox_harness::{AgentConfig, Population, Scenario};
+use quayvox_routing::operation::RevokeHeadset;
+use quayvox_routing::{Change, Snapshot};
 use rand::seq::IndexedRandom;
 
 use crate::clock::HarnessClock;
@@ -58,6 +61,7 @@ impl DemoCrews {
             seed: scenario.seed,
             thread_count: 1,
         };
+        revoke_earlier_headsets(client, &snapshot, &agents).await?;
         let specs = enrol_headsets(client, &population, agents).await?;
         let headsets = HeadsetPool::start(&environment, &snapshot.topology, specs)?;
         Ok(Self { headsets, user_indexes, next_spurt_at: Instant::now() })
@@ -74,6 +78,22 @@ impl DemoCrews {
                 Instant::now() + Duration::from_millis(rand::random_range(0..1000));
         }
     }
+}
+
+/// The keys of an earlier start's headsets existed only in its memory.
+async fn revoke_earlier_headsets(
+    client: &Client,
+    snapshot: &Snapshot,
+    agents: &[AgentConfig],
+) -> anyhow::Result<()> {
+    let users = agents.iter().map(|agent| &snapshot.users[&agent.user]);
+    let change = Change::from_iter(users.flat_map(|user| {
+        user.headsets.iter().map(|id| RevokeHeadset { user: user.name.to_string(), headset: id.0 })
+    }));
+    if !change.operations.is_empty() {
+        client.submit_change(&ChangeRequest::new(change)).await?;
+    }
+    Ok(())
 }
 
 fn assign_names(population: &mut Population) {

@@ -2,8 +2,10 @@
 
 static WEB_DIRECTORY: include_dir::Dir = include_dir::include_dir!("$CARGO_MANIFEST_DIR/web");
 
-pub const CONTENT_SECURITY_POLICY: &str =
-    "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+/// `connect-src` admits the other control nodes. A policy can name neither an IPv6 address nor a
+/// node that is added after the page has loaded.
+pub const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; connect-src https:; \
+    base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 
 pub struct Asset {
     pub content_type: &'static str,

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use jiff::Timestamp;
-use quayvox_control::{ChangeCommand, Command, Request, ScheduledChange, ScheduledRun};
+use quayvox_control::{
+    ChangeCommand, Command, ConflictRule, Request, ScheduledChange, ScheduledRun,
+};
 use quayvox_routing::{Change, Operation};
 use serde::{Deserialize, Serialize};
 
@@ -45,20 +47,22 @@ pub async fn run_due_schedules(server: Arc<Server>) {
 fn derive_operations(
     state: &NodeState,
     schedule: &ScheduledChange,
-) -> Result<Vec<Operation>, String> {
+) -> Result<(Vec<Operation>, ConflictRule), String> {
     match serde_json::from_slice(&schedule.payload).map_err(|error| error.to_string())? {
-        ScheduledWork::Operations(operations) => Ok(operations),
+        ScheduledWork::Operations(operations) => Ok((operations, ConflictRule::AnyChange)),
         ScheduledWork::Roster(roster, options) => {
             let plan = roster.plan_change(&state.snapshot, options, |_| false);
-            plan.into_operations().map_err(|error| error.to_string())
+            let operations = plan.into_operations().map_err(|error| error.to_string())?;
+            // A move that commits while the run is in flight counts as made just after it.
+            Ok((operations, ConflictRule::SkipSuperseded))
         }
     }
 }
 
 fn prepare_run(state: &NodeState, schedule: &ScheduledChange) -> ScheduledRun {
     let mut run = ScheduledRun { id: schedule.id.clone(), ..ScheduledRun::default() };
-    let operations = match derive_operations(state, schedule) {
-        Ok(operations) => operations,
+    let (operations, conflict_rule) = match derive_operations(state, schedule) {
+        Ok(derived) => derived,
         Err(error) => return ScheduledRun { error: Some(error), ..run },
     };
     let mut check = SafetyCheck::new(state);
@@ -69,8 +73,12 @@ fn prepare_run(state: &NodeState, schedule: &ScheduledChange) -> ScheduledRun {
     }
     if !operations.is_empty() {
         let base_version = Some(state.snapshot.revision.version.0);
-        run.change =
-            Some(ChangeCommand { base_version, ..ChangeCommand::new(&Change { operations }) });
+        let conflict_rule = conflict_rule.into();
+        run.change = Some(ChangeCommand {
+            base_version,
+            conflict_rule,
+            ..ChangeCommand::new(&Change { operations })
+        });
     }
     run
 }

@@ -32,16 +32,6 @@ fn a_roster_applies_whole_and_once_or_not_at_all() {
         preview["changes"][0]["after"],
         json!([{"channel": "Sjak 2", "listen_only": false}])
     );
-    cluster.run_ctl_json(&["mute", "Åse"]);
-    let conflict = cluster.run_ctl(&[
-        "roster",
-        "apply",
-        &path,
-        "--base-version",
-        &preview["version"].to_string(),
-    ]);
-    assert_eq!(conflict.status.code(), Some(1));
-
     let apply_roster = || cluster.run_ctl_json(&["roster", "apply", &path, "--key", "night"]);
     let acknowledgement = apply_roster();
     cluster.run_ctl_json(&["move", "Søren", "--from", "Sjak 2", "--to", "Sjak 1"]);
@@ -62,6 +52,24 @@ fn a_roster_applies_whole_and_once_or_not_at_all() {
             "0 of 2 users change\n"
         );
     }
+}
+
+#[test]
+fn a_roster_conflicts_with_a_concurrent_move_but_not_with_a_mute() {
+    let (cluster, path) = start_day_shift();
+    let version = cluster.run_ctl_json(&["roster", "preview", &path])["version"].to_string();
+    cluster.run_ctl_json(&["mute", "Søren"]);
+    cluster.run_ctl_json(&["leave", "Åse", "Sjak 2"]);
+    let arguments = ["roster", "apply", &path, "--base-version", &version, "--skip-conflicts"];
+
+    let message = String::from_utf8(cluster.run_ctl(&arguments[..5]).stderr).unwrap();
+    assert!(message.contains("row 3: Åse") && !message.contains("Søren"), "{message}");
+    assert_eq!(get_channels(&cluster, "Søren"), json!(["Sjak 1"]));
+
+    let message = String::from_utf8(cluster.run_ctl(&arguments).stderr).unwrap();
+    assert!(message.contains(r#""Åse" keeps a newer change"#), "{message}");
+    assert_eq!(get_channels(&cluster, "Søren"), json!(["Sjak 2"]));
+    assert_eq!(get_channels(&cluster, "Åse"), json!([]));
 }
 
 #[test]

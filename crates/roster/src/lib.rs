@@ -4,6 +4,7 @@
 //! [`export_roster`] writes a snapshot in the same layout.
 
 mod columns;
+mod conflicts;
 mod export;
 mod parse;
 mod plan;

@@ -1,5 +1,7 @@
 //! Turns a file into entries, without reference to a snapshot.
 
+use std::collections::HashSet;
+
 use quayvox_routing::fold_name;
 use serde::{Deserialize, Serialize};
 
@@ -77,6 +79,11 @@ impl Roster {
             sets_listen_channels: header.count_columns(Column::Channel { listen_only: true }) > 0,
             ignored_columns: ignored_cells.map(|(_, text)| text.clone()).collect(),
         })
+    }
+
+    pub(crate) fn select_rows(&self, rows: &HashSet<usize>) -> Self {
+        let entries = self.entries.iter().filter(|entry| rows.contains(&entry.row));
+        Self { entries: entries.cloned().collect(), ignored_columns: Vec::new(), ..*self }
     }
 }
 

@@ -23,7 +23,7 @@ pub struct PlanOptions {
 
 pub struct Plan {
     pub preview: RosterPreview,
-    operations: Vec<Operation>,
+    pub(crate) operations: Vec<Operation>,
 }
 
 impl Plan {

@@ -186,3 +186,25 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn only_a_row_that_requests_another_change_conflicts_with_a_concurrent_one() {
+    let base = create_port();
+    let mute = Operation::from(quayvox_routing::operation::Mute { user: "Anna Bæk".into() });
+    let move_to_second = Operation::move_user("Anna Bæk", "Sjak 1", "Sjak 2");
+    let leave = Operation::leave_channel("Anna Bæk", "Sjak 1");
+    for (channel, concurrent, conflicting_rows, operation_count) in [
+        ("Sjak 2", mute, vec![], 2),
+        ("Sjak 1", move_to_second.clone(), vec![], 1),
+        ("Sjak 2", move_to_second, vec![], 1),
+        ("Sjak 2", leave, vec![2], 1),
+    ] {
+        let file = format!("Navn;Kanal\nAnna Bæk;{channel}\nAnne Bæk;Sjak 2");
+        let roster = Roster::parse(file.as_bytes(), None).unwrap();
+        let current = apply_operations(&base, vec![concurrent]);
+        let mut plan = roster.plan_change(&current, PlanOptions::default(), |_| false);
+        let conflicts = plan.remove_concurrent_changes(&roster, &base, &current);
+        assert_eq!(Vec::from_iter(conflicts.iter().map(|change| change.row)), conflicting_rows);
+        assert_eq!(plan.into_operations().unwrap().len(), operation_count);
+    }
+}

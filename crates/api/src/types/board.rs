@@ -27,7 +27,8 @@ pub struct UserRow(
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChannelRow(pub ChannelId, pub Arc<str>, pub Option<SiteId>, pub u8);
 
-/// An online user: `[id, current site, flags, channel being talked on]`. Flags: 1 poor link.
+/// An online user: `[id, current site, flags, channel being talked on]`. Flags: 1 poor link,
+/// 2 microphone lost, 4 earpiece lost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PresenceRow(pub UserId, pub SiteId, pub u8, pub Option<ChannelId>);
 
@@ -55,7 +56,8 @@ pub struct BoardMessage {
     pub users: Vec<UserRow>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub removed_users: Vec<UserId>,
-    /// `[user, site, flags, channel being talked on]`; flags: 1 poor link.
+    /// `[user, site, flags, channel being talked on]`; flags: 1 poor link, 2 microphone lost,
+    /// 4 earpiece lost.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     #[schema(value_type = Vec<Vec<Value>>)]
     pub presence: Vec<PresenceRow>,

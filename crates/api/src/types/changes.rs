@@ -1,5 +1,7 @@
 //! Routing changes, their effect, and the audit log.
 
+use std::collections::BTreeSet;
+
 use jiff::Timestamp;
 use quayvox_routing::{Change, HeadsetId, Lineage, Operation, Version};
 use serde::{Deserialize, Serialize};
@@ -41,6 +43,16 @@ pub struct Acknowledgement {
     pub version: Version,
     pub lineage: Lineage,
     pub key: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct RosterAcknowledgement {
+    #[serde(flatten)]
+    pub acknowledgement: Acknowledgement,
+    /// The roster altered nothing, so `version` is that of an earlier change.
+    pub is_empty: bool,
+    /// The users who keep a newer change instead of their row. Null in the answer to a retry.
+    pub skipped_users: Option<BTreeSet<String>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

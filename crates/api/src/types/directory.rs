@@ -43,6 +43,8 @@ pub struct UserDetails {
     /// The channel on which the user is talking.
     pub talking_on: Option<String>,
     pub poor_link: bool,
+    pub microphone_lost: bool,
+    pub earpiece_lost: bool,
     /// The version of the user's last change.
     pub changed_at: Version,
     /// The version that was read.

@@ -12,7 +12,7 @@ use quayvox_control::{AccessRole, Account, Command, Credential, Request, State, 
 use quayvox_routing::{Operation, Revision, SiteId};
 
 use super::extract::Authenticated;
-use super::session::verify_session_token;
+use super::session::{get_session_id, verify_session_token};
 use super::{HttpError, HttpResult};
 use crate::Server;
 use crate::state::NodeState;
@@ -102,6 +102,12 @@ impl Caller {
         if is_allowed { Ok(self.get_state()) } else { self.read_state().await }
     }
 
+    /// Returns `None` for an API token.
+    pub fn get_session_id(&self) -> Option<String> {
+        matches!(self.credential, Credential::Account(_))
+            .then(|| get_session_id(&self.bearer_token))
+    }
+
     pub fn check_token(&self, state: &State) -> HttpResult<()> {
         authenticate_token(&self.server, state, &self.bearer_token).map(drop)
     }
@@ -114,7 +120,9 @@ impl Caller {
     ) -> HttpResult<Revision> {
         let (actor, sites) = (self.actor.clone(), self.permissions.sites.clone());
         let credential = Some(self.credential.clone());
-        let request = Request { actor, sites, credential, ..Request::new(key, command) };
+        let session_id = self.get_session_id();
+        let request =
+            Request { actor, sites, credential, session_id, ..Request::new(key, command) };
         self.server.control.submit_request(request).await
     }
 

@@ -8,7 +8,7 @@ use std::net::IpAddr;
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
-use data_encoding::BASE64URL_NOPAD;
+use data_encoding::{BASE64URL_NOPAD, HEXLOWER};
 use jiff::Timestamp;
 use quayvox_api::types::ErrorCode;
 use quayvox_control::{Account, State, Token, hash_token};
@@ -30,6 +30,10 @@ pub fn issue_session_token(
     format!("{claims}.{}", BASE64URL_NOPAD.encode(&secret.derive_bytes::<32>("session", &inputs)))
 }
 
+pub fn get_session_id(token: &str) -> String {
+    HEXLOWER.encode(&hash_token(token)[..8])
+}
+
 /// Returns the account's present permissions.
 pub fn verify_session_token(
     secret: &ClusterSecret,
@@ -43,7 +47,9 @@ pub fn verify_session_token(
     let account = state.find_account(&name)?;
     // Hashes are compared, so that the comparison's time reveals nothing about the signature.
     let hash = hash_token(&issue_session_token(secret, account, expires_at_ms));
-    (hash == hash_token(text) && now.as_millisecond() < expires_at_ms).then(|| Token {
+    let is_active =
+        now.as_millisecond() < expires_at_ms && !state.is_session_revoked(&get_session_id(text));
+    (hash == hash_token(text) && is_active).then(|| Token {
         hash,
         name,
         role: account.role,

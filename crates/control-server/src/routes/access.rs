@@ -1,8 +1,7 @@
-//! Sign-in, accounts and API tokens.
+//! Accounts and API tokens.
 
 use std::ops::RangeInclusive;
 
-use axum::Extension;
 use data_encoding::HEXLOWER;
 use quayvox_api::types::*;
 use quayvox_control::{self as control, Account, Command, Token, hash_token};
@@ -12,10 +11,8 @@ use tokio::task::block_in_place;
 use super::directory::require_site;
 use super::prelude::*;
 use super::{compute_expiry, to_timestamp};
-use crate::http::{Peer, issue_session_token};
 use crate::secrets::hash_password;
 
-const SESSION_LIFETIME_S: u64 = 16 * 3600;
 const MAX_TOKEN_LIFETIME_S: u64 = 10 * 365 * 24 * 3600;
 const PASSWORD_LENGTHS: RangeInclusive<usize> = 8..=1024;
 const ROLES: [(AccessRole, control::AccessRole); 3] = [
@@ -26,48 +23,10 @@ const ROLES: [(AccessRole, control::AccessRole); 3] = [
 
 pub fn build_router() -> ApiRouter {
     ApiRouter::new()
-        .routes(routes!(get_session, sign_in))
         .routes(routes!(list_accounts, put_account))
         .routes(routes!(remove_account))
         .routes(routes!(list_tokens, add_token))
         .routes(routes!(revoke_token))
-}
-
-/// Get the caller's name, role and sites
-#[utoipa::path(get, path = "/v1/session", responses((status = OK, body = Principal)))]
-async fn get_session(caller: Caller) -> Json<Principal> {
-    Json(describe_token(&caller.get_state(), &caller.permissions))
-}
-
-/// Sign in; it needs no majority
-#[utoipa::path(post, path = "/v1/session", security(()), request_body = SignInRequest,
-    responses((status = OK, body = IssuedToken)))]
-async fn sign_in(
-    server: Anonymous,
-    Extension(peer): Extension<Peer>,
-    Json(request): Json<SignInRequest>,
-) -> JsonResult<IssuedToken> {
-    let local_state = server.control.get_state();
-    let state = match server.control.read_state_anonymously().await {
-        Err(_) if !local_state.status.may_be_rolled_back() => local_state,
-        result => result?,
-    };
-    let account = state.find_account(&request.name);
-    let password_hash = account.map(|account| account.password_hash.as_str());
-    let check =
-        server.sign_in_limiter.check_password(peer.address, &request.password, password_hash);
-    let (true, Some(account)) = (check.await?, account) else {
-        tracing::warn!(address = %peer.address, "sign-in failed");
-        return Err(HttpError::new(ErrorCode::Unauthenticated, "the name or password is wrong"));
-    };
-    let expires_at_ms = compute_expiry(SESSION_LIFETIME_S, SESSION_LIFETIME_S)?;
-    Ok(Json(IssuedToken {
-        token: issue_session_token(&server.secret, account, expires_at_ms),
-        principal: Principal {
-            expires_at: Some(to_timestamp(expires_at_ms)),
-            ..describe_account(&state, account)
-        },
-    }))
 }
 
 /// List accounts
@@ -175,11 +134,11 @@ fn describe_principal(
     Principal { name: name.into(), role: ROLES[role as usize].0, sites, expires_at: None }
 }
 
-fn describe_account(state: &NodeState, account: &Account) -> Principal {
+pub fn describe_account(state: &NodeState, account: &Account) -> Principal {
     describe_principal(state, &account.name, account.role(), &account.sites)
 }
 
-fn describe_token(state: &NodeState, token: &Token) -> Principal {
+pub fn describe_token(state: &NodeState, token: &Token) -> Principal {
     let expires_at = token.expires_at_ms.map(to_timestamp);
     Principal { expires_at, ..describe_principal(state, &token.name, token.role(), &token.sites) }
 }

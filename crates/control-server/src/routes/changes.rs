@@ -4,7 +4,7 @@ use std::cell::LazyCell;
 use std::time::Duration;
 
 use quayvox_api::types::*;
-use quayvox_control::{ChangeCommand, State};
+use quayvox_control::{ChangeCommand, ConflictRule, State};
 use quayvox_routing::{Change, Operation, Revision, Version};
 use tokio::task::block_in_place;
 
@@ -28,13 +28,14 @@ async fn post_change(
     caller: Dispatcher,
     Json(request): Json<ChangeRequest>,
 ) -> JsonResult<Acknowledgement> {
-    submit_change(&caller, request).await.map(Json)
+    submit_change(&caller, request, ConflictRule::AnyChange).await.map(Json)
 }
 
 /// Checks `request` for moves that need confirmation, and submits it.
 pub async fn submit_change(
     caller: &Dispatcher,
     request: ChangeRequest,
+    conflict_rule: ConflictRule,
 ) -> HttpResult<Acknowledgement> {
     let ChangeRequest { key, operations, expected_version, base_version, confirmed } = request;
     caller.authorize_operations(&operations)?;
@@ -57,6 +58,7 @@ pub async fn submit_change(
     let command = ChangeCommand {
         expected_version: expected_version.map(|version| version.0),
         base_version: base_version.map(|version| version.0),
+        conflict_rule: conflict_rule.into(),
         ..ChangeCommand::new(&Change { operations })
     };
     let Revision { lineage, version } = caller.submit_command(&key, command).await?;
@@ -110,7 +112,7 @@ async fn undo_change(
     let base_version = Some(version);
     let request =
         ChangeRequest { key, operations, expected_version: None, base_version, confirmed };
-    submit_change(&caller, request).await.map(Json)
+    submit_change(&caller, request, ConflictRule::AnyChange).await.map(Json)
 }
 
 /// `base_version` protects only users, so this protects the channels that an undo would alter.

@@ -111,6 +111,14 @@ fn describe_user(state: &NodeState, user: &User) -> UserDetails {
             .and_then(|id| state.snapshot.channels.get(&id))
             .map(|channel| channel.name.to_string()),
         poor_link: state.soft.has_poor_link(user.id),
+        microphone_lost: state
+            .soft
+            .iter_sessions(user.id)
+            .any(|session| session.device_faults.is_microphone_lost),
+        earpiece_lost: state
+            .soft
+            .iter_sessions(user.id)
+            .any(|session| session.device_faults.is_earpiece_lost),
         changed_at: user.changed_at,
         version: state.snapshot.revision.version,
     }

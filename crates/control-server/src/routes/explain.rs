@@ -70,5 +70,14 @@ fn describe_link(state: &NodeState, user: &User) -> Option<String> {
         return (!user.headsets.is_empty())
             .then(|| format!("No relay hears {}'s headset.", user.name));
     }
+    for faults in state.soft.iter_sessions(user.id).map(|session| session.device_faults) {
+        let devices =
+            [(faults.is_microphone_lost, "microphone"), (faults.is_earpiece_lost, "earpiece")];
+        let lost: Vec<_> =
+            devices.iter().filter_map(|(is_lost, name)| is_lost.then_some(*name)).collect();
+        if !lost.is_empty() {
+            return Some(format!("{}'s headset has lost its {}.", user.name, lost.join(" and ")));
+        }
+    }
     state.soft.has_poor_link(user.id).then(|| format!("{} has a poor link.", user.name))
 }

@@ -10,11 +10,14 @@ mod live;
 mod operations;
 mod rosters;
 mod schedules;
+mod sessions;
 
 use std::sync::Arc;
 
 use axum::Router;
+use axum::extract::Request;
 use axum::http::{HeaderValue, Method, Uri, header};
+use axum::middleware::Next;
 use axum::routing::get;
 use quayvox_api::types::{ApiError, ErrorCode};
 use utoipa::OpenApi;
@@ -57,6 +60,7 @@ pub(crate) fn build_router(server: Arc<crate::Server>) -> Router {
         .merge(operations::build_router())
         .merge(rosters::build_router())
         .merge(schedules::build_router())
+        .merge(sessions::build_router())
         .split_for_parts();
     add_shared_definitions(&mut document);
     router
@@ -64,6 +68,7 @@ pub(crate) fn build_router(server: Arc<crate::Server>) -> Router {
         .fallback(serve_console)
         .method_not_allowed_fallback(reject_unknown_endpoint)
         .layer(axum::middleware::map_response(add_default_headers))
+        .layer(axum::middleware::from_fn(allow_other_origins))
         .with_state(server)
 }
 
@@ -103,6 +108,24 @@ async fn add_default_headers(mut response: Response) -> Response {
     headers.entry(header::CACHE_CONTROL).or_insert(HeaderValue::from_static("no-store"));
     headers.insert(header::X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
     response
+}
+
+/// Lets a console that another control node served fail over to this one. A browser never adds a
+/// bearer token by itself, and a response to a request without one stays hidden from other origins.
+async fn allow_other_origins(request: Request, next: Next) -> Response {
+    let any_origin = [(header::ACCESS_CONTROL_ALLOW_ORIGIN, "*")];
+    let is_sign_in = request.method() == Method::POST && request.uri().path() == "/v1/session";
+    if request.method() == Method::OPTIONS {
+        let preflight = [
+            (header::ACCESS_CONTROL_ALLOW_HEADERS, "authorization, content-type"),
+            (header::ACCESS_CONTROL_MAX_AGE, "7200"),
+        ];
+        (any_origin, preflight).into_response()
+    } else if request.headers().contains_key(header::AUTHORIZATION) && !is_sign_in {
+        (any_origin, next.run(request).await).into_response()
+    } else {
+        next.run(request).await
+    }
 }
 
 fn to_timestamp(unix_ms: i64) -> jiff::Timestamp {

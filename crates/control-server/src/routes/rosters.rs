@@ -1,11 +1,18 @@
 //! Roster import and export. A request's body is the CSV or XLSX file itself.
 
+use std::collections::BTreeSet;
+
 use axum::http::header::CONTENT_TYPE;
 use data_encoding::HEXLOWER;
-use quayvox_api::types::{Acknowledgement, ChangeRequest, ErrorCode, Schedule};
+use quayvox_api::types::{
+    Acknowledgement, ChangeRequest, ErrorCode, RosterAcknowledgement, Schedule,
+};
 use quayvox_api::{generate_key, parse_time};
-use quayvox_roster::{ExportFormat, ParseRosterError, Plan, PlanOptions, Roster, RosterPreview};
-use quayvox_routing::{Revision, Version};
+use quayvox_control::ConflictRule;
+use quayvox_roster::{
+    ExportFormat, ParseRosterError, Plan, PlanOptions, Roster, RosterPreview, UserChange,
+};
+use quayvox_routing::{Operation, Revision, Version};
 use serde::Deserialize;
 use tokio::task::block_in_place;
 use utoipa::IntoParams;
@@ -16,6 +23,8 @@ use super::schedules::add_schedule;
 use crate::analysis::safety::SafetyCheck;
 use crate::http::Body;
 use crate::scheduler::ScheduledWork;
+
+const MAX_LISTED_CONFLICT_COUNT: usize = 10;
 
 pub fn build_router() -> ApiRouter {
     ApiRouter::new()
@@ -37,8 +46,11 @@ struct RosterQuery {
     key: Option<String>,
     /// For `apply`: a conflict unless this is the current version.
     expected_version: Option<u64>,
-    /// For `apply`: a conflict if a user that the roster alters has changed after this version.
+    /// For `apply`: the preview's version. A row that changed nothing then is ignored. Another
+    /// row is a conflict if its user's site or channels have changed since.
     base_version: Option<u64>,
+    /// For `apply`: leaves out the conflicting rows, instead of failing.
+    skip_conflicts: bool,
     /// For `apply`: allows taking users out of safety-critical channels that are in use.
     confirmed: bool,
     /// For `schedule`: a time with a UTC offset, or a local time such as `2027-03-28 06:00`.
@@ -67,6 +79,36 @@ impl RosterQuery {
             })
         })
     }
+
+    /// Removes from `plan` the users who were reassigned after `base_version`, and returns those
+    /// whose rows conflict.
+    fn remove_conflicts(
+        &self,
+        plan: &mut Plan,
+        roster: &Roster,
+        state: &NodeState,
+    ) -> HttpResult<Vec<UserChange>> {
+        let Some(version) = self.base_version.map(Version) else { return Ok(Vec::new()) };
+        let revision = Revision { version, ..state.snapshot.revision };
+        let base = state.checkpoints.rebuild_snapshot(state, revision).ok_or_else(|| {
+            let message = format!("base_version {version} is not in the audit log; preview again");
+            HttpError::new(ErrorCode::Conflict, message)
+        })?;
+        let conflicts = plan.remove_concurrent_changes(roster, &base, &state.snapshot);
+        if conflicts.is_empty() || self.skip_conflicts {
+            return Ok(conflicts);
+        }
+        let mut message = format!(
+            "these users were reassigned after version {version}; preview again, or skip the conflicts:"
+        );
+        for UserChange { row, user, .. } in conflicts.iter().take(MAX_LISTED_CONFLICT_COUNT) {
+            message += &format!("\nrow {row}: {user}");
+        }
+        if conflicts.len() > MAX_LISTED_CONFLICT_COUNT {
+            message += &format!("\nand {} more", conflicts.len() - MAX_LISTED_CONFLICT_COUNT);
+        }
+        Err(HttpError::new(ErrorCode::Conflict, message))
+    }
 }
 
 /// Compare a roster with the current routes
@@ -87,12 +129,12 @@ async fn preview_roster(
 /// A roster that alters nothing is acknowledged with the current version.
 #[utoipa::path(post, path = "/v1/rosters/apply", params(RosterQuery),
     request_body(content_type = "application/octet-stream"),
-    responses((status = OK, body = Acknowledgement)))]
+    responses((status = OK, body = RosterAcknowledgement)))]
 async fn apply_roster(
     caller: Dispatcher,
     Query(query): Query<RosterQuery>,
     Body(file): Body,
-) -> JsonResult<Acknowledgement> {
+) -> JsonResult<RosterAcknowledgement> {
     if query.at.is_some() {
         return Err(HttpError::invalid("at is a parameter of /v1/rosters/schedule"));
     }
@@ -105,11 +147,13 @@ async fn apply_roster(
         HEXLOWER.encode(&digest.as_ref()[..8]),
         query.sheet.as_deref().unwrap_or_default()
     );
-    let acknowledge = |Revision { lineage, version }| {
-        Json(Acknowledgement { version, lineage, key: key.clone() })
+    let acknowledge = |Revision { lineage, version }, skipped_users| {
+        let acknowledgement = Acknowledgement { version, lineage, key: key.clone() };
+        RosterAcknowledgement { acknowledgement, is_empty: false, skipped_users }
     };
     let find_earlier_result = |state: &NodeState| {
-        state.get_key_result(&caller.actor, &key)?.clone().ok().map(acknowledge)
+        let revision = state.get_key_result(&caller.actor, &key)?.clone().ok()?;
+        Some(Json(acknowledge(revision, None)))
     };
 
     let state = caller.read_state().await?;
@@ -117,22 +161,42 @@ async fn apply_roster(
         return Ok(acknowledgement);
     }
     let revision = state.snapshot.revision;
-    let operations =
-        query.plan_change(&roster, &state).into_operations().map_err(HttpError::invalid)?;
+    let mut plan = query.plan_change(&roster, &state);
+    plan.preview.check_issues().map_err(HttpError::invalid)?;
+    let conflicts = block_in_place(|| query.remove_conflicts(&mut plan, &roster, &state))?;
+    let mut skipped_users: BTreeSet<_> = conflicts.into_iter().map(|change| change.user).collect();
+    let operations = plan.into_operations().map_err(HttpError::invalid)?;
     if operations.is_empty() {
-        return Ok(acknowledge(revision));
+        let acknowledgement = acknowledge(revision, Some(skipped_users));
+        return Ok(Json(RosterAcknowledgement { is_empty: true, ..acknowledgement }));
     }
     let request = ChangeRequest {
         key: key.clone(),
-        operations,
+        operations: operations.clone(),
         expected_version: query.expected_version.map(Version),
-        base_version: Some(query.base_version.map_or(revision.version, Version)),
+        base_version: Some(revision.version),
         confirmed: query.confirmed,
     };
-    submit_change(&caller, request)
-        .await
-        .map(Json)
-        .or_else(|error| find_earlier_result(&caller.get_state()).ok_or(error))
+    let conflict_rule = match query.base_version {
+        Some(_) if !query.skip_conflicts => ConflictRule::SameMembership,
+        _ => ConflictRule::SkipSuperseded,
+    };
+    match submit_change(&caller, request, conflict_rule).await {
+        Ok(Acknowledgement { version, lineage, .. }) => {
+            skipped_users.extend(list_omitted_users(&caller.get_state(), version, &operations));
+            Ok(Json(acknowledge(Revision { lineage, version }, Some(skipped_users))))
+        }
+        Err(error) => find_earlier_result(&caller.get_state()).ok_or(error),
+    }
+}
+
+/// Returns the users of the `submitted` operations that the change `version` does not include.
+fn list_omitted_users(state: &NodeState, version: Version, submitted: &[Operation]) -> Vec<String> {
+    let record = state.find_audit_record(version);
+    let change = block_in_place(|| record?.delta.decode_change().ok()).unwrap_or_default();
+    let mut applied = change.operations.iter().peekable();
+    let omitted = submitted.iter().filter(|operation| applied.next_if_eq(operation).is_none());
+    omitted.filter_map(Operation::get_user_name).map(String::from).collect()
 }
 
 /// Schedule a roster; it is compared with the routes when it is due

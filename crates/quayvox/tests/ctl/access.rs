@@ -70,6 +70,26 @@ fn sessions_follow_the_account_and_start_without_a_majority() {
 }
 
 #[test]
+fn sign_out_and_revocation_end_one_session_each() {
+    let cluster = DevCluster::start(&[]);
+    expect_success(cluster.run_with_input("account set Mette --role viewer", "a password"));
+    let [signed_out, revoked, remaining] = [(); 3].map(|()| {
+        expect_success(cluster.run_with_input("sign-in Mette", "a password")).trim().to_owned()
+    });
+    cluster.run_line("backup --output backup");
+    cluster.run_line(&format!("sign-out --token {signed_out}"));
+    let ids = collect_field(&cluster.run_line("session list"), "id");
+    let sessions = cluster.run_line(&format!("session revoke {}", get_text(&ids[0])));
+    assert_eq!(collect_field(&sessions, "id"), [ids[1].clone()]);
+
+    cluster.run_line("restore backup --confirm");
+    for token in [signed_out, revoked] {
+        cluster.expect_failure(&format!("user list --token {token}"), 1, "sign in");
+    }
+    cluster.run_line(&format!("user list --token {remaining}"));
+}
+
+#[test]
 fn repeated_wrong_passwords_are_rate_limited() {
     let cluster = DevCluster::start(&["--control-nodes", "1", "--relays-per-site", "1"]);
     for _ in 0..10 {

@@ -1,4 +1,4 @@
-//! `ctl account`, `ctl token` and `ctl sign-in`.
+//! `ctl account`, `ctl token`, `ctl session`, `ctl sign-in` and `ctl sign-out`.
 
 use std::io::IsTerminal;
 
@@ -19,6 +19,22 @@ pub enum AccessCommand {
     /// Read an account's password from standard input, and print a session token
     #[command(after_help = "Example:\n  export QUAYVOX_TOKEN=$(quayvox ctl sign-in mette)")]
     SignIn { name: String },
+    /// End the session of --token on every control node
+    #[command(after_help = "Example:\n  quayvox ctl sign-out")]
+    SignOut,
+    /// Manage sign-in sessions
+    #[command(subcommand, after_help = "Example:\n  quayvox ctl session list")]
+    Session(SessionCommand),
+}
+
+#[derive(clap::Subcommand)]
+pub enum SessionCommand {
+    /// List sessions
+    #[command(after_help = "Example:\n  quayvox ctl session list")]
+    List,
+    /// End one session
+    #[command(after_help = "Example:\n  quayvox ctl session revoke 3f9c2a71d04be856")]
+    Revoke { id: String },
 }
 
 #[derive(clap::Args)]
@@ -75,7 +91,7 @@ pub enum TokenCommand {
 }
 
 pub async fn run_command(command: AccessCommand, context: &Context) -> anyhow::Result<()> {
-    use AccessCommand::{Account, SignIn, Token};
+    use AccessCommand::{Account, SignIn, SignOut, Token};
     let key = context.key.clone();
     let format_token = |issued: &IssuedToken| issued.token.clone();
     let request = match command {
@@ -83,6 +99,20 @@ pub async fn run_command(command: AccessCommand, context: &Context) -> anyhow::R
             let body = SignInRequest { name, password: read_password()? };
             let request = Request::post_json("/v1/session", &body).mark_read_only();
             return context.print_response(request.allow_stale(true), format_token).await;
+        }
+        SignOut => {
+            let request = Request::post_json("/v1/session/end", &());
+            let format_text = |session: &Session| format!("signed out {}", session.account);
+            return context.print_response(request, format_text).await;
+        }
+        AccessCommand::Session(command) => {
+            let request = match command {
+                SessionCommand::List => Request::get("/v1/sessions"),
+                SessionCommand::Revoke { id } => {
+                    Request::post_json("/v1/sessions/revoke", &CancelRequest { key, id })
+                }
+            };
+            return context.print_response(request, |list: &Vec<_>| format_sessions(list)).await;
         }
         Token(TokenCommand::Add { name, permissions: Permissions { role, sites }, lifetime_s }) => {
             let body = TokenRequest { key, name, role, sites, lifetime_s };
@@ -123,4 +153,11 @@ fn format_principals(principals: &[Principal]) -> String {
         ]
     });
     format_table(["NAME", "ROLE", "EXPIRES", "SITES"], rows)
+}
+
+fn format_sessions(sessions: &[Session]) -> String {
+    let rows = sessions.iter().cloned().map(|session| {
+        [session.id, session.account, session.address, format_time(session.started_at)]
+    });
+    format_table(["ID", "ACCOUNT", "ADDRESS", "STARTED"], rows)
 }

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::Context as _;
 use quayvox_api::Request;
-use quayvox_api::types::Schedule;
+use quayvox_api::types::{RosterAcknowledgement, Schedule};
 use quayvox_roster::{MAX_FILE_SIZE, Membership, RosterPreview};
 use serde_json::{Value, json};
 
@@ -32,6 +32,9 @@ pub enum RosterCommand {
         /// The IANA zone of a local time [default: this machine's]
         #[arg(long, value_name = "ZONE", requires = "at")]
         time_zone: Option<String>,
+        /// Leave out the rows that conflict with a change after --base-version, instead of failing
+        #[arg(long, conflicts_with = "at")]
+        skip_conflicts: bool,
     },
     /// Write every user's site and channels to a file
     #[command(after_help = "Example:\n  quayvox ctl roster export --output today.xlsx")]
@@ -85,21 +88,24 @@ pub async fn run_command(command: RosterCommand, context: &Context) -> anyhow::R
             context.print_value(&preview, format_preview)?;
             Ok(preview.check_issues()?)
         }
-        RosterCommand::Apply { roster, at: None, .. } => {
+        RosterCommand::Apply { roster, at: None, skip_conflicts, .. } => {
             let options = &context.options;
             let query = json!({
                 "key": context.key,
                 "expected_version": options.expected_version,
                 "base_version": options.base_version,
+                "skip_conflicts": skip_conflicts,
                 "confirmed": options.confirm,
             });
-            context
-                .report_change(
-                    context.get_client().fetch_json(roster.build_request("apply", query)?).await?,
-                )
-                .await
+            let request = roster.build_request("apply", query)?;
+            let RosterAcknowledgement { acknowledgement, skipped_users, .. } =
+                context.get_client().fetch_json(request).await?;
+            for user in skipped_users.unwrap_or_default() {
+                eprintln!("warning: user {user:?} keeps a newer change instead of the roster's");
+            }
+            context.report_change(acknowledgement).await
         }
-        RosterCommand::Apply { roster, at: Some(at), time_zone } => {
+        RosterCommand::Apply { roster, at: Some(at), time_zone, .. } => {
             let at = quayvox_api::parse_time(&at, time_zone.as_deref())?;
             let request =
                 roster.build_request("schedule", json!({"key": context.key, "at": at}))?;
@@ -139,7 +145,11 @@ fn format_preview(preview: &RosterPreview) -> String {
             format_flags(&[(change.is_new, "new"), (change.needs_confirmation, "needs --confirm")]),
         ]
     });
-    format_table(["ROW", "USER", "BEFORE", "AFTER", "NEW SITE", "NOTES"], rows) + "\n" + &text
+    format_table(["ROW", "USER", "BEFORE", "AFTER", "NEW SITE", "NOTES"], rows)
+        + &format!(
+            "\n{text}\nto detect later changes, apply with --base-version {}",
+            preview.version
+        )
 }
 
 fn format_memberships(memberships: &[Membership]) -> String {

@@ -193,10 +193,23 @@ fn format_channels(user: &UserDetails) -> String {
     user.channels.iter().map(format_channel).collect::<Vec<_>>().join(", ")
 }
 
+fn list_faults(user: &UserDetails) -> [(bool, &'static str); 3] {
+    [
+        (user.poor_link, "poor link"),
+        (user.microphone_lost, "microphone lost"),
+        (user.earpiece_lost, "earpiece lost"),
+    ]
+}
+
 fn format_users(users: &[UserDetails]) -> String {
     let rows = users.iter().map(|user| {
-        let flags =
-            [(user.online, "online"), (user.muted, "muted"), (user.dispatcher, "dispatcher")];
+        let mut flags = vec![
+            (user.online, "online"),
+            (user.talking_on.is_some(), "talking"),
+            (user.muted, "muted"),
+            (user.dispatcher, "dispatcher"),
+        ];
+        flags.extend(list_faults(user));
         let site = format_optional(user.site.as_ref());
         [user.name.clone(), site, format_flags(&flags), format_channels(user)]
     });
@@ -211,6 +224,7 @@ fn format_user(user: &UserDetails) -> String {
         ("muted", user.muted.to_string()),
         ("dispatcher", user.dispatcher.to_string()),
         ("online", user.online.to_string()),
+        ("faults", format_flags(&list_faults(user))),
         ("headsets", headsets.join(", ")),
         ("version", user.version.to_string()),
     ];

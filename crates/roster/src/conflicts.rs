@@ -1,0 +1,52 @@
+//! A three-way comparison of a roster, the routes that its preview showed, and the current routes.
+
+use std::collections::HashSet;
+
+use quayvox_routing::{ChannelId, SiteId, Snapshot};
+
+use crate::{Plan, PlanOptions, Roster, UserChange};
+
+impl Plan {
+    /// Removes the rows of users whose site or channels have changed between `base` and `current`,
+    /// the snapshot that this plan was made for. Returns those that conflict: the rows that
+    /// requested a change at `base`. Any other row only restated what a dispatcher has since changed.
+    pub fn remove_concurrent_changes(
+        &mut self,
+        roster: &Roster,
+        base: &Snapshot,
+        current: &Snapshot,
+    ) -> Vec<UserChange> {
+        let is_concurrent = |change: &mut UserChange| {
+            let user = current.find_user(&change.user);
+            user.is_none_or(|user| user.changed_at > base.revision.version)
+                && get_assignment(base, &change.user) != get_assignment(current, &change.user)
+        };
+        let mut removed: Vec<_> = self.preview.changes.extract_if(.., is_concurrent).collect();
+        let users: HashSet<_> = removed.iter().map(|change| change.user.as_str()).collect();
+        self.operations
+            .retain(|operation| operation.get_user_name().is_none_or(|user| !users.contains(user)));
+
+        let options = PlanOptions { create_users: true, create_channels: true };
+        let previewed = roster
+            .select_rows(&collect_rows(&removed))
+            .plan_change(base, options, |_| false)
+            .preview;
+        let requested_rows = collect_rows(&previewed.changes);
+        removed.retain(|change| previewed.issue_count > 0 || requested_rows.contains(&change.row));
+        removed
+    }
+}
+
+fn collect_rows(changes: &[UserChange]) -> HashSet<usize> {
+    changes.iter().map(|change| change.row).collect()
+}
+
+/// What a roster can set: the home site, and each channel with its speak right.
+type Assignment = (Option<SiteId>, Vec<(ChannelId, bool)>);
+
+fn get_assignment(snapshot: &Snapshot, name: &str) -> Option<Assignment> {
+    let user = snapshot.find_user(name)?;
+    let channels = snapshot.iter_user_channels(user);
+    let rights = channels.map(|channel| (channel.id, channel.speakers.contains_key(&user.id)));
+    Some((user.site, rights.collect()))
+}

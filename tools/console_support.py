@@ -8,7 +8,8 @@ import ssl
 import subprocess
 import time
 import urllib.request
-from collections.abc import Callable, Iterator
+from array import array
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any, TypeVar
@@ -69,6 +70,10 @@ class Headset:
         self.process = process
         self.event_path = event_path
 
+    def read_audio(self) -> Sequence[int]:
+        """Returns the 48 kHz samples that the headset has played."""
+        return array("h", self.event_path.with_suffix(".pcm").read_bytes())
+
     def send_command(self, command: str) -> None:
         print(command, file=self.process.stdin, flush=True)
 
@@ -91,35 +96,44 @@ class Cluster:
         self.tls_context = ssl.create_default_context(cadata=file["ca_certificate"])
 
     def open_request(self, path: str, body: object = None) -> Any:
-        data = None if body is None else json.dumps(body).encode()
+        data = body if isinstance(body, bytes | None) else json.dumps(body).encode()
         headers = {"Authorization": f"Bearer {self.token}", "Content-Type": "application/json"}
         request = urllib.request.Request(self.url + path, data, headers)
         return urllib.request.urlopen(request, timeout=TIMEOUT_S, context=self.tls_context)
 
-    def call_api(self, path: str, body: object = None) -> Any:
+    def fetch_bytes(self, path: str, body: object = None) -> bytes:
         with self.open_request(path, body) as response:
-            return json.loads(response.read() or "null")
+            return bytes(response.read())
+
+    def call_api(self, path: str, body: object = None) -> Any:
+        return json.loads(self.fetch_bytes(path, body))
 
     def run_ctl(self, *arguments: str, standard_input: str = "") -> Any:
         """Unlike `call_api`, this retries during an election."""
+        return json.loads(self.capture_ctl_output(*arguments, standard_input=standard_input))
+
+    def capture_ctl_output(self, *arguments: str, standard_input: str = "") -> str:
         options = ["--json", f"--timeout-ms={TIMEOUT_S * 1000:.0f}"]
         command = [QUAYVOX, "ctl", f"--cluster={self.directory}/cluster.json", *options, *arguments]
-        return json.loads(subprocess.check_output(command, input=standard_input, text=True))
+        return subprocess.check_output(command, input=standard_input, text=True)
 
     def apply_operations(self, *operations: dict[str, Any]) -> None:
         self.run_ctl("apply", "-", standard_input=json.dumps({"operations": operations}))
 
     @contextmanager
-    def run_headset(self, user: str, enrolment_token: str = "") -> Iterator[Headset]:
+    def run_headset(
+        self, user: str, enrolment_token: str = "", microphone: Path | str = "none"
+    ) -> Iterator[Headset]:
         """Enrols and starts a headset, and waits until it has connected."""
         token = enrolment_token or self.run_ctl("user", "enrol", user)["token"]
         credentials = f"--credentials={self.directory / user}.json"
         subprocess.check_output([QUAYVOX, "headset", "enrol", token, credentials])
-        command = [QUAYVOX, "headset", credentials, "--input=none", "--output=none"]
+        command = [QUAYVOX, "headset", credentials, f"--input={microphone}", "--output=-"]
         event_path = self.directory / f"{user}.events"
         with (
             event_path.open("w") as events,
-            run_process(*command, stdin=subprocess.PIPE, stdout=events) as process,
+            event_path.with_suffix(".pcm").open("wb") as audio,
+            run_process(*command, stdin=subprocess.PIPE, stdout=audio, stderr=events) as process,
         ):
             headset = Headset(process, event_path)
             wait_until(lambda: headset.find_events("ready"))

@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterator
 from contextlib import ExitStack
 
 import pytest
-from console_page import Console, Crew
+from console_page import TIME_ZONE, Console, Crew
 from console_support import TIMEOUT_S, Cluster, Headset, launch_browser, run_cluster
 from playwright.sync_api import Browser, Error, expect
 
@@ -56,9 +56,7 @@ def open_console(cluster: Cluster, browser: Browser) -> Iterator[Callable[[str],
     uncaught_errors: list[Error] = []
 
     def open_with_token(token: str) -> Console:
-        page = browser.new_page(
-            ignore_https_errors=True, locale="en-GB", timezone_id="Europe/Copenhagen"
-        )
+        page = browser.new_page(ignore_https_errors=True, locale="en-GB", timezone_id=TIME_ZONE)
         stack.callback(page.close)
         page.set_default_timeout(TIMEOUT_S * 1000)
         page.on("pageerror", lambda error: uncaught_errors.append(error))

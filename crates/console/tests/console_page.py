@@ -1,14 +1,23 @@
 """Actions and locators that the tests share."""
 
 from dataclasses import dataclass
+from datetime import datetime
 from pathlib import Path
+from zoneinfo import ZoneInfo
 
 from console_support import TIMEOUT_S
 from playwright.sync_api import Locator, Page, expect
 
 PASSWORD = "correct-horse"
+TIME_ZONE = "Europe/Copenhagen"
 
 expect.set_options(timeout=TIMEOUT_S * 1000)
+
+
+def format_local_time(unix_time: float) -> str:
+    """Returns the value of a `datetime-local` input, which omits zero seconds."""
+    local_time = datetime.fromtimestamp(unix_time, ZoneInfo(TIME_ZONE))
+    return f"{local_time:%Y-%m-%dT%H:%M:%S}".removesuffix(":00")
 
 
 @dataclass

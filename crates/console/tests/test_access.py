@@ -39,6 +39,29 @@ def test_dispatcher_is_limited_to_sites(
     expect(dispatcher.page.get_by_label("Password")).to_be_visible()
 
 
+def test_sign_out_and_revocation_end_one_session_each(
+    console: Console, cluster: Cluster, open_console: Callable[[str], Console]
+) -> None:
+    cluster.call_api("/v1/accounts", {"name": "Jonas", "role": "viewer", "password": PASSWORD})
+    credentials = {"name": "Jonas", "password": PASSWORD}
+    tokens = [cluster.call_api("/v1/session", credentials)["token"] for _ in range(2)]
+    first, first_copy, second = (open_console(tokens[index]) for index in [0, 0, 1])
+    expect(first_copy.connection).to_have_text("Live")
+    first.click_button("Sign out")
+    expect(first_copy.page.get_by_label("Password")).to_be_visible()
+
+    console.open_page("Access")
+    account = console.find_region("Accounts").get_by_role("row", name="Jonas")
+    account.get_by_role("button", name="Edit").click()
+    console.dialog.get_by_label("Role").select_option("dispatcher")
+    console.submit_dialog()
+    expect(account).to_contain_text("dispatcher")
+    expect(second.connection).to_have_text("Live")
+    console.find_region("Sessions").get_by_role("row", name="Jonas").get_by_role("button").click()
+    console.click_button("Confirm")
+    expect(second.page.get_by_label("Password")).to_be_visible()
+
+
 def test_viewer_token_is_read_only_and_revocable(
     console: Console, crew: Crew, open_console: Callable[[str], Console]
 ) -> None:

@@ -1,6 +1,8 @@
 """The audit log and route explanations."""
 
-from console_page import Console, Crew
+import time
+
+from console_page import Console, Crew, format_local_time
 from console_support import Cluster
 from playwright.sync_api import expect
 
@@ -30,7 +32,13 @@ def test_explanation_names_cause(console: Console, cluster: Cluster, crew: Crew)
     panel.get_by_label("Listener").fill(crew.listener)
     console.click_button("Explain")
     expect(panel.locator(".badge")).to_have_text("Routed")
+    # The field has whole seconds.
+    time.sleep(1)
+    earlier_time = format_local_time(time.time())
     cluster.run_ctl("mute", crew.talker)
     console.click_button("Explain")
     expect(panel.locator(".badge")).to_have_text("Not routed")
     expect(panel).to_contain_text("muted")
+    panel.get_by_label("At (default: now)").fill(earlier_time)
+    console.click_button("Explain")
+    expect(panel.locator(".badge")).to_have_text("Routed")

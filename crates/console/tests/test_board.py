@@ -34,6 +34,16 @@ def test_late_audio_shows_poor_link(
     wait_until(stall_and_check_listener)
 
 
+def test_lost_microphone_is_shown(console: Console, cluster: Cluster, crew: Crew) -> None:
+    # Standard input stays open, and delivers no samples.
+    with cluster.run_headset(crew.talker, microphone="-"):
+        console.click_button("Device fault 1")
+        expect(console.page.locator(".member")).to_have_text([f"{crew.talker}microphone lost"])
+        assert cluster.run_ctl("user", "show", crew.talker)["microphone_lost"]
+        reasons = cluster.run_ctl("explain", crew.talker, crew.listener)["reasons"]
+        assert f"{crew.talker}'s headset has lost its microphone." in reasons
+
+
 def test_search_and_filters(console: Console, crew: Crew, talker: Headset) -> None:
     names = console.page.locator(".member .name")
     for text in ["SØREN ÅGÅRD", "soren agard", "soeren aagaard"]:
@@ -41,7 +51,7 @@ def test_search_and_filters(console: Console, crew: Crew, talker: Headset) -> No
         expect(names).to_have_text([crew.talker])
     console.search_board(crew.channel)
     expect(names).to_have_text([crew.listener, crew.talker])
-    console.page.get_by_label("State").select_option("Offline")
+    console.page.get_by_label("State").get_by_role("button", name="Offline").click()
     expect(names).to_have_text([crew.listener])
     console.page.get_by_label("Site").select_option(label="site-1")
     expect(console.page.get_by_text("Nothing matches")).to_be_visible()
@@ -77,6 +87,31 @@ def test_exact_match_and_truncated_card(
     expect(console.page.get_by_role("button", pressed=True).locator(".name")).to_have_text(
         [crew.listener]
     )
+
+
+def test_range_selection_and_channel_picker(console: Console, cluster: Cluster, crew: Crew) -> None:
+    middle_user = f"Ida {crew.suffix}"
+    cluster.apply_operations(
+        {"op": "add_user", "name": middle_user},
+        {"op": "join", "user": middle_user, "channel": crew.channel},
+    )
+    expect(console.find_member(crew.channel, middle_user)).to_be_visible()
+    console.find_member(crew.channel, crew.listener).click()
+    console.find_member(crew.channel, crew.talker).click(modifiers=["Shift"])
+    console.move_selection(crew.suffix)
+    expect(console.dialog.get_by_role("alert")).to_contain_text("2 channels match")
+    console.dialog.get_by_role("button", name=crew.other_channel).click()
+    console.submit_dialog()
+    expect(console.find_region(crew.other_channel).locator(".member")).to_have_count(3)
+
+
+@pytest.mark.usefixtures("safety_channel_in_use")
+def test_safety_critical_channel_is_marked_when_member_is_offline(
+    console: Console, crew: Crew, listener: Headset
+) -> None:
+    expect(console.find_region(crew.channel)).to_have_class("card")
+    listener.process.kill()
+    expect(console.find_region(crew.channel)).to_have_class("card at-risk")
 
 
 def test_mute_stops_audio(console: Console, crew: Crew, talker: Headset, listener: Headset) -> None:
@@ -152,6 +187,8 @@ def test_emergency_is_shown_on_any_page(console: Console, crew: Crew, talker: He
     talker.send_command("emergency")
     expect(console.page.get_by_role("alert")).to_contain_text(f"EMERGENCY: {crew.talker}")
     expect(console.page).to_have_title(f"EMERGENCY: {crew.talker}")
+    console.click_button("Show on board")
+    expect(console.page.locator(".member .name")).to_have_text([crew.talker])
     console.click_button("Acknowledge")
     wait_until(lambda: talker.find_events("emergency_acknowledged"))
     expect(console.page).to_have_title("Quayvox")

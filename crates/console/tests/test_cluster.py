@@ -50,13 +50,31 @@ def test_board_stays_live_without_majority(
     assert not cluster.run_ctl("user", "show", crew.talker)["muted"]
 
 
-def test_silent_node_is_not_shown_as_live(console: Console, cluster: Cluster, crew: Crew) -> None:
+def test_page_without_connection_is_not_shown_as_live(
+    console: Console, cluster: Cluster, crew: Crew
+) -> None:
     state = console.find_member(crew.channel, crew.talker).locator(".state")
     expect(state).to_be_visible()
+    # As in a browser that does not trust the other nodes' certificates.
+    console.page.route("**/v1/board", lambda route: route.abort())
     with pause_processes(cluster.control_nodes[0]["pid"]):
         expect(console.connection).to_have_text("Not live")
         expect(console.page).to_have_title("Not live: Quayvox")
         expect(state).to_be_hidden()
-        cluster.run_ctl("mute", crew.talker)
-    expect(console.connection).to_have_text("Live")
-    expect(state).to_contain_text("muted")
+        console.click_button(f"Open {cluster.control_nodes[1]['name']}")
+        console.page.wait_for_url(f"https://{cluster.control_nodes[1]['api_address']}/")
+        console.page.unroute_all()
+        expect(console.connection).to_have_text("Live")
+
+
+def test_page_fails_over_to_another_control_node(
+    console: Console, cluster: Cluster, crew: Crew, talker: Headset
+) -> None:
+    member = console.find_member(crew.channel, crew.talker)
+    with pause_processes(cluster.control_nodes[0]["pid"]):
+        talker.send_command("press")
+        expect(member).to_contain_text("talking")
+        expect(console.connection).to_have_text("Live")
+        member.click()
+        console.click_button("Mute")
+        console.expect_change("Mute")

@@ -1,14 +1,13 @@
 """Roster import, scheduling and export."""
 
-from datetime import datetime, timedelta
-from zoneinfo import ZoneInfo
+import time
 
 import pytest
-from console_page import Console, Crew
+from console_page import Console, Crew, format_local_time
 from console_support import Cluster, Headset, wait_until
 from playwright.sync_api import expect
 
-SCHEDULE_DELAY = timedelta(seconds=8)
+SCHEDULE_DELAY_S = 8
 
 
 def preview_rows(console: Console, *rows: tuple[str, str]) -> None:
@@ -25,6 +24,23 @@ def test_preview_and_apply(console: Console, crew: Crew, talker: Headset) -> Non
     expect(cells).to_have_text(["4", crew.talker, crew.channel, crew.other_channel, ""])
     console.click_button("Apply now")
     console.expect_change("Apply roster")
+    talker.send_command("press")
+    wait_until(lambda: talker.find_events("burst_started", channel=crew.other_channel))
+
+
+def test_concurrent_move_is_conflict_that_can_be_skipped(
+    console: Console, cluster: Cluster, crew: Crew, talker: Headset
+) -> None:
+    preview_rows(console, (crew.talker, crew.other_channel), (crew.listener, crew.other_channel))
+    expect(console.page.get_by_text("2 changes in 2 rows")).to_be_visible()
+    cluster.run_ctl("mute", crew.talker)
+    cluster.run_ctl("unmute", crew.talker)
+    cluster.run_ctl("leave", crew.listener, crew.channel)
+    console.click_button("Apply now")
+    console.expect_change(f"row 5: {crew.listener}", "Conflict")
+    console.click_button("Apply other rows")
+    console.expect_change(f"except for {crew.listener}")
+    assert cluster.run_ctl("user", "show", crew.listener)["channels"] == []
     talker.send_command("press")
     wait_until(lambda: talker.find_events("burst_started", channel=crew.other_channel))
 
@@ -69,8 +85,7 @@ def test_schedule_holds_back_safety_critical_move(
     cluster.apply_operations({"op": "add_user", "name": new_user})
     preview_rows(console, (crew.talker, crew.other_channel), (new_user, crew.other_channel))
     console.click_button("Schedule")
-    due_time = datetime.now(ZoneInfo("Europe/Copenhagen")) + SCHEDULE_DELAY
-    console.submit_dialog(at=f"{due_time:%Y-%m-%dT%H:%M:%S}".removesuffix(":00"))
+    console.submit_dialog(at=format_local_time(time.time() + SCHEDULE_DELAY_S))
     console.open_page("Board")
     console.page.get_by_role("link", name="held back 1 safety-critical move").click()
     expect(console.find_row("Held back")).to_contain_text(crew.talker)

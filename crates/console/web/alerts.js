@@ -2,6 +2,7 @@
 
 import { canChange, postJson } from "./api.js";
 import { createButton, createElement, formatTime } from "./dom.js";
+import { showOnBoard } from "./pages/board.js";
 import { listOpenAlerts, store, subscribeTo } from "./store.js";
 
 /** @typedef {{id: string, user: number, user_name: string, site: string, raised_at: string, acknowledged_by: string | null}} Alert */
@@ -36,6 +37,7 @@ function createAlertRow({ id, user, user_name, site, raised_at, acknowledged_by 
     { className: "row alert", role: "alert" },
     createElement("strong", {}, `EMERGENCY: ${user_name}`),
     createElement("small", {}, [...channels, details].join(" · ")),
+    createButton("Show on board", () => showOnBoard(user_name), "link"),
     canChange() && createButton("Acknowledge", () => postJson("/v1/alerts/acknowledge", { id })),
   );
 }

@@ -1,4 +1,4 @@
-// Requests to the control node that served the page.
+// Requests to a control node: at first the one that served the page, and another after a failover.
 
 const TOKEN_KEY = "quayvox-token";
 const REQUEST_TIMEOUT_MS = 15_000;
@@ -14,6 +14,9 @@ export class ApiError extends Error {
 
 export const session = { name: "", role: "viewer", sites: /** @type {string[]} */ ([]) };
 
+/** The control node whose board stream the page follows. */
+export const server = { origin: location.origin };
+
 /** @type {() => boolean} */
 export const canChange = () => session.role !== "viewer";
 
@@ -23,6 +26,13 @@ export const getToken = () => sessionStorage.getItem(TOKEN_KEY);
 /** @type {(token: string) => void} */
 export const setToken = (token) => sessionStorage.setItem(TOKEN_KEY, token);
 
+/** Discards the token, and loads the sign-in form from a control node that is up. */
+export function discardSession() {
+  setToken("");
+  if (server.origin === location.origin) location.reload();
+  else location.replace(server.origin);
+}
+
 /** @type {(token: string) => Record<string, string>} */
 const createAuthorization = (token) => ({ Authorization: `Bearer ${token}` });
 
@@ -30,7 +40,7 @@ const createAuthorization = (token) => ({ Authorization: `Bearer ${token}` });
 export const sendRequest = async (path, options = {}) => {
   const token = getToken();
   const headers = { ...(token && createAuthorization(token)), ...options.headers };
-  const response = await fetch(path, {
+  const response = await fetch(new URL(path, server.origin), {
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
     ...options,
     headers,
@@ -38,10 +48,7 @@ export const sendRequest = async (path, options = {}) => {
     throw new ApiError({ code: "unknown", message: "The control node did not answer." });
   });
   if (response.ok) return response;
-  if (response.status === 401 && token) {
-    setToken("");
-    location.reload();
-  }
+  if (response.status === 401 && token) discardSession();
   throw new ApiError(await response.json());
 };
 

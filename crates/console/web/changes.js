@@ -1,19 +1,24 @@
 // Submits routing changes, and shows each one's progress until it is in effect.
 
 import { ApiError, getJson, postJson } from "./api.js";
-import { createBadge, createButton, createElement, createRow, formatError } from "./dom.js";
+import { createBadge, createButton, createElement, createRow, formatClockTime, formatError } from "./dom.js";
 import { showConfirmation } from "./forms.js";
 
 const MAX_ENTRY_COUNT = 30;
 const EFFECT_POLL_MS = 1000;
-const MAX_LAGGING_NAME_COUNT = 12;
+const MAX_NAME_COUNT = 12;
 /** @type {Record<string, string>} */
 const FAILURE_LABELS = { conflict: "Conflict", refused: "Refused", forbidden: "Not permitted" };
 
 export const changeList = createElement("ol", { className: "changes", ariaLive: "polite" });
 
-/** @typedef {(options: {key: string, confirmed: boolean}) => Promise<{version: number}>} SendChange */
+/** @typedef {(options: {key: string, confirmed: boolean}) => Promise<{version: number, is_empty?: boolean, skipped_users?: string[]}>} SendChange */
 /** @typedef {(badge: HTMLElement, detail?: string, button?: HTMLElement) => void} ShowState */
+
+/** @type {(names: string[], totalCount?: number) => string} */
+const formatNames = (names, totalCount = names.length) =>
+  names.slice(0, MAX_NAME_COUNT).join(", ") +
+  (totalCount > MAX_NAME_COUNT ? ` and ${totalCount - MAX_NAME_COUNT} more` : "");
 
 /**
  * The change is a conflict if one of its users has changed after `baseVersion`.
@@ -32,15 +37,17 @@ export const undoChange = (version, summary) =>
  * Resolves to true if the first attempt is acknowledged.
  * @param {string} summary
  * @param {SendChange} sendChange
+ * @param {HTMLElement} [conflictButton] Offered after a conflict.
  */
-export async function trackChange(summary, sendChange) {
+export async function trackChange(summary, sendChange, conflictButton) {
+  const time = createElement("time", "secondary", formatClockTime(Date.now()));
   const entry = createElement("li", {});
   changeList.prepend(entry);
   changeList.children[MAX_ENTRY_COUNT]?.remove();
   /** @type {ShowState} */
   const showState = (badge, detail, button) =>
     entry.replaceChildren(
-      createElement("p", {}, summary),
+      createElement("p", {}, time, summary),
       createRow(badge, button),
       createElement("p", "secondary", detail),
     );
@@ -51,12 +58,16 @@ export async function trackChange(summary, sendChange) {
   async function sendAttempt() {
     showState(createBadge("Sending"));
     try {
-      const { version } = await sendChange(options);
-      followEffect(
-        version,
-        showState,
-        createButton("Undo", () => undoChange(version, summary)),
-      );
+      const { version, is_empty, skipped_users } = await sendChange(options);
+      if (skipped_users?.length) summary += `, except for ${formatNames(skipped_users)}`;
+      // An empty change has another change's version, which must not be undone.
+      if (is_empty) showState(createBadge("Nothing to change"));
+      else
+        followEffect(
+          version,
+          showState,
+          createButton("Undo", () => undoChange(version, summary)),
+        );
       return true;
     } catch (error) {
       const { code, committed } = error instanceof ApiError ? error : { code: "unknown", committed: false };
@@ -79,6 +90,7 @@ export async function trackChange(summary, sendChange) {
         showState(
           createBadge(FAILURE_LABELS[code] ?? "Not applied", "danger"),
           `Nothing was changed: ${message}`,
+          code === "conflict" ? conflictButton : undefined,
         );
       }
       return false;
@@ -103,11 +115,10 @@ async function followEffect(version, showState, undoButton) {
     if (!effect) continue;
     if (effect.in_effect)
       return showState(createBadge("In effect", "success"), `Version ${version}`, undoButton);
-    const names = effect.lagging_headsets.slice(0, MAX_LAGGING_NAME_COUNT).map((headset) => headset.user);
-    const omittedCount = effect.lagging_headset_count - names.length;
+    const names = effect.lagging_headsets.map((headset) => headset.user);
     const sentences = [
       `Version ${version}.`,
-      names.length && `Waiting for ${names.join(", ")}${omittedCount ? ` and ${omittedCount} more` : ""}.`,
+      names.length && `Waiting for ${formatNames(names, effect.lagging_headset_count)}.`,
       effect.unreachable_sites.length && `Unreachable: ${effect.unreachable_sites.join(", ")}.`,
     ];
     showState(badge, sentences.filter(Boolean).join(" "), undoButton);

@@ -73,6 +73,10 @@ export const createTable = (headings, rows, emptyText) => {
 export const formatTime = (time) =>
   new Date(time).toLocaleString([], { dateStyle: "medium", timeStyle: "medium", hourCycle: "h23" });
 
+/** @type {(time: number) => string} */
+export const formatClockTime = (time) =>
+  new Date(time).toLocaleTimeString([], { timeStyle: "short", hourCycle: "h23" });
+
 /** @type {(time: string) => HTMLElement} */
 export const createTime = (time) => createElement("time", { dateTime: time }, formatTime(time));
 
@@ -81,3 +85,20 @@ export const formatCount = (count, noun) => `${count.toLocaleString()} ${noun}${
 
 /** @type {(error: unknown) => string} */
 export const formatError = (error) => (error instanceof Error ? error.message : String(error));
+
+/** @type {(element: Element, text: string) => void} */
+export const setText = (element, text) => {
+  if (element.textContent !== text) element.textContent = text;
+};
+
+/**
+ * Replaces the children only if they differ, so that a click in progress and the focus survive.
+ * @type {(parent: HTMLElement, children: HTMLElement[]) => void}
+ */
+export const reconcileChildren = (parent, children) => {
+  const kept = new Set(/** @type {Element[]} */ (children));
+  [...parent.children].filter((child) => !kept.has(child)).forEach((child) => child.remove());
+  children.forEach((child, index) => {
+    if (parent.children[index] !== child) parent.insertBefore(child, parent.children[index] ?? null);
+  });
+};

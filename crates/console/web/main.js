@@ -1,11 +1,11 @@
 // Sign-in, the page frame, and navigation.
 
 import { createAlertList } from "./alerts.js";
-import { getPrincipal, getToken, postJson, session, setToken } from "./api.js";
+import { ApiError, discardSession, getPrincipal, getToken, postJson, session, setToken } from "./api.js";
 import { changeList } from "./changes.js";
 import { createConnectionState } from "./connection.js";
 import { createButton, createElement, createField, createPanel, formatError } from "./dom.js";
-import { createForm, showMessage } from "./forms.js";
+import { createForm, showConfirmation, showMessage } from "./forms.js";
 import { createAccessPage } from "./pages/access.js";
 import { createAuditPage } from "./pages/audit.js";
 import { createBoardPage } from "./pages/board.js";
@@ -92,9 +92,16 @@ async function startSession(token) {
   followStream();
 }
 
-function endSession() {
-  setToken("");
-  location.reload();
+async function endSession() {
+  try {
+    await postJson("/v1/session/end", {});
+  } catch (error) {
+    // An API token is not a session, and stays valid.
+    const hasNoSession = error instanceof ApiError && ["invalid", "unauthenticated"].includes(error.code);
+    const text = `This tab can forget the session, but a copy of its token stays valid until it expires. Cause: ${formatError(error)}`;
+    if (!hasNoSession && !(await showConfirmation("The session was not revoked", text, "Forget it"))) return;
+  }
+  discardSession();
 }
 
 window.onunhandledrejection = (event) => showMessage("Request failed", formatError(event.reason));

@@ -1,5 +1,7 @@
 // The on-time share over time. The axis is logarithmic in the late share, which separates 99% from 99.9%.
 
+import { formatClockTime } from "./dom.js";
+
 /** @typedef {{time: string, frame_count: number, on_time_percent: number}} Sample */
 
 const [LEFT, RIGHT, TOP, BOTTOM] = [50, 396, 14, 120];
@@ -33,11 +35,7 @@ export const createPlot = (samples, intervalMs, windowMs, endMs) => {
   });
   /** @type {(x: number, anchor: string, time: number) => SVGElement} */
   const createTimeLabel = (x, anchor, time) =>
-    createShape(
-      "text",
-      { x, y: BOTTOM + 15, "text-anchor": anchor },
-      new Date(time).toLocaleTimeString([], { timeStyle: "short", hourCycle: "h23" }),
-    );
+    createShape("text", { x, y: BOTTOM + 15, "text-anchor": anchor }, formatClockTime(time));
   return createShape(
     "svg",
     { viewBox: "0 0 400 140", role: "img", "aria-label": "On-time share over time" },

@@ -1,15 +1,17 @@
 // The page's copy of routes and presence, kept current by the board stream.
 
-import { sendRequest } from "./api.js";
+import { sendRequest, server } from "./api.js";
 
 /** The stream carries a status each second. */
 const STREAM_TIMEOUT_MS = 2500;
 const RECONNECT_DELAY_MS = 500;
+/** Indexed by bits 1 and 2 of a presence row's flags. */
+const DEVICE_FAULTS = ["", "microphone lost", "earpiece lost", "microphone and earpiece lost"];
 
 /** @typedef {{id: number, name: string, searchText: string, site: number | null}} Entity */
 /** @typedef {Entity & {muted: boolean, dispatcher: boolean, channels: number[], listenOnly: number[]}} User */
 /** @typedef {Entity & {priority: boolean, safetyCritical: boolean, members: Set<User>}} Channel */
-/** @typedef {{site: number, poorLink: boolean, talkChannel: number | null}} Presence */
+/** @typedef {{site: number, poorLink: boolean, deviceFault: string, talkChannel: number | null}} Presence */
 
 export const store = {
   isLive: false,
@@ -17,6 +19,7 @@ export const store = {
   sites: /** @type {Record<number, string>} */ ({}),
   users: /** @type {Map<number, User>} */ (new Map()),
   channels: /** @type {Map<number, Channel>} */ (new Map()),
+  sortedChannels: /** @type {Channel[]} */ ([]),
   presence: /** @type {Map<number, Presence>} */ (new Map()),
   alerts: /** @type {import("./alerts.js").Alert[]} */ ([]),
   schedules: /** @type {import("./schedules.js").Schedule[]} */ ([]),
@@ -60,6 +63,25 @@ function toSearchText(name) {
   const unaccented = text.normalize("NFD").replace(/\p{M}/gu, "").replaceAll("ø", "o").replaceAll("æ", "ae");
   return [text, text.replace(/[æøå]/g, (letter) => DANISH_SPELLINGS[letter]), unaccented].join("\n");
 }
+
+/** @type {(entity: Entity, foldedText: string) => boolean} */
+export const hasExactName = ({ searchText }, foldedText) => searchText.split("\n").includes(foldedText);
+
+const collator = new Intl.Collator(undefined, { numeric: true });
+
+/** @type {(left: Entity, right: Entity) => number} */
+export const compareNames = (left, right) => collator.compare(left.name, right.name);
+
+/** @type {(channel: Channel) => number} */
+export const countOnlineMembers = ({ members }) =>
+  [...members].filter(({ id }) => store.presence.has(id)).length;
+
+/** @returns {{name: string, origin: string}[]} The control nodes other than the connected one. */
+export const listOtherControlNodes = () =>
+  (store.status?.nodes ?? [])
+    .filter((node) => node.api_address && node.name !== store.status?.node)
+    .toSorted((left, right) => Number(right.health === "healthy") - Number(left.health === "healthy"))
+    .map(({ name, api_address }) => ({ name, origin: new URL(`https://${api_address}`).origin }));
 
 export const listOpenAlerts = () => store.alerts.filter((alert) => alert.acknowledged_by === null);
 
@@ -117,19 +139,28 @@ function applyMessage(message) {
   for (const id of message.removed_channels ?? []) store.channels.delete(id);
   for (const id of message.offline_users ?? []) store.presence.delete(id);
   for (const [id, site, flags, talkChannel] of message.presence ?? []) {
-    store.presence.set(id, { site, poorLink: !!(flags & 1), talkChannel });
+    store.presence.set(id, {
+      site,
+      poorLink: !!(flags & 1),
+      deviceFault: DEVICE_FAULTS[(flags >> 1) & 3],
+      talkChannel,
+    });
   }
+  if (isFirst || message.channels || message.removed_channels)
+    store.sortedChannels = [...store.channels.values()].sort(compareNames);
   if (hasRouteChange) publishUpdate("routes");
   if (message.presence || message.offline_users) publishUpdate("presence");
   if (isFirst || message.alerts) publishUpdate("alerts");
   if (isFirst || message.status) publishUpdate("status");
 }
 
-async function readStream() {
+/** @param {string} origin */
+async function readStream(origin) {
   const controller = new AbortController();
   const startWatchdog = () => setTimeout(() => controller.abort(), STREAM_TIMEOUT_MS);
   let watchdog = startWatchdog();
-  const response = await sendRequest("/v1/board", { signal: controller.signal });
+  const response = await sendRequest(`${origin}/v1/board`, { signal: controller.signal });
+  server.origin = origin;
   const reader = response.body?.pipeThrough(new TextDecoderStream()).getReader();
   let partialLine = "";
   for (let chunk; (chunk = (await reader?.read())?.value);) {
@@ -142,10 +173,16 @@ async function readStream() {
   }
 }
 
-/** Never returns. */
+/** Never returns. When a stream ends, it tries the other control nodes, and then the same one again. */
 export async function followStream() {
+  let origins = [location.origin];
   for (;;) {
-    await readStream().catch((error) => console.warn("board stream ended:", error));
+    const [origin, ...untried] = origins;
+    await readStream(origin).catch((error) => console.warn(`board stream from ${origin} ended:`, error));
+    const others = store.isLive
+      ? [location.origin, ...listOtherControlNodes().map((node) => node.origin)]
+      : untried;
+    origins = [...new Set(others.filter((other) => other !== origin)), origin];
     store.isLive = false;
     publishUpdate("status");
     await new Promise((resolve) => setTimeout(resolve, RECONNECT_DELAY_MS));

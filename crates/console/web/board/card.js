@@ -1,8 +1,8 @@
 // One channel and its members.
 
 import { canChange } from "../api.js";
-import { createBadge, createButton, createElement } from "../dom.js";
-import { store, unassigned } from "../store.js";
+import { createBadge, createButton, createElement, reconcileChildren, setText } from "../dom.js";
+import { compareNames, countOnlineMembers, store, unassigned } from "../store.js";
 import { showChannelDialog } from "./editors.js";
 import { getMembershipKey } from "./selection.js";
 
@@ -10,22 +10,6 @@ import { getMembershipKey } from "./selection.js";
 
 const INITIAL_MEMBER_COUNT = 8;
 const MEMBER_PAGE_SIZE = 200;
-const collator = new Intl.Collator(undefined, { numeric: true });
-
-/** @type {(left: {name: string}, right: {name: string}) => number} */
-export const compareNames = (left, right) => collator.compare(left.name, right.name);
-
-/**
- * Replaces the children only if they differ, so that a click in progress and the focus survive.
- * @type {(parent: HTMLElement, children: HTMLElement[]) => void}
- */
-export const reconcileChildren = (parent, children) => {
-  const kept = new Set(/** @type {Element[]} */ (children));
-  [...parent.children].filter((child) => !kept.has(child)).forEach((child) => child.remove());
-  children.forEach((child, index) => {
-    if (parent.children[index] !== child) parent.insertBefore(child, parent.children[index] ?? null);
-  });
-};
 
 export class Card {
   #title = createElement("div", "row");
@@ -47,6 +31,8 @@ export class Card {
   #users = [];
   /** @type {WeakMap<User, HTMLButtonElement>} */
   #rows = new WeakMap();
+  /** @type {User | undefined} */
+  #anchor;
   #selection;
 
   /** @param {import("./selection.js").Selection} selection */
@@ -87,8 +73,12 @@ export class Card {
       this.#list,
       shown.map((user) => this.#renderRow(user)),
     );
-    let onlineCount = 0;
-    channel.members.forEach((user) => (onlineCount += Number(store.presence.has(user.id))));
+    const onlineCount = countOnlineMembers(channel);
+    const isAtRisk =
+      channel.safetyCritical &&
+      onlineCount > 0 &&
+      [...channel.members].some(({ id }) => store.presence.get(id)?.deviceFault !== "");
+    this.element.classList.toggle("at-risk", isAtRisk);
     const site = channel.site === null ? "All sites" : store.sites[channel.site];
     setText(this.#summary, `${site} · ${onlineCount} of ${channel.members.size} online`);
     // Omitted talkers get no row, because a changing height would move other rows under the pointer.
@@ -106,6 +96,17 @@ export class Card {
     if (canChange()) this.#selection.toggleAll(users.map((user) => ({ user, channel: this.#channel })));
   }
 
+  /**
+   * @param {User} user
+   * @param {boolean} isRange Extends the selection from the row that was clicked last.
+   */
+  #handleRowClick(user, isRange) {
+    const anchor = isRange && this.#anchor && this.#users.includes(this.#anchor) ? this.#anchor : user;
+    const indexes = [anchor, user].map((end) => this.#users.indexOf(end));
+    this.#anchor = user;
+    this.#toggleUsers(this.#users.slice(Math.min(...indexes), Math.max(...indexes) + 1));
+  }
+
   /** @param {User} user */
   #renderRow(user) {
     const channel = this.#channel;
@@ -113,7 +114,7 @@ export class Card {
     if (!row) {
       row = createElement(
         "button",
-        { className: "member", onclick: () => this.#toggleUsers([user]) },
+        { className: "member", onclick: (event) => this.#handleRowClick(user, event.shiftKey) },
         createElement("span", "name"),
         createElement("span", "state"),
       );
@@ -124,6 +125,7 @@ export class Card {
     const states = [
       !presence && "offline",
       user.muted ? "muted" : presence?.talkChannel === channel.id && "talking",
+      presence?.deviceFault,
       presence?.poorLink && "poor link",
       user.listenOnly.includes(channel.id) && "listens",
     ]
@@ -135,8 +137,3 @@ export class Card {
     return row;
   }
 }
-
-/** @type {(element: Element, text: string) => void} */
-const setText = (element, text) => {
-  if (element.textContent !== text) element.textContent = text;
-};

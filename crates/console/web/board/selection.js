@@ -1,9 +1,10 @@
 // The selected memberships, and the actions on them.
 
 import { submitChange } from "../changes.js";
-import { createButton, createCheckbox, createElement, createField, formatCount } from "../dom.js";
+import { createButton, createCheckbox, createElement, formatCount } from "../dom.js";
 import { showDialog } from "../forms.js";
-import { store, foldCase, unassigned } from "../store.js";
+import { store, unassigned } from "../store.js";
+import { ChannelPicker } from "./channel_picker.js";
 import { showUserDialog } from "./editors.js";
 
 /** @typedef {{user: import("../store.js").User, channel: import("../store.js").Channel}} Membership */
@@ -116,24 +117,15 @@ export class Selection {
 
   /** @param {"Move" | "Join"} verb */
   #chooseChannel(verb) {
-    const channels = [...store.channels.values()];
-    const field = createField("To channel", "name");
-    field.querySelector("input")?.setAttribute("list", "channel-names");
-    const list = createElement(
-      "datalist",
-      { id: "channel-names" },
-      ...channels.map(({ name }) => new Option(name)),
-    );
+    const picker = new ChannelPicker();
     const fields = [
-      field,
-      list,
+      ...picker.fields,
       verb === "Join"
         ? createCheckbox("Listen only", "listenOnly")
         : createElement("p", {}, `From ${this.#describeChannels()}.`),
     ];
-    showDialog(`${verb} ${this.#describeUsers()}`, fields, verb, ({ name, listenOnly }) => {
-      const to = channels.find((channel) => foldCase(channel.name) === foldCase(name));
-      if (!to) throw new Error(`No channel is named "${name}".`);
+    showDialog(`${verb} ${this.#describeUsers()}`, fields, verb, ({ listenOnly }) => {
+      const to = picker.getChannel();
       const memberships = [...this.memberships.values()].filter(
         ({ channel }) => verb === "Join" || channel.id !== to.id,
       );

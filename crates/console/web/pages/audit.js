@@ -13,6 +13,9 @@ import {
   createTime,
 } from "../dom.js";
 import { createForm, showConfirmation } from "../forms.js";
+import { foldCase, store } from "../store.js";
+
+const MAX_SUGGESTION_COUNT = 10;
 
 /** @typedef {{version: number, time: string, actor: string, summary: string, undoable: boolean}} AuditRecord */
 
@@ -44,11 +47,26 @@ export function createAuditPage() {
   return [createExplanationPanel(), createLogPanel()];
 }
 
+/** @type {(label: string, name: string) => HTMLElement} */
+const createUserField = (label, name) => {
+  const suggestions = createElement("datalist", { id: `${name}-suggestions` });
+  const input = createElement("input", { name, required: true, autocomplete: "off" });
+  input.setAttribute("list", suggestions.id);
+  input.oninput = () => {
+    const text = foldCase(input.value);
+    const users = [...store.users.values()].filter((user) => user.searchText.includes(text));
+    suggestions.replaceChildren(
+      ...users.slice(0, MAX_SUGGESTION_COUNT).map((user) => new Option("", user.name)),
+    );
+  };
+  return createElement("label", {}, label, input, suggestions);
+};
+
 function createExplanationPanel() {
   const result = createElement("div", "stack");
   const fields = [
-    createField("Talker", "talker"),
-    createField("Listener", "listener"),
+    createUserField("Talker", "talker"),
+    createUserField("Listener", "listener"),
     createField("At (default: now)", "at", { type: "datetime-local", step: "1" }),
   ];
   const form = createForm(fields, "Explain", async ({ talker, listener, at }) => {

@@ -1,24 +1,15 @@
 // The live board: filters, channel cards, and keyboard control.
 
 import { canChange } from "../api.js";
-import { Card, compareNames, reconcileChildren } from "../board/card.js";
+import { Card } from "../board/card.js";
 import { showChannelDialog, showUserDialog } from "../board/editors.js";
 import { Selection } from "../board/selection.js";
-import { createButton, createElement, createRow, formatCount } from "../dom.js";
-import { foldCase, store, subscribeTo, unassigned } from "../store.js";
+import { StateFilter } from "../board/state_filter.js";
+import { createButton, createElement, createRow, reconcileChildren } from "../dom.js";
+import { foldCase, hasExactName, store, subscribeTo, unassigned } from "../store.js";
 
 /** Cards are rendered as the page scrolls, this many at a time. */
 const CARD_PAGE_SIZE = 12;
-
-/** @type {Record<string, ((user: import("../store.js").User) => unknown) | null>} */
-const STATE_FILTERS = {
-  Everyone: null,
-  Talking: (user) => store.presence.get(user.id)?.talkChannel,
-  Online: (user) => store.presence.has(user.id),
-  Offline: (user) => !store.presence.has(user.id),
-  Muted: (user) => user.muted,
-  "Poor link": (user) => store.presence.get(user.id)?.poorLink,
-};
 
 // The filters keep their values while another page is open.
 const search = createElement("input", {
@@ -27,39 +18,40 @@ const search = createElement("input", {
   ariaLabel: "Search",
 });
 const siteFilter = createElement("select", { ariaLabel: "Site" });
-const stateFilter = createElement(
-  "select",
-  { ariaLabel: "State" },
-  ...Object.keys(STATE_FILTERS).map((name) => new Option(name)),
-);
+const stateFilter = new StateFilter();
+
+/** @param {string} text */
+export function showOnBoard(text) {
+  search.value = text;
+  siteFilter.value = "";
+  stateFilter.selectState(0);
+  location.hash = "board";
+}
 
 /** @param {AbortSignal} signal */
 export function createBoardPage(signal) {
-  const totals = createElement("p", { className: "secondary", id: "totals" });
   const grid = createElement("div", "cards");
   const end = createElement("p", "secondary end");
   /** @type {Map<number, Card>} */
   let cards = new Map();
   let cardLimit = CARD_PAGE_SIZE;
-  let sortedChannels = [unassigned];
   const selection = new Selection(renderPresence);
 
   /** @param {number} limit */
   function findGroups(limit) {
     const text = foldCase(search.value);
     const site = siteFilter.value ? Number(siteFilter.value) : null;
-    const hasState = STATE_FILTERS[stateFilter.value];
     const groups = [];
-    for (const channel of sortedChannels) {
+    for (const channel of [...store.sortedChannels, unassigned]) {
       const hasText = channel.searchText.includes(text);
       const hasSite = site === null || channel.site === site;
       const users = [...channel.members].filter(
         (user) =>
           (hasText || user.searchText.includes(text)) &&
           (hasSite || (store.presence.get(user.id)?.site ?? user.site) === site) &&
-          (!hasState || hasState(user)),
+          stateFilter.includesUser(user),
       );
-      if (users.length > 0 || (hasText && hasSite && !hasState && channel !== unassigned))
+      if (users.length > 0 || (hasText && hasSite && !stateFilter.isActive && channel !== unassigned))
         groups.push({ channel, users });
       if (groups.length === limit) break;
     }
@@ -92,25 +84,12 @@ export function createBoardPage(signal) {
     const sites = [["", "All sites"], ...Object.entries(store.sites)];
     if (siteFilter.length !== sites.length)
       siteFilter.replaceChildren(...sites.map(([id, name]) => new Option(name, id)));
-    sortedChannels = [...[...store.channels.values()].sort(compareNames), unassigned];
     renderCards();
-    renderTotals();
   }
 
   function renderPresence() {
-    if (STATE_FILTERS[stateFilter.value]) renderCards();
+    if (stateFilter.isActive) renderCards();
     else cards.forEach((card) => card.renderPresence());
-    renderTotals();
-  }
-
-  function renderTotals() {
-    const talkingCount = [...store.presence.values()].filter((presence) => presence.talkChannel).length;
-    totals.textContent = [
-      formatCount(store.channels.size, "channel"),
-      formatCount(store.users.size, "user"),
-      `${store.presence.size.toLocaleString()} online`,
-      `${talkingCount} talking`,
-    ].join(" · ");
   }
 
   /** An exact name excludes partial matches, so "Crane 1" does not also select Crane 10. */
@@ -120,7 +99,7 @@ export function createBoardPage(signal) {
       users.map((user) => ({ user, channel })),
     );
     const exactMatches = matches.filter(({ user, channel }) =>
-      [user, channel].some(({ searchText }) => searchText.split("\n").includes(text)),
+      [user, channel].some((entity) => hasExactName(entity, text)),
     );
     selection.toggleAll(exactMatches.length ? exactMatches : matches);
   }
@@ -135,6 +114,7 @@ export function createBoardPage(signal) {
       event.target instanceof HTMLSelectElement
     )
       return;
+    const shortcut = event.key.length === 1 ? event.key.toLowerCase() : event.key;
     const isSearching = event.target === search;
     if (event.key === "ArrowDown" || event.key === "ArrowUp") {
       /** @type {HTMLElement[]} */
@@ -149,8 +129,8 @@ export function createBoardPage(signal) {
     } else if (!isSearching && event.key === "/") {
       search.select();
       search.focus();
-    } else if (!isSearching && !selection.toolbar.hidden && event.key in selection.buttons) {
-      selection.buttons[event.key].click();
+    } else if (!isSearching && !selection.toolbar.hidden && shortcut in selection.buttons) {
+      selection.buttons[shortcut].click();
     } else {
       return;
     }
@@ -166,9 +146,9 @@ export function createBoardPage(signal) {
   const filters = createRow(
     search,
     siteFilter,
-    stateFilter,
     canChange() && createButton("Add user", () => showUserDialog()),
     canChange() && createButton("Add channel", () => showChannelDialog()),
+    stateFilter.element,
   );
   filters.oninput = () => {
     scroller.scrollTop = 0;
@@ -178,6 +158,9 @@ export function createBoardPage(signal) {
   document.addEventListener("keydown", handleKey, { signal });
   subscribeTo("routes", renderRoutes, signal);
   subscribeTo("presence", renderPresence, signal);
+  // Counting visits every user, so it follows the status, which comes once a second.
+  subscribeTo("status", () => stateFilter.renderCounts(), signal);
   renderRoutes();
-  return [filters, totals, scroller, selection.toolbar];
+  stateFilter.renderCounts();
+  return [filters, scroller, selection.toolbar];
 }

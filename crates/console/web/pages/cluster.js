@@ -10,6 +10,7 @@ import { store, subscribeTo } from "../store.js";
  * @property {string} name
  * @property {string} role
  * @property {string} site
+ * @property {string | null} api_address
  * @property {string} health
  * @property {boolean} leader
  * @property {number | null} applied_version
@@ -24,9 +25,28 @@ const WINDOWS_S = { "Last 10 minutes": 600, "Last hour": 3600, "Last 12 hours": 
 /** @type {Record<string, string>} */
 const HEALTH_KINDS = { healthy: "success", unreachable: "danger" };
 
+/**
+ * @param {string} role
+ * @param {string} heading
+ * @param {Record<string, keyof NonNullable<NodeStatus["load"]>>} loadColumns Field names by heading.
+ */
+function createNodeTable(role, heading, loadColumns) {
+  const nodes = store.status?.nodes.filter((node) => node.role === role) ?? [];
+  const rows = nodes.map(({ name, leader, site, health, applied_version, version_lag, load }) => [
+    leader ? `${name} (leader)` : name,
+    site,
+    createBadge(health, HEALTH_KINDS[health] ?? "warning"),
+    ...[applied_version, version_lag, ...Object.values(loadColumns).map((field) => load?.[field])].map(
+      (value) => value?.toLocaleString([], { maximumFractionDigits: 0 }),
+    ),
+  ]);
+  const headings = [heading, "Site", "Health", "Version", "Version lag", ...Object.keys(loadColumns)];
+  return createTable(headings, rows, `There is no ${heading.toLowerCase()}.`);
+}
+
 /** @param {AbortSignal} signal */
 export function createClusterPage(signal) {
-  const nodes = createElement("div", "stack");
+  const nodes = createElement("div", "stack nodes");
   const plots = createElement("div", "plots");
   const windowSelect = createElement(
     "select",
@@ -36,39 +56,14 @@ export function createClusterPage(signal) {
 
   function renderNodes() {
     if (!store.status) return;
-    const rows = store.status.nodes.map(
-      ({ name, role, leader, site, health, applied_version, version_lag, load }) => [
-        name,
-        leader ? `${role} (leader)` : role,
-        site,
-        createBadge(health, HEALTH_KINDS[health] ?? "warning"),
-        ...[
-          applied_version,
-          version_lag,
-          ...(role === "relay"
-            ? [load?.listener_count, load?.headset_count, load?.sent_datagrams_per_s, null]
-            : [null, null, null, load?.requests_per_s]),
-        ].map((value) => value?.toLocaleString([], { maximumFractionDigits: 0 })),
-      ],
-    );
     nodes.replaceChildren(
       createElement("p", "secondary", `As ${store.status.node} sees them.`),
-      createTable(
-        [
-          "Node",
-          "Role",
-          "Site",
-          "Health",
-          "Version",
-          "Version lag",
-          "Listeners",
-          "Headsets",
-          "Datagrams/s",
-          "Requests/s",
-        ],
-        rows,
-        "",
-      ),
+      createNodeTable("control", "Control node", { "Requests/s": "requests_per_s" }),
+      createNodeTable("relay", "Relay", {
+        Listeners: "listener_count",
+        Headsets: "headset_count",
+        "Datagrams/s": "sent_datagrams_per_s",
+      }),
     );
   }
 

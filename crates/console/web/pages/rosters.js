@@ -70,16 +70,21 @@ function createImportPanel() {
     };
     /** @type {Preview} */
     const preview = await sendRoster("preview");
-    const applyButton = createButton(
-      "Apply now",
-      () => {
-        result.replaceChildren();
-        trackChange(`Apply roster ${file.name}`, (options) =>
-          sendRoster("apply", { ...options, base_version: preview.version }),
-        );
-      },
-      "primary",
-    );
+    /** @param {boolean} skipsConflicts */
+    function applyRoster(skipsConflicts) {
+      result.replaceChildren();
+      const skipButton = createButton("Apply other rows", () => {
+        skipButton.remove();
+        applyRoster(true);
+      });
+      const query = { base_version: preview.version, skip_conflicts: skipsConflicts };
+      trackChange(
+        `Apply roster ${file.name}`,
+        (options) => sendRoster("apply", { ...options, ...query }),
+        skipButton,
+      );
+    }
+    const applyButton = createButton("Apply now", () => applyRoster(false), "primary");
     const scheduleButton = createButton("Schedule", () => {
       const [key, timeZone] = [crypto.randomUUID(), Intl.DateTimeFormat().resolvedOptions().timeZone];
       const field = createField(`Apply at (${timeZone})`, "at", {

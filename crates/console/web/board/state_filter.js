@@ -1,0 +1,65 @@
+// One button per user state, with the number of users in it.
+
+import { createButton, createElement, setText } from "../dom.js";
+import { store } from "../store.js";
+
+/** @typedef {(user: import("../store.js").User, presence?: import("../store.js").Presence) => unknown} Predicate */
+
+/** @type {{name: string, tone?: string, hasState: Predicate}[]} */
+const STATES = [
+  { name: "Everyone", hasState: () => true },
+  { name: "Online", hasState: (_, presence) => presence },
+  { name: "Offline", hasState: (_, presence) => !presence },
+  { name: "Talking", tone: "success", hasState: (user, presence) => !user.muted && presence?.talkChannel },
+  { name: "Muted", tone: "danger", hasState: (user) => user.muted },
+  { name: "Poor link", tone: "warning", hasState: (_, presence) => presence?.poorLink },
+  { name: "Device fault", tone: "danger", hasState: (_, presence) => presence?.deviceFault },
+];
+
+export class StateFilter {
+  #selected = STATES[0];
+  #counts = STATES.map(() => createElement("strong", {}, "0"));
+  #buttons = STATES.map((state, index) => {
+    const button = createButton(`${state.name} `, () => this.selectState(index));
+    button.append(this.#counts[index]);
+    return button;
+  });
+  element = createElement(
+    "div",
+    { className: "row states", role: "group", ariaLabel: "State" },
+    ...this.#buttons,
+  );
+
+  constructor() {
+    this.selectState(0);
+  }
+
+  get isActive() {
+    return this.#selected !== STATES[0];
+  }
+
+  /**
+   * Dispatches an `input` event, as a form control does.
+   * @param {number} selectedIndex
+   */
+  selectState(selectedIndex) {
+    this.#selected = STATES[selectedIndex];
+    this.#buttons.forEach((button, index) => (button.ariaCurrent = index === selectedIndex ? "true" : null));
+    this.element.dispatchEvent(new Event("input", { bubbles: true }));
+  }
+
+  /** @param {import("../store.js").User} user */
+  includesUser(user) {
+    return !this.isActive || this.#selected.hasState(user, store.presence.get(user.id));
+  }
+
+  renderCounts() {
+    const users = [...store.users.values()];
+    const presences = users.map((user) => store.presence.get(user.id));
+    STATES.forEach(({ hasState, tone = "" }, index) => {
+      const count = users.filter((user, userIndex) => hasState(user, presences[userIndex])).length;
+      setText(this.#counts[index], count.toLocaleString());
+      this.#counts[index].className = count ? tone : "";
+    });
+  }
+}

@@ -1,22 +1,25 @@
 """Measures the console in Chromium, and prints one JSON object. QUAYVOX is the binary's path.
 
-shift-change   latencies under the load of scenarios/shift-change.toml
-talker         the time to show a real headset's talker under that load, with no WAN model
-streams COUNT  that scenario's on-time share with COUNT open consoles
-idle COUNT     latencies with COUNT users and no voice load, to compare sizes
+shift-change [COUNT]  the page's latencies with COUNT users, during scenarios/shift-change.toml
+idle [COUNT]          each feature's time in the page, the API and ctl, with no voice load
+streams COUNT         that scenario's on-time share with COUNT open consoles
+revocation            how soon a revocation and a mute silence a headset
 """
 
 import argparse
+import cmath
 import json
-import re
-import statistics
+import operator
 import subprocess
 import tempfile
-import threading
 import time
 import tomllib
-from collections.abc import Iterator
+import wave
+from array import array
+from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
+from datetime import UTC, datetime
 from http.client import HTTPException
 from pathlib import Path
 from typing import Any
@@ -30,214 +33,148 @@ from console_support import (
     run_process,
     wait_until,
 )
-from playwright.sync_api import Browser, Page
+from console_timing import REPEAT_COUNT, Benchmark, build_roster
 
 SCENARIO = REPOSITORY / "scenarios/shift-change.toml"
-REPEAT_COUNT = 3
-PRESS_COUNT = 20
-# The last unmute follows the end of the events by its `for_s` and the warm-up.
-SETTLING_S = 7
-ROSTER_PHASE_S = SETTLING_S + 20
-USERS_PER_CHANNEL = 15
-# Resolves to the page's clock after the first frame that shows `selector`.
-PAINT_TIMER = """
-window.waitForPaint = (selector) => new Promise((resolve, reject) => {
-  setTimeout(() => reject(new Error(selector + document.body.innerText.slice(-500))), 3e4);
-  const check = () => document.querySelector(selector)
-    ? setTimeout(() => resolve(performance.now())) : requestAnimationFrame(check);
-  requestAnimationFrame(check);
-});
-"""
-SEARCH_TIMER = """async (input, text) => {
-  const start = performance.now();
-  input.value = text;
-  input.dispatchEvent(new Event("input", { bubbles: true }));
-  return await waitForPaint("body") - start;
-}"""
-CLICK_TIMER = """async (button, selectors) => {
-  const start = performance.now();
-  button.click();
-  return (await Promise.all(selectors.map(waitForPaint))).map((time) => time - start);
-}"""
-
-
-class Benchmark:
-    def __init__(self, cluster: Cluster, browser: Browser) -> None:
-        self.cluster = cluster
-        self.browser = browser
-        self.samples: dict[str, list[float]] = {}
-
-    def record_sample(self, name: str, value: float) -> None:
-        self.samples.setdefault(name, []).append(value)
-
-    def summarize_samples(self) -> dict[str, Any]:
-        return {
-            name: {"median": round(statistics.median(values)), "max": round(max(values))}
-            for name, values in self.samples.items()
-        }
-
-    def open_board(self) -> Page:
-        """Each page has an empty cache and a new TLS connection."""
-        page = self.browser.new_page(
-            ignore_https_errors=True, viewport={"width": 1440, "height": 900}
-        )
-        page.add_init_script(PAINT_TIMER + 'window.boardTime = waitForPaint(".member");')
-        page.goto(f"{self.cluster.url}/#token={self.cluster.token}")
-        self.record_sample("board_ms", page.evaluate("boardTime"))
-        return page
-
-    def measure_board(self) -> None:
-        for _ in range(REPEAT_COUNT - 1):
-            self.open_board().close()
-        with self.open_board() as page:
-            search = page.locator("[type=search]")
-            for text in ["user-8123", "team-41", "absent"]:
-                for length in range(1, len(text) + 1):
-                    self.record_sample("search_ms", search.evaluate(SEARCH_TIMER, text[:length]))
-
-    def measure_talker(self) -> None:
-        """Times a real headset, from its button to the frame that shows it talking."""
-        name, site = "0 probe", self.cluster.nodes[-1]["site"]
-        self.cluster.apply_operations(
-            {"op": "add_channel", "name": name},
-            {"op": "add_user", "name": name, "site": site},
-            {"op": "join", "user": name, "channel": name},
-        )
-        selector = f'[aria-label="{name}"] [data-state*=talking]'
-        with self.cluster.run_headset(name) as headset, self.open_board() as page:
-            for _ in range(PRESS_COUNT):
-                page.evaluate(
-                    "(selector) => { window.talkTime = waitForPaint(selector).then(Date.now) }",
-                    selector,
-                )
-                press_time_ms = time.time() * 1000
-                headset.send_command("press")
-                self.record_sample("talker_ms", page.evaluate("talkTime") - press_time_ms)
-                headset.send_command("release")
-                page.locator(selector).wait_for(state="detached")
-
-    def measure_roster(self, user_count: int, offset: int, should_apply: bool) -> None:
-        """Each `offset` puts every user in another channel."""
-        with self.open_board() as page:
-            page.locator("nav a", has_text="Rosters").click()
-            page.locator("[type=file]").set_input_files(
-                {
-                    "name": "roster.csv",
-                    "mimeType": "text/csv",
-                    "buffer": build_roster(user_count, offset),
-                }
-            )
-            (preview_ms,) = page.get_by_text("Preview").evaluate(CLICK_TIMER, ["table"])
-            self.record_sample("roster_preview_ms", preview_ms)
-            if should_apply:
-                selectors = [".changes :is(.accent, .success)", ".changes .success"]
-                acknowledged_ms, effect_ms = page.get_by_text("Apply now").evaluate(
-                    CLICK_TIMER, selectors
-                )
-                self.record_sample("roster_acknowledgement_ms", acknowledged_ms)
-                self.record_sample("roster_effect_ms", effect_ms - acknowledged_ms)
-
-
-def build_roster(user_count: int, offset: int) -> bytes:
-    # Four of the scenario's channels are dispatch channels.
-    team_count = user_count // USERS_PER_CHANNEL - 4
-    rows = (
-        f"user-{index + 1};team-{(index // 4 + offset) % team_count + 1}"
-        for index in range(user_count)
-    )
-    return "\n".join(["Name;Channel", *rows]).encode()
+# The warm-up, and the start of the scenario's 30 s with the most moves.
+PEAK_START_S = 12
+REVOCATION_COUNT = 10
+# 5 ms of 2,400 Hz, sampled at 48 kHz.
+TONE_BLOCK = [cmath.rect(1, cmath.tau * index / 20) for index in range(240)]
 
 
 @contextmanager
 def run_shift_change(
-    directory: Path, time_scale: float, extra_s: int, cluster: Cluster | None = None
-) -> Iterator[tuple[Cluster, float]]:
-    """Yields the cluster, and the time at which the scenario's events end."""
-    scenario = tomllib.loads(SCENARIO.read_text())
-    duration_s = round(scenario["duration_s"] * time_scale)
-    options = [f"--set=duration_s={duration_s + extra_s}"] + [
-        f"--set=events.{index}.{key}={round(event[key] * time_scale)}"
-        for index, event in enumerate(scenario["events"])
-        for key in ["at_s", "over_s", "count"]
-    ]
-    options += [f"--write-cluster={directory}/cluster.json", f"--report={directory}/report.json"]
-    path = SCENARIO
-    if cluster:
-        path = directory / "scenario.toml"
-        path.write_text(re.sub(r"\[network\.wan\][^[]*", "", SCENARIO.read_text()))
-        options.append(f"--cluster={cluster.directory}/cluster.json")
-    with run_process(QUAYVOX, "loadtest", path, *options, stdout=subprocess.DEVNULL) as process:
+    directory: Path, options: list[str]
+) -> Iterator[tuple[Cluster, subprocess.Popen[str]]]:
+    """Yields the cluster and the load test's process, once the headsets are connected."""
+    outputs = [f"--write-cluster={directory}/cluster.json", f"--report={directory}/report.json"]
+    command = [QUAYVOX, "loadtest", str(SCENARIO), *options, *outputs]
+    with run_process(*command, stdout=subprocess.DEVNULL) as process:
         wait_until(lambda: (directory / "cluster.json").exists() or process.poll(), timeout_s=120)
-        yield Cluster(directory), time.monotonic() + duration_s
-        process.wait()
+        yield Cluster(directory), process
 
 
-def measure_shift_change(directory: Path, time_scale: float) -> dict[str, Any]:
-    user_count = tomllib.loads(SCENARIO.read_text())["population"]["enrolled_users"]
-    with (
-        launch_browser() as browser,
-        run_shift_change(directory, time_scale, ROSTER_PHASE_S) as (cluster, end_time),
-    ):
+def measure_shift_change(directory: Path, user_count: int, options: list[str]) -> dict[str, Any]:
+    """The roster comes last, because the scenario's later moves name the channels before it."""
+    options = [
+        f"--set=population.enrolled_users={user_count}",
+        f"--data-dir={directory}/data",
+        *options,
+    ]
+    with launch_browser() as browser, run_shift_change(directory, options) as (cluster, _):
+        time.sleep(PEAK_START_S)
+        start_time, start_version = time.monotonic(), cluster.call_api("/v1/status")["version"]
         benchmark = Benchmark(cluster, browser)
         benchmark.measure_board()
-        for offset in range(REPEAT_COUNT):
-            benchmark.measure_roster(user_count, offset, should_apply=False)
-        # A roster that moves everyone conflicts with any concurrent move, so it follows the last.
-        time.sleep(max(0, end_time + SETTLING_S - time.monotonic()))
-        for offset in range(REPEAT_COUNT):
-            benchmark.measure_roster(user_count, offset, should_apply=True)
-        online_count = cluster.call_api("/v1/status")["online_user_count"]
-    return {**benchmark.summarize_samples(), "final_online_user_count": online_count}
-
-
-def measure_loaded_talker(directory: Path, time_scale: float) -> dict[str, Any]:
-    """Uses a `quayvox dev` cluster, because the load test's WAN proxy drops other headsets."""
-    with (
-        launch_browser() as browser,
-        run_cluster(directory / "cluster", "--sites=4", "--control-nodes=5") as cluster,
-        run_shift_change(directory, time_scale, 1, cluster) as (_, end_time),
-    ):
-        benchmark = Benchmark(cluster, browser)
         benchmark.measure_talker()
-        return {**benchmark.summarize_samples(), "ended_under_load": time.monotonic() < end_time}
+        status, elapsed_s = cluster.call_api("/v1/status"), time.monotonic() - start_time
+        benchmark.measure_roster(user_count, offset=0)
+    return {
+        **benchmark.summarize_samples(),
+        "online_user_count": status["online_user_count"],
+        "changes_per_s": round((status["version"] - start_version) / elapsed_s),
+        "roster_at_s": round(PEAK_START_S + elapsed_s),
+    }
 
 
 def measure_idle(directory: Path, user_count: int) -> dict[str, Any]:
     with run_cluster(directory / "cluster") as cluster, launch_browser() as browser:
         path = directory / "roster.csv"
-        path.write_bytes(build_roster(user_count, REPEAT_COUNT))
+        path.write_bytes(build_roster(user_count, 0))
         cluster.run_ctl("roster", "apply", str(path), "--create-users", "--create-channels")
         benchmark = Benchmark(cluster, browser)
         benchmark.measure_board()
-        for offset in range(REPEAT_COUNT):
-            benchmark.measure_roster(user_count, offset, should_apply=True)
+        for _ in range(REPEAT_COUNT):
+            past_time = datetime.now(UTC).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
+            benchmark.measure_roster(user_count, offset=1)
+            benchmark.measure_other_pages()
+            benchmark.measure_api_and_ctl(user_count, 2, past_time)
         with cluster.open_request("/v1/board") as stream:
             return {**benchmark.summarize_samples(), "snapshot_bytes": len(stream.readline())}
 
 
-def measure_streams(directory: Path, time_scale: float, stream_count: int) -> dict[str, Any]:
-    """Sends each console's requests without a browser, which would run on another machine."""
-    byte_counts: list[int] = []
+def write_tone(path: Path) -> None:
+    with wave.open(str(path), "wb") as file:
+        file.setparams((1, 2, 48_000, 0, "NONE", ""))
+        file.writeframes(array("h", (round(8000 * phasor.real) for phasor in TONE_BLOCK)) * 30_000)
 
-    def follow_stream() -> None:
+
+def find_tone_end_ms(audio: Sequence[int]) -> int:
+    """Returns when the tone has fallen by 20 dB for good. Cues have other frequencies."""
+    size = len(TONE_BLOCK)
+    blocks = (audio[index : index + size] for index in range(0, len(audio) - size, size))
+    levels = [abs(sum(map(operator.mul, block, TONE_BLOCK))) for block in blocks]
+    return 5 * max(index + 1 for index, level in enumerate(levels) if level > max(levels) / 10)
+
+
+def measure_revocation(directory: Path) -> dict[str, list[int]]:
+    """Times a request to the last sample of the talker's tone that the listener plays."""
+    samples: dict[str, list[int]] = {"mute": [], "revoke_headset": []}
+
+    def time_operation(operation: dict[str, Any]) -> None:
+        index = len(listener.find_events("talker_stopped"))
+        talker.send_command("press")
+        wait_until(lambda: listener.find_events("talker_started")[index:])
+        time.sleep(0.5)
+        start_index = len(listener.read_audio())
+        cluster.call_api("/v1/changes", {"operations": [operation]})
+        time.sleep(1)
+        samples[operation["op"]].append(find_tone_end_ms(listener.read_audio()[start_index:]))
+        talker.send_command("release")
+
+    with run_cluster(directory / "cluster") as cluster:
+        (path := directory / "roster.csv").write_text("Name;Channel\ntalker;team\nlistener;team")
+        cluster.run_ctl("roster", "apply", str(path), "--create-users", "--create-channels")
+        write_tone(directory / "tone.wav")
+        with cluster.run_headset("talker", microphone=directory / "tone.wav") as talker:
+            for _ in range(REVOCATION_COUNT):
+                with cluster.run_headset("listener") as listener:
+                    time_operation({"op": "mute", "user": "talker"})
+                    cluster.run_ctl("unmute", "talker", "--wait")
+                    (headset,) = cluster.run_ctl("user", "show", "listener")["headsets"]
+                    time_operation({"op": "revoke_headset", "user": "listener", "headset": headset})
+                for path in cluster.directory.glob("listener.*"):
+                    path.unlink()
+    return {f"{name}_ms": sorted(values) for name, values in samples.items()}
+
+
+def list_time_scale_options(time_scale: float) -> list[str]:
+    """Returns the options that shorten the scenario, at the same event rates."""
+    scenario = tomllib.loads(SCENARIO.read_text())
+    return [f"--set=duration_s={round(scenario['duration_s'] * time_scale) + 3}"] + [
+        f"--set=events.{index}.{key}={round(event[key] * time_scale)}"
+        for index, event in enumerate(scenario["events"])
+        for key in ["at_s", "over_s", "count"]
+    ]
+
+
+def measure_streams(directory: Path, stream_count: int, options: list[str]) -> dict[str, Any]:
+    """Sends each console's requests without a browser, which would run on another machine."""
+
+    def follow_stream() -> tuple[float, int]:
+        """Returns the stream's duration in seconds, and its size in bytes."""
+        start_time, byte_count, poll_time = time.monotonic(), 0, 0.0
         with suppress(OSError, HTTPException), cluster.open_request("/v1/board") as stream:
-            byte_count, poll_time = 0, 0.0
             for line in stream:
                 byte_count += len(line)
-                if time.monotonic() > end_time:
-                    return byte_counts.append(byte_count)
                 if time.monotonic() > poll_time:
                     cluster.call_api("/v1/schedules")
                     poll_time = time.monotonic() + 3
+        return time.monotonic() - start_time, byte_count
 
-    with run_shift_change(directory, time_scale, extra_s=3) as (cluster, end_time):
-        for _ in range(stream_count):
-            threading.Thread(target=follow_stream, daemon=True).start()
+    with (
+        ThreadPoolExecutor(stream_count + 1) as executor,
+        run_shift_change(directory, options) as (cluster, process),
+    ):
+        futures = [executor.submit(follow_stream) for _ in range(stream_count)]
+        process.wait()
+    duration_s, byte_count = min((future.result() for future in futures), default=(0, 0))
     report = json.loads((directory / "report.json").read_bytes())
     return {
         **{key: report[key] for key in ["valid", "on_time_percent", "harness"]},
-        "unbroken_stream_count": len(byte_counts),
-        "bytes_per_stream": max(byte_counts, default=0),
+        "shortest_stream_s": round(duration_s),
+        "shortest_stream_bytes": byte_count,
     }
 
 
@@ -245,21 +182,22 @@ def main() -> None:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawTextHelpFormatter
     )
-    parser.add_argument("mode", choices=["shift-change", "talker", "streams", "idle"])
+    parser.add_argument("mode", choices=["shift-change", "idle", "streams", "revocation"])
     parser.add_argument("count", type=int, nargs="?", default=0)
-    parser.add_argument(
-        "--time-scale", type=float, default=1, help="shortens the scenario, at the same event rates"
-    )
+    parser.add_argument("--time-scale", type=float, help="shortens the scenario of `streams`")
+    parser.add_argument("--set", action="append", default=[], help="as in `quayvox loadtest`")
     arguments = parser.parse_args()
+    options = [f"--set={setting}" for setting in arguments.set]
     with tempfile.TemporaryDirectory() as directory:
         if arguments.mode == "idle":
             result = measure_idle(Path(directory), arguments.count or 9000)
-        elif arguments.mode == "talker":
-            result = measure_loaded_talker(Path(directory), arguments.time_scale)
+        elif arguments.mode == "revocation":
+            result = measure_revocation(Path(directory))
         elif arguments.mode == "streams":
-            result = measure_streams(Path(directory), arguments.time_scale, arguments.count)
+            options += list_time_scale_options(arguments.time_scale) if arguments.time_scale else []
+            result = measure_streams(Path(directory), arguments.count, options)
         else:
-            result = measure_shift_change(Path(directory), arguments.time_scale)
+            result = measure_shift_change(Path(directory), arguments.count or 9000, options)
     print(json.dumps(result))
 
 

@@ -24,16 +24,16 @@ from http.client import HTTPException
 from pathlib import Path
 from typing import Any
 
-from console_support import (
+from console_browser import launch_browser
+from console_timing import REPEAT_COUNT, Benchmark, build_roster
+from local_cluster import (
     QUAYVOX,
     REPOSITORY,
     Cluster,
-    launch_browser,
     run_cluster,
     run_process,
     wait_until,
 )
-from console_timing import REPEAT_COUNT, Benchmark, build_roster
 
 SCENARIO = REPOSITORY / "scenarios/shift-change.toml"
 # The warm-up, and the start of the scenario's 30 s with the most moves.

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from functools import partial
 from typing import Any
 
-from console_support import Cluster
+from local_cluster import Cluster
 from playwright.sync_api import Browser, Page
 
 REPEAT_COUNT = 3

@@ -5,8 +5,9 @@ from collections.abc import Callable, Iterator
 from contextlib import ExitStack
 
 import pytest
+from console_browser import launch_browser
 from console_page import TIME_ZONE, Console, Crew
-from console_support import TIMEOUT_S, Cluster, Headset, launch_browser, run_cluster
+from local_cluster import TIMEOUT_S, Cluster, Headset, run_cluster
 from playwright.sync_api import Browser, Error, expect
 
 CREW_NUMBERS = itertools.count(100)

@@ -5,7 +5,7 @@ from datetime import datetime
 from pathlib import Path
 from zoneinfo import ZoneInfo
 
-from console_support import TIMEOUT_S
+from local_cluster import TIMEOUT_S
 from playwright.sync_api import Locator, Page, expect
 
 PASSWORD = "correct-horse"

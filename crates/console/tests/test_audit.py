@@ -3,7 +3,7 @@
 import time
 
 from console_page import Console, Crew, format_local_time
-from console_support import Cluster
+from local_cluster import Cluster
 from playwright.sync_api import expect
 
 

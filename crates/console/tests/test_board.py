@@ -5,7 +5,7 @@ from collections.abc import Callable
 
 import pytest
 from console_page import Console, Crew
-from console_support import Cluster, Headset, pause_processes, wait_until
+from local_cluster import Cluster, Headset, pause_processes, wait_until
 from playwright.sync_api import Route, expect
 
 

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 
 from console_page import PASSWORD, Console, Crew
-from console_support import Cluster, Headset, pause_processes, wait_until
+from local_cluster import Cluster, Headset, pause_processes, wait_until
 from playwright.sync_api import expect
 
 

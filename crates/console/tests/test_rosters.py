@@ -4,7 +4,7 @@ import time
 
 import pytest
 from console_page import Console, Crew, format_local_time
-from console_support import Cluster, Headset, wait_until
+from local_cluster import Cluster, Headset, wait_until
 from playwright.sync_api import expect
 
 SCHEDULE_DELAY_S = 8

@@ -1,8 +1,7 @@
-"""Drives a local cluster, headsets and Chromium, for the console's tests and benchmark."""
+"""Drives a local cluster and its headsets."""
 
 import json
 import os
-import shutil
 import signal
 import ssl
 import subprocess
@@ -13,8 +12,6 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any, TypeVar
-
-from playwright.sync_api import Browser, sync_playwright
 
 REPOSITORY = Path(__file__).resolve().parents[1]
 QUAYVOX = os.environ.get("QUAYVOX", str(REPOSITORY / "target/debug/quayvox"))
@@ -51,16 +48,6 @@ def pause_processes(*process_ids: int) -> Iterator[None]:
     finally:
         for process_id in process_ids:
             os.kill(process_id, signal.SIGCONT)
-
-
-@contextmanager
-def launch_browser() -> Iterator[Browser]:
-    path = os.environ.get("CHROMIUM") or shutil.which("chromium")
-    if not path:
-        raise FileNotFoundError("chromium is not on PATH; install it, or set CHROMIUM to its path")
-    flags = ["--disable-gpu", "--disable-quic", "--disable-background-networking", "--disable-sync"]
-    with sync_playwright() as playwright:
-        yield playwright.chromium.launch(executable_path=path, args=flags)
 
 
 class Headset:

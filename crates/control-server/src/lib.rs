@@ -11,6 +11,7 @@ mod format_tests;
 mod handle;
 mod http;
 mod monitor;
+mod previews;
 mod routes;
 mod scheduler;
 mod secrets;
@@ -52,6 +53,7 @@ struct Server {
     authority: Arc<CertificateAuthority>,
     secret: ClusterSecret,
     board: board::Board,
+    previews: previews::PreviewSnapshots,
     sign_in_limiter: SignInLimiter,
 }
 
@@ -97,6 +99,7 @@ pub fn run_control_node(config: &NodeConfig, api_hosts: Vec<String>) -> anyhow::
         secret: ClusterSecret::new(&authority.export_private_key()),
         authority,
         board: board::Board::default(),
+        previews: previews::PreviewSnapshots::default(),
         sign_in_limiter: SignInLimiter::default(),
     });
     if let Some(address) = config.monitoring_listen {

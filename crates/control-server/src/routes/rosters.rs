@@ -22,6 +22,7 @@ use super::prelude::*;
 use super::schedules::add_schedule;
 use crate::analysis::safety::SafetyCheck;
 use crate::http::Body;
+use crate::previews::PreviewSnapshots;
 use crate::scheduler::ScheduledWork;
 
 const MAX_LISTED_CONFLICT_COUNT: usize = 10;
@@ -87,10 +88,14 @@ impl RosterQuery {
         plan: &mut Plan,
         roster: &Roster,
         state: &NodeState,
+        previews: &PreviewSnapshots,
     ) -> HttpResult<Vec<UserChange>> {
         let Some(version) = self.base_version.map(Version) else { return Ok(Vec::new()) };
         let revision = Revision { version, ..state.snapshot.revision };
-        let base = state.checkpoints.rebuild_snapshot(state, revision).ok_or_else(|| {
+        let base = previews
+            .find_snapshot(state, version)
+            .or_else(|| state.checkpoints.rebuild_snapshot(state, revision));
+        let base = base.ok_or_else(|| {
             let message = format!("base_version {version} is not in the audit log; preview again");
             HttpError::new(ErrorCode::Conflict, message)
         })?;
@@ -119,9 +124,12 @@ async fn preview_roster(
     caller: Dispatcher,
     Query(query): Query<RosterQuery>,
     Body(file): Body,
-) -> JsonResult<RosterPreview> {
+) -> HttpResult<Response> {
     let roster = query.parse_roster(&file)?;
-    Ok(Json(query.plan_change(&roster, &*caller.read_state().await?).preview))
+    let state = caller.read_state().await?;
+    block_in_place(|| caller.server.previews.record_snapshot(&state.snapshot));
+    let plan = query.plan_change(&roster, &state);
+    Ok(block_in_place(|| Json(plan.preview).into_response()))
 }
 
 /// Apply a roster atomically
@@ -163,7 +171,9 @@ async fn apply_roster(
     let revision = state.snapshot.revision;
     let mut plan = query.plan_change(&roster, &state);
     plan.preview.check_issues().map_err(HttpError::invalid)?;
-    let conflicts = block_in_place(|| query.remove_conflicts(&mut plan, &roster, &state))?;
+    let conflicts = block_in_place(|| {
+        query.remove_conflicts(&mut plan, &roster, &state, &caller.server.previews)
+    })?;
     let mut skipped_users: BTreeSet<_> = conflicts.into_iter().map(|change| change.user).collect();
     let operations = plan.into_operations().map_err(HttpError::invalid)?;
     if operations.is_empty() {

@@ -25,6 +25,19 @@ impl Cpus {
         words.iter().rev().map(|word| format!("{word:08x}")).collect::<Vec<_>>().join(",")
     }
 
+    /// Returns the packets that the kernel dropped because a CPU's receive queue was full.
+    pub fn count_backlog_drops(&self) -> anyhow::Result<u64> {
+        let mut drop_count = 0;
+        for line in std::fs::read_to_string("/proc/net/softnet_stat")?.lines() {
+            let parse_column =
+                |index| u64::from_str_radix(line.split(' ').nth(index).unwrap_or_default(), 16);
+            if self.0.contains(&(parse_column(12)? as usize)) {
+                drop_count += parse_column(1)?;
+            }
+        }
+        Ok(drop_count)
+    }
+
     /// A tickless kernel measures idle time exactly, and only samples the other columns.
     pub fn read_idle_time(&self) -> anyhow::Result<Duration> {
         let text = std::fs::read_to_string("/proc/stat")?;

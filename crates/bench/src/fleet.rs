@@ -35,6 +35,9 @@ pub trait Participant: Send {
         deliver: &mut dyn FnMut(&[u8]),
     );
     fn is_ready(&self) -> bool;
+    fn get_local_address(&self, client_index: usize) -> SocketAddr {
+        get_client_address(client_index)
+    }
     fn capture_frame(&mut self, _now: LocalTime, _payload: &[u8], _is_last: bool) {}
     fn poll_transmit(&mut self, _now: LocalTime, _buffer: &mut [u8]) -> Option<Transmit> {
         None
@@ -175,7 +178,7 @@ impl Shard {
         index: usize,
         participant: Box<dyn Participant>,
     ) -> anyhow::Result<()> {
-        let socket = bind_client_socket(get_client_address(index))?;
+        let socket = bind_client_socket(participant.get_local_address(index))?;
         enable_timestamps(&socket)?;
         self.epoll.add(&socket, EpollEvent::new(EpollFlags::EPOLLIN, self.clients.len() as u64))?;
         let channel_index = self.workload.find_channel_index(index);

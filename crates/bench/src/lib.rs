@@ -5,6 +5,7 @@ mod cpus;
 mod delivery;
 pub mod experiments;
 mod fleet;
+mod measurement;
 pub mod network;
 mod reception;
 mod servers;

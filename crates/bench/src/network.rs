@@ -24,6 +24,14 @@ pub fn get_client_address(client_index: usize) -> SocketAddr {
     (ip, FIRST_CLIENT_PORT + client_index as u16).into()
 }
 
+pub struct UdpCounters {
+    /// Includes the datagrams that no socket took.
+    pub received_count: u64,
+    /// Received datagrams that were dropped, usually because a socket's buffer was full.
+    pub error_count: u64,
+    pub sent_count: u64,
+}
+
 pub struct Namespace(File);
 
 impl Namespace {
@@ -43,6 +51,17 @@ impl Namespace {
         let result = action();
         setns(original, CloneFlags::CLONE_NEWNET)?;
         result
+    }
+
+    pub fn read_udp_counters(&self) -> anyhow::Result<UdpCounters> {
+        let text =
+            self.run_inside(|| Ok(std::fs::read_to_string("/proc/thread-self/net/snmp")?))?;
+        let line = text.lines().rev().find_map(|line| line.strip_prefix("Udp: "));
+        let counts: Vec<u64> = line.unwrap_or_default().split(' ').flat_map(str::parse).collect();
+        let &[delivered_count, unbound_count, error_count, sent_count] =
+            counts.first_chunk().context("the kernel reports no UDP counters")?;
+        let received_count = delivered_count + unbound_count + error_count;
+        Ok(UdpCounters { received_count, error_count, sent_count })
     }
 
     /// Runs the shell commands in `script`, with this namespace's view of `/sys`.

@@ -1,26 +1,27 @@
 //! A server with its connected clients, and the measurement of one run.
 
-use std::fmt;
 use std::path::PathBuf;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use quayvox_node::Clock;
 use quayvox_protocol::time::LocalTime;
 
 use crate::cpus::Cpus;
-use crate::delivery::{Deliveries, create_histogram};
 use crate::fleet::Fleet;
+use crate::measurement::{DropCounts, Measurement};
 use crate::network::Network;
 use crate::reception::Reception;
 use crate::servers::Server;
-use crate::workload::{Class, RunPlan, Workload};
+use crate::workload::{RunPlan, Workload};
 
 const CONNECT_INTERVAL: Duration = Duration::from_millis(1);
 /// Headsets request redundancy until they have measured their link as clean.
 const WARM_UP_DURATION: Duration = Duration::from_secs(4);
-const CLASSES: [Class; 3] = [Class::Team, Class::Dispatch, Class::Priority];
 
 pub struct Testbed {
     pub network: Network,
@@ -78,7 +79,7 @@ impl Testbed {
 
 pub struct Session<'a> {
     pub testbed: &'a Testbed,
-    pub server: &'a dyn Server,
+    pub server: Rc<dyn Server>,
     pub workload: Arc<Workload>,
     pub fleet: Fleet,
 }
@@ -86,7 +87,7 @@ pub struct Session<'a> {
 impl<'a> Session<'a> {
     pub fn connect(
         testbed: &'a Testbed,
-        server: &'a dyn Server,
+        server: Rc<dyn Server>,
         workload: &Arc<Workload>,
     ) -> anyhow::Result<Self> {
         let (start_time, client_count) = (Instant::now(), workload.count_clients());
@@ -96,13 +97,29 @@ impl<'a> Session<'a> {
             Fleet::spawn(participants, workload, testbed.clock, testbed.client_cpus.0.len())?;
         fleet.connect_clients(CONNECT_INTERVAL * client_count as u32)?;
         println!("  {client_count} clients created and connected in {:.2?}", start_time.elapsed());
-        let plan =
-            workload.plan_run(workload.default_talker_count, testbed.clock.now(), WARM_UP_DURATION);
-        fleet.start_run(&plan);
-        server.start_run(&plan);
-        testbed.sleep_until(plan.end_time);
-        ensure!(fleet.collect_deliveries().wrong_count == 0, "the warm-up had wrong deliveries");
         Ok(Self { testbed, server, workload: workload.clone(), fleet })
+    }
+
+    pub fn warm_up(&self) -> anyhow::Result<()> {
+        let plan = self.start_run(self.workload.default_talker_count, WARM_UP_DURATION);
+        self.testbed.sleep_until(plan.end_time);
+        ensure!(
+            self.fleet.collect_deliveries().wrong_count == 0,
+            "the warm-up had wrong deliveries"
+        );
+        Ok(())
+    }
+
+    pub fn signal_server(&self, signal: Signal) -> nix::Result<()> {
+        let process_ids = self.server.list_process_ids();
+        process_ids.into_iter().try_for_each(|id| kill(Pid::from_raw(id as i32), signal))
+    }
+
+    fn start_run(&self, talker_count: usize, duration: Duration) -> RunPlan {
+        let plan = self.workload.plan_run(talker_count, self.testbed.clock.now(), duration);
+        self.fleet.start_run(&plan);
+        self.server.start_run(&plan);
+        plan
     }
 
     pub fn measure_run(
@@ -120,9 +137,8 @@ impl<'a> Session<'a> {
         duration: Duration,
         action: impl FnOnce() -> anyhow::Result<()>,
     ) -> anyhow::Result<Measurement> {
-        let plan = self.workload.plan_run(talker_count, self.testbed.clock.now(), duration);
-        self.fleet.start_run(&plan);
-        self.server.start_run(&plan);
+        let earlier_drop_counts = self.read_drop_counts()?;
+        let plan = self.start_run(talker_count, duration);
         let start_times = self.read_cpu_times(plan.window.start)?;
         action()?;
         let excess = self.testbed.clock.now() - plan.window.end;
@@ -130,7 +146,13 @@ impl<'a> Session<'a> {
         let end_times = self.read_cpu_times(plan.window.end)?;
         self.testbed.sleep_until(plan.end_time);
         let memory_sizes = self.server.list_process_ids().into_iter().map(read_peak_memory_mb);
+        let mut drop_counts = self.read_drop_counts()?;
+        drop_counts.retain(|reason, count| {
+            *count -= earlier_drop_counts[reason];
+            *count > 0
+        });
         let measurement = Measurement {
+            drop_counts,
             plan,
             deliveries: self.fleet.collect_deliveries(),
             total_cpu_seconds: end_times[0] - start_times[0],
@@ -141,6 +163,18 @@ impl<'a> Session<'a> {
         let wrong_count = measurement.deliveries.wrong_count;
         ensure!(wrong_count == 0, "{wrong_count} frames were altered or reached the wrong client");
         Ok(measurement)
+    }
+
+    fn read_drop_counts(&self) -> anyhow::Result<DropCounts> {
+        let Testbed { network, server_cpus, client_cpus, .. } = self.testbed;
+        let mut counts = self.server.read_drop_counts()?;
+        for (side, namespace, cpus) in
+            [("server", &network.server, server_cpus), ("client", &network.client, client_cpus)]
+        {
+            counts.insert(format!("{side}_socket"), namespace.read_udp_counters()?.error_count);
+            counts.insert(format!("{side}_backlog"), cpus.count_backlog_drops()?);
+        }
+        Ok(counts)
     }
 
     /// Returns, at `time`, the busy seconds of the server's CPUs and those of its processes.
@@ -160,69 +194,4 @@ fn read_peak_memory_mb(process_id: u32) -> anyhow::Result<u64> {
     let status = std::fs::read_to_string(format!("/proc/{process_id}/status"))?;
     let size = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"));
     Ok(size.context("the server has exited")?.trim().parse::<u64>()? * 1024 / 1_000_000)
-}
-
-pub struct Measurement {
-    plan: RunPlan,
-    deliveries: Deliveries,
-    /// All work on the server's CPUs, the kernel's receive processing included.
-    pub total_cpu_seconds: f64,
-    pub process_cpu_seconds: f64,
-    /// Of the largest process.
-    peak_memory_mb: Option<u64>,
-}
-
-impl Measurement {
-    pub fn count_pairs(&self) -> f64 {
-        CLASSES.iter().map(|&class| self.plan.count_pairs(class)).sum::<u64>() as f64
-    }
-
-    pub fn get_pair_rate(&self) -> f64 {
-        self.count_pairs() / (self.plan.window.end - self.plan.window.start).as_secs_f64()
-    }
-
-    /// Returns the total and the processes' CPU time per scheduled pair, in microseconds.
-    pub fn get_cpu_per_pair(&self) -> [f64; 2] {
-        [self.total_cpu_seconds, self.process_cpu_seconds]
-            .map(|seconds| seconds * 1e6 / self.count_pairs())
-    }
-
-    /// Returns whether 99.9% of the pairs were delivered, with a p99 delay of at most 10 ms.
-    pub fn is_sustained(&self) -> bool {
-        let mut delays = create_histogram();
-        self.deliveries.delays.values().for_each(|class_delays| delays += class_delays);
-        delays.len() as f64 >= 0.999 * self.count_pairs()
-            && delays.value_at_quantile(0.99) <= 10_000
-    }
-}
-
-impl fmt::Display for Measurement {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Deliveries { delays, fan_out_delays, duplicate_count, datagram_count, .. } =
-            &self.deliveries;
-        let [total_cpu, process_cpu] = self.get_cpu_per_pair();
-        write!(
-            formatter,
-            "{:.0}k pairs/s | per pair: {total_cpu:.2} us CPU ({process_cpu:.2} in process), \
-             {:.2} datagrams down, {:.2} up, {:.3} duplicates",
-            self.get_pair_rate() / 1e3,
-            *datagram_count as f64 / self.count_pairs(),
-            self.deliveries.uplink_count as f64 / self.count_pairs(),
-            *duplicate_count as f64 / self.count_pairs(),
-        )?;
-        let empty = create_histogram();
-        for class in CLASSES.into_iter().filter(|&class| self.plan.count_pairs(class) > 0) {
-            let delays = delays.get(&class).unwrap_or(&empty);
-            let percent = 100.0 * delays.len() as f64 / self.plan.count_pairs(class) as f64;
-            let [p50, p99, max] =
-                [0.5, 0.99, 1.0].map(|rank| delays.value_at_quantile(rank) as f64 / 1e3);
-            write!(formatter, " | {class:?} {percent:.3}%, {p50:.2}/{p99:.2}/{max:.1} ms")?;
-        }
-        let mut last_delays: Vec<_> = fan_out_delays.values().collect();
-        last_delays.sort();
-        if let Some(&&delay) = last_delays.get(last_delays.len() * 99 / 100) {
-            write!(formatter, " | last listener p99 {:.2} ms", delay as f64 / 1e3)?;
-        }
-        self.peak_memory_mb.map_or(Ok(()), |size| write!(formatter, " | {size} MB"))
-    }
 }

@@ -12,7 +12,7 @@ const DISPATCH_MEMBER_COUNT: usize = 501;
 /// In a scaled workload, one channel in this many has priority.
 const PRIORITY_STRIDE: usize = 7;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
 pub enum Shape {
     /// 2,500 clients in 600 channels, 400 talkers
     Teams,

@@ -1,27 +1,90 @@
-//! CPU time per pair at the port's load.
+//! CPU time per pair at the port's load. The servers alternate, one run each per round.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use super::{Options, format_spread};
-use crate::session::{Session, Testbed};
-use crate::workload::Workload;
+use nix::sys::signal::Signal;
 
-pub fn measure_cost(testbed: &Testbed, options: &Options) -> anyhow::Result<Vec<String>> {
-    let mut summary = Vec::new();
+use super::Options;
+use super::summary::{Summary, format_spread};
+use crate::measurement::Measurement;
+use crate::servers::ServerKind::{self, Bare, Mumble, Relay, RelayAfXdp};
+use crate::session::{Session, Testbed};
+use crate::workload::{Class, Shape, Workload};
+
+type Runs = BTreeMap<(Shape, ServerKind), Vec<Measurement>>;
+
+pub fn measure_cost(
+    testbed: &Testbed,
+    options: &Options,
+    summary: &mut Summary,
+) -> anyhow::Result<()> {
+    let mut runs = Runs::new();
     for &shape in &options.workloads {
-        let workload = Arc::new(Workload::new(shape, 1));
-        let talker_count = options.talkers.unwrap_or(workload.default_talker_count);
-        for kind in &options.servers {
-            println!("Cost: {shape:?}, {kind:?}");
-            let server = kind.start_server(testbed, &workload, options.get_site_config())?;
-            let session = Session::connect(testbed, &*server, &workload)?;
-            let runs = (0..options.runs)
-                .map(|_| session.measure_run(talker_count, options.get_run_duration()));
-            let runs = runs.collect::<anyhow::Result<Vec<_>>>()?;
-            let [total, process] = [0, 1]
-                .map(|index| format_spread(runs.iter().map(|run| run.get_cpu_per_pair()[index])));
-            summary.push(format!("{shape:?}, {kind:?}: {total} us per pair, {process} in process"));
+        measure_rounds(testbed, options, shape, &mut runs)?;
+        let costs = options.servers.iter().map(|&kind| {
+            let costs = runs[&(shape, kind)].iter().map(Measurement::get_cpu_us_per_pair);
+            format!("{kind:?} {}", format_spread(costs))
+        });
+        summary.add_figure(format!("{shape:?} us/pair: {}", costs.collect::<Vec<_>>().join(", ")));
+    }
+    add_targets(&runs, summary);
+    Ok(())
+}
+
+fn measure_rounds(
+    testbed: &Testbed,
+    options: &Options,
+    shape: Shape,
+    runs: &mut Runs,
+) -> anyhow::Result<()> {
+    let workload = Arc::new(Workload::new(shape, 1));
+    let talker_count = options.talkers.unwrap_or(workload.default_talker_count);
+    // Mumble takes a minute to accept its clients, so it is suspended between its runs.
+    let mut suspended_mumble: Option<Session> = None;
+    for &kind in (0..options.runs).flat_map(|_| &options.servers) {
+        println!("Cost: {shape:?}, {kind:?}");
+        let session = match suspended_mumble.take_if(|_| kind == Mumble) {
+            Some(session) => session,
+            None => {
+                let server = kind.start_server(testbed, &workload, options.get_site_config())?;
+                Session::connect(testbed, server, &workload)?
+            }
+        };
+        session.signal_server(Signal::SIGCONT)?;
+        session.warm_up()?;
+        let run = session.measure_run(talker_count, options.get_run_duration())?;
+        runs.entry((shape, kind)).or_default().push(run);
+        if kind == Mumble {
+            suspended_mumble.insert(session).signal_server(Signal::SIGSTOP)?;
         }
     }
-    Ok(summary)
+    Ok(())
+}
+
+fn add_targets(runs: &Runs, summary: &mut Summary) {
+    let iter_runs = |shape, kind| runs.get(&(shape, kind)).into_iter().flatten();
+    for (shape, kind, reference, max_ratio) in [
+        (Shape::Teams, Relay, Mumble, 0.5),
+        (Shape::Dispatch, Relay, Bare, 1.2),
+        (Shape::Dispatch, RelayAfXdp, Mumble, 0.5),
+    ] {
+        let ratios = (iter_runs(shape, kind).zip(iter_runs(shape, reference)))
+            .map(|(run, reference)| run.get_cpu_us_per_pair() / reference.get_cpu_us_per_pair());
+        summary.add_target(
+            &format!("CPU, {shape:?}, {kind:?}/{reference:?}"),
+            ..=max_ratio,
+            ratios,
+        );
+    }
+    let mix = iter_runs(Shape::Mix, Relay);
+    let crew_delays = mix.clone().map(|run| run.get_delay_ms(Class::Team, 0.99));
+    summary.add_target("Mix, crews, p99 ms", ..=1.0, crew_delays);
+    let fan_out_delays = mix.clone().filter_map(Measurement::get_last_listener_p99_ms);
+    summary.add_target("Mix, last listener, p99 ms", ..=3.0, fan_out_delays);
+    summary.add_target(
+        "Memory, MB",
+        ..=120.0,
+        mix.filter_map(|run| Some(run.peak_memory_mb? as _)),
+    );
 }

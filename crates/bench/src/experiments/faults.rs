@@ -1,31 +1,54 @@
-//! Runs a load test's fault scenario across the veth pair, once for each send path.
+//! Runs the load test's fault scenarios across the veth pair, once for each send path.
 
+use std::path::Path;
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, ensure};
 use quayvox_cluster::process::bind_to_supervisor;
+use serde_json::Value;
 
 use super::Options;
-use crate::network::{INTERFACE, Namespace, Network, SERVER_IP};
+use super::summary::Summary;
+use crate::network::{INTERFACE, Network, SERVER_IP};
+use crate::servers::ServerKind;
 
 /// Twice the port's sites, so that each site's headsets are split over two load-test workers.
 const LOAD_WORKER_COUNT: usize = 8;
 /// `af_xdp` takes one queue for each of the two workers of up to 12 relays.
 const QUEUE_COUNT: usize = 24;
+const BACKENDS: [(ServerKind, &str); 3] = [
+    (ServerKind::Relay, "socket"),
+    (ServerKind::RelayAfPacket, "af_packet"),
+    (ServerKind::RelayAfXdp, "af_xdp"),
+];
 
-pub fn run_fault_scenario(options: &Options) -> anyhow::Result<Vec<String>> {
-    let run_backend = |backend| {
-        println!("Faults: {backend}");
-        let network = Network::create(QUEUE_COUNT)?;
-        run_load_test(options, &network, backend)?;
-        let count =
-            count_surplus_datagrams(&network.server)? + count_surplus_datagrams(&network.client)?;
-        Ok(format!("Faults, {backend}: valid, no violations; {count} datagrams bypassed UDP"))
-    };
-    ["socket", "af_packet", "af_xdp"].into_iter().map(run_backend).collect()
+pub fn run_fault_scenarios(options: &Options, summary: &mut Summary) -> anyhow::Result<()> {
+    for (_, backend) in BACKENDS.iter().filter(|(kind, _)| options.servers.contains(kind)) {
+        let (mut gaps_ms, mut invalid_count) = (Vec::new(), 0);
+        for scenario in &options.scenarios {
+            println!("Faults: {}, {backend}", scenario.display());
+            let network = Network::create(QUEUE_COUNT)?;
+            let report = run_load_test(options, &network, scenario, backend)?;
+            println!("  {} datagrams bypassed UDP", count_bypass_datagrams(&network)?);
+            let events = report["events"].as_array().into_iter().flatten();
+            gaps_ms.extend(events.filter_map(|event| event["gap_ms"]["p99"].as_f64()));
+            invalid_count += usize::from(report["valid"] != true);
+        }
+        let note = if invalid_count > 0 { " (INVALID run)" } else { "" };
+        summary.add_target(&format!("Fault gap, {backend}, p99 ms{note}"), ..=60.0, gaps_ms);
+    }
+    Ok(())
 }
 
-fn run_load_test(options: &Options, network: &Network, backend: &str) -> anyhow::Result<()> {
+/// Returns the report of a run that had no violation.
+fn run_load_test(
+    options: &Options,
+    network: &Network,
+    scenario: &Path,
+    backend: &str,
+) -> anyhow::Result<Value> {
+    let directory = tempfile::tempdir()?;
+    let report_path = directory.path().join("report.json");
     let (address, secret) =
         (format!("{SERVER_IP}:7500"), format!("{:032x}", rand::random::<u128>()));
     let program = options.find_program()?;
@@ -41,7 +64,12 @@ fn run_load_test(options: &Options, network: &Network, backend: &str) -> anyhow:
     };
     let mut coordinator = network.server.run_inside(|| {
         let arguments = ["--listen", &address, "--workers", &LOAD_WORKER_COUNT.to_string()];
-        Ok(create_command().arg(&options.scenario).args(arguments).spawn()?)
+        Ok(create_command()
+            .arg(scenario)
+            .args(arguments)
+            .arg("--report")
+            .arg(&report_path)
+            .spawn()?)
     })?;
     let namespaces = [&network.server, &network.client].into_iter().cycle().take(LOAD_WORKER_COUNT);
     let spawn_worker =
@@ -54,17 +82,21 @@ fn run_load_test(options: &Options, network: &Network, backend: &str) -> anyhow:
         worker.kill()?;
         worker.wait()?;
     }
-    ensure!(status.success(), "the load test with back end {backend} ended with {status}");
-    Ok(())
+    let report = std::fs::read(&report_path)
+        .with_context(|| format!("the load test with back end {backend} ended with {status}"))?;
+    let report: Value = serde_json::from_slice(&report)?;
+    let violations = report["violations"].as_object().context("the report lacks violations")?;
+    ensure!(
+        violations.values().all(|count| count == 0),
+        "{backend} had violations: {violations:?}"
+    );
+    Ok(report)
 }
 
-/// Returns how many more datagrams the namespace's UDP layer has received than sent.
-fn count_surplus_datagrams(namespace: &Namespace) -> anyhow::Result<i64> {
-    let text =
-        namespace.run_inside(|| Ok(std::fs::read_to_string("/proc/thread-self/net/snmp")?))?;
-    let line = text.lines().rev().find_map(|line| line.strip_prefix("Udp: ")).unwrap_or_default();
-    let counts: Vec<i64> = line.split(' ').filter_map(|count| count.parse().ok()).collect();
-    let [received, without_port, failed, sent] =
-        counts.first_chunk().context("the kernel reports no UDP counters")?;
-    Ok(received + without_port + failed - sent)
+/// Returns how many more datagrams the UDP layers have received than sent.
+fn count_bypass_datagrams(network: &Network) -> anyhow::Result<u64> {
+    let (server, client) =
+        (network.server.read_udp_counters()?, network.client.read_udp_counters()?);
+    Ok((server.received_count + client.received_count)
+        .saturating_sub(server.sent_count + client.sent_count))
 }

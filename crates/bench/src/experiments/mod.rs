@@ -5,6 +5,7 @@ mod faults;
 mod moves;
 mod saturation;
 mod storm;
+mod summary;
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -12,6 +13,7 @@ use std::time::Duration;
 use clap::ValueEnum;
 use quayvox_node::config::Backend;
 
+use self::summary::Summary;
 use crate::reception::Reception;
 use crate::servers::ServerKind;
 use crate::servers::relay::SiteConfig;
@@ -24,17 +26,17 @@ use crate::workload::Shape;
 pub struct Options {
     #[arg(value_enum, default_values_t = Experiment::value_variants().to_vec())]
     experiments: Vec<Experiment>,
-    /// The servers of `cost` and `saturation`
+    /// The servers of `cost`, `saturation` and `faults`
     #[arg(long, value_enum, value_delimiter = ',', default_values_t = ServerKind::value_variants().to_vec())]
     servers: Vec<ServerKind>,
-    /// The workloads of `cost` and `saturation`
+    /// The workloads of `cost` and `saturation`, which skips the mix
     #[arg(long, value_enum, value_delimiter = ',', default_values_t = Shape::value_variants().to_vec())]
     workloads: Vec<Shape>,
     /// Runs per measurement
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..))]
     runs: u8,
     /// The measured duration of one run
-    #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u64).range(1..=50))]
+    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u64).range(1..=50))]
     seconds: u64,
     /// CPUs for the servers; clients get the others [default: 8 for saturation, else 4]
     #[arg(long)]
@@ -48,9 +50,13 @@ pub struct Options {
     /// Overrides each relay's `relay.batch_interval_us`
     #[arg(long)]
     batch_interval_us: Option<u64>,
-    /// The scenario of `faults`
-    #[arg(long, default_value = "scenarios/dispatch-failover.toml")]
-    scenario: PathBuf,
+    /// The scenarios of `faults`
+    #[arg(
+        long,
+        value_delimiter = ',',
+        default_value = "scenarios/dispatch-failover.toml,scenarios/relay-faults.toml"
+    )]
+    scenarios: Vec<PathBuf>,
     /// The quayvox binary [default: the one beside this program]
     #[arg(long)]
     program: Option<PathBuf>,
@@ -66,7 +72,7 @@ enum Experiment {
     Storm,
     /// The cost of one move with 9,000 and with 90,000 enrolled users
     Moves,
-    /// A fault scenario of the load test on each send path
+    /// Fault scenarios of the load test on each send path
     Faults,
 }
 
@@ -88,31 +94,27 @@ impl Options {
 
 pub fn run_experiments(options: &Options) -> anyhow::Result<()> {
     println!("Each channel class shows its delivered share and its p50/p99/max forwarding delay.");
-    let mut summary = Vec::new();
+    let mut summary = Summary::default();
     for experiment in &options.experiments {
-        let (measure, default_cpu_count, reception): (fn(&Testbed, &Options) -> _, _, _) =
-            match experiment {
-                Experiment::Cost => (cost::measure_cost, 4, Reception::Interrupts),
-                Experiment::Saturation => (saturation::measure_saturation, 8, Reception::Polling),
-                Experiment::Storm => (storm::measure_storm, 4, Reception::Polling),
-                Experiment::Moves => (moves::measure_moves, 4, Reception::Interrupts),
-                Experiment::Faults => {
-                    summary.extend(faults::run_fault_scenario(options)?);
-                    continue;
-                }
-            };
+        let (measure, default_cpu_count, reception): (
+            fn(&Testbed, &Options, &mut Summary) -> _,
+            _,
+            _,
+        ) = match experiment {
+            Experiment::Cost => (cost::measure_cost, 4, Reception::Interrupts),
+            Experiment::Saturation => (saturation::measure_saturation, 8, Reception::Polling),
+            Experiment::Storm => (storm::measure_storm, 4, Reception::Polling),
+            Experiment::Moves => (moves::measure_moves, 4, Reception::Interrupts),
+            Experiment::Faults => {
+                faults::run_fault_scenarios(options, &mut summary)?;
+                continue;
+            }
+        };
         let cpu_count = options.server_cpus.unwrap_or(default_cpu_count);
         Testbed::run_experiment(options.find_program()?, cpu_count, reception, |testbed| {
-            measure(testbed, options).map(|lines| summary.extend(lines))
+            measure(testbed, options, &mut summary)
         })?;
     }
-    println!("\nSummary\n{}", summary.join("\n"));
+    println!("\nSummary\n{summary}");
     Ok(())
-}
-
-/// Formats `values` as `median (minimum-maximum)`.
-fn format_spread(values: impl IntoIterator<Item = f64>) -> String {
-    let mut values: Vec<_> = values.into_iter().collect();
-    values.sort_by(f64::total_cmp);
-    format!("{:.2} ({:.2}-{:.2})", values[values.len() / 2], values[0], values[values.len() - 1])
 }

@@ -1,11 +1,13 @@
 //! The cost of one move to a relay, as the number of enrolled users grows.
 
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use quayvox_routing::Operation;
 
-use super::{Options, format_spread};
+use super::Options;
+use super::summary::{Summary, format_spread};
 use crate::servers::relay::{RelaySite, format_channel_name};
 use crate::session::{Session, Testbed};
 use crate::workload::{Shape, Workload};
@@ -13,15 +15,22 @@ use crate::workload::{Shape, Workload};
 const MOVE_INTERVAL: Duration = Duration::from_millis(5);
 const USERS_PER_CHANNEL: usize = 15;
 
-pub fn measure_moves(testbed: &Testbed, options: &Options) -> anyhow::Result<Vec<String>> {
+pub fn measure_moves(
+    testbed: &Testbed,
+    options: &Options,
+    summary: &mut Summary,
+) -> anyhow::Result<()> {
     let measure = |enrolled_count| {
         println!(
             "Moves: {enrolled_count} users; runs alternate between no moves and one per {MOVE_INTERVAL:?}"
         );
-        let costs = format_spread(measure_move_costs(testbed, options, enrolled_count)?);
-        Ok(format!("Moves, {enrolled_count} users: {costs} us of one relay's coordinator per move"))
+        measure_move_costs(testbed, options, enrolled_count)
     };
-    [9_000, 90_000].into_iter().map(measure).collect()
+    let costs = [measure(9_000)?, measure(90_000)?];
+    let ratios = costs[0].iter().zip(&costs[1]).map(|(small, large)| large / small);
+    summary.add_target("Move, 90,000/9,000 users", ..=2.0, ratios);
+    summary.add_figure(format!("Move, us: {}", costs.map(format_spread).join(", ")));
+    Ok(())
 }
 
 fn measure_move_costs(
@@ -30,10 +39,11 @@ fn measure_move_costs(
     enrolled_count: usize,
 ) -> anyhow::Result<Vec<f64>> {
     let workload = Arc::new(Workload::new(Shape::Teams, 1));
-    let server = RelaySite::start(testbed, &workload, options.get_site_config())?;
+    let server = Rc::new(RelaySite::start(testbed, &workload, options.get_site_config())?);
     let team_count = workload.channels.len();
     let mut movers = enrol_offline_users(&server, &workload, enrolled_count)?;
-    let session = Session::connect(testbed, &server, &workload)?;
+    let session = Session::connect(testbed, server.clone(), &workload)?;
+    session.warm_up()?;
 
     // Moving an offline user changes the views of two talking teams, and no expected delivery.
     let mut move_user = || {

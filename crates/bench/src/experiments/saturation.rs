@@ -1,45 +1,57 @@
 //! The highest load that one server sustains, and its behaviour at twice that load.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::Options;
+use super::summary::Summary;
 use crate::servers::ServerKind;
 use crate::servers::relay::SiteConfig;
 use crate::session::{Session, Testbed};
-use crate::workload::Workload;
+use crate::workload::{Class, Shape, Workload};
 
 const GROWTH_FACTOR: f64 = 1.5;
 /// The search ends when a failed level is within this factor of a sustained one.
 const RESOLUTION: f64 = 1.12;
 
-pub fn measure_saturation(testbed: &Testbed, options: &Options) -> anyhow::Result<Vec<String>> {
+pub fn measure_saturation(
+    testbed: &Testbed,
+    options: &Options,
+    summary: &mut Summary,
+) -> anyhow::Result<()> {
     let worker_count = testbed.server_cpus.0.len();
     let site = SiteConfig { relay_count: 1, worker_count, ..options.get_site_config() };
-    let mut summary = Vec::new();
-    for &shape in &options.workloads {
+    for &shape in options.workloads.iter().filter(|shape| **shape != Shape::Mix) {
+        let (mut pair_rates, mut priority_percents) = (BTreeMap::new(), Vec::new());
         for &kind in &options.servers {
             // One population saturates Mumble, and more clients would only slow it down.
             let scale = match kind {
                 ServerKind::Mumble => 1,
-                _ if kind.is_relay() => options.scale.into(),
+                ServerKind::Relay | ServerKind::RelayAfXdp => options.scale.into(),
                 _ => continue,
             };
             println!("Saturation: {shape:?}, {kind:?}");
             let workload = Arc::new(Workload::new(shape, scale));
             let server = kind.start_server(testbed, &workload, site)?;
-            let session = Session::connect(testbed, &*server, &workload)?;
+            let session = Session::connect(testbed, server, &workload)?;
+            session.warm_up()?;
             let (talker_count, pair_rate) = find_sustained_level(&session, options)?;
-            summary.push(format!(
-                "{shape:?}, {kind:?}: sustains {:.0}k pairs/s with {talker_count} talkers",
-                pair_rate / 1e3
-            ));
-            if talker_count > 0 {
+            pair_rates.insert(kind, pair_rate / 1e3);
+            if talker_count > 0 && kind.is_relay() {
+                println!("  Twice the sustained load:");
                 let overload = session.measure_run(2 * talker_count, options.get_run_duration())?;
-                summary.push(format!("  overload: {overload}"));
+                priority_percents.extend(overload.get_delivered_percent(Class::Priority));
             }
         }
+        summary.add_figure(format!("{shape:?} saturation, k pairs/s: {pair_rates:.0?}"));
+        for (kind, min_ratio) in [(ServerKind::Relay, 8.0), (ServerKind::RelayAfXdp, 20.0)] {
+            let rates = pair_rates.get(&kind).zip(pair_rates.get(&ServerKind::Mumble));
+            let name = format!("Saturation, {shape:?}, {kind:?}/Mumble");
+            summary.add_target(&name, min_ratio.., rates.map(|(relay, mumble)| relay / mumble));
+        }
+        summary.add_target(&format!("Overload, {shape:?}, priority %"), 99.9.., priority_percents);
     }
-    Ok(summary)
+    Ok(())
 }
 
 /// Returns the highest tested talker count at which all runs were sustained, and its pair rate.

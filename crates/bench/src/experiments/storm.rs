@@ -1,16 +1,25 @@
 //! 2,500 headsets connect at once to two relays that already carry the port's teams.
 
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use super::{Options, format_spread};
+use super::Options;
+use super::summary::Summary;
 use crate::fleet::Fleet;
 use crate::servers::Server;
 use crate::servers::relay::RelaySite;
 use crate::session::{Session, Testbed};
 use crate::workload::{Shape, Workload};
 
-pub fn measure_storm(testbed: &Testbed, options: &Options) -> anyhow::Result<Vec<String>> {
+/// The run must outlast the storm.
+const MIN_RUN_DURATION: Duration = Duration::from_secs(6);
+
+pub fn measure_storm(
+    testbed: &Testbed,
+    options: &Options,
+    summary: &mut Summary,
+) -> anyhow::Result<()> {
     println!("Storm");
     let workload = Arc::new(Workload::new(Shape::Teams, 2));
     let spawn_fleet =
@@ -23,19 +32,24 @@ pub fn measure_storm(testbed: &Testbed, options: &Options) -> anyhow::Result<Vec
         let new_clients = spawn_fleet(clients.split_off(clients.len() / 2))?;
         let session = Session {
             testbed,
-            server: &server,
+            server: Rc::new(server),
             workload: workload.clone(),
             fleet: spawn_fleet(clients)?,
         };
         session.fleet.connect_clients(Duration::from_secs(3))?;
         // These talkers and their listeners are all in the first half of the population.
         let talker_count = workload.default_talker_count / 2;
-        session.measure_run_during(talker_count, options.get_run_duration(), || {
-            let start_time = Instant::now();
-            new_clients.connect_clients(Duration::ZERO)?;
-            durations.push(start_time.elapsed().as_secs_f64());
-            Ok(())
-        })?;
+        session.measure_run_during(
+            talker_count,
+            options.get_run_duration().max(MIN_RUN_DURATION),
+            || {
+                let start_time = Instant::now();
+                new_clients.connect_clients(Duration::ZERO)?;
+                durations.push(start_time.elapsed().as_secs_f64());
+                Ok(())
+            },
+        )?;
     }
-    Ok(vec![format!("Storm: all ready on both relays after {} s", format_spread(durations))])
+    summary.add_target("Storm, s", ..=2.0, durations);
+    Ok(())
 }

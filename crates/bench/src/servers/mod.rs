@@ -5,6 +5,7 @@ mod headset;
 mod mumble;
 pub mod relay;
 
+use std::rc::Rc;
 use std::sync::Arc;
 
 use nix::time::ClockId;
@@ -12,10 +13,11 @@ use nix::unistd::Pid;
 use quayvox_node::config::Backend;
 
 use crate::fleet::Participant;
+use crate::measurement::DropCounts;
 use crate::session::Testbed;
 use crate::workload::{RunPlan, Workload};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
 pub enum ServerKind {
     Mumble,
     /// Sends one datagram per pair, and neither receives nor encrypts
@@ -37,6 +39,9 @@ pub trait Server {
         let get_clock = |id| ClockId::pid_cpu_clock_id(Pid::from_raw(id as i32));
         self.list_process_ids().into_iter().map(get_clock).collect()
     }
+    fn read_drop_counts(&self) -> anyhow::Result<DropCounts> {
+        Ok(DropCounts::new())
+    }
     fn start_run(&self, _plan: &RunPlan) {}
 }
 
@@ -47,20 +52,20 @@ impl ServerKind {
         testbed: &Testbed,
         workload: &Arc<Workload>,
         site: relay::SiteConfig,
-    ) -> anyhow::Result<Box<dyn Server>> {
+    ) -> anyhow::Result<Rc<dyn Server>> {
         let backend = match self {
             Self::BareAfPacket | Self::RelayAfPacket => Backend::AfPacket,
             Self::BareAfXdp | Self::RelayAfXdp => Backend::AfXdp,
             Self::Mumble | Self::Bare | Self::Relay => Backend::Socket,
         };
         Ok(match self {
-            Self::Mumble => Box::new(mumble::MumbleServer::start(testbed, workload)?),
-            _ if self.is_relay() => Box::new(relay::RelaySite::start(
+            Self::Mumble => Rc::new(mumble::MumbleServer::start(testbed, workload)?),
+            _ if self.is_relay() => Rc::new(relay::RelaySite::start(
                 testbed,
                 workload,
                 relay::SiteConfig { backend, ..site },
             )?),
-            _ => Box::new(bare::BareLoop::start(testbed, backend)?),
+            _ => Rc::new(bare::BareLoop::start(testbed, backend)?),
         })
     }
 

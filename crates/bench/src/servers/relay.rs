@@ -1,8 +1,10 @@
 //! One site of real relay processes, with one control node that runs on the clients' CPUs.
 
+use std::io::Write;
+use std::net::TcpStream;
 use std::time::Duration;
 
-use anyhow::bail;
+use anyhow::{Context, bail};
 use quayvox_api::Client;
 use quayvox_api::types::{ChangeRequest, IssuedCredentials};
 use quayvox_cluster::process::NodeProcess;
@@ -21,12 +23,16 @@ use tokio::runtime::Runtime;
 use super::Server;
 use super::headset::TappedHeadset;
 use crate::fleet::Participant;
+use crate::measurement::DropCounts;
 use crate::network::{INTERFACE, SERVER_IP};
 use crate::session::Testbed;
 use crate::workload::{Class, Workload};
 
 const SITE: &str = "site";
 const FIRST_PORT: u16 = 7000;
+const FIRST_MONITORING_PORT: u16 = 9000;
+/// These occur in normal operation, and lose no pair.
+const HARMLESS_DROP_REASONS: [&str; 2] = ["duplicate", "not_cached"];
 const OPERATIONS_PER_CHANGE: usize = 5000;
 const SETUP_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -62,7 +68,11 @@ impl RelaySite {
             let role = if index == 0 { Role::Control } else { Role::Relay };
             let address = (SERVER_IP, FIRST_PORT + index).into();
             let node = NodeDescription::new(&format!("{role}-{index}"), role, SITE, address);
-            NodeDescription { runtime_dir: Some(NodeDirectory::RUNTIME.into()), ..node }
+            NodeDescription {
+                runtime_dir: Some(NodeDirectory::RUNTIME.into()),
+                monitoring_listen: Some((SERVER_IP, FIRST_MONITORING_PORT + index).into()),
+                ..node
+            }
         };
         let nodes = (0..=config.relay_count).map(describe_node).collect();
         let directory = tempfile::tempdir()?;
@@ -173,6 +183,22 @@ impl Server for RelaySite {
             }
         }
         Ok(participants)
+    }
+
+    fn read_drop_counts(&self) -> anyhow::Result<DropCounts> {
+        let mut totals = DropCounts::new();
+        for index in 1..self.processes.len() as u16 {
+            let mut stream = TcpStream::connect((SERVER_IP, FIRST_MONITORING_PORT + index))?;
+            stream.write_all(b"GET /status HTTP/1.0\r\n\r\n")?;
+            let response = std::io::read_to_string(stream)?;
+            let (_, body) = response.split_once("\r\n\r\n").context("the status has no body")?;
+            let mut status: serde_json::Value = serde_json::from_str(body)?;
+            for (reason, count) in serde_json::from_value::<DropCounts>(status["drops"].take())? {
+                *totals.entry(reason).or_default() += count;
+            }
+        }
+        totals.retain(|reason, _| !HARMLESS_DROP_REASONS.contains(&reason.as_str()));
+        Ok(totals)
     }
 
     fn list_process_ids(&self) -> Vec<u32> {

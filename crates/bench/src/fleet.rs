@@ -1,6 +1,7 @@
 //! The threads that drive clients. Each server's clients send and receive through this same code.
 
-use std::collections::BTreeSet;
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{SocketAddr, UdpSocket};
 use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -17,7 +18,7 @@ use quayvox_protocol::time::LocalTime;
 
 use crate::delivery::{Deliveries, Payload};
 use crate::network::get_client_address;
-use crate::workload::{RunPlan, Spurt, Workload};
+use crate::workload::{Class, RunPlan, Spurt, Workload};
 
 /// Clients poll and never block on a socket, so no server pays for waking them.
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
@@ -69,10 +70,18 @@ impl Fleet {
         thread_count: usize,
     ) -> anyhow::Result<Self> {
         let unready_count = Arc::new(AtomicUsize::new(participants.len()));
-        let create_shard = |_| Shard::new(workload.clone(), clock, unready_count.clone());
-        let mut shards = (0..thread_count).map(create_shard).collect::<anyhow::Result<Vec<_>>>()?;
+        let mut shards = BTreeMap::new();
         for (client_index, participant) in participants {
-            shards[client_index % thread_count].add_client(client_index, participant)?;
+            // Real headsets share no CPU, so one class's backlog must not overflow another's sockets.
+            let class = workload.channels[workload.find_channel_index(client_index)].class;
+            let shard = match shards.entry((class == Class::Priority, client_index % thread_count))
+            {
+                Entry::Occupied(entry) => entry.into_mut(),
+                Entry::Vacant(entry) => {
+                    entry.insert(Shard::new(workload.clone(), clock, unready_count.clone())?)
+                }
+            };
+            shard.add_client(client_index, participant)?;
         }
         let spawn_shard = |shard: Shard| {
             let (sender, commands) = mpsc::channel();
@@ -83,7 +92,7 @@ impl Fleet {
                 }),
             )
         };
-        Ok(Self { shards: shards.into_iter().map(spawn_shard).collect(), unready_count })
+        Ok(Self { shards: shards.into_values().map(spawn_shard).collect(), unready_count })
     }
 
     /// Starts the clients evenly over `ramp`, and waits until each is ready.

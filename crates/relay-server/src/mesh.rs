@@ -8,6 +8,8 @@ use rtrb::{Consumer, Producer, RingBuffer};
 
 /// About 40 ms of the frames of 1,000 talkers.
 const RING_CAPACITY: usize = 2048;
+/// Slots that only priority frames and health messages may take.
+const RESERVED_SLOT_COUNT: usize = RING_CAPACITY / 4;
 
 /// The sending end of a thread's lossless, ordered input queue.
 pub(crate) struct Mailbox<T> {
@@ -67,7 +69,11 @@ pub(crate) fn create_mesh(wakers: &[Waker]) -> Vec<MeshPort> {
 impl MeshPort {
     /// Drops and counts `message` if the ring is full.
     pub fn push_message(&mut self, destination: usize, message: WorkerMessage) {
-        match self.producers[destination].as_mut().map(|producer| producer.push(message).is_ok()) {
+        let required_count = if message.is_sheddable() { RESERVED_SLOT_COUNT + 1 } else { 1 };
+        let push = |producer: &mut Producer<_>| {
+            producer.write_chunk_uninit(required_count).is_ok() && producer.push(message).is_ok()
+        };
+        match self.producers[destination].as_mut().map(push) {
             Some(true) => self.wake_mask |= 1 << destination,
             _ => self.dropped_count += 1,
         }

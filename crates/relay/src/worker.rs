@@ -33,6 +33,13 @@ pub struct WorkerEvent(pub(crate) Observation);
 #[derive(Clone, Copy)]
 pub struct WorkerMessage(pub(crate) Transfer);
 
+impl WorkerMessage {
+    /// Returns whether a nearly full ring should drop this message, to keep capacity for others.
+    pub fn is_sheddable(&self) -> bool {
+        matches!(self.0, Transfer::Frame { is_priority: false, .. })
+    }
+}
+
 pub(crate) type ChannelList = SmallVec<[ChannelId; 4]>;
 
 pub(crate) enum Instruction {
@@ -135,7 +142,11 @@ pub(crate) struct TrunkState {
 #[derive(Clone, Copy)]
 #[expect(clippy::large_enum_variant, reason = "boxing a frame would allocate on the audio path")]
 pub(crate) enum Transfer {
-    Frame(StoredFrame, Origin),
+    Frame {
+        frame: StoredFrame,
+        origin: Origin,
+        is_priority: bool,
+    },
     /// To the trunk worker: speech depends on this peer, so detect its failure quickly.
     MonitorPeer(NodeId),
     /// From the trunk worker, after each change and periodically.

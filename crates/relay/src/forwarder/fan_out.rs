@@ -167,7 +167,9 @@ impl Forwarder {
             for worker_index in
                 crate::worker::iter_worker_indices(worker_mask & !(1 << self.worker_index))
             {
-                self.transfers.push_back((worker_index, Transfer::Frame(entry.frame, origin)));
+                let (frame, is_priority) = (entry.frame, destinations.is_priority);
+                self.transfers
+                    .push_back((worker_index, Transfer::Frame { frame, origin, is_priority }));
             }
         }
     }

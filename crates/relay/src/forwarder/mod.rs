@@ -99,7 +99,7 @@ impl Forwarder {
 
     pub fn handle_message(&mut self, now: LocalTime, message: &WorkerMessage) {
         match &message.0 {
-            Transfer::Frame(frame, origin) => {
+            Transfer::Frame { frame, origin, .. } => {
                 let cached = self.cache.find_cached(frame.stamp.get_id());
                 // The forwarder that received the frame has already counted it.
                 let _ = self.accept_frame(now, frame, cached, *origin, false);

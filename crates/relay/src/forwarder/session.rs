@@ -39,7 +39,8 @@ pub(super) struct Session {
     /// A ping with a lower packet counter was overtaken, and its fields are ignored.
     pub min_ping_counter: u64,
     pub expected_frame: Option<ExpectedFrame>,
-    pub datagram_limiter: RateLimiter<1000, 400>,
+    /// Datagrams with only NACKs count separately, so that they never displace frames and pings.
+    pub datagram_limiters: [RateLimiter<1000, 400>; 2],
     /// Counts distinct frames, of which speech has 50 per second.
     pub frame_limiter: RateLimiter<80, 60>,
     pub repair_limiter: RateLimiter<200, 50>,
@@ -116,7 +117,7 @@ impl SessionTable {
             last_frame_at: now,
             min_ping_counter: 0,
             expected_frame: None,
-            datagram_limiter: RateLimiter::default(),
+            datagram_limiters: Default::default(),
             frame_limiter: RateLimiter::default(),
             repair_limiter: RateLimiter::default(),
         }));

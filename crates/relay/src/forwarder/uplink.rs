@@ -37,7 +37,9 @@ impl Forwarder {
         datagram: &mut [u8],
     ) -> Result<(), DropReason> {
         let opened = session.link.open(now, datagram)?;
-        if !session.datagram_limiter.try_acquire(now) {
+        let is_nack = |record| matches!(record, Ok(Record::Nack(_)));
+        let has_only_nacks = opened.records.clone().all(is_nack);
+        if !session.datagram_limiters[usize::from(has_only_nacks)].try_acquire(now) {
             return Err(DropReason::RateLimited);
         }
         if opened.is_newest && session.address != source {

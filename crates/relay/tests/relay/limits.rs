@@ -1,10 +1,11 @@
 use std::time::Duration;
 
+use quayvox_protocol::datagram::Record;
 use quayvox_protocol::machine::{DatagramEndpoint, MessageEndpoint, Timed};
 use quayvox_protocol::transport::{Identity, TransportCommand};
 use quayvox_relay::{Counter, DropReason};
 use quayvox_routing::operation::UpdateChannel;
-use quayvox_routing::{Operation, Version};
+use quayvox_routing::{NodeId, Operation, Version};
 
 use crate::support::{Cluster, FIRST_HEADSET_PORT, get_address};
 
@@ -38,6 +39,16 @@ fn a_flooding_headset_is_limited_and_others_are_not() {
     let counts = cluster.take_frame_counts();
     assert!(counts[1] <= 140 && counts[3] == 50, "{counts:?}");
     assert!(cluster.get_drop_count(1, DropReason::RateLimited) >= 9_860);
+}
+
+#[test]
+fn excess_nacks_do_not_displace_the_frames_of_their_sender() {
+    let mut cluster = Cluster::start(1, 1, &[("a", &[1][..]); 2]);
+    let nack = [Record::Nack(cluster.headsets[1].create_stamp().get_id())];
+    (0..1000).for_each(|_| cluster.headsets[0].send_records(cluster.now, NodeId(1), &nack));
+    cluster.send_frames(0, 1);
+    assert_eq!(cluster.take_frame_counts(), [0, 1]);
+    assert!(cluster.get_drop_count(1, DropReason::RateLimited) >= 600);
 }
 
 #[test]

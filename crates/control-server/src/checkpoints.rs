@@ -37,8 +37,10 @@ impl Checkpoints {
         if revision >= current || snapshot.revision.lineage != current.lineage {
             return None;
         }
+        let version = Version(snapshot.revision.version.0 + 1);
+        let mut records = state.audit.iter_from(Revision { version, ..current });
         loop {
-            let delta = &state.find_audit_record(Version(snapshot.revision.version.0 + 1))?.delta;
+            let delta = &records.next()?.delta;
             if snapshot.revision == revision {
                 // A forced recovery can replace the history that a checkpoint came from.
                 return (delta.get_base_hash() == Ok(snapshot.hash)).then_some(snapshot);

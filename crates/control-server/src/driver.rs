@@ -13,6 +13,7 @@ use quayvox_routing::Topology;
 use tokio::sync::oneshot;
 
 use crate::handle::{ControlHandle, Input};
+use crate::job_pool::JobPool;
 use crate::state::NodeState;
 
 const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(100);
@@ -22,6 +23,7 @@ pub struct Driver {
     clock: Clock,
     event_loop: EventLoop,
     renewal: Renewal,
+    jobs: JobPool,
     inputs: mpsc::Receiver<Input>,
     replies: HashMap<RequestId, oneshot::Sender<Outcome>>,
     state: NodeState,
@@ -30,20 +32,31 @@ pub struct Driver {
 
 impl Driver {
     pub fn new(
-        control: Control,
+        mut control: Control,
         clock: Clock,
         event_loop: EventLoop,
         renewal: Renewal,
         seed_topology: Arc<Topology>,
-    ) -> (Self, ControlHandle) {
+    ) -> io::Result<(Self, ControlHandle)> {
+        control.offload_jobs();
+        let jobs = JobPool::spawn(&event_loop.get_waker())?;
         let (sender, inputs) = mpsc::channel();
         let published_state = Arc::<ArcSwap<NodeState>>::default();
         let handle = ControlHandle::new(sender, event_loop.get_waker(), published_state.clone());
         let (replies, state) = (HashMap::new(), NodeState { seed_topology, ..Default::default() });
-        let mut driver =
-            Self { control, clock, event_loop, renewal, inputs, replies, state, published_state };
+        let mut driver = Self {
+            control,
+            clock,
+            event_loop,
+            renewal,
+            jobs,
+            inputs,
+            replies,
+            state,
+            published_state,
+        };
         driver.publish_outputs();
-        (driver, handle)
+        Ok((driver, handle))
     }
 
     pub fn run_until(mut self, is_finished: impl Fn() -> bool) -> io::Result<()> {
@@ -51,6 +64,12 @@ impl Driver {
         while !is_finished() {
             while let Ok(input) = self.inputs.try_recv() {
                 self.handle_input(input);
+            }
+            while let Some(result) = self.jobs.poll_result() {
+                self.control.handle_job_result(self.clock.now(), result);
+            }
+            while let Some(job) = self.control.poll_job() {
+                self.jobs.submit_job(job);
             }
             self.publish_outputs();
             if Instant::now() >= next_housekeeping_at {

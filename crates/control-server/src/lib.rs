@@ -2,6 +2,7 @@
 //! copies of its state; a Tokio runtime serves the HTTPS API from those copies.
 
 mod analysis;
+mod audit_archive;
 mod backup;
 mod board;
 mod checkpoints;
@@ -10,6 +11,7 @@ mod driver;
 mod format_tests;
 mod handle;
 mod http;
+mod job_pool;
 mod monitor;
 mod previews;
 mod routes;
@@ -79,7 +81,7 @@ pub fn run_control_node(config: &NodeConfig, api_hosts: Vec<String>) -> anyhow::
     let transport = QuicTransport::new(&credentials.tls, clock.now())?;
     let event_loop = EventLoop::new(clock, socket, transport, disk)?;
     let renewal = Renewal::spawn(config.credentials.clone(), credentials.clone())?;
-    let (driver, control) = Driver::new(control, clock, event_loop, renewal, credentials.topology);
+    let (driver, control) = Driver::new(control, clock, event_loop, renewal, credentials.topology)?;
 
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(API_THREAD_COUNT)
@@ -106,6 +108,7 @@ pub fn run_control_node(config: &NodeConfig, api_hosts: Vec<String>) -> anyhow::
         spawn_monitoring_server(address, server.clone())?;
     }
     tracing::info!(name = &*node.name, %api_listen, is_disk_current, "control node started");
+    runtime.spawn(audit_archive::archive_old_records(server.clone(), config.data_dir.clone()));
     let api_task = runtime.spawn(serve_api(server, listener, tls, shutdown_flag));
     driver.run_until(|| api_task.is_finished())?;
     let result = runtime.block_on(api_task)?;

@@ -1,6 +1,7 @@
 //! Parameters of one control node.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use quayvox_routing::{NodeId, Topology};
 
@@ -11,10 +12,17 @@ pub struct Config {
     pub topology: Arc<Topology>,
     /// The log is compacted after this many entries.
     pub compaction_entry_count: u64,
+    /// Limits the share of a busy node's time that goes to checkpoints.
+    pub min_compaction_interval: Duration,
 }
 
 impl Config {
     pub fn new(node: NodeId, topology: Arc<Topology>) -> Self {
-        Self { node, topology, compaction_entry_count: 10_000 }
+        Self {
+            node,
+            topology,
+            compaction_entry_count: 1000,
+            min_compaction_interval: Duration::from_secs(5),
+        }
     }
 }

@@ -3,6 +3,7 @@
 //! [`Control`] replicates a [`State`] with Raft, recovers from old and empty disks, sends routing
 //! deltas to relays, and collects their soft state.
 
+mod checkpoint;
 mod command;
 mod config;
 mod node;
@@ -19,7 +20,7 @@ mod write_queue;
 
 pub use command::*;
 pub use config::Config;
-pub use node::Control;
+pub use node::{Control, Job, JobResult};
 pub use state::*;
 pub use status::*;
 pub use store::{create_genesis, create_genesis_from_backup};

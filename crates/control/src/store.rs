@@ -9,17 +9,24 @@ use quayvox_routing::{NodeId, Role, Snapshot};
 use raft::eraftpb::{self, ConfState, Entry, HardState};
 use raft::{GetEntriesContext, RaftState, StorageError};
 
-use crate::wire::{Checkpoint, EntryRecord, Fence, LogCommand, LogPosition, build_raft_snapshot};
-use crate::{FORMAT_VERSION, State, StoredDataError};
+use crate::checkpoint::{CheckpointSource, DiskCheckpoint};
+use crate::wire::{Checkpoint, EntryRecord, Fence, LogCommand, LogPosition};
+use crate::{AuditSegment, FORMAT_VERSION, State, StoredDataError};
 
 const GENESIS_TERM: u64 = 2;
 const METADATA_KEY: &[u8] = b"control/metadata";
 const CHECKPOINT_KEY: &[u8] = b"control/checkpoint";
+/// In bytes. The log is compacted past it.
+const MAX_LOG_SIZE: usize = 8 << 20;
 /// Entries kept in memory after compaction, so that a slightly late follower needs no checkpoint.
 const RETAINED_FRACTION: usize = 10;
 
 fn build_entry_key(index: u64) -> Vec<u8> {
     [b"control/log/".as_slice(), &index.to_be_bytes()].concat()
+}
+
+fn build_segment_key(digest: u64) -> Vec<u8> {
+    [b"control/audit/".as_slice(), &digest.to_be_bytes()].concat()
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -59,7 +66,7 @@ fn create_first_disk(state: State, term: u64) -> WriteBatch {
         metadata: Metadata { term, commit: 1, ..Metadata::default() },
         ..Store::default()
     };
-    store.compact_log();
+    store.compact_log(store.capture_checkpoint().encode_for_disk());
     WriteBatch { operations: store.take_operations(), is_current: false }
 }
 
@@ -79,6 +86,8 @@ pub(crate) struct Store {
     checkpoint_size: usize,
     /// Bytes appended since the last checkpoint.
     appended_size: usize,
+    /// The digests of the audit segments on the disk.
+    written_segments: BTreeSet<u64>,
     operations: Vec<WriteOperation>,
     written_metadata: Metadata,
 }
@@ -88,12 +97,12 @@ impl Store {
         let mut store = Self::default();
         if let Some(bytes) = disk.get(METADATA_KEY) {
             store.metadata = Metadata::decode(bytes.as_ref())?;
-            if store.metadata.format_version != u32::from(FORMAT_VERSION) {
+            if !(1..=FORMAT_VERSION.into()).contains(&store.metadata.format_version) {
                 return Err(StoredDataError::FormatVersion(store.metadata.format_version as u8));
             }
         }
         if let Some(bytes) = disk.get(CHECKPOINT_KEY) {
-            store.install_checkpoint(bytes.clone())?;
+            store.read_checkpoint(bytes.clone(), disk)?;
         }
         for (_, bytes) in disk.range(build_entry_key(0)..build_entry_key(u64::MAX)) {
             let record = EntryRecord::decode(bytes.clone())?;
@@ -150,58 +159,88 @@ impl Store {
 
     /// Replaces the state and the whole log.
     pub fn install_checkpoint(&mut self, bytes: Bytes) -> Result<(), StoredDataError> {
+        self.read_checkpoint(bytes, &Entries::new())?;
+        self.entries.clear();
+        self.delete_entries(0, u64::MAX);
+        self.compact_log(self.capture_checkpoint().encode_for_disk());
+        Ok(())
+    }
+
+    fn read_checkpoint(&mut self, bytes: Bytes, disk: &Entries) -> Result<(), StoredDataError> {
         let checkpoint = Checkpoint::decode(bytes.clone())?;
-        self.state = State::decode(&checkpoint.state)?;
+        let segments = checkpoint.segment_digests.iter().map(|digest| {
+            let bytes = disk.get(&build_segment_key(*digest));
+            let bytes = bytes.ok_or(StoredDataError::Corrupt("an audit segment is missing"))?;
+            Ok(AuditSegment::decode(bytes.as_ref())?)
+        });
+        let segments = segments.collect::<Result<_, StoredDataError>>()?;
+        self.state = State::decode_with_segments(&checkpoint.state, segments)?;
+        self.written_segments.extend(checkpoint.segment_digests);
+        (self.checkpoint_index, self.checkpoint_size) = (checkpoint.position.index, bytes.len());
         self.voters = checkpoint.voters.into_iter().map(NodeId).collect();
         self.verified_epoch = checkpoint.verified_epoch;
         (self.applied, self.base) = (checkpoint.position, checkpoint.position);
         self.metadata.commit = self.metadata.commit.max(self.applied.index);
-        self.entries.clear();
-        self.delete_entries(0, u64::MAX);
-        self.write_checkpoint(bytes);
         Ok(())
     }
 
     /// Leaves an empty disk, except for the term and the epochs.
     pub fn discard_log(&mut self) {
-        *self =
-            Self { metadata: Metadata { commit: 0, ..self.metadata.clone() }, ..Self::default() };
-        let checkpoint = CHECKPOINT_KEY.to_vec()..[CHECKPOINT_KEY, &[0]].concat();
-        self.operations.push(WriteOperation::DeleteRange(checkpoint));
+        let segments = std::mem::take(&mut self.written_segments);
+        let (metadata, operations) =
+            (Metadata { commit: 0, ..self.metadata.clone() }, std::mem::take(&mut self.operations));
+        *self = Self { metadata, operations, ..Self::default() };
+        self.delete_key(CHECKPOINT_KEY.to_vec());
+        segments.into_iter().for_each(|digest| self.delete_key(build_segment_key(digest)));
         self.delete_entries(0, u64::MAX);
     }
 
-    pub fn encode_checkpoint(&self) -> Bytes {
-        let checkpoint = Checkpoint {
+    /// Takes constant time.
+    pub fn capture_checkpoint(&self) -> CheckpointSource {
+        let header = Checkpoint {
             position: self.applied,
             voters: self.voters.iter().map(|node| node.0).collect(),
             verified_epoch: self.verified_epoch,
-            state: self.state.encode().into(),
+            ..Checkpoint::default()
         };
-        checkpoint.encode_to_vec().into()
+        CheckpointSource { header, state: self.state.clone() }
     }
 
     /// The log must also reach an eighth of the checkpoint, which bounds write amplification.
-    pub fn needs_compaction(&self, max_entry_count: u64, max_size: usize) -> bool {
+    pub fn needs_compaction(&self, max_entry_count: u64) -> bool {
         let entry_count = self.applied.index - self.checkpoint_index;
         (entry_count >= max_entry_count && self.appended_size >= self.checkpoint_size / 8)
-            || (entry_count > 0 && self.appended_size >= max_size)
+            || (entry_count > 0 && self.appended_size >= MAX_LOG_SIZE)
     }
 
-    pub fn compact_log(&mut self) {
-        let applied_count = self.entries.partition_point(|entry| entry.index <= self.applied.index);
-        let removed_count = applied_count - applied_count / RETAINED_FRACTION;
+    pub fn compact_log(&mut self, checkpoint: DiskCheckpoint) {
+        let index = checkpoint.position.index;
+        let covered_count = self.entries.partition_point(|entry| entry.index <= index);
+        self.appended_size =
+            self.entries.range(covered_count..).map(|entry| entry.context.len()).sum();
+        let removed_count = covered_count - covered_count / RETAINED_FRACTION;
         if let Some(last) = self.entries.drain(..removed_count).next_back() {
             self.base = LogPosition { term: last.term, index: last.index };
         }
-        self.delete_entries(0, self.applied.index + 1);
-        self.write_checkpoint(self.encode_checkpoint());
+        self.delete_entries(0, index + 1);
+        self.write_checkpoint(checkpoint);
     }
 
-    fn write_checkpoint(&mut self, value: Bytes) {
-        (self.checkpoint_index, self.appended_size) = (self.applied.index, 0);
-        self.checkpoint_size = value.len();
+    fn write_checkpoint(&mut self, DiskCheckpoint { position, value, segments }: DiskCheckpoint) {
+        let digests = segments.iter().map(|segment| segment.digest).collect();
+        let mut unused = std::mem::replace(&mut self.written_segments, digests);
+        for segment in segments.iter().filter(|segment| !unused.remove(&segment.digest)) {
+            let (key, value) = (build_segment_key(segment.digest), segment.encode_to_vec().into());
+            self.operations.push(WriteOperation::Put { key, value });
+        }
+        unused.into_iter().for_each(|digest| self.delete_key(build_segment_key(digest)));
+        (self.checkpoint_index, self.checkpoint_size) = (position.index, value.len());
         self.operations.push(WriteOperation::Put { key: CHECKPOINT_KEY.to_vec(), value });
+    }
+
+    fn delete_key(&mut self, key: Vec<u8>) {
+        let end = [&key[..], &[0]].concat();
+        self.operations.push(WriteOperation::DeleteRange(key..end));
     }
 
     fn delete_entries(&mut self, start_index: u64, end_index: u64) {
@@ -283,8 +322,11 @@ impl raft::Storage for Store {
         Ok(self.get_last_position().index)
     }
 
+    /// Returns no data: a job encodes it when the message is sent.
     fn snapshot(&self, _request_index: u64, _to: u64) -> raft::Result<eraftpb::Snapshot> {
-        build_raft_snapshot(self.encode_checkpoint())
-            .map_err(|error| StorageError::Other(error.into()).into())
+        let mut snapshot = eraftpb::Snapshot::default();
+        let metadata = snapshot.mut_metadata();
+        (metadata.term, metadata.index) = (self.applied.term, self.applied.index);
+        Ok(snapshot)
     }
 }

@@ -165,6 +165,9 @@ pub(crate) struct Checkpoint {
     /// From `State::encode`.
     #[prost(bytes = "bytes", tag = 4)]
     pub state: Bytes,
+    /// The audit segments that `state` omits, because the disk holds them under their own keys.
+    #[prost(fixed64, repeated, tag = 5)]
+    pub segment_digests: Vec<u64>,
 }
 
 #[derive(Clone, PartialEq, Oneof)]
@@ -308,7 +311,7 @@ impl RaftMessage {
     }
 }
 
-pub(crate) fn build_raft_snapshot(data: Bytes) -> Result<eraftpb::Snapshot, prost::DecodeError> {
+fn build_raft_snapshot(data: Bytes) -> Result<eraftpb::Snapshot, prost::DecodeError> {
     let checkpoint = Checkpoint::decode(data.clone())?;
     let mut snapshot = eraftpb::Snapshot { data, ..Default::default() };
     let metadata = snapshot.mut_metadata();

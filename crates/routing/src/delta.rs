@@ -34,6 +34,18 @@ impl Delta {
         Revision::new(self.lineage, self.base_version.saturating_add(1))
     }
 
+    /// Removes what follows from the previous delta, for compact storage.
+    pub fn clear_base(&mut self) {
+        (self.lineage, self.base_version, self.base_hash) = Default::default();
+    }
+
+    /// Reverses [`Self::clear_base`], and returns the hash after the change.
+    pub fn restore_base(&mut self, revision: Revision, hash: ChainHash) -> ChainHash {
+        (self.lineage, self.base_version) = (revision.lineage.0, revision.version.0);
+        self.base_hash = Bytes::copy_from_slice(&hash.0);
+        hash.extend_with(&self.change)
+    }
+
     pub fn decode_change(&self) -> Result<Change, DecodeError> {
         Change::decode(&self.change)
     }

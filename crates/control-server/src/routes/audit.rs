@@ -77,7 +77,7 @@ async fn export_audit(caller: Caller, Query(query): Query<AuditQuery>) -> HttpRe
     Ok(([(CONTENT_TYPE, "text/csv; charset=utf-8")], csv).into_response())
 }
 
-fn write_csv(records: impl Iterator<Item = AuditRecord>) -> csv::Result<Vec<u8>> {
+pub fn write_csv(records: impl Iterator<Item = AuditRecord>) -> csv::Result<Vec<u8>> {
     // The byte order mark makes spreadsheets read UTF-8.
     let mut writer = csv::Writer::from_writer(Vec::from("\u{feff}"));
     writer.write_record(["time", "lineage", "version", "actor", "operation"])?;
@@ -112,7 +112,13 @@ fn build_text_filter(query: &AuditQuery) -> impl Fn(&str) -> bool {
 
 fn iter_matching_changes(state: &State, query: &AuditQuery) -> impl Iterator<Item = AuditRecord> {
     let has_text = build_text_filter(query);
-    let mut records = state.audit.iter().filter(|record| {
+    let records = state.audit.iter_selected(|segment| {
+        query.after.is_none_or(|after| segment.get_last_revision().version > after)
+            && query.before.is_none_or(|before| segment.get_base_revision().version < before)
+            && query.since.is_none_or(|since| since <= to_timestamp(segment.max_time_ms))
+            && query.until.is_none_or(|until| to_timestamp(segment.min_time_ms) <= until)
+    });
+    let mut records = records.filter(|record| {
         let version = record.get_revision().version;
         query.after.is_none_or(|after| version > after)
             && query.before.is_none_or(|before| version < before)
@@ -122,7 +128,7 @@ fn iter_matching_changes(state: &State, query: &AuditQuery) -> impl Iterator<Ite
     let next_record = move || if query.newest_first { records.next_back() } else { records.next() };
     std::iter::from_fn(next_record).filter_map(move |record| {
         let is_actor_match = has_text(&record.actor);
-        describe_record(record, |operation| {
+        describe_record(&record, |operation| {
             is_actor_match || has_text(&describe_operation(operation))
         })
         .filter(|record| is_actor_match || !record.operations.is_empty())

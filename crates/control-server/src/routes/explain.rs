@@ -48,7 +48,7 @@ fn build_explanation(state: &NodeState, query: &ExplainQuery) -> HttpResult<Expl
     };
     let records =
         state.audit.iter().rev().filter(|record| record.get_revision() <= snapshot.revision);
-    let changes = records.filter_map(|record| describe_record(record, names_either_user));
+    let changes = records.filter_map(|record| describe_record(&record, names_either_user));
     let changes = changes.take(LISTED_CHANGE_COUNT).collect();
     Ok(Explanation { version, routed: !channels.is_empty(), channels, reasons, changes })
 }

@@ -24,6 +24,7 @@ use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, Ref, ResponseBuilder};
 
+pub use self::audit::{describe_record, write_csv};
 use self::prelude::*;
 
 /// What each module of endpoints needs.

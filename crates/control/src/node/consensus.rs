@@ -2,22 +2,21 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use quayvox_protocol::distribution::DeltaLog;
 use quayvox_protocol::transport::ConnectionId;
-use quayvox_routing::{NodeId, Revision};
-use raft::eraftpb::{Entry, MessageType};
+use quayvox_routing::NodeId;
+use raft::eraftpb::MessageType;
 use raft::{INVALID_ID, RawNode, StateRole};
 
 use super::election_timer::ELECTION_TICKS;
 use crate::store::Store;
-use crate::wire::{Heartbeat, LogCommand, LogPosition, PeerEnvelope, PeerMessage, RaftMessage};
+use crate::wire::{Heartbeat, PeerEnvelope, PeerMessage, RaftMessage};
 use crate::{Control, StoredDataError};
 
 const HEARTBEAT_TICKS: usize = 1;
 /// In bytes.
 const MAX_APPEND_SIZE: u64 = 256 << 10;
-/// In bytes. The log is compacted past it.
-const MAX_LOG_SIZE: usize = 32 << 20;
 /// A node whose write takes longer leaves Raft to the others until it finishes.
 const STALLED_WRITE_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -127,14 +126,16 @@ impl Control {
         while self.raft.has_ready() {
             self.update_leadership();
             let mut ready = self.raft.ready();
-            let store = self.raft.mut_store();
             if !ready.snapshot().is_empty() {
-                store
+                self.raft
+                    .mut_store()
                     .install_checkpoint(ready.snapshot().data.clone())
                     .unwrap_or_else(|error| stop_replica(error));
                 self.relays.deltas = DeltaLog::default();
                 self.requests.repeat_attempts();
+                self.reset_application();
             }
+            let store = self.raft.mut_store();
             store.append_entries(ready.take_entries());
             if let Some(hard_state) = ready.hs() {
                 let metadata = &mut store.metadata;
@@ -142,7 +143,7 @@ impl Control {
                     (hard_state.term, hard_state.vote, hard_state.commit);
             }
             for message in ready.take_messages() {
-                self.send_message(NodeId(message.to as u32), PeerMessage::Raft(message.into()));
+                self.send_raft_message(NodeId(message.to as u32), message.into());
             }
             for message in ready.take_persisted_messages() {
                 self.send_after_sync(NodeId(message.to as u32), PeerMessage::Raft(message.into()));
@@ -154,59 +155,34 @@ impl Control {
                 raft_generation: self.raft_generation,
                 ready_number,
             });
-            self.apply_entries(entries);
+            self.application.committed.extend(entries);
             reads.into_iter().for_each(|read| self.finish_round(read));
         }
     }
 
-    fn apply_entries(&mut self, entries: Vec<Entry>) {
-        let Some(last_index) = entries.last().map(|entry| entry.index) else { return };
-        for entry in entries {
-            self.raft.mut_store().applied = LogPosition { term: entry.term, index: entry.index };
-            if let Some(command) = LogCommand::from_bytes(&entry.context)
-                .unwrap_or_else(|error| stop_replica(error.into()))
-            {
-                let base = self.get_state().snapshot.revision;
-                self.apply_command(command);
-                self.record_delta(base);
-            }
+    fn send_raft_message(&mut self, node: NodeId, message: RaftMessage) {
+        if message.checkpoint.is_none() {
+            return self.send_message(node, PeerMessage::Raft(message));
         }
-        self.raft.advance_apply_to(last_index);
-        let store = self.raft.mut_store();
-        if store.needs_compaction(self.config.compaction_entry_count, MAX_LOG_SIZE) {
-            store.compact_log();
-        }
+        self.send_checkpoint(node, move |checkpoint| {
+            PeerMessage::Raft(RaftMessage { checkpoint: Some(checkpoint), ..message })
+        });
     }
 
-    fn apply_command(&mut self, command: LogCommand) {
-        let store = self.raft.mut_store();
-        match command {
-            LogCommand::Request(request) => {
-                // The state keeps the result under the request's key.
-                let _ = store.state.apply_request(&request);
-                self.finish_requests(&request.key);
-            }
-            LogCommand::Admit(nonce) => self.send_admission(nonce),
-            LogCommand::AddVoter(node) => self.apply_voter_change(NodeId(node), true),
-            LogCommand::RemoveVoter(node) => self.apply_voter_change(NodeId(node), false),
-            LogCommand::Adopt(update) => store.state.adopt_update(&update),
-            LogCommand::Verify(epoch) => store.verified_epoch = store.verified_epoch.max(epoch),
-        }
-    }
-
-    /// Keeps the relays' delta log leading from its start to the applied snapshot.
-    fn record_delta(&mut self, base: Revision) {
-        let state = &self.raft.store().state;
-        let revision = state.snapshot.revision;
-        match state.audit.last().map(|record| &record.delta) {
-            _ if revision == base => {}
-            Some(delta)
-                if (delta.get_base_revision(), delta.get_revision()) == (base, revision) =>
-            {
-                self.relays.deltas.push(delta.clone());
-            }
-            _ => self.relays.deltas = DeltaLog::default(),
-        }
+    /// Sends the present state on the present connection, once a job has encoded it.
+    pub(super) fn send_checkpoint(
+        &mut self,
+        node: NodeId,
+        build_message: impl FnOnce(Bytes) -> PeerMessage + Send + 'static,
+    ) {
+        let Some(connection) = self.peers.get_connection(node) else { return };
+        let source = self.raft.store().capture_checkpoint();
+        self.start_job(
+            || build_message(source.encode_for_peer()),
+            move |control, message| {
+                control.peers.send_envelope(connection, control.build_envelope(message));
+            },
+        );
     }
 
     pub(super) fn queue_store_writes(&mut self) {
@@ -252,6 +228,6 @@ impl Control {
 }
 
 /// Skipping committed data would make this replica diverge, so it stops; the others carry on.
-fn stop_replica(error: StoredDataError) -> ! {
+pub(super) fn stop_replica(error: StoredDataError) -> ! {
     panic!("cannot read committed data: {error}")
 }

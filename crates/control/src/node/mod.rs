@@ -1,8 +1,10 @@
 //! One control node: its public interface, and the order of its steps.
 
+mod application;
 mod connections;
 mod consensus;
 mod election_timer;
+mod jobs;
 mod membership;
 mod proposals;
 mod recovery;
@@ -12,6 +14,7 @@ mod verification;
 use std::collections::VecDeque;
 use std::time::Duration;
 
+pub use jobs::{Job, JobResult};
 use quayvox_protocol::access::Alert;
 use quayvox_protocol::distribution::ControlToRelay;
 use quayvox_protocol::machine::{Persistent, Timed};
@@ -42,6 +45,8 @@ pub struct Control {
     raft_generation: u64,
     election_timer: election_timer::ElectionTimer,
     writes: WriteQueue<consensus::AfterSync>,
+    application: application::Application,
+    jobs: jobs::Jobs,
     /// `None` once the node is current.
     recovery: Option<recovery::Recovery>,
     /// `Some` while the node leads.
@@ -73,6 +78,8 @@ impl Control {
             raft_generation: 0,
             writes: WriteQueue::new(),
             recovery: (!is_current).then(|| recovery::Recovery::new(rng.random())),
+            application: Default::default(),
+            jobs: Default::default(),
             leadership: None,
             requests: requests::Requests::new(rng.random()),
             peers: Peers::new(config.node),
@@ -160,10 +167,11 @@ impl Control {
     fn process_pending_work(&mut self) {
         loop {
             self.process_raft_output();
+            self.advance_application();
             self.advance_recovery();
             self.advance_requests();
             self.advance_leadership();
-            if !self.raft.has_ready() {
+            if !self.run_inline_job() && !self.raft.has_ready() {
                 break;
             }
         }

@@ -139,6 +139,7 @@ impl Control {
         let store = std::mem::take(self.raft.mut_store());
         self.raft = create_raft_node(self.config.node, store).expect("a set of voters is valid");
         self.raft_generation += 1;
+        self.reset_application();
         self.election_timer = Default::default();
         self.update_leadership();
     }
@@ -186,9 +187,11 @@ impl Control {
         let index = self.raft.store().applied.index;
         let mut admissions = self.leadership.iter().flat_map(|leadership| &leadership.admissions);
         if let Some((&node, _)) = admissions.find(|(_, admission)| admission.index == index) {
-            let (term, checkpoint) = (self.raft.raft.term, self.raft.store().encode_checkpoint());
+            let term = self.raft.raft.term;
             self.reset_progress(node, index + 1);
-            self.send_message(node, PeerMessage::Admission(Admission { nonce, term, checkpoint }));
+            self.send_checkpoint(node, move |checkpoint| {
+                PeerMessage::Admission(Admission { nonce, term, checkpoint })
+            });
         }
     }
 

@@ -2,19 +2,19 @@
 
 use std::sync::Arc;
 
-use prost::Message;
 use quayvox_routing::{Revision, Snapshot, Version};
 
 use crate::*;
 
-/// In encoded bytes. The oldest records are dropped past it.
-const MAX_AUDIT_SIZE: usize = 64 << 20;
+/// In bytes before compression. The oldest records leave the state past it.
+pub const MAX_AUDIT_SIZE: usize = 64 << 20;
 const MAX_ADMINISTRATION_RECORD_COUNT: usize = 50_000;
 
 impl State {
     /// Searches the current lineage.
-    pub fn find_audit_record(&self, version: Version) -> Option<&Arc<AuditRecord>> {
-        self.audit.get(self.search_audit(Revision { version, ..self.snapshot.revision }).ok()?)
+    pub fn find_audit_record(&self, version: Version) -> Option<Arc<AuditRecord>> {
+        let revision = Revision { version, ..self.snapshot.revision };
+        self.audit.iter_from(revision).next().filter(|record| record.get_revision() == revision)
     }
 
     /// Returns the current lineage's snapshot at `version`, if the audit log reaches back that far.
@@ -28,17 +28,12 @@ impl State {
             return (revision == self.snapshot.revision).then(|| self.snapshot.clone());
         }
         let mut snapshot = self.audit_bases.get_prev(&revision)?.1.clone();
-        let mut index =
-            self.search_audit(snapshot.revision).map_or_else(|index| index, |index| index + 1);
+        let base = snapshot.revision;
+        let mut records = self.audit.iter_from(base).filter(|record| record.get_revision() > base);
         while snapshot.revision != revision {
-            snapshot = snapshot.apply_delta(&self.audit.get(index)?.delta).ok()?.snapshot;
-            index += 1;
+            snapshot = snapshot.apply_delta(&records.next()?.delta).ok()?.snapshot;
         }
         Some(snapshot)
-    }
-
-    fn search_audit(&self, revision: Revision) -> Result<usize, usize> {
-        self.audit.binary_search_by(|record| record.get_revision().cmp(&revision))
     }
 
     /// Installs a snapshot that no audit record leads to.
@@ -48,22 +43,24 @@ impl State {
     }
 
     pub(super) fn append_audit_record(&mut self, record: AuditRecord) {
-        self.audit_size += record.encoded_len();
-        self.audit.push_back(Arc::new(record));
+        self.audit.push_record(record);
         self.trim_audit(MAX_AUDIT_SIZE);
     }
 
-    /// Drops the oldest records until the rest have at most `max_size` encoded bytes.
+    /// Drops the oldest segments until none is left, or the log has at most `max_size` bytes.
     pub fn trim_audit(&mut self, max_size: usize) {
-        while self.audit_size > max_size
-            && self.audit.len() > 1
-            && let Some(oldest) = self.audit.pop_front()
+        while self.audit.get_size() > max_size
+            && let Some(oldest) = self.audit.pop_segment()
         {
-            self.audit_size -= oldest.encoded_len();
-            let base = self.audit_bases.remove(&oldest.delta.get_base_revision());
-            if let Some(applied) = base.and_then(|base| base.apply_delta(&oldest.delta).ok()) {
-                self.audit_bases.insert(applied.snapshot.revision, applied.snapshot);
-            }
+            let base = self.audit_bases.remove(&oldest.get_base_revision());
+            let advanced = base.and_then(|base| {
+                oldest.decode_records().iter().try_fold(base, |snapshot, record| {
+                    Some(snapshot.apply_delta(&record.delta).ok()?.snapshot)
+                })
+            });
+            // Earlier bases belong to runs that have ended.
+            self.audit_bases = self.audit_bases.split(&oldest.get_base_revision()).1;
+            self.audit_bases.extend(advanced.map(|snapshot| (snapshot.revision, snapshot)));
         }
     }
 

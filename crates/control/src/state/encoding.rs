@@ -3,22 +3,23 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use imbl::Vector;
 use prost::Message;
 use quayvox_routing::{DecodeError, NodeId, Revision, Snapshot, fold_name};
 use ring::digest::{SHA256, SHA256_OUTPUT_LEN, digest};
 
-use super::keys::KeyResult;
+use super::keys::{KeyColumns, KeyResult};
 use crate::*;
 
 const MAGIC: &[u8] = b"QUAYVOX-STATE";
-pub(crate) const FORMAT_VERSION: u8 = 1;
+pub(crate) const FORMAT_VERSION: u8 = 2;
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum StoredDataError {
     #[error("the data is not a Quayvox backup or checkpoint")]
     UnknownHeader,
     #[error(
-        "the data has format version {0}, but this build reads version {FORMAT_VERSION}; upgrade it"
+        "the data has format version {0}, but this build reads versions 1 to {FORMAT_VERSION}; upgrade it"
     )]
     FormatVersion(u8),
     #[error("the data is truncated or corrupt: {0}")]
@@ -29,8 +30,8 @@ pub enum StoredDataError {
     Routing(#[from] DecodeError),
 }
 
-const AUDIT_TAG: u32 = 6;
-const RESULTS_TAG: u32 = 9;
+/// Segments are most of the state, so they are encoded without a copy.
+const AUDIT_SEGMENTS_TAG: u32 = 20;
 
 #[derive(Message)]
 struct StateRecord {
@@ -47,23 +48,26 @@ struct StateRecord {
     #[prost(message, repeated, tag = 5)]
     schedules: Vec<ScheduledChange>,
     #[prost(message, repeated, tag = 6)]
-    audit: Vec<AuditRecord>,
+    audit_tail: Vec<AuditRecord>,
     #[prost(bytes = "bytes", repeated, tag = 7)]
     audit_bases: Vec<Bytes>,
     #[prost(message, repeated, tag = 8)]
     administration_log: Vec<AdministrationRecord>,
+    /// Only in format version 1.
     #[prost(message, repeated, tag = 9)]
     results: Vec<KeyRecord>,
     #[prost(uint32, repeated, tag = 10)]
     removed_nodes: Vec<u32>,
+    #[prost(message, repeated, tag = 20)]
+    audit_segments: Vec<AuditSegment>,
+    #[prost(message, required, tag = 21)]
+    keys: KeyColumns,
 }
 
 #[derive(Message)]
 struct KeyRecord {
     #[prost(fixed64, tag = 1)]
-    digest_high: u64,
-    #[prost(fixed64, tag = 2)]
-    digest_low: u64,
+    digest: u64,
     #[prost(fixed64, tag = 3)]
     fingerprint: u64,
     #[prost(uint32, tag = 4)]
@@ -81,17 +85,10 @@ fn clone_records<'a, T: Clone + 'a>(records: impl IntoIterator<Item = &'a Arc<T>
 impl State {
     /// Returns a backup.
     pub fn encode(&self) -> Vec<u8> {
-        let results = self.results.iter().map(|(digest, stored)| {
-            let revision = stored.result.as_ref().copied().unwrap_or_default();
-            KeyRecord {
-                digest_high: (digest >> 64) as u64,
-                digest_low: digest as u64,
-                fingerprint: stored.fingerprint,
-                lineage: revision.lineage.0,
-                version: revision.version.0,
-                rejection: stored.result.clone().err(),
-            }
-        });
+        self.encode_with_segments(self.audit.get_segments())
+    }
+
+    pub(crate) fn encode_with_segments(&self, segments: &Vector<Arc<AuditSegment>>) -> Vec<u8> {
         let record = StateRecord {
             snapshot: self.snapshot.encode().into(),
             accounts: clone_records(self.accounts.values()),
@@ -99,7 +96,9 @@ impl State {
             sessions: clone_records(self.sessions.values()),
             enrolment_tokens: clone_records(self.enrolment_tokens.values()),
             schedules: clone_records(self.schedules.values()),
-            audit: Vec::new(),
+            audit_tail: clone_records(&self.audit.tail),
+            audit_segments: Vec::new(),
+            keys: (&self.results).into(),
             audit_bases: self.audit_bases.values().map(|base| base.encode().into()).collect(),
             administration_log: clone_records(&self.administration_log),
             results: Vec::new(),
@@ -107,18 +106,23 @@ impl State {
         };
         let mut bytes = [MAGIC, &[FORMAT_VERSION]].concat();
         record.encode(&mut bytes).expect("a Vec grows as needed");
-        // These two fields are most of the state, so they are encoded without a copy.
-        for record in &self.audit {
-            prost::encoding::message::encode(AUDIT_TAG, record.as_ref(), &mut bytes);
+        for segment in segments {
+            prost::encoding::message::encode(AUDIT_SEGMENTS_TAG, segment.as_ref(), &mut bytes);
         }
-        results
-            .for_each(|record| prost::encoding::message::encode(RESULTS_TAG, &record, &mut bytes));
         bytes.extend_from_slice(digest(&SHA256, &bytes).as_ref());
         bytes
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, StoredDataError> {
+        Self::decode_with_segments(bytes, Vec::new())
+    }
+
+    pub(crate) fn decode_with_segments(
+        bytes: &[u8],
+        mut segments: Vec<AuditSegment>,
+    ) -> Result<Self, StoredDataError> {
         let record = StateRecord::decode(verify_container(bytes)?)?;
+        segments.extend(record.audit_segments);
         let mut state = Self {
             snapshot: Snapshot::decode(&record.snapshot)?,
             accounts: record
@@ -138,8 +142,8 @@ impl State {
                 .into_iter()
                 .map(|schedule| (schedule.id.clone(), schedule))
                 .collect(),
-            audit_size: record.audit.iter().map(Message::encoded_len).sum(),
-            audit: record.audit.into_iter().map(Arc::new).collect(),
+            audit: AuditLog::new(segments, record.audit_tail),
+            results: record.keys.into(),
             administration_log: record.administration_log.into_iter().map(Arc::new).collect(),
             removed_nodes: record.removed_nodes.into_iter().map(NodeId).collect(),
             ..Self::default()
@@ -149,9 +153,10 @@ impl State {
             state.audit_bases.insert(base.revision, base);
         }
         for key in record.results {
-            let digest = u128::from(key.digest_high) << 64 | u128::from(key.digest_low);
             let result = key.rejection.map_or(Ok(Revision::new(key.lineage, key.version)), Err);
-            state.results.insert(digest, KeyResult { fingerprint: key.fingerprint, result });
+            state
+                .results
+                .insert(key.digest, KeyResult { fingerprint: key.fingerprint as u32, result });
         }
         Ok(state)
     }
@@ -160,7 +165,7 @@ impl State {
 /// Returns the protobuf between the header and the checksum.
 fn verify_container(bytes: &[u8]) -> Result<&[u8], StoredDataError> {
     let content = match bytes.strip_prefix(MAGIC) {
-        Some([FORMAT_VERSION, content @ ..]) => content,
+        Some([1..=FORMAT_VERSION, content @ ..]) => content,
         Some([version, ..]) => return Err(StoredDataError::FormatVersion(*version)),
         _ => return Err(StoredDataError::UnknownHeader),
     };

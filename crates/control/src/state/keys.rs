@@ -1,27 +1,25 @@
 //! The results of recent idempotency keys.
 
+use std::collections::BTreeMap;
+
 use imbl::{OrdMap, Vector};
 use quayvox_routing::Revision;
 use ring::digest;
 
 use super::CommandResult;
-use crate::{Command, Request};
+use crate::{Command, Rejection, Request};
 
 /// A retry is recognized until this many later requests have committed.
 const MAX_KEY_COUNT: usize = 200_000;
-const SHORT_FINGERPRINT_MASK: u64 = 0xffff;
+const SHORT_FINGERPRINT_MASK: u32 = 0xffff;
 
 /// Keys are scoped to the actor, so two clients that number their requests do not collide.
-pub(super) fn digest_key(actor: &str, key: &str) -> u128 {
-    let mut context = digest::Context::new(&digest::SHA256);
-    context.update(&(actor.len() as u64).to_be_bytes());
-    context.update(actor.as_bytes());
-    context.update(key.as_bytes());
-    u128::from_be_bytes(*context.finish().as_ref().first_chunk().expect("SHA-256 yields 32 bytes"))
+pub(super) fn digest_key(actor: &str, key: &str) -> u64 {
+    digest_bytes(&[&(actor.len() as u64).to_be_bytes(), actor.as_bytes(), key.as_bytes()].concat())
 }
 
 /// Identifies a command. It omits expiry times and what else may differ between retries.
-pub(super) fn compute_fingerprint(request: &Request) -> u64 {
+pub(super) fn compute_fingerprint(request: &Request) -> u32 {
     let Some(mut command) = request.command.clone() else { return 0 };
     match &mut command {
         Command::Change(change) => (change.expected_version, change.base_version) = (None, None),
@@ -33,17 +31,17 @@ pub(super) fn compute_fingerprint(request: &Request) -> u64 {
     }
     let mut bytes = Vec::new();
     command.encode(&mut bytes);
-    digest_bytes(&bytes)
+    digest_bytes(&bytes) as u32
 }
 
 /// Returns the digest that relays hold: the start of the key's, and the end of the fingerprint.
 pub(super) fn digest_request(request: &Request) -> u64 {
     shorten_key_digest(digest_key(&request.actor, &request.key))
-        | compute_fingerprint(request) & SHORT_FINGERPRINT_MASK
+        | u64::from(compute_fingerprint(request) & SHORT_FINGERPRINT_MASK)
 }
 
-fn shorten_key_digest(digest: u128) -> u64 {
-    (digest >> 64) as u64 & !SHORT_FINGERPRINT_MASK
+fn shorten_key_digest(digest: u64) -> u64 {
+    digest & !u64::from(SHORT_FINGERPRINT_MASK)
 }
 
 pub(super) fn digest_bytes(bytes: &[u8]) -> u64 {
@@ -53,7 +51,7 @@ pub(super) fn digest_bytes(bytes: &[u8]) -> u64 {
 
 #[derive(Clone, Debug, PartialEq)]
 pub(super) struct KeyResult {
-    pub fingerprint: u64,
+    pub fingerprint: u32,
     pub result: CommandResult,
 }
 
@@ -67,9 +65,9 @@ impl KeyResult {
 #[derive(Clone, Debug, Default)]
 pub(super) struct KeyResults {
     /// Oldest first.
-    results: Vector<(u128, KeyResult)>,
+    results: Vector<(u64, KeyResult)>,
     /// Each digest's index in `results`, plus `dropped_count`.
-    indexes: OrdMap<u128, usize>,
+    indexes: OrdMap<u64, usize>,
     dropped_count: usize,
 }
 
@@ -80,20 +78,20 @@ impl PartialEq for KeyResults {
 }
 
 impl KeyResults {
-    pub fn get(&self, digest: u128) -> Option<&KeyResult> {
-        let find_adopted = || self.indexes.get(&u128::from(shorten_key_digest(digest)));
+    pub fn get(&self, digest: u64) -> Option<&KeyResult> {
+        let find_adopted = || self.indexes.get(&shorten_key_digest(digest));
         let index = self.indexes.get(&digest).or_else(find_adopted)?;
         Some(&self.results.get(index - self.dropped_count)?.1)
     }
 
     /// Records a request of which only a relay's `request_digest` remains.
     pub fn insert_adopted(&mut self, request_digest: u64, revision: Revision) {
-        let fingerprint = request_digest & SHORT_FINGERPRINT_MASK;
-        let digest = request_digest & !SHORT_FINGERPRINT_MASK;
-        self.insert(digest.into(), KeyResult { fingerprint, result: Ok(revision) });
+        let fingerprint = request_digest as u32 & SHORT_FINGERPRINT_MASK;
+        let digest = shorten_key_digest(request_digest);
+        self.insert(digest, KeyResult { fingerprint, result: Ok(revision) });
     }
 
-    pub fn insert(&mut self, digest: u128, result: KeyResult) {
+    pub fn insert(&mut self, digest: u64, result: KeyResult) {
         self.indexes.insert(digest, self.dropped_count + self.results.len());
         self.results.push_back((digest, result));
         if self.results.len() > MAX_KEY_COUNT
@@ -104,7 +102,58 @@ impl KeyResults {
         }
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = (u128, &KeyResult)> {
+    pub fn iter(&self) -> impl Iterator<Item = (u64, &KeyResult)> {
         self.results.iter().map(|(digest, result)| (*digest, result))
+    }
+}
+
+/// The stored form of [`KeyResults`], with one element of each column for each key.
+#[derive(prost::Message)]
+pub(super) struct KeyColumns {
+    #[prost(fixed64, repeated, tag = 1)]
+    digests: Vec<u64>,
+    #[prost(fixed32, repeated, tag = 2)]
+    fingerprints: Vec<u32>,
+    /// The difference from the previous key's version.
+    #[prost(sint64, repeated, tag = 3)]
+    version_steps: Vec<i64>,
+    /// By the index of the first key in each lineage.
+    #[prost(btree_map = "uint32, uint32", tag = 4)]
+    lineages: BTreeMap<u32, u32>,
+    /// By index.
+    #[prost(btree_map = "uint32, message", tag = 5)]
+    rejections: BTreeMap<u32, Rejection>,
+}
+
+impl From<&KeyResults> for KeyColumns {
+    fn from(results: &KeyResults) -> Self {
+        let (mut columns, mut previous) = (Self::default(), Revision::default());
+        for (index, (digest, KeyResult { fingerprint, result })) in (0..).zip(results.iter()) {
+            let revision = *result.as_ref().unwrap_or(&previous);
+            columns.digests.push(digest);
+            columns.fingerprints.push(*fingerprint);
+            columns.version_steps.push(revision.version.0.wrapping_sub(previous.version.0) as i64);
+            if revision.lineage != previous.lineage {
+                columns.lineages.insert(index, revision.lineage.0);
+            }
+            columns.rejections.extend(result.clone().err().map(|rejection| (index, rejection)));
+            previous = revision;
+        }
+        columns
+    }
+}
+
+impl From<KeyColumns> for KeyResults {
+    fn from(mut columns: KeyColumns) -> Self {
+        let (mut results, mut lineage, mut version) = (Self::default(), 0, 0_u64);
+        let rows = columns.digests.into_iter().zip(columns.fingerprints).zip(columns.version_steps);
+        for (index, ((digest, fingerprint), step)) in (0..).zip(rows) {
+            lineage = columns.lineages.remove(&index).unwrap_or(lineage);
+            version = version.wrapping_add_signed(step);
+            let result =
+                columns.rejections.remove(&index).map_or(Ok(Revision::new(lineage, version)), Err);
+            results.insert(digest, KeyResult { fingerprint, result });
+        }
+        results
     }
 }

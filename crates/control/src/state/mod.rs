@@ -3,6 +3,8 @@
 mod access;
 mod apply;
 mod audit;
+mod audit_log;
+mod audit_segment;
 mod changes;
 mod encoding;
 mod inverse;
@@ -25,6 +27,9 @@ use imbl::{OrdMap, OrdSet, Vector};
 use quayvox_routing::{NodeId, Revision, Snapshot, fold_name};
 
 pub(crate) use apply::CommandResult;
+pub use audit::MAX_AUDIT_SIZE;
+pub use audit_log::AuditLog;
+pub use audit_segment::AuditSegment;
 pub(crate) use encoding::FORMAT_VERSION;
 pub use encoding::StoredDataError;
 pub use records::*;
@@ -43,16 +48,13 @@ pub struct State {
     pub schedules: OrdMap<String, Arc<ScheduledChange>>,
     /// By id.
     pub sessions: OrdMap<String, Arc<Session>>,
-    /// In revision order.
-    pub audit: Vector<Arc<AuditRecord>>,
+    pub audit: AuditLog,
     /// Oldest first.
     pub administration_log: Vector<Arc<AdministrationRecord>>,
     /// Their certificates are no longer accepted.
     pub removed_nodes: OrdSet<NodeId>,
     /// The snapshot at the start of each consecutive run of audit records.
     audit_bases: OrdMap<Revision, Snapshot>,
-    /// The encoded size of `audit`.
-    audit_size: usize,
     results: keys::KeyResults,
 }
 

@@ -9,7 +9,7 @@ use crate::*;
 
 /// Returns `old` after it has adopted `new` from a relay's deltas, and from a relay's snapshot.
 fn adopt_state(old: &State, new: &State) -> [State; 2] {
-    let deltas = new.audit.iter().skip(old.audit.len()).map(|record| record.delta.clone());
+    let deltas = new.audit.iter().skip(old.audit.iter().count()).map(|record| record.delta.clone());
     let deltas = Vec::from_iter(deltas);
     let apply_delta = |snapshot: Snapshot, delta| snapshot.apply_delta(delta).unwrap().snapshot;
     let snapshot = Some(deltas.iter().fold(old.snapshot.clone(), apply_delta).encode().into());

@@ -250,15 +250,21 @@ fn inverse_restores_the_previous_routes() {
 #[test]
 fn trimmed_audit_log_rebuilds_each_retained_version() {
     let mut state = create_state();
-    let snapshots = Vec::from_iter((0..50).map(|index| {
-        state.apply_request(&build_request(&format!("user{index}"))).unwrap();
-        state.snapshot.clone()
-    }));
-    state.trim_audit(state.audit_size / 2);
-    let state = State::decode(&state.encode()).unwrap();
-    assert_eq!(state.rebuild_snapshot(Version(10)), None);
-    for snapshot in &snapshots[30..] {
-        assert_eq!(state.rebuild_snapshot(snapshot.revision.version).as_ref(), Some(snapshot));
+    let (snapshots, records): (Vec<_>, Vec<_>) = (0..4000)
+        .map(|time_ms| {
+            state
+                .apply_request(&Request { time_ms, ..build_request(&format!("user{time_ms}")) })
+                .unwrap();
+            (state.snapshot.clone(), state.audit.last().unwrap().clone())
+        })
+        .unzip();
+    state.trim_audit(state.audit.get_size() - 1);
+    let decoded = State::decode(&state.encode()).unwrap();
+    assert!(decoded == state && state.audit.get_segments().len() > 1);
+    assert_eq!(decoded.rebuild_snapshot(Version(10)), None);
+    assert!(decoded.audit.iter_from(snapshots[1700].revision).eq(records[1700..].iter().cloned()));
+    for snapshot in snapshots[1700..].iter().step_by(97) {
+        assert_eq!(decoded.rebuild_snapshot(snapshot.revision.version).as_ref(), Some(snapshot));
     }
 }
 

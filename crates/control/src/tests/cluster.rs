@@ -39,6 +39,8 @@ pub struct Host {
     pub is_disk_stalled: bool,
     pub is_disk_full: bool,
     pub sync_duration: Duration,
+    pub job_duration: Duration,
+    jobs: Vec<(Job, LocalTime)>,
     write: Option<(WriteBatch, LocalTime)>,
 }
 
@@ -92,16 +94,20 @@ impl Cluster {
     pub fn start_node(&mut self, id: u32) {
         self.crash_node(id);
         self.next_id += 1;
-        let config =
-            Config { compaction_entry_count: 20, ..Config::new(NodeId(id), self.topology.clone()) };
+        let config = Config {
+            compaction_entry_count: 20,
+            min_compaction_interval: Duration::ZERO,
+            ..Config::new(NodeId(id), self.topology.clone())
+        };
         let control = Control::new(config, self.get_host(id).disk.clone(), self.next_id, self.now);
-        self.get_host(id).control = Some(control.unwrap());
+        self.get_host(id).control.insert(control.unwrap()).offload_jobs();
     }
 
     /// Messages that the node has sent still arrive.
     pub fn crash_node(&mut self, id: u32) {
         let host = self.get_host(id);
         (host.control, host.write, host.is_paused) = (None, None, false);
+        host.jobs.clear();
         self.connections.retain(|_, ends| !ends.contains(&id));
         self.queues.retain(|(_, to), _| *to != id);
     }
@@ -181,6 +187,11 @@ impl Cluster {
                 control.handle_write_result(self.now, Ok(()));
             }
             None => {}
+        }
+        let jobs = std::iter::from_fn(|| control.poll_job());
+        host.jobs.extend(jobs.map(|job| (job, self.now + host.job_duration)));
+        for (job, _) in host.jobs.extract_if(.., |(_, due_at)| self.now >= *due_at) {
+            control.handle_job_result(self.now, job.run());
         }
         control.handle_timeout(self.now);
         host.write = host

@@ -80,8 +80,8 @@ fn measure_checkpoint_cost() {
         let applied_at = Instant::now();
         let bytes = state.encode();
         let encoded_at = Instant::now();
-        let record_count = State::decode(&bytes).unwrap().audit.len();
-        assert_eq!(record_count, state.audit.len());
+        let record_count = State::decode(&bytes).unwrap().audit.iter().count();
+        assert_eq!(record_count, state.audit.iter().count());
         println!(
             "{user_count} users, {record_count} audit records, {} bytes: apply {:?} per change, encode {:?}, decode {:?}",
             bytes.len(),

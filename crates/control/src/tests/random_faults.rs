@@ -14,6 +14,10 @@ fn run_seed(seed: u64) {
     let mut rng = SmallRng::seed_from_u64(seed);
     let count = [1, 2, 3, 3, 3, 4, 5, 5][seed as usize % 8];
     let mut cluster = Cluster::start(count, seed);
+    for (id, host) in &mut cluster.hosts {
+        let duration_ms = [0, 5, 60, 0][(seed / 8 * u64::from(*id)) as usize % 4];
+        host.job_duration = std::time::Duration::from_millis(duration_ms);
+    }
     let mut copies: BTreeMap<u32, Entries> = BTreeMap::new();
     let (mut damaged, mut requests) = (Vec::new(), Vec::new());
     for step in 0..150 {

@@ -130,7 +130,7 @@ fn late_follower_gets_a_checkpoint_with_the_audit_log() {
     cluster.start_node(late);
     cluster.wait_until_converged();
     cluster.start_node(late);
-    assert_eq!(cluster.get_node(late).get_state().audit.len(), 101);
+    assert_eq!(cluster.get_node(late).get_state().audit.iter().count(), 101);
 }
 
 #[test]
@@ -166,4 +166,17 @@ fn every_control_node_can_be_replaced() {
         cluster.wait_until_converged();
         assert!(cluster.has_user(count * 2, "anna"));
     }
+}
+
+#[test]
+fn slow_changes_and_checkpoints_cause_no_election() {
+    let mut cluster = Cluster::start(3, 1);
+    let [leader, wiped, _] = cluster.get_roles();
+    let term = cluster.get_node(leader).get_status().term;
+    cluster.get_host(leader).job_duration = Duration::from_secs(2);
+    (0..25).for_each(|index| cluster.add_user(leader, &format!("user{index}")));
+    assert!(cluster.copy_disk(leader).len() < 20, "the log was not compacted");
+    cluster.replace_disk(wiped, Default::default());
+    assert_eq!(cluster.wait_until_converged()[0], leader);
+    assert_eq!(cluster.get_node(leader).get_status().term, term);
 }

@@ -14,7 +14,7 @@ const SNAPSHOT_KEY: &[u8] = b"snapshot";
 /// Followed by the delta's big-endian version.
 const DELTA_KEY_PREFIX: &[u8] = b"delta/";
 const DELTA_KEY_END: &[u8] = b"delta0";
-/// The snapshot is rewritten once the deltas after it exceed both its size and this.
+/// The snapshot is rewritten once the deltas after it exceed both an eighth of its size and this.
 const MIN_COMPACTION_SIZE: usize = 64 * 1024;
 const RETRY_DELAY: Duration = Duration::from_secs(2);
 
@@ -61,7 +61,9 @@ impl Store {
 
     pub fn append_delta(&mut self, delta: &Delta) {
         self.delta_size += delta.encoded_len();
-        if self.needs_snapshot || self.delta_size > self.snapshot_size.max(MIN_COMPACTION_SIZE) {
+        if self.needs_snapshot
+            || self.delta_size > (self.snapshot_size / 8).max(MIN_COMPACTION_SIZE)
+        {
             self.request_snapshot_write();
         } else {
             self.unwritten_deltas.push(delta.clone());

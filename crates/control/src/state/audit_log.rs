@@ -1,0 +1,109 @@
+//! The audit records in revision order: compressed segments, and then the newest as they are.
+
+use std::sync::Arc;
+
+use imbl::Vector;
+use prost::Message;
+use quayvox_routing::Revision;
+
+use crate::{AuditRecord, AuditSegment};
+
+/// The encoded bytes of the records that form one segment.
+const SEGMENT_SIZE: usize = 64 << 10;
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct AuditLog {
+    segments: Vector<Arc<AuditSegment>>,
+    /// Before compression, in bytes.
+    segments_size: usize,
+    pub(super) tail: Vector<Arc<AuditRecord>>,
+    tail_size: usize,
+}
+
+impl AuditLog {
+    pub(super) fn new(segments: Vec<AuditSegment>, tail: Vec<AuditRecord>) -> Self {
+        Self {
+            segments_size: segments.iter().map(|segment| segment.plain_size as usize).sum(),
+            segments: segments.into_iter().map(Arc::new).collect(),
+            tail_size: tail.iter().map(Message::encoded_len).sum(),
+            tail: tail.into_iter().map(Arc::new).collect(),
+        }
+    }
+
+    /// Returns the bytes before compression, which are equal on all nodes.
+    pub fn get_size(&self) -> usize {
+        self.segments_size + self.tail_size
+    }
+
+    pub fn get_segments(&self) -> &Vector<Arc<AuditSegment>> {
+        &self.segments
+    }
+
+    /// Returns the segments that precede the newest `size` bytes, oldest first.
+    pub fn iter_segments_beyond(&self, size: usize) -> impl Iterator<Item = &Arc<AuditSegment>> {
+        let mut remaining_size = self.get_size();
+        self.segments.iter().take_while(move |segment| {
+            remaining_size -= segment.plain_size as usize;
+            remaining_size + segment.plain_size as usize > size
+        })
+    }
+
+    pub fn last(&self) -> Option<&Arc<AuditRecord>> {
+        self.tail.last()
+    }
+
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = Arc<AuditRecord>> {
+        self.iter_selected(|_| true)
+    }
+
+    /// Skips the segments that `is_selected` rejects, without decompressing them.
+    pub fn iter_selected(
+        &self,
+        is_selected: impl Fn(&AuditSegment) -> bool,
+    ) -> impl DoubleEndedIterator<Item = Arc<AuditRecord>> {
+        let segments = self.segments.iter().filter(move |segment| is_selected(segment));
+        segments.flat_map(|segment| segment.decode_records()).chain(self.tail.iter().cloned())
+    }
+
+    pub fn iter_from(&self, first: Revision) -> impl Iterator<Item = Arc<AuditRecord>> {
+        let (Ok(segment_index) | Err(segment_index)) =
+            self.segments.binary_search_by(|segment| segment.get_last_revision().cmp(&first));
+        let (Ok(tail_index) | Err(tail_index)) =
+            self.tail.binary_search_by(|record| record.get_revision().cmp(&first));
+        (segment_index..self.segments.len())
+            .flat_map(|index| self.segments[index].decode_records())
+            .skip_while(move |record| record.get_revision() < first)
+            .chain((tail_index..self.tail.len()).map(|index| self.tail[index].clone()))
+    }
+
+    /// Leaves at least `SEGMENT_SIZE` bytes in the tail, because recent records are read often.
+    pub(super) fn push_record(&mut self, record: AuditRecord) {
+        self.tail_size += record.encoded_len();
+        self.tail.push_back(Arc::new(record));
+        while self.tail_size >= 2 * SEGMENT_SIZE + self.tail[0].encoded_len() {
+            self.seal_segment();
+        }
+    }
+
+    fn seal_segment(&mut self) {
+        let (mut records, mut size) = (Vec::<AuditRecord>::new(), 0);
+        while let Some(next) = self.tail.front()
+            && size < SEGMENT_SIZE
+            && self.tail_size - size - next.encoded_len() >= SEGMENT_SIZE
+            && records
+                .last()
+                .is_none_or(|last| last.get_revision() == next.delta.get_base_revision())
+        {
+            size += next.encoded_len();
+            records.extend(self.tail.pop_front().map(Arc::unwrap_or_clone));
+        }
+        let segment = AuditSegment::new(records);
+        self.tail_size -= size;
+        self.segments_size += segment.plain_size as usize;
+        self.segments.push_back(Arc::new(segment));
+    }
+
+    pub(super) fn pop_segment(&mut self) -> Option<Arc<AuditSegment>> {
+        self.segments.pop_front().inspect(|oldest| self.segments_size -= oldest.plain_size as usize)
+    }
+}

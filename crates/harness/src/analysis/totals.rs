@@ -179,7 +179,8 @@ impl Totals {
         }
     }
 
-    /// A route that is still silent when its speech stops counts the speech that it missed.
+    /// A route that is still silent when its speech stops counts the speech that it missed. If
+    /// both ends roam, recovery counts from the later return.
     fn add_roam_recoveries(&mut self, route: &Route) {
         for roam in route.iter_roams() {
             let get_capture_times = |range: &PairRange| {
@@ -202,7 +203,9 @@ impl Totals {
             let resumed_at = play_times
                 .find(|&time| time >= roam.end)
                 .map_or(speech.end, |time| time.min(speech.end));
-            self.roam_recoveries.record_micros(resumed_at.micros_since(roam.end));
+            if !route.iter_roams().any(|other| other.start < resumed_at && other.end > roam.end) {
+                self.roam_recoveries.record_micros(resumed_at.micros_since(roam.end));
+            }
         }
     }
 

@@ -102,6 +102,17 @@ fn measures_recovery_from_roam() {
 }
 
 #[test]
+fn measures_recovery_from_later_of_overlapping_roams() {
+    let mut history = build_silent_history();
+    history
+        .get_headset(LOCAL_LISTENER)
+        .roams
+        .extend([get_interval(100..104), get_interval(102..150)]);
+    history.play_frames(LOCAL_LISTENER, (0..99).chain(151..FRAME_COUNT));
+    assert_eq!(analyze(&history).roam_recovery_ms.unwrap().max, 65.0);
+}
+
+#[test]
 fn measures_gaps_of_routes_at_site_of_relay_event() {
     let mut history = build_silent_history();
     for node_index in 0..3 {

@@ -74,7 +74,7 @@ pub struct RepairConfig {
     pub redundancy: bool,
     /// Both relays send the first frames of a burst.
     pub start_copies: bool,
-    /// Both relays send every frame while the link is lossy and too slow for NACKs.
+    /// Doubles the copies in both directions while the link is too slow or too variable for NACKs.
     pub slow_link_copies: bool,
     /// Both relays send every frame, which repairs loss with no round trip. Off because it doubles
     /// downlink airtime; enable it where airtime is plentiful and the round trip is too long for a

@@ -98,6 +98,12 @@ impl Headset {
         Ok(())
     }
 
+    /// Returns whether each frame is sent in twice the usual number of copies, in both directions.
+    pub(crate) fn needs_copies(&self) -> bool {
+        self.config.repair.slow_link_copies
+            && self.connections.estimator.needs_copies(self.listener.get_network_budget())
+    }
+
     /// Returns false if `record` does not fit in `writer`.
     fn write_record(
         &mut self,
@@ -113,14 +119,8 @@ impl Headset {
             Outgoing::Nack(id) => writer.push(&Record::Nack(id)),
             Outgoing::End(id) => writer.push(&Record::End(id)),
             Outgoing::Ping => {
+                let needs_copies = self.needs_copies();
                 let connections = &mut self.connections;
-                let needs_mirror = connections.sessions[session_index]
-                    .link
-                    .clock
-                    .get_best_round_trip()
-                    .is_some_and(|best| {
-                        connections.estimator.needs_mirror(self.listener.get_network_budget(), best)
-                    });
                 let ping = Ping {
                     primary: connections
                         .get_primary()
@@ -128,7 +128,7 @@ impl Headset {
                         .node,
                     standby: connections.get_standby().map(|session| session.node),
                     applied: self.views.get_revision(),
-                    policy: connections.estimator.build_policy(&self.config.repair, needs_mirror),
+                    policy: connections.estimator.build_policy(&self.config.repair, needs_copies),
                 };
                 let echo = connections.sessions[session_index].link.clock.take_echo();
                 echo.is_none_or(|echo| writer.push(&Record::Clock(echo)))

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use quayvox_protocol::access::{DecodeMessageError, HeadsetMessage, RelayMessage};
+use quayvox_protocol::access::{DecodeMessageError, HeadsetMessage, RefusalReason, RelayMessage};
 use quayvox_protocol::datagram::SessionAddress;
 use quayvox_protocol::machine::MessageEndpoint;
 use quayvox_protocol::time::LocalTime;
@@ -64,6 +64,12 @@ impl Headset {
                 self.report_device_faults(connection);
             }
             RelayMessage::Refused(refused) => {
+                // A relay that refuses a new connection may only be behind.
+                let is_attached =
+                    connections.sessions.iter().any(|session| session.connection == connection);
+                if is_attached && refused.reason() == RefusalReason::NotEnrolled {
+                    self.listener.discard_audio(|_| true, outputs);
+                }
                 connections.handle_refused(now, connection, refused.reason(), outputs)
             }
             RelayMessage::Drain(()) => connections.handle_drain(now, connection),

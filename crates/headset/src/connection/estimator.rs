@@ -16,7 +16,9 @@ const LOSSY_THRESHOLD_PERCENT: f32 = 0.5;
 const MIN_ROUND_TRIP: Duration = Duration::from_millis(3);
 const MAX_SECOND_COPY_DELAY: Duration = Duration::from_millis(3);
 const START_FRAME_COUNT: u8 = 2;
-const UPLINK_NACK_COUNT: u8 = 4;
+const MAX_UPLINK_NACK_COUNT: u32 = 4;
+/// A later repair misses even the deadline between sites.
+const MAX_UPLINK_REPAIR_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct LossEstimator {
@@ -62,24 +64,26 @@ impl LinkEstimator {
         (self.get_round_trip().p50 * 2 / 3).min(MAX_SECOND_COPY_DELAY)
     }
 
-    /// Returns whether a lossy link is too slow for NACKs, yet fast enough for a second copy to meet
-    /// the deadline. If the median is far above `best_round_trip`, the delay is queueing, which more
-    /// traffic would increase.
-    pub fn needs_mirror(&self, network_budget: Duration, best_round_trip: Duration) -> bool {
-        let round_trip = self.get_round_trip().p50;
-        self.downlink_loss.is_lossy()
-            && (network_budget * 2 / 7..network_budget).contains(&round_trip)
-            && round_trip < best_round_trip * 4
+    /// Returns whether the link is too slow or too variable for NACKs, yet fast enough for a further
+    /// copy to meet the deadline. The upper limit also ends copies that cause queueing.
+    pub fn needs_copies(&self, network_budget: Duration) -> bool {
+        let Some(round_trip) = self.round_trips.get_quantiles(1) else { return false };
+        let is_slow = self.downlink_loss.is_lossy() && round_trip.p50 >= network_budget * 2 / 7;
+        let is_variable = round_trip.p90 >= network_budget / 2;
+        (is_slow || is_variable) && round_trip.p50 < network_budget * 5 / 4
     }
 
-    pub fn build_policy(&self, config: &RepairConfig, needs_mirror: bool) -> RepairPolicy {
+    pub fn build_policy(&self, config: &RepairConfig, needs_copies: bool) -> RepairPolicy {
         let round_trip = self.get_round_trip();
         let nack_delay = self.get_second_copy_delay() + round_trip.p90 * 2 / 3;
+        let is_useful =
+            |round: &u32| nack_delay + round_trip.p50 * *round <= MAX_UPLINK_REPAIR_DELAY;
+        let nack_count = (1..=MAX_UPLINK_NACK_COUNT).filter(is_useful).count() as u8;
         RepairPolicy {
             has_redundancy: config.redundancy && self.downlink_loss.is_lossy(),
-            is_mirror: config.dual_downlink || (config.slow_link_copies && needs_mirror),
+            is_mirror: config.dual_downlink || needs_copies,
             start_frame_count: if config.start_copies { START_FRAME_COUNT } else { 0 },
-            nack_count: if config.uplink_nacks { UPLINK_NACK_COUNT } else { 0 },
+            nack_count: if config.uplink_nacks { nack_count } else { 0 },
             nack_delay_micros: nack_delay.as_micros() as u32,
             nack_interval_micros: round_trip.p50.as_micros() as u32,
         }

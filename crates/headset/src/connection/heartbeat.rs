@@ -7,10 +7,11 @@ use quayvox_protocol::time::LocalTime;
 /// Per relay, so a headset with two relays pings three times a second.
 pub(super) const PING_INTERVAL: Duration = Duration::from_millis(660);
 pub(super) const PROBE_INTERVAL: Duration = Duration::from_millis(25);
-/// Probes are sent at the full rate until the link alarm has sounded.
+/// The standby is probed at the full rate until the link alarm has sounded.
 const FAST_PROBE_DURATION: Duration = Duration::from_millis(1000);
-/// While no relay answers, this bounds the time to notice that the link is back.
-const OUTAGE_PROBE_INTERVAL: Duration = Duration::from_millis(50);
+/// For the standby in a long outage, and the limit for a slow relay, which is probed once per round
+/// trip.
+const SLOW_PROBE_INTERVAL: Duration = Duration::from_millis(100);
 const FAILED_RELAY_PROBE_INTERVAL: Duration = Duration::from_millis(200);
 /// Pings follow each other at the probe rate until this many replies have synchronized the clocks.
 const INITIAL_PONG_COUNT: u32 = 8;
@@ -28,6 +29,8 @@ pub(super) struct Heartbeat {
     min_ping_time: LocalTime,
     missed_probe_count: u32,
     pong_count: u32,
+    /// Of the two latest replies, so that one late datagram changes nothing.
+    round_trips: [Duration; 2],
     pub activity: Activity,
 }
 
@@ -47,6 +50,7 @@ impl Heartbeat {
             min_ping_time: now,
             missed_probe_count: 0,
             pong_count: 0,
+            round_trips: [Duration::ZERO; 2],
             activity: Activity::default(),
         }
     }
@@ -69,7 +73,13 @@ impl Heartbeat {
     }
 
     /// Records a ping. `others` is the latest activity of the other relays.
-    pub fn record_ping(&mut self, now: LocalTime, reply_timeout: Duration, others: Activity) {
+    pub fn record_ping(
+        &mut self,
+        now: LocalTime,
+        reply_timeout: Duration,
+        others: Activity,
+        is_primary: bool,
+    ) {
         let interval = if let Some(since) = self.unanswered_since {
             let is_only_other_heard = others.datagram_at > self.last_ping_at
                 && self.activity.datagram_at <= self.last_ping_at;
@@ -78,8 +88,8 @@ impl Heartbeat {
             }
             if self.has_failed() && now - others.pong_at < PING_INTERVAL {
                 FAILED_RELAY_PROBE_INTERVAL
-            } else if now - since > FAST_PROBE_DURATION {
-                OUTAGE_PROBE_INTERVAL
+            } else if now - since > FAST_PROBE_DURATION && !is_primary {
+                SLOW_PROBE_INTERVAL
             } else {
                 PROBE_INTERVAL
             }
@@ -88,7 +98,8 @@ impl Heartbeat {
             reply_timeout.max(PROBE_INTERVAL)
         };
         self.last_ping_at = now;
-        self.next_ping_at = now + interval;
+        let round_trip = self.round_trips[0].min(self.round_trips[1]);
+        self.next_ping_at = now + interval.max(round_trip.min(SLOW_PROBE_INTERVAL));
     }
 
     /// Records a reply. The next regular ping is sent at `next_regular_ping`.
@@ -99,6 +110,7 @@ impl Heartbeat {
         next_regular_ping: LocalTime,
     ) {
         self.activity.pong_at = now;
+        self.round_trips = [now - ping_sent_at, self.round_trips[0]];
         self.missed_probe_count = 0;
         self.pong_count = self.pong_count.saturating_add(1);
         if ping_sent_at >= self.min_ping_time {

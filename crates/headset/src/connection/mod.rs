@@ -233,7 +233,12 @@ impl Connections {
                 session.heartbeat.request_probe(now);
             }
             if session.heartbeat.get_next_ping_time() <= now {
-                session.heartbeat.record_ping(now, reply_timeout, others);
+                session.heartbeat.record_ping(
+                    now,
+                    reply_timeout,
+                    others,
+                    self.primary == Some(session.node),
+                );
                 session.enqueue(Outgoing::Ping);
             }
         }

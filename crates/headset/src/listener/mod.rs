@@ -25,8 +25,8 @@ use talker::Talker;
 
 const ON_SITE_DEADLINE: Duration = Duration::from_millis(60);
 const CROSS_SITE_DEADLINE: Duration = Duration::from_millis(150);
-/// The bound on the clock error is loose on a WAN, so the margin for it is capped.
-const MAX_CLOCK_MARGIN: Duration = Duration::from_micros(2500);
+/// The bound on the clock error is far above the usual error, so the margin for it is capped.
+const MAX_CLOCK_MARGIN: Duration = Duration::from_micros(2250);
 /// Slack below `MAX_FRAME_AGE`, for error in the sound devices' timestamps.
 const AGE_MARGIN: Duration = Duration::from_millis(5);
 /// The network keeps this much of the budget, however slow the sound device is.
@@ -164,6 +164,7 @@ impl Listener {
         let path = paths
             .filter(|talker| talker.stamp.site == stamp.site && talker.path.has_history())
             .max_by_key(|talker| talker.received_at)
+            .filter(|talker| !talker.path.is_outdated(now - capture.estimate))
             .map_or_else(PathEstimator::default, |talker| talker.path.clone());
         self.active.push(match self.idle.remove(&key) {
             Some(mut talker) => {
@@ -184,11 +185,16 @@ impl Listener {
         }
     }
 
-    /// Clears the frames, samples and concealment state of each route that `view` revokes.
     pub fn apply_view(&mut self, view: &View, outputs: &mut Outputs) {
+        self.discard_audio(
+            |stamp| matches!(view.check_gate(&stamp.route), Verdict::Deny(_)),
+            outputs,
+        );
+    }
+
+    /// Clears the frames, samples and concealment state whose stamp satisfies `is_denied`.
+    pub fn discard_audio(&mut self, is_denied: impl Fn(&Stamp) -> bool, outputs: &mut Outputs) {
         for talker in &mut self.active {
-            let is_denied =
-                |stamp: &Stamp| matches!(view.check_gate(&stamp.route), Verdict::Deny(_));
             if talker.playout.retain_frames(|stamp| !is_denied(stamp)) {
                 self.mixer.mark_discontinuity();
                 report_silence(talker, outputs);
@@ -219,9 +225,10 @@ impl Listener {
             }
             connections.check_primary(now);
             let id = talker.stamp.get_id();
-            talker.nacks.handle_timeout(now, talker.nack_schedule, |sequence, round| {
+            talker.nacks.handle_timeout(now, talker.nack_schedule, |sequence, prefers_standby| {
                 if sends_nacks {
-                    connections.enqueue(round % 2 == 1, Outgoing::Nack(FrameId { sequence, ..id }));
+                    connections
+                        .enqueue(prefers_standby, Outgoing::Nack(FrameId { sequence, ..id }));
                     outputs.counters.sent_nack_count += 1;
                 }
             });

@@ -13,6 +13,31 @@ const MAX_MISSING_RUN: u32 = 15;
 const FULL_RATE_MISSING_RUN: u32 = 5;
 /// NACKs after the first `NACK_ROUND_COUNT` follow at the frame rate, up to this total.
 const MAX_NACK_COUNT: u32 = 8;
+/// From this round on, a NACK for an isolated loss goes to both relays.
+const FIRST_DUAL_ROUND: u32 = 3;
+
+/// A leaky bucket that limits NACKs to one per four received frames, unless they repair frames.
+#[derive(Debug, Default)]
+struct NackLimiter {
+    level: u32,
+}
+
+impl NackLimiter {
+    const NACK_COST: u32 = 4;
+    const CAPACITY: u32 = 32 * Self::NACK_COST;
+    const REPAIR_REFUND: u32 = 4 * Self::NACK_COST;
+
+    fn try_acquire(&mut self) -> bool {
+        let is_allowed = self.level + Self::NACK_COST <= Self::CAPACITY;
+        self.level += Self::NACK_COST * u32::from(is_allowed);
+        is_allowed
+    }
+
+    fn record_frame(&mut self, is_timely_repair: bool) {
+        self.level =
+            self.level.saturating_sub(if is_timely_repair { Self::REPAIR_REFUND } else { 1 });
+    }
+}
 
 #[derive(Clone, Copy, Debug)]
 struct MissingFrame {
@@ -39,10 +64,18 @@ pub(super) struct NackTracker {
     missing: Vec<MissingFrame>,
     /// The first frame whose timer has yet to fire.
     expected: Option<MissingFrame>,
+    limiter: NackLimiter,
 }
 
 impl NackTracker {
-    pub fn record_frame(&mut self, stamp: &Stamp, captured_at: LocalTime, schedule: NackSchedule) {
+    pub fn record_frame(
+        &mut self,
+        stamp: &Stamp,
+        captured_at: LocalTime,
+        schedule: NackSchedule,
+        is_timely_repair: bool,
+    ) {
+        self.limiter.record_frame(is_timely_repair);
         self.missing.retain(|frame| frame.sequence != stamp.sequence);
         let get_advance = |base| get_sequence_distance(stamp.sequence, base);
         let advance = self.highest_sequence.map_or(i32::MAX, get_advance);
@@ -84,12 +117,12 @@ impl NackTracker {
         self.missing.iter().chain(&self.expected).map(|frame| frame.due_at).min()
     }
 
-    /// Calls `send_nack(sequence, round)` for each NACK that is due.
+    /// Calls `send_nack(sequence, prefers_standby)` for each NACK that is due.
     pub fn handle_timeout(
         &mut self,
         now: LocalTime,
         schedule: NackSchedule,
-        mut send_nack: impl FnMut(u32, u32),
+        mut send_nack: impl FnMut(u32, bool),
     ) {
         let Some(highest_sequence) = self.highest_sequence else { return };
         let get_run_length = |frame: &MissingFrame| {
@@ -100,6 +133,8 @@ impl NackTracker {
                 .then(|| frame.create_successor(schedule.first_age));
             self.missing.push(frame);
         }
+        // NACKs that share a datagram count once. The index is `prefers_standby`.
+        let mut permits = [None; 2];
         self.missing.retain_mut(|frame| {
             // A slow retry is sent early if it can share a datagram.
             let advance = if frame.nack_count >= NACK_ROUND_COUNT {
@@ -114,7 +149,16 @@ impl NackTracker {
             if now > expires_at {
                 return false;
             }
-            send_nack(frame.sequence, frame.nack_count);
+            let is_dual = (FIRST_DUAL_ROUND..NACK_ROUND_COUNT).contains(&frame.nack_count)
+                && get_run_length(frame) <= 1;
+            for index in 0..=u32::from(is_dual) {
+                let prefers_standby = (frame.nack_count + index) % 2 == 1;
+                if *permits[usize::from(prefers_standby)]
+                    .get_or_insert_with(|| self.limiter.try_acquire())
+                {
+                    send_nack(frame.sequence, prefers_standby);
+                }
+            }
             frame.nack_count += 1;
             if get_run_length(frame) > FULL_RATE_MISSING_RUN {
                 frame.nack_count = frame.nack_count.max(NACK_ROUND_COUNT);

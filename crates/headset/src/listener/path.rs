@@ -47,7 +47,8 @@ pub(super) struct NackSchedule {
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct PathEstimator {
-    ages: QuantileWindow<128>,
+    /// Ages at arrival, less `FRAME_DURATION`.
+    transits: QuantileWindow<128>,
     remaining_lossy_frames: u16,
     /// Bit `n` is set if the `n`th latest frame arrived after its deadline.
     late_bitmap: u128,
@@ -62,7 +63,7 @@ impl PathEstimator {
             self.remaining_lossy_frames = LOSSY_FRAME_COUNT;
         } else if matches!(delivery, Delivery::First | Delivery::Takeover) {
             self.remaining_lossy_frames = self.remaining_lossy_frames.saturating_sub(1);
-            self.ages.record_sample(age);
+            self.transits.record_sample(age.saturating_sub(FRAME_DURATION));
         }
     }
 
@@ -76,15 +77,21 @@ impl PathEstimator {
         let late_percent =
             late_counts.clone().sum::<u32>() * 100 / (WINDOW_COUNT * WINDOW_FRAME_COUNT);
         self.is_extended = if self.is_extended {
-            late_percent > RESTORE_LATE_PERCENT
+            late_percent > RESTORE_LATE_PERCENT && late_counts.next() != Some(0)
         } else {
             late_percent >= EXTEND_LATE_PERCENT
                 && late_counts.all(|count| count >= MIN_WINDOW_LATE_COUNT)
         };
     }
 
+    /// Returns whether a frame of this `age` shows that the recorded delays have ended.
+    pub fn is_outdated(&self, age: Duration) -> bool {
+        self.is_extended
+            && self.transits.classify_sample(age.saturating_sub(FRAME_DURATION)).is_lt()
+    }
+
     pub fn has_history(&self) -> bool {
-        self.ages.get_quantiles(MIN_SAMPLE_COUNT).is_some()
+        self.transits.get_quantiles(MIN_SAMPLE_COUNT).is_some()
     }
 
     pub fn compute_timing(
@@ -94,16 +101,22 @@ impl PathEstimator {
     ) -> (DelayTarget, NackSchedule) {
         let round_trip = link.get_round_trip();
         let link_spread = (round_trip.p90 - round_trip.p50).max(MIN_SPREAD);
-        let ages = self
-            .ages
+        let transits = self
+            .transits
             .get_quantiles(1)
-            .unwrap_or(Quantiles { p50: FRAME_DURATION + round_trip.p50, ..Quantiles::default() });
-        let spread =
-            if self.has_history() { (ages.p90 - ages.p50).max(MIN_SPREAD) } else { link_spread };
+            .unwrap_or(Quantiles { p50: round_trip.p50, ..Quantiles::default() });
+        let median_age = FRAME_DURATION + transits.p50;
+        let spread = if self.has_history() {
+            (transits.p90 - transits.p50).max(MIN_SPREAD)
+        } else {
+            link_spread
+        };
 
         let mut limit = budget.deadline;
         if self.is_extended {
-            limit = limit.max(ages.p98 + budget.lead_time + round_trip.p90);
+            // One frame later, a redundant copy replaces a repair.
+            let repair_duration = round_trip.p90.min(FRAME_DURATION);
+            limit = limit.max(FRAME_DURATION + transits.p98 + repair_duration + budget.lead_time);
         }
         let limit = limit.min(budget.max_delay.saturating_sub(EXPIRY_MARGIN));
         let arrival_limit = limit.saturating_sub(budget.lead_time);
@@ -113,7 +126,7 @@ impl PathEstimator {
         let final_round_age = arrival_limit.saturating_sub(round_trip.p50 * 5 / 4);
         let first_age = final_round_age
             .saturating_sub(round_trip.p50 * 2)
-            .clamp(ages.p50 + spread, ages.p50 + spread * 2);
+            .clamp(median_age + spread * 3 / 4, median_age + spread * 2);
         let interval = (final_round_age.saturating_sub(first_age) / (NACK_ROUND_COUNT - 1))
             .clamp(round_trip.p50 / 2, round_trip.p90);
         let last_age = arrival_limit.saturating_sub(round_trip.p50 * 2 / 3);

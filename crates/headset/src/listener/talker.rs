@@ -93,7 +93,9 @@ impl Talker {
             self.delay.limit = self.delay.limit.max(previous_limit);
         }
         if is_routed {
-            self.nacks.record_frame(&stamp, captured_at, self.nack_schedule);
+            let is_timely_repair =
+                frame.delivery == Delivery::Repair && age + budget.lead_time <= self.delay.limit;
+            self.nacks.record_frame(&stamp, captured_at, self.nack_schedule, is_timely_repair);
         }
         if outcome == InsertOutcome::Queued {
             (self.stamp, self.captured_at, self.received_at) = (stamp, captured_at, now);

@@ -28,6 +28,8 @@ struct CachedFrame {
 
 pub(crate) struct Uplink {
     repair: RepairConfig,
+    /// Sends each frame twice to each relay.
+    pub doubles_copies: bool,
     stream: StreamId,
     next_sequence: u32,
     /// The `burst_index` of the next frame; 0 between bursts.
@@ -45,6 +47,7 @@ impl Uplink {
     pub fn new(repair: RepairConfig, stream: StreamId, first_sequence: u32) -> Self {
         Self {
             repair,
+            doubles_copies: false,
             stream,
             next_sequence: first_sequence,
             burst_index: 0,
@@ -82,7 +85,8 @@ impl Uplink {
         self.cache.push_back(CachedFrame { stamp, captured_at, payload });
 
         // No relay has a NACK timer for the first frame of a burst.
-        let copy_count = if stamp.burst_index == 0 && self.repair.start_copies { 2 } else { 1 };
+        let is_start = stamp.burst_index == 0 && self.repair.start_copies;
+        let copy_count = if is_start || self.doubles_copies { 2 } else { 1 };
         let second_copy_at = captured_at
             + FRAME_DURATION
             + self.send_lag

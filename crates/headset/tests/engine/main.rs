@@ -3,6 +3,7 @@
 mod failover;
 mod playout;
 mod races;
+mod repair;
 mod safety;
 mod talk;
 mod testbed;

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use quayvox_headset::{Event, MAX_MIXED_TALKERS, TalkMode};
 use quayvox_routing::Operation;
+use quayvox_routing::operation::RevokeHeadset;
 
 use crate::testbed::*;
 
@@ -220,4 +221,18 @@ fn overdue_blocks_after_a_stall_play_no_expired_frame() {
     }
     let mut events = std::iter::from_fn(|| listener.engine.poll_event());
     assert!(!events.any(|event| matches!(event, quayvox_headset::Event::FramePlayed { .. })));
+}
+
+#[test]
+fn a_revoked_listener_discards_its_buffered_frames() {
+    let mut testbed = Testbed::start(2);
+    // An extended delay keeps several frames in the buffer.
+    testbed.clients[TALKER].profile = create_lossy_link(5.0, 60.0, 150.0);
+    testbed.press_talk(TALKER);
+    testbed.advance_millis(5000);
+    testbed.apply_change([RevokeHeadset { user: "user-1".into(), headset: 1 }.into()]);
+    let listener = &testbed.clients[LISTENER];
+    let refusals = listener.find_event_times(|event| matches!(event, Event::AttachRefused { .. }));
+    let stops = listener.find_event_times(|event| matches!(event, Event::TalkerStopped { .. }));
+    assert_eq!(stops.last(), Some(&refusals[0]));
 }

@@ -9,8 +9,8 @@ use std::time::Duration;
 use super::frame::{CaptureTime, FrameAge};
 use crate::time::LocalTime;
 
-/// Variance of the skew before any sample: (200 ppm)².
-const INITIAL_SKEW_VARIANCE: f64 = 4e-8;
+/// Variance of the skew before any sample: (500 ppm)².
+const INITIAL_SKEW_VARIANCE: f64 = 2.5e-7;
 /// Growth of the skew variance per microsecond: (1 ppm)² per second.
 const SKEW_PROCESS_NOISE: f64 = 1e-18;
 /// Growth of the offset variance, in µs² per microsecond: (20 µs)² per second.
@@ -26,6 +26,9 @@ const BOUND_AGING_DIVISOR: u64 = 1000;
 const BEST_ROUND_TRIP_WINDOW: u32 = 32;
 /// An echo candidate loses 1 µs per this many microseconds of age, which exceeds any skew.
 const ECHO_AGING_DIVISOR: i64 = 200;
+/// A longer link echoes its latest datagram, not its least delayed one. The minimum is lower in the
+/// busier direction, which there biases the offset by several milliseconds.
+const MAX_FILTERED_ROUND_TRIP_MICROS: u32 = 100_000;
 
 /// Microseconds on the peer's monotonic clock.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -143,8 +146,9 @@ impl LinkClock {
     pub(super) fn record_arrival(&mut self, now: LocalTime, sent_at: PeerTime) {
         let candidate =
             ClockEcho { sent_at_micros: sent_at.0, received_at_micros: now.as_micros() };
+        let is_long = self.get_best_round_trip_micros() > MAX_FILTERED_ROUND_TRIP_MICROS;
         for best in [&mut self.echo, &mut self.inbound] {
-            if best.is_none_or(|best| candidate.is_better_than(best)) {
+            if is_long || best.is_none_or(|best| candidate.is_better_than(best)) {
                 *best = Some(candidate);
             }
         }

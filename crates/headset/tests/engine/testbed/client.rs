@@ -20,11 +20,19 @@ pub fn create_clean_link(delay_ms: f64) -> LinkProfile {
 }
 
 pub fn create_reference_link() -> LinkProfile {
+    create_lossy_link(5.0, 2.0, 8.0)
+}
+
+pub fn create_lossy_link(
+    loss_percent: f64,
+    delay_median_ms: f64,
+    delay_p99_ms: f64,
+) -> LinkProfile {
     LinkProfile::new(LinkConfig {
-        loss_percent: 5.0,
+        loss_percent,
         loss_burst_ms: 0.0,
-        delay_median_ms: 2.0,
-        delay_p99_ms: 8.0,
+        delay_median_ms,
+        delay_p99_ms,
         late_percent: 1.0,
         late_extra_ms: [20.0, 60.0],
         duplicate_percent: 0.1,

@@ -18,7 +18,7 @@ use quayvox_routing::{
 };
 
 use client::{BLOCK_DURATION, Client, create_reference_link};
-pub use client::{LinkState, create_clean_link};
+pub use client::{LinkState, create_clean_link, create_lossy_link};
 use network::{Host, Network};
 
 pub const TALKER: usize = 0;
@@ -45,6 +45,8 @@ pub struct Testbed {
     pub lagging_relay: Option<usize>,
     /// This relay does not run, and its datagrams queue.
     pub paused_relay: Option<usize>,
+    /// The voice datagrams sent over Wi-Fi, in both directions.
+    pub datagram_count: u64,
     relays_per_site: usize,
     control: Control,
     network: Network,
@@ -103,6 +105,7 @@ impl Testbed {
             relays_per_site,
             lagging_relay: None,
             paused_relay: None,
+            datagram_count: 0,
             control: Control::new(Config::new(NodeId(1), snapshot.topology), disk, 1, START_TIME)
                 .unwrap(),
             network: Network::default(),

@@ -196,6 +196,7 @@ impl Testbed {
         let ((Host::Client(index), _) | (_, Host::Client(index))) = (source, destination) else {
             return self.network.datagrams.push(sent_at, (source, destination, datagram.to_vec()));
         };
+        self.datagram_count += 1;
         let client = &mut self.clients[index];
         let (link, state) = if source == Host::Client(index) {
             (&mut client.wifi.uplink, client.uplink)

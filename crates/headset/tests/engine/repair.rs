@@ -1,0 +1,60 @@
+//! The gain and the cost of repair on links that are worse than the reference link.
+
+use quayvox_harness::network::LinkProfile;
+
+use crate::testbed::*;
+
+fn set_profiles(testbed: &mut Testbed, profile: LinkProfile) {
+    testbed.clients.iter_mut().for_each(|client| client.profile = profile);
+}
+
+#[test]
+fn a_degraded_link_at_most_doubles_the_datagrams() {
+    for (loss_percent, median_ms, p99_ms) in
+        [(20.0, 2.0, 8.0), (5.0, 2.0, 200.0), (5.0, 40.0, 50.0), (20.0, 30.0, 200.0)]
+    {
+        let mut testbed = Testbed::start(7);
+        testbed.use_reference_links();
+        testbed.datagram_count = 0;
+        testbed.press_talk(TALKER);
+        testbed.advance_millis(5000);
+        let reference_count = std::mem::take(&mut testbed.datagram_count);
+        set_profiles(&mut testbed, create_lossy_link(loss_percent, median_ms, p99_ms));
+        testbed.advance_millis(5000);
+        let ratio = testbed.datagram_count as f64 / reference_count as f64;
+        assert!(ratio <= 2.0, "ratio {ratio} at {loss_percent}% loss and {median_ms} ms");
+    }
+}
+
+#[test]
+fn copies_meet_the_deadline_on_a_link_too_variable_for_nacks() {
+    let mut testbed = Testbed::start(2);
+    set_profiles(&mut testbed, create_lossy_link(5.0, 5.0, 40.0));
+    testbed.advance_millis(10_000);
+    testbed.send_burst(20_000);
+    let missed_count = testbed.count_missed_frames(ON_SITE_DEADLINE);
+    assert!(missed_count <= 25, "missed {missed_count} of 1000 frames");
+}
+
+#[test]
+fn the_first_burst_after_a_period_of_high_delay_is_on_time() {
+    let mut testbed = Testbed::start(2);
+    set_profiles(&mut testbed, create_clean_link(40.0));
+    testbed.send_burst(6000);
+    set_profiles(&mut testbed, create_clean_link(2.0));
+    testbed.advance_millis(1000);
+    testbed.clear_events();
+    testbed.send_burst(1000);
+    assert_eq!(testbed.count_missed_frames(ON_SITE_DEADLINE), 0);
+}
+
+#[test]
+fn a_link_with_a_240_ms_round_trip_carries_speech() {
+    let mut testbed = Testbed::start(2);
+    testbed.restart_client(LISTENER);
+    testbed.clients[LISTENER].profile = create_clean_link(120.0);
+    testbed.advance_millis(5000);
+    testbed.send_burst(5000);
+    let delays = testbed.collect_delays();
+    assert!(delays[110..].iter().all(Option::is_some), "{delays:?}");
+}

@@ -99,7 +99,7 @@ def test_range_selection_and_channel_picker(console: Console, cluster: Cluster, 
     console.find_member(crew.channel, crew.listener).click()
     console.find_member(crew.channel, crew.talker).click(modifiers=["Shift"])
     console.move_selection(crew.suffix)
-    expect(console.dialog.get_by_role("alert")).to_contain_text("2 channels match")
+    expect(console.dialog.get_by_role("alert")).to_contain_text("No channel is named")
     console.dialog.get_by_role("button", name=crew.other_channel).click()
     console.submit_dialog()
     expect(console.find_region(crew.other_channel).locator(".member")).to_have_count(3)

@@ -11,6 +11,20 @@ import { getMembershipKey } from "./selection.js";
 const INITIAL_MEMBER_COUNT = 8;
 const MEMBER_PAGE_SIZE = 200;
 
+/**
+ * Returns the first `count` of `users` by name. A card can hold thousands, and shows few.
+ * @param {User[]} users
+ * @param {number} count
+ */
+function selectFirstUsers(users, count) {
+  const first = users.slice(0, count).sort(compareNames);
+  for (const user of users.slice(count)) {
+    if (compareNames(user, first[count - 1]) < 0) first.push(user);
+    if (first.length === 2 * count) first.sort(compareNames).splice(count);
+  }
+  return first.sort(compareNames).slice(0, count);
+}
+
 export class Card {
   #title = createElement("div", "row");
   #summary = createElement("p", "secondary");
@@ -19,7 +33,7 @@ export class Card {
     "",
     () => {
       this.#limit += MEMBER_PAGE_SIZE;
-      this.renderPresence();
+      this.renderRoutes(this.#channel, this.#users);
     },
     "link more",
   );
@@ -29,6 +43,8 @@ export class Card {
   #titleKey = "";
   /** @type {User[]} */
   #users = [];
+  /** @type {User[]} */
+  #shownUsers = [];
   /** @type {WeakMap<User, HTMLButtonElement>} */
   #rows = new WeakMap();
   /** @type {User | undefined} */
@@ -46,7 +62,8 @@ export class Card {
    */
   renderRoutes(channel, users) {
     this.#channel = channel;
-    this.#users = users.sort(compareNames);
+    this.#users = users;
+    this.#shownUsers = selectFirstUsers(users, this.#limit);
     const titleKey = [channel.name, channel.priority, channel.safetyCritical].join();
     if (titleKey !== this.#titleKey) {
       this.#titleKey = titleKey;
@@ -67,8 +84,8 @@ export class Card {
 
   renderPresence() {
     const channel = this.#channel;
-    const shown = this.#users.slice(0, this.#limit);
-    const omitted = this.#users.slice(this.#limit);
+    const shown = this.#shownUsers;
+    const omittedCount = this.#users.length - shown.length;
     reconcileChildren(
       this.#list,
       shown.map((user) => this.#renderRow(user)),
@@ -82,13 +99,14 @@ export class Card {
     const site = channel.site === null ? "All sites" : store.sites[channel.site];
     setText(this.#summary, `${site} · ${onlineCount} of ${channel.members.size} online`);
     // Omitted talkers get no row, because a changing height would move other rows under the pointer.
-    const talkers = omitted.filter(
-      (user) => !user.muted && store.presence.get(user.id)?.talkChannel === channel.id,
+    const talkers = this.#users.filter(
+      (user) =>
+        !user.muted && store.presence.get(user.id)?.talkChannel === channel.id && !shown.includes(user),
     );
     const names = talkers.map((user) => user.name).join(", ");
-    this.#moreButton.hidden = omitted.length === 0;
+    this.#moreButton.hidden = omittedCount === 0;
     this.#moreButton.classList.toggle("success", talkers.length > 0);
-    setText(this.#moreButton, `${omitted.length} more${names && ` · ${names} talking`}`);
+    setText(this.#moreButton, `${omittedCount} more${names && ` · ${names} talking`}`);
   }
 
   /** @param {User[]} users */
@@ -101,10 +119,10 @@ export class Card {
    * @param {boolean} isRange Extends the selection from the row that was clicked last.
    */
   #handleRowClick(user, isRange) {
-    const anchor = isRange && this.#anchor && this.#users.includes(this.#anchor) ? this.#anchor : user;
-    const indexes = [anchor, user].map((end) => this.#users.indexOf(end));
+    const anchor = isRange && this.#anchor && this.#shownUsers.includes(this.#anchor) ? this.#anchor : user;
+    const indexes = [anchor, user].map((end) => this.#shownUsers.indexOf(end));
     this.#anchor = user;
-    this.#toggleUsers(this.#users.slice(Math.min(...indexes), Math.max(...indexes) + 1));
+    this.#toggleUsers(this.#shownUsers.slice(Math.min(...indexes), Math.max(...indexes) + 1));
   }
 
   /** @param {User} user */

@@ -15,14 +15,14 @@ export class ChannelPicker {
     this.#renderMatches();
   }
 
-  /** Returns the channel with the typed name, or the only one whose name contains it. */
+  /** Only a whole name selects a channel, so that "Crane 2" never means Crane 20. */
   getChannel() {
     const matches = this.#findMatches();
     const [first, text] = [matches[0], foldCase(this.#input.value)];
     const isOwnName = first && foldCase(first.name) === text;
     const exactCount = matches.filter((channel) => hasExactName(channel, text)).length;
-    if (isOwnName || exactCount === 1 || matches.length === 1) return first;
-    throw new Error(`${matches.length || "No"} channels match "${this.#input.value}".`);
+    if (isOwnName || exactCount === 1) return first;
+    throw new Error(`No channel is named "${this.#input.value}". Select one from the list.`);
   }
 
   /** Exact matches come first. */

@@ -87,3 +87,22 @@ fn a_scheduled_roster_survives_a_later_change_and_a_crash_of_each_control_node()
     let preview = cluster.run_ctl_json(&["roster", "preview", &path]);
     assert_eq!((&preview["version"], &preview["changes"]), (&json!(version + 1), &json!([])));
 }
+
+#[test]
+fn a_scheduled_roster_applies_while_its_users_keep_changing() {
+    let (cluster, path) = start_day_shift();
+    let write_roster = |channel: &str| {
+        let rows: String = (0..9000).map(|index| format!("user-{index};{channel}\n")).collect();
+        fs::write(&path, format!("Navn;Kanal\n{rows}")).unwrap();
+    };
+    write_roster("Sjak 1");
+    cluster.run_ctl_json(&["roster", "apply", &path, "--create-users", "--timeout-ms=60000"]);
+    write_roster("Sjak 2");
+    let at = (Timestamp::now() + SignedDuration::from_secs(5)).to_string();
+    cluster.run_ctl_json(&["roster", "apply", &path, "--at", &at, "--timeout-ms=60000"]);
+    wait_until("the roster applies", || {
+        cluster.run_ctl(&["mute", "user-0"]);
+        cluster.run_ctl(&["unmute", "user-0"]);
+        get_channels(&cluster, "user-0") == json!(["Sjak 2"])
+    });
+}

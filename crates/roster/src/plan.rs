@@ -1,6 +1,7 @@
 //! Compares a roster with a snapshot, and derives the operations that make them agree.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 
 use quayvox_routing::operation::{AddChannel, AddUser, UpdateUser};
 use quayvox_routing::{
@@ -95,7 +96,8 @@ impl Planner<'_> {
             );
         }
         let previous_issue_count = self.preview.issue_count;
-        let (user, name) = (snapshot.find_user(&entry.name), self.resolve_user(entry));
+        let user = snapshot.find_user(&entry.name).map(Arc::as_ref);
+        let name = self.resolve_user(entry, user);
         let site = entry.site.as_deref().and_then(|name| {
             snapshot
                 .topology
@@ -134,10 +136,10 @@ impl Planner<'_> {
         })
     }
 
-    fn resolve_user(&mut self, entry: &Entry) -> Option<String> {
+    fn resolve_user(&mut self, entry: &Entry, user: Option<&User>) -> Option<String> {
         let &Entry { row, ref name, .. } = entry;
         let first_row = self.first_rows[&fold_name(name)];
-        match self.snapshot.find_user(name) {
+        match user {
             _ if name.is_empty() => self.report_issue(row, "the name is empty".into(), None),
             _ if first_row != row => {
                 let message = format!(

@@ -98,8 +98,13 @@ pub async fn run_command(command: RosterCommand, context: &Context) -> anyhow::R
                 "confirmed": options.confirm,
             });
             let request = roster.build_request("apply", query)?;
-            let RosterAcknowledgement { acknowledgement, skipped_users, .. } =
+            let RosterAcknowledgement { acknowledgement, is_empty, skipped_users } =
                 context.get_client().fetch_json(request).await?;
+            if is_empty {
+                eprintln!(
+                    "warning: the roster changes nothing; `roster preview` lists the columns that it ignores"
+                );
+            }
             for user in skipped_users.unwrap_or_default() {
                 eprintln!("warning: user {user:?} keeps a newer change instead of the roster's");
             }

@@ -23,6 +23,19 @@ We chose 12 cards, which fill that screen. Caching the order adds nothing to it,
 invalidation. The slowest keystroke is noisy: later runs with 12 cards, and 15 users on each, reached
 39 ms.
 
+## Sorting a large card
+
+The benchmark's names, `user-1` onwards, arrive already sorted, which hid the cost of sorting a card.
+With random Danish names, all in one card, selecting the eight shown members beats sorting all of them.
+Three alternating page loads on 4 cores:
+
+| Users | Variant | Search, median (ms) | Slowest (ms) |
+| --- | --- | --- | --- |
+| 9,000 | Sort | 11 to 13 | 45 to 50 |
+| 9,000 | **Select** | 8 to 10 | 10 to 22 |
+| 90,000 | Sort | 90 to 107 | 520 to 572 |
+| 90,000 | **Select** | 29 to 31 | 45 to 55 |
+
 ## What use in a browser changed
 
 - A talker beyond a card's first eight members got an extra row, which moved every later row under the
@@ -31,12 +44,14 @@ invalidation. The slowest keystroke is noisy: later runs with 12 cards, and 15 u
   matches.
 - People at an unreachable site looked offline on a page marked "Live". It now says "Partly live".
 - Moves that a schedule held back were visible only on the roster page. Every page now has a banner.
+- A poor link in one of 600 channels was invisible. Each state now has a count above the cards.
+- The channel picker first accepted a unique partial name, so "Crane 2" could mean Crane 20.
 
 ## What failed
 
 - `shift-change` on 12 cores, beside compilers on the other 20, was invalid with 50 board streams and
   with none (86% late timers), so those runs say nothing about the consoles' cost.
-- A real headset cannot join the load test's own cluster, whose WAN proxy drops unknown sources. The
-  talker's latency is measured on a `quayvox dev` cluster instead, with no WAN delay.
+- A real headset could not join the load test's own cluster, whose WAN proxy dropped unknown sources, so
+  the talker's latency was first measured with no WAN delay. The proxy now admits such clients.
 - A roster that moves 90,000 users is acknowledged in 2 to 3 s. In two of four finished runs, one
   application exceeded the request timeout and was reported as unknown. The cause has not been profiled.

@@ -31,3 +31,9 @@ on a busy machine):
 | 90,000 | 1.61 s | 1.50 s | 2.02 s |
 
 Only the first 100 issues get a suggestion, which keeps the last column from being quadratic.
+
+## Variants of real files
+
+47 variants of a CSV roster and 36 of an XLSX one (separators, encodings, title rows, odd characters)
+gave the same change or an error that named the row or the cause. Reordered columns only reorder the
+preview's list of channels.

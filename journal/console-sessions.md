@@ -1,0 +1,26 @@
+# Ending a session, and surviving a control node
+
+## Sign-out
+
+A session token is signed instead of stored, so that sign-in works without a majority. Sign-out
+therefore only cleared the tab, and a copy of the token worked for 16 hours.
+
+| Option | Verdict |
+| --- | --- |
+| Store sessions, and accept only stored ones | No sign-in without a majority, when dispatchers most need the alerts |
+| A counter per account | Signs the account out at every desk |
+| **Keep signed tokens, and replicate revocations** | Chosen. Sign-in also records the session if it can, so an admin can pick one |
+
+Without a majority, the page says that the session was not revoked.
+
+## Failover
+
+| Option | Verdict |
+| --- | --- |
+| Navigate to another node | Loses the changes whose outcome is unknown, and the permission to sound an alert. If that node is down too, the browser's error page never recovers |
+| A shared address | One more thing to operate, and it cannot follow a partition |
+| **Send the page's requests to another node** | Chosen. It needs CORS, which is safe because no cookie carries the token |
+
+A browser refuses such a request if the user only clicked through the first node's certificate warning,
+so the banner also offers to navigate. The page stays on a node that has no majority: it may be the only
+one that hears the dispatcher's own site.

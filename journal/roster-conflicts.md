@@ -1,0 +1,42 @@
+# A roster during a shift change
+
+## Problem
+
+A roster was one change with a `base_version`, which fails if any named user has changed since.
+`shift-change` commits about 20 changes a second, so a 9,000-row roster could not apply. There are two
+windows, and we first saw only the first:
+
+1. From the preview to the request: seconds to minutes. A mute was a conflict. So was a move of a user
+   whose row had changed nothing, because the new plan moved that user back.
+2. From planning to the commit: 0.5 to 1.2 s across the WAN. A scheduled roster has this one too, and
+   would have retried until the moves stopped. In two runs, 10 and 3 users were moved within it.
+
+## Options
+
+Only the chosen ones were built.
+
+| Option | Verdict |
+| --- | --- |
+| Plan again after a conflict | Needs a second with no move |
+| Hold other changes while a roster commits | Delays a mute by that second |
+| Plan in the state machine | Adds 0.6 s to the Raft thread at 90,000 rows, and freezes the planner as part of the log format |
+| Revert the concurrent moves first | Overwrites a dispatcher silently, and bypasses the safety confirmation |
+| **Window 1: compare three ways** (`conflicts.rs`) | Only a row that asked for a change can conflict |
+| **Window 2: check each operation's memberships at apply** (`merge.rs`) | Costs lookups only for users who changed |
+
+The three-way comparison needs the preview's snapshot. Checkpoints last 30 s, and an older version means
+replaying the whole audit log, so a node keeps the snapshots of its last four previews.
+
+## The time to take effect
+
+The first complete run took 1,127 ms to acknowledge and 1,050 ms more to take effect. We suspected the
+5,000 views that the relays send. Polling the effect showed otherwise: whole sites lagged, because
+their control node did not have the entry yet. It crossed each WAN hop at QUIC's minimum congestion
+window. Four rosters in one run of `shift-change` each, through the API:
+
+| Minimum window | Acknowledged (ms) | Then in effect (ms) |
+| --- | --- | --- |
+| 32 KiB | 1,046 to 1,231 | 366 to 849 |
+| 256 KiB | 466 to 528 | 459 to 619 |
+
+The last few of 2,500 headsets add 150 to 500 ms, on Wi-Fi that loses 5% of packets.

@@ -7,6 +7,7 @@ Example: python -m tools.promise_check --binary target/release/quayvox --seed 1 
 import argparse
 import collections
 import contextlib
+import copy
 import dataclasses
 import json
 import sys
@@ -20,7 +21,7 @@ from .checks import collect_gaps, sum_stalls
 from .clients import Clients
 from .cluster import Cluster
 from .faults import Faults, stop_nodes
-from .headsets import start_headset
+from .headsets import Headset
 from .history import LISTENERS, REVOKED_LISTENER, TALKERS, History, Interval
 from .mutations import build_mutations
 
@@ -33,16 +34,19 @@ def record_scheduler_stalls(history: History, is_stopping: threading.Event) -> N
         previous_time = now
 
 
-def run_workload(clients: Clients, seed: int, duration_s: float) -> None:
+def run_workload(
+    clients: Clients, headsets: dict[str, Headset], seed: int, duration_s: float
+) -> None:
     cluster, history = clients.cluster, clients.history
     with ThreadPoolExecutor(16) as pool:
         tasks = [pool.submit(record_scheduler_stalls, history, clients.is_stopping)]
         tasks += [pool.submit(clients.run_reader, node, seed) for node in cluster.controls]
+        tasks.append(pool.submit(clients.run_replayer, seed))
         for index in range(len(clients.writer_locks)):
             tasks.append(pool.submit(clients.run_writer, index, seed))
         try:
             time.sleep(3)
-            Faults(clients, seed).inject_faults(duration_s)
+            Faults(clients, headsets, seed).inject_faults(duration_s)
             headset = cluster.retry_ctl("user", "show", REVOKED_LISTENER)["headsets"][0]
             operation = {"op": "revoke_headset", "user": REVOKED_LISTENER, "headset": headset}
             clients.run_ctl_change("revocation", operation)
@@ -56,28 +60,51 @@ def run_workload(clients: Clients, seed: int, duration_s: float) -> None:
             task.result()
 
 
+def record_restore(cluster: Cluster, backup_path: Path, revoked_tokens: list[str]) -> History:
+    """Restore a backup from before each revocation, and then use the revoked credentials."""
+    cluster.retry_ctl("restore", str(backup_path), "--confirm")
+    time.sleep(1)
+    clients = Clients(cluster, History())
+    clients.revoked_tokens = revoked_tokens
+    clients.use_revoked_tokens(cluster.controls[0])
+    Headset(cluster, REVOKED_LISTENER, clients.history)
+    Headset(cluster, LISTENERS[0], clients.history).wait_until_ready()
+    time.sleep(3)
+    return clients.history
+
+
 def record_history(binary: Path, directory: Path, seed: int, duration_s: float) -> History:
     history = History()
     with contextlib.ExitStack() as cleanup:
         cluster = Cluster(binary, directory / "cluster", cleanup)
         clients = Clients(cluster, history)
         clients.create_users()
+        tokens, backup_path = clients.create_tokens(), directory / "backup"
+        cluster.retry_ctl("backup", f"--output={backup_path}")
         cluster.wait_for_recovery()
         for node in cluster.nodes:
             with stop_nodes([node], "paused"):
                 node.save_disk()
-        headsets = [start_headset(cluster, user, history, cleanup) for user in TALKERS + LISTENERS]
+        clients.revoke_tokens(tokens)
+        headsets = {user: Headset(cluster, user, history) for user in TALKERS + LISTENERS}
+        for headset in headsets.values():
+            headset.wait_until_ready()
         time.sleep(1)
         history.start = time.time()
         try:
-            run_workload(clients, seed, duration_s)
+            run_workload(clients, headsets, seed, duration_s)
             clients.record_audit_log()
         except TimeoutError as error:
             history.process_failures.append(str(error))
         history.end = time.time()
         exited = [node.name for node in cluster.nodes if node.has_exited()]
-        exited += [str(process.args) for process in headsets[:-1] if process.poll() is not None]
+        del headsets[REVOKED_LISTENER]
+        exited += [user for user, headset in headsets.items() if headset.process.poll() is not None]
         history.process_failures += [f"{name} exited by itself" for name in exited]
+        # The running headsets keep appending to the original lists.
+        history = History(**{name: copy.copy(value) for name, value in vars(history).items()})
+        if not history.process_failures:
+            history.after_restore = record_restore(cluster, backup_path, tokens)
     return history
 
 

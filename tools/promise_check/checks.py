@@ -4,10 +4,9 @@ import itertools
 import math
 from collections.abc import Iterator
 
-from .faults import ALL_RELAYS_PAUSED
-from .headsets import SYMBOL_COUNT, SYMBOL_DURATION_S
+from .headsets import SAMPLE_RATE, SYMBOL_COUNT, SYMBOL_DURATION_S, WINDOW_LENGTH
 from .history import LISTENERS, REVOKED_LISTENER, TALKERS, History, Interval, Tone, Write
-from .model import build_routes, is_routed
+from .model import build_routes, is_always_audible, is_routed
 
 # The detector's three windows, and the pipe.
 DETECTION_DELAY_S = 0.2
@@ -51,6 +50,15 @@ def check_idempotency(history: History) -> Iterator[str]:
     for key, versions in collect_versions_by_key(history).items():
         if len(versions) > 1:
             yield f"key {key} applied as versions {sorted(versions)}"
+
+
+def check_retries(history: History) -> Iterator[str]:
+    acknowledged_keys = set()
+    for write in history.writes:
+        if write.version:
+            acknowledged_keys.add(write.key)
+        elif write.outcome == "invalid" and write.key in acknowledged_keys:
+            yield f"{write} repeats an acknowledged change"
 
 
 def check_refusals(history: History) -> Iterator[str]:
@@ -173,7 +181,8 @@ def check_headset_revocation(history: History) -> Iterator[str]:
 
 def get_symbol_index(tone: Tone) -> int:
     """Return the index of the latest symbol period in which the talker sent `tone`."""
-    current_index = math.floor(tone.time / SYMBOL_DURATION_S)
+    # A listener that catches up writes in a burst, so `tone.time` can be too early.
+    current_index = math.floor((tone.time + DETECTION_DELAY_S) / SYMBOL_DURATION_S)
     return current_index - (current_index - tone.symbol) % SYMBOL_COUNT
 
 
@@ -188,26 +197,66 @@ def check_audio_order(history: History) -> Iterator[str]:
 def check_audio_age(history: History) -> Iterator[str]:
     for tone in history.tones:
         symbol_end = (get_symbol_index(tone) + 1) * SYMBOL_DURATION_S
-        if (age_s := get_earliest_play_time(history, tone) - symbol_end) > MAX_AGE_S:
+        # The symbol is in the tone's last window.
+        allowance_s = WINDOW_LENGTH / SAMPLE_RATE + sum_stalls(history, symbol_end, tone.time)
+        if (age_s := tone.time - allowance_s - symbol_end) > MAX_AGE_S:
             yield f"{tone} is at least {age_s:.2f} s old"
 
 
+def collect_routed_intervals(history: History) -> Iterator[tuple[str, str, float, float]]:
+    """Yield the talker, listener, start and end of each route in a listener's applied views."""
+    routes = build_routes(history)
+    for talker, listener in itertools.product(TALKERS, LISTENERS[:-1]):
+        start = history.start if talker == TALKERS[0] else None
+        for view in (view for view in history.views if view.listener == listener):
+            if is_always_audible(routes.get(view.version, {}), talker, listener):
+                start = start or max(view.time, history.start)
+            elif start:
+                yield talker, listener, start, view.time
+                start = None
+        if start:
+            yield talker, listener, start, history.end
+
+
 def collect_gaps(history: History) -> Iterator[Interval]:
-    """Yield the intervals between the first talker's tones, unless no relay was running."""
-    pauses = [fault for fault in history.faults if fault.name == ALL_RELAYS_PAUSED]
-    for listener in LISTENERS[:-1]:
-        tones = (tone for tone in history.tones if tone.listener == listener)
-        times = [tone.time for tone in tones if tone.talker == TALKERS[0]]
-        for start, end in itertools.pairwise([history.start, *times, history.end]):
-            overlaps = (pause.end for pause in pauses if start < pause.end and pause.start < end)
-            yield Interval(listener, max(start, history.start, *overlaps), end)
+    """Yield the intervals between each route's tones. An audio outage restarts the interval."""
+    outages = history.audio_outages
+    for talker, listener, route_start, route_end in collect_routed_intervals(history):
+        tones = (tone for tone in history.tones if route_start < tone.time < route_end)
+        times = [tone.time for tone in tones if (tone.talker, tone.listener) == (talker, listener)]
+        for start, end in itertools.pairwise([route_start, *times, route_end]):
+            ends = [outage.end for outage in outages if start < outage.end and outage.start < end]
+            yield Interval(f"{talker} to {listener}", max([start, *ends]), end)
 
 
 def check_audio_gaps(history: History) -> Iterator[str]:
     for gap in collect_gaps(history):
         if gap.end - gap.start - sum_stalls(history, gap.start, gap.end) > MAX_GAP_S:
             offset_s = gap.start - history.start
-            yield f"{gap.name} heard nothing for {gap.end - gap.start:.2f} s from {offset_s:.1f} s"
+            yield f"{gap.name} was silent for {gap.end - gap.start:.2f} s from {offset_s:.1f} s"
+
+
+def check_warnings(history: History) -> Iterator[str]:
+    for expected in history.expected_events:
+        deadline = expected.start + expected.timeout_s
+        deadline += sum_stalls(history, expected.start, deadline + 1)
+        if not any(
+            event.user == expected.user
+            # Event times are rounded down to milliseconds.
+            and expected.start - 0.001 <= event.time <= deadline
+            and expected.fields.items() <= event.fields.items()
+            for event in history.events
+        ):
+            yield f"{expected} did not occur"
+
+
+def check_restore(history: History) -> Iterator[str]:
+    """After a restore, only the valid headset connects, and no revoked token applies a change."""
+    restored = history.after_restore or History()
+    listeners = {tone.listener for tone in restored.tones}
+    if listeners != {LISTENERS[0]}:
+        yield f"expected audio only at {LISTENERS[0]} after the restore, got {listeners}"
+    yield from check_token_revocation(restored)
 
 
 def check_processes(history: History) -> Iterator[str]:

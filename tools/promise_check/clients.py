@@ -7,7 +7,7 @@ import uuid
 from http.client import HTTPSConnection
 
 from .cluster import Cluster, Node
-from .history import CHANNELS, LISTENERS, TALKERS, History, Json, Outcome, Read, Write
+from .history import CHANNELS, LISTENERS, SIGNALLER, TALKERS, History, Json, Outcome, Read, Write
 
 # These users have no headset. They change too often for a tone to be attributed to one version.
 CONTENDED_USERS = [f"contended-{index}" for index in range(3)]
@@ -35,23 +35,60 @@ class Clients:
         self.is_stopping = threading.Event()
         # Each writer holds its lock from a change's first attempt to its last.
         self.writer_locks = [threading.Lock() for _ in range(6)]
+        self.revoked_tokens: list[str] = []
 
     def create_users(self) -> None:
-        operations: list[Json] = [
-            {"op": "add_channel", "name": name} for name in [*CHANNELS, "fixed"]
-        ]
-        for index, user in enumerate(TALKERS + LISTENERS + CONTENDED_USERS):
+        operations: list[Json] = [{"op": "add_channel", "name": name} for name in CHANNELS]
+        operations.append({"op": "add_channel", "name": "fixed", "safety_critical": True})
+        headset_users = [*TALKERS, *LISTENERS, SIGNALLER]
+        for index, user in enumerate(headset_users + CONTENDED_USERS):
             operations.append({"op": "add_user", "name": user, "site": f"site-{index % 2}"})
             if user != TALKERS[0]:
                 operations.append({"op": "join", "user": user, "channel": CHANNELS[0]})
-            if user in [TALKERS[0], *LISTENERS]:
+            if user in [TALKERS[0], *LISTENERS, SIGNALLER]:
                 operations.append({"op": "join", "user": user, "channel": "fixed"})
         self.post_change(
             self.cluster.create_connection(self.cluster.controls[0]), "setup", operations
         )
-        for user in TALKERS + LISTENERS:
+        for user in headset_users:
             output_option = f"--output={self.cluster.directory / user}.json"
             self.cluster.retry_ctl("user", "credentials", user, output_option)
+
+    def create_tokens(self) -> list[str]:
+        """Return an API token, and a session token of each of two accounts."""
+        tokens = [self.cluster.retry_ctl("token", "add", "rostering", "--role=dispatcher")["token"]]
+        for name in ("removed", "signed-out"):
+            self.cluster.retry_ctl("account", "set", name, "--role=dispatcher")
+            tokens.append(self.cluster.retry_ctl("sign-in", name)["token"])
+        for token in tokens:
+            connection = self.cluster.create_connection(self.cluster.controls[0])
+            assert self.cluster.send_request(connection, "/v1/session", token=token)[0] == 200
+        return tokens
+
+    def revoke_tokens(self, tokens: list[str]) -> None:
+        """Revoke the result of `create_tokens`."""
+        self.cluster.retry_ctl("token", "revoke", "rostering")
+        self.cluster.retry_ctl("account", "remove", "removed")
+        connection = self.cluster.create_connection(self.cluster.controls[0])
+        assert self.cluster.send_request(connection, "/v1/session/end", {}, tokens[-1])[0] == 200
+        self.revoked_tokens += tokens
+
+    def use_revoked_tokens(self, node: Node) -> None:
+        operations = [{"op": "mute", "user": CONTENDED_USERS[0]}]
+        for token in self.revoked_tokens:
+            connection = self.cluster.create_connection(node)
+            self.post_change(connection, uuid.uuid4().hex, operations, revoked_token=token)
+
+    def run_replayer(self, seed: int) -> None:
+        """Repeat acknowledged changes of any age, and use the revoked tokens."""
+        rng = random.Random(f"{seed}/replayer")
+        while not self.is_stopping.wait(0.1):
+            node, write = rng.choice(self.cluster.controls), rng.choice(self.history.writes)
+            if write.version and not write.uses_ctl:
+                connection = self.cluster.create_connection(node)
+                self.post_change(connection, write.key, write.operations, write.expected_version)
+            elif rng.random() < 0.3:
+                self.use_revoked_tokens(node)
 
     def post_change(
         self,
@@ -79,7 +116,7 @@ class Clients:
         if operation["op"] == "revoke_headset":
             arguments[:1] = ["user", "revoke"]
         start = time.time()
-        status, body = self.cluster.run_ctl(*arguments, "--wait", "--key", key)
+        status, body = self.cluster.run_ctl(*arguments, "--wait", "--confirm", "--key", key)
         outcome = CTL_OUTCOMES[status]
         write = Write(key, [operation], start, time.time(), outcome, body.get("version", 0))
         write.is_in_effect, write.uses_ctl = status == 0, True

@@ -15,6 +15,8 @@ from pathlib import Path
 
 from .history import Json
 
+PASSWORD = "the password of each account"
+
 
 def wait_until(condition: Callable[[], bool], description: str, timeout_s: float = 30) -> None:
     deadline = time.monotonic() + timeout_s
@@ -64,7 +66,7 @@ class Node:
 
 class Cluster:
     def __init__(self, binary: Path, directory: Path, cleanup: contextlib.ExitStack) -> None:
-        self.binary, self.directory = str(binary), directory
+        self.binary, self.directory, self.cleanup = str(binary), directory, cleanup
         self.file = directory / "cluster.json"
         command = [self.binary, "dev", f"--data-dir={directory}", "--sites=2", "--control-nodes=5"]
         with directory.with_name("dev.log").open("wb") as log:
@@ -82,7 +84,7 @@ class Cluster:
 
     def run_ctl(self, *arguments: str) -> tuple[int, Json]:
         command = [self.binary, "ctl", "--cluster", str(self.file), "--json", *arguments]
-        result = subprocess.run(command, capture_output=True, text=True, timeout=60)
+        result = subprocess.run(command, input=PASSWORD, capture_output=True, text=True, timeout=60)
         body = json.loads(result.stdout) if result.stdout else {"message": result.stderr}
         return result.returncode, body
 
@@ -107,7 +109,7 @@ class Cluster:
     ) -> tuple[int, Json]:
         """Return the HTTP status and the body. The status is 0 if there is no response."""
         headers = {"Authorization": f"Bearer {token or self.token}"}
-        method, content = ("POST", json.dumps(body)) if body else ("GET", None)
+        method, content = ("POST", json.dumps(body)) if body is not None else ("GET", None)
         try:
             connection.request(method, path, content, headers)
             response = connection.getresponse()

@@ -11,10 +11,12 @@ from functools import partial
 
 from .clients import CONTENDED_USERS, Clients
 from .cluster import Node
-from .history import CHANNELS, LISTENERS, TALKERS, Interval
+from .headsets import Headset
+from .history import CHANNELS, LISTENERS, SIGNALLER, TALKERS, ExpectedEvent, Interval
 
 DISK_STATES = ["intact", "rebooted", "stale", "empty"]
-ALL_RELAYS_PAUSED = "all relays paused"
+WARNING_TIMEOUT_S = 2.0
+LINK_ALARM_TIMEOUT_S = 1.0
 
 
 @contextlib.contextmanager
@@ -33,9 +35,47 @@ def stop_nodes(nodes: list[Node], state: str) -> Iterator[None]:
 
 
 class Faults:
-    def __init__(self, clients: Clients, seed: int) -> None:
+    def __init__(self, clients: Clients, headsets: dict[str, Headset], seed: int) -> None:
+        self.headsets = headsets
         self.clients, self.cluster, self.history = clients, clients.cluster, clients.history
         self.rng = random.Random(f"{seed}/faults")
+
+    def expect_event(self, timeout_s: float, **fields: str) -> None:
+        for user in LISTENERS:
+            self.history.expected_events.append(ExpectedEvent(user, time.time(), timeout_s, fields))
+
+    @contextlib.contextmanager
+    def record_audio_outage(self, name: str) -> Iterator[None]:
+        start = time.time()
+        yield
+        self.history.audio_outages.append(Interval(name, start, time.time()))
+
+    def pause_headset(self, user: str) -> None:
+        with self.record_audio_outage(f"{user} paused"):
+            self.headsets[user].process.send_signal(signal.SIGSTOP)
+            time.sleep(self.rng.uniform(0.6, 3))
+            self.headsets[user].process.send_signal(signal.SIGCONT)
+
+    def stall_microphone(self) -> None:
+        with self.record_audio_outage("microphone stalled"):
+            self.expect_event(WARNING_TIMEOUT_S, event="member_dropped", user=TALKERS[0])
+            self.headsets[TALKERS[0]].is_plugged_in.clear()
+            with stop_nodes([self.rng.choice(self.cluster.relays)], "intact"):
+                time.sleep(WARNING_TIMEOUT_S + 0.5)
+            self.headsets[TALKERS[0]].is_plugged_in.set()
+
+    def raise_emergency(self) -> None:
+        """With no control node, start a headset, raise its emergency alert, and kill it."""
+        with stop_nodes(self.cluster.controls, "intact"):
+            headset = Headset(self.cluster, SIGNALLER, self.history)
+            headset.wait_until_ready()
+            with stop_nodes([self.rng.choice(self.cluster.relays)], "intact"):
+                self.expect_event(WARNING_TIMEOUT_S, event="emergency", user=SIGNALLER)
+                headset.send_command("emergency")
+                time.sleep(WARNING_TIMEOUT_S)
+            self.expect_event(WARNING_TIMEOUT_S, event="member_dropped", user=SIGNALLER)
+            headset.process.kill()
+            time.sleep(WARNING_TIMEOUT_S)
 
     def fail_controls(self, node_count: int, state: str) -> None:
         """Stop the leader and `node_count - 1` others, and meanwhile one relay."""
@@ -45,7 +85,7 @@ class Faults:
         is_majority = 2 * node_count > len(nodes)
         with contextlib.ExitStack() as locks:
             if is_majority and state in ("stale", "empty"):
-                # The documented limit: only changes that reached a relay survive, without keys.
+                # The documented limit: only changes that reached a relay survive.
                 for lock in self.clients.writer_locks:
                     locks.enter_context(lock)
                 self.cluster.wait_for_recovery()
@@ -85,7 +125,8 @@ class Faults:
         with self.clients.writer_locks[0], self.clients.writer_locks[1]:
             for operation in [*operations, {"op": "unmute", "user": TALKERS[1]}]:
                 self.clients.run_ctl_change(uuid.uuid4().hex, operation)
-            with stop_nodes(self.cluster.relays, "paused"):
+            with self.record_audio_outage("no relay"), stop_nodes(self.cluster.relays, "paused"):
+                self.expect_event(LINK_ALARM_TIMEOUT_S, event="cue", cue="link_lost")
                 for _ in range(2):
                     key = f"lagging-{uuid.uuid4().hex}"
                     self.clients.run_ctl_change(key, {"op": "mute", "user": TALKERS[1]})
@@ -99,7 +140,12 @@ class Faults:
             for count in (self.rng.randint(1, 2), self.rng.randint(3, 4 if state == "empty" else 5))
         }
         faults["revoked token"] = self.use_revoked_token
-        faults[ALL_RELAYS_PAUSED] = self.repeat_lagging_mute
+        faults["5 of 5 controls and 1 relay stale"] = partial(self.fail_controls, 5, "stale")
+        faults["all relays paused"] = self.repeat_lagging_mute
+        faults["talker paused"] = partial(self.pause_headset, TALKERS[0])
+        faults["listener paused"] = partial(self.pause_headset, LISTENERS[0])
+        faults["microphone stalled"] = self.stall_microphone
+        faults["emergency without control nodes"] = self.raise_emergency
         names, deadline = self.rng.sample(list(faults), len(faults)), time.time() + duration_s
         while len(self.history.faults) < len(names) or time.time() < deadline:
             name, start = names[len(self.history.faults) % len(names)], time.time()

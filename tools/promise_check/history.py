@@ -10,6 +10,7 @@ Outcome = Literal["acknowledged", "invalid", "refused", "unknown"]
 TALKERS = [f"talker-{index}" for index in range(4)]
 LISTENERS = [f"listener-{index}" for index in range(4)]
 REVOKED_LISTENER = LISTENERS[-1]
+SIGNALLER = "signaller"
 CHANNELS = ["crew-0", "crew-1"]
 
 
@@ -58,6 +59,25 @@ class Tone:
 
 
 @dataclass
+class Event:
+    """A line that a headset printed."""
+
+    user: str
+    time: float
+    fields: Json
+
+
+@dataclass
+class ExpectedEvent:
+    """`user` must print an event that includes `fields` within `timeout_s` of `start`."""
+
+    user: str
+    start: float
+    timeout_s: float
+    fields: Json
+
+
+@dataclass
 class Interval:
     name: str
     start: float
@@ -72,8 +92,14 @@ class History:
     reads: list[Read] = field(default_factory=list)
     views: list[View] = field(default_factory=list)
     tones: list[Tone] = field(default_factory=list)
+    events: list[Event] = field(default_factory=list)
+    expected_events: list[ExpectedEvent] = field(default_factory=list)
+    # Intervals in which a fault leaves no path for audio.
+    audio_outages: list[Interval] = field(default_factory=list)
     audit_records: list[Json] = field(default_factory=list)
     faults: list[Interval] = field(default_factory=list)
     majority_outages: list[Interval] = field(default_factory=list)
     scheduler_stalls: list[Interval] = field(default_factory=list)
+    # A restore starts a new lineage, whose versions are not comparable.
+    after_restore: "History | None" = None
     process_failures: list[str] = field(default_factory=list)

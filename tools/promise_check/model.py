@@ -49,3 +49,11 @@ def is_routed(routes: Routes, talker_name: str, listener_name: str) -> bool:
     talker, listener = routes.get(talker_name, User()), routes.get(listener_name, User())
     is_blocked = talker.is_muted or talker.is_revoked or listener.is_revoked
     return not is_blocked and bool(talker.channels & listener.channels)
+
+
+def is_always_audible(routes: Routes, talker_name: str, listener_name: str) -> bool:
+    """Return whether the listener hears the talker on whichever channel the talker selects."""
+    return (
+        is_routed(routes, talker_name, listener_name)
+        and routes[talker_name].channels <= routes[listener_name].channels
+    )

@@ -16,10 +16,11 @@ def build_mutations(history: History) -> dict[Check, History]:
 
     write = next(write for write in history.writes if write.version)
     tones, reads, end = history.tones, history.reads, history.end
-    old_tones = [replace(tone, symbol=(tone.symbol - 4) % SYMBOL_COUNT) for tone in tones[::50]]
+    old_tones = [replace(tone, symbol=(tone.symbol - 2) % SYMBOL_COUNT) for tone in tones[::50]]
     return {
         checks.check_durability: add_write(replace(write, key="overwritten")),
         checks.check_idempotency: add_write(replace(write, version=write.version + 1)),
+        checks.check_retries: add_write(replace(write, version=0, outcome="invalid")),
         checks.check_refusals: replace(
             history, writes=[replace(write, outcome="refused") for write in history.writes]
         ),
@@ -46,6 +47,12 @@ def build_mutations(history: History) -> dict[Check, History]:
         ),
         checks.check_audio_age: replace(history, tones=tones + old_tones),
         checks.check_audio_gaps: replace(history, end=end + 1.5),
+        checks.check_warnings: replace(
+            history, events=[replace(event, time=event.time + 2) for event in history.events]
+        ),
+        checks.check_restore: replace(
+            history, after_restore=add_write(replace(write, uses_revoked_token=True))
+        ),
         checks.check_processes: replace(
             history, process_failures=[*history.process_failures, "a process exited"]
         ),

@@ -7,6 +7,7 @@
 mod clock;
 mod coordinator;
 mod demo;
+mod expected_load;
 mod headsets;
 mod network;
 mod provisioning;

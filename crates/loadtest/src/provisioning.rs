@@ -11,6 +11,7 @@ use quayvox_harness::{AgentConfig, Population};
 use quayvox_node::pki::TlsCredentials;
 use quayvox_routing::{Node, Topology};
 
+use crate::expected_load::compute_pair_rates;
 use crate::headsets::HeadsetSpec;
 use crate::network::NodeAddresses;
 
@@ -62,8 +63,10 @@ pub async fn enrol_headsets(
     let names: Vec<_> =
         agents.iter().map(|agent| population.users[agent.user_index].name.clone()).collect();
     let issued = client.issue_credentials(&names).await.context("cannot enrol the headsets")?;
+    let pair_rates = compute_pair_rates(population);
     let specs = agents.into_iter().zip(issued.headsets).map(|(agent, headset)| HeadsetSpec {
         agent,
+        pairs_per_s: pair_rates[agent.user_index],
         id: headset.headset,
         site: headset.site.unwrap_or_default(),
         tls: TlsCredentials {

@@ -18,6 +18,7 @@ use quayvox_routing::Role;
 use super::placement::Placement;
 use super::usage_report::compute_sample_interval;
 use super::workers::WorkerGroup;
+use crate::expected_load::compute_site_loads;
 use crate::network::NodeAddresses;
 use crate::provisioning::adopt_topology;
 use crate::servers::{DirectoryImage, REVISION_LOG, ServerSpec};
@@ -56,11 +57,19 @@ pub async fn start_cluster(
     let file = create_cluster(&description, staging.path())?;
 
     let keeps_stale_disk = scenario.uses_stale_disks();
+    let loads = compute_site_loads(population);
     let mut servers = Vec::new();
-    for (node_index, &NodeSpec { ref name, role, .. }) in population.nodes.iter().enumerate() {
+    for (node_index, &NodeSpec { ref name, role, site }) in population.nodes.iter().enumerate() {
         let directory = NodeDirectory::new(staging.path(), name, role);
         let files = DirectoryImage::read_directory(&directory.path)?;
-        servers.push(ServerSpec { node_index, name: name.clone(), role, files, keeps_stale_disk });
+        servers.push(ServerSpec {
+            node_index,
+            name: name.clone(),
+            role,
+            files,
+            keeps_stale_disk,
+            relay_thread_count: loads[site].count_relay_threads(),
+        });
     }
     configure_workers(scenario, addresses, workers);
     let sample_interval = compute_sample_interval(scenario);

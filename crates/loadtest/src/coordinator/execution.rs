@@ -9,7 +9,6 @@ use quayvox_routing::NodeId;
 use tokio::task::JoinSet;
 
 use super::api_clients::ApiClients;
-use super::placement::Placement;
 use super::workers::WorkerGroup;
 use crate::clock::HarnessClock;
 use crate::worker::{Request, RunEvent};
@@ -17,7 +16,10 @@ use crate::worker::{Request, RunEvent};
 pub struct Executor {
     pub clock: HarnessClock,
     pub workers: WorkerGroup,
-    pub placement: Placement,
+    /// The worker index of each node.
+    pub node_workers: Vec<usize>,
+    /// The worker index of each online user.
+    pub user_workers: Vec<usize>,
     pub clients: ApiClients,
     /// Indexed like `Population::nodes`.
     pub node_ids: Vec<NodeId>,
@@ -79,11 +81,11 @@ impl Executor {
         let event = match action {
             Action::Headset { user_index, command } => {
                 let request = Request::Headset { user_index, command };
-                return self.workers.send_request(self.placement.user_workers[user_index], request);
+                return self.workers.send_request(self.user_workers[user_index], request);
             }
             Action::Node { node_index, command } => {
                 let request = Request::Node { node_index, command };
-                return self.workers.send_request(self.placement.node_workers[node_index], request);
+                return self.workers.send_request(self.node_workers[node_index], request);
             }
             Action::BeginMeasurement => RunEvent::BeginMeasurement,
             Action::EndMeasurement => RunEvent::EndMeasurement,

@@ -27,6 +27,7 @@ use self::placement::Placement;
 use self::workers::WorkerGroup;
 use crate::clock::HarnessClock;
 use crate::provisioning::{create_population, enrol_headsets};
+use crate::threads::count_cores;
 use crate::worker::{MachineOptions, Request};
 
 /// The longest time without one more connected headset.
@@ -34,8 +35,10 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(60);
 /// Lets control nodes that restarted at the end of the run elect a leader.
 const FINAL_READ_TIMEOUT: Duration = Duration::from_secs(10);
 const MIN_DECODE_PERCENT: f64 = 5.0;
-/// Speech streams that one thread decodes with about a tenth of a core.
-const DECODED_STREAMS_PER_THREAD: f64 = 40.0;
+/// Speech streams whose decoding takes about a tenth of a core.
+const DECODED_STREAMS_PER_CORE: f64 = 25.0;
+/// A larger sample would check nothing more.
+const MAX_DECODED_STREAM_COUNT: f64 = 400.0;
 /// Encoding a stream costs as much as decoding this many.
 const ENCODE_COST: f64 = 5.0;
 
@@ -82,15 +85,17 @@ pub async fn coordinate_run(
     let config = cluster_file.to_client_config();
     let client = Client::new(config.clone())?;
     let topology = create_population(&client, &mut population).await?;
-    let thread_count = options.machine.get_thread_count() * workers.get_worker_count();
-    let decode_percent = compute_decode_percent(&population, thread_count);
+    let core_count = count_cores() * workers.get_worker_count();
+    let decode_percent = compute_decode_percent(&population, core_count);
     let agents = options.run.build_agent_configs(scenario, &population, decode_percent)?;
     let headsets = enrol_headsets(&client, &population, agents).await?;
 
     eprintln!("Connecting {} headsets", headsets.len());
     let placement = Placement::new(&population, workers.get_worker_count());
-    workers.distribute_items(headsets, &placement.user_workers, |headsets| {
-        Request::StartHeadsets { topology: topology.clone(), headsets }
+    let user_workers = placement.assign_users(&population, &topology);
+    workers.distribute_items(headsets, &user_workers, |headsets| Request::StartHeadsets {
+        topology: topology.clone(),
+        headsets,
     });
     wait_until_connected(&mut workers, population.online_count).await?;
     let clients = ApiClients::connect(&config, scenario, &population, &topology, &clock).await?;
@@ -100,7 +105,8 @@ pub async fn coordinate_run(
 
     let mut director = Director::new(scenario, Arc::new(population), clock.get_time());
     let node_ids = topology.nodes.keys().copied().collect();
-    let mut executor = Executor { clock, workers, placement, clients, node_ids };
+    let node_workers = placement.node_workers;
+    let mut executor = Executor { clock, workers, node_workers, user_workers, clients, node_ids };
     executor.run_director(&mut director).await?;
 
     let mut history = director.into_history();
@@ -110,6 +116,7 @@ pub async fn coordinate_run(
     history.merge_record(record.load);
     history.relay_revisions = record.relay_revisions;
     usage_report::record_usage(&mut history, record.usage, &record.peer_traffic);
+    history.extra.insert("machines".into(), serde_json::to_value(record.machines)?);
     Ok(history)
 }
 
@@ -140,12 +147,13 @@ fn check_scenario(scenario: &Scenario, is_cluster_external: bool) -> anyhow::Res
     Ok(())
 }
 
-/// Returns the share of headsets whose codec work fits on `thread_count` threads.
-fn compute_decode_percent(population: &Population, thread_count: usize) -> f64 {
+/// Returns the share of headsets whose codec work fits on `core_count` cores.
+fn compute_decode_percent(population: &Population, core_count: usize) -> f64 {
     let count_streams =
         |channel: &ChannelSpec| channel.talker_share * (channel.members.len() as f64 + ENCODE_COST);
     let stream_count: f64 = population.channels.iter().map(count_streams).sum();
-    let percent = 100.0 * DECODED_STREAMS_PER_THREAD * thread_count as f64 / stream_count.max(1.0);
+    let capacity = DECODED_STREAMS_PER_CORE * core_count as f64;
+    let percent = 100.0 * capacity.min(MAX_DECODED_STREAM_COUNT) / stream_count.max(1.0);
     percent.clamp(MIN_DECODE_PERCENT, 100.0)
 }
 

@@ -1,57 +1,128 @@
-//! Assigns servers and headsets to workers.
-
-use std::cmp::Reverse;
+//! Assigns servers and headsets to workers, so that the busiest worker has the least load.
+//!
+//! A site stays on one worker unless splitting it helps. A headset then runs beside its primary
+//! relay, so that most of its datagrams still cross no network.
 
 use quayvox_harness::Population;
+use quayvox_routing::{Role, Topology};
 
-/// A server with its proxy traffic costs about as much as this many headsets.
-const NODE_WEIGHT: usize = 20;
+use crate::expected_load::{IDLE_HEADSET_WEIGHT, SiteLoad, compute_site_loads};
 
-/// The worker index of each node and of each online user.
+// Each weight is the number of pairs per second that cost as much CPU time.
+const IDLE_RELAY_WEIGHT: f64 = 500.0;
+const CONTROL_WEIGHT: f64 = 1000.0;
+const CONTROL_WEIGHT_PER_SITE: f64 = 500.0;
+/// A split site also pays for its datagrams between machines.
+const SPLIT_WEIGHT_FACTOR: f64 = 1.3;
+
 pub struct Placement {
+    /// The worker index of each node.
     pub node_workers: Vec<usize>,
-    pub user_workers: Vec<usize>,
+    /// The worker index of each equal share of each site. A site has at least one share per relay.
+    share_workers: Vec<Vec<usize>>,
+    max_weight: f64,
+}
+
+/// What is assigned to a worker as a whole.
+enum Part {
+    Control { node_index: usize },
+    Shares { site: usize, count: usize },
 }
 
 impl Placement {
-    /// Keeps each site on as few workers as possible, so that little traffic crosses machines.
     pub fn new(population: &Population, worker_count: usize) -> Self {
-        let users = &population.users[..population.online_count];
-        let mut weights = vec![0; population.site_names.len()];
-        users.iter().for_each(|user| weights[user.site] += 1);
-        population.nodes.iter().for_each(|node| weights[node.site] += NODE_WEIGHT);
-
-        // With more workers than sites, the largest parts are split until each worker has one.
-        let mut part_counts = vec![1; weights.len()];
-        let mut parts: Vec<usize> = (0..weights.len()).collect();
-        loop {
-            parts.sort_by_key(|&site| Reverse(weights[site] / part_counts[site]));
-            if parts.len() >= worker_count {
-                break;
+        let loads = compute_site_loads(population);
+        let mut part_counts = vec![1; loads.len()];
+        let mut best = Self::assign_parts(population, &loads, &part_counts, worker_count);
+        for total_count in loads.len()..loads.len() + worker_count {
+            let get_weight = |site: usize| compute_weight(loads[site]) / part_counts[site] as f64;
+            // Headsets leave their relay's machine only if a worker would otherwise have none.
+            let has_spare_relay = |site: usize| part_counts[site] < loads[site].relay_count;
+            let site = (0..loads.len())
+                .filter(|&site| has_spare_relay(site) || total_count < worker_count)
+                .max_by_key(|&site| (has_spare_relay(site), get_weight(site) as u64));
+            let Some(site) = site else { break };
+            part_counts[site] += 1;
+            let candidate = Self::assign_parts(population, &loads, &part_counts, worker_count);
+            if candidate.max_weight < best.max_weight {
+                best = candidate;
             }
-            part_counts[parts[0]] += 1;
-            parts.push(parts[0]);
         }
-        let mut site_workers = vec![Vec::new(); weights.len()];
-        let mut loads = vec![0; worker_count];
-        for site in parts {
-            let worker = (0..worker_count).min_by_key(|&index| loads[index]).expect("has a worker");
-            loads[worker] += weights[site];
-            site_workers[site].push(worker);
-        }
-        // Contiguous ranges, because a stride could match that of the decoding headsets.
-        let assign_workers = |item_sites: Vec<usize>| {
-            let runs = item_sites.chunk_by(usize::eq).map(|run| (&site_workers[run[0]], run.len()));
-            runs.flat_map(|(workers, length)| {
-                (0..length).map(move |index| workers[index * workers.len() / length])
-            })
-            .collect()
-        };
-        Self {
-            node_workers: assign_workers(population.nodes.iter().map(|node| node.site).collect()),
-            user_workers: assign_workers(users.iter().map(|user| user.site).collect()),
-        }
+        best
     }
+
+    /// Returns the worker index of each online user.
+    pub fn assign_users(&self, population: &Population, topology: &Topology) -> Vec<usize> {
+        let site_ids: Vec<_> = topology.sites.keys().copied().collect();
+        let users = &population.users[..population.online_count];
+        let mut user_workers = Vec::new();
+        for users in users.chunk_by(|user, next| user.site == next.site) {
+            let (site_id, workers) = (site_ids[users[0].site], &self.share_workers[users[0].site]);
+            let relays: Vec<_> = topology.iter_site_relays(site_id).map(|node| node.id).collect();
+            user_workers.extend(users.iter().enumerate().map(|(index, user)| {
+                let ranking = topology.rank_relays(site_id, user.id.0.into());
+                let primary_index = relays.iter().position(|id| *id == ranking[0].id).unwrap_or(0);
+                // Contiguous ranges, because a stride could match that of the decoding headsets.
+                let position = primary_index * users.len() + index;
+                workers[position * workers.len() / (relays.len().max(1) * users.len())]
+            }));
+        }
+        user_workers
+    }
+
+    /// Splits each site into `part_counts[site]` parts, and gives each part, the heaviest first, to
+    /// the worker with the least load.
+    fn assign_parts(
+        population: &Population,
+        loads: &[SiteLoad],
+        part_counts: &[usize],
+        worker_count: usize,
+    ) -> Self {
+        let mut parts = Vec::new();
+        for (site, (&load, &part_count)) in loads.iter().zip(part_counts).enumerate() {
+            let share_count = load.relay_count.max(part_count);
+            let factor = if part_count > 1 { SPLIT_WEIGHT_FACTOR } else { 1.0 };
+            let share_weight = factor * compute_weight(load) / share_count as f64;
+            let counts = (0..part_count).map(|index| (share_count + index) / part_count);
+            parts.extend(
+                counts.map(|count| (share_weight * count as f64, Part::Shares { site, count })),
+            );
+        }
+        let iter_nodes =
+            |role| population.nodes.iter().enumerate().filter(move |(_, node)| node.role == role);
+        let control_weight = CONTROL_WEIGHT + CONTROL_WEIGHT_PER_SITE * loads.len() as f64;
+        for (node_index, _) in iter_nodes(Role::Control) {
+            parts.push((control_weight, Part::Control { node_index }));
+        }
+        parts.sort_by(|(weight, _), (other, _)| other.total_cmp(weight));
+
+        let mut node_workers = vec![0; population.nodes.len()];
+        let mut share_workers = vec![Vec::new(); loads.len()];
+        let mut weights = vec![0.0; worker_count];
+        for (weight, part) in parts {
+            let worker = (0..worker_count).min_by_key(|&index| weights[index] as u64);
+            let worker = worker.expect("worker_count is not zero");
+            weights[worker] += weight;
+            match part {
+                Part::Control { node_index } => node_workers[node_index] = worker,
+                Part::Shares { site, count } => share_workers[site].extend(vec![worker; count]),
+            }
+        }
+        let mut relay_indexes = vec![0; loads.len()];
+        for (node_index, node) in iter_nodes(Role::Relay) {
+            let (workers, index) = (&share_workers[node.site], &mut relay_indexes[node.site]);
+            node_workers[node_index] =
+                workers[(*index * workers.len()).div_ceil(loads[node.site].relay_count)];
+            *index += 1;
+        }
+        Self { node_workers, share_workers, max_weight: weights.into_iter().fold(0.0, f64::max) }
+    }
+}
+
+fn compute_weight(load: SiteLoad) -> f64 {
+    load.pairs_per_s
+        + IDLE_HEADSET_WEIGHT * load.headset_count as f64
+        + IDLE_RELAY_WEIGHT * load.relay_count as f64
 }
 
 #[cfg(test)]
@@ -62,19 +133,21 @@ mod tests {
 
     use super::*;
 
+    const PEAK: &str = include_str!("../../../../scenarios/peak.toml");
+    const TEN_TIMES: &str = include_str!("../../../../scenarios/ten-times.toml");
+
+    fn count_site_workers(scenario: &str, worker_count: usize) -> Vec<usize> {
+        let population = Population::new(&Scenario::parse(scenario, &[]).unwrap());
+        let share_workers = Placement::new(&population, worker_count).share_workers;
+        share_workers.iter().map(|workers| BTreeSet::from_iter(workers).len()).collect()
+    }
+
     #[test]
-    fn splits_the_largest_sites_only_if_workers_outnumber_sites() {
-        let scenario =
-            Scenario::parse(include_str!("../../../../scenarios/peak.toml"), &[]).unwrap();
-        let population = Population::new(&scenario);
-        for (worker_count, expected) in [(3, [1, 1, 1, 1]), (4, [1, 1, 1, 1]), (6, [2, 2, 1, 1])] {
-            let user_workers = Placement::new(&population, worker_count).user_workers;
-            let mut site_workers: [BTreeSet<usize>; 4] = Default::default();
-            for (user, &worker) in population.users.iter().zip(&user_workers) {
-                site_workers[user.site].insert(worker);
-            }
-            assert_eq!(site_workers.map(|workers| workers.len()), expected);
-            assert_eq!(BTreeSet::from_iter(user_workers).len(), worker_count);
-        }
+    fn splits_a_site_only_if_that_unloads_the_busiest_worker() {
+        assert_eq!(count_site_workers(PEAK, 4), [1; 4]);
+        assert_eq!(count_site_workers(PEAK, 8), [2; 4]);
+        assert!(count_site_workers(PEAK, 16)[0] > 2);
+        let counts = count_site_workers(TEN_TIMES, 30);
+        assert_eq!((counts[0], counts[39]), (3, 1));
     }
 }

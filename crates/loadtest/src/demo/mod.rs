@@ -59,11 +59,11 @@ impl DemoCrews {
             addresses: Arc::new(AddressTable::new(nodes)),
             conditions: Arc::new(NetworkConditions::new(&scenario)),
             seed: scenario.seed,
-            thread_count: 1,
         };
         revoke_earlier_headsets(client, &snapshot, &agents).await?;
         let specs = enrol_headsets(client, &population, agents).await?;
-        let headsets = HeadsetPool::start(&environment, &snapshot.topology, specs)?;
+        let thread_cpus = vec![quayvox_node::process::get_affinity()?];
+        let headsets = HeadsetPool::start(&environment, &snapshot.topology, specs, thread_cpus)?;
         Ok(Self { headsets, user_indexes, next_spurt_at: Instant::now() })
     }
 

@@ -87,13 +87,17 @@ impl Device {
         &self.spec.agent
     }
 
+    pub fn is_capturing(&self) -> bool {
+        self.time <= self.captures_until
+    }
+
     pub fn has_connected(&self) -> bool {
         self.status.has_connected.load(Relaxed)
     }
 
     /// Returns when `run_timers` must be called.
     pub fn get_deadline(&self) -> HarnessTime {
-        let slack = if self.time <= self.captures_until { Duration::ZERO } else { MIX_TICK_SLACK };
+        let slack = if self.is_capturing() { Duration::ZERO } else { MIX_TICK_SLACK };
         self.stack_deadline.min(self.get_agent_deadline() + slack)
     }
 
@@ -133,7 +137,7 @@ impl Device {
             }
             (Input::Rebind, Some(stack)) => stack.transport.handle_address_change(local_time),
             (Input::Boot, _) => {
-                let HeadsetSpec { agent, id, site, tls } = &self.spec;
+                let HeadsetSpec { agent, id, site, tls, .. } = &self.spec;
                 let config = agent.build_headset_config(*site, self.topology.clone());
                 let config = HeadsetConfig { headset: *id, ..config };
                 let engine = Headset::new(config, self.agent.draw_engine_seed(), local_time);

@@ -11,6 +11,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32};
 pub use device::DeviceCommand;
 use quayvox_harness::AgentConfig;
 use quayvox_node::pki::TlsCredentials;
+use quayvox_node::process::{raise_file_limit, set_affinity};
 use quayvox_routing::{HeadsetId, NodeId, SiteId, Topology};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -31,6 +32,8 @@ pub struct HeadsetSpec {
     pub id: HeadsetId,
     pub site: SiteId,
     pub tls: TlsCredentials,
+    /// The frames that the headset is expected to play.
+    pub pairs_per_s: f64,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -57,13 +60,14 @@ pub struct HeadsetPool {
 }
 
 impl HeadsetPool {
-    /// Switches each headset on.
+    /// Switches each headset on, with one thread for each set of `thread_cpus`.
     pub fn start(
         environment: &Environment,
         topology: &Arc<Topology>,
         mut specs: Vec<HeadsetSpec>,
+        thread_cpus: Vec<Vec<usize>>,
     ) -> anyhow::Result<Self> {
-        let descriptor_limit = quayvox_node::process::raise_file_limit()?;
+        let descriptor_limit = raise_file_limit()?;
         let required = specs.len()
             + DESCRIPTORS_PER_NODE * environment.addresses.nodes.len()
             + RESERVED_DESCRIPTOR_COUNT;
@@ -78,7 +82,7 @@ impl HeadsetPool {
             device_indexes: FxHashMap::default(),
             statuses: Vec::new(),
         };
-        let thread_count = environment.thread_count.min(specs.len().div_ceil(50));
+        let thread_count = thread_cpus.len();
         let mut device_lists: Vec<Vec<Device>> = (0..thread_count).map(|_| Vec::new()).collect();
         // A decoding headset costs several times more, so each thread must get an equal share.
         specs.sort_by_key(|spec| spec.agent.is_decoding);
@@ -89,9 +93,12 @@ impl HeadsetPool {
             let device = Device::new(index / thread_count, spec, topology.clone(), status);
             device_lists[index % thread_count].push(device);
         }
-        for devices in device_lists {
+        for (devices, cpus) in device_lists.into_iter().zip(thread_cpus) {
             let shard = Shard::new(environment, devices)?;
-            let run_loop = move |commands| shard.run_loop(&commands);
+            let run_loop = move |commands| {
+                set_affinity(&cpus)?;
+                shard.run_loop(&commands)
+            };
             pool.threads.push(CommandThread::spawn("headsets", run_loop)?);
         }
         Ok(pool)

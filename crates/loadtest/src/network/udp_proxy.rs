@@ -16,26 +16,38 @@ use rustc_hash::FxHashMap;
 
 use super::{AddressTable, SocketPoller, WiredPaths};
 use crate::clock::HarnessClock;
-use crate::threads::CommandThread;
+use crate::threads::{CommandThread, count_cores};
 use crate::worker::{Environment, RunEvent, WorkerRecord};
 
 const COMMAND_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Each thread draws a link's outages separately, so a cluster of the port's size gets only one.
-const NODES_PER_THREAD: usize = 40;
+const LOCAL_NODES_PER_THREAD: usize = 40;
+/// After a datagram, the thread sleeps this long instead of waking for the next one, which would cost
+/// its sender too. It adds about as much delay as a switched LAN. See `journal/load-generator.md`.
+const BUSY_POLL_INTERVAL: Duration = Duration::from_micros(200);
 
 /// Keyed by the indexes of the source and the destination node.
 pub type PeerTraffic = FxHashMap<(usize, usize), Traffic>;
 
+enum ProxyCommand {
+    Event(RunEvent),
+    SetAffinity(Vec<usize>),
+}
+
 pub struct UdpProxy {
-    threads: Vec<CommandThread<RunEvent>>,
+    threads: Vec<CommandThread<ProxyCommand>>,
 }
 
 impl UdpProxy {
     /// Binds `addresses[index]` as the proxy socket of the node at `index`.
-    pub fn start(environment: &Environment, addresses: &[SocketAddr]) -> anyhow::Result<Self> {
+    pub fn start(
+        environment: &Environment,
+        addresses: &[SocketAddr],
+        local_node_count: usize,
+    ) -> anyhow::Result<Self> {
         let sockets = addresses.iter().map(|&address| bind_server_socket(address).map(Arc::new));
         let sockets: Vec<_> = sockets.collect::<Result<_, _>>()?;
-        let thread_count = sockets.len().div_ceil(NODES_PER_THREAD).min(environment.thread_count);
+        let thread_count = local_node_count.div_ceil(LOCAL_NODES_PER_THREAD).min(count_cores());
         let start_thread = |thread_index| {
             let mut poller = SocketPoller::new(environment.clock.clone())?;
             for index in (thread_index..sockets.len()).step_by(thread_count) {
@@ -50,13 +62,21 @@ impl UdpProxy {
                 traffic: PeerTraffic::default(),
                 timers: TimerStats::default(),
             };
-            CommandThread::spawn("proxy", move |events| forwarder.run_loop(poller, &events))
+            CommandThread::spawn("proxy", move |commands| forwarder.run_loop(poller, &commands))
         };
         Ok(Self { threads: (0..thread_count).map(start_thread).collect::<Result<_, _>>()? })
     }
 
     pub fn send_event(&self, event: &RunEvent) {
-        self.threads.iter().for_each(|thread| thread.send_command(event.clone()));
+        self.threads
+            .iter()
+            .for_each(|thread| thread.send_command(ProxyCommand::Event(event.clone())));
+    }
+
+    pub fn set_affinity(&self, cpus: &[usize]) {
+        self.threads
+            .iter()
+            .for_each(|thread| thread.send_command(ProxyCommand::SetAffinity(cpus.into())));
     }
 
     pub fn finish_run(self) -> WorkerRecord {
@@ -84,23 +104,34 @@ impl Forwarder {
     fn run_loop(
         mut self,
         mut poller: SocketPoller,
-        events: &Receiver<RunEvent>,
+        commands: &Receiver<ProxyCommand>,
     ) -> anyhow::Result<WorkerRecord> {
         let mut record = WorkerRecord::default();
         loop {
-            match events.try_recv() {
-                Ok(RunEvent::SetNetwork(conditions)) => self.paths.conditions = conditions,
-                Ok(RunEvent::BeginMeasurement) => (self.traffic, self.timers) = Default::default(),
-                Ok(RunEvent::EndMeasurement) => {
+            match commands.try_recv() {
+                Ok(ProxyCommand::SetAffinity(cpus)) => quayvox_node::process::set_affinity(&cpus)?,
+                Ok(ProxyCommand::Event(RunEvent::SetNetwork(conditions))) => {
+                    self.paths.conditions = conditions
+                }
+                Ok(ProxyCommand::Event(RunEvent::BeginMeasurement)) => {
+                    (self.traffic, self.timers) = Default::default()
+                }
+                Ok(ProxyCommand::Event(RunEvent::EndMeasurement)) => {
                     (record.peer_traffic, record.load.timers) = (self.traffic.clone(), self.timers);
                 }
                 Err(TryRecvError::Empty) => {}
                 Err(TryRecvError::Disconnected) => return Ok(record),
             }
+            let mut is_busy = false;
             poller.receive_datagrams(|index, arrived_at, source, payload| {
+                is_busy = true;
                 self.delay_datagram(index, arrived_at, source, payload);
             })?;
             self.send_due_datagrams();
+            if is_busy {
+                std::thread::sleep(BUSY_POLL_INTERVAL);
+                continue;
+            }
             let deadline = self.delayed.peek_deadline().unwrap_or(HarnessTime::NEVER);
             let timeout = deadline - self.clock.get_time();
             poller.wait_until_readable(timeout.min(COMMAND_POLL_INTERVAL))?;

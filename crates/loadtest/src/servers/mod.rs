@@ -19,11 +19,15 @@ use self::server::Server;
 use crate::threads::{CommandThread, count_cores};
 use crate::worker::{Response, ResponseSender, WorkerRecord};
 
-const MAX_RELAY_THREAD_COUNT: usize = 4;
 const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 pub enum SupervisorCommand {
-    Node { node_index: usize, command: NodeCommand },
+    Node {
+        node_index: usize,
+        command: NodeCommand,
+    },
+    /// Confines the servers to these CPUs.
+    SetAffinity(Vec<usize>),
     BeginMeasurement,
     EndMeasurement,
 }
@@ -37,13 +41,13 @@ pub fn start_supervisor(
     responses: ResponseSender,
 ) -> anyhow::Result<CommandThread<SupervisorCommand>> {
     let directory = std::path::absolute(directory)?;
-    // The relays share half of the cores, and the headsets get the rest.
+    // The relays share at most half of the cores.
     let relay_count = specs.iter().filter(|spec| spec.role == Role::Relay).count();
-    let relay_thread_count =
-        (count_cores() / 2 / relay_count.max(1)).clamp(1, MAX_RELAY_THREAD_COUNT);
+    let max_thread_count = (count_cores() / 2 / relay_count.max(1)).max(1);
     CommandThread::spawn("supervisor", move |commands| {
-        let start_server = |spec: ServerSpec| {
-            anyhow::Ok((spec.node_index, Server::start(&directory, spec, relay_thread_count)?))
+        let start_server = |mut spec: ServerSpec| {
+            spec.relay_thread_count = spec.relay_thread_count.min(max_thread_count);
+            anyhow::Ok((spec.node_index, Server::start(&directory, spec)?))
         };
         let result =
             specs.into_iter().map(start_server).collect::<Result<_, _>>().and_then(|servers| {
@@ -66,6 +70,11 @@ fn supervise_servers(
             Ok(SupervisorCommand::Node { node_index, command }) => {
                 let server = servers.get_mut(&node_index).expect("the node is on this machine");
                 server.perform_command(command)?;
+            }
+            Ok(SupervisorCommand::SetAffinity(cpus)) => {
+                // A restarted server inherits this thread's affinity.
+                quayvox_node::process::set_affinity(&cpus)?;
+                servers.values().for_each(|server| server.set_affinity(&cpus));
             }
             Ok(SupervisorCommand::BeginMeasurement) => {
                 next_sample = Some(Instant::now());

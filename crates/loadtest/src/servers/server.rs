@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail};
+use procfs::process::Process;
 use quayvox_cluster::NodeDirectory;
 use quayvox_cluster::process::{NodeProcess, Signal};
 use quayvox_harness::director::NodeCommand;
@@ -10,6 +11,7 @@ use quayvox_harness::history::RelayRevision;
 use quayvox_harness::scenario::DiskMode;
 use quayvox_node::NodeConfig;
 use quayvox_routing::{Revision, Role};
+use rustix::thread::{CpuSet, Pid, sched_setaffinity};
 use serde::{Deserialize, Serialize};
 
 use super::{DirectoryImage, NodeUsage, UsageSample};
@@ -25,6 +27,8 @@ pub struct ServerSpec {
     pub files: DirectoryImage,
     /// Copies the data directory when measured time begins, for `DiskMode::Stale`.
     pub keeps_stale_disk: bool,
+    /// A relay's `workers` setting.
+    pub relay_thread_count: usize,
 }
 
 pub struct Server {
@@ -38,17 +42,13 @@ pub struct Server {
 }
 
 impl Server {
-    pub fn start(
-        parent_directory: &Path,
-        spec: ServerSpec,
-        relay_thread_count: usize,
-    ) -> anyhow::Result<Self> {
+    pub fn start(parent_directory: &Path, spec: ServerSpec) -> anyhow::Result<Self> {
         let directory = NodeDirectory::new(parent_directory, &spec.name, spec.role);
         spec.files.write_directory(&directory.path)?;
         if spec.role == Role::Relay {
             let config_path = directory.path.join(NodeDirectory::CONFIG);
             let mut config = NodeConfig::load(&config_path)?;
-            config.relay.workers = Some(relay_thread_count);
+            config.relay.workers = Some(spec.relay_thread_count);
             config.save(&config_path)?;
         }
         let program = std::env::current_exe()?;
@@ -78,6 +78,17 @@ impl Server {
             process.send_signal(signal);
         }
         Ok(())
+    }
+
+    pub fn set_affinity(&self, cpus: &[usize]) {
+        let mut cpu_set = CpuSet::new();
+        cpus.iter().for_each(|&cpu| cpu_set.set(cpu));
+        let pid = self.process.as_ref().map(NodeProcess::get_pid);
+        let threads = pid.and_then(|pid| Process::new(pid as i32).ok()?.tasks().ok());
+        for thread in threads.into_iter().flatten().flatten() {
+            // It fails only for a thread that has ended.
+            let _ = sched_setaffinity(Pid::from_raw(thread.tid), &cpu_set);
+        }
     }
 
     /// Reaps the process if it has ended, and describes an exit that no command caused.

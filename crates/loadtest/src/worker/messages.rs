@@ -1,6 +1,6 @@
 //! What a coordinator and its workers exchange, in one process or over a connection.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -74,6 +74,28 @@ pub struct WorkerRecord {
     pub relay_revisions: Vec<RelayRevision>,
     pub usage: Vec<NodeUsage>,
     pub peer_traffic: PeerTraffic,
+    pub machines: Vec<MachineRecord>,
+}
+
+/// An element of the report's `machines`, which shows the worker that made a run invalid.
+#[derive(Serialize, Deserialize)]
+pub struct MachineRecord {
+    pub address: IpAddr,
+    pub headset_count: usize,
+    pub server_count: usize,
+    pub late_timer_percent: f64,
+}
+
+impl MachineRecord {
+    pub fn new(address: IpAddr, record: &WorkerRecord) -> Self {
+        let timers = record.load.timers;
+        Self {
+            address,
+            headset_count: record.load.headsets.len(),
+            server_count: record.usage.len(),
+            late_timer_percent: 100.0 * timers.late_count as f64 / timers.timer_count.max(1) as f64,
+        }
+    }
 }
 
 impl std::iter::Sum for WorkerRecord {
@@ -86,6 +108,7 @@ impl std::iter::Sum for WorkerRecord {
             total.load.errors.extend(record.load.errors);
             total.load.clock_error = total.load.clock_error.max(record.load.clock_error);
             total.relay_revisions.extend(record.relay_revisions);
+            total.machines.extend(record.machines);
             total.usage.extend(record.usage);
             for (pair, traffic) in record.peer_traffic {
                 *total.peer_traffic.entry(pair).or_default() += traffic;

@@ -1,5 +1,6 @@
 //! One machine's share of a run: its servers, their proxy, and its headsets.
 
+mod cores;
 mod messages;
 
 use std::net::IpAddr;
@@ -14,8 +15,11 @@ use anyhow::Context;
 pub use messages::{Request, Response, ResponseSender, RunEvent, WorkerRecord};
 use quayvox_cluster::ports::{DEFAULT_PORT_RANGE, PortAllocator};
 use quayvox_harness::network::NetworkConditions;
+use quayvox_node::process::get_affinity;
 use tempfile::TempDir;
 
+use self::cores::MachineLoad;
+use self::messages::MachineRecord;
 use crate::clock::HarnessClock;
 use crate::headsets::{DeviceCommand, HeadsetPool};
 use crate::network::{AddressTable, UdpProxy};
@@ -27,7 +31,7 @@ const STATUS_INTERVAL: Duration = Duration::from_millis(100);
 /// The options of each machine that runs headsets or servers.
 #[derive(Clone, Debug, clap::Args)]
 pub struct MachineOptions {
-    /// The number of threads that run headsets [default: two for every three cores]
+    /// The number of threads that run headsets [default: what the load needs, on up to 60% of the cores]
     #[arg(long = "threads", value_name = "N")]
     pub thread_count: Option<std::num::NonZeroUsize>,
     /// Keep the servers' files and logs in a new subdirectory of DIR [default: a temporary one]
@@ -42,10 +46,6 @@ pub struct MachineOptions {
 }
 
 impl MachineOptions {
-    pub(crate) fn get_thread_count(&self) -> usize {
-        self.thread_count.map_or((count_cores() * 2 / 3).max(1), usize::from)
-    }
-
     fn get_port_range(&self) -> RangeInclusive<u16> {
         self.min_port..=self.max_port
     }
@@ -69,7 +69,6 @@ pub struct Environment {
     /// The conditions before any event.
     pub conditions: Arc<NetworkConditions>,
     pub seed: u64,
-    pub thread_count: usize,
 }
 
 /// Dropping it stops the worker, and waits until its servers are gone.
@@ -88,8 +87,10 @@ impl WorkerHandle {
     ) -> anyhow::Result<Self> {
         let (requests, receiver) = channel();
         let worker = Worker {
+            ip,
             clock,
-            thread_count: options.get_thread_count(),
+            thread_count: options.thread_count.map(usize::from),
+            server_count: 0,
             ports: PortAllocator::new(ip, options.get_port_range()),
             directory: options.create_directory()?,
             responses,
@@ -116,8 +117,10 @@ impl Drop for WorkerHandle {
 }
 
 struct Worker {
+    ip: IpAddr,
     clock: HarnessClock,
-    thread_count: usize,
+    thread_count: Option<usize>,
+    server_count: usize,
     ports: PortAllocator,
     directory: TempDir,
     responses: ResponseSender,
@@ -137,6 +140,7 @@ impl Worker {
         }
         let mut record: WorkerRecord = records.into_iter().sum();
         record.load.clock_error = self.clock_error;
+        record.machines = vec![MachineRecord::new(self.ip, &record)];
         self.responses.send_response(match result {
             Ok(()) => Response::Finished(Box::new(record)),
             Err(error) => Response::Failed(format!("{error:#}")),
@@ -173,7 +177,6 @@ impl Worker {
                     addresses: Arc::new(AddressTable::new(nodes)),
                     conditions,
                     seed,
-                    thread_count: self.thread_count,
                 });
             }
             Request::StartServers { servers, sample_interval } => {
@@ -181,7 +184,14 @@ impl Worker {
             }
             Request::StartHeadsets { topology, headsets } => {
                 let environment = self.environment.as_ref().context("no Configure request came")?;
-                self.headsets = Some(HeadsetPool::start(environment, &topology, headsets)?);
+                let load = MachineLoad::new(&headsets, self.server_count);
+                let plan = load.divide_cores(&get_affinity()?, count_cores(), self.thread_count);
+                if let Some((supervisor, proxy)) = &self.servers {
+                    supervisor.send_command(SupervisorCommand::SetAffinity(plan.server_cpus));
+                    proxy.set_affinity(&plan.proxy_cpus);
+                }
+                self.headsets =
+                    Some(HeadsetPool::start(environment, &topology, headsets, plan.headset_cpus)?);
             }
             Request::Event(event) => self.handle_event(&event),
             Request::Headset { user_index, command } => {
@@ -213,7 +223,8 @@ impl Worker {
                 self.ports.allocate_address()?
             });
         }
-        let proxy = UdpProxy::start(environment, &proxy_addresses)?;
+        let proxy = UdpProxy::start(environment, &proxy_addresses, servers.len())?;
+        self.server_count = servers.len();
         let (directory, responses) = (self.directory.path(), self.responses.clone());
         self.servers =
             Some((start_supervisor(directory, servers, sample_interval, responses)?, proxy));

@@ -87,17 +87,13 @@ impl Device {
         &self.spec.agent
     }
 
-    pub fn is_capturing(&self) -> bool {
-        self.time <= self.captures_until
-    }
-
     pub fn has_connected(&self) -> bool {
         self.status.has_connected.load(Relaxed)
     }
 
     /// Returns when `run_timers` must be called.
     pub fn get_deadline(&self) -> HarnessTime {
-        let slack = if self.is_capturing() { Duration::ZERO } else { MIX_TICK_SLACK };
+        let slack = if self.time <= self.captures_until { Duration::ZERO } else { MIX_TICK_SLACK };
         self.stack_deadline.min(self.get_agent_deadline() + slack)
     }
 

@@ -1,12 +1,11 @@
 //! The event loop of one thread's headsets.
 
-use std::collections::VecDeque;
 use std::sync::mpsc::{Receiver, TryRecvError};
 use std::time::Duration;
 
-use quayvox_harness::HarnessTime;
 use quayvox_harness::director::HeadsetCommand;
 use quayvox_harness::history::TimerStats;
+use quayvox_harness::{HarnessTime, TimerQueue};
 use quayvox_node::udp::bind_client_socket;
 
 use super::device::{Device, DeviceCommand, Input};
@@ -18,8 +17,6 @@ use crate::worker::{Environment, RunEvent, WorkerRecord};
 /// The loop sleeps between polls instead of waking on each datagram, so that a relay on the same
 /// machine does not pay for waking it. See `journal/load-generator.md`.
 const POLL_INTERVAL: Duration = Duration::from_micros(250);
-/// The longest that listeners run before the talkers have another turn.
-const MAX_LISTENER_SLICE: Duration = Duration::from_micros(500);
 /// The number of a thread's headsets that make their first connections at one time.
 const MAX_CONNECTING_COUNT: usize = 48;
 
@@ -28,30 +25,13 @@ pub enum ShardCommand {
     Event(RunEvent),
 }
 
-/// One device's inputs, in time order.
-#[derive(Default)]
-struct Inbox(VecDeque<(HarnessTime, Input)>);
-
-/// When each device must run. Scanning these compact lists costs less than keeping them sorted.
-struct Schedule {
-    deadlines: Vec<HarnessTime>,
-    is_talker: Vec<bool>,
-    inboxes: Vec<Inbox>,
-}
-
-impl Schedule {
-    fn push_input(&mut self, index: usize, time: HarnessTime, input: Input) {
-        let Inbox(inputs) = &mut self.inboxes[index];
-        inputs.insert(inputs.partition_point(|(other, _)| *other <= time), (time, input));
-        self.deadlines[index] = self.deadlines[index].min(time);
-    }
-}
-
 pub struct Shard {
     clock: HarnessClock,
     devices: Vec<Device>,
-    schedule: Schedule,
-    next_listener_index: usize,
+    /// Each device's deadline. Scanning this compact copy costs less than keeping it sorted.
+    deadlines: Vec<HarnessTime>,
+    /// Each input has its device's index.
+    inputs: TimerQueue<(usize, Input)>,
     poller: SocketPoller,
     radio: Radio,
     timers: TimerStats,
@@ -62,12 +42,8 @@ impl Shard {
     pub fn new(environment: &Environment, devices: Vec<Device>) -> anyhow::Result<Self> {
         Ok(Self {
             clock: environment.clock.clone(),
-            schedule: Schedule {
-                deadlines: vec![HarnessTime::NEVER; devices.len()],
-                is_talker: vec![false; devices.len()],
-                inboxes: devices.iter().map(|_| Inbox::default()).collect(),
-            },
-            next_listener_index: 0,
+            deadlines: vec![HarnessTime::NEVER; devices.len()],
+            inputs: TimerQueue::new(),
             poller: SocketPoller::new(environment.clock.clone())?,
             radio: Radio::new(environment, devices.iter().map(Device::get_config)),
             devices,
@@ -79,7 +55,6 @@ impl Shard {
     pub fn run_loop(mut self, commands: &Receiver<ShardCommand>) -> anyhow::Result<WorkerRecord> {
         let mut unstarted_indexes = 0..self.devices.len();
         let mut connecting_indexes: Vec<usize> = Vec::new();
-        let x = std::env::var("X_NOPRIO").is_err();
         loop {
             // Read first: each datagram that arrived before `now` is then queued before devices run.
             let now = self.clock.get_time();
@@ -95,14 +70,11 @@ impl Shard {
                         && let Some(index) = unstarted_indexes.next()
                     {
                         connecting_indexes.push(index);
-                        self.schedule.push_input(index, now, Input::Boot);
+                        self.inputs.push(now, (index, Input::Boot));
                     }
                     self.send_uplinks();
                     self.receive_downlinks()?;
-                    if x {
-                        self.run_talkers(now)?;
-                    }
-                    self.run_listeners(now)?;
+                    self.run_devices(now)?;
                     std::thread::sleep((now + POLL_INTERVAL) - self.clock.get_time());
                 }
             }
@@ -112,13 +84,13 @@ impl Shard {
     }
 
     fn queue_command(&mut self, now: HarnessTime, index: usize, command: DeviceCommand) {
-        self.schedule.push_input(index, now, Input::Command(command));
+        self.inputs.push(now, (index, Input::Command(command)));
         match command {
             DeviceCommand::Director(HeadsetCommand::PowerOn) => {
-                self.schedule.push_input(index, now, Input::Boot)
+                self.inputs.push(now, (index, Input::Boot))
             }
             DeviceCommand::Director(HeadsetCommand::Roam { until }) => {
-                self.schedule.push_input(index, until, Input::Rebind)
+                self.inputs.push(until, (index, Input::Rebind))
             }
             _ => {}
         }
@@ -138,62 +110,33 @@ impl Shard {
         self.poller.receive_datagrams(|index, sent_at, source, payload| {
             self.radio.impair_downlink(index, sent_at, source, payload.len(), |arrival, source| {
                 let input = Input::Datagram { source, payload: payload.into() };
-                self.schedule.push_input(index, arrival, input);
+                self.inputs.push(arrival, (index, input));
             });
         })
     }
 
-    /// Talkers run first, because a late frame makes each of its listeners send NACKs, and that
-    /// work would make further frames late.
-    fn run_talkers(&mut self, now: HarnessTime) -> anyhow::Result<()> {
+    fn run_devices(&mut self, now: HarnessTime) -> anyhow::Result<()> {
+        while let Some((time, (index, input))) = self.inputs.pop_due(now) {
+            if matches!(input, Input::Boot | Input::Rebind) {
+                let socket = bind_client_socket((self.radio.local_ip, 0).into())?;
+                self.poller.insert_socket(index, socket.into())?;
+            }
+            self.devices[index].handle_input(time, input, &mut self.radio)?;
+            self.finish_step(index, time);
+        }
         for index in 0..self.devices.len() {
-            if self.schedule.deadlines[index] <= now && self.schedule.is_talker[index] {
-                self.run_device(index, now)?;
+            if self.deadlines[index] <= now {
+                self.devices[index].run_timers(now, &mut self.radio);
+                self.finish_step(index, self.deadlines[index]);
             }
         }
         Ok(())
     }
 
-    fn run_listeners(&mut self, now: HarnessTime) -> anyhow::Result<()> {
-        let slice_end = self.clock.get_time() + MAX_LISTENER_SLICE;
-        for index in
-            (self.next_listener_index..self.devices.len()).chain(0..self.next_listener_index)
-        {
-            if self.schedule.deadlines[index] <= now && self.run_device(index, now)? > slice_end {
-                self.next_listener_index = index + 1;
-                break;
-            }
-        }
-        Ok(())
-    }
-
-    /// Handles the device's inputs and timers up to `now`, and returns the time afterwards.
-    fn run_device(&mut self, index: usize, now: HarnessTime) -> anyhow::Result<HarnessTime> {
-        let mut finished_at = now;
-        loop {
-            let (device, Inbox(inputs)) =
-                (&mut self.devices[index], &mut self.schedule.inboxes[index]);
-            let deadline =
-                if let Some((time, input)) = inputs.pop_front_if(|(time, _)| *time <= now) {
-                    if matches!(input, Input::Boot | Input::Rebind) {
-                        let socket = bind_client_socket((self.radio.local_ip, 0).into())?;
-                        self.poller.insert_socket(index, socket.into())?;
-                    }
-                    device.handle_input(time, input, &mut self.radio)?;
-                    time
-                } else {
-                    let deadline = device.get_deadline();
-                    if deadline > now {
-                        let input_time = inputs.front().map_or(deadline, |(time, _)| *time);
-                        self.schedule.deadlines[index] = deadline.min(input_time);
-                        return Ok(finished_at);
-                    }
-                    device.run_timers(now, &mut self.radio);
-                    deadline
-                };
-            finished_at = self.send_uplinks();
-            self.timers.record_timer(deadline, finished_at);
-        }
+    fn finish_step(&mut self, index: usize, deadline: HarnessTime) {
+        self.deadlines[index] = self.devices[index].get_deadline();
+        let finished_at = self.send_uplinks();
+        self.timers.record_timer(deadline, finished_at);
     }
 
     /// Sends each uplink datagram whose delay has passed, and returns the time afterwards.

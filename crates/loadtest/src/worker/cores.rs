@@ -61,8 +61,7 @@ impl MachineLoad {
         let required_count = (self.headset_weight / WEIGHT_PER_THREAD).ceil() as usize;
         let thread_count = thread_count.unwrap_or(required_count.min(own_core_count));
 
-        let is_divided = std::env::var("X_NODIV").is_err()
-            && self.server_count > 0
+        let is_divided = self.server_count > 0
             && total_weight >= MIN_DIVIDED_WEIGHT
             && core_count >= cpus.len().max(MIN_DIVIDED_CORE_COUNT);
         let (own_cpus, server_cpus) =

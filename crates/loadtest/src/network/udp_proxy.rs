@@ -2,7 +2,8 @@
 //!
 //! The proxy has one socket for each node of the cluster, and a local node advertises its proxy
 //! socket. A datagram from node A to B's proxy socket is impaired, and then sent from A's proxy
-//! socket to node B, so B's reply takes the same path back.
+//! socket to node B, so B's reply takes the same path back. A client from outside the run, such
+//! as a real headset, gets a socket of its own, and counts as being at the node that it sends to.
 
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
@@ -14,7 +15,7 @@ use quayvox_harness::{HarnessTime, TimerQueue};
 use quayvox_node::udp::bind_server_socket;
 use rustc_hash::FxHashMap;
 
-use super::{AddressTable, SocketPoller, WiredPaths};
+use super::{AddressTable, NodeAddresses, SocketPoller, WiredPaths};
 use crate::clock::HarnessClock;
 use crate::threads::{CommandThread, count_cores};
 use crate::worker::{Environment, RunEvent, WorkerRecord};
@@ -25,6 +26,7 @@ const LOCAL_NODES_PER_THREAD: usize = 40;
 /// After a datagram, the thread sleeps this long instead of waking for the next one, which would cost
 /// its sender too. It adds about as much delay as a switched LAN. See `journal/load-generator.md`.
 const BUSY_POLL_INTERVAL: Duration = Duration::from_micros(200);
+const MAX_CLIENT_COUNT: usize = 256;
 
 /// Keyed by the indexes of the source and the destination node.
 pub type PeerTraffic = FxHashMap<(usize, usize), Traffic>;
@@ -58,6 +60,7 @@ impl UdpProxy {
                 addresses: environment.addresses.clone(),
                 paths: WiredPaths::new(environment.conditions.clone(), environment.seed),
                 sockets: sockets.clone(),
+                clients: Vec::new(),
                 delayed: TimerQueue::new(),
                 traffic: PeerTraffic::default(),
                 timers: TimerStats::default(),
@@ -95,6 +98,8 @@ struct Forwarder {
     addresses: Arc<AddressTable>,
     paths: WiredPaths,
     sockets: Vec<Arc<UdpSocket>>,
+    /// Indexed after the nodes. `advertised` is the node that the client sends to.
+    clients: Vec<NodeAddresses>,
     delayed: TimerQueue<Datagram>,
     traffic: PeerTraffic,
     timers: TimerStats,
@@ -123,10 +128,14 @@ impl Forwarder {
                 Err(TryRecvError::Disconnected) => return Ok(record),
             }
             let mut is_busy = false;
+            let socket_count = self.sockets.len();
             poller.receive_datagrams(|index, arrived_at, source, payload| {
                 is_busy = true;
                 self.delay_datagram(index, arrived_at, source, payload);
             })?;
+            for index in socket_count..self.sockets.len() {
+                poller.insert_socket(index, self.sockets[index].clone())?;
+            }
             self.send_due_datagrams();
             if is_busy {
                 std::thread::sleep(BUSY_POLL_INTERVAL);
@@ -138,6 +147,25 @@ impl Forwarder {
         }
     }
 
+    fn get_addresses(&self, index: usize) -> &NodeAddresses {
+        let nodes = &self.addresses.nodes;
+        nodes.get(index).unwrap_or_else(|| &self.clients[index - nodes.len()])
+    }
+
+    fn find_or_add_client(&mut self, address: SocketAddr, node_index: usize) -> Option<usize> {
+        let node = *self.addresses.nodes.get(node_index)?;
+        let mut clients = self.clients.iter().map(|client| (client.bound, client.advertised));
+        if let Some(index) = clients.position(|client| client == (address, node.advertised)) {
+            return Some(self.addresses.nodes.len() + index);
+        }
+        if self.clients.len() == MAX_CLIENT_COUNT {
+            return None;
+        }
+        self.sockets.push(bind_server_socket((node.advertised.ip(), 0).into()).ok()?.into());
+        self.clients.push(NodeAddresses { bound: address, ..node });
+        Some(self.sockets.len() - 1)
+    }
+
     fn delay_datagram(
         &mut self,
         destination_index: usize,
@@ -145,11 +173,18 @@ impl Forwarder {
         source: SocketAddr,
         payload: &[u8],
     ) {
-        let Some(source_index) = self.addresses.find_index(source) else { return };
-        *self.traffic.entry((source_index, destination_index)).or_default() +=
-            Traffic { datagram_count: 1, byte_count: payload.len() as u64 };
+        let node_index = self.addresses.find_index(source);
+        let Some(source_index) =
+            node_index.or_else(|| self.find_or_add_client(source, destination_index))
+        else {
+            return;
+        };
+        if source_index.max(destination_index) < self.addresses.nodes.len() {
+            *self.traffic.entry((source_index, destination_index)).or_default() +=
+                Traffic { datagram_count: 1, byte_count: payload.len() as u64 };
+        }
         let [source, destination] =
-            [source_index, destination_index].map(|index| self.addresses.nodes[index].endpoint);
+            [source_index, destination_index].map(|index| self.get_addresses(index).endpoint);
         for arrival in self.paths.transmit_packet(sent_at, source, destination, payload.len()) {
             let datagram = Datagram { source_index, destination_index, payload: payload.into() };
             self.delayed.push(arrival, datagram);
@@ -160,7 +195,7 @@ impl Forwarder {
         let now = self.clock.get_time();
         while let Some((deadline, datagram)) = self.delayed.pop_due(now) {
             self.timers.record_timer(deadline, self.clock.get_time());
-            let destination = self.addresses.nodes[datagram.destination_index].bound;
+            let destination = self.get_addresses(datagram.destination_index).bound;
             // A full socket buffer is packet loss, as on a real network.
             let _ = self.sockets[datagram.source_index].send_to(&datagram.payload, destination);
         }

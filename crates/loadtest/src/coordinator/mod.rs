@@ -103,6 +103,7 @@ pub async fn coordinate_run(
         write_cluster_file(&cluster_file, path)?;
     }
 
+    eprintln!("Running for {} s", scenario.duration_s);
     let mut director = Director::new(scenario, Arc::new(population), clock.get_time());
     let node_ids = topology.nodes.keys().copied().collect();
     let node_workers = placement.node_workers;

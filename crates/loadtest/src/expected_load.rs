@@ -58,8 +58,7 @@ mod tests {
 
     #[test]
     fn expects_the_pair_rate_that_peak_measures() {
-        let scenario =
-            Scenario::parse(include_str!("../../../scenarios/peak.toml"), &[]).unwrap();
+        let scenario = Scenario::parse(include_str!("../../../scenarios/peak.toml"), &[]).unwrap();
         let loads = compute_site_loads(&Population::new(&scenario));
         let pairs_per_s: f64 = loads.iter().map(|load| load.pairs_per_s).sum();
         assert!((150_000.0..160_000.0).contains(&pairs_per_s), "{pairs_per_s}");

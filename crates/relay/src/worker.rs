@@ -50,6 +50,7 @@ pub(crate) enum Instruction {
     SetSessionChannels { index: u32, channels: ChannelList },
     SetDestinations(ChannelId, Destinations),
     SetTrunk(Box<TrunkSetup>),
+    SetIngressRank(NodeId, usize),
     RemoveTrunk(NodeId),
 }
 
@@ -72,8 +73,8 @@ pub(crate) struct TrunkSetup {
     pub id: TrunkId,
     /// `None` for a relay of this site.
     pub remote_site: Option<SiteId>,
-    /// The peer with the highest score is the preferred ingress of its site.
-    pub ingress_score: u64,
+    /// The peers of rank 0 and 1 are the preferred ingresses of their site.
+    pub ingress_rank: usize,
     pub incarnation: u64,
     pub address: SocketAddr,
     pub link: Link,

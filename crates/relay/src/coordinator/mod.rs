@@ -6,6 +6,7 @@ mod catch_up;
 mod channels;
 mod controls;
 mod dialer;
+mod ingress;
 mod lifecycle;
 mod outbox;
 mod peer_connections;

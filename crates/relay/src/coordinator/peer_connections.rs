@@ -63,7 +63,10 @@ impl Coordinator {
             let had_scope = self.peers.by_node[&node].scope.is_some();
             if self.register_peer(now, node).is_none() {
                 self.remove_peer(now, node);
-            } else if !had_scope {
+            } else if had_scope {
+                let rank = self.peers.get_ingress_rank(node);
+                self.outbox.instruct_worker(TRUNK_WORKER, Instruction::SetIngressRank(node, rank));
+            } else {
                 self.install_trunk(node);
                 self.send_complete_presence(node);
                 // Presence that arrived before the topology could not be applied to channels.
@@ -158,7 +161,7 @@ impl Coordinator {
     }
 
     fn install_trunk(&mut self, node: NodeId) {
-        let ingress_score = self.peers.compute_score(node);
+        let ingress_rank = self.peers.get_ingress_rank(node);
         if let Some(Peer { scope: Some(scope), connection: Some(connection), site, .. }) =
             self.peers.by_node.get_mut(&node)
             && !std::mem::replace(&mut connection.is_installed, true)
@@ -167,7 +170,7 @@ impl Coordinator {
             let setup = TrunkSetup {
                 id: get_trunk_id(node, handshake.connection),
                 remote_site: (*scope == Scope::Remote).then_some(*site),
-                ingress_score,
+                ingress_rank,
                 incarnation: hello.incarnation,
                 address: handshake.address,
                 link: Link::new(&handshake.keys, SessionAddress::from_bits(hello.session)),

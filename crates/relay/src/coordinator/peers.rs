@@ -3,7 +3,6 @@
 //! A relay needs each relay of its own site, and two ingress relays of each other site. Any relay
 //! can serve as an ingress, so each sender chooses by itself, with no agreement protocol.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -11,11 +10,12 @@ use std::time::Duration;
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::ConnectionId;
 use quayvox_protocol::trunk::Hello;
-use quayvox_routing::{NodeId, Role, SiteId, Topology, compute_rendezvous_score};
+use quayvox_routing::{NodeId, SiteId, Topology};
 use rustc_hash::FxHashMap;
 
 use super::Handshake;
 use super::backoff::Backoff;
+use super::ingress::rank_ingresses;
 use crate::worker::{INGRESS_COUNT, TrunkState};
 
 /// A trunk that was down this long gets a new connection, because the peer may have restarted, and
@@ -93,6 +93,7 @@ pub(super) struct Peers {
     pub by_node: FxHashMap<NodeId, Peer>,
     pub by_connection: FxHashMap<ConnectionId, NodeId>,
     rankings: BTreeMap<SiteId, SiteRanking>,
+    ingress_ranks: FxHashMap<NodeId, usize>,
 }
 
 impl Peers {
@@ -100,8 +101,9 @@ impl Peers {
         MIN_RECONNECT_THRESHOLD.max(RECONNECT_THRESHOLD_PER_PEER * self.by_node.len() as u32)
     }
 
-    pub fn compute_score(&self, node: NodeId) -> u64 {
-        compute_rendezvous_score(self.own_site.unwrap_or_default().0.into(), node)
+    /// Unlike `get_ranking`, this ignores draining, which the forwarder learns from heartbeats.
+    pub fn get_ingress_rank(&self, node: NodeId) -> usize {
+        self.ingress_ranks.get(&node).copied().unwrap_or_default()
     }
 
     /// Returns the relays of `site` in order of preference, this relay included.
@@ -117,15 +119,25 @@ impl Peers {
     }
 
     pub fn rank_relays(&mut self, topology: &Topology, own_node: NodeId) {
-        self.own_site = topology.nodes.get(&own_node).map(|node| node.site);
+        let own_node = topology.nodes.get(&own_node);
+        self.own_site = own_node.map(|node| node.site);
         self.rankings.values_mut().for_each(|ranking| ranking.relays.clear());
-        if self.own_site.is_none() {
-            return;
-        }
-        let mut relays: Vec<_> = topology.iter_nodes(Role::Relay).collect();
-        relays.sort_by_cached_key(|node| (node.draining, Reverse(self.compute_score(node.id))));
-        for node in relays {
-            self.rankings.entry(node.site).or_default().relays.push(node.id);
+        self.ingress_ranks.clear();
+        let Some(own_node) = own_node else { return };
+        let own_relays = topology.rank_relays(own_node.site, own_node.site.0.into());
+        for &site in topology.sites.keys() {
+            let mut relays = if site == own_node.site {
+                own_relays.iter().map(|node| node.id).collect()
+            } else {
+                rank_ingresses(
+                    own_node,
+                    &own_relays,
+                    &Vec::from_iter(topology.iter_site_relays(site)),
+                )
+            };
+            self.ingress_ranks.extend(relays.iter().copied().zip(0..));
+            relays.sort_by_key(|node| topology.nodes[node].draining);
+            self.rankings.entry(site).or_default().relays = relays;
         }
     }
 

@@ -162,6 +162,7 @@ impl Forwarder {
                 self.trunks.queue_heartbeat(now, index);
                 self.report_trunk_changes(now, index);
             }
+            Instruction::SetIngressRank(node, rank) => self.trunks.set_ingress_rank(node, rank),
             Instruction::RemoveTrunk(node) => {
                 if self.trunks.remove_trunk(node).is_some_and(|trunk| trunk.remote_site.is_none()) {
                     self.publish_peer_health(node, true);

@@ -25,7 +25,7 @@ struct PreviousLink {
 pub(super) struct Trunk {
     pub id: TrunkId,
     pub remote_site: Option<SiteId>,
-    pub ingress_score: u64,
+    pub ingress_rank: usize,
     pub address: SocketAddr,
     pub detector: FailureDetector,
     /// The peer's newest heartbeat.
@@ -48,7 +48,7 @@ impl Trunk {
         Self {
             id: setup.id,
             remote_site: setup.remote_site,
-            ingress_score: setup.ingress_score,
+            ingress_rank: setup.ingress_rank,
             address: setup.address,
             detector: FailureDetector::new(now, fast_interval),
             heartbeat: Heartbeat::default(),

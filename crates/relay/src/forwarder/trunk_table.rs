@@ -47,17 +47,23 @@ impl TrunkTable {
 
     /// Adds a trunk or replaces its link, and returns its index.
     pub fn set_trunk(&mut self, now: LocalTime, setup: TrunkSetup) -> usize {
-        let (node, site) = (setup.id.node, setup.remote_site);
+        let (node, site, rank) = (setup.id.node, setup.remote_site, setup.ingress_rank);
         if let Some(index) = self.find_index(node) {
             self.trunks[index].replace_link(now, setup);
             return index;
         }
         let index = self.trunks.insert(Trunk::new(now, setup));
         self.indices.insert(node, index);
-        let ranking = self.rankings.entry(site).or_default();
-        ranking.push(index);
-        ranking.sort_by_key(|index| Reverse(self.trunks[*index].ingress_score));
+        self.rankings.entry(site).or_default().push(index);
+        self.set_ingress_rank(node, rank);
         index
+    }
+
+    pub fn set_ingress_rank(&mut self, node: NodeId, rank: usize) {
+        let Some(index) = self.find_index(node) else { return };
+        self.trunks[index].ingress_rank = rank;
+        let ranking = self.rankings.entry(self.trunks[index].remote_site).or_default();
+        ranking.sort_by_key(|index| self.trunks[*index].ingress_rank);
     }
 
     pub fn remove_trunk(&mut self, node: NodeId) -> Option<Trunk> {
@@ -116,10 +122,13 @@ impl TrunkTable {
             selected.extend(substitutes.take(INGRESS_COUNT));
             return selected;
         }
-        if selected.len() == INGRESS_COUNT && !paths.contains(Paths::FIRST_INGRESS) {
-            selected.remove(0);
-        } else if !paths.contains(Paths::SECOND_INGRESS) {
-            selected.truncate(1);
+        // A substitute may be the partner's ingress too, so a relay that needs one sends to both.
+        if selected.iter().map(|index| self.trunks[*index].ingress_rank).eq(0..INGRESS_COUNT) {
+            if !paths.contains(Paths::FIRST_INGRESS) {
+                selected.remove(0);
+            } else if !paths.contains(Paths::SECOND_INGRESS) {
+                selected.truncate(1);
+            }
         }
         // An ingress that has lost its mesh still has its own listeners.
         let is_degraded = |index: &usize| self.trunks[*index].is_up() && !is_healthy(index);

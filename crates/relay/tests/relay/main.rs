@@ -6,4 +6,5 @@ mod forwarding;
 mod limits;
 mod presence;
 mod revisions;
+mod scale;
 mod support;

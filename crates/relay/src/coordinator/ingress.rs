@@ -1,0 +1,31 @@
+//! Chooses the relays of a remote site to which a relay sends.
+//!
+//! For each two sites, both order their relays by one hash, and group them in pairs. The relays of
+//! pair `i` at one site are the ingresses of pair `i` at the other, so both directions share their
+//! trunks, and each relay has about two per remote site. See `journal/relay-scale.md`.
+
+use std::cmp::Reverse;
+
+use quayvox_routing::{Node, NodeId, compute_rendezvous_score};
+
+use crate::worker::INGRESS_COUNT;
+
+/// Returns `remote_relays` in the order in which `sender`, one of `own_relays`, prefers them. No
+/// sender's first ingress is another sender's second.
+pub(super) fn rank_ingresses(
+    sender: &Node,
+    own_relays: &[&Node],
+    remote_relays: &[&Node],
+) -> Vec<NodeId> {
+    let Some(remote) = remote_relays.first() else { return Vec::new() };
+    let key = u64::from(sender.site.0) + u64::from(remote.site.0);
+    let compute_score = |node: NodeId| Reverse(compute_rendezvous_score(key, node));
+    let sender_index =
+        own_relays.iter().filter(|node| compute_score(node.id) < compute_score(sender.id)).count();
+
+    let mut ranking: Vec<_> = remote_relays.iter().map(|node| node.id).collect();
+    ranking.sort_by_key(|node| compute_score(*node));
+    let pair_count = (ranking.len() / INGRESS_COUNT).max(1);
+    ranking.rotate_left(sender_index / INGRESS_COUNT % pair_count * INGRESS_COUNT);
+    ranking
+}

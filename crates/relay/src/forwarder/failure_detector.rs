@@ -126,7 +126,7 @@ impl FailureDetector {
                 deadline = deadline.min(self.get_suspicion_time());
             }
             if self.is_monitoring(now) {
-                deadline = deadline.min(now + self.fast_interval);
+                deadline = deadline.min(round_down(now + self.fast_interval, self.fast_interval));
             }
         }
         let micros = deadline.as_micros().max(now.as_micros() + 1);
@@ -158,7 +158,11 @@ impl FailureDetector {
         } else {
             IDLE_INTERVAL
         };
-        let micros = (self.last_heartbeat_sent + interval).as_micros();
-        LocalTime::from_micros(micros - micros % TIMER_GRANULARITY_MICROS)
+        // All trunks with one interval share a wake-up. A heartbeat may have been sent early.
+        round_down(self.last_heartbeat_sent + self.fast_interval / 2 + interval, interval)
     }
+}
+
+fn round_down(time: LocalTime, interval: Duration) -> LocalTime {
+    LocalTime::from_micros(time.as_micros() - time.as_micros() % interval.as_micros() as u64)
 }

@@ -9,7 +9,7 @@ use quayvox_routing::NodeId;
 
 use super::Forwarder;
 use crate::Counter;
-use crate::worker::{Observation, TRUNK_WORKER, Transfer};
+use crate::worker::{Observation, TRUNK_WORKER, Transfer, TrunkState};
 
 const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
 const TALK_TIMEOUT: Duration = Duration::from_millis(150);
@@ -18,6 +18,8 @@ const STALL_THRESHOLD: Duration = Duration::from_millis(20);
 const MIN_HEADSET_SILENCE: Duration = Duration::from_millis(30);
 /// The headsets count as lost after this many expected datagrams fail to arrive.
 const MISSED_DATAGRAM_COUNT: u32 = 16;
+/// While routes change, most heartbeats have a new revision, and each report wakes the coordinator.
+const REVISION_REPORT_INTERVAL: Duration = Duration::from_millis(250);
 const FRAMES_PER_SECOND: u32 = 50;
 
 #[derive(Default)]
@@ -30,6 +32,8 @@ pub(super) struct Liveness {
     /// `None` while no headset is reachable, and on forwarders that send no heartbeats.
     headset_timeout: Option<Duration>,
     sweep_at: Option<LocalTime>,
+    /// When a remote peer, and a mesh peer, may next be reported only for being ahead.
+    revision_report_times: [LocalTime; 2],
     /// The time and the sent datagram count at the last report of the send rate.
     rate_sample: (LocalTime, u64),
 }
@@ -149,11 +153,12 @@ impl Forwarder {
         let trunk = &mut self.trunks.trunks[index];
         let (node, state, has_failed) = (trunk.id.node, trunk.get_state(), trunk.has_peer_failed());
         let is_mesh = trunk.remote_site.is_none();
-        let previous_state = std::mem::replace(&mut trunk.reported_state, state);
+        let previous_state = trunk.reported_state;
         if is_mesh && trunk.reported_failure.replace(has_failed) != Some(has_failed) {
             self.publish_peer_health(node, has_failed);
         }
-        if state != previous_state {
+        if self.is_report_due(now, is_mesh, previous_state, state) {
+            self.trunks.trunks[index].reported_state = state;
             self.observations.push_back(Observation::TrunkChanged(node, state));
         }
         if state.is_up != previous_state.is_up {
@@ -163,6 +168,27 @@ impl Forwarder {
             }
             self.update_isolation(now);
         }
+    }
+
+    fn is_report_due(
+        &mut self,
+        now: LocalTime,
+        is_mesh: bool,
+        reported: TrunkState,
+        state: TrunkState,
+    ) -> bool {
+        if !self.readiness.is_current
+            || state != (TrunkState { revision: state.revision, ..reported })
+        {
+            return state != reported;
+        }
+        let report_at = &mut self.liveness.revision_report_times[usize::from(is_mesh)];
+        let is_due = now >= *report_at
+            && state.revision > reported.revision.max(Some(self.snapshot.revision));
+        if is_due {
+            *report_at = now + REVISION_REPORT_INTERVAL;
+        }
+        is_due
     }
 
     pub(super) fn publish_peer_health(&mut self, node: NodeId, has_failed: bool) {

@@ -58,14 +58,17 @@ impl Coordinator {
             .is_some_and(|encoded| self.replica.receive_snapshot(now, encoded))
         {
             self.catch_up.log = DeltaLog::default();
+            self.release_deltas(now);
         }
+        let deferred_count = self.replica.deferred.len();
         for delta in &update.deltas {
-            if self.replica.receive_delta(now, delta) {
+            if self.replica.receive_delta(delta) {
                 self.catch_up.log.push(delta.clone());
             }
         }
-        self.update_subscribers(now);
-        self.publish_revisions(now);
+        if self.replica.deferred.len() > deferred_count {
+            self.schedule_release(now, deferred_count);
+        }
     }
 
     pub(super) fn serve_catch_up(&mut self, now: LocalTime, node: NodeId, request: CatchUpRequest) {
@@ -84,7 +87,7 @@ impl Coordinator {
         head.map(|head| self.catch_up.log.build_update(base, head)).unwrap_or_default()
     }
 
-    fn update_subscribers(&mut self, now: LocalTime) {
+    pub(super) fn update_subscribers(&mut self, now: LocalTime) {
         let Some(head) = &self.replica.head else { return };
         self.catch_up.subscribers.retain(|_, subscription| now < subscription.expires_at);
         for (node, Subscription { sent_revision, .. }) in &mut self.catch_up.subscribers {

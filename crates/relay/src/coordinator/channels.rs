@@ -19,6 +19,10 @@ use crate::worker::{Destinations, Instruction, TRUNK_WORKER, iter_worker_indices
 /// A refresh visits every member, so changes to a larger channel are batched.
 const MAX_IMMEDIATE_MEMBER_COUNT: usize = 256;
 const REFRESH_DELAY: Duration = Duration::from_millis(20);
+/// Batches are spaced by their cost. Otherwise an overloaded relay, whose peers seem to fail and
+/// return, spends its time on refreshes, and stays overloaded.
+const REFRESH_INTERVAL_PER_MEMBER: Duration = Duration::from_micros(100);
+const MAX_REFRESH_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 struct TrackedChannel {
@@ -33,9 +37,14 @@ pub(super) struct Channels {
     dirty: BTreeSet<ChannelId>,
     deferred: BTreeSet<ChannelId>,
     is_all_deferred: bool,
+    next_batch_at: LocalTime,
 }
 
 impl Channels {
+    pub fn is_tracked(&self, channel: ChannelId) -> bool {
+        self.tracked.contains_key(&channel)
+    }
+
     /// `has_site_member` starts tracking the channel.
     pub fn mark_dirty(&mut self, channel: ChannelId, has_site_member: bool) {
         if has_site_member || self.tracked.contains_key(&channel) {
@@ -105,28 +114,40 @@ impl Coordinator {
 
     pub(super) fn defer_all_channels(&mut self, now: LocalTime) {
         self.channels.is_all_deferred = true;
-        self.timers.schedule(Timer::ChannelRefresh, now + REFRESH_DELAY);
+        self.schedule_channel_refresh(now);
     }
 
     pub(super) fn refresh_dirty_channels(&mut self, now: LocalTime) {
         while let Some(id) = self.channels.dirty.pop_first() {
-            let channel = self.snapshot.as_ref().and_then(|snapshot| snapshot.channels.get(&id));
-            if channel.is_some_and(|channel| channel.listeners.len() > MAX_IMMEDIATE_MEMBER_COUNT) {
+            if self.count_members(id) > MAX_IMMEDIATE_MEMBER_COUNT {
                 self.channels.deferred.insert(id);
-                self.timers.schedule(Timer::ChannelRefresh, now + REFRESH_DELAY);
+                self.schedule_channel_refresh(now);
             } else {
                 self.refresh_channel(id);
             }
         }
     }
 
-    pub(super) fn refresh_deferred_channels(&mut self) {
+    fn schedule_channel_refresh(&mut self, now: LocalTime) {
+        let deadline = self.channels.next_batch_at.max(now + REFRESH_DELAY);
+        self.timers.schedule(Timer::ChannelRefresh, deadline);
+    }
+
+    fn count_members(&self, id: ChannelId) -> usize {
+        let channel = self.snapshot.as_ref().and_then(|snapshot| snapshot.channels.get(&id));
+        channel.map_or(0, |channel| channel.listeners.len())
+    }
+
+    pub(super) fn refresh_deferred_channels(&mut self, now: LocalTime) {
         if std::mem::take(&mut self.channels.is_all_deferred) {
             self.channels.deferred.extend(self.channels.tracked.keys());
         }
+        let mut interval = Duration::ZERO;
         while let Some(id) = self.channels.deferred.pop_first() {
+            interval += REFRESH_INTERVAL_PER_MEMBER * self.count_members(id) as u32;
             self.refresh_channel(id);
         }
+        self.channels.next_batch_at = now + interval.min(MAX_REFRESH_INTERVAL);
     }
 
     fn refresh_channel(&mut self, id: ChannelId) {

@@ -15,6 +15,7 @@ use quayvox_routing::{NodeId, Revision, Role, compute_rendezvous_score};
 use super::Coordinator;
 use super::alerts::AlertSource;
 use super::backoff::Backoff;
+use super::deferral::MAX_DEFERRAL;
 
 /// A relay that is behind subscribes to one more node per this interval, so that it does not
 /// receive a whole snapshot from each.
@@ -24,7 +25,7 @@ const STALE_THRESHOLD: Duration = STATUS_INTERVAL.saturating_add(Duration::from_
 
 const DELTA_SOURCE_COUNT: usize = 2;
 /// A relay that is behind a control node, and receives nothing for this long, subscribes to it.
-const STALL_TIMEOUT: Duration = Duration::from_millis(200);
+const STALL_TIMEOUT: Duration = MAX_DEFERRAL.saturating_add(Duration::from_millis(150));
 const MEMBER_STALL_TIMEOUT: Duration = Duration::from_secs(10);
 const FALLBACK_DURATION: Duration = Duration::from_secs(5);
 /// The silence after which a relay of a large site, other than a distributor, reconnects. An

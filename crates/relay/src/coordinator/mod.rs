@@ -5,6 +5,7 @@ mod backoff;
 mod catch_up;
 mod channels;
 mod controls;
+mod deferral;
 mod dialer;
 mod ingress;
 mod lifecycle;
@@ -219,12 +220,13 @@ impl Timed for Coordinator {
                 continue;
             }
             match timer {
+                Timer::Release => self.release_deltas(now),
                 Timer::Publish => self.publish_revisions(now),
                 Timer::CatchUp => self.request_missing_revisions(now),
                 Timer::Maintenance => self.run_maintenance(now),
                 Timer::MeshPresence => self.announce_presence(Scope::Mesh),
                 Timer::SitePresence => self.announce_presence(Scope::Remote),
-                Timer::ChannelRefresh => self.refresh_deferred_channels(),
+                Timer::ChannelRefresh => self.refresh_deferred_channels(now),
                 Timer::Report => self.send_session_reports(),
             }
         }

@@ -133,6 +133,7 @@ impl Coordinator {
     ) {
         self.presence.set_attachment(user, node, availability);
         if is_on_site {
+            self.expedite_release(now);
             self.presence.announcements[Scope::Remote as usize].dirty_users.insert(user);
             self.timers.schedule(Timer::SitePresence, now + self.get_site_batch_delay(user));
         }

@@ -1,11 +1,12 @@
-//! The relay's copy of the routes. A revision is received, written to disk, and then applied.
+//! The relay's copy of the routes. A revision is received, released, written to disk, and then
+//! applied.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use quayvox_protocol::storage::{DiskState, WriteBatch, WriteError};
 use quayvox_protocol::time::LocalTime;
-use quayvox_routing::{Affected, ApplyDeltaError, Delta, Revision, Snapshot};
+use quayvox_routing::{Affected, Applied, ApplyDeltaError, Delta, Revision, Snapshot};
 
 use super::Coordinator;
 use super::store::Store;
@@ -27,6 +28,10 @@ struct ReceivedRevision {
 pub(super) struct Replica {
     /// The newest received snapshot.
     pub head: Option<Snapshot>,
+    /// The deltas from `released` to `head`.
+    pub deferred: Vec<Applied>,
+    pub released_at: LocalTime,
+    released: Option<Snapshot>,
     pub store: Store,
     pub newest_known_revision: Revision,
     pub has_detected_fork: bool,
@@ -45,7 +50,8 @@ impl Replica {
         let mut replica = Self { store, ..Self::default() };
         if let Some(snapshot) = snapshot {
             replica.current_at = disk.is_current.then_some(snapshot.revision);
-            replica.advance_head(now, snapshot, Affected::default(), RevisionSource::Disk);
+            replica.head = Some(snapshot.clone());
+            replica.release_revision(now, snapshot, Affected::default(), RevisionSource::Disk);
         }
         replica
     }
@@ -71,12 +77,12 @@ impl Replica {
     }
 
     /// Returns whether `delta` advanced the head.
-    pub fn receive_delta(&mut self, now: LocalTime, delta: &Delta) -> bool {
+    pub fn receive_delta(&mut self, delta: &Delta) -> bool {
         self.observe_revision(delta.get_revision(), false);
         match self.head.as_ref().map(|head| head.apply_delta(delta)) {
             Some(Ok(applied)) => {
-                self.store.append_delta(delta);
-                self.advance_head(now, applied.snapshot, applied.affected, RevisionSource::Delta);
+                self.head = Some(applied.snapshot.clone());
+                self.deferred.push(applied);
                 return true;
             }
             None | Some(Err(ApplyDeltaError::Stale { .. } | ApplyDeltaError::Gap { .. })) => {}
@@ -84,6 +90,14 @@ impl Replica {
             Some(Err(error)) => tracing::error!(%error, "refusing a delta"),
         }
         false
+    }
+
+    pub fn release_deltas(&mut self, now: LocalTime) {
+        self.released_at = now;
+        for Applied { snapshot, affected, delta } in std::mem::take(&mut self.deferred) {
+            self.store.append_delta(&delta);
+            self.release_revision(now, snapshot, affected, RevisionSource::Delta);
+        }
     }
 
     /// Returns whether the snapshot replaced the head.
@@ -99,8 +113,10 @@ impl Replica {
         self.has_detected_fork &= self
             .get_revision()
             .is_some_and(|revision| revision.lineage == snapshot.revision.lineage);
+        self.release_deltas(now);
         self.store.request_snapshot_write();
-        self.advance_head(now, snapshot, affected, RevisionSource::Snapshot);
+        self.head = Some(snapshot.clone());
+        self.release_revision(now, snapshot, affected, RevisionSource::Snapshot);
         true
     }
 
@@ -112,7 +128,7 @@ impl Replica {
         }
     }
 
-    fn advance_head(
+    fn release_revision(
         &mut self,
         now: LocalTime,
         snapshot: Snapshot,
@@ -120,16 +136,16 @@ impl Replica {
         source: RevisionSource,
     ) {
         self.observe_revision(snapshot.revision, false);
-        affected.topology |= self.head.replace(snapshot.clone()).is_none();
+        affected.topology |= self.released.replace(snapshot.clone()).is_none();
         let awaits_write = source != RevisionSource::Disk && !self.store.has_failed();
         let apply_at = if awaits_write { now + WRITE_TIMEOUT } else { now };
         self.unapplied.push_back(ReceivedRevision { snapshot, affected, source, apply_at });
     }
 
     pub fn poll_write(&mut self) -> Option<WriteBatch> {
-        let head = self.head.as_ref()?;
-        self.store
-            .poll_write(head, self.current_at.is_some_and(|revision| revision <= head.revision))
+        let released = self.released.as_ref()?;
+        let is_current = self.current_at.is_some_and(|revision| revision <= released.revision);
+        self.store.poll_write(released, is_current)
     }
 
     pub fn finish_write(&mut self, now: LocalTime, result: Result<(), WriteError>) {

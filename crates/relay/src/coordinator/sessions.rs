@@ -182,8 +182,12 @@ impl Coordinator {
         headset: HeadsetId,
         applied: Option<Revision>,
     ) -> Result<(), RefusalReason> {
+        let is_enrolled = |snapshot: &Snapshot| snapshot.is_enrolled(user, headset);
         match &self.snapshot {
-            Some(snapshot) if snapshot.is_enrolled(user, headset) => Ok(()),
+            Some(snapshot) if is_enrolled(snapshot) => Ok(()),
+            _ if self.replica.head.as_ref().is_some_and(is_enrolled) => {
+                Err(RefusalReason::Unavailable)
+            }
             Some(snapshot) if self.readiness.is_current && applied <= Some(snapshot.revision) => {
                 Err(RefusalReason::NotEnrolled)
             }

@@ -5,6 +5,8 @@ use strum::{EnumCount, EnumIter};
 
 #[derive(Clone, Copy, EnumCount, EnumIter)]
 pub(super) enum Timer {
+    /// Releases the deltas that concern only other sites.
+    Release,
     /// Applies revisions whose disk write is overdue.
     Publish,
     /// Requests revisions that a peer has, and that have not arrived from the usual source.
@@ -37,11 +39,16 @@ impl Timers {
 
     /// Stops `timer` if it is due, and returns whether it was.
     pub fn take_due(&mut self, timer: Timer, now: LocalTime) -> bool {
-        let is_due = self.deadlines[timer as usize].take_if(|deadline| *deadline <= now).is_some();
+        let is_due = self.deadlines[timer as usize].is_some_and(|deadline| deadline <= now);
         if is_due {
-            self.next_deadline = self.deadlines.iter().flatten().min().copied();
+            self.cancel(timer);
         }
         is_due
+    }
+
+    pub fn cancel(&mut self, timer: Timer) {
+        self.deadlines[timer as usize] = None;
+        self.next_deadline = self.deadlines.iter().flatten().min().copied();
     }
 
     pub fn get_next_deadline(&self) -> Option<LocalTime> {

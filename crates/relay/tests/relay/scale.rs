@@ -1,3 +1,5 @@
+use quayvox_routing::Operation;
+
 use crate::support::Cluster;
 
 #[test]
@@ -21,4 +23,42 @@ fn no_frame_is_lost_when_the_ingresses_of_a_large_site_crash_in_turn() {
             assert_eq!(cluster.take_frame_counts(), [0, 1600], "standby {standby}, port {port}");
         }
     }
+}
+
+/// Returns a cluster in which relay 1 has deferred the mute of `user1`, who is at the other site.
+fn start_with_deferred_mute() -> Cluster {
+    let mut cluster = Cluster::start(2, 1, &[("a", &[1]), ("b", &[2]), ("a", &[2])]);
+    cluster.commit_operation(Operation::add_channel("c"));
+    assert!(is_at_head(&mut cluster, 1));
+    cluster.commit_operation(Operation::mute_user("user1"));
+    assert!(!is_at_head(&mut cluster, 1) && is_at_head(&mut cluster, 2));
+    cluster
+}
+
+fn is_at_head(cluster: &mut Cluster, port: u16) -> bool {
+    cluster.get_relay(port).get_status().revision == Some(cluster.snapshot.revision)
+}
+
+#[test]
+fn a_delta_for_another_site_is_stored_and_applied_within_250_ms() {
+    let mut cluster = start_with_deferred_mute();
+    cluster.run_for_ms(245);
+    assert!(is_at_head(&mut cluster, 1));
+    cluster.restart_relay(1);
+    assert!(is_at_head(&mut cluster, 1));
+}
+
+#[test]
+fn the_mute_of_a_remote_talker_with_a_local_listener_is_not_deferred() {
+    let mut cluster = start_with_deferred_mute();
+    cluster.commit_operation(Operation::mute_user("user2"));
+    assert!(is_at_head(&mut cluster, 1));
+}
+
+#[test]
+fn a_visitor_releases_the_deferred_deltas() {
+    let mut cluster = start_with_deferred_mute();
+    cluster.attach_headset(1, 1);
+    cluster.run_for_ms(3);
+    assert!(is_at_head(&mut cluster, 1));
 }

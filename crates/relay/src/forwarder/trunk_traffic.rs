@@ -98,7 +98,10 @@ impl Forwarder {
             }
             let mut frame_count = 0;
             while let Some(&handle) = trunk.pending_frames.front() {
+                // The peer may have sent its own copy while this one waited.
+                let source = self.cache.get_entry(handle).and_then(|entry| entry.mesh_source);
                 match self.cache.get_sendable(now, handle, &self.snapshot) {
+                    _ if source == Some(trunk.id.node) => {}
                     Ok(frame)
                         if writer.push(&Record::Frame(frame.as_frame(now, Delivery::First))) =>
                     {

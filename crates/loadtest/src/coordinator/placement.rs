@@ -145,7 +145,7 @@ mod tests {
     #[test]
     fn splits_a_site_only_if_that_unloads_the_busiest_worker() {
         assert_eq!(count_site_workers(PEAK, 4), [1; 4]);
-        assert_eq!(count_site_workers(PEAK, 8), [2; 4]);
+        assert_eq!(count_site_workers(PEAK, 8), [2, 2, 2, 1]);
         assert!(count_site_workers(PEAK, 16)[0] > 2);
         let counts = count_site_workers(TEN_TIMES, 30);
         assert_eq!((counts[0], counts[39]), (3, 1));

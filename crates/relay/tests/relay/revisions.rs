@@ -62,6 +62,8 @@ fn a_restart_loads_the_compacted_disk() {
     for index in 0..2000 {
         cluster.commit_operation(Operation::add_channel(&format!("channel{index}")));
     }
+    // A channel with no member concerns no site, so its delta is deferred.
+    cluster.run_for_ms(250);
     assert!(cluster.get_host(1).disk.entries.len() < 1500);
     cluster.restart_relay(1);
     let status = cluster.get_relay(1).get_status();

@@ -9,6 +9,9 @@ use quinn_proto::congestion::{Controller, ControllerFactory, CubicConfig};
 
 /// Wi-Fi loss is not congestion: a view or a delta must never wait for the window to grow again.
 const MIN_WINDOW: u64 = 32 << 10;
+/// On a long path the minimum window grows to carry this rate, 32 Mbit/s, up to its own limit.
+const MIN_BYTES_PER_MS: u64 = 4000;
+const MAX_MIN_WINDOW: u64 = 128 << 10;
 
 /// Creates the controllers of one transport.
 #[derive(Default)]
@@ -31,13 +34,18 @@ impl ControllerFactory for CongestionControl {
     fn build(self: Arc<Self>, now: Instant, current_mtu: u16) -> Box<dyn Controller> {
         let mut config = CubicConfig::default();
         config.initial_window(MIN_WINDOW);
-        Box::new(BoundedCubic { cubic: Arc::new(config).build(now, current_mtu), control: self })
+        Box::new(BoundedCubic {
+            cubic: Arc::new(config).build(now, current_mtu),
+            control: self,
+            min_window: MIN_WINDOW,
+        })
     }
 }
 
 struct BoundedCubic {
     cubic: Box<dyn Controller>,
     control: Arc<CongestionControl>,
+    min_window: u64,
 }
 
 impl Controller for BoundedCubic {
@@ -50,6 +58,8 @@ impl Controller for BoundedCubic {
         rtt: &RttEstimator,
     ) {
         self.cubic.on_ack(now, sent, bytes, app_limited, rtt);
+        let window = MIN_BYTES_PER_MS * rtt.min().as_millis() as u64;
+        self.min_window = window.clamp(MIN_WINDOW, MAX_MIN_WINDOW);
     }
 
     fn on_congestion_event(
@@ -68,11 +78,11 @@ impl Controller for BoundedCubic {
 
     fn window(&self) -> u64 {
         let is_suspended = self.control.is_suspended.load(Ordering::Relaxed);
-        self.cubic.window().max(if is_suspended { u32::MAX.into() } else { MIN_WINDOW })
+        self.cubic.window().max(if is_suspended { u32::MAX.into() } else { self.min_window })
     }
 
     fn clone_box(&self) -> Box<dyn Controller> {
-        Box::new(Self { cubic: self.cubic.clone_box(), control: self.control.clone() })
+        Box::new(Self { cubic: self.cubic.clone_box(), control: self.control.clone(), ..*self })
     }
 
     fn initial_window(&self) -> u64 {

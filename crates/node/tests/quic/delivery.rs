@@ -82,3 +82,17 @@ fn random_datagrams_do_not_disturb_open_connection() {
     assert_eq!(link.server.transport.get_statistics().dropped_datagrams, 10_000);
     assert!(link.measure_downlink(100) < Duration::from_millis(150));
 }
+
+#[test]
+fn large_change_crosses_a_wan_in_a_few_round_trips() {
+    let mut link = Link::with_client(CONTROL);
+    (link.queueing_delay, link.loss_probability) = (Duration::from_millis(13), 0.001);
+    link.connect(RELAY).unwrap();
+    let mut delays = Vec::from_iter((0..21).map(|_| {
+        link.run_for(Duration::from_secs(1));
+        link.measure_downlink(300_000)
+    }));
+    delays.sort();
+    println!("300 kB: median {:?}, maximum {:?}", delays[10], delays[20]);
+    assert!(delays[10] < Duration::from_millis(200));
+}

@@ -5,8 +5,9 @@ cd "$(dirname "$0")/.."
 
 command -v cargo-fuzz >/dev/null || cargo install --locked cargo-fuzz
 cp Cargo.lock fuzz/
-mkdir -p fuzz/corpus/scenario
+mkdir -p fuzz/corpus/{scenario,backup}
 cp scenarios/*.toml fuzz/corpus/scenario/
+head -c -32 crates/control-server/fixtures/format-1/backup >fuzz/corpus/backup/format-1
 exit_status=0
 for target in $(cargo fuzz list); do
     # Sanitizers need a nightly toolchain.

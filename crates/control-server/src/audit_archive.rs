@@ -4,11 +4,12 @@ use std::collections::HashSet;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::thread::sleep;
 use std::time::Duration;
 
 use flate2::Compression;
 use flate2::write::GzEncoder;
-use quayvox_control::{AuditSegment, MAX_AUDIT_SIZE};
+use quayvox_control::{AuditLog, AuditSegment, MAX_AUDIT_SIZE};
 use quayvox_node::files::write_private_file;
 use quayvox_routing::Revision;
 
@@ -19,25 +20,34 @@ const DIRECTORY_NAME: &str = "audit-archive";
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_secs(10);
 
-pub async fn archive_old_records(server: Arc<Server>, data_directory: PathBuf) {
+pub fn archive_old_records(server: Arc<Server>, data_directory: PathBuf) {
     let directory = data_directory.join(DIRECTORY_NAME);
     let mut archived_digests = HashSet::new();
     loop {
-        tokio::time::sleep(POLL_INTERVAL).await;
+        sleep(POLL_INTERVAL);
         let audit = server.control.get_state().audit.clone();
-        let iter_due = || audit.iter_segments_beyond(MAX_AUDIT_SIZE / 2);
         let result =
-            iter_due().filter(|segment| !archived_digests.contains(&segment.digest)).try_for_each(
-                |segment| tokio::task::block_in_place(|| write_segment(&directory, segment)),
-            );
-        match result {
-            Ok(()) => archived_digests = iter_due().map(|segment| segment.digest).collect(),
-            Err(error) => {
-                tracing::error!("cannot archive audit records in {directory:?}: {error:#}");
-                tokio::time::sleep(RETRY_INTERVAL).await;
-            }
+            archive_segments(&directory, &audit, MAX_AUDIT_SIZE / 2, &mut archived_digests);
+        if let Err(error) = result {
+            tracing::error!("cannot archive audit records in {directory:?}: {error:#}");
+            sleep(RETRY_INTERVAL);
         }
     }
+}
+
+/// Archives the segments that a log of `recent_size` bytes would drop.
+fn archive_segments(
+    directory: &Path,
+    audit: &AuditLog,
+    recent_size: usize,
+    archived_digests: &mut HashSet<u64>,
+) -> anyhow::Result<()> {
+    let iter_due = || audit.iter_segments_beyond(recent_size);
+    for segment in iter_due().filter(|segment| !archived_digests.contains(&segment.digest)) {
+        write_segment(directory, segment)?;
+    }
+    *archived_digests = iter_due().map(|segment| segment.digest).collect();
+    Ok(())
 }
 
 fn write_segment(directory: &Path, segment: &AuditSegment) -> anyhow::Result<()> {
@@ -53,4 +63,26 @@ fn write_segment(directory: &Path, segment: &AuditSegment) -> anyhow::Result<()>
     encoder.write_all(&csv)?;
     std::fs::create_dir_all(directory)?;
     Ok(write_private_file(&path, &encoder.finish()?)?)
+}
+
+#[test]
+fn each_change_is_in_the_archive_or_in_the_trimmed_state() {
+    let (directory, change_count) = (tempfile::tempdir().unwrap(), 5000);
+    let mut state = quayvox_control::State::default();
+    for index in 0..change_count {
+        let operation = quayvox_routing::Operation::add_user(&format!("user{index}"));
+        let change = quayvox_routing::Change::from(operation);
+        state.apply_request(&quayvox_control::Request::new(index.to_string(), &change)).unwrap();
+    }
+    let recent_size = state.audit.get_size() / 2;
+    archive_segments(directory.path(), &state.audit, recent_size, &mut HashSet::new()).unwrap();
+    state.trim_audit(recent_size);
+
+    let texts = directory.path().read_dir().unwrap().map(|entry| {
+        let file = std::fs::File::open(entry.unwrap().path()).unwrap();
+        std::io::read_to_string(flate2::read::GzDecoder::new(file)).unwrap()
+    });
+    let archived_count = String::from_iter(texts).matches(",add user user").count();
+    assert!(archived_count > 0);
+    assert_eq!(archived_count + state.audit.iter().count(), change_count);
 }

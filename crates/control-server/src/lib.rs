@@ -41,7 +41,8 @@ pub use crate::backup::restore_disk;
 use crate::driver::Driver;
 use crate::handle::ControlHandle;
 use crate::http::{SignInLimiter, TlsSource};
-use crate::secrets::ClusterSecret;
+pub use crate::http::{issue_session_token, verify_session_token};
+pub use crate::secrets::ClusterSecret;
 
 const API_THREAD_COUNT: usize = 2;
 const SHUTDOWN_POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -108,7 +109,8 @@ pub fn run_control_node(config: &NodeConfig, api_hosts: Vec<String>) -> anyhow::
         spawn_monitoring_server(address, server.clone())?;
     }
     tracing::info!(name = &*node.name, %api_listen, is_disk_current, "control node started");
-    runtime.spawn(audit_archive::archive_old_records(server.clone(), config.data_dir.clone()));
+    let (archived_server, data_directory) = (server.clone(), config.data_dir.clone());
+    runtime.spawn_blocking(|| audit_archive::archive_old_records(archived_server, data_directory));
     let api_task = runtime.spawn(serve_api(server, listener, tls, shutdown_flag));
     driver.run_until(|| api_task.is_finished())?;
     let result = runtime.block_on(api_task)?;

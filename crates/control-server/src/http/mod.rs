@@ -11,5 +11,5 @@ pub use caller::{Admin, Caller, Dispatcher, authenticate_token, get_bearer_token
 pub use error::{HttpError, HttpResult};
 pub use extract::{Body, Json, Path, Query};
 pub use listener::{Peer, serve_connections};
-pub use session::{SignInLimiter, get_session_id, issue_session_token};
+pub use session::{SignInLimiter, get_session_id, issue_session_token, verify_session_token};
 pub use tls::TlsSource;

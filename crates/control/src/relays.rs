@@ -13,6 +13,10 @@ const MIN_BULK_SIZE: usize = 4 << 10;
 const BULK_BURST_SIZE: usize = 4 << 20;
 /// 126 Mbit/s.
 const BULK_SIZE_PER_TICK: usize = 768 << 10;
+/// Above 40 changes a second, each tick sends one update, because a relay's cost is per update. See
+/// `journal/relay-scale.md`.
+const IMMEDIATE_UPDATES_PER_TICK: u32 = 2;
+const IMMEDIATE_UPDATE_BURST: u32 = 10;
 
 struct RelayLink {
     connection: ConnectionId,
@@ -35,6 +39,10 @@ pub(crate) struct Relays {
     /// A leaky bucket of the bytes in paced updates.
     bulk_size: usize,
     bulk_count: u64,
+    /// A leaky bucket of new revisions.
+    revision_count: u32,
+    counted: Option<Revision>,
+    has_distributed_in_tick: bool,
     pub commands: VecDeque<TransportCommand>,
 }
 
@@ -133,15 +141,23 @@ impl Relays {
             self.distributed = None;
         }
         self.bulk_size = self.bulk_size.saturating_sub(BULK_SIZE_PER_TICK);
+        self.revision_count = self.revision_count.saturating_sub(IMMEDIATE_UPDATES_PER_TICK);
+        self.has_distributed_in_tick = false;
     }
 
     /// Brings subscribers to `head`, those that have waited longest first. Subscribers at one
     /// revision share one encoded update.
     pub fn distribute_snapshot(&mut self, head: &Snapshot) {
         let revision = Some(head.revision);
-        if std::mem::replace(&mut self.distributed, revision) == revision {
+        if std::mem::replace(&mut self.counted, revision) != revision {
+            self.revision_count = (self.revision_count + 1).min(2 * IMMEDIATE_UPDATE_BURST);
+        }
+        let awaits_tick =
+            self.has_distributed_in_tick && self.revision_count > IMMEDIATE_UPDATE_BURST;
+        if awaits_tick || std::mem::replace(&mut self.distributed, revision) == revision {
             return;
         }
+        self.has_distributed_in_tick = true;
         let previous_head = std::mem::replace(&mut self.head, revision);
         let mut links: Vec<_> = self
             .links

@@ -72,3 +72,25 @@ fn large_delta_to_many_subscribers_is_paced() {
     cluster.advance_ms(2000);
     assert_eq!(first_count + take_messages(&mut cluster).len(), 200);
 }
+
+#[test]
+fn frequent_changes_share_updates() {
+    let mut cluster = Cluster::start(1, 1);
+    let connection = cluster.connect_relay(2, 1);
+    let request = CatchUpRequest { revision: Some(Revision::new(1, 1).into()) };
+    send_message(&mut cluster, connection, RelayToControl::Subscribe(request));
+    for index in 0..200 {
+        cluster.submit_request(1, build_request(&format!("user{index}")));
+        cluster.advance_ms(5);
+    }
+    cluster.advance_ms(100);
+    let delta_counts =
+        Vec::from_iter(take_messages(&mut cluster).iter().map(|message| match message {
+            ControlToRelay::Update(update) => update.deltas.len(),
+            _ => panic!("expected an update, got {message:?}"),
+        }));
+    assert!(
+        delta_counts.len() <= 35 && delta_counts.iter().sum::<usize>() == 200,
+        "{delta_counts:?}"
+    );
+}

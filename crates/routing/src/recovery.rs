@@ -2,7 +2,9 @@
 //! The values are opaque here, and outside the hash chain.
 
 use bytes::Bytes;
-use imbl::Vector;
+use imbl::{OrdMap, Vector};
+
+use crate::Revision;
 
 /// A retry is recognized after a rollback until this many later versions exist.
 const MAX_REQUEST_DIGEST_COUNT: usize = 16_384;
@@ -11,6 +13,8 @@ const MAX_REQUEST_DIGEST_COUNT: usize = 16_384;
 pub struct RecoveryData {
     /// Identifies the request of each recent version. The last is for the snapshot's version.
     pub request_digests: Vector<u64>,
+    /// For the first revision of each restored lineage, the revision that it replaced.
+    pub replaced_revisions: OrdMap<Revision, Revision>,
     /// Identifies the credentials that were valid after the last revocation.
     pub credential_list: Bytes,
 }
@@ -26,6 +30,15 @@ pub struct RecoveryUpdate {
 }
 
 impl RecoveryData {
+    /// Returns each request digest with its revision, newest first. `head` is the snapshot's.
+    pub fn iter_requests(&self, head: Revision) -> impl Iterator<Item = (Revision, u64)> {
+        let revisions = std::iter::successors(Some(head), |revision| {
+            let previous = Revision::new(revision.lineage.0, revision.version.0.saturating_sub(1));
+            Some(*self.replaced_revisions.get(revision).unwrap_or(&previous))
+        });
+        revisions.zip(self.request_digests.iter().rev().copied())
+    }
+
     /// Advances by one version.
     pub fn apply_update(&mut self, update: Option<&RecoveryUpdate>) {
         let Some(update) = update else { return self.request_digests.clear() };

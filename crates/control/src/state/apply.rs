@@ -23,7 +23,7 @@ impl State {
         state
     }
 
-    pub(crate) fn apply_request(&mut self, request: &Request) -> CommandResult {
+    pub fn apply_request(&mut self, request: &Request) -> CommandResult {
         self.find_result(request).unwrap_or_else(|| {
             let result = self.execute_command(request).map(|()| self.snapshot.revision);
             let stored =

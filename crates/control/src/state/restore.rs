@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use quayvox_protocol::distribution::Update;
-use quayvox_routing::{Lineage, RecoveryData, Revision, Snapshot};
+use quayvox_routing::{Lineage, Revision, Snapshot};
 
 use super::apply::reject_as_invalid;
 use crate::*;
@@ -38,8 +38,13 @@ impl State {
         for schedule in restored.clone().iter_due_schedules(request.time_ms) {
             restored.schedules.remove(&schedule.id);
         }
+        // A cluster with no users is a new one, in which nobody has cancelled a schedule.
+        if request.rules_version > 0 && !self.snapshot.users.is_empty() {
+            restored.schedules = restored.schedules.intersection(self.schedules.clone());
+        }
         restored.snapshot.revision = snapshot.revision;
-        snapshot.recovery = RecoveryData::default();
+        snapshot.recovery = self.snapshot.recovery.clone();
+        snapshot.recovery.replaced_revisions.insert(snapshot.revision, self.snapshot.revision);
         snapshot.recovery.apply_update(Some(&restored.build_recovery_update(request, true)));
         restored.replace_snapshot(snapshot);
         restored.log_administration(request, summary);
@@ -89,12 +94,10 @@ impl State {
 
     /// Records the request of each version after `base`, so that its retry does not apply again.
     fn adopt_keys(&mut self, base: Revision) {
-        let (head, digests) = (self.snapshot.revision, &self.snapshot.recovery.request_digests);
-        for (digest, age) in digests.iter().zip((0..digests.len() as u64).rev()) {
-            let revision = Revision::new(head.lineage.0, head.version.0.saturating_sub(age));
-            if revision > base {
-                self.results.insert_adopted(*digest, revision);
-            }
+        let requests = self.snapshot.recovery.iter_requests(self.snapshot.revision);
+        let adopted = Vec::from_iter(requests.take_while(|(revision, _)| *revision > base));
+        for (revision, digest) in adopted.into_iter().rev() {
+            self.results.insert_adopted(digest, revision);
         }
     }
 }

@@ -51,7 +51,7 @@ impl Revocable for ScheduledChange {
     }
 }
 
-/// Users' tokens are too many to list, and their redemption shows in the routes.
+/// Users' tokens are too many to list, so a redemption's request digest is its token's.
 impl Revocable for EnrolmentToken {
     fn compute_digest(&self) -> Option<u64> {
         (self.node.is_some() && !self.is_redeemed).then(|| digest_bytes(&self.hash))
@@ -77,7 +77,11 @@ impl State {
         is_revocation: bool,
     ) -> RecoveryUpdate {
         let credential_list = is_revocation.then(|| self.encode_credential_list());
-        RecoveryUpdate { request_digest: digest_request(request), credential_list }
+        let request_digest = match &request.command {
+            Some(Command::RedeemEnrolmentToken(redemption)) => digest_bytes(&redemption.hash),
+            _ => digest_request(request),
+        };
+        RecoveryUpdate { request_digest, credential_list }
     }
 
     fn encode_credential_list(&self) -> Bytes {
@@ -104,9 +108,13 @@ impl State {
 
     /// Drops what was revoked, changed or used after `base`, the snapshot before an adoption.
     pub(super) fn adopt_revocations(&mut self, base: &Snapshot) {
+        let iter_requests = || self.snapshot.recovery.iter_requests(self.snapshot.revision);
+        let request_digests = BTreeSet::from_iter(iter_requests().map(|(_, digest)| digest));
+        let has_all_requests = iter_requests().any(|(revision, _)| revision == base.revision);
         retain_records(&mut self.enrolment_tokens, |token| {
             let is_unchanged = |id| base.users.get(&id) == self.snapshot.users.get(&id);
-            token.is_redeemed || token.user.map(UserId).is_none_or(is_unchanged)
+            let is_known = has_all_requests || token.user.map(UserId).is_none_or(is_unchanged);
+            token.is_redeemed || (is_known && !request_digests.contains(&digest_bytes(&token.hash)))
         });
         let list = &self.snapshot.recovery.credential_list;
         if *list == base.recovery.credential_list {

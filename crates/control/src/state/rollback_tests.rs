@@ -73,7 +73,7 @@ fn each_kind_of_revocation_survives_a_rollback() {
         apply_command(&mut old, command).unwrap();
     }
     for (command, expected_counts) in [
-        (build_command(Operation::mute_user("bo")).into(), [2, 1, 1, 2]),
+        (build_command(Operation::mute_user("anna")).into(), [2, 1, 1, 2]),
         (Command::RevokeToken("t".into()), [1, 1, 1, 2]),
         (Command::RemoveAccount("dora".into()), [2, 0, 1, 2]),
         (build_account("dora", "new"), [2, 0, 1, 2]),
@@ -108,4 +108,21 @@ fn restore_keeps_revocations_and_newer_enrolments() {
         let get_headsets = |name| state.snapshot.find_user(name).unwrap().headsets.clone();
         assert_eq!(["anna", "bo"].map(get_headsets), [vec![HeadsetId(2), HeadsetId(4)], expected]);
     }
+}
+
+#[test]
+fn restore_keeps_cancellations_and_the_keys_that_relays_hold() {
+    let mut old = create_state();
+    let schedule =
+        ScheduledChange { id: "night".into(), due_at_ms: i64::MAX, ..Default::default() };
+    apply_command(&mut old, Command::Schedule(schedule)).unwrap();
+    let mut new = old.clone();
+    let mute = Request::new("mute", build_command(Operation::mute_user("anna")));
+    let first_result = new.apply_request(&mute);
+    apply_command(&mut new, Command::CancelScheduled("night".into())).unwrap();
+    let restore = Restore { backup: old.encode().into(), ..Default::default() };
+    apply_command(&mut new, Command::Restore(restore)).unwrap();
+    assert!(new.schedules.is_empty());
+    old.adopt_update(&Update { snapshot: Some(new.snapshot.encode().into()), deltas: Vec::new() });
+    assert_eq!((old.apply_request(&mute), old.snapshot), (first_result, new.snapshot));
 }

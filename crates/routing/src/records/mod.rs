@@ -62,6 +62,20 @@ struct SnapshotRecord {
     request_digests: Vec<u64>,
     #[prost(bytes, tag = 10)]
     credential_list: Vec<u8>,
+    #[prost(message, repeated, tag = 11)]
+    restores: Vec<RestoreRecord>,
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+struct RestoreRecord {
+    #[prost(uint32, tag = 1)]
+    lineage: u32,
+    #[prost(uint64, tag = 2)]
+    version: u64,
+    #[prost(uint32, tag = 3)]
+    replaced_lineage: u32,
+    #[prost(uint64, tag = 4)]
+    replaced_version: u64,
 }
 
 /// Listeners are derived from the users' channel lists.
@@ -107,6 +121,13 @@ impl Snapshot {
             slice: SliceRecord::new(channel, None),
             site: channel.site.map(|site| site.0),
         });
+        let restores =
+            self.recovery.replaced_revisions.iter().map(|(first, replaced)| RestoreRecord {
+                lineage: first.lineage.0,
+                version: first.version.0,
+                replaced_lineage: replaced.lineage.0,
+                replaced_version: replaced.version.0,
+            });
         let record = SnapshotRecord {
             format_version: SNAPSHOT_FORMAT_VERSION,
             lineage: self.revision.lineage.0,
@@ -118,6 +139,7 @@ impl Snapshot {
             channels: channels.collect(),
             request_digests: self.recovery.request_digests.iter().copied().collect(),
             credential_list: self.recovery.credential_list.to_vec(),
+            restores: restores.collect(),
         };
         record.encode_to_vec()
     }
@@ -127,6 +149,10 @@ impl Snapshot {
         if record.format_version != SNAPSHOT_FORMAT_VERSION {
             return Err(DecodeError::FormatVersion(record.format_version));
         }
+        let restores = record.restores.iter().map(|restore| {
+            let replaced = Revision::new(restore.replaced_lineage, restore.replaced_version);
+            (Revision::new(restore.lineage, restore.version), replaced)
+        });
         let mut snapshot = Self {
             revision: Revision::new(record.lineage, record.version),
             hash: ChainHash::from_slice(&record.hash)?,
@@ -134,6 +160,7 @@ impl Snapshot {
             created: record.created,
             recovery: RecoveryData {
                 request_digests: record.request_digests.into(),
+                replaced_revisions: restores.collect(),
                 credential_list: record.credential_list.into(),
             },
             ..Self::default()

@@ -171,8 +171,10 @@ def measure_streams(directory: Path, stream_count: int, options: list[str]) -> d
         process.wait()
     duration_s, byte_count = min((future.result() for future in futures), default=(0, 0))
     report = json.loads((directory / "report.json").read_bytes())
+    name = cluster.control_nodes[0]["name"]
     return {
         **{key: report[key] for key in ["valid", "on_time_percent", "harness"]},
+        "control_node": next(node for node in report["servers"] if name in node.values()),
         "shortest_stream_s": round(duration_s),
         "shortest_stream_bytes": byte_count,
     }

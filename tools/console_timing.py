@@ -114,6 +114,7 @@ class Benchmark:
             page.locator("[type=file]").set_input_files(
                 {"name": "roster.csv", "mimeType": "text/csv", "buffer": content}
             )
+            page.get_by_label("Create unknown channels").check()
             for _ in range(REPEAT_COUNT):
                 self.record_sample("roster_preview_ms", *self.time_click(page, "Preview", "table"))
             self.time_change(page, "Apply now", "roster")

@@ -95,16 +95,18 @@ class Benchmark:
         return list(button.evaluate(CLICK_TIMER, selectors))
 
     def time_change(self, page: Page, label: str, name: str) -> None:
-        """Times the acknowledgement, and from there the effect; or else the conflict."""
-        badge = ".changes li:first-child :is(.danger, .success{})"
-        answer_ms, end_ms = self.time_click(
-            page, label, badge.format(", .accent"), badge.format("")
-        )
-        if page.locator(".changes li:first-child .danger").count():
-            self.record_sample(f"{name}_conflict_ms", answer_ms)
-        else:
+        """Times the acknowledgement, and from there the effect; or else the failure."""
+        badge = ".changes li:first-child :is(.danger, .warning, .success{})"
+        answer, end = badge.format(", .accent"), badge.format("")
+        answer_ms, end_ms = self.time_click(page, label, answer, end)
+        outcome = page.locator(end).inner_text().lower().replace(" ", "_")
+        if outcome == "in_effect":
             self.record_sample(f"{name}_acknowledgement_ms", answer_ms)
             self.record_sample(f"{name}_effect_ms", end_ms - answer_ms)
+        else:
+            self.record_sample(f"{name}_{outcome}_ms", answer_ms)
+        if outcome == "outcome_unknown" and label != "Retry":
+            self.time_change(page, "Retry", name)
 
     def measure_roster(self, user_count: int, offset: int) -> None:
         """Previews and applies a roster. Each `offset` puts every user in another channel."""

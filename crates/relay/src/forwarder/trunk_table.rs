@@ -22,6 +22,12 @@ const MESH_SEND_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The longest that a frame with time to spare waits to share a mesh datagram.
 const MAX_BATCH_DELAY: Duration = Duration::from_millis(4);
+/// Frames for other sites leave in batches. The interval after a batch grows with its datagrams, so
+/// only a relay with many busy trunks delays a frame. See `journal/relay-scale.md`.
+const REMOTE_INTERVAL_PER_DATAGRAM: Duration = Duration::from_micros(600);
+const MAX_REMOTE_INTERVAL: Duration = Duration::from_millis(18);
+/// About as many frames as one datagram holds.
+const FULL_DATAGRAM_FRAME_COUNT: usize = 9;
 
 #[derive(Default)]
 pub(super) struct TrunkTable {
@@ -32,6 +38,9 @@ pub(super) struct TrunkTable {
     send_queue: VecDeque<usize>,
     /// When to send the mesh frames that still wait for a datagram.
     flush_at: Option<LocalTime>,
+    /// The remote trunks whose frames wait for the next batch.
+    remote_batch: Vec<usize>,
+    remote_batch_at: LocalTime,
     /// An entry is stale once it differs from the trunk's `timer_at`.
     timers: BinaryHeap<Reverse<(LocalTime, usize)>>,
 }
@@ -102,10 +111,21 @@ impl TrunkTable {
         let mut result = Ok(());
         for index in self.select_ingresses(site, paths) {
             self.monitor_trunk(now, index);
-            self.queue_trunk(index);
             result = self.queue_frame(index, handle).and(result);
+            match self.trunks[index].pending_frames.len() {
+                1 => self.add_to_remote_batch(now, index),
+                FULL_DATAGRAM_FRAME_COUNT.. => self.queue_trunk(index),
+                _ => {}
+            }
         }
         result
+    }
+
+    fn add_to_remote_batch(&mut self, now: LocalTime, index: usize) {
+        if self.remote_batch.is_empty() {
+            self.remote_batch_at = self.remote_batch_at.max(now);
+        }
+        self.remote_batch.push(index);
     }
 
     fn select_ingresses(&self, site: SiteId, paths: Paths) -> SmallVec<[usize; 4]> {
@@ -211,7 +231,8 @@ impl TrunkTable {
     }
 
     pub fn get_next_deadline(&self) -> Option<LocalTime> {
-        self.get_timer_deadline().into_iter().chain(self.flush_at).min()
+        let remote_batch_at = (!self.remote_batch.is_empty()).then_some(self.remote_batch_at);
+        [self.get_timer_deadline(), self.flush_at, remote_batch_at].into_iter().flatten().min()
     }
 
     fn get_timer_deadline(&self) -> Option<LocalTime> {
@@ -219,6 +240,25 @@ impl TrunkTable {
     }
 
     pub fn flush_overdue_frames(&mut self, now: LocalTime) {
+        self.flush_mesh_frames(now);
+        self.flush_remote_batch(now);
+    }
+
+    fn flush_remote_batch(&mut self, now: LocalTime) {
+        if now < self.remote_batch_at {
+            return;
+        }
+        let queued_count = self.send_queue.len();
+        while let Some(index) = self.remote_batch.pop() {
+            if self.trunks.get(index).is_some_and(|trunk| !trunk.pending_frames.is_empty()) {
+                self.queue_trunk(index);
+            }
+        }
+        let interval = REMOTE_INTERVAL_PER_DATAGRAM * (self.send_queue.len() - queued_count) as u32;
+        self.remote_batch_at = now + interval.min(MAX_REMOTE_INTERVAL);
+    }
+
+    fn flush_mesh_frames(&mut self, now: LocalTime) {
         if self.flush_at.take_if(|flush_at| *flush_at <= now).is_none() {
             return;
         }

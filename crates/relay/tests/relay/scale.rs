@@ -1,3 +1,4 @@
+use quayvox_relay::Counter;
 use quayvox_routing::Operation;
 
 use crate::support::Cluster;
@@ -61,4 +62,22 @@ fn a_visitor_releases_the_deferred_deltas() {
     cluster.attach_headset(1, 1);
     cluster.run_for_ms(3);
     assert!(is_at_head(&mut cluster, 1));
+}
+
+#[test]
+fn frames_for_many_sites_share_datagrams() {
+    const TALKER_COUNT: usize = 5;
+    let relays = Vec::from_iter([1; TALKER_COUNT].into_iter().chain(2..=30).map(|port| [port]));
+    let mut cluster =
+        Cluster::start(30, 1, &Vec::from_iter(relays.iter().map(|ports| ("a", &ports[..]))));
+    let previous_count = cluster.get_count(1, Counter::TrunkDatagramsSent);
+    for index in (0..TALKER_COUNT).cycle().take(250) {
+        let stamp = cluster.headsets[index].create_stamp();
+        cluster.headsets[index].send_frame(cluster.now, stamp);
+        cluster.run_for_ms(20 / TALKER_COUNT as u64);
+    }
+    cluster.run_for_ms(20);
+    assert_eq!(cluster.take_frame_counts()[TALKER_COUNT..], [250; 29]);
+    let datagram_count = cluster.get_count(1, Counter::TrunkDatagramsSent) - previous_count;
+    assert!(datagram_count < 29 * 250 / 3, "{datagram_count}");
 }

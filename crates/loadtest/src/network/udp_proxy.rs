@@ -22,7 +22,8 @@ use crate::worker::{Environment, RunEvent, WorkerRecord};
 
 const COMMAND_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Each thread draws a link's outages separately, so a cluster of the port's size gets only one.
-const LOCAL_NODES_PER_THREAD: usize = 40;
+const LOCAL_NODES_PER_THREAD: usize = 16;
+const MIN_CORES_PER_THREAD: usize = 8;
 /// After a datagram, the thread sleeps this long instead of waking for the next one, which would cost
 /// its sender too. It adds about as much delay as a switched LAN. See `journal/load-generator.md`.
 const BUSY_POLL_INTERVAL: Duration = Duration::from_micros(200);
@@ -49,7 +50,9 @@ impl UdpProxy {
     ) -> anyhow::Result<Self> {
         let sockets = addresses.iter().map(|&address| bind_server_socket(address).map(Arc::new));
         let sockets: Vec<_> = sockets.collect::<Result<_, _>>()?;
-        let thread_count = local_node_count.div_ceil(LOCAL_NODES_PER_THREAD).min(count_cores());
+        let thread_count = local_node_count
+            .div_ceil(LOCAL_NODES_PER_THREAD)
+            .min(count_cores().div_ceil(MIN_CORES_PER_THREAD));
         let start_thread = |thread_index| {
             let mut poller = SocketPoller::new(environment.clock.clone())?;
             for index in (thread_index..sockets.len()).step_by(thread_count) {

@@ -27,9 +27,9 @@ from speech_scoring import (
 SAMPLES_PER_MILLISECOND = SAMPLE_RATE // 1000
 
 
-def create_noise(sample_count: int, snr_db: float) -> Samples:
+def create_noise(sample_count: int, snr_db: float, seed: int = 1) -> Samples:
     """Returns steady, engine-like noise: flat to 200 Hz, then falling by 6 dB per octave."""
-    spectrum = np.fft.rfft(np.random.default_rng(1).standard_normal(sample_count))
+    spectrum = np.fft.rfft(np.random.default_rng(seed).standard_normal(sample_count))
     frequencies = np.fft.rfftfreq(sample_count, 1 / SAMPLE_RATE)
     noise = np.fft.irfft(spectrum / np.hypot(1, frequencies / 200), sample_count)
     return np.asarray(noise * SPEECH_RMS / measure_rms(noise) / 10 ** (snr_db / 20))
@@ -114,7 +114,7 @@ def measure_voice_activation(name: str, utterances: list[Samples]) -> None:
                     samples = np.pad(utterance[find_onset(utterance) :], (onset, SAMPLE_RATE))[
                         : 7 * SAMPLE_RATE
                     ]
-                    samples += create_noise(len(samples), snr_db)
+                    samples += create_noise(len(samples), snr_db, seed=len(clipped_ms))
                     is_sent, _ = run_stage(samples, f"voice-activation {pre_roll_frame_count}")
                     clipped_ms.append(
                         np.argmax(np.append(is_sent[onset:], 1)) / SAMPLES_PER_MILLISECOND
@@ -124,8 +124,14 @@ def measure_voice_activation(name: str, utterances: list[Samples]) -> None:
                 f" median {np.median(clipped_ms):.0f},"
                 f" mean {np.mean(clipped_ms):.1f}, max {np.max(clipped_ms):.0f}"
             )
-        is_sent, _ = run_stage(create_noise(300 * SAMPLE_RATE, snr_db), "voice-activation 0")
-        print(f"  SNR {snr_db:2} dB, noise alone: sent {100 * is_sent.mean():.1f}% of the time")
+
+
+def measure_false_activation() -> None:
+    noise = create_noise(300 * SAMPLE_RATE, 10)
+    swell = np.sin(2 * np.pi * 0.7 * np.arange(len(noise)) / SAMPLE_RATE)
+    for depth_db in [0, 1, 2, 3, 5]:
+        is_sent, _ = run_stage(noise * 10 ** (depth_db * swell / 20), "voice-activation 0")
+        print(f"Noise alone, swelling by {depth_db} dB: sent {is_sent.mean():.1%} of the time")
 
 
 def measure_levels(speech: Samples) -> None:
@@ -158,8 +164,13 @@ def main() -> None:
     measure_voice_activation(
         "synthetic 'stop'", [synthesize_word("stop", voice) for voice in ["en", "en-us", "en+f3"]]
     )
-    measure_voice_activation("recorded 'seven'", [utterances[2]])
+    commands = ["hold", "hoist", "lower", "free", "clear", "down"]
+    measure_voice_activation(
+        "synthetic commands",
+        [synthesize_word(word, voice) for word in commands for voice in ["en", "en+f3"]],
+    )
     measure_voice_activation("all recordings", utterances)
+    measure_false_activation()
     compare_suppressors(speech)
     compare_codecs(speech)
 

@@ -6,6 +6,8 @@ use crate::{FRAME_SAMPLE_COUNT, FrameSamples, VoiceDetector, measure_rms};
 /// Speech between -26 and -16 dBFS is left unchanged.
 const MIN_SPEECH_RMS: f32 = 0.05;
 const MAX_SPEECH_RMS: f32 = 0.16;
+/// Far above the score of voice activation, so that faint onsets and noise do not raise the gain.
+const MIN_SPEECH_SCORE: f32 = 300.0;
 /// 18 dB.
 const MAX_GAIN: f32 = 8.0;
 /// 6 dB per second.
@@ -42,7 +44,7 @@ impl GainControl {
     /// Scales `samples`. The gain adapts only during speech, so noise in pauses is not raised.
     pub fn process_frame(&mut self, samples: &mut FrameSamples) {
         let previous_gain = self.gain;
-        if self.detector.detect_speech(samples) {
+        if self.detector.score_frame(samples) > MIN_SPEECH_SCORE {
             self.adapt_gain(measure_rms(samples).powi(2));
         }
         let gain_step = (self.gain - previous_gain) / FRAME_SAMPLE_COUNT as f32;

@@ -13,6 +13,7 @@ mod limiter;
 mod mixer;
 mod playout;
 mod ramp;
+mod spectrum;
 mod synthesizer;
 mod time;
 mod voice_detector;

@@ -3,6 +3,8 @@
 use std::f32::consts::TAU;
 
 use quayvox_audio::*;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 
 fn create_tone(frequency: usize, amplitude: f32, frame_index: usize) -> FrameSamples {
     std::array::from_fn(|index| {
@@ -159,4 +161,22 @@ fn detects_a_fricative_that_is_weaker_than_engine_noise() {
     let fricative = create_tone(5500, 0.01, 0);
     assert!(detector.process_frame(&std::array::from_fn(|index| noise[index] + fricative[index])));
     assert_eq!((0..100).filter(|_| detector.process_frame(&noise)).count(), 25);
+}
+
+#[test]
+fn detects_a_harmonic_9_db_below_the_noise_and_ignores_a_slow_swell() {
+    let mut rng = StdRng::seed_from_u64(1);
+    let mut detector = VoiceDetector::default();
+    let mut process_frame = |noise_peak: f32, tone_amplitude| {
+        let tone = create_tone(750, tone_amplitude, 0);
+        detector
+            .process_frame(&tone.map(|sample| sample + rng.random_range(-noise_peak..noise_peak)))
+    };
+    let get_noise_peak =
+        |frame_index: u16| 0.017 * 1.25f32.powf((f32::from(frame_index) / 25.0).sin());
+    let sent_count = (0..1000).filter(|index| process_frame(get_noise_peak(*index), 0.0)).count();
+    assert!(sent_count < 100, "sent {sent_count} frames of noise");
+    (0..300).for_each(|_| _ = process_frame(0.017, 0.0));
+    assert!(!process_frame(0.017, 0.0));
+    assert!(process_frame(0.017, 0.005));
 }

@@ -1,0 +1,95 @@
+//! The power spectrum of a frame, and an estimate of the noise's spectrum.
+
+use std::collections::VecDeque;
+use std::f32::consts::TAU;
+
+use crate::{FRAME_SAMPLE_COUNT, FrameSamples, apply_fade_in, apply_fade_out};
+
+const FFT_LENGTH: usize = 1024;
+/// The bins span 94 Hz to 7.4 kHz.
+const FIRST_BIN_INDEX: usize = 2;
+pub(crate) const BIN_COUNT: usize = 156;
+/// Bins below 300 Hz, where engines are loudest.
+const RUMBLE_BIN_COUNT: usize = 5;
+/// About the quantization noise of 16-bit PCM. It keeps ratios finite in digital silence.
+const MIN_BIN_POWER: f32 = 1e-7;
+
+/// Noise is estimated from the last 5 s, in windows of 100 ms.
+const WINDOW_FRAME_COUNT: usize = 5;
+const WINDOW_COUNT: usize = 50;
+/// A window within 2 dB of the quietest one holds only noise. The unit is that of `Window::level`.
+const NOISE_LEVEL_RANGE: f32 = 0.46;
+
+pub(crate) type Spectrum = [f32; BIN_COUNT];
+
+/// Transforms the differences of `samples`, so that low-frequency noise does not leak into high bins.
+pub(crate) fn compute_spectrum(samples: &FrameSamples) -> Spectrum {
+    let mut buffer = [0.0; FFT_LENGTH];
+    let differences = &mut buffer[..FRAME_SAMPLE_COUNT - 1];
+    for (difference, pair) in differences.iter_mut().zip(samples.windows(2)) {
+        *difference = pair[1] - pair[0];
+    }
+    apply_fade_in(differences);
+    apply_fade_out(differences);
+    let bins = microfft::real::rfft_1024(&mut buffer);
+    std::array::from_fn(|index| bins[FIRST_BIN_INDEX + index].norm_sqr() + MIN_BIN_POWER)
+}
+
+/// Returns the mean square of the frame's samples above 300 Hz.
+pub(crate) fn measure_speech_band_power(spectrum: &Spectrum) -> f32 {
+    let bins = spectrum.iter().zip(FIRST_BIN_INDEX..).skip(RUMBLE_BIN_COUNT);
+    bins.map(|(power, bin_index)| 2.0 * power / (TAU * bin_index as f32).powi(2)).sum()
+}
+
+#[derive(Clone, Debug)]
+struct Window {
+    spectrum: Spectrum,
+    /// The mean natural logarithm of `spectrum`.
+    level: f32,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct NoiseEstimate {
+    pub spectrum: Spectrum,
+    /// The number of windows of which `spectrum` is the mean.
+    pub window_count: usize,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct NoiseEstimator {
+    pending_frames: Vec<Spectrum>,
+    windows: VecDeque<Window>,
+    /// `None` until the first window is complete.
+    pub estimate: Option<NoiseEstimate>,
+}
+
+impl NoiseEstimator {
+    pub fn record_frame(&mut self, spectrum: Spectrum) {
+        self.pending_frames.push(spectrum);
+        if self.pending_frames.len() < WINDOW_FRAME_COUNT {
+            return;
+        }
+        let (spectrum, _) = average_spectra(&self.pending_frames);
+        self.pending_frames.clear();
+        let level = spectrum.iter().map(|power| power.ln()).sum::<f32>() / BIN_COUNT as f32;
+        self.windows.truncate(WINDOW_COUNT - 1);
+        self.windows.push_front(Window { spectrum, level });
+
+        let min_level = self.windows.iter().map(|window| window.level).fold(level, f32::min);
+        let noise_windows =
+            self.windows.iter().filter(|window| window.level < min_level + NOISE_LEVEL_RANGE);
+        let (spectrum, window_count) =
+            average_spectra(noise_windows.map(|window| &window.spectrum));
+        self.estimate = Some(NoiseEstimate { spectrum, window_count });
+    }
+}
+
+/// Returns the mean and the number of `spectra`.
+fn average_spectra<'a>(spectra: impl IntoIterator<Item = &'a Spectrum>) -> (Spectrum, usize) {
+    let (mut sums, mut count) = ([0.0; BIN_COUNT], 0);
+    for spectrum in spectra {
+        sums.iter_mut().zip(spectrum).for_each(|(sum, power)| *sum += power);
+        count += 1;
+    }
+    (sums.map(|sum| sum / count as f32), count)
+}

@@ -125,10 +125,13 @@ impl EngineLoop {
     fn run_iteration(&mut self) -> anyhow::Result<()> {
         let datagrams = self.receive_batch.receive(&self.socket)?;
         let now = self.context.clock.now();
+        // Captures first, so that a new view or a command never applies to earlier samples.
+        self.source
+            .read_blocks(now, &mut |end_time, block| self.stack.engine.capture(end_time, block));
         for (source, datagram) in datagrams {
             self.stack.handle_datagram(now, source, datagram);
         }
-        self.process_audio(now);
+        self.render_audio(now);
         let input = self.inputs.try_recv();
         let is_idle = input.is_err();
         match input {
@@ -149,18 +152,18 @@ impl EngineLoop {
         if is_idle {
             let deadlines = [self.source.get_deadline(), self.stack.poll_timeout()];
             let deadline = deadlines.into_iter().flatten().fold(self.sink.get_deadline(), Ord::min);
-            self.context
-                .waker
-                .wait(Some(self.socket.as_fd()), deadline - self.context.clock.now())?;
+            let capture_socket =
+                self.source.get_wake_socket(self.stack.engine.get_missing_sample_count());
+            let sockets = capture_socket.into_iter().chain([self.socket.as_fd()]);
+            self.context.waker.wait(sockets, deadline - self.context.clock.now())?;
         }
         Ok(())
     }
 
-    fn process_audio(&mut self, now: LocalTime) {
+    fn render_audio(&mut self, now: LocalTime) {
         self.stack.engine.set_device_delay(self.get_device_delay());
         let engine = &mut self.stack.engine;
         self.sink.write_blocks(now, &mut |start_time, block| engine.render(start_time, block));
-        self.source.read_blocks(now, &mut |end_time, block| engine.capture(end_time, block));
         self.stack.engine.set_device_faults(now, self.get_device_faults());
     }
 

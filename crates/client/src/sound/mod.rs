@@ -1,23 +1,28 @@
 //! Sources and sinks of audio, and the clocks that pace the engine's capture and rendering.
 
+mod alsa;
+mod clock;
 mod converter;
 mod device;
 mod file_sink;
 mod file_source;
+mod pulse;
 mod ticker;
 
 use std::convert::Infallible;
+use std::os::fd::BorrowedFd;
 use std::path::PathBuf;
 use std::str::FromStr;
 use std::time::Duration;
 
-pub use device::{DeviceOptions, DeviceSummary, list_devices};
+pub use device::{DeviceOptions, DeviceSummary};
 use quayvox_protocol::time::LocalTime;
 
 use crate::context::Context;
-use device::{DeviceSink, DeviceSource};
+use alsa::{AlsaSink, AlsaSource};
 use file_sink::FileSink;
 use file_source::FileSource;
+use pulse::{PulseSink, PulseSource};
 
 /// A device or a pipe that transfers no samples for this long is lost.
 const STALL_TIMEOUT: Duration = Duration::from_millis(400);
@@ -57,6 +62,10 @@ pub(crate) trait Source {
     /// Passes each block that is due to `capture`, with the time of its end.
     fn read_blocks(&mut self, now: LocalTime, capture: &mut dyn FnMut(LocalTime, &[f32]));
     fn get_deadline(&self) -> Option<LocalTime>;
+    /// Returns a socket on which to wait, if its next samples may complete a frame.
+    fn get_wake_socket(&self, _missing_sample_count: usize) -> Option<BorrowedFd<'_>> {
+        None
+    }
     /// Returns the time from the microphone to a sample's capture time.
     fn get_latency(&self) -> Duration {
         Duration::ZERO
@@ -81,6 +90,13 @@ pub(crate) trait Sink {
     fn is_lost(&self) -> bool;
 }
 
+/// Lists the sound server's devices, if one runs, and then ALSA's.
+pub fn list_devices() -> anyhow::Result<Vec<DeviceSummary>> {
+    let mut devices = pulse::list_devices()?;
+    devices.extend(alsa::list_devices()?);
+    Ok(devices)
+}
+
 pub(crate) fn open_source(
     endpoint: &Endpoint,
     options: DeviceOptions,
@@ -90,7 +106,10 @@ pub(crate) fn open_source(
         Endpoint::None => Box::new(FileSource::open_silence()),
         Endpoint::Pipe => Box::new(FileSource::open_pipe(context)),
         Endpoint::Wav(path) => Box::new(FileSource::open_wav(path, context)?),
-        Endpoint::Device(name) => Box::new(DeviceSource::open(name, options, context)?),
+        Endpoint::Device(name) if pulse::provides_device(name) => {
+            Box::new(PulseSource::open(name, options, context)?)
+        }
+        Endpoint::Device(name) => Box::new(AlsaSource::open(name, options, context)?),
     })
 }
 
@@ -103,6 +122,9 @@ pub(crate) fn open_sink(
         Endpoint::None => Box::new(FileSink::default()),
         Endpoint::Pipe => Box::new(FileSink::open_pipe(context)?),
         Endpoint::Wav(path) => Box::new(FileSink::open_wav(path, context)?),
-        Endpoint::Device(name) => Box::new(DeviceSink::open(name, options, context)?),
+        Endpoint::Device(name) if pulse::provides_device(name) => {
+            Box::new(PulseSink::open(name, options, context)?)
+        }
+        Endpoint::Device(name) => Box::new(AlsaSink::open(name, options, context)?),
     })
 }

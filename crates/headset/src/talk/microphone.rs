@@ -8,6 +8,8 @@ use quayvox_audio::{
 };
 use quayvox_protocol::time::LocalTime;
 
+use crate::Headset;
+
 /// A partial frame is discarded if the next block starts more than this long after its end.
 const MAX_CAPTURE_GAP: Duration = Duration::from_millis(20);
 
@@ -32,6 +34,15 @@ pub(super) struct Microphone {
     gain_control: Option<GainControl>,
     /// Exists only during a burst, so no audio of one burst reaches the next one's channel.
     encoder: Option<Encoder>,
+}
+
+impl Headset {
+    /// Returns how many more samples `capture` needs to complete a frame. Until the microphone has
+    /// that many, passing them later adds no delay.
+    pub fn get_missing_sample_count(&self) -> usize {
+        FRAME_SAMPLE_COUNT
+            - self.talk.microphone.as_ref().map_or(0, |microphone| microphone.sample_count)
+    }
 }
 
 impl Microphone {

@@ -1,4 +1,4 @@
-//! Sound devices, through ALSA and a real sound server.
+//! Sound devices, on a real sound server, natively and through ALSA.
 
 use crate::fixtures::*;
 
@@ -10,6 +10,8 @@ fn a_safety_critical_channel_is_warned_of_a_lost_or_stalled_device() {
     let _proxies = [WifiProxy::start(&anna, 1), WifiProxy::start(&sam, 2)];
     for (fault, input, output, signal) in [
         ("is_microphone_lost", "microphone", "none", libc::SIGKILL),
+        ("is_microphone_lost", "pulse:microphone.monitor", "none", libc::SIGSTOP),
+        ("is_earpiece_lost", "none", "pulse:earpiece", libc::SIGSTOP),
         ("is_microphone_lost", "microphone", "none", libc::SIGSTOP),
         ("is_earpiece_lost", "none", "earpiece", libc::SIGKILL),
         ("is_earpiece_lost", "none", "earpiece", libc::SIGSTOP),
@@ -26,7 +28,11 @@ fn a_safety_critical_channel_is_warned_of_a_lost_or_stalled_device() {
         let start_unix_ms = get_unix_ms();
         server.send_signal(signal);
         let event = driver.wait_for_event(json!({"event": "member_dropped", "user": "sam"}));
-        print_latency(&format!("warning of {fault}, signal {signal}"), start_unix_ms, &event);
+        print_latency(
+            &format!("warning of {input} or {output}, signal {signal}"),
+            start_unix_ms,
+            &event,
+        );
         assert_eq!(signaller.get_status()[fault], true);
 
         server.send_signal(libc::SIGKILL);
@@ -34,6 +40,42 @@ fn a_safety_critical_channel_is_warned_of_a_lost_or_stalled_device() {
         let _server = SoundServer::start(&cluster);
         wait_until("the alarm clears", || driver.get_status()["alarms"] == json!([]));
     }
+}
+
+#[test]
+fn a_stalled_pipe_is_a_lost_microphone() {
+    let (_cluster, [anna]) = start_crew(1, ["anna"]);
+    HeadsetProcess::start(&anna, "-", "").wait_for_cue("microphone_lost");
+}
+
+#[test]
+fn an_unplugged_default_device_is_reported_and_not_replaced_by_another() {
+    let (cluster, [anna, ben]) = start_crew(1, ["anna", "ben"]);
+    run_ctl(&cluster, "channel add yard");
+    let server = SoundServer::start(&cluster);
+    server.run_pactl("set-default-sink earpiece");
+    server.run_pactl("set-default-source earpiece.monitor");
+    let _talker = HeadsetProcess::start_with_tone(&anna, 400, "--talk open");
+    let mut player = server.start_headset(&ben, "none", "--output default --period-ms 20");
+    let mut capturer = server.start_headset(
+        &cluster.add_member("carl", "yard"),
+        "default",
+        "--talk open --no-gain-control",
+    );
+    let listener = HeadsetProcess::start(&cluster.add_member("dora", "yard"), "none", "--no-cues");
+    listener.wait_for_tone(400, 1.0);
+
+    server.run_pactl("unload-module 0");
+    player.wait_for_event(json!({"event": "device_lost", "device": "pulse:earpiece"}));
+    capturer.wait_for_cue("microphone_lost");
+    capturer.wait_for_cue("microphone_lost");
+    assert_eq!(player.get_status()["is_earpiece_lost"], true);
+
+    server.add_device("earpiece");
+    for headset in [&mut player, &mut capturer] {
+        headset.wait_for_event(json!({"event": "device_restored"}));
+    }
+    listener.wait_for_tone(400, 1.0);
 }
 
 /// Anna's tone plays on Ben's earpiece, which Carl captures and sends to Dora in another channel.
@@ -45,7 +87,7 @@ fn audio_passes_through_devices_at_other_rates_and_after_the_server_restarts() {
     let listing = expect_success(
         server.configure_command(&mut create_command(&["headset", "devices"])).output().unwrap(),
     );
-    assert!(listing.contains("Test earpiece"), "{listing}");
+    assert!(listing.contains("Test earpiece") && listing.contains("pulse:earpiece"), "{listing}");
 
     let _talker = HeadsetProcess::start_with_tone(&anna, 400, "--talk open");
     let mut player =

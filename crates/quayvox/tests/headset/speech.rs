@@ -1,5 +1,6 @@
 //! Speech reaches the routed listeners, and no one else.
 
+use std::f32::consts::TAU;
 use std::io::Write;
 
 use crate::fixtures::*;
@@ -92,4 +93,62 @@ fn voice_activation_sends_speech_from_a_pipe_and_not_silence() {
     talker.wait_for_event(json!({"event": "burst_ended", "reason": "released"}));
     listener.wait_for_event(json!({"event": "talker_stopped", "talker": "anna"}));
     assert!(listener.get_samples().iter().any(|sample| sample.abs() > 0.05));
+}
+
+/// A 100 ms whistle at 5 kHz stands in for an "s", 20 dB below the hum of an engine.
+#[test]
+fn voice_activation_keeps_a_first_consonant_under_engine_noise() {
+    let (cluster, [anna, ben]) = start_crew(2, ["anna", "ben"]);
+    let path = cluster.get_path("onsets.wav");
+    let samples = (0..1_600_000).map(|index: usize| {
+        let get_sine = |frequency| (TAU * (index * frequency % 16_000) as f32 / 16_000.0).sin();
+        let is_consonant = index % 24_100 >= 22_500;
+        0.2 * get_sine(100) + 0.02 * f32::from(is_consonant) * get_sine(5000)
+    });
+    write_wav(&path, 16_000, samples);
+    let listener = HeadsetProcess::start(&ben, "none", "--site site-1 --no-cues");
+    let mut talker = HeadsetProcess::start(&anna, path, "--talk vox --no-gain-control");
+    talker.wait_for_event(json!({"event": "burst_ended"}));
+    let duration_ms = wait_for_value("a whole consonant is heard", || {
+        let samples = listener.record_audio(2000);
+        let is_heard: Vec<_> = samples
+            .chunks(96)
+            .map(|block| {
+                measure_tone_gain(
+                    &block.windows(2).map(|pair| pair[1] - pair[0]).collect::<Vec<_>>(),
+                    5000,
+                ) > 0.02
+            })
+            .collect();
+        let block_count = is_heard.split(|is_heard| !is_heard).map(<[bool]>::len).max()?;
+        Some(2 * block_count).filter(|duration_ms| *duration_ms >= 96)
+    });
+    println!("measured: heard {duration_ms} ms of a 100 ms consonant");
+}
+
+#[test]
+#[ignore = "runs 19 headsets"]
+fn a_priority_talker_is_mixed_beyond_the_limit_of_16_talkers() {
+    let (cluster, [ben]) = start_crew(1, ["ben"]);
+    run_ctl(&cluster, "channel add dispatch --priority");
+    run_ctl(&cluster, "join ben dispatch --listen-only");
+    let _talkers: Vec<_> = (0..17)
+        .map(|index| cluster.add_member(&format!("lasher-{index}"), "crew"))
+        .map(|path| HeadsetProcess::start(&path, "none", "--talk open --output none"))
+        .collect();
+    let mut listener = HeadsetProcess::start(&ben, "none", "--no-cues");
+    let mut wait_for_talker_counts = |expected: [usize; 2]| {
+        wait_until(&format!("the channels have {expected:?} talkers"), || {
+            let channels = &listener.get_status()["channels"];
+            [0, 1].map(|index| channels[index]["talkers"].as_array().unwrap().len()) == expected
+        });
+    };
+    wait_for_talker_counts([16, 0]);
+    let _dispatcher = HeadsetProcess::start_with_tone(
+        &cluster.add_member("dora", "dispatch"),
+        700,
+        "--talk open",
+    );
+    wait_for_talker_counts([15, 1]);
+    listener.wait_for_tone(700, 1.0);
 }

@@ -11,9 +11,9 @@ use super::callback::Callback;
 use super::supervisor::{
     Connection, ConnectionUpdates, RingEnd, handle_stream_error, spawn_supervisor,
 };
-use super::{DeviceOptions, Direction};
 use crate::context::Context;
 use crate::sound::Source;
+use crate::sound::device::{DeviceOptions, Direction};
 use crate::sound::file_source::FileSource;
 
 impl RingEnd for Consumer<f32> {
@@ -37,7 +37,7 @@ impl RingEnd for Consumer<f32> {
     }
 }
 
-pub struct DeviceSource {
+pub struct AlsaSource {
     updates: ConnectionUpdates<Consumer<f32>>,
     connection: Option<Connection<Consumer<f32>>>,
     /// Supplies silence while the device is lost, so that a burst can end.
@@ -46,7 +46,7 @@ pub struct DeviceSource {
     is_lost: bool,
 }
 
-impl DeviceSource {
+impl AlsaSource {
     pub fn open(name: &str, options: DeviceOptions, context: &Context) -> anyhow::Result<Self> {
         let updates = spawn_supervisor(name, options, context)?;
         Ok(Self {
@@ -59,7 +59,7 @@ impl DeviceSource {
     }
 }
 
-impl Source for DeviceSource {
+impl Source for AlsaSource {
     fn read_blocks(&mut self, now: LocalTime, capture: &mut dyn FnMut(LocalTime, &[f32])) {
         if let Ok(connection) = self.updates.try_recv() {
             self.is_lost |= connection.is_none();
@@ -75,7 +75,7 @@ impl Source for DeviceSource {
                 clock.reset_origin();
                 continue;
             }
-            clock.record_report(&report);
+            clock.record_transfer(report.time, report.start_position..report.end_position);
             self.is_lost = false;
             self.samples.clear();
             self.samples.extend((*position..report.end_position).map_while(|_| ring.pop().ok()));

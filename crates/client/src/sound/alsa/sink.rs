@@ -12,17 +12,10 @@ use super::callback::{Callback, CallbackReport, MAX_CALLBACK_INTERVAL};
 use super::supervisor::{
     Connection, ConnectionUpdates, RingEnd, handle_stream_error, spawn_supervisor,
 };
-use super::{DeviceOptions, Direction};
 use crate::context::Context;
 use crate::sound::Sink;
+use crate::sound::device::{DeviceOptions, Direction, RenderMargin};
 use crate::sound::file_sink::FileSink;
-
-/// The margin covers the engine thread's wake-up lateness and its encoding and decoding.
-const MIN_MARGIN: Duration = Duration::from_micros(1500);
-const MAX_MARGIN: Duration = Duration::from_millis(20);
-const MARGIN_INCREASE_PER_UNDERRUN: Duration = Duration::from_millis(1);
-/// 1 ms in 25 s at the default period.
-const MARGIN_DECREASE_PER_BLOCK: Duration = Duration::from_nanos(200);
 
 impl RingEnd for Producer<f32> {
     const DIRECTION: Direction = Direction::Output;
@@ -49,28 +42,26 @@ struct PlannedBlock {
     length: usize,
 }
 
-pub struct DeviceSink {
+pub struct AlsaSink {
     updates: ConnectionUpdates<Producer<f32>>,
     connection: Option<Connection<Producer<f32>>>,
     /// Keeps playout running while the device takes no samples.
     fallback: FileSink,
-    margin: Duration,
+    margin: RenderMargin,
     samples: Vec<f32>,
     last_report: Option<CallbackReport>,
-    underrun_count: u64,
     is_lost: bool,
 }
 
-impl DeviceSink {
+impl AlsaSink {
     pub fn open(name: &str, options: DeviceOptions, context: &Context) -> anyhow::Result<Self> {
         Ok(Self {
             updates: spawn_supervisor(name, options, context)?,
             connection: None,
             fallback: FileSink::default(),
-            margin: MIN_MARGIN,
+            margin: RenderMargin::default(),
             samples: Vec::new(),
             last_report: None,
-            underrun_count: 0,
             is_lost: false,
         })
     }
@@ -83,8 +74,7 @@ impl DeviceSink {
             if report.is_dropout() {
                 clock.reset_origin();
                 if self.last_report.is_some_and(|previous| !previous.is_dropout()) {
-                    self.underrun_count += 1;
-                    self.margin = (self.margin + MARGIN_INCREASE_PER_UNDERRUN).min(MAX_MARGIN);
+                    self.margin.record_underrun();
                 }
             } else if let Some(time) = clock.get_time(report.end_position) {
                 // The ring queues as much audio as the device lags `clock`. With a full ring,
@@ -93,11 +83,12 @@ impl DeviceSink {
                     clock.reset_origin();
                 } else {
                     clock.record_latency(
-                        report.time + report.latency - (time - self.margin) + converter.get_delay(),
+                        report.time + report.latency - (time - self.margin.duration)
+                            + converter.get_delay(),
                     );
                 }
             }
-            clock.record_report(&report);
+            clock.record_transfer(report.time, report.start_position..report.end_position);
             self.is_lost = false;
             self.last_report = Some(report);
         }
@@ -110,16 +101,16 @@ impl DeviceSink {
         let period = (report.end_position - report.start_position).max(1);
         let queued_count = position.saturating_sub(report.next_position);
         let missing_count = period - queued_count % period;
-        let due_time = clock.get_time(position + missing_count)? - self.margin;
+        let due_time = clock.get_time(position + missing_count)? - self.margin.duration;
         (due_time < report.time + MAX_CALLBACK_INTERVAL).then_some(PlannedBlock {
             due_time,
-            start_time: clock.get_time(position + period)? - self.margin,
+            start_time: clock.get_time(position + period)? - self.margin.duration,
             length: converter.get_input_length(missing_count as usize),
         })
     }
 }
 
-impl Sink for DeviceSink {
+impl Sink for AlsaSink {
     fn write_blocks(&mut self, now: LocalTime, render: &mut dyn FnMut(LocalTime, &mut [f32])) {
         if let Ok(connection) = self.updates.try_recv() {
             self.is_lost |= connection.is_none();
@@ -137,7 +128,7 @@ impl Sink for DeviceSink {
                 connection.position += u64::from(connection.ring.push(*sample).is_ok());
             }
             self.fallback = FileSink::default();
-            self.margin = (self.margin - MARGIN_DECREASE_PER_BLOCK).max(MIN_MARGIN);
+            self.margin.record_block();
         }
         self.fallback.write_blocks(now, render);
     }
@@ -158,15 +149,15 @@ impl Sink for DeviceSink {
     }
 
     fn get_dropout_count(&self) -> u64 {
-        self.underrun_count
+        self.margin.underrun_count
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::sound::clock::DeviceClock;
     use crate::sound::converter::RateConverter;
-    use crate::sound::device::clock::DeviceClock;
 
     #[test]
     fn renders_no_backlog_after_a_device_stall() {
@@ -174,14 +165,13 @@ mod tests {
         let (mut report_producer, reports) = RingBuffer::new(4);
         let clock = DeviceClock::new(48_000);
         let converter = RateConverter::new(48_000, 48_000).unwrap();
-        let mut sink = DeviceSink {
+        let mut sink = AlsaSink {
             updates: crossbeam_channel::never(),
             connection: Some(Connection { ring, reports, clock, converter, position: 240 }),
             fallback: FileSink::default(),
-            margin: MIN_MARGIN,
+            margin: RenderMargin::default(),
             samples: Vec::new(),
             last_report: None,
-            underrun_count: 0,
             is_lost: false,
         };
         for (index, millis) in (0..).zip([0, 5, 10, 360, 365, 370]) {

@@ -6,20 +6,10 @@ use cpal::{
     BufferSize, Device, SampleFormat, StreamConfig, SupportedBufferSize, SupportedStreamConfigRange,
 };
 
-use super::{DeviceOptions, Direction};
+use crate::sound::device::{DEFAULT_DEVICE_NAME, DeviceOptions, DeviceSummary, Direction};
 
-pub const DEFAULT_DEVICE_NAME: &str = "default";
 /// In order of preference.
 const SAMPLE_FORMATS: [SampleFormat; 3] = [SampleFormat::I16, SampleFormat::F32, SampleFormat::I32];
-
-#[derive(Debug)]
-pub struct DeviceSummary {
-    /// The value for `--input` or `--output`.
-    pub name: String,
-    pub description: String,
-    pub has_input: bool,
-    pub has_output: bool,
-}
 
 fn summarize_device(device: &Device) -> Option<DeviceSummary> {
     Some(DeviceSummary {

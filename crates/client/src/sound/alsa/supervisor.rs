@@ -5,7 +5,6 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::Duration;
 
-use anyhow::anyhow;
 use cpal::traits::StreamTrait;
 use cpal::{Device, FromSample, SampleFormat, SizedSample, Stream, StreamConfig};
 use crossbeam_channel::{Receiver, Sender};
@@ -13,18 +12,14 @@ use quayvox_audio::SAMPLE_RATE;
 use rtrb::{Consumer, RingBuffer};
 
 use super::callback::{Callback, CallbackReport};
-use super::clock::DeviceClock;
 use super::selection::{find_device, select_format};
-use super::{DeviceOptions, Direction};
 use crate::context::Context;
 use crate::notice::Notice;
+use crate::sound::STALL_TIMEOUT;
+use crate::sound::clock::DeviceClock;
 use crate::sound::converter::RateConverter;
+use crate::sound::device::{DeviceOptions, Direction, REOPEN_INTERVAL, START_TIMEOUT};
 
-/// A device with no callback for this long is lost. This covers every kind of stream error.
-const CALLBACK_TIMEOUT: Duration = Duration::from_millis(400);
-/// An idle sound server can take 2 s to start a stream.
-const FIRST_CALLBACK_TIMEOUT_COUNT: usize = 8;
-const REOPEN_INTERVAL: Duration = Duration::from_millis(250);
 const REPORT_CAPACITY: usize = 256;
 
 /// The engine thread's end of the sample ring of one direction.
@@ -73,13 +68,10 @@ pub(super) fn spawn_supervisor<Ring: RingEnd>(
         Ok(stream) => result_sender.send(Ok(())).map(|()| supervisor.supervise_stream(stream)),
         Err(error) => result_sender.send(Err(error)),
     });
-    result_receiver.recv()?.map(|()| update_receiver).map_err(|error| {
-        let direction = Ring::DIRECTION.as_str();
-        anyhow!(
-            "cannot open the {direction} device {name:?}: {error:#}\n\
-             Set --{direction} to a name from `quayvox headset devices`, a WAV file, `-` or `none`"
-        )
-    })
+    result_receiver
+        .recv()?
+        .map(|()| update_receiver)
+        .map_err(|error| Ring::DIRECTION.explain_open_error(name, &error))
 }
 
 /// Stops the callback thread from spinning on a failed device until the supervisor closes it.
@@ -101,7 +93,8 @@ impl<Ring: RingEnd> Supervisor<Ring> {
     fn supervise_stream(&self, mut stream: Stream) {
         let role = Ring::DIRECTION.as_str();
         loop {
-            if (0..FIRST_CALLBACK_TIMEOUT_COUNT).any(|_| self.wait_for_callback()) {
+            let wait_count = START_TIMEOUT.as_millis() / STALL_TIMEOUT.as_millis();
+            if (0..wait_count).any(|_| self.wait_for_callback()) {
                 while self.wait_for_callback() {}
             }
             if self.updates.send(None).is_err() {
@@ -122,7 +115,7 @@ impl<Ring: RingEnd> Supervisor<Ring> {
     }
 
     fn wait_for_callback(&self) -> bool {
-        thread::sleep(CALLBACK_TIMEOUT);
+        thread::sleep(STALL_TIMEOUT);
         self.has_run.swap(false, Ordering::Relaxed)
     }
 

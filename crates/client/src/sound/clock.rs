@@ -3,11 +3,10 @@
 //! Scheduling only ever delays a callback, so the earliest callbacks show the device's true timing.
 //! The mapping slews toward the earliest one of the last 2 s, which also tracks drift.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use quayvox_protocol::time::LocalTime;
-
-use super::callback::CallbackReport;
 
 const WINDOW_DURATION: Duration = Duration::from_millis(250);
 const WINDOW_COUNT: usize = 8;
@@ -38,24 +37,24 @@ impl DeviceClock {
         }
     }
 
-    pub fn record_report(&mut self, report: &CallbackReport) {
-        let observed_origin = report.time - self.convert_to_duration(report.end_position);
+    /// Records that the device had transferred `positions` by `time`.
+    pub fn record_transfer(&mut self, time: LocalTime, positions: Range<u64>) {
+        let observed_origin = time - self.convert_to_duration(positions.end);
         let Some(origin) = self.origin.filter(|origin| *origin - observed_origin < STEP_THRESHOLD)
         else {
-            return self.step_origin(observed_origin, report.time);
+            return self.step_origin(observed_origin, time);
         };
-        if report.time >= self.window_end {
+        if time >= self.window_end {
             if self.window_origins[0] - origin > STEP_THRESHOLD {
-                return self.step_origin(self.window_origins[0].min(observed_origin), report.time);
+                return self.step_origin(self.window_origins[0].min(observed_origin), time);
             }
-            self.window_end = report.time + WINDOW_DURATION;
+            self.window_end = time + WINDOW_DURATION;
             self.window_origins.rotate_right(1);
             self.window_origins[0] = observed_origin;
         }
         self.window_origins[0] = self.window_origins[0].min(observed_origin);
         let earliest_origin = self.window_origins.into_iter().fold(observed_origin, Ord::min);
-        let max_slew =
-            self.convert_to_duration(report.end_position - report.start_position) / SLEW_DIVISOR;
+        let max_slew = self.convert_to_duration(positions.end - positions.start) / SLEW_DIVISOR;
         self.origin = Some(earliest_origin.clamp(origin - max_slew, origin + max_slew));
     }
 
@@ -99,13 +98,8 @@ mod tests {
         let mut clock = DeviceClock::new(48_000);
         let measure_error = |index: u64| {
             let true_time = LocalTime::MIN_START + Duration::from_micros(get_true_micros(index));
-            clock.record_report(&CallbackReport {
-                time: true_time + Duration::from_micros(index * 7 % 20 * 200),
-                start_position: index * 240,
-                end_position: (index + 1) * 240,
-                latency: Duration::ZERO,
-                next_position: (index + 1) * 240,
-            });
+            let time = true_time + Duration::from_micros(index * 7 % 20 * 200);
+            clock.record_transfer(time, index * 240..(index + 1) * 240);
             clock.get_time((index + 1) * 240).unwrap().signed_micros_since(true_time)
         };
         (0..20_000).map(measure_error).collect()

@@ -1,0 +1,12 @@
+//! ALSA devices. Each direction has three parts: a callback that only copies samples through
+//! wait-free rings, a supervisor thread that reopens the device, and the engine thread's end.
+
+mod callback;
+mod selection;
+mod sink;
+mod source;
+mod supervisor;
+
+pub use selection::list_devices;
+pub use sink::AlsaSink;
+pub use source::AlsaSource;

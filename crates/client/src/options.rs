@@ -46,7 +46,8 @@ pub struct Options {
     /// Channel to talk on, for a user with several speak rights
     #[arg(long, value_name = "NAME")]
     pub(crate) channel: Option<String>,
-    /// A sound device, a WAV file, `none`, or `-` for raw 48 kHz mono s16le on standard input
+    /// A sound device, a WAV file, `none`, or `-` for raw 48 kHz mono s16le on standard input,
+    /// which a pipe must deliver in real time
     /// [default: the default device, or `none` with `--talk off`]
     #[arg(long, value_name = "SOURCE")]
     input: Option<Endpoint>,
@@ -77,6 +78,16 @@ pub struct Options {
 }
 
 impl Options {
+    pub(crate) fn check_files_differ(&self) -> anyhow::Result<()> {
+        if let (Some(Endpoint::Wav(input)), Endpoint::Wav(output)) = (&self.input, &self.output)
+            && let Ok(path) = input.canonicalize()
+            && output.canonicalize().is_ok_and(|output| output == path)
+        {
+            anyhow::bail!("--output would overwrite --input {}", path.display());
+        }
+        Ok(())
+    }
+
     pub(crate) fn get_input(&self) -> Endpoint {
         match (&self.input, self.talk) {
             (None, TalkOption::Off) => Endpoint::None,

@@ -9,6 +9,7 @@ use std::time::Duration;
 use nix::errno::Errno;
 use nix::poll::{PollFd, PollFlags, ppoll};
 use nix::sys::eventfd::{EfdFlags, EventFd};
+use smallvec::SmallVec;
 
 const RUNNING: u8 = 0;
 const BLOCKED: u8 = 1;
@@ -40,19 +41,33 @@ impl Waker {
 
     /// Blocks until `wake` is called, `socket` is readable or `timeout` elapses; may return early.
     pub fn wait(&self, socket: Option<BorrowedFd>, timeout: Duration) -> io::Result<()> {
+        Self::wait_for_any(std::iter::once(self), socket, timeout)
+    }
+
+    /// Like `wait`, for any of `wakers` and `sockets`.
+    pub fn wait_for_any<'a>(
+        wakers: impl Iterator<Item = &'a Self> + Clone,
+        sockets: impl IntoIterator<Item = BorrowedFd<'a>>,
+        timeout: Duration,
+    ) -> io::Result<()> {
         let mut result = Ok(0);
-        if self.0.state.swap(BLOCKED, Ordering::AcqRel) != NOTIFIED && !timeout.is_zero() {
-            let event = self.0.event.as_fd();
-            let mut descriptors =
-                [event, socket.unwrap_or(event)].map(|fd| PollFd::new(fd, PollFlags::POLLIN));
-            let count = 1 + usize::from(socket.is_some());
-            result = ppoll(&mut descriptors[..count], Some(timeout.into()), None);
-            if descriptors[0].any() == Some(true) {
-                self.0.event.read()?;
+        if wakers.clone().all(|waker| waker.0.state.swap(BLOCKED, Ordering::AcqRel) != NOTIFIED)
+            && !timeout.is_zero()
+        {
+            let events = wakers.clone().map(|waker| waker.0.event.as_fd());
+            let mut descriptors: SmallVec<[_; 16]> =
+                events.chain(sockets).map(|fd| PollFd::new(fd, PollFlags::POLLIN)).collect();
+            result = ppoll(&mut descriptors, Some(timeout.into()), None);
+            for (waker, descriptor) in wakers.clone().zip(&descriptors) {
+                if descriptor.any() == Some(true) {
+                    waker.0.event.read()?;
+                }
             }
         }
-        // A swap, unlike a store, synchronizes with the `wake` whose notification it consumes.
-        self.0.state.swap(RUNNING, Ordering::AcqRel);
+        for waker in wakers {
+            // A swap, unlike a store, synchronizes with the `wake` whose notification it consumes.
+            waker.0.state.swap(RUNNING, Ordering::AcqRel);
+        }
         match result {
             Ok(_) | Err(Errno::EINTR) => Ok(()),
             Err(error) => Err(error.into()),

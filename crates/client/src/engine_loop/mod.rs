@@ -14,7 +14,7 @@ use crossbeam_channel::Receiver;
 use quayvox_headset::{DeviceFaults, Event, Headset, HeadsetConfig, TalkMode};
 use quayvox_node::process::register_shutdown_flag;
 use quayvox_node::udp::{ReceiveBatch, SendBatch, bind_client_socket};
-use quayvox_node::{Credentials, HeadsetStack, Renewal};
+use quayvox_node::{Credentials, HeadsetStack, Renewal, Waker};
 use quayvox_protocol::machine::{DatagramEndpoint, Timed};
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::Identity;
@@ -26,6 +26,7 @@ use crate::options::{Options, TalkOption};
 use crate::sound::{Sink, Source, open_sink, open_source};
 
 const BATCH_CAPACITY: usize = 32;
+const MAX_RENDER_LATENESS: Duration = Duration::from_millis(1);
 /// After its first view, the headset waits this long for a standby relay before it counts as ready.
 const STANDBY_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -72,6 +73,14 @@ impl EngineLoop {
             .map_or(Ok(credentials.site), |name| find_site(&topology, name))?;
         let socket =
             bind_client_socket(options.bind.unwrap_or_else(|| get_wildcard_address(&topology)))?;
+        if let Some(address) = options.bind
+            && !topology
+                .iter_nodes(Role::Relay)
+                .any(|relay| relay.address.is_ipv6() == address.is_ipv6())
+        {
+            bail!("--bind must have the IP version of the relays, got {address}");
+        }
+        options.check_files_differ()?;
         let source = open_source(&options.get_input(), options.device, context)?;
         let sink = open_sink(&options.output, options.device, context)?;
 
@@ -131,6 +140,7 @@ impl EngineLoop {
         for (source, datagram) in datagrams {
             self.stack.handle_datagram(now, source, datagram);
         }
+        let now = self.context.clock.now();
         self.render_audio(now);
         let input = self.inputs.try_recv();
         let is_idle = input.is_err();
@@ -155,12 +165,20 @@ impl EngineLoop {
             let capture_socket =
                 self.source.get_wake_socket(self.stack.engine.get_missing_sample_count());
             let sockets = capture_socket.into_iter().chain([self.socket.as_fd()]);
-            self.context.waker.wait(sockets, deadline - self.context.clock.now())?;
+            Waker::wait_for_any(
+                std::iter::once(&self.context.waker),
+                sockets,
+                deadline - self.context.clock.now(),
+            )?;
         }
         Ok(())
     }
 
     fn render_audio(&mut self, now: LocalTime) {
+        if now > self.sink.get_deadline() + MAX_RENDER_LATENESS {
+            // Gives the engine the time, so that it drops the frames that have expired meanwhile.
+            self.stack.handle_timeout(now);
+        }
         self.stack.engine.set_device_delay(self.get_device_delay());
         let engine = &mut self.stack.engine;
         self.sink.write_blocks(now, &mut |start_time, block| engine.render(start_time, block));

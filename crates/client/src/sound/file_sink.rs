@@ -10,7 +10,6 @@ use std::time::Duration;
 use anyhow::{Context as _, ensure};
 use crossbeam_channel::{Receiver, Sender};
 use hound::{SampleFormat, WavSpec, WavWriter};
-use nix::fcntl::{FcntlArg, fcntl};
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use quayvox_audio::SAMPLE_RATE;
 use quayvox_protocol::time::LocalTime;
@@ -21,8 +20,9 @@ use super::ticker::{
 };
 use crate::context::Context;
 
-/// 340 ms of audio, in bytes.
-const PIPE_CAPACITY: i32 = 32_768;
+/// Audio that waits in a pipe is delay. Above these backlogs, silence and then speech are dropped.
+const MAX_SILENT_BACKLOG_BLOCK_COUNT: usize = convert_millis_to_blocks(20);
+const MAX_BACKLOG_BLOCK_COUNT: usize = convert_millis_to_blocks(100);
 const WAV_QUEUE_CAPACITY: usize = convert_millis_to_blocks(10_000);
 /// The file is valid after each flush, so killing the process loses at most this much.
 const WAV_FLUSH_INTERVAL: Duration = Duration::from_millis(50);
@@ -47,10 +47,18 @@ impl Destination {
             Self::None => true,
             Self::Wav(blocks, _) => blocks.try_send(block).is_ok(),
             Self::Pipe(output, context) => {
+                let backlog = rustix::io::ioctl_fionread(&*output).unwrap_or(0) as usize
+                    / size_of::<PcmBlock>();
+                let max_backlog = if block == [0; _] {
+                    MAX_SILENT_BACKLOG_BLOCK_COUNT
+                } else {
+                    MAX_BACKLOG_BLOCK_COUNT
+                };
                 // A writable pipe takes a whole block, which is smaller than `PIPE_BUF`.
-                if poll(&mut [PollFd::new(output.as_fd(), PollFlags::POLLOUT)], PollTimeout::ZERO)
-                    == Ok(0)
-                {
+                let mut descriptors = [PollFd::new(output.as_fd(), PollFlags::POLLOUT)];
+                let is_full = poll(&mut descriptors, PollTimeout::ZERO) == Ok(0);
+                let has_reader = descriptors[0].revents() == Some(PollFlags::POLLOUT);
+                if is_full || (has_reader && backlog > max_backlog) {
                     return false;
                 }
                 match output.write_all(block.map(i16::to_le_bytes).as_flattened()) {
@@ -89,8 +97,7 @@ impl FileSink {
     pub fn open_pipe(context: &Context) -> io::Result<Self> {
         // `Stdout` buffers by line, which would hold samples back.
         let output = File::from(io::stdout().as_fd().try_clone_to_owned()?);
-        // The default capacity would hide a stalled reader for 680 ms. This fails for a regular file.
-        let _ = fcntl(&output, FcntlArg::F_SETPIPE_SZ(PIPE_CAPACITY));
+
         Ok(Self::new(Destination::Pipe(output, context.clone())))
     }
 
@@ -137,8 +144,11 @@ impl Sink for FileSink {
     fn write_blocks(&mut self, now: LocalTime, render: &mut dyn FnMut(LocalTime, &mut [f32])) {
         while let Some(tick) = self.ticker.poll_tick(now) {
             let mut block = SILENT_BLOCK;
-            if let Tick::Due(time) = tick {
-                render(time, &mut block);
+            match (tick, &self.destination) {
+                (Tick::Due(time), _) => render(time, &mut block),
+                // Silence keeps a file's timeline, but would delay a pipe's reader.
+                (Tick::Missed, Destination::Pipe(..)) => continue,
+                (Tick::Missed, _) => {}
             }
             let is_written =
                 self.destination.write_block(block.map(|sample| (sample * 32768.0) as i16));

@@ -6,11 +6,13 @@ mod converter;
 mod device;
 mod file_sink;
 mod file_source;
+mod pipe_source;
 mod pulse;
 mod ticker;
 
 use std::convert::Infallible;
-use std::os::fd::BorrowedFd;
+use std::fs::File;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::path::PathBuf;
 use std::str::FromStr;
 use std::time::Duration;
@@ -22,6 +24,7 @@ use crate::context::Context;
 use alsa::{AlsaSink, AlsaSource};
 use file_sink::FileSink;
 use file_source::FileSource;
+use pipe_source::PipeSource;
 use pulse::{PulseSink, PulseSource};
 
 /// A device or a pipe that transfers no samples for this long is lost.
@@ -104,7 +107,14 @@ pub(crate) fn open_source(
 ) -> anyhow::Result<Box<dyn Source>> {
     Ok(match endpoint {
         Endpoint::None => Box::new(FileSource::open_silence()),
-        Endpoint::Pipe => Box::new(FileSource::open_pipe(context)),
+        Endpoint::Pipe => {
+            let input = File::from(std::io::stdin().as_fd().try_clone_to_owned()?);
+            if input.metadata()?.is_file() {
+                Box::new(FileSource::open_raw(input, context))
+            } else {
+                Box::new(PipeSource::new(input, context))
+            }
+        }
         Endpoint::Wav(path) => Box::new(FileSource::open_wav(path, context)?),
         Endpoint::Device(name) if pulse::provides_device(name) => {
             Box::new(PulseSource::open(name, options, context)?)

@@ -9,6 +9,7 @@ use quayvox_protocol::time::LocalTime;
 pub const BLOCK_LENGTH: usize = 240;
 const BLOCK_DURATION: Duration = convert_samples_to_duration(BLOCK_LENGTH);
 pub const SILENT_BLOCK: SampleBlock = [0.0; BLOCK_LENGTH];
+/// Blocks without a transfer after which a pipe is lost.
 pub const STALL_BLOCK_COUNT: usize =
     convert_millis_to_blocks(super::STALL_TIMEOUT.as_millis() as usize);
 const MAX_LATENESS: Duration = Duration::from_millis(100);
@@ -29,6 +30,8 @@ pub enum Tick {
 #[derive(Default)]
 pub struct Ticker {
     next_time: Option<LocalTime>,
+    /// The end of the latest stall.
+    resumed_at: LocalTime,
 }
 
 impl Ticker {
@@ -43,7 +46,10 @@ impl Ticker {
             return None;
         }
         *next_time += BLOCK_DURATION;
-        Some(if now - time > MAX_LATENESS { Tick::Missed } else { Tick::Due(time) })
+        if now - time > MAX_LATENESS {
+            self.resumed_at = now;
+        }
+        Some(if time < self.resumed_at { Tick::Missed } else { Tick::Due(time) })
     }
 
     pub fn get_deadline(&self) -> LocalTime {

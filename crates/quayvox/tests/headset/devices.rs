@@ -22,9 +22,9 @@ fn a_safety_critical_channel_is_warned_of_a_lost_or_stalled_device() {
             input,
             &format!("--site site-1 --period-ms 20 --output {output}"),
         );
-        wait_until("the device runs", || signaller.get_status()["device_delay_ms"] != 0.0);
         let mut driver = HeadsetProcess::start(&anna, "none", "--site site-0");
         driver.assert_silence();
+        assert_eq!(signaller.get_status()[fault], false);
         let start_unix_ms = get_unix_ms();
         server.send_signal(signal);
         let event = driver.wait_for_event(json!({"event": "member_dropped", "user": "sam"}));

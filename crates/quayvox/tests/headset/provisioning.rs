@@ -79,6 +79,7 @@ fn errors_at_start_name_the_cause() {
         (&text_path, no_input, "", "not a valid credentials file"),
         (&anna, no_input, "--site north", r#"--site must be one of ["site-0"], got "north""#),
         (&anna, &text_path, "", "as a PCM WAV file"),
+        (&anna, &text_path, &format!("--output {}", text_path.display()), "would overwrite"),
         (&anna, no_input, "--output missing-card", "quayvox headset devices"),
         (
             &anna,

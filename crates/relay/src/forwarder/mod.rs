@@ -13,6 +13,7 @@ mod prefetch;
 mod scheduler;
 mod session;
 mod trunk;
+mod trunk_repair;
 mod trunk_table;
 mod trunk_traffic;
 mod uplink;

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use quayvox_protocol::datagram::Link;
+use quayvox_protocol::datagram::{FrameId, Link};
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::trunk::Heartbeat;
 use quayvox_routing::SiteId;
@@ -31,6 +31,7 @@ pub(super) struct Trunk {
     /// The peer's newest heartbeat.
     pub heartbeat: Heartbeat,
     pub pending_frames: VecDeque<FrameHandle>,
+    pub pending_nacks: VecDeque<FrameId>,
     pub needs_heartbeat: bool,
     pub is_queued: bool,
     pub timer_at: Option<LocalTime>,
@@ -53,6 +54,7 @@ impl Trunk {
             detector: FailureDetector::new(now, fast_interval),
             heartbeat: Heartbeat::default(),
             pending_frames: VecDeque::new(),
+            pending_nacks: VecDeque::new(),
             needs_heartbeat: false,
             is_queued: false,
             timer_at: None,

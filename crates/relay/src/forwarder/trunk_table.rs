@@ -156,7 +156,7 @@ impl TrunkTable {
         selected
     }
 
-    fn queue_frame(&mut self, index: usize, handle: FrameHandle) -> Result<(), DropReason> {
+    pub fn queue_frame(&mut self, index: usize, handle: FrameHandle) -> Result<(), DropReason> {
         let frames = &mut self.trunks[index].pending_frames;
         if frames.len() >= MAX_PENDING_FRAME_COUNT {
             return Err(DropReason::QueueFull);

@@ -21,10 +21,12 @@ impl Forwarder {
         let link = trunk.get_receiving_link(id.generation).ok_or(DropReason::UnknownSession)?;
         let opened = link.open(now, datagram)?;
 
-        // Clock and heartbeat records precede the frames.
+        // Clock and heartbeat records precede the NACKs and the frames.
         let mut records = opened.records.peekable();
         let mut heartbeat = None;
-        while let Some(record) = records.next_if(|record| !matches!(record, Ok(Record::Frame(_)))) {
+        while let Some(record) =
+            records.next_if(|record| !matches!(record, Ok(Record::Frame(_) | Record::Nack(_))))
+        {
             match record? {
                 Record::Clock(echo) => link.clock.handle_echo(now, opened.sent_at, echo),
                 Record::Extension { kind: Heartbeat::RECORD_KIND, body } if opened.is_newest => {
@@ -59,14 +61,38 @@ impl Forwarder {
         }
 
         for record in records {
-            let Record::Frame(frame) = record? else { continue };
+            let frame = match record? {
+                Record::Frame(frame) => frame,
+                Record::Nack(id) => {
+                    let result = self.answer_trunk_nack(index, id);
+                    self.counters.count_error(result);
+                    continue;
+                }
+                _ => continue,
+            };
             if origin.mesh_source.is_none() {
                 self.liveness.is_ingress = true;
             }
             let result = super::estimate_capture_time(&clock, now, opened.sent_at, &frame)
                 .and_then(|capture| {
                     let cached = self.cache.find_cached(frame.stamp.get_id());
-                    self.accept_frame(now, &StoredFrame::new(&frame, capture), cached, origin, true)
+                    self.accept_frame(
+                        now,
+                        &StoredFrame::new(&frame, capture),
+                        cached,
+                        origin,
+                        true,
+                    )?;
+                    if origin.mesh_source.is_none()
+                        && let Some(round_trip) = clock.get_best_round_trip()
+                    {
+                        self.request_missing_frames(
+                            index,
+                            &frame.stamp,
+                            now - capture.estimate + round_trip,
+                        );
+                    }
+                    Ok(())
                 });
             self.counters.count_frame(result);
         }
@@ -96,6 +122,8 @@ impl Forwarder {
                 };
                 heartbeat.write_record(&mut writer);
             }
+            while trunk.pending_nacks.pop_front_if(|id| writer.push(&Record::Nack(*id))).is_some() {
+            }
             let mut frame_count = 0;
             while let Some(&handle) = trunk.pending_frames.front() {
                 // The peer may have sent its own copy while this one waited.
@@ -117,7 +145,7 @@ impl Forwarder {
             }
             let length = trunk.get_sending_link(now).seal(now, writer);
             let transmit = Transmit { destination: trunk.address, length };
-            if !trunk.pending_frames.is_empty() {
+            if !trunk.pending_frames.is_empty() || !trunk.pending_nacks.is_empty() {
                 self.trunks.queue_trunk(index);
             }
             self.counters.increment(Counter::TrunkDatagramsSent);

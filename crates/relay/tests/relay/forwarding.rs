@@ -33,6 +33,17 @@ fn a_remote_site_gets_two_copies_for_any_number_of_relays() {
 }
 
 #[test]
+fn frames_lost_in_a_short_outage_between_sites_are_repaired() {
+    let mut cluster = Cluster::start(2, 2, &[("a", &[1, 2]), ("a", &[3, 4])]);
+    cluster.send_frames(0, 5);
+    cluster.is_blocked = |source, destination| source <= 2 && (3..=4).contains(&destination);
+    cluster.send_frames(0, 3);
+    cluster.is_blocked = |_, _| false;
+    cluster.send_frames(0, 2);
+    assert_eq!(cluster.take_frame_counts(), [0, 10]);
+}
+
+#[test]
 fn a_listener_away_from_its_home_site_gets_frames() {
     let mut cluster = Cluster::start(2, 2, &[("a", &[1, 2]), ("a", &[3, 4])]);
     cluster.commit_operation(UpdateUser {

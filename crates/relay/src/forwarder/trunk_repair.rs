@@ -1,0 +1,46 @@
+//! Requests the frames that a trunk between sites has lost. See `journal/loss-repair.md`.
+
+use std::time::Duration;
+
+use quayvox_protocol::datagram::{FRAME_DURATION, FrameId, Stamp};
+
+use super::Forwarder;
+use crate::DropReason;
+
+/// A repair that reaches the ingress at a greater age misses the deadline between sites.
+const MAX_REPAIR_AGE: Duration = Duration::from_millis(135);
+const MAX_PENDING_NACK_COUNT: usize = 1024;
+
+impl Forwarder {
+    /// Queues one NACK for each missing frame that directly precedes `stamp`. `repair_age` is the
+    /// age of `stamp`'s frame one round trip from now.
+    pub(super) fn request_missing_frames(
+        &mut self,
+        trunk_index: usize,
+        stamp: &Stamp,
+        repair_age: Duration,
+    ) {
+        for offset in 1..=u32::from(stamp.burst_index) {
+            let id = FrameId { sequence: stamp.sequence.wrapping_sub(offset), ..stamp.get_id() };
+            let nacks = &mut self.trunks.trunks[trunk_index].pending_nacks;
+            if repair_age + FRAME_DURATION * offset > MAX_REPAIR_AGE
+                || nacks.len() >= MAX_PENDING_NACK_COUNT
+                || self.cache.find_cached(id).is_some()
+            {
+                return;
+            }
+            nacks.push_back(id);
+            self.trunks.queue_trunk(trunk_index);
+        }
+    }
+
+    pub(super) fn answer_trunk_nack(
+        &mut self,
+        trunk_index: usize,
+        id: FrameId,
+    ) -> Result<(), DropReason> {
+        let handle = self.cache.find_cached(id).ok_or(DropReason::NotCached)?;
+        self.trunks.queue_trunk(trunk_index);
+        self.trunks.queue_frame(trunk_index, handle)
+    }
+}

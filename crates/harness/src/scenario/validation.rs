@@ -3,6 +3,8 @@
 use std::fmt::Debug;
 use std::ops::RangeInclusive;
 
+use quayvox_protocol::datagram::MAX_CLOCK_DRIFT_PPM;
+
 use super::{
     ChannelGroup, Event, EventAction, LinkConfig, LinkKind, NodeRole, Scenario, ScenarioError,
 };
@@ -103,7 +105,11 @@ impl Scenario {
         section.check_range("enrolled_users", enrolled_count, 2..=MAX_USERS)?;
         section.check_range("online_users", population.online_users, 2..=enrolled_count)?;
         section.check_range("site_skew", population.site_skew, 0.0..=MAX_SKEW)?;
-        section.check_range("clock_drift_ppm", population.clock_drift_ppm, 0.0..=10_000.0)?;
+        section.check_range(
+            "clock_drift_ppm",
+            population.clock_drift_ppm,
+            0.0..=MAX_CLOCK_DRIFT_PPM as f64,
+        )?;
         section.check_range("device_delay_ms", population.device_delay_ms, 0.0..=200.0)?;
         let is_valid_tick = [1.0, 2.0, 2.5, 5.0, 10.0, 20.0].contains(&population.mix_tick_ms);
         section.require(

@@ -20,8 +20,10 @@ const TIMESTAMP_NOISE_MICROS: f64 = 50.0;
 /// An estimate this far outside a sample's bounds means that a clock stepped.
 const STEP_THRESHOLD_MICROS: f64 = 2000.0;
 const MAX_ROUND_TRIP_MICROS: i64 = 2_000_000;
-/// The offset bound grows by 1 µs per this many microseconds: two clocks of up to ±500 ppm.
-const BOUND_AGING_DIVISOR: u64 = 1000;
+/// The limit on a frame's age holds if each clock's rate is within this of the nominal rate.
+pub const MAX_CLOCK_DRIFT_PPM: u64 = 1000;
+/// The offset bound grows by 1 µs per this many microseconds.
+const BOUND_AGING_DIVISOR: u64 = 1_000_000 / (2 * MAX_CLOCK_DRIFT_PPM);
 /// The best round trip is the minimum over this many samples, or up to twice as many.
 const BEST_ROUND_TRIP_WINDOW: u32 = 32;
 /// An echo candidate loses 1 µs per this many microseconds of age, which exceeds any skew.
@@ -286,7 +288,7 @@ mod tests {
                     .map(|limit| if rng.random() { rng.random_range(0..limit) } else { 0 });
                 exchanges.extend(vec![exchange; rng.random_range(1..100)]);
             }
-            let margins = measure_margins(rng.random_range(-900..900), &exchanges);
+            let margins = measure_margins(rng.random_range(-2000..2000), &exchanges);
             let min_margin = margins.into_iter().min().unwrap();
             assert!(min_margin >= -1, "seed {seed} understates an age by {} us", -min_margin);
         }
@@ -297,7 +299,7 @@ mod tests {
         for congested_exchange in [[100, 400, 1], [100, 1, 400]] {
             let margins =
                 measure_margins(100, &[[[500, 1, 1]; 20], [congested_exchange; 20]].concat());
-            assert!(margins.iter().all(|margin| (0..12_000).contains(margin)), "{margins:?}");
+            assert!(margins.iter().all(|margin| (0..22_000).contains(margin)), "{margins:?}");
         }
     }
 }

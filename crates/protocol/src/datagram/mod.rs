@@ -16,7 +16,7 @@ mod record;
 mod replay;
 mod wire;
 
-pub use clock::{ClockEcho, LinkClock, PeerTime};
+pub use clock::{ClockEcho, LinkClock, MAX_CLOCK_DRIFT_PPM, PeerTime};
 pub use control::{FrameId, Ping, Pong, RepairPolicy};
 pub use frame::{
     CaptureTime, Delivery, FRAME_DURATION, Frame, FrameAge, MAX_FRAME_AGE, MAX_PAYLOAD_SIZE, Stamp,

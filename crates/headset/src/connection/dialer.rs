@@ -27,6 +27,8 @@ const ATTEMPT_DELAY: Duration = Duration::from_millis(1500);
 const URGENT_ATTEMPT_DELAY: Duration = Duration::from_millis(200);
 /// A relay that is silent for this long may have restarted, and needs a new handshake.
 const RECONNECT_DELAY: Duration = Duration::from_millis(700);
+/// Replaces `RECONNECT_DELAY` for a site's only relay, which has no standby to cover a restart.
+const URGENT_RECONNECT_DELAY: Duration = Duration::from_millis(300);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 const NOT_ENROLLED_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// How often the choice is reconsidered while a relay is missing.
@@ -152,8 +154,13 @@ impl Connections {
                 }
             }
         }
+        let reconnect_delay = if self.sites.ranked_relays.len() == 1 {
+            URGENT_RECONNECT_DELAY
+        } else {
+            RECONNECT_DELAY
+        };
         for index in 0..self.sessions.len() {
-            if self.sessions[index].heartbeat.get_unanswered_duration(now) > RECONNECT_DELAY {
+            if self.sessions[index].heartbeat.get_unanswered_duration(now) > reconnect_delay {
                 self.connect_relay(now, self.sessions[index].node, false, outputs);
             }
         }

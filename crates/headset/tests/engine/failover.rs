@@ -118,3 +118,15 @@ fn slow_wifi_at_attachment_does_not_make_a_remote_site_seem_nearer() {
         assert_eq!(testbed.clients[0].count_events(is_remote), 0, "after {slow_millis} ms");
     }
 }
+
+#[test]
+fn audio_resumes_within_700_ms_of_a_lone_relays_restart() {
+    let mut testbed = Testbed::start_with_relays(2, 1);
+    testbed.press_talk(TALKER);
+    testbed.advance_millis(1000);
+    testbed.kill_relay(0);
+    testbed.start_relay(0);
+    testbed.finish_burst(3000);
+    let missed_count = testbed.count_missed_frames(ON_SITE_DEADLINE);
+    assert!(missed_count <= 35, "missed {missed_count} frames");
+}

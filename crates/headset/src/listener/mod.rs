@@ -26,7 +26,8 @@ use talker::Talker;
 const ON_SITE_DEADLINE: Duration = Duration::from_millis(60);
 const CROSS_SITE_DEADLINE: Duration = Duration::from_millis(150);
 /// The bound on the clock error is far above the usual error, so the margin for it is capped.
-const MAX_CLOCK_MARGIN: Duration = Duration::from_micros(2250);
+const ON_SITE_CLOCK_MARGIN: Duration = Duration::from_micros(2250);
+const CROSS_SITE_CLOCK_MARGIN: Duration = Duration::from_millis(4);
 /// Slack below `MAX_FRAME_AGE`, for error in the sound devices' timestamps.
 const AGE_MARGIN: Duration = Duration::from_millis(5);
 /// The network keeps this much of the budget, however slow the sound device is.
@@ -132,12 +133,17 @@ impl Listener {
 
     fn compute_budget(&self, deadline: Duration, capture: CaptureTime) -> Budget {
         let clock_error = Duration::from_micros(capture.error_micros.into());
+        let max_clock_margin = if deadline == ON_SITE_DEADLINE {
+            ON_SITE_CLOCK_MARGIN
+        } else {
+            CROSS_SITE_CLOCK_MARGIN
+        };
         let lead_time = CodecMode::default().get_pipeline_delay() + self.block_duration / 2;
         let min_delay = FRAME_DURATION + MIN_NETWORK_BUDGET + lead_time;
         let subtract_margin =
             |delay: Duration, margin| delay.saturating_sub(self.device_delay + margin);
         Budget {
-            deadline: subtract_margin(deadline, clock_error.min(MAX_CLOCK_MARGIN)).max(min_delay),
+            deadline: subtract_margin(deadline, clock_error.min(max_clock_margin)).max(min_delay),
             max_delay: subtract_margin(MAX_FRAME_AGE, clock_error + AGE_MARGIN),
             lead_time,
         }

@@ -68,7 +68,8 @@ fn speech_resumes_without_loss_when_a_partition_heals() {
     assert_eq!(cluster.take_frame_counts(), [0, 400, 0]);
     cluster.is_blocked = |_, _| false;
     cluster.send_frames(0, 100);
-    assert_eq!(cluster.take_frame_counts(), [0, 100, 100]);
+    // The trunk also repairs the partition's last five frames, which can still meet the deadline.
+    assert_eq!(cluster.take_frame_counts(), [0, 100, 105]);
 }
 
 #[test]

@@ -77,6 +77,7 @@ impl Headset {
                         let view = self.views.applied.as_deref();
                         self.listener.handle_frame(now, &frame, capture, view, &self.connections);
                     }
+                    self.connections.advance_regular_pings(now);
                     if frame.delivery == Delivery::Takeover {
                         self.connections.check_primary(now);
                     }

@@ -56,6 +56,7 @@ fn create_records(values: [u64; 12], payload: &[u8]) -> Vec<Record<'_>> {
     ];
     let (age, delivery) = (FrameAge { micros: j, error_micros: k }, deliveries[a as usize % 5]);
     let policy = RepairPolicy {
+        has_simultaneous_copies: get_flag(1),
         has_redundancy: get_flag(2),
         is_mirror: get_flag(3),
         start_frame_count: a as u8,

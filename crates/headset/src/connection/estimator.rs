@@ -59,7 +59,7 @@ impl LinkEstimator {
         Quantiles { p50, p90: p90.clamp(p50 * 5 / 4, p50 * 3), p98: p98.clamp(p50 * 2, p50 * 6) }
     }
 
-    /// Returns the delay of the second uplink copy, which lets a short outage pass.
+    /// Returns the delay of the second copy on a lossy uplink, which lets a short outage pass.
     pub fn get_second_copy_delay(&self) -> Duration {
         (self.get_round_trip().p50 * 2 / 3).min(MAX_SECOND_COPY_DELAY)
     }
@@ -82,6 +82,7 @@ impl LinkEstimator {
         RepairPolicy {
             has_redundancy: config.redundancy && self.downlink_loss.is_lossy(),
             is_mirror: config.dual_downlink || needs_copies,
+            has_simultaneous_copies: config.dual_uplink && !self.uplink_loss.is_lossy(),
             start_frame_count: if config.start_copies { START_FRAME_COUNT } else { 0 },
             nack_count: if config.uplink_nacks { nack_count } else { 0 },
             nack_delay_micros: nack_delay.as_micros() as u32,

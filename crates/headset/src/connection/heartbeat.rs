@@ -7,6 +7,8 @@ use quayvox_protocol::time::LocalTime;
 /// Per relay, so a headset with two relays pings three times a second.
 pub(super) const PING_INTERVAL: Duration = Duration::from_millis(660);
 pub(super) const PROBE_INTERVAL: Duration = Duration::from_millis(25);
+/// A regular ping may be this early, to share a wake-up or a datagram with speech.
+pub(super) const MAX_PING_ADVANCE: Duration = Duration::from_millis(20);
 /// The standby is probed at the full rate until the link alarm has sounded.
 const FAST_PROBE_DURATION: Duration = Duration::from_millis(1000);
 /// For the standby in a long outage, and the limit for a slow relay, which is probed once per round
@@ -69,6 +71,13 @@ impl Heartbeat {
     pub fn request_probe(&mut self, now: LocalTime) {
         if self.unanswered_since.is_none() {
             self.next_ping_at = self.next_ping_at.min(now.max(self.last_ping_at + PROBE_INTERVAL));
+        }
+    }
+
+    /// Makes a regular ping due at `now` if it is due within `MAX_PING_ADVANCE`.
+    pub fn advance_regular_ping(&mut self, now: LocalTime) {
+        if self.is_synchronized() && self.next_ping_at <= now + MAX_PING_ADVANCE {
+            self.request_probe(now);
         }
     }
 

@@ -24,7 +24,7 @@ pub(crate) use session::{Outgoing, Session};
 use crate::HeadsetConfig;
 use crate::outputs::Outputs;
 use dialer::Dialer;
-use heartbeat::{Activity, PING_INTERVAL, PROBE_INTERVAL};
+use heartbeat::{Activity, MAX_PING_ADVANCE, PING_INTERVAL, PROBE_INTERVAL};
 use site::SiteSelector;
 
 /// The primary is probed when speech is expected and it has sent nothing for this long.
@@ -149,8 +149,8 @@ impl Connections {
         pong: &Pong,
         is_newest: bool,
     ) {
-        let next_regular_ping =
-            self.compute_next_regular_ping(now, self.sessions[session_index].node);
+        let next_regular_ping = self
+            .compute_next_regular_ping(now + MAX_PING_ADVANCE, self.sessions[session_index].node);
         let session = &mut self.sessions[session_index];
         if is_newest {
             session.record_loss(now, pong, &mut self.estimator);
@@ -184,6 +184,14 @@ impl Connections {
         {
             session.heartbeat.request_probe(now);
             self.next_timeout = session.heartbeat.get_next_ping_time().min(self.next_timeout);
+        }
+    }
+
+    /// Sends imminent pings now, while speech keeps the radio and the relays awake.
+    pub fn advance_regular_pings(&mut self, now: LocalTime) {
+        for Session { heartbeat, .. } in &mut self.sessions {
+            heartbeat.advance_regular_ping(now);
+            self.next_timeout = heartbeat.get_next_ping_time().min(self.next_timeout);
         }
     }
 

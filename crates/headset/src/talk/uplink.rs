@@ -93,10 +93,13 @@ impl Uplink {
             + connections.estimator.get_second_copy_delay();
         for _ in 0..copy_count {
             connections.enqueue(false, Outgoing::Frame { sequence, delivery: Delivery::First });
-            if self.repair.dual_uplink {
+            if self.repair.dual_uplink && connections.estimator.uplink_loss.is_lossy() {
                 self.second_copies.push_back((second_copy_at, sequence));
+            } else if self.repair.dual_uplink && connections.get_standby().is_some() {
+                connections.enqueue(true, Outgoing::Frame { sequence, delivery: Delivery::Second });
             }
         }
+        connections.advance_regular_pings(captured_at + FRAME_DURATION);
         stamp
     }
 

@@ -42,6 +42,8 @@ pub struct RepairPolicy {
     pub has_redundancy: bool,
     /// A standby forwards every frame, as `Second`.
     pub is_mirror: bool,
+    /// The headset sends each frame to both relays at once, so their copies for each other can wait.
+    pub has_simultaneous_copies: bool,
     /// A standby forwards each frame whose `burst_index` is less than this, as `Second`; so does a
     /// primary that has no standby, in a datagram of its own. If this is not 0, each relay sends
     /// the frame with `burst_index` 0 in two datagrams.
@@ -69,7 +71,15 @@ pub struct Ping {
 impl Ping {
     pub(super) fn encode(&self, output: &mut &mut [u8]) {
         let policy = &self.policy;
-        write_flags(output, [self.applied.is_some(), policy.has_redundancy, policy.is_mirror]);
+        write_flags(
+            output,
+            [
+                self.applied.is_some(),
+                policy.has_redundancy,
+                policy.is_mirror,
+                policy.has_simultaneous_copies,
+            ],
+        );
         let applied = self.applied.unwrap_or_default();
         write_varint(output, applied.lineage.0);
         write_varint(output, applied.version.0);
@@ -82,7 +92,7 @@ impl Ping {
     }
 
     pub(super) fn decode(input: &mut &[u8]) -> Result<Self, DatagramError> {
-        let [has_view, has_redundancy, is_mirror] = read_flags(input)?;
+        let [has_view, has_redundancy, is_mirror, has_simultaneous_copies] = read_flags(input)?;
         let applied = Revision::new(read_varint(input)?, read_varint(input)?);
         Ok(Self {
             applied: has_view.then_some(applied),
@@ -91,6 +101,7 @@ impl Ping {
             policy: RepairPolicy {
                 has_redundancy,
                 is_mirror,
+                has_simultaneous_copies,
                 start_frame_count: input.try_get_u8()?,
                 nack_count: input.try_get_u8()?,
                 nack_delay_micros: read_varint(input)?,

@@ -19,13 +19,14 @@ REPOSITORY = Path(__file__).resolve().parent.parent
 
 def run_scenario(arguments: argparse.Namespace, name: str, seed: int) -> Path:
     """Run one seed, and return the path of its report, which is absent if the run failed."""
-    path: Path = arguments.output_directory / f"{arguments.executor}-{name}.{seed}.json"
+    executor = "simulate" if SUITES[name].is_always_simulated else arguments.executor
+    path: Path = arguments.output_directory / f"{executor}-{name}.{seed}.json"
     if not arguments.no_run:
         path.unlink(missing_ok=True)
         stem, *overrides = name.split("+")
         scenario = REPOSITORY / "scenarios" / f"{stem}.toml"
         options = [f"--seed={seed}", f"--report={path}", *(f"--set={key}" for key in overrides)]
-        command = [arguments.binary, arguments.executor, scenario, *options]
+        command = [arguments.binary, executor, scenario, *options]
         subprocess.run(command, stdout=sys.stderr, check=False)
     return path
 

@@ -1,5 +1,6 @@
 """The targets of each scenario, and how each figure is read from a report."""
 
+import statistics
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any, Literal
@@ -35,6 +36,7 @@ class Suite:
     targets: list[Target]
     seed_count: int = 3
     is_default: bool = True
+    is_always_simulated: bool = False
 
 
 def read_field(report: Report, path: str) -> float | None:
@@ -87,6 +89,33 @@ def limit_growth(role: str, key: str) -> Target:
     return Target(f"{role} `{key}`, last third over middle third", read_ratio, "at most", 1.1)
 
 
+def split_hours(report: Report) -> list[list[Report]]:
+    """Return the timeline entries of each hour of a run."""
+    hours: dict[int, list[Report]] = {}
+    for entry in report["timeline"]:
+        hours.setdefault(entry["at_s"] // 3600, []).append(entry)
+    return list(hours.values())
+
+
+def read_worst_hour(report: Report) -> float:
+    """Return the lowest on-time percentage of any hour."""
+    return min(
+        statistics.fmean(
+            [entry["on_time_percent"] for entry in hour], [entry["pair_count"] for entry in hour]
+        )
+        for hour in split_hours(report)
+    )
+
+
+def read_delay_change(report: Report) -> float:
+    """Return how far the last hour's median delay is from the first hour's, in milliseconds."""
+    first, *_, last = (
+        statistics.median(float(entry["delay_p50_ms"]) for entry in hour)
+        for hour in split_hours(report)
+    )
+    return abs(last - first)
+
+
 COMMON_TARGETS = [
     Target("violations", lambda report: sum(report["violations"].values()), "at most", 0)
 ]
@@ -137,6 +166,18 @@ SUITES = {
         seed_count=5,
     ),
     "maintenance": Suite(limit_on_time(99.9, "all")),
+    "full-shift": Suite(
+        [
+            Target("on-time percentage, worst hour", read_worst_hour, "at least", 99.9),
+            Target("median delay, change over the run (ms)", read_delay_change, "at most", 2),
+        ],
+        is_default=False,
+        is_always_simulated=True,
+    ),
+    # With no loss and no fault, only drift can drop a frame.
+    "full-shift+events=[]+network={wifi={delay_median_ms=2,delay_p99_ms=4}}": Suite(
+        limit_on_time(100, "all"), seed_count=1, is_default=False, is_always_simulated=True
+    ),
     "ten-times": Suite(
         [
             *limit_on_time(99.8, "worst_group", "worst_site"),

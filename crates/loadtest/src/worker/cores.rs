@@ -13,6 +13,8 @@ const SERVER_WEIGHT: f64 = 1600.0;
 const PROXY_WEIGHT_PER_SERVER: f64 = 400.0;
 /// About a third of a slow core. More threads would spend their time on polling.
 const WEIGHT_PER_THREAD: f64 = 20_000.0;
+/// Leaves time for views and handshakes, which have no weight.
+const MAX_HEADSETS_PER_THREAD: usize = 200;
 /// A lighter run gains nothing from reserved cores, and may share the machine with other runs.
 const MIN_DIVIDED_WEIGHT: f64 = 40_000.0;
 const MIN_DIVIDED_CORE_COUNT: usize = 4;
@@ -28,6 +30,7 @@ pub struct CorePlan {
 
 #[derive(Clone, Copy, Default)]
 pub struct MachineLoad {
+    headset_count: usize,
     headset_weight: f64,
     pairs_per_s: f64,
     server_count: usize,
@@ -35,7 +38,7 @@ pub struct MachineLoad {
 
 impl MachineLoad {
     pub fn new(headsets: &[HeadsetSpec], server_count: usize) -> Self {
-        let mut load = Self { server_count, ..Self::default() };
+        let mut load = Self { headset_count: headsets.len(), server_count, ..Self::default() };
         for headset in headsets {
             let pair_weight = if headset.agent.is_decoding { DECODED_PAIR_WEIGHT } else { 1.0 };
             load.headset_weight += IDLE_HEADSET_WEIGHT + pair_weight * headset.pairs_per_s;
@@ -59,6 +62,8 @@ impl MachineLoad {
         let own_core_count = (core_count as f64 * own_weight / total_weight).round() as usize;
         let own_core_count = own_core_count.min(core_count - 1).max(1);
         let required_count = (self.headset_weight / WEIGHT_PER_THREAD).ceil() as usize;
+        let required_count =
+            required_count.max(self.headset_count.div_ceil(MAX_HEADSETS_PER_THREAD));
         let thread_count = thread_count.unwrap_or(required_count.min(own_core_count));
 
         let is_divided = self.server_count > 0
@@ -80,8 +85,12 @@ mod tests {
     use super::*;
 
     const CPUS: [usize; 8] = [8, 9, 10, 11, 12, 13, 14, 15];
-    const PEAK: MachineLoad =
-        MachineLoad { headset_weight: 214_000.0, pairs_per_s: 155_000.0, server_count: 13 };
+    const PEAK: MachineLoad = MachineLoad {
+        headset_count: 2500,
+        headset_weight: 214_000.0,
+        pairs_per_s: 155_000.0,
+        server_count: 13,
+    };
 
     #[test]
     fn a_heavy_run_gives_each_headset_thread_a_core() {
@@ -92,7 +101,12 @@ mod tests {
 
     #[test]
     fn many_servers_get_most_cores_and_leave_one_to_the_proxy() {
-        let load = MachineLoad { headset_weight: 6000.0, pairs_per_s: 4000.0, server_count: 25 };
+        let load = MachineLoad {
+            headset_count: 125,
+            headset_weight: 6000.0,
+            pairs_per_s: 4000.0,
+            server_count: 25,
+        };
         let plan = load.divide_cores(&CPUS, 8, None);
         assert_eq!(plan.headset_cpus, [[8, 9]]);
         assert_eq!((&plan.proxy_cpus[..], &plan.server_cpus[..]), CPUS.split_at(2));
@@ -100,7 +114,12 @@ mod tests {
 
     #[test]
     fn cores_are_shared_in_a_light_run_on_a_small_machine_and_under_a_quota() {
-        let light = MachineLoad { headset_weight: 7000.0, pairs_per_s: 1000.0, server_count: 7 };
+        let light = MachineLoad {
+            headset_count: 40,
+            headset_weight: 7000.0,
+            pairs_per_s: 1000.0,
+            server_count: 7,
+        };
         for (load, cpu_count, core_count) in
             [(light, 8, 8), (PEAK, 8, 4), (PEAK, 2, 2), (PEAK, 1, 1)]
         {

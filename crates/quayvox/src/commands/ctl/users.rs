@@ -155,10 +155,17 @@ fn build_revocation(name: &str, headsets: impl IntoIterator<Item = u32>) -> Chan
 async fn build_full_revocation(name: &str, context: &Context) -> anyhow::Result<Change> {
     let headsets = context.get_client().get_user(name).await?.headsets;
     if context.options.key.is_some() {
-        let query = AuditQuery { key: context.options.key.clone(), ..AuditQuery::default() };
+        // A record that was recovered from a relay has lost its key. With no headset left, the
+        // last revocation is safe to repeat: it gets the key's result, or else is invalid.
+        let query = AuditQuery {
+            key: context.options.key.clone().filter(|_| !headsets.is_empty()),
+            search: Some(format!("of {name}")),
+            newest_first: true,
+            ..AuditQuery::default()
+        };
         let is_revocation = |operation: &_| matches!(operation, Operation::RevokeHeadset(revoked) if revoked.user == name);
         let mut records = context.get_client().search_audit(&query).await?.records.into_iter();
-        if let Some(record) = records.rfind(|record| record.operations.iter().all(is_revocation)) {
+        if let Some(record) = records.find(|record| record.operations.iter().all(is_revocation)) {
             return Ok(Change { operations: record.operations });
         }
     }

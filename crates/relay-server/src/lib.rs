@@ -1,6 +1,7 @@
 //! The relay process: one coordinator thread, and workers that each own a socket and a forwarder.
 
 mod coordinator;
+mod load;
 mod mesh;
 mod moderation;
 mod monitor;
@@ -9,6 +10,7 @@ pub mod sender;
 mod settings;
 mod sockets;
 mod worker;
+mod worker_thread;
 
 use std::sync::{Arc, mpsc};
 
@@ -40,7 +42,9 @@ pub fn run_relay(config: &NodeConfig) -> anyhow::Result<()> {
 
     let (input_sender, inputs) = mpsc::channel();
     let mailbox = Mailbox::new(input_sender, event_loop.get_waker());
-    let workers = worker::spawn_workers(&settings, sockets.voice, clock, &mailbox)?;
+    let (unstarted_workers, workers) =
+        worker::create_workers(&settings, sockets.voice, clock, &mailbox)?;
+    worker_thread::spawn_threads(unstarted_workers, settings.batch_interval, clock)?;
     if let Some(address) = config.monitoring_listen {
         let name = credentials.name.clone();
         let monitor = RelayMonitor { name, coordinator: mailbox, workers: workers.clone() };

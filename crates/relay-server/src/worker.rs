@@ -1,12 +1,11 @@
-//! The thread that drives one forwarder.
+//! One forwarder with its socket and queues. One thread at a time owns it.
 
 use std::io;
 use std::net::UdpSocket;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::mpsc;
 use std::time::Duration;
 
-use quayvox_node::process::{get_affinity, set_affinity};
 use quayvox_node::udp::ReceiveBatch;
 use quayvox_node::{Clock, Waker};
 use quayvox_protocol::machine::{DatagramEndpoint, Timed};
@@ -15,7 +14,6 @@ use quayvox_relay::{Counters, Forwarder, WorkerCommand};
 
 use crate::coordinator::CoordinatorInput;
 use crate::mesh::{Mailbox, MeshPort, create_mesh};
-use crate::moderation::Moderation;
 use crate::sender::{SEND_BATCH_SIZE, SEND_RETRY_INTERVAL, SendCounters, Sender, create_senders};
 use crate::settings::Settings;
 
@@ -26,7 +24,6 @@ const RECEIVE_BATCH_SIZE: usize = 256;
 const INPUT_BATCH_SIZE: usize = 16;
 /// A worker whose socket has not been empty for this long is overloaded.
 const OVERLOAD_THRESHOLD: Duration = Duration::from_millis(5);
-const MAX_WAIT: Duration = Duration::from_secs(10);
 
 pub(crate) enum WorkerInput {
     Command(WorkerCommand),
@@ -39,23 +36,20 @@ pub(crate) struct WorkerReport {
     pub mesh_drop_count: u64,
 }
 
-/// Starts one thread for each of `sockets`. The threads run until the process exits.
-pub(crate) fn spawn_workers(
+/// Returns a worker and its mailbox for each of `sockets`.
+pub(crate) fn create_workers(
     settings: &Settings,
     sockets: Vec<UdpSocket>,
     clock: Clock,
     coordinator: &Mailbox<CoordinatorInput>,
-) -> anyhow::Result<Vec<Mailbox<WorkerInput>>> {
+) -> anyhow::Result<(Vec<Worker>, Vec<Mailbox<WorkerInput>>)> {
     let wakers = sockets.iter().map(|_| Waker::new()).collect::<io::Result<Vec<_>>>()?;
-    // With one CPU per worker, the scheduler must not put two on one; see journal/relay-overload.md.
-    let pinned_cpus = Some(get_affinity()?).filter(|cpus| cpus.len() == sockets.len());
-    let mut mailboxes = Vec::new();
     let senders = create_senders(settings.backend, settings.interface.as_deref(), &sockets)?;
     let parts = sockets.into_iter().zip(senders).zip(create_mesh(&wakers));
-    for (index, ((socket, sender), mesh)) in parts.enumerate() {
+    let workers = parts.enumerate().map(|(index, ((socket, sender), mesh))| {
         let (input_sender, inputs) = mpsc::channel();
-        mailboxes.push(Mailbox::new(input_sender, wakers[index].clone()));
-        let mut worker = Worker {
+        let worker = Worker {
+            index,
             forwarder: Forwarder::new(&settings.relay, index, clock.now()),
             clock,
             socket,
@@ -65,83 +59,67 @@ pub(crate) fn spawn_workers(
             inputs,
             mesh,
             coordinator: coordinator.clone(),
-            moderation: Moderation::new(settings.batch_interval, clock.now()),
             backlog_start: None,
         };
-        let cpu = pinned_cpus.as_ref().map(|cpus| cpus[index]);
-        std::thread::Builder::new().name(format!("worker-{index}")).spawn(move || {
-            if let Some(Err(error)) = cpu.map(|cpu| set_affinity(&[cpu])) {
-                tracing::warn!(index, %error, "cannot pin a worker to its CPU");
-            }
-            let Err(error) = worker.run();
-            tracing::error!(index, %error, "a worker failed");
-            std::process::exit(1);
-        })?;
-    }
-    Ok(mailboxes)
+        (worker, Mailbox::new(input_sender, wakers[index].clone()))
+    });
+    Ok(workers.unzip())
 }
 
-struct Worker {
+/// The result of one batch of input and one of output for each worker of a thread.
+#[derive(Default)]
+pub(crate) struct Round {
+    pub arrival_count: usize,
+    /// A batch was full, so more work waits.
+    pub has_backlog: bool,
+}
+
+pub(crate) struct Worker {
+    pub index: usize,
+    pub waker: Waker,
     forwarder: Forwarder,
     clock: Clock,
     socket: UdpSocket,
     receive_batch: ReceiveBatch,
     sender: Sender,
-    waker: Waker,
     inputs: mpsc::Receiver<WorkerInput>,
     mesh: MeshPort,
     coordinator: Mailbox<CoordinatorInput>,
-    moderation: Moderation,
     /// Since when each receive call has returned a full batch.
     backlog_start: Option<LocalTime>,
 }
 
 impl Worker {
-    fn run(&mut self) -> io::Result<std::convert::Infallible> {
-        loop {
-            let start_time = self.clock.now();
-            let arrival_count = self.process_until_idle()?;
-            let now = self.clock.now();
-            if let Some(poll_time) = self.moderation.schedule_poll(start_time, arrival_count) {
-                std::thread::sleep(poll_time - now);
-            } else {
-                let max_wait =
-                    if self.sender.has_backlog() { SEND_RETRY_INTERVAL } else { MAX_WAIT };
-                let timeout = self
-                    .forwarder
-                    .poll_timeout()
-                    .map_or(max_wait, |deadline| max_wait.min(deadline - now));
-                self.waker.wait(Some(self.socket.as_fd()), timeout)?;
-            }
-        }
+    pub fn receive_input(&mut self, round: &mut Round) -> io::Result<()> {
+        round.has_backlog |= self.handle_inputs() == INPUT_BATCH_SIZE;
+        round.arrival_count += self.receive_datagrams()?;
+        round.has_backlog |= self.backlog_start.is_some();
+        self.notify_threads();
+        Ok(())
     }
 
-    /// Alternates input and output batches until none is full. Returns the number of arrivals.
-    fn process_until_idle(&mut self) -> io::Result<u32> {
-        let mut arrival_count = 0u32;
-        loop {
-            let input_count = self.handle_inputs();
-            let datagram_count = self.receive_datagrams()?;
-            let now = self.clock.now();
-            let message_count =
-                self.mesh.drain_messages(|message| self.forwarder.handle_message(now, message));
-            if self.forwarder.poll_timeout().is_some_and(|deadline| deadline <= now) {
-                self.forwarder.handle_timeout(now);
-            }
-            self.notify_threads();
-            let now = self.clock.now();
-            let sent_count = self
-                .sender
-                .send(&self.socket, now, |buffer| self.forwarder.poll_transmit(now, buffer));
-            arrival_count = arrival_count.saturating_add((datagram_count + message_count) as u32);
-            if input_count < INPUT_BATCH_SIZE
-                && datagram_count < RECEIVE_BATCH_SIZE
-                && sent_count < SEND_BATCH_SIZE
-            {
-                self.notify_threads();
-                return Ok(arrival_count);
-            }
+    /// Handles other workers' messages and due timers, and sends one batch.
+    pub fn send_output(&mut self, round: &mut Round) {
+        let now = self.clock.now();
+        round.arrival_count +=
+            self.mesh.drain_messages(|message| self.forwarder.handle_message(now, message));
+        if self.forwarder.poll_timeout().is_some_and(|deadline| deadline <= now) {
+            self.forwarder.handle_timeout(now);
         }
+        self.notify_threads();
+        let now = self.clock.now();
+        let sent_count =
+            self.sender.send(&self.socket, now, |buffer| self.forwarder.poll_transmit(now, buffer));
+        round.has_backlog |= sent_count == SEND_BATCH_SIZE;
+    }
+
+    pub fn get_socket(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
+    }
+
+    pub fn get_deadline(&self, now: LocalTime) -> Option<LocalTime> {
+        let retry_time = self.sender.has_backlog().then(|| now + SEND_RETRY_INTERVAL);
+        self.forwarder.poll_timeout().into_iter().chain(retry_time).min()
     }
 
     fn handle_inputs(&mut self) -> usize {

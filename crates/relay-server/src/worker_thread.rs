@@ -1,0 +1,141 @@
+//! The threads that run the workers. A wake-up is expensive, so the first thread runs all workers
+//! while it can keep up; otherwise each has its own. See journal/relay-batching.md.
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use quayvox_node::process::{get_affinity, set_affinity};
+use quayvox_node::{Clock, Waker};
+use quayvox_protocol::time::LocalTime;
+
+use crate::load::{LoadMonitor, SharedLoad};
+use crate::mesh::Mailbox;
+use crate::moderation::Moderation;
+use crate::worker::{Round, Worker};
+
+const MAX_WAIT: Duration = Duration::from_secs(10);
+const SCHEDULER_SLICE: Duration = Duration::from_micros(500);
+
+/// Starts one thread for each of `workers`. The threads run until the process exits.
+pub(crate) fn spawn_threads(
+    workers: Vec<Worker>,
+    batch_interval: Duration,
+    clock: Clock,
+) -> io::Result<()> {
+    // With one CPU per worker, the scheduler must not put two on one; see journal/relay-overload.md.
+    let pinned_cpus = Some(get_affinity()?).filter(|cpus| cpus.len() == workers.len());
+    let create_mailbox = |worker: &Worker| {
+        let (sender, receiver) = mpsc::channel();
+        (Mailbox::new(sender, worker.waker.clone()), receiver)
+    };
+    let (threads, receivers): (Vec<_>, Vec<_>) = workers.iter().map(create_mailbox).unzip();
+    let load = Arc::new(SharedLoad::default());
+    for (index, (worker, transferred_workers)) in workers.into_iter().zip(receivers).enumerate() {
+        let thread = WorkerThread {
+            index,
+            clock,
+            workers: vec![worker],
+            transferred_workers,
+            threads: threads.clone(),
+            load: load.clone(),
+            load_monitor: (index == 0).then(|| LoadMonitor::new(clock.now())),
+            moderation: Moderation::new(batch_interval, clock.now()),
+        };
+        let cpu = pinned_cpus.as_ref().map(|cpus| cpus[index]);
+        std::thread::Builder::new().name(format!("worker-{index}")).spawn(move || {
+            if let Some(Err(error)) = cpu.map(|cpu| set_affinity(&[cpu])) {
+                tracing::warn!(index, %error, "cannot pin a worker thread to its CPU");
+            }
+            request_short_slice();
+            let Err(error) = thread.run();
+            tracing::error!(index, %error, "a worker failed");
+            std::process::exit(1);
+        })?;
+    }
+    Ok(())
+}
+
+/// From Linux 6.12 on, a waking thread preempts one with a longer slice, such as the coordinator.
+/// Its share of the CPU stays the same, so this needs no privileges.
+fn request_short_slice() {
+    // SAFETY: the type consists of integers, for which zero is valid, and both system calls access
+    // at most `size` bytes of it. A failure only leaves the default slice.
+    unsafe {
+        let mut attributes: libc::sched_attr = std::mem::zeroed();
+        let size = size_of_val(&attributes);
+        if libc::syscall(libc::SYS_sched_getattr, 0, &raw mut attributes, size, 0) == 0
+            && attributes.sched_policy == libc::SCHED_OTHER as u32
+        {
+            attributes.sched_runtime = SCHEDULER_SLICE.as_nanos() as u64;
+            libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0);
+        }
+    }
+}
+
+struct WorkerThread {
+    index: usize,
+    clock: Clock,
+    workers: Vec<Worker>,
+    transferred_workers: mpsc::Receiver<Worker>,
+    threads: Vec<Mailbox<Worker>>,
+    load: Arc<SharedLoad>,
+    load_monitor: Option<LoadMonitor>,
+    moderation: Moderation,
+}
+
+impl WorkerThread {
+    fn run(mut self) -> io::Result<Infallible> {
+        loop {
+            if self.workers.is_empty() {
+                self.workers.extend(self.transferred_workers.recv());
+            }
+            let wake_time = self.clock.now();
+            let arrival_count = self.process_until_idle(wake_time)?;
+            match self.moderation.schedule_poll(wake_time, arrival_count) {
+                _ if self.workers.is_empty() => {}
+                Some(poll_time) => std::thread::sleep(poll_time - self.clock.now()),
+                None => self.wait_for_input()?,
+            }
+        }
+    }
+
+    /// Returns the number of arrivals.
+    fn process_until_idle(&mut self, wake_time: LocalTime) -> io::Result<u32> {
+        let (mut arrival_count, mut now) = (0u32, wake_time);
+        loop {
+            self.workers.extend(self.transferred_workers.try_iter());
+            let mut round = Round::default();
+            self.workers.iter_mut().try_for_each(|worker| worker.receive_input(&mut round))?;
+            self.workers.iter_mut().for_each(|worker| worker.send_output(&mut round));
+            arrival_count = arrival_count.saturating_add(round.arrival_count as u32);
+
+            let start_time = std::mem::replace(&mut now, self.clock.now());
+            self.load.add_busy_time(now - start_time);
+            if let Some(monitor) = &mut self.load_monitor {
+                monitor.update_mode(&self.load, wake_time, now);
+            }
+            self.transfer_workers();
+            if !round.has_backlog {
+                return Ok(arrival_count);
+            }
+        }
+    }
+
+    fn transfer_workers(&mut self) {
+        let is_parallel = self.load.is_parallel();
+        let get_owner = |worker: &Worker| if is_parallel { worker.index } else { 0 };
+        for worker in self.workers.extract_if(.., |worker| get_owner(worker) != self.index) {
+            self.threads[get_owner(&worker)].send(worker);
+        }
+    }
+
+    fn wait_for_input(&self) -> io::Result<()> {
+        let now = self.clock.now();
+        let deadlines = self.workers.iter().filter_map(|worker| worker.get_deadline(now));
+        let wakers = self.workers.iter().map(|worker| &worker.waker);
+        let sockets = self.workers.iter().map(Worker::get_socket);
+        Waker::wait_for_any(wakers, sockets, deadlines.fold(now + MAX_WAIT, Ord::min) - now)
+    }
+}

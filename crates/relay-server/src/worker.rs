@@ -150,7 +150,11 @@ impl Worker {
         if self.backlog_start.is_some_and(|start| now - start >= OVERLOAD_THRESHOLD) {
             self.forwarder.report_overload(now);
         }
-        for (source, datagram) in datagrams {
+        let mut datagrams = datagrams.peekable();
+        while let Some((source, datagram)) = datagrams.next() {
+            if let Some((_, next_datagram)) = datagrams.peek() {
+                self.forwarder.prefetch_session(next_datagram);
+            }
             self.forwarder.handle_datagram(now, source, datagram);
         }
         Ok(count)

@@ -8,6 +8,7 @@ use quayvox_routing::{NodeId, Revision, Route, Snapshot, UserId, Verdict};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
+use super::prefetch::prefetch_value;
 use crate::DropReason;
 use crate::worker::{Paths, StoredFrame};
 
@@ -41,20 +42,22 @@ pub(super) struct CachedFrame {
     pub frame: StoredFrame,
 }
 
-#[repr(C)] // The fields before `slots` share a cache line.
 struct Stream {
+    /// Each slot's sequence, so that the lookup of a new frame does not wait for its cold slot.
+    sequences: [u32; SLOT_COUNT],
     /// The route of the last inserted frame, and the revision at which it passed the gate.
     passed: (Route, Revision),
     last_insert: LocalTime,
     /// The final sequence of the latest burst that has ended.
     end_sequence: Option<u32>,
-    slots: [Option<CachedFrame>; SLOT_COUNT],
 }
 
 #[derive(Default)]
 pub(super) struct FrameCache {
     indices: FxHashMap<(UserId, StreamId), u32>,
     streams: Slab<Stream>,
+    /// Indexed like `streams`, which stays small enough for the processor's cache.
+    slots: Vec<[Option<CachedFrame>; SLOT_COUNT]>,
 }
 
 impl FrameCache {
@@ -65,14 +68,19 @@ impl FrameCache {
     }
 
     pub fn get_entry(&mut self, handle: FrameHandle) -> Option<&mut CachedFrame> {
-        let stream = self.streams.get_mut(handle.stream_index as usize)?;
-        let entry = stream.slots[handle.get_slot_index()].as_mut()?;
+        let entry = self.slots[handle.stream_index as usize][handle.get_slot_index()].as_mut()?;
         (entry.frame.stamp.sequence == handle.sequence).then_some(entry)
     }
 
     /// Returns the handle of `id` if that frame is cached.
     pub fn find_cached(&mut self, id: FrameId) -> Option<FrameHandle> {
-        self.find_handle(id).filter(|handle| self.get_entry(*handle).is_some())
+        let handle = self.find_handle(id)?;
+        let (stream_index, slot_index) = (handle.stream_index as usize, handle.get_slot_index());
+        if self.streams[stream_index].sequences[slot_index] != id.sequence {
+            prefetch_value(&self.slots[stream_index][slot_index]);
+            return None;
+        }
+        self.get_entry(handle).map(|_| handle)
     }
 
     /// Returns a frame that has not expired, and whose talker passes the gate of `snapshot`.
@@ -116,19 +124,22 @@ impl FrameCache {
         let FrameId { talker, stream, sequence } = frame.stamp.get_id();
         let passed = (frame.stamp.route, passed_at);
         let stream_index = *self.indices.entry((talker, stream)).or_insert_with(|| {
-            let slots = [const { None }; SLOT_COUNT];
-            self.streams.insert(Stream { passed, last_insert: now, end_sequence: None, slots })
-                as u32
+            let sequences = [0; SLOT_COUNT];
+            let stream = Stream { sequences, passed, last_insert: now, end_sequence: None };
+            let index = self.streams.insert(stream);
+            self.slots.resize_with(self.slots.len().max(index + 1), Default::default);
+            index as u32
         });
         let handle = FrameHandle { stream_index, sequence };
         let stream = &mut self.streams[stream_index as usize];
-        let slot = &mut stream.slots[handle.get_slot_index()];
-        if let Some(occupant) = slot
-            && get_sequence_distance(occupant.frame.stamp.sequence, sequence) > 0
-            && !occupant.frame.capture.is_expired(now)
+        let slot = &mut self.slots[stream_index as usize][handle.get_slot_index()];
+        let slot_sequence = &mut stream.sequences[handle.get_slot_index()];
+        if get_sequence_distance(*slot_sequence, sequence) > 0
+            && slot.as_ref().is_some_and(|occupant| !occupant.frame.capture.is_expired(now))
         {
             return Err(DropReason::TooOld);
         }
+        *slot_sequence = sequence;
         let sent_paths = Paths::empty();
         *slot = Some(CachedFrame { passed_at, sent_paths, mesh_source: None, frame: *frame });
         (stream.passed, stream.last_insert) = (passed, now);
@@ -156,6 +167,7 @@ impl FrameCache {
             let is_idle = now - self.streams[*index as usize].last_insert > STREAM_TIMEOUT;
             if is_idle {
                 self.streams.remove(*index as usize);
+                self.slots[*index as usize].fill_with(|| None);
             }
             !is_idle
         });

@@ -9,7 +9,6 @@ use smallvec::SmallVec;
 
 use super::Forwarder;
 use super::cache::{FrameCache, FrameHandle};
-use super::prefetch::prefetch_value;
 use super::session::{Pending, Session};
 use crate::{Counter, Counters, DropReason};
 
@@ -17,10 +16,8 @@ impl Forwarder {
     pub(super) fn poll_downlink(&mut self, now: LocalTime, buffer: &mut [u8]) -> Option<Transmit> {
         loop {
             let (index, class) = self.scheduler.pop_session(now)?;
-            for index in [Some(index), self.scheduler.peek_session(class)].into_iter().flatten() {
-                self.table.sessions[index as usize]
-                    .as_deref()
-                    .inspect(|session| prefetch_value(*session));
+            if let Some(next_index) = self.scheduler.peek_session(class) {
+                self.table.prefetch_session(next_index);
             }
             let Some((session, listener)) = self.table.get_mut(index) else { continue };
             listener.queue_mask &= !class.get_mask();

@@ -86,7 +86,7 @@ impl Forwarder {
         let is_overloaded = self.scheduler.is_overloaded(now);
 
         for &index in indices {
-            let listener = &mut self.table.listeners[index as usize];
+            let listener = &self.table.listeners[index as usize];
             if !route.addresses_listener(listener.user, true) {
                 continue;
             }
@@ -106,6 +106,10 @@ impl Forwarder {
             } else {
                 required_count.max(count_requested_copies(listener, frame.stamp.burst_index))
             };
+            if copy_count > 0 && self.scheduler.peek_session(class).is_none() {
+                self.table.prefetch_session(index);
+            }
+            let listener = &mut self.table.listeners[index as usize];
             for copy_index in 0..copy_count {
                 let delivery = if copy_index == 0 { delivery } else { Delivery::Second };
                 let record = Pending::Frame(handle, delivery);

@@ -11,6 +11,7 @@ use smallvec::SmallVec;
 
 use super::cache::FrameHandle;
 use super::partners::{PartnerIndex, Partners};
+use super::prefetch::prefetch_value;
 use super::uplink_repair::ExpectedFrame;
 use crate::rate_limit::RateLimiter;
 use crate::worker::{ChannelList, Destinations, SessionSetup, SessionState};
@@ -76,7 +77,7 @@ impl Listener {
 #[derive(Default)]
 pub(super) struct ChannelFanOut {
     /// Session indices.
-    pub listeners: Vec<u32>,
+    pub listeners: SmallVec<[u32; 8]>,
     pub destinations: Destinations,
 }
 
@@ -94,6 +95,13 @@ impl SessionTable {
     pub fn get_mut(&mut self, index: u32) -> Option<(&mut Session, &mut Listener)> {
         let session = self.sessions.get_mut(index as usize)?.as_mut()?;
         Some((session, &mut self.listeners[index as usize]))
+    }
+
+    pub fn prefetch_session(&self, index: u32) {
+        if let Some(Some(session)) = self.sessions.get(index as usize) {
+            prefetch_value(&**session);
+            prefetch_value(&self.listeners[index as usize]);
+        }
     }
 
     pub fn insert(&mut self, now: LocalTime, index: u32, setup: SessionSetup) {

@@ -6,7 +6,6 @@ use quayvox_protocol::datagram::{Delivery, Frame, FrameId, PeerTime, Ping, Recor
 use quayvox_protocol::time::LocalTime;
 
 use super::Forwarder;
-use super::prefetch::prefetch_value;
 use super::scheduler::TrafficClass;
 use super::session::{Pending, Session};
 use crate::worker::{Observation, Origin, Paths, StoredFrame};
@@ -23,7 +22,6 @@ impl Forwarder {
         // Taken out of the table, so that forwarding can borrow the rest of the forwarder.
         let slot = self.table.sessions.get_mut(index as usize);
         let mut session = slot.and_then(Option::take).ok_or(DropReason::UnknownSession)?;
-        prefetch_value(&*session);
         let result = self.process_headset_datagram(now, (index, &mut session), source, datagram);
         self.table.sessions[index as usize] = Some(session);
         result
@@ -66,7 +64,7 @@ impl Forwarder {
                 Ok(Record::End(id)) if id.talker != session.user => Err(DropReason::WrongTalker),
                 Ok(Record::End(id)) => {
                     self.cache.mark_burst_end(id);
-                    session.cancel_nacks_after(id);
+                    self.nack_timers.cancel_after_end((index, session), id);
                     Ok(())
                 }
                 Ok(Record::Clock(echo)) => {

@@ -26,8 +26,6 @@ pub(super) struct ExpectedFrame {
     due_at: LocalTime,
     nack_count: u8,
     missing_frame_count: u8,
-    /// `None` once the burst has ended, or repair has been abandoned.
-    nack_at: Option<LocalTime>,
 }
 
 impl ExpectedFrame {
@@ -38,13 +36,17 @@ impl ExpectedFrame {
     }
 }
 
-/// Deadlines with session indices. An entry is stale once it differs from the session's `nack_at`.
 #[derive(Default)]
-pub(super) struct NackTimers(BinaryHeap<Reverse<(LocalTime, u32)>>);
+pub(super) struct NackTimers {
+    /// Deadlines with session indices. An entry is stale once it differs from `deadlines`.
+    queue: BinaryHeap<Reverse<(LocalTime, u32)>>,
+    /// By session index; kept apart so that discarding a stale entry touches no session.
+    deadlines: Vec<Option<LocalTime>>,
+}
 
 impl NackTimers {
     pub fn get_next_deadline(&self) -> Option<LocalTime> {
-        self.0.peek().map(|Reverse((deadline, _))| *deadline)
+        self.queue.peek().map(|Reverse((deadline, _))| *deadline)
     }
 
     /// Starts to wait for the frame after `stamp`, unless a later frame has arrived.
@@ -65,28 +67,33 @@ impl NackTimers {
                 + Duration::from_micros(stamp.next_due_micros.into()).min(MAX_FRAME_AGE),
             nack_count: 0,
             missing_frame_count: 0,
-            nack_at: None,
         });
+        self.cancel_timer(index);
         if !stamp.is_last && session.policy.nack_count > 0 {
             self.start_timer(index, expected, &session.policy);
         }
     }
 
-    fn start_timer(&mut self, index: u32, expected: &mut ExpectedFrame, policy: &RepairPolicy) {
+    fn start_timer(&mut self, index: u32, expected: &ExpectedFrame, policy: &RepairPolicy) {
         let nack_at = expected.compute_nack_time(policy);
-        expected.nack_at = Some(nack_at);
-        self.0.push(Reverse((nack_at, index)));
+        self.deadlines.resize(self.deadlines.len().max(index as usize + 1), None);
+        self.deadlines[index as usize] = Some(nack_at);
+        self.queue.push(Reverse((nack_at, index)));
     }
-}
 
-impl Session {
+    fn cancel_timer(&mut self, index: u32) {
+        if let Some(deadline) = self.deadlines.get_mut(index as usize) {
+            *deadline = None;
+        }
+    }
+
     /// Stops waiting for a frame that follows `end`, the final frame of a burst.
-    pub fn cancel_nacks_after(&mut self, end: FrameId) {
-        if let Some(expected) = &mut self.expected_frame
+    pub fn cancel_after_end(&mut self, (index, session): (u32, &Session), end: FrameId) {
+        if let Some(expected) = &session.expected_frame
             && get_sequence_distance(expected.id.sequence, end.sequence)
                 == 1 + i32::from(expected.missing_frame_count)
         {
-            expected.nack_at = None;
+            self.cancel_timer(index);
         }
     }
 }
@@ -94,15 +101,14 @@ impl Session {
 impl Forwarder {
     /// Fires the timers that are due, and discards stale ones so that they cause no wake-up.
     pub(super) fn process_nack_timers(&mut self, due_by: LocalTime) {
-        while let Some(&Reverse((deadline, index))) = self.nack_timers.0.peek() {
-            let expected =
-                self.table.get_mut(index).and_then(|(session, _)| session.expected_frame);
-            let is_live = expected.is_some_and(|expected| expected.nack_at == Some(deadline));
+        while let Some(&Reverse((deadline, index))) = self.nack_timers.queue.peek() {
+            let is_live = self.nack_timers.deadlines[index as usize] == Some(deadline);
             if is_live && deadline > due_by {
                 break;
             }
-            self.nack_timers.0.pop();
+            self.nack_timers.queue.pop();
             if is_live {
+                self.nack_timers.cancel_timer(index);
                 self.request_overdue_frame(due_by, index);
             }
         }
@@ -111,7 +117,6 @@ impl Forwarder {
     fn request_overdue_frame(&mut self, now: LocalTime, index: u32) {
         let Some((session, listener)) = self.table.get_mut(index) else { return };
         let Some(expected) = &mut session.expected_frame else { return };
-        expected.nack_at = None;
         if let Some(entry) =
             self.cache.find_handle(expected.id).and_then(|handle| self.cache.get_entry(handle))
         {

@@ -11,7 +11,7 @@ use quayvox_relay::RelayConfig;
 use quayvox_routing::{Node, Role};
 
 /// See journal/relay-batching.md for the CPU time and delay at other values.
-const DEFAULT_BATCH_INTERVAL_US: u64 = 300;
+const DEFAULT_BATCH_INTERVAL_US: u64 = 600;
 const MAX_BATCH_INTERVAL_US: u64 = 5000;
 
 pub(crate) struct Settings {

@@ -178,6 +178,8 @@ pub(crate) struct Origin {
     pub paths: Paths,
     /// The relay of this site that sent it, and therefore needs no copy.
     pub mesh_source: Option<NodeId>,
+    /// The relay to which the talker sent its other copy at the same time.
+    pub simultaneous_peer: Option<NodeId>,
 }
 
 /// A frame that owns its payload.

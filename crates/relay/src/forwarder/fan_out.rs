@@ -143,7 +143,7 @@ impl Forwarder {
             return;
         };
         let destinations = &channel.destinations;
-        let origin = Origin { paths, mesh_source: entry.mesh_source };
+        let origin = Origin { paths, mesh_source: entry.mesh_source, ..origin };
         let mut mesh_peers = destinations
             .mesh_peers
             .iter()
@@ -155,9 +155,10 @@ impl Forwarder {
         let mut worker_mask = if is_new { destinations.worker_mask } else { 0 };
         if self.worker_index == TRUNK_WORKER {
             // A frame from another site has a later deadline, and one that a peer has already
-            // copied within the site is only a backup.
+            // copied within the site, or gets from the talker at the same time, is only a backup.
             let is_urgent = has_ingress_path && origin.mesh_source.is_none();
             for peer in mesh_peers {
+                let is_urgent = is_urgent && Some(peer) != origin.simultaneous_peer;
                 self.counters
                     .count_error(self.trunks.queue_for_mesh_peer(now, peer, handle, is_urgent));
             }

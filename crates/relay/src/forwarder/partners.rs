@@ -30,6 +30,10 @@ impl Partners {
         u16::try_from(index).ok().map(PartnerIndex)
     }
 
+    pub fn get_node(&self, index: PartnerIndex) -> NodeId {
+        self.partners[usize::from(index.0)].node
+    }
+
     /// Returns whether the partner was healthy, and has now failed.
     pub fn set_health(&mut self, node: NodeId, has_failed: bool) -> bool {
         if let Some(PartnerIndex(index)) = self.find_index(node) {

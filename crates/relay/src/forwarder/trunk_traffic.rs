@@ -37,8 +37,12 @@ impl Forwarder {
         }
         let clock = link.clock.clone();
         let origin = match trunk.remote_site {
-            Some(_) => Origin { paths: Paths::MESH, mesh_source: None },
-            None => Origin { paths: Paths::empty(), mesh_source: Some(id.node) },
+            Some(_) => Origin { paths: Paths::MESH, mesh_source: None, simultaneous_peer: None },
+            None => Origin {
+                paths: Paths::empty(),
+                mesh_source: Some(id.node),
+                simultaneous_peer: None,
+            },
         };
 
         // An immediate reply brings a new or healed trunk up within one round trip.

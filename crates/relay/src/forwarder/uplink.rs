@@ -112,7 +112,11 @@ impl Forwarder {
             Some(false) if listener.is_primary => Paths::MESH | Paths::FIRST_INGRESS,
             Some(false) => Paths::MESH | Paths::SECOND_INGRESS,
         };
-        let origin = Origin { paths, mesh_source: None };
+        let simultaneous_peer = (listener.partner.filter(|_| {
+            session.policy.has_simultaneous_copies && frame.delivery != Delivery::Repair
+        }))
+        .map(|partner| self.partners.get_node(partner));
+        let origin = Origin { paths, mesh_source: None, simultaneous_peer };
         let result =
             self.accept_frame(now, &StoredFrame::new(frame, capture), cached, origin, true);
         if matches!(result, Ok(()) | Err(DropReason::Duplicate)) {

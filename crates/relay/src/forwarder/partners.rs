@@ -30,8 +30,9 @@ impl Partners {
         u16::try_from(index).ok().map(PartnerIndex)
     }
 
-    pub fn get_node(&self, index: PartnerIndex) -> NodeId {
-        self.partners[usize::from(index.0)].node
+    /// Like `check_failure`, but returns the id of a partner that has not failed.
+    pub fn find_healthy_node(&mut self, now: LocalTime, index: PartnerIndex) -> Option<NodeId> {
+        (!self.check_failure(now, index)).then(|| self.partners[usize::from(index.0)].node)
     }
 
     /// Returns whether the partner was healthy, and has now failed.

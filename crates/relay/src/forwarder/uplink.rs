@@ -104,18 +104,18 @@ impl Forwarder {
         }
         self.nack_timers.expect_successor((index, session), &frame.stamp, capture);
 
-        // Each of the talker's two relays feeds one ingress of each remote site.
-        let listener = &self.table.listeners[index as usize];
-        let paths = match listener.partner.map(|partner| self.partners.check_failure(now, partner))
-        {
-            None | Some(true) => Paths::all(),
-            Some(false) if listener.is_primary => Paths::MESH | Paths::FIRST_INGRESS,
-            Some(false) => Paths::MESH | Paths::SECOND_INGRESS,
+        let partner = (self.table.listeners[index as usize].partner)
+            .and_then(|partner| self.partners.find_healthy_node(now, partner));
+        // Each of the talker's two relays feeds one ingress of each remote site. Their ids decide
+        // which, so that one relay's frames share a trunk.
+        let paths = match partner {
+            None => Paths::all(),
+            Some(partner) if self.node < partner => Paths::MESH | Paths::FIRST_INGRESS,
+            Some(_) => Paths::MESH | Paths::SECOND_INGRESS,
         };
-        let simultaneous_peer = (listener.partner.filter(|_| {
-            session.policy.has_simultaneous_copies && frame.delivery != Delivery::Repair
-        }))
-        .map(|partner| self.partners.get_node(partner));
+        let is_simultaneous = session.policy.has_simultaneous_copies
+            && matches!(frame.delivery, Delivery::First | Delivery::Second);
+        let simultaneous_peer = partner.filter(|_| is_simultaneous);
         let origin = Origin { paths, mesh_source: None, simultaneous_peer };
         let result =
             self.accept_frame(now, &StoredFrame::new(frame, capture), cached, origin, true);

@@ -18,6 +18,8 @@ pub enum Shape {
     Teams,
     /// One channel with 500 listeners per talker, 2 talkers
     Dispatch,
+    /// The busiest site of `peak`: 800 clients in 190 channels, the dispatch channel, 127 talkers
+    Terminal,
     /// The dispatch channel, and 1,999 clients in 480 channels of Zipf sizes; 400 talkers
     Mix,
 }
@@ -46,6 +48,9 @@ impl Workload {
         let (sizes, talker_count) = match shape {
             Shape::Teams => (divide_members(2500, 600, 0.0), 400),
             Shape::Dispatch => (vec![DISPATCH_MEMBER_COUNT], 2),
+            Shape::Terminal => {
+                ([vec![DISPATCH_MEMBER_COUNT], divide_members(800, 190, 0.3)].concat(), 127)
+            }
             Shape::Mix => {
                 ([vec![DISPATCH_MEMBER_COUNT], divide_members(1999, 480, 0.3)].concat(), 400)
             }

@@ -77,14 +77,12 @@ fn add_targets(runs: &Runs, summary: &mut Summary) {
             ratios,
         );
     }
-    let mix = iter_runs(Shape::Mix, Relay);
-    let crew_delays = mix.clone().map(|run| run.get_delay_ms(Class::Team, 0.99));
-    summary.add_target("Mix, crews, p99 ms", ..=1.0, crew_delays);
-    let fan_out_delays = mix.clone().filter_map(Measurement::get_last_listener_p99_ms);
-    summary.add_target("Mix, last listener, p99 ms", ..=3.0, fan_out_delays);
-    summary.add_target(
-        "Memory, MB",
-        ..=120.0,
-        mix.filter_map(|run| Some(run.peak_memory_mb? as _)),
-    );
+    for shape in [Shape::Terminal, Shape::Mix] {
+        let delays = iter_runs(shape, Relay).map(|run| run.get_delay_ms(Class::Team, 0.99));
+        summary.add_target(&format!("{shape:?}, crews, p99 ms"), ..=1.0, delays);
+        let delays = iter_runs(shape, Relay).filter_map(Measurement::get_last_listener_p99_ms);
+        summary.add_target(&format!("{shape:?}, last listener, p99 ms"), ..=3.0, delays);
+    }
+    let sizes = iter_runs(Shape::Teams, Relay).filter_map(|run| Some(run.peak_memory_mb? as f64));
+    summary.add_target("Memory, MB", ..=120.0, sizes);
 }

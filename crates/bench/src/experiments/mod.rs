@@ -29,7 +29,7 @@ pub struct Options {
     /// The servers of `cost`, `saturation` and `faults`
     #[arg(long, value_enum, value_delimiter = ',', default_values_t = ServerKind::value_variants().to_vec())]
     servers: Vec<ServerKind>,
-    /// The workloads of `cost` and `saturation`, which skips the mix
+    /// The workloads of `cost` and `saturation`, which runs only teams and dispatch
     #[arg(long, value_enum, value_delimiter = ',', default_values_t = Shape::value_variants().to_vec())]
     workloads: Vec<Shape>,
     /// Runs per measurement

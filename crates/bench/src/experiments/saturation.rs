@@ -21,7 +21,9 @@ pub fn measure_saturation(
 ) -> anyhow::Result<()> {
     let worker_count = testbed.server_cpus.0.len();
     let site = SiteConfig { relay_count: 1, worker_count, ..options.get_site_config() };
-    for &shape in options.workloads.iter().filter(|shape| **shape != Shape::Mix) {
+    for &shape in
+        options.workloads.iter().filter(|shape| matches!(shape, Shape::Teams | Shape::Dispatch))
+    {
         let (mut pair_rates, mut priority_percents) = (BTreeMap::new(), Vec::new());
         for &kind in &options.servers {
             // One population saturates Mumble, and more clients would only slow it down.

@@ -1,35 +1,37 @@
-//! Interrupt moderation for a worker. A wake-up costs more than the datagram that causes it, so a
-//! busy worker polls at a fixed interval. See journal/relay-batching.md.
+//! Interrupt moderation for a worker thread. A wake-up costs more than the datagram that causes it,
+//! so the thread polls at a fixed interval during a burst. See journal/relay-batching.md.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use quayvox_protocol::time::LocalTime;
 
-/// Five frame periods, over which the arrival rate is measured.
-const WINDOW: Duration = Duration::from_millis(100);
-
 pub(crate) struct Moderation {
     interval: Duration,
-    window_start: LocalTime,
-    arrival_count: u32,
+    /// The end of the last period that had an arrival.
+    last_activity: LocalTime,
     is_polling: bool,
 }
 
 impl Moderation {
-    pub fn new(interval: Duration, now: LocalTime) -> Self {
-        Self { interval, window_start: now, arrival_count: 0, is_polling: false }
+    pub fn new(interval: Duration) -> Self {
+        Self { interval, last_activity: LocalTime::default(), is_polling: false }
     }
 
-    /// Records a wake-up at `wake_time` that handled `arrival_count` inputs. Returns the time of
-    /// the next poll, or `None` if waking on each arrival takes fewer wake-ups.
-    pub fn schedule_poll(&mut self, wake_time: LocalTime, arrival_count: u32) -> Option<LocalTime> {
-        self.arrival_count = self.arrival_count.saturating_add(arrival_count);
-        let elapsed = wake_time - self.window_start;
-        if elapsed >= WINDOW {
-            self.is_polling = self.interval * std::mem::take(&mut self.arrival_count) > elapsed;
-            self.window_start = wake_time;
+    /// Records `arrival_count` inputs in the `busy` period from a wake-up to the last read of the
+    /// sockets. Returns the time of the next poll, or `None` if an arrival should wake the thread.
+    pub fn schedule_poll(
+        &mut self,
+        busy: Range<LocalTime>,
+        arrival_count: usize,
+    ) -> Option<LocalTime> {
+        if arrival_count == 0 {
+            self.is_polling = false;
+        } else {
+            self.is_polling |= busy.start - self.last_activity < self.interval;
+            self.last_activity = busy.end;
         }
-        self.is_polling.then(|| wake_time + self.interval)
+        self.is_polling.then(|| busy.end + self.interval)
     }
 }
 
@@ -38,15 +40,17 @@ mod tests {
     use super::*;
 
     #[test]
-    fn polls_only_while_more_than_one_input_arrives_per_interval() {
+    fn polls_from_two_close_arrivals_until_an_empty_poll() {
         let mut now = LocalTime::MIN_START;
-        let mut moderation = Moderation::new(Duration::from_micros(300), now);
-        for (arrivals_per_millisecond, expects_polling) in [(3, false), (4, true), (0, false)] {
-            for _ in 0..200 {
-                now += Duration::from_millis(1);
-                moderation.schedule_poll(now, arrivals_per_millisecond);
-            }
-            assert_eq!(moderation.schedule_poll(now, 0).is_some(), expects_polling);
+        let mut moderation = Moderation::new(Duration::from_micros(600));
+        for (elapsed_us, arrival_count, expects_polling) in
+            [(0, 1, false), (700, 1, false), (500, 1, true), (650, 1, true), (650, 0, false)]
+        {
+            now += Duration::from_micros(elapsed_us);
+            assert_eq!(
+                moderation.schedule_poll(now..now, arrival_count).is_some(),
+                expects_polling
+            );
         }
     }
 }

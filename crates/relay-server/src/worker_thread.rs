@@ -41,7 +41,7 @@ pub(crate) fn spawn_threads(
             threads: threads.clone(),
             load: load.clone(),
             load_monitor: (index == 0).then(|| LoadMonitor::new(clock.now())),
-            moderation: Moderation::new(batch_interval, clock.now()),
+            moderation: Moderation::new(batch_interval),
         };
         let cpu = pinned_cpus.as_ref().map(|cpus| cpus[index]);
         std::thread::Builder::new().name(format!("worker-{index}")).spawn(move || {
@@ -92,8 +92,8 @@ impl WorkerThread {
                 self.workers.extend(self.transferred_workers.recv());
             }
             let wake_time = self.clock.now();
-            let arrival_count = self.process_until_idle(wake_time)?;
-            match self.moderation.schedule_poll(wake_time, arrival_count) {
+            let (read_time, arrival_count) = self.process_until_idle(wake_time)?;
+            match self.moderation.schedule_poll(wake_time..read_time, arrival_count) {
                 _ if self.workers.is_empty() => {}
                 Some(poll_time) => std::thread::sleep(poll_time - self.clock.now()),
                 None => self.wait_for_input()?,
@@ -101,15 +101,15 @@ impl WorkerThread {
         }
     }
 
-    /// Returns the number of arrivals.
-    fn process_until_idle(&mut self, wake_time: LocalTime) -> io::Result<u32> {
-        let (mut arrival_count, mut now) = (0u32, wake_time);
+    /// Returns the start of the last round, and the number of arrivals.
+    fn process_until_idle(&mut self, wake_time: LocalTime) -> io::Result<(LocalTime, usize)> {
+        let (mut arrival_count, mut now) = (0, wake_time);
         loop {
             self.workers.extend(self.transferred_workers.try_iter());
             let mut round = Round::default();
             self.workers.iter_mut().try_for_each(|worker| worker.receive_input(&mut round))?;
             self.workers.iter_mut().for_each(|worker| worker.send_output(&mut round));
-            arrival_count = arrival_count.saturating_add(round.arrival_count as u32);
+            arrival_count += round.arrival_count;
 
             let start_time = std::mem::replace(&mut now, self.clock.now());
             self.load.add_busy_time(now - start_time);
@@ -118,7 +118,7 @@ impl WorkerThread {
             }
             self.transfer_workers();
             if !round.has_backlog {
-                return Ok(arrival_count);
+                return Ok((start_time, arrival_count));
             }
         }
     }

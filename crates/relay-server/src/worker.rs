@@ -4,7 +4,6 @@ use std::io;
 use std::net::UdpSocket;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::mpsc;
-use std::time::Duration;
 
 use quayvox_node::udp::ReceiveBatch;
 use quayvox_node::{Clock, Waker};
@@ -22,8 +21,10 @@ use crate::settings::Settings;
 const RECEIVE_BATCH_SIZE: usize = 256;
 /// Bounds the time for which a burst of new sessions or snapshots delays voice.
 const INPUT_BATCH_SIZE: usize = 16;
-/// A worker whose socket has not been empty for this long is overloaded.
-const OVERLOAD_THRESHOLD: Duration = Duration::from_millis(5);
+/// A worker is overloaded after this many consecutive full receive batches, or about 5 ms.
+const OVERLOAD_BATCH_COUNT: usize = 6;
+/// After this many, it empties its socket by dropping what no priority channel needs.
+const INPUT_SHEDDING_BATCH_COUNT: usize = 24;
 
 pub(crate) enum WorkerInput {
     Command(WorkerCommand),
@@ -59,7 +60,7 @@ pub(crate) fn create_workers(
             inputs,
             mesh,
             coordinator: coordinator.clone(),
-            backlog_start: None,
+            full_batch_count: 0,
         };
         (worker, Mailbox::new(input_sender, wakers[index].clone()))
     });
@@ -85,20 +86,21 @@ pub(crate) struct Worker {
     inputs: mpsc::Receiver<WorkerInput>,
     mesh: MeshPort,
     coordinator: Mailbox<CoordinatorInput>,
-    /// Since when each receive call has returned a full batch.
-    backlog_start: Option<LocalTime>,
+    /// The number of consecutive receive calls that returned a full batch.
+    full_batch_count: usize,
 }
 
 impl Worker {
     pub fn receive_input(&mut self, round: &mut Round) -> io::Result<()> {
         round.has_backlog |= self.handle_inputs() == INPUT_BATCH_SIZE;
         round.arrival_count += self.receive_datagrams()?;
-        round.has_backlog |= self.backlog_start.is_some();
+        round.has_backlog |= self.full_batch_count > 0;
         self.notify_threads();
         Ok(())
     }
 
-    /// Handles other workers' messages and due timers, and sends one batch.
+    /// Handles other workers' messages and due timers, and sends one batch. Under overload it sends
+    /// more, so that reception does not starve the priority channels.
     pub fn send_output(&mut self, round: &mut Round) {
         let now = self.clock.now();
         round.arrival_count +=
@@ -107,10 +109,16 @@ impl Worker {
             self.forwarder.handle_timeout(now);
         }
         self.notify_threads();
-        let now = self.clock.now();
-        let sent_count =
-            self.sender.send(&self.socket, now, |buffer| self.forwarder.poll_transmit(now, buffer));
-        round.has_backlog |= sent_count == SEND_BATCH_SIZE;
+        for _ in 0..RECEIVE_BATCH_SIZE / SEND_BATCH_SIZE {
+            let now = self.clock.now();
+            let poll_transmit = |buffer: &mut [u8]| self.forwarder.poll_transmit(now, buffer);
+            if self.sender.send(&self.socket, now, poll_transmit) < SEND_BATCH_SIZE {
+                return;
+            } else if !self.forwarder.has_urgent_backlog(now) {
+                break;
+            }
+        }
+        round.has_backlog = true;
     }
 
     pub fn get_socket(&self) -> BorrowedFd<'_> {
@@ -145,9 +153,10 @@ impl Worker {
     fn receive_datagrams(&mut self) -> io::Result<usize> {
         let datagrams = self.receive_batch.receive(&self.socket)?;
         let (count, now) = (datagrams.len(), self.clock.now());
-        self.backlog_start =
-            (count == RECEIVE_BATCH_SIZE).then(|| self.backlog_start.unwrap_or(now));
-        if self.backlog_start.is_some_and(|start| now - start >= OVERLOAD_THRESHOLD) {
+        self.full_batch_count =
+            if count == RECEIVE_BATCH_SIZE { self.full_batch_count + 1 } else { 0 };
+        self.forwarder.set_input_shedding(self.full_batch_count >= INPUT_SHEDDING_BATCH_COUNT);
+        if self.full_batch_count >= OVERLOAD_BATCH_COUNT {
             self.forwarder.report_overload(now);
         }
         let mut datagrams = datagrams.peekable();

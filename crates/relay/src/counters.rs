@@ -23,7 +23,7 @@ pub enum DropReason {
     NotCached,
     /// The destination's queue was full.
     QueueFull,
-    /// A repair was shed under overload.
+    /// A repair, or the datagram of a headset with no priority channel, was shed under overload.
     Overloaded,
     /// The link's clock has no sample yet, so the frame's age is unknown.
     ClockUnsynchronized,

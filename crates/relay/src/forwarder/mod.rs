@@ -47,6 +47,7 @@ pub struct Forwarder {
     worker_count: usize,
     snapshot: Box<Snapshot>,
     has_snapshot: bool,
+    is_shedding_input: bool,
     readiness: Readiness,
     table: SessionTable,
     cache: FrameCache,
@@ -72,6 +73,7 @@ impl Forwarder {
             worker_count: config.worker_count,
             snapshot: Box::default(),
             has_snapshot: false,
+            is_shedding_input: false,
             readiness: Readiness::default(),
             table: SessionTable::default(),
             cache: FrameCache::default(),
@@ -140,6 +142,16 @@ impl Forwarder {
     /// load for the next 10 ms.
     pub fn report_overload(&mut self, now: LocalTime) {
         self.scheduler.report_overload(now);
+    }
+
+    /// While set, datagrams of headsets that are in no priority channel are dropped unopened.
+    pub fn set_input_shedding(&mut self, is_shedding: bool) {
+        self.is_shedding_input = is_shedding;
+    }
+
+    /// Returns whether the forwarder is overloaded, and has datagrams that it must not shed.
+    pub fn has_urgent_backlog(&self, now: LocalTime) -> bool {
+        self.scheduler.has_urgent_backlog(now)
     }
 
     fn execute_instruction(&mut self, now: LocalTime, instruction: Instruction) {

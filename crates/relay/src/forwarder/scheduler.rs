@@ -99,8 +99,7 @@ impl Scheduler {
     /// The caller clears the class's bit in the session's `queue_mask`.
     pub fn pop_session(&mut self, now: LocalTime) -> Option<(u32, TrafficClass)> {
         let urgent = self.non_empty_mask & TrafficClass::URGENT_MASK;
-        let eligible =
-            if urgent != 0 && self.is_overloaded(now) { urgent } else { self.non_empty_mask };
+        let eligible = if self.has_urgent_backlog(now) { urgent } else { self.non_empty_mask };
         let later = eligible & (!1 << self.last_class_index);
         let class_index = if later != 0 { later } else { eligible }.trailing_zeros();
         let class = *TrafficClass::ALL.get(class_index as usize)?;
@@ -123,6 +122,10 @@ impl Scheduler {
 
     pub fn report_overload(&mut self, now: LocalTime) {
         self.overloaded_until = now + OVERLOAD_HOLD_TIME;
+    }
+
+    pub fn has_urgent_backlog(&self, now: LocalTime) -> bool {
+        self.non_empty_mask & TrafficClass::URGENT_MASK != 0 && self.is_overloaded(now)
     }
 
     pub fn is_overloaded(&self, now: LocalTime) -> bool {

@@ -54,6 +54,8 @@ pub(super) struct Listener {
     pub is_primary: bool,
     /// The headset has no second live relay.
     pub is_single_homed: bool,
+    /// The session is in a priority channel.
+    pub has_priority: bool,
     pub is_mirror: bool,
     pub start_frame_count: u8,
     /// The headset's other relay, if a trunk to it has existed.
@@ -151,10 +153,25 @@ impl SessionTable {
         for &channel in channels.iter().filter(|channel| !previous.contains(channel)) {
             self.edit_channel(channel, |entry| entry.listeners.push(index));
         }
+        self.update_priority(index);
     }
 
     pub fn set_destinations(&mut self, channel: ChannelId, destinations: Destinations) {
-        self.edit_channel(channel, |entry| entry.destinations = destinations);
+        let mut changed_indices = SmallVec::new();
+        self.edit_channel(channel, |entry| {
+            if entry.destinations.is_priority != destinations.is_priority {
+                changed_indices = entry.listeners.clone();
+            }
+            entry.destinations = destinations;
+        });
+        changed_indices.into_iter().for_each(|index| self.update_priority(index));
+    }
+
+    fn update_priority(&mut self, index: u32) {
+        let channels = self.sessions[index as usize].iter().flat_map(|session| &session.channels);
+        self.listeners[index as usize].has_priority = channels
+            .filter_map(|channel| self.channels.get(channel))
+            .any(|entry| entry.destinations.is_priority);
     }
 
     fn edit_channel(&mut self, channel: ChannelId, edit: impl FnOnce(&mut ChannelFanOut)) {

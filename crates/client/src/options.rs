@@ -46,8 +46,7 @@ pub struct Options {
     /// Channel to talk on, for a user with several speak rights
     #[arg(long, value_name = "NAME")]
     pub(crate) channel: Option<String>,
-    /// A sound device, a WAV file, `none`, or `-` for raw 48 kHz mono s16le on standard input,
-    /// which a pipe must deliver in real time
+    /// A sound device, a WAV file, `none`, or `-` for raw 48 kHz mono s16le on standard input
     /// [default: the default device, or `none` with `--talk off`]
     #[arg(long, value_name = "SOURCE")]
     input: Option<Endpoint>,

@@ -6,6 +6,7 @@ mod converter;
 mod device;
 mod file_sink;
 mod file_source;
+mod pipe_backlog;
 mod pipe_source;
 mod pulse;
 mod ticker;

@@ -89,10 +89,7 @@ fn voice_activation_sends_speech_from_a_pipe_and_not_silence() {
         .take(32_000)
         .flat_map(|sample| [(sample * 32768.0) as i16; 3]);
     let bytes: Vec<u8> = samples.flat_map(i16::to_le_bytes).collect();
-    for block in bytes.chunks(1920) {
-        talker.child.0.stdin.as_mut().unwrap().write_all(block).unwrap();
-        std::thread::sleep(std::time::Duration::from_millis(20));
-    }
+    talker.child.0.stdin.as_mut().unwrap().write_all(&bytes).unwrap();
     talker.wait_for_event(json!({"event": "burst_ended", "reason": "released"}));
     listener.wait_for_event(json!({"event": "talker_stopped", "talker": "anna"}));
     assert!(listener.get_samples().iter().any(|sample| sample.abs() > 0.05));

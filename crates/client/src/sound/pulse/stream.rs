@@ -166,3 +166,50 @@ impl AsFd for PulseStream {
         self.socket.as_fd()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
+
+    use super::*;
+
+    fn create_stream() -> (PulseStream, UnixStream) {
+        let (socket, server) = UnixStream::pair().unwrap();
+        let description = StreamDescription {
+            device_name: String::new(),
+            direction: Direction::Input,
+            version: protocol::MAX_VERSION,
+            channel: 0,
+            period_length: 240,
+            buffer_duration: Duration::ZERO,
+        };
+        (PulseStream::new(socket, description).unwrap(), server)
+    }
+
+    #[test]
+    fn fails_when_the_server_does_not_reply() {
+        let (mut stream, _server) = create_stream();
+        stream.exchange_messages(LocalTime::MIN_START, |_| {}).unwrap();
+        assert!(stream.exchange_messages(LocalTime::MIN_START + TIMING_TIMEOUT, |_| {}).is_err());
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Default::default() })]
+
+        #[test]
+        fn reassembles_samples_from_any_fragmentation(blocks: [Vec<[u8; SAMPLE_SIZE]>; 3], fragment_size in 1..200usize) {
+            let (mut stream, mut server) = create_stream();
+            let (mut bytes, mut received) = (Vec::new(), Vec::new());
+            for block in &blocks {
+                protocol::write_memblock(&mut bytes, 0, block.as_flattened(), 0).unwrap();
+            }
+            for fragment in bytes.chunks(fragment_size) {
+                server.write_all(fragment).unwrap();
+                let handle_message = |message: Message| if let Message::Samples(samples) = message { received.extend_from_slice(samples) };
+                stream.exchange_messages(LocalTime::MIN_START, handle_message).unwrap();
+            }
+            prop_assert_eq!(received, blocks.concat());
+        }
+    }
+}

@@ -14,7 +14,10 @@ use super::Coordinator;
 use super::sessions::Session;
 use super::timers::Timer;
 
-const BATCH_DELAY: Duration = Duration::from_millis(50);
+const MIN_BATCH_DELAY: Duration = Duration::from_millis(50);
+const MAX_BATCH_DELAY: Duration = Duration::from_millis(200);
+/// Each control node gets every relay's reports, so a larger cluster batches them for longer.
+const BATCH_DELAY_PER_PEER: Duration = Duration::from_millis(2);
 
 #[derive(Default)]
 pub(super) struct Reports {
@@ -27,7 +30,8 @@ pub(super) struct Reports {
 impl Coordinator {
     pub(super) fn report_session(&mut self, now: LocalTime, user: UserId, headset: HeadsetId) {
         self.reports.changed_sessions.insert((user, headset));
-        self.timers.schedule(Timer::Report, now + BATCH_DELAY);
+        let delay = BATCH_DELAY_PER_PEER * self.peers.by_node.len() as u32;
+        self.timers.schedule(Timer::Report, now + delay.clamp(MIN_BATCH_DELAY, MAX_BATCH_DELAY));
     }
 
     pub(super) fn send_session_reports(&mut self) {

@@ -116,10 +116,6 @@ impl HeadsetPool {
         }
     }
 
-    pub fn get_headset_count(&self) -> usize {
-        self.statuses.len()
-    }
-
     pub fn get_status(&self) -> PoolStatus {
         let mut status = PoolStatus::default();
         for device in &self.statuses {

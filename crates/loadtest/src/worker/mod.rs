@@ -1,7 +1,6 @@
 //! One machine's share of a run: its servers, their proxy, and its headsets.
 
 mod cores;
-mod huge_pages;
 mod messages;
 
 use std::net::IpAddr;
@@ -150,7 +149,6 @@ impl Worker {
 
     fn handle_requests(&mut self, requests: &Receiver<Request>) -> anyhow::Result<()> {
         let mut reported_at = Instant::now();
-        let mut has_collapsed_heap = std::env::var("X_NOTHP").is_ok();
         loop {
             match requests.recv_timeout(STATUS_INTERVAL) {
                 Ok(Request::Finish) | Err(RecvTimeoutError::Disconnected) => return Ok(()),
@@ -161,14 +159,7 @@ impl Worker {
                 && reported_at.elapsed() >= STATUS_INTERVAL
             {
                 reported_at = Instant::now();
-                let status = headsets.get_status();
-                // This stalls the other threads, so it precedes the status that starts the run.
-                if status.connected_count == headsets.get_headset_count()
-                    && !std::mem::replace(&mut has_collapsed_heap, true)
-                {
-                    huge_pages::collapse_heap();
-                }
-                self.responses.send_response(Response::Status(status));
+                self.responses.send_response(Response::Status(headsets.get_status()));
             }
         }
     }

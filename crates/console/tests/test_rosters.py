@@ -1,6 +1,7 @@
 """Roster import, scheduling and export."""
 
 import time
+from datetime import UTC, datetime
 
 import pytest
 from console_page import Console, Crew, format_local_time
@@ -96,3 +97,17 @@ def test_schedule_holds_back_safety_critical_move(
     console.expect_change("held-back")
     expect(console.page.get_by_text("Nothing is scheduled")).to_be_visible()
     assert cluster.run_ctl("user", "show", crew.talker)["channels"] == [crew.other_channel]
+
+
+@pytest.mark.usefixtures("safety_channel_in_use")
+def test_banner_clears_when_ctl_applies_held_back_move(
+    console: Console, cluster: Cluster, crew: Crew
+) -> None:
+    due_time = datetime.fromtimestamp(time.time() + SCHEDULE_DELAY_S, UTC).isoformat()
+    move = {"op": "move", "user": crew.talker, "from": crew.channel, "to": crew.other_channel}
+    schedule_id = cluster.call_api("/v1/schedules", {"at": due_time, "operations": [move]})["id"]
+    banner = console.page.get_by_role("link", name="held back")
+    expect(banner).to_be_visible()
+    cluster.run_ctl("schedule", "confirm", schedule_id)
+    expect(banner).to_be_hidden()
+    cluster.run_ctl("schedule", "cancel", schedule_id)

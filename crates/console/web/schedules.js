@@ -49,7 +49,10 @@ async function pollSchedules() {
 export function createScheduleBanner() {
   const banner = createElement("a", { className: "banner warning", href: "#rosters", hidden: true });
   subscribeTo("schedules", () => {
-    const heldCount = store.schedules.reduce((sum, schedule) => sum + schedule.held_back.length, 0);
+    const heldCount = store.schedules.reduce(
+      (sum, schedule) => sum + schedule.held_back_descriptions.length,
+      0,
+    );
     const hasFailure = store.schedules.some((schedule) => schedule.state === "failed");
     banner.hidden = !heldCount && !hasFailure;
     banner.text = `A scheduled change ${hasFailure ? "failed" : `held back ${formatCount(heldCount, "safety-critical move")}`}. Review it.`;
@@ -59,13 +62,13 @@ export function createScheduleBanner() {
 }
 
 /** @param {Schedule} schedule */
-function createActions({ id, state, version, held_back }) {
+function createActions({ id, state, version, held_back, held_back_descriptions }) {
   const removeSchedule = () => postJson("/v1/schedules/cancel", { id }).then(loadSchedules);
   async function applyHeldBack() {
     if (await submitChange("Apply held-back moves", held_back, version ?? undefined)) await removeSchedule();
   }
   return createRow(
-    held_back.length > 0 && createButton("Apply held-back moves", applyHeldBack, "primary"),
+    held_back_descriptions.length > 0 && createButton("Apply held-back moves", applyHeldBack, "primary"),
     createButton(state === "pending" ? "Cancel" : "Dismiss", removeSchedule),
   );
 }

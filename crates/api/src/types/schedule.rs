@@ -40,7 +40,7 @@ pub struct Schedule {
     pub version: Option<Version>,
     /// Moves out of safety-critical channels that were in use. Submit them as a confirmed change.
     pub held_back: Vec<Operation>,
-    /// `held_back` as text.
+    /// One line for each of `held_back` whose user is still in the safety-critical channel.
     pub held_back_descriptions: Vec<String>,
     pub error: Option<String>,
 }

@@ -5,7 +5,8 @@ use jiff::Timestamp;
 use quayvox_api::parse_time;
 use quayvox_api::types::*;
 use quayvox_control::{Command, ScheduledChange};
-use quayvox_routing::{Change, Version};
+use quayvox_routing::operation::{Leave, Move};
+use quayvox_routing::{Change, Operation, Snapshot, Version};
 use tokio::task::block_in_place;
 
 use super::prelude::*;
@@ -72,7 +73,9 @@ pub async fn add_schedule(
         ..ScheduledChange::default()
     };
     caller.submit_command(key, Command::Schedule(schedule)).await?;
-    let stored = caller.get_state().schedules.get(&id).map(|schedule| describe_schedule(schedule));
+    let state = caller.get_state();
+    let stored =
+        state.schedules.get(&id).map(|schedule| describe_schedule(&state.snapshot, schedule));
     stored.ok_or_else(|| HttpError::reused_key(key))
 }
 
@@ -88,13 +91,27 @@ async fn cancel_schedule(
 }
 
 fn describe_schedules(state: &NodeState) -> Json<Vec<Schedule>> {
-    let mut schedules: Vec<_> =
-        state.schedules.values().map(|schedule| describe_schedule(schedule)).collect();
+    let mut schedules: Vec<_> = state
+        .schedules
+        .values()
+        .map(|schedule| describe_schedule(&state.snapshot, schedule))
+        .collect();
     schedules.sort_by_key(|schedule| schedule.at);
     Json(schedules)
 }
 
-fn describe_schedule(schedule: &ScheduledChange) -> Schedule {
+/// A held-back move is settled once its user has left the channel, by whichever change.
+fn is_outstanding(snapshot: &Snapshot, operation: &Operation) -> bool {
+    let (Operation::Leave(Leave { user, channel })
+    | Operation::Move(Move { user, from: channel, .. })) = operation
+    else {
+        return true;
+    };
+    let membership = snapshot.find_user(user).zip(snapshot.find_channel(channel));
+    membership.is_some_and(|(user, channel)| user.channels.contains(&channel.id))
+}
+
+fn describe_schedule(snapshot: &Snapshot, schedule: &ScheduledChange) -> Schedule {
     let result = schedule.result.as_ref();
     let held_back = result.and_then(|result| Change::decode(result.held_back.as_ref()?).ok());
     let held_back = held_back.unwrap_or_default().operations;
@@ -109,7 +126,11 @@ fn describe_schedule(schedule: &ScheduledChange) -> Schedule {
             Some(_) => ScheduleState::Applied,
         },
         version: result.and_then(|result| result.version).map(Version),
-        held_back_descriptions: held_back.iter().map(describe_operation).collect(),
+        held_back_descriptions: held_back
+            .iter()
+            .filter(|operation| is_outstanding(snapshot, operation))
+            .map(describe_operation)
+            .collect(),
         held_back,
         error: result.and_then(|result| result.error.clone()),
     }

@@ -24,6 +24,9 @@ const MAX_ROUND_TRIP_MICROS: i64 = 2_000_000;
 pub const MAX_CLOCK_DRIFT_PPM: u64 = 1000;
 /// The offset bound grows by 1 µs per this many microseconds.
 const BOUND_AGING_DIVISOR: u64 = 1_000_000 / (2 * MAX_CLOCK_DRIFT_PPM);
+/// A new link overestimates ages by this over the squared sample count, so that its poor estimate
+/// schedules no frame past the deadline.
+const INITIAL_MARGIN_MICROS: u32 = 32_000;
 /// The best round trip is the minimum over this many samples, or up to twice as many.
 const BEST_ROUND_TRIP_WINDOW: u32 = 32;
 /// An echo candidate loses 1 µs per this many microseconds of age, which exceeds any skew.
@@ -238,8 +241,9 @@ impl LinkClock {
     ) -> Option<CaptureTime> {
         let min_sent_at = sent_at.0.wrapping_sub(self.bound.get_micros(now) as u64);
         let max_transit = now.signed_micros_since(LocalTime::from_micros(min_sent_at)).max(0);
-        let transit =
-            now.signed_micros_since(self.convert_to_local(now, sent_at)?).clamp(0, max_transit);
+        let transit = now.signed_micros_since(self.convert_to_local(now, sent_at)?);
+        let margin = INITIAL_MARGIN_MICROS / self.sample_count.saturating_pow(2).max(1);
+        let transit = transit.saturating_add(margin.into()).clamp(0, max_transit);
         let error_micros = u32::try_from(max_transit - transit).unwrap_or(u32::MAX);
         Some(CaptureTime {
             estimate: now.add_signed_micros(-transit).add_signed_micros(-i64::from(age.micros)),
@@ -292,6 +296,16 @@ mod tests {
             let min_margin = margins.into_iter().min().unwrap();
             assert!(min_margin >= -1, "seed {seed} understates an age by {} us", -min_margin);
         }
+    }
+
+    #[test]
+    fn a_new_link_does_not_underestimate_an_age() {
+        let (mut clock, sent_at) = (LinkClock::default(), LocalTime::MIN_START);
+        let (micros, now) = (sent_at.as_micros(), sent_at + Duration::from_millis(8));
+        let echo = ClockEcho { sent_at_micros: micros, received_at_micros: micros };
+        clock.handle_echo(now, PeerTime(micros), echo);
+        let capture = clock.estimate_capture_time(now, PeerTime(micros), FrameAge::default());
+        assert!(capture.unwrap().estimate <= sent_at);
     }
 
     #[test]

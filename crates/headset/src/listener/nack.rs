@@ -16,7 +16,8 @@ const MAX_NACK_COUNT: u32 = 8;
 /// From this round on, a NACK for an isolated loss goes to both relays.
 const FIRST_DUAL_ROUND: u32 = 3;
 
-/// A leaky bucket that limits NACKs to one per four received frames, unless they repair frames.
+/// A leaky bucket that received frames drain. While frames are delayed and repair does not help, it
+/// allows one NACK per four frames.
 #[derive(Debug, Default)]
 struct NackLimiter {
     level: u32,
@@ -24,8 +25,7 @@ struct NackLimiter {
 
 impl NackLimiter {
     const NACK_COST: u32 = 4;
-    const CAPACITY: u32 = 32 * Self::NACK_COST;
-    const REPAIR_REFUND: u32 = 4 * Self::NACK_COST;
+    const CAPACITY: u32 = 64 * Self::NACK_COST;
 
     fn try_acquire(&mut self) -> bool {
         let is_allowed = self.level + Self::NACK_COST <= Self::CAPACITY;
@@ -33,9 +33,13 @@ impl NackLimiter {
         is_allowed
     }
 
-    fn record_frame(&mut self, is_timely_repair: bool) {
-        self.level =
-            self.level.saturating_sub(if is_timely_repair { Self::REPAIR_REFUND } else { 1 });
+    fn record_frame(&mut self, was_overdue: bool, is_timely_repair: bool) {
+        let refund = match (was_overdue, is_timely_repair) {
+            (_, true) => 4 * Self::NACK_COST,
+            (false, _) => Self::NACK_COST * 3 / 4,
+            (true, _) => Self::NACK_COST / 4,
+        };
+        self.level = self.level.saturating_sub(refund);
     }
 }
 
@@ -75,7 +79,8 @@ impl NackTracker {
         schedule: NackSchedule,
         is_timely_repair: bool,
     ) {
-        self.limiter.record_frame(is_timely_repair);
+        let was_overdue = self.expected.is_some_and(|frame| frame.sequence != stamp.sequence);
+        self.limiter.record_frame(was_overdue, is_timely_repair);
         self.missing.retain(|frame| frame.sequence != stamp.sequence);
         let get_advance = |base| get_sequence_distance(stamp.sequence, base);
         let advance = self.highest_sequence.map_or(i32::MAX, get_advance);

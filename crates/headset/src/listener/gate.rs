@@ -1,11 +1,27 @@
 //! The listener's gate, memoized because it runs for each talker on each mix tick.
 
+use quayvox_audio::Bus;
 use quayvox_routing::{Revision, Route, Verdict, View};
 
-#[derive(Default)]
+pub(super) fn select_bus(view: &View, route: &Route) -> Bus {
+    match view.get_channel(route.channel) {
+        Some(channel) if channel.priority => Bus::Priority,
+        Some(channel) if channel.safety_critical => Bus::Protected,
+        _ => Bus::Normal,
+    }
+}
+
 pub(super) struct Gate {
     /// The latest route that passed, and the revision of the view that passed it.
     passed: Option<(Revision, Route)>,
+    /// The mixer bus of that route.
+    pub bus: Bus,
+}
+
+impl Default for Gate {
+    fn default() -> Self {
+        Self { passed: None, bus: Bus::Normal }
+    }
 }
 
 impl Gate {
@@ -14,6 +30,7 @@ impl Gate {
         let key = Some((view.revision, *route));
         if self.passed != key && view.check_gate(route) == Verdict::Pass {
             self.passed = key;
+            self.bus = select_bus(view, route);
         }
         self.passed == key
     }

@@ -42,7 +42,7 @@ impl Listener {
         let reserved_count = self
             .active
             .iter()
-            .filter(|talker| talker.bus != Bus::Normal && !talker.playout.is_idle())
+            .filter(|talker| talker.gate.bus != Bus::Normal && !talker.playout.is_idle())
             .count();
         let mut free_count = MAX_MIXED_TALKERS.saturating_sub(reserved_count);
         for talker in self.active.iter_mut().filter(|talker| !talker.playout.is_idle()) {
@@ -53,7 +53,7 @@ impl Listener {
                     .playout
                     .discard_expired_frames(AudioTime::from_micros(block_end.as_micros()));
             }
-            let is_mixed = talker.bus != Bus::Normal || free_count > 0;
+            let is_mixed = talker.gate.bus != Bus::Normal || free_count > 0;
             let record_frame = |frame: PlayedFrame<Stamp>| {
                 let played_at = LocalTime::from_micros(frame.play_time.as_micros());
                 let delay = played_at - LocalTime::from_micros(frame.capture_time.as_micros())
@@ -72,13 +72,13 @@ impl Listener {
                 counters.total_delay_micros += delay.as_micros() as u64;
                 on_played(frame.tag, played_at, delay, outputs);
             };
-            let samples = self.is_decoding.then(|| self.mixer.get_bus(talker.bus));
+            let samples = self.is_decoding.then(|| self.mixer.get_bus(talker.gate.bus));
             let gate = |stamp: &Stamp| is_mixed && talker.gate.is_open(view, &stamp.route);
             let counters = talker.playout.render(block, talker.delay, samples, gate, record_frame);
             outputs.counters.concealed_frame_count += u64::from(counters.concealed_frame_count);
             if talker.playout.get_playing_tag().is_none() {
                 report_silence(talker, outputs);
-            } else if talker.bus == Bus::Normal {
+            } else if talker.gate.bus == Bus::Normal {
                 free_count = free_count.saturating_sub(1);
             }
         }

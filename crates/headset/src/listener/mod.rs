@@ -19,6 +19,7 @@ use quayvox_routing::{SiteId, UserId, Verdict, View};
 use crate::connection::{Connections, Outgoing};
 use crate::outputs::Outputs;
 use crate::{Event, HeadsetConfig, TalkerStatus};
+use gate::select_bus;
 pub use mix::MAX_MIXED_TALKERS;
 use path::{Budget, PathEstimator};
 use talker::Talker;
@@ -26,7 +27,7 @@ use talker::Talker;
 const ON_SITE_DEADLINE: Duration = Duration::from_millis(60);
 const CROSS_SITE_DEADLINE: Duration = Duration::from_millis(150);
 /// The bound on the clock error is far above the usual error, so the margin for it is capped.
-const ON_SITE_CLOCK_MARGIN: Duration = Duration::from_micros(2250);
+const ON_SITE_CLOCK_MARGIN: Duration = Duration::from_millis(2);
 const CROSS_SITE_CLOCK_MARGIN: Duration = Duration::from_millis(4);
 /// Slack below `MAX_FRAME_AGE`, for error in the sound devices' timestamps.
 const AGE_MARGIN: Duration = Duration::from_millis(5);
@@ -69,14 +70,6 @@ fn get_deadline(stamp: &Stamp, local_site: Option<SiteId>) -> Duration {
     }
 }
 
-fn select_bus(view: Option<&View>, stamp: &Stamp) -> Bus {
-    match view.and_then(|view| view.get_channel(stamp.route.channel)) {
-        Some(channel) if channel.priority => Bus::Priority,
-        Some(channel) if channel.safety_critical => Bus::Protected,
-        _ => Bus::Normal,
-    }
-}
-
 fn report_silence(talker: &mut Talker, outputs: &mut Outputs) {
     if talker.played_delay.take().is_some() {
         outputs.emit_event(Event::TalkerStopped { talker: talker.stamp.route.talker });
@@ -109,8 +102,7 @@ impl Listener {
         let stamp = frame.stamp;
         let budget =
             self.compute_budget(get_deadline(&stamp, connections.get_local_site()), capture);
-        let bus = select_bus(view, &stamp);
-        let Some(talker) = self.activate_talker(now, stamp, capture, bus) else { return };
+        let Some(talker) = self.activate_talker(now, stamp, capture, view) else { return };
         if talker.stamp.stream != stamp.stream {
             // Otherwise the frame may belong to a stream that preceded the current one.
             if capture.get_earliest() <= talker.received_at {
@@ -119,7 +111,6 @@ impl Listener {
             let replacement = Talker::new(now, stamp, capture, talker.path.clone());
             talker.played_delay = std::mem::replace(talker, replacement).played_delay;
         }
-        talker.bus = bus;
         let is_routed = talker.gate.is_open(view, &stamp.route);
         talker.insert_frame(now, (frame, capture), budget, &connections.estimator, is_routed);
     }
@@ -154,7 +145,7 @@ impl Listener {
         now: LocalTime,
         stamp: Stamp,
         capture: CaptureTime,
-        bus: Bus,
+        view: Option<&View>,
     ) -> Option<&mut Talker> {
         let key = get_talker_key(&stamp);
         if let Some(index) =
@@ -162,7 +153,9 @@ impl Listener {
         {
             return Some(&mut self.active[index]);
         }
-        if self.active.len() >= MAX_BUFFERED_TALKERS && bus == Bus::Normal {
+        if self.active.len() >= MAX_BUFFERED_TALKERS
+            && view.is_none_or(|view| select_bus(view, &stamp.route) == Bus::Normal)
+        {
             return None;
         }
         // The latest path from the talker's site shows the link's present state best.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quayvox_audio::{AudioTime, Bus, CodecMode, DelayTarget, InsertOutcome, Payload, Playout};
+use quayvox_audio::{AudioTime, CodecMode, DelayTarget, InsertOutcome, Payload, Playout};
 use quayvox_protocol::datagram::{CaptureTime, Delivery, Frame, Stamp};
 use quayvox_protocol::time::LocalTime;
 
@@ -30,7 +30,6 @@ pub(super) struct Talker {
     pub nacks: NackTracker,
     pub delay: DelayTarget,
     pub nack_schedule: NackSchedule,
-    pub bus: Bus,
     /// The mouth-to-ear delay of the latest frame; `None` unless the talker is audible.
     pub played_delay: Option<Duration>,
 }
@@ -47,7 +46,6 @@ impl Talker {
             nacks: NackTracker::default(),
             delay: DelayTarget::default(),
             nack_schedule: NackSchedule::default(),
-            bus: Bus::Normal,
             played_delay: None,
         }
     }

@@ -1,6 +1,7 @@
 //! Runs headset engines against real relays and a real control node, in virtual time.
 
 mod failover;
+mod memory;
 mod playout;
 mod races;
 mod repair;

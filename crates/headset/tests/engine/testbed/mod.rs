@@ -148,6 +148,10 @@ impl Testbed {
             }
             complete_writes(self.now, &mut self.control);
             self.relays.iter_mut().flatten().for_each(|relay| complete_writes(self.now, relay));
+            while self.control.poll_event().is_some() {}
+            for relay in self.relays.iter_mut().flatten() {
+                while relay.poll_event().is_some() {}
+            }
             self.serve_host(Host::Control);
             (0..self.relays.len()).for_each(|index| self.serve_host(Host::Relay(index)));
             (0..self.clients.len()).for_each(|index| self.serve_host(Host::Client(index)));

@@ -3,6 +3,7 @@
 #[cfg(test)]
 mod faulty_storage;
 mod runtime_record;
+mod tables;
 #[cfg(test)]
 mod tests;
 mod writer;
@@ -12,18 +13,15 @@ use std::io;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
-use bytes::Bytes;
 use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
-use quayvox_protocol::storage::{
-    DiskState, Entries, WriteBatch, WriteCounter, WriteError, WriteOperation,
-};
+use quayvox_protocol::storage::{DiskState, Entries, WriteBatch, WriteCounter, WriteError};
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, TableError};
 use runtime_record::RuntimeRecord;
+use tables::{apply_operations, read_entries};
 pub(crate) use writer::DiskWriter;
 
-pub const FORMAT_VERSION: u64 = 1;
+pub const FORMAT_VERSION: u64 = 2;
 pub const DATABASE_FILE_NAME: &str = "state.redb";
-const ENTRIES: TableDefinition<&[u8], &[u8]> = TableDefinition::new("entries");
 const METADATA: TableDefinition<&str, u64> = TableDefinition::new("metadata");
 /// State machines keep their state in memory, so only the B-tree's upper pages are read again.
 const CACHE_SIZE: usize = 4 << 20;
@@ -39,7 +37,7 @@ pub enum OpenDiskError {
          and the node recovers from its peers"
     )]
     Database(redb::Error),
-    #[error("data_dir format version must be {FORMAT_VERSION}, got {0}; upgrade quayvox")]
+    #[error("data_dir format version must be 1 to {FORMAT_VERSION}, got {0}; upgrade quayvox")]
     UnsupportedVersion(u64),
 }
 
@@ -82,7 +80,7 @@ impl Disk {
         let (stored_counter, entries) =
             match read_metadata(&database).map_err(OpenDiskError::Database)? {
                 None => (None, Entries::new()),
-                Some((FORMAT_VERSION, counter)) => {
+                Some((1..=FORMAT_VERSION, counter)) => {
                     (Some(counter), read_entries(&database).map_err(OpenDiskError::Database)?)
                 }
                 Some((version, _)) => return Err(OpenDiskError::UnsupportedVersion(version)),
@@ -109,19 +107,8 @@ impl Disk {
     fn commit_batch(&mut self, batch: &WriteBatch) -> Result<(), redb::Error> {
         let database = self.database.take().map_or_else(&self.open_database, Ok)?;
         let transaction = database.begin_write()?;
+        apply_operations(&transaction, &batch.operations)?;
         {
-            let mut entries = transaction.open_table(ENTRIES)?;
-            for operation in &batch.operations {
-                match operation {
-                    WriteOperation::Put { key, value } => {
-                        entries.insert(&key[..], &value[..])?;
-                    }
-                    WriteOperation::DeleteRange(range) if range.is_empty() => {}
-                    WriteOperation::DeleteRange(range) => {
-                        entries.retain_in(&range.start[..]..&range.end[..], |_, _| false)?;
-                    }
-                }
-            }
             let mut metadata = transaction.open_table(METADATA)?;
             metadata.insert("format_version", FORMAT_VERSION)?;
             metadata.insert("epoch", self.counter.epoch)?;
@@ -164,13 +151,4 @@ fn read_metadata(database: &Database) -> Result<Option<(u64, WriteCounter)>, red
     let read = |key| table.get(key).map(|value| value.map_or(0, |value| value.value()));
     let counter = WriteCounter { epoch: read("epoch")?, count: read("count")? };
     Ok(Some((read("format_version")?, counter)))
-}
-
-fn read_entries(database: &Database) -> Result<Entries, redb::Error> {
-    let mut entries = Entries::new();
-    for entry in database.begin_read()?.open_table(ENTRIES)?.iter()? {
-        let (key, value) = entry?;
-        entries.insert(key.value().to_vec(), Bytes::copy_from_slice(value.value()));
-    }
-    Ok(entries)
 }

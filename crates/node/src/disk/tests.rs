@@ -1,5 +1,6 @@
 use std::fs;
 
+use quayvox_protocol::storage::WriteOperation;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use tempfile::{TempDir, tempdir};
@@ -163,8 +164,22 @@ fn refuses_newer_format_version() {
     let directories = Directories::with_one_batch();
     let database = Database::open(directories.data.path().join(DATABASE_FILE_NAME)).unwrap();
     let transaction = database.begin_write().unwrap();
-    transaction.open_table(METADATA).unwrap().insert("format_version", 2).unwrap();
+    transaction.open_table(METADATA).unwrap().insert("format_version", 3).unwrap();
     transaction.commit().unwrap();
     drop(database);
-    assert!(matches!(directories.open_disk(), Err(OpenDiskError::UnsupportedVersion(2))));
+    assert!(matches!(directories.open_disk(), Err(OpenDiskError::UnsupportedVersion(3))));
+}
+
+#[test]
+fn rewriting_a_growing_value_needs_little_more_than_two_copies() {
+    use std::os::unix::fs::MetadataExt;
+
+    let directories = Directories::with_one_batch();
+    let (mut disk, _) = directories.open_disk().unwrap();
+    for size in (1_000_000..2_500_000).step_by(100_000) {
+        disk.write(&create_batch(0, vec![1; size])).unwrap();
+        (1..4).for_each(|key| disk.write(&create_batch(key, vec![key; 100])).unwrap());
+        let metadata = fs::metadata(directories.data.path().join(DATABASE_FILE_NAME)).unwrap();
+        assert!(metadata.blocks() * 512 < size as u64 * 5 / 2, "{metadata:?} for {size} bytes");
+    }
 }

@@ -49,7 +49,7 @@ impl End {
         self.transport.handle_command(now, TransportCommand::Send { connection, message });
     }
 
-    fn collect_events(&mut self) {
+    pub fn collect_events(&mut self) {
         while let Some(event) = self.transport.poll_event() {
             match event {
                 TransportEvent::Connected { connection, peer, keys, .. } => {

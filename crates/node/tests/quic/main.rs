@@ -4,3 +4,4 @@ mod certificates;
 mod delivery;
 mod link;
 mod recovery;
+mod storm;

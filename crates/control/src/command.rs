@@ -224,7 +224,9 @@ impl RejectionKind {
 pub enum Refusal {
     #[error("no majority of control nodes is reachable; existing routes keep carrying voice")]
     NoMajority = 0,
-    #[error("this control node is recovering from an old or empty disk")]
+    #[error(
+        "this control node is recovering from an old or empty disk; if that lasts, see `quayvox ctl recover --help`"
+    )]
     Recovering = 1,
     #[error("a majority of control nodes rebooted, and a site has not yet reported its version")]
     AwaitingRelays = 2,

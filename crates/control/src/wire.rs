@@ -88,8 +88,8 @@ pub(crate) struct Forward {
     #[prost(uint64, tag = 1)]
     pub id: u64,
     /// `None` for a read barrier.
-    #[prost(message, optional, tag = 2)]
-    pub request: Option<Request>,
+    #[prost(message, optional, boxed, tag = 2)]
+    pub request: Option<Box<Request>>,
     /// Only the leader of this term may serve it.
     #[prost(uint64, tag = 3)]
     pub term: u64,

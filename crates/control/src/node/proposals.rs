@@ -88,7 +88,7 @@ impl Control {
         let mut commands = Vec::new();
         for (origin, Forward { id, request, .. }) in batch {
             match request {
-                Some(request) => commands.push(LogCommand::Request(Box::new(request))),
+                Some(request) => commands.push(LogCommand::Request(request)),
                 None => self
                     .send_reply(origin, ForwardReply { id, refusal: None, read_index: read.index }),
             }

@@ -137,7 +137,7 @@ impl Control {
             return;
         }
         pending.open_attempt_count += 1;
-        let forward = Forward { id, request: pending.request.clone(), term };
+        let forward = Forward { id, request: pending.request.clone().map(Box::new), term };
         if is_local {
             self.handle_forward(leader, forward);
         } else {

@@ -31,7 +31,8 @@ pub enum RecoveryCommand {
         revive_removed_users: bool,
     },
     /// Show what blocks the control nodes' recovery; with --confirm, stop waiting for it
-    #[command(after_help = "Example:\n  quayvox ctl recover --confirm")]
+    #[command(after_help = "Example:\n  quayvox ctl recover --confirm\n\n\
+        If every control disk is empty, first run `quayvox control --restore-disk BACKUP` on each node.")]
     Recover {
         /// A control node's credentials file; needed for a node whose disk holds no admin token
         #[arg(long, value_name = "FILE")]

@@ -96,14 +96,16 @@ impl std::error::Error for CommandError {}
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let key = arguments.options.key.clone().unwrap_or_else(quayvox_api::generate_key);
+    let is_json = arguments.options.json;
     let context = Context::new(arguments.options, key.clone());
-    let result = runtime.block_on(dispatch_command(arguments.command, context));
+    let result = runtime.block_on(dispatch_command(arguments.command, context, is_json));
     Ok(result.map_or_else(|error| report_error(&error, &key), |()| ExitCode::SUCCESS))
 }
 
 async fn dispatch_command(
     command: Command,
     context: anyhow::Result<Context>,
+    is_json: bool,
 ) -> anyhow::Result<()> {
     match command {
         Command::User(command) => users::run_command(command, &context?).await,
@@ -114,7 +116,7 @@ async fn dispatch_command(
         Command::Schedule(command) => schedules::run_command(command, &context?).await,
         Command::Roster(command) => rosters::run_command(command, &context?).await,
         Command::Site(command) => sites::run_command(command, &context?).await,
-        Command::Node(command) => nodes::run_command(command, context).await,
+        Command::Node(command) => nodes::run_command(command, context, is_json).await,
         Command::Recovery(command) => recovery::run_command(command, &context?).await,
         Command::Access(command) => access::run_command(command, &context?).await,
     }

@@ -30,7 +30,7 @@ pub struct EnrolOptions {
     monitoring_listen: Option<SocketAddr>,
 }
 
-pub async fn enrol_node(options: EnrolOptions) -> anyhow::Result<()> {
+pub async fn enrol_node(options: EnrolOptions, is_json: bool) -> anyhow::Result<()> {
     let EnrolOptions { enrolment_token, directory, runtime_dir, monitoring_listen } = options;
     let token: EnrolmentToken = enrolment_token.parse()?;
     let runtime_dir = runtime_dir.map(std::path::absolute).transpose()?;
@@ -58,6 +58,11 @@ pub async fn enrol_node(options: EnrolOptions) -> anyhow::Result<()> {
     NodeDescription { runtime_dir, monitoring_listen, ..description }
         .build_config()
         .save(&config_path)?;
+    if is_json {
+        let config = config_path.to_string_lossy();
+        let report = serde_json::json!({"name": node.name, "role": node.role, "config": config});
+        return print_text(&report.to_string());
+    }
     print_text(&format!(
         "Enrolled {}. Start it with:\n  quayvox {} --config {}",
         node.name,

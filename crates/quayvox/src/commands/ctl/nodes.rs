@@ -75,9 +75,10 @@ fn parse_role(text: &str) -> serde_json::Result<Role> {
 pub async fn run_command(
     command: NodeCommand,
     context: anyhow::Result<Context>,
+    is_json: bool,
 ) -> anyhow::Result<()> {
     match command {
-        NodeCommand::Enrol(options) => enrol_node(options).await,
+        NodeCommand::Enrol(options) => enrol_node(options, is_json).await,
         NodeCommand::Add { name, role, site, address, api_address } => {
             let node = NodeDescription {
                 api_address,

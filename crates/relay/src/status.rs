@@ -7,6 +7,7 @@ use quayvox_routing::{Revision, Snapshot};
 
 #[derive(Clone, Debug)]
 #[non_exhaustive]
+#[expect(clippy::large_enum_variant, reason = "most events are the large variant")]
 pub enum RelayEvent {
     /// Emitted for each revision, in order, starting with the one on disk.
     RevisionApplied { snapshot: Snapshot, source: RevisionSource, is_current: bool },

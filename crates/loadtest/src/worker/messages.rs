@@ -1,6 +1,6 @@
 //! What a coordinator and its workers exchange, in one process or over a connection.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,6 +12,7 @@ use quayvox_routing::Topology;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc::UnboundedSender;
 
+use super::machine::MachineRecord;
 use crate::headsets::{HeadsetSpec, PoolStatus};
 use crate::network::{NodeAddresses, PeerTraffic};
 use crate::servers::{NodeUsage, ServerSpec};
@@ -75,27 +76,6 @@ pub struct WorkerRecord {
     pub usage: Vec<NodeUsage>,
     pub peer_traffic: PeerTraffic,
     pub machines: Vec<MachineRecord>,
-}
-
-/// An element of the report's `machines`, which shows the worker that made a run invalid.
-#[derive(Serialize, Deserialize)]
-pub struct MachineRecord {
-    pub address: IpAddr,
-    pub headset_count: usize,
-    pub server_count: usize,
-    pub late_timer_percent: f64,
-}
-
-impl MachineRecord {
-    pub fn new(address: IpAddr, record: &WorkerRecord) -> Self {
-        let timers = record.load.timers;
-        Self {
-            address,
-            headset_count: record.load.headsets.len(),
-            server_count: record.usage.len(),
-            late_timer_percent: 100.0 * timers.late_count as f64 / timers.timer_count.max(1) as f64,
-        }
-    }
 }
 
 impl std::iter::Sum for WorkerRecord {

@@ -1,6 +1,7 @@
 //! One machine's share of a run: its servers, their proxy, and its headsets.
 
 mod cores;
+mod machine;
 mod messages;
 
 use std::net::IpAddr;
@@ -19,7 +20,7 @@ use quayvox_node::process::get_affinity;
 use tempfile::TempDir;
 
 use self::cores::MachineLoad;
-use self::messages::MachineRecord;
+use self::machine::{MachineRecord, read_steal_time_s};
 use crate::clock::HarnessClock;
 use crate::headsets::{DeviceCommand, HeadsetPool};
 use crate::network::{AddressTable, UdpProxy};
@@ -98,6 +99,7 @@ impl WorkerHandle {
             servers: None,
             headsets: None,
             clock_error: Duration::ZERO,
+            steal_time_s: 0.0,
         };
         let builder = std::thread::Builder::new().name("worker".into());
         Ok(Self { requests, thread: Some(builder.spawn(move || worker.run_worker(&receiver))?) })
@@ -129,6 +131,8 @@ struct Worker {
     headsets: Option<HeadsetPool>,
     /// The greatest bound during measured time.
     clock_error: Duration,
+    /// The counter at the start of measured time, and its increase after the end.
+    steal_time_s: f64,
 }
 
 impl Worker {
@@ -140,7 +144,7 @@ impl Worker {
         }
         let mut record: WorkerRecord = records.into_iter().sum();
         record.load.clock_error = self.clock_error;
-        record.machines = vec![MachineRecord::new(self.ip, &record)];
+        record.machines = vec![MachineRecord::new(self.ip, &record, self.steal_time_s)];
         self.responses.send_response(match result {
             Ok(()) => Response::Finished(Box::new(record)),
             Err(error) => Response::Failed(format!("{error:#}")),
@@ -242,6 +246,7 @@ impl Worker {
         };
         if command.is_some() {
             self.clock_error = self.clock.take_max_error();
+            self.steal_time_s = read_steal_time_s() - self.steal_time_s;
         }
         if let Some((supervisor, proxy)) = &self.servers {
             proxy.send_event(event);

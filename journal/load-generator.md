@@ -56,3 +56,51 @@ their neighbours.
 
 On a contended host `peak` keeps about 6 vCPUs busy (3.1 for headsets, 2.0 for relays, 0.3 for the proxy), and
 threads then wait for a core.
+
+## Separate cores for headsets and servers
+
+On busy hosts, `peak` collapsed on 8 vCPUs while 1 to 2 of them were idle. Late headsets made new connections, and the
+relays' coordinators then took up to 2.5 cores for handshakes, from the headset threads. Runs of 12 s on two such
+machines, variants in turn, three rounds each. Commit `5cb3918` has the variants.
+
+| Variant | On time, %, worst run first |
+| --- | --- |
+| Before (`c467b96`): 5 threads, placed by the kernel | 4.7, 5.9, 7.5, 15.7, 19.1, 99.995 |
+| 5 threads, placed by the kernel | 35.9, 46.2, 54.0, 64.8, 86.0, 91.2 |
+| 8 threads, placed by the kernel | 52.1, 60.1, 87.4, 99.993, 99.996, 99.997 |
+| 8 threads, and one relay worker, pinned to each core | 36.7, 50.6, 54.2, 99.960, 99.989, 99.995 |
+| 5 threads with a core each, servers on the other 3 | 82.8, 86.5, 87.8, 95.3, 99.972, 99.995 |
+| The same, without running talkers first (adopted) | 82.0, 83.7, 92.6, 99.335, 99.432, 99.994 |
+
+We chose separate cores for their worst case. Eight threads gave more valid runs here, at moments when the hosts were
+quiet, but collapsed at others, and on two further machines they were worse (60% to 86% in four runs, against 87% to
+96% in five runs and 67% in one). No variant makes 8 contended vCPUs enough: the headsets need 3.4 to 4.3
+cores and the servers 2.5.
+
+All rows but the first and last ran each thread's talkers before its listeners. We expected that to stop late frames
+from causing NACKs. It made no difference, and was removed.
+
+## Smaller savings
+
+Half of `peak`'s talkers on the same machines, in cores; each figure is one run, beside the nearest run without the change.
+
+| Change | Without | With | Kept |
+| --- | --- | --- | --- |
+| The proxy sleeps 200 µs after a datagram, instead of waking for each | proxy 0.34, 0.33, 0.32, 0.33 | 0.24, 0.23, 0.22, 0.25 | Yes |
+| Prefetching a device's own 3.5 kB | headsets 2.47, 2.44, 2.50 | 2.34, 2.31, 2.67 | No |
+| Also its sessions, talkers and frames | 2.47, 2.44 | 2.18, 2.23 | No: the relays' cost fell by half as much in those runs, and it needs hooks in the engine |
+| Huge pages for the generator's heap (`df29037`) | 2.41, 2.38, 2.46, 2.44 | 2.31, 2.33, 2.46, 2.24 | No: the relays' cost moved as much |
+
+Polling is the cost of a lightly loaded thread: five threads for 250 headsets used 0.95 cores, and one uses about 0.4.
+The thread count now follows the expected load. Sizing by speech alone was wrong: 1,200 almost silent headsets with 222
+moves a second saturated their one thread, so a thread also has at most 200 headsets while cores are free.
+
+Set-up is mostly the product's certificates and handshakes, and was left alone.
+
+## Placement
+
+Machines used to get whole sites, or a split site's headsets in arbitrary ranges. A split site's headsets now run beside
+their primary relay. That carried 3,400 headsets on three machines at 89% to 99.7% a second, and at about 20% once a
+relay was killed: a third of the site's datagrams then enter one machine, whose link carries about 60,000 a second.
+Packing several datagrams into each packet between workers would move that limit. By our estimate it would not move it
+far enough with 1,500-byte packets, and it was not built.

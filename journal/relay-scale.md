@@ -2,7 +2,7 @@
 
 ## Problem
 
-At 40 sites of 25 relays, a relay has about 175 trunks. Heartbeats, handshakes and deltas must stay small beside speech.
+At 40 sites of 25 relays, a relay first had about 175 trunks. Heartbeats, handshakes and deltas must stay small beside speech.
 
 ## Options
 
@@ -56,3 +56,50 @@ On real machines, `ten-times` with even sites cost 52 µs per pair before the he
 against 22 for `peak` on such machines. Those runs saturated their links, and the target of 1.3 times is missed. With 40
 sites, a trunk rarely carries two talkers at once, so there is little to batch. Sending through one egress relay per site
 would batch more, at the cost of a fourth hop; it was not tried.
+That explanation was incomplete: see the next two sections.
+
+## What a move costs a relay
+
+With 222 moves a second, 90,000 users and almost no speech, a relay used a fifth of a core. The profile was flat: about
+0.3 of that was the disk thread, 0.15 the forwarder waking for each snapshot, and the rest the coordinator, which woke for
+each copy of each delta and for each acknowledgement, with cold caches. On these virtual machines a wake-up of a mostly
+idle thread costs about 50 µs, so the number of updates matters more than their content.
+
+Ten sites of one relay, 1,200 headsets, one 8-vCPU machine, variants in turn:
+
+| Variant | Median relay, % of a core | Per move | On time, % |
+| --- | --- | --- | --- |
+| Each delta is sent, written and applied by itself | 20.1, 18.9, 17.8 | 0.95 ms | 99.95 to 99.98 |
+| Deltas for other sites wait up to 250 ms (`0d0b08a`, with `921f560`) | 17.2, 15.5, 17.3 | 0.83 ms | 98.41 (invalid) to 99.99 |
+| Also one update per 50 ms from a control node (`3b07eff`) | 12.8, 9.7, 10.9 | 0.56 ms | 99.78 (invalid) to 99.90 |
+
+We expected more of the second row. But the scenario's moves gather users in the channels that span sites, so many moves
+concern many sites. The third row delays a new route by up to 50 ms, which shows here because ten talkers share 222 moves
+a second; in `ten-times`, 1,066 of 123 million pairs were missed on new routes. It applies only above 40 changes a second.
+
+## Batching frames between sites
+
+The same moves make trunks between sites far busier than the scenario's starting state, on which our earlier estimate
+rested. A fixed delay would cost the four-site port latency for nothing, so the interval after a batch is 0.6 ms per
+datagram in it, up to 18 ms (`630eaf2`). Simulated, one run each, together with `a81fa92`; `ten-times` ran for 5 s with even
+sites and 35% of teams across sites.
+
+| | Trunk datagrams | Delay between sites, p50 / p99 | On time between sites |
+| --- | --- | --- | --- |
+| `ten-times`, before | 6,085,574 | 102 / 114 ms | 99.9998% |
+| `ten-times`, batched | 3,929,596 | 117 / 129 ms | 99.9997% |
+| `peak`, before | 1,874,088 | 102 / 111 ms | 99.9999% |
+| `peak`, batched | 1,737,520 | 103 / 112 ms | 99.9999% |
+
+## Paired ingresses
+
+When all relays of a site chose the same two ingresses, each ingress had a trunk to all 25, and a relay that the hash
+chose for many sites had 392 peers. Pairs that are each other's ingresses (`a541be9`) took the median from 206 to 110,
+and the maximum to 119, control nodes included.
+
+Senders of one site now have different rankings, so one's substitute can be another's first choice, and a talker's two
+paths could meet in one relay. A sender that uses a substitute therefore sends to both of its ingresses.
+
+Not built: gateways that alone hold a site's trunks, which would leave about 30 trunks per relay but add a fourth relay
+to the path and a hop to presence; and dropping the backup copy within a site, which alone covers a broken link between
+two relays with no detection time.

@@ -10,12 +10,35 @@ product. Every real run below used virtual machines of 8 vCPUs, whose links carr
 | `6734252` | 40 | Batches commit, but headsets never all connect. With no speech, a site sent 43,000 QUIC datagrams and 36,000 heartbeats a second. | Lost heartbeats put idle trunks on the fast rate; presence went out per change; QUIC probes never stopped once the round trip passed 200 ms. |
 | `ca98fac` | 40 | Runs to the end: 30% on time, 62% late timers. | We blamed our proxy, which gave each site one thread. |
 | `6794cd0` | 40 | With five proxy threads per site: 35% and 58%, so that guess was mostly wrong. 19 frames played too old. | Seconds of one-way queueing exceeded the cap on a trunk clock's error. This was a wrong answer, and is fixed. |
-| `f98bc36` | 40 | 69% on time, 30% late timers, no violation. | Open. |
+| `f98bc36` | 40 | 69% on time, 30% late timers, no violation. | Several; see below. |
+| `0d0b08a` | 45 | Valid: 99.93% on time, 0.4% late timers. | |
 
-A tenth of the speech still gave 22% late timers and 90.6% (at `6794cd0`), so background work is the main cost:
-25 relays of a site keep about 4,300 trunks alive. Next we would let only a site's ingress relays hold trunks to other
-sites, at the price of a fourth relay on the path, or repeat the run on dedicated machines.
+A tenth of the speech still gave 22% late timers and 90.6% (at `6794cd0`), so we blamed idle trunks. Profiles of 50 and
+100 relays on 12 cores of one machine showed more:
+
+- At 50 relays, forwarders took 2.5 cores, coordinators 1.9, disk threads 0.8, and our own proxy and headset threads 2.1.
+  Nearly all of it was wake-ups.
+- At 100, the run collapsed to 9% on time, with 6.2 cores in coordinators. Peers seemed to fail and return, and each such
+  change refreshed every channel within 20 ms. Refreshes are now spaced by their cost.
+
+The valid run has that change, [paired ingresses and batched deltas](relay-scale.md), and the generator's
+[separate cores and placement](load-generator.md). We did not repeat it with each alone. At two sites of 25, where pairing
+changes little, the relay changes together took the median relay from 4.6-5.8% of a core to 3.8-5.2% (six runs each, in
+turn), so the generator's share of the gain is probably large.
+
+## Ten times the port
 
 `ten-times` with even sites went from 92.1% to 97.5% to 98.9% on time over `6385b0a`, `6734252` (fewer trunk heartbeats,
 batched copies) and `6794cd0`. Relay CPU stayed near 50 µs per pair. The machines differed between runs, so this does not
 isolate any one change.
+
+| Commit | Sites | Result | Relay CPU per pair |
+| --- | --- | --- | --- |
+| `0d0b08a` | as specified | Invalid: 91.7% on time, 4.3% late timers | 47 µs |
+| `12e906d` | as specified | Invalid: 96.4%, 2.4% | 41 µs |
+| `12e906d` | even | Valid: 99.84%, 0.4% | 36 µs |
+
+In the last run, the machines with the most late timers lost 1.4 to 2.3 of their 8 vCPUs to steal time. A site's three
+relays use about 0.85 cores in forwarders, 0.25 in coordinators and 0.07 for the disk. About 7% of the forwarders' time
+repeats the gate's lookup for every stream after each snapshot. We left that, because skipping it would make the gate
+depend on a correct list of affected channels.

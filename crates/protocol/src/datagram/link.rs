@@ -50,17 +50,21 @@ pub struct Opened<'a> {
 
 /// Create exactly one per connection: a second one with the same keys would reuse nonces.
 #[derive(Debug)]
+#[repr(C)] // See `SEND_STATE_SIZE`.
 pub struct Link {
     send_key: LessSafeKey,
-    receive_key: LessSafeKey,
     peer_session: SessionAddress,
     sent_count: u64,
+    receive_key: LessSafeKey,
     received_count: u64,
     replay_window: ReplayWindow,
     pub clock: LinkClock,
 }
 
 impl Link {
+    /// `seal` uses only this many leading bytes, and `open` only the rest.
+    pub const SEND_STATE_SIZE: usize = std::mem::offset_of!(Self, receive_key);
+
     /// `peer_session` is the address that the peer assigned to this link.
     pub fn new(keys: &VoiceKeys, peer_session: SessionAddress) -> Self {
         let create_key = |bytes: &[u8; 16]| {

@@ -17,7 +17,7 @@ impl Forwarder {
         loop {
             let (index, class) = self.scheduler.pop_session(now)?;
             if let Some(next_index) = self.scheduler.peek_session(class) {
-                self.table.prefetch_session(next_index);
+                self.table.prefetch_send_state(next_index);
             }
             let Some((session, listener)) = self.table.get_mut(index) else { continue };
             listener.queue_mask &= !class.get_mask();

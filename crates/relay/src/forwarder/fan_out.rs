@@ -107,7 +107,7 @@ impl Forwarder {
                 required_count.max(count_requested_copies(listener, frame.stamp.burst_index))
             };
             if copy_count > 0 && self.scheduler.peek_session(class).is_none() {
-                self.table.prefetch_session(index);
+                self.table.prefetch_send_state(index);
             }
             let listener = &mut self.table.listeners[index as usize];
             for copy_index in 0..copy_count {

@@ -118,8 +118,10 @@ impl Forwarder {
 
     /// Starts to load the state that `handle_datagram` will need for `datagram`.
     pub fn prefetch_session(&self, datagram: &[u8]) {
-        if let Ok(header) = Header::parse(datagram) {
-            self.table.prefetch_session(header.session.index);
+        if !self.is_shedding_input
+            && let Ok(header) = Header::parse(datagram)
+        {
+            self.table.prefetch_receive_state(header.session.index);
         }
     }
 

@@ -9,6 +9,7 @@ use quayvox_protocol::time::LocalTime;
 /// Talkers start at random times in the first half of this period, and stop likewise after the run.
 const RAMP_DURATION: Duration = Duration::from_millis(600);
 const DISPATCH_MEMBER_COUNT: usize = 501;
+const MIN_DISPATCH_MEMBER_COUNT: usize = 150;
 /// In a scaled workload, one channel in this many has priority.
 const PRIORITY_STRIDE: usize = 7;
 
@@ -18,7 +19,7 @@ pub enum Shape {
     Teams,
     /// One channel with 500 listeners per talker, 2 talkers
     Dispatch,
-    /// The busiest site of `peak`: 800 clients in 190 channels, the dispatch channel, 127 talkers
+    /// The busiest site of `peak`: 800 clients in 190 crews, two dispatch channels, 129 talkers
     Terminal,
     /// The dispatch channel, and 1,999 clients in 480 channels of Zipf sizes; 400 talkers
     Mix,
@@ -49,7 +50,15 @@ impl Workload {
             Shape::Teams => (divide_members(2500, 600, 0.0), 400),
             Shape::Dispatch => (vec![DISPATCH_MEMBER_COUNT], 2),
             Shape::Terminal => {
-                ([vec![DISPATCH_MEMBER_COUNT], divide_members(800, 190, 0.3)].concat(), 127)
+                // The site has a third of the port's dispatch channel, and one of its own.
+                (
+                    [
+                        vec![DISPATCH_MEMBER_COUNT / 3, MIN_DISPATCH_MEMBER_COUNT],
+                        divide_members(800, 190, 0.3),
+                    ]
+                    .concat(),
+                    129,
+                )
             }
             Shape::Mix => {
                 ([vec![DISPATCH_MEMBER_COUNT], divide_members(1999, 480, 0.3)].concat(), 400)
@@ -60,7 +69,7 @@ impl Workload {
             let start = channels.last().map_or(0, |channel| channel.members.end);
             let class = match size {
                 _ if scale > 1 && index % PRIORITY_STRIDE == PRIORITY_STRIDE - 1 => Class::Priority,
-                DISPATCH_MEMBER_COUNT => Class::Dispatch,
+                MIN_DISPATCH_MEMBER_COUNT.. => Class::Dispatch,
                 _ => Class::Team,
             };
             channels.push(Channel { members: start..start + size, class });
@@ -81,7 +90,7 @@ impl Workload {
         (0..DISPATCH_MEMBER_COUNT).flat_map(|half_round| {
             self.channels.iter().filter_map(move |channel| {
                 let rank = match channel.members.len() {
-                    DISPATCH_MEMBER_COUNT => half_round,
+                    MIN_DISPATCH_MEMBER_COUNT.. => half_round,
                     _ if half_round % 2 == 1 => half_round / 2,
                     _ => return None,
                 };

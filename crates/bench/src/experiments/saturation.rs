@@ -10,9 +10,8 @@ use crate::servers::relay::SiteConfig;
 use crate::session::{Session, Testbed};
 use crate::workload::{Class, Shape, Workload};
 
-const GROWTH_FACTOR: f64 = 1.5;
-/// The search ends when a failed level is within this factor of a sustained one.
-const RESOLUTION: f64 = 1.12;
+/// Small, because after a deep overload headsets request more repair for half a minute.
+const STEP_FACTOR: f64 = 1.12;
 
 pub fn measure_saturation(
     testbed: &Testbed,
@@ -58,31 +57,21 @@ pub fn measure_saturation(
 
 /// Returns the highest tested talker count at which all runs were sustained, and its pair rate.
 fn find_sustained_level(session: &Session, options: &Options) -> anyhow::Result<(usize, f64)> {
-    let (mut sustained, mut failed_count) = ((0, 0.0), session.workload.count_clients() + 1);
-    let mut talker_count = options.talkers.unwrap_or(session.workload.default_talker_count);
-    while talker_count > sustained.0 && failed_count as f64 > sustained.0 as f64 * RESOLUTION {
-        match test_level(session, options, talker_count)? {
-            Some(pair_rate) => sustained = (talker_count, pair_rate),
-            None => failed_count = talker_count,
-        }
-        let next_level = (talker_count as f64 * GROWTH_FACTOR).ceil() as usize;
-        talker_count = next_level.min(sustained.0.midpoint(failed_count));
-    }
-    Ok(sustained)
-}
-
-fn test_level(
-    session: &Session,
-    options: &Options,
-    talker_count: usize,
-) -> anyhow::Result<Option<f64>> {
-    let mut pair_rate = None;
-    for _ in 0..options.runs {
+    let measure_level = |talker_count| {
         let run = session.measure_run(talker_count, options.get_run_duration())?;
-        if !run.is_sustained() {
-            return Ok(None);
-        }
-        pair_rate = Some(run.get_pair_rate());
+        anyhow::Ok(run.is_sustained().then(|| run.get_pair_rate()))
+    };
+    let mut talker_count = options.talkers.unwrap_or(session.workload.default_talker_count);
+    while talker_count < session.workload.count_clients() && measure_level(talker_count)?.is_some()
+    {
+        talker_count = (talker_count as f64 * STEP_FACTOR).ceil() as usize;
     }
-    Ok(pair_rate)
+    loop {
+        talker_count = (talker_count as f64 / STEP_FACTOR) as usize;
+        let rates = (0..options.runs).map(|_| measure_level(talker_count));
+        // A run with no talker is always sustained.
+        if let Some(rates) = rates.collect::<anyhow::Result<Option<Vec<_>>>>()? {
+            return Ok((talker_count, rates[0]));
+        }
+    }
 }

@@ -107,7 +107,7 @@ def measure_voice_activation(name: str, utterances: list[Samples]) -> None:
     print(f"Voice activation, {name}: milliseconds clipped after the onset, at 10 frame alignments")
     for snr_db in [40, 20, 10, 0]:
         for pre_roll_frame_count in [0, 1, 2]:
-            clipped_ms = []
+            clipped_ms: list[float] = []
             for utterance in utterances:
                 for offset_ms in range(6000, 6020, 2):
                     onset = offset_ms * SAMPLES_PER_MILLISECOND

@@ -1,4 +1,5 @@
-"""Scores recorded speech through real headsets on the reference link, with a relay crash.
+"""Scores recorded speech through real headsets on the reference link, with a relay crash,
+and through the devices of a sound server.
 
 Exits with status 1 if a listener's mean PESQ is more than 0.1 below that of the codec alone.
 Usage: measure_speech_quality.py [SEED ...]
@@ -22,7 +23,7 @@ from speech_scoring import (
 )
 
 MAX_PESQ_DECREASE = 0.1
-SITES = ["site-0", "site-1"]
+RECORDINGS = ["site-0", "site-1", "sound-server"]
 
 
 def measure_click_level(samples: Samples) -> float:
@@ -62,16 +63,17 @@ def main() -> None:
         write_wav(speech_path, speech)
         for seed in sys.argv[1:] or ["1", "2", "3"]:
             run_cargo(
-                "test --release -p quayvox --test headset speech_survives -- --ignored --nocapture",
+                "test --release -p quayvox --test headset speech_survives --"
+                " --ignored --nocapture --test-threads 1",
                 QUAYVOX_SPEECH=str(speech_path),
                 QUAYVOX_SEED=seed,
             )
             scores.append(
                 [
                     score_recording(
-                        f"seed {seed}, {site}", speech, read_wav(speech_path.with_stem(site))
+                        f"seed {seed}, {name}", speech, read_wav(speech_path.with_stem(name))
                     )
-                    for site in SITES
+                    for name in RECORDINGS
                 ]
             )
     decrease = codec_score - np.mean(scores, axis=0).min()

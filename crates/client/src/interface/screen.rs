@@ -98,6 +98,9 @@ fn create_banners(status: &ClientStatus) -> Vec<Line<'_>> {
             Line::from("CONNECTING: no one can hear you").black().on_yellow()
         }
         _ if status.muted => Line::from("MUTED: no one can hear you").black().on_yellow(),
+        _ if status.devices.is_microphone_lost => {
+            Line::from("NO MICROPHONE: no one can hear you").black().on_yellow()
+        }
         (Some(name), _) if status.is_talking => {
             Line::from(format!("TALKING on {name}")).black().on_green()
         }

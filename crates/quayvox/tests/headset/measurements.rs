@@ -1,6 +1,7 @@
 //! Long real-time runs, for a release build on an idle machine.
 
 use std::path::PathBuf;
+use std::process::Command;
 use std::time::Duration;
 use std::{env, fs, thread};
 
@@ -10,21 +11,26 @@ use crate::fixtures::*;
 
 /// `tools/measure_speech_quality.py` sets `QUAYVOX_SPEECH` and `QUAYVOX_SEED`, and scores the
 /// recordings, which are written beside that speech file.
-#[test]
-#[ignore = "needs an idle machine"]
-fn speech_survives_the_reference_link_and_a_relay_crash() {
-    let (cluster, credentials) = start_crew(2, ["anna", "ben", "carl"]);
+fn prepare_speech_run(cluster: &DevCluster, credentials: &[PathBuf]) -> (PathBuf, Vec<WifiProxy>) {
     let speech_path =
         env::var_os("QUAYVOX_SPEECH").map_or_else(|| cluster.get_path("speech.wav"), PathBuf::from);
     if !speech_path.exists() {
         fs::copy(SPEECH_PATH, &speech_path).unwrap();
     }
     let seed: u64 = env::var("QUAYVOX_SEED").map_or(1, |seed| seed.parse().unwrap());
-    let _proxies: Vec<_> = credentials
+    let proxies = credentials
         .iter()
         .zip(3 * seed..)
         .map(|(path, seed)| WifiProxy::start(path, seed))
         .collect();
+    (speech_path, proxies)
+}
+
+#[test]
+#[ignore = "needs an idle machine"]
+fn speech_survives_the_reference_link_and_a_relay_crash() {
+    let (cluster, credentials) = start_crew(2, ["anna", "ben", "carl"]);
+    let (speech_path, _proxies) = prepare_speech_run(&cluster, &credentials);
     let mut listeners = [0, 1].map(|site| {
         let output_path = speech_path.with_file_name(format!("site-{site}.wav"));
         HeadsetProcess::start(
@@ -48,6 +54,37 @@ fn speech_survives_the_reference_link_and_a_relay_crash() {
         assert!(counters["played_frame_count"].as_f64() > Some(0.99 * captured_count));
         assert_eq!(listener.count_events(json!({"event": "cue"})), 0);
     }
+}
+
+#[test]
+#[ignore = "needs an idle machine"]
+fn speech_survives_the_reference_link_and_a_sound_server() {
+    let (cluster, credentials) = start_crew(1, ["anna", "ben"]);
+    let (speech_path, _proxies) = prepare_speech_run(&cluster, &credentials);
+    let output_path = speech_path.with_file_name("sound-server.wav");
+    let server = SoundServer::start(&cluster);
+    let mut listener = server.start_headset(&credentials[1], "none", "--output pulse:earpiece");
+    let _talker = server.start_headset(&credentials[0], "pulse:microphone.monitor", "--talk open");
+    let mut recorder = ChildGuard::spawn(
+        server
+            .configure_command(&mut Command::new("parecord"))
+            .args([
+                "--device=earpiece.monitor",
+                "--channels=1",
+                "--rate=48000",
+                "--latency-msec=100",
+            ])
+            .arg(&output_path),
+    );
+    thread::sleep(Duration::from_secs(1));
+    let mut player = Command::new("paplay");
+    server.configure_command(&mut player).arg("--device=microphone").arg(speech_path);
+    expect_success(player.output().unwrap());
+    thread::sleep(Duration::from_secs(1));
+    recorder.stop_with_signal(libc::SIGTERM);
+    let status = listener.get_status();
+    println!("measured: {} dropouts; {}", status["output_dropout_count"], status["counters"]);
+    assert!(correlate_with_speech(&read_wav(output_path)) > 0.9);
 }
 
 /// Returns the CPU seconds and the scheduled time slices of all threads.

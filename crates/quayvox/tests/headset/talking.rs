@@ -29,6 +29,30 @@ fn a_burst_keeps_its_channel_and_a_move_ends_it() {
     crew_listener.assert_silence();
 }
 
+#[test]
+fn a_release_sends_all_audio_up_to_it() {
+    let (_cluster, [anna, ben]) = start_crew(2, ["anna", "ben"]);
+    let mut listener = HeadsetProcess::start(&ben, "none", "--site site-1 --no-cues");
+    let mut talker = HeadsetProcess::start_with_tone(&anna, 400, "--site site-0");
+    wait_until("a burst is heard for its whole duration", || {
+        let start_index = listener.get_samples().len();
+        let [start_ms, end_ms] =
+            [("press", "burst_started"), ("release", "burst_ended")].map(|(command, event)| {
+                talker.send_command(command);
+                listener.record_audio(310);
+                talker.wait_for_event(json!({"event": event}))["unix_ms"].as_i64().unwrap()
+            });
+        listener.wait_for_event(json!({"event": "talker_stopped"}));
+        let samples = listener.get_samples().split_off(start_index);
+        let heard_ms = 2 * samples
+            .chunks(96)
+            .filter(|block| block.iter().any(|sample| sample.abs() > 0.05))
+            .count();
+        println!("measured: heard {heard_ms} ms of a {} ms burst", end_ms - start_ms);
+        heard_ms as i64 >= end_ms - start_ms
+    });
+}
+
 /// A FIFO stands in for the device node, and carries the kernel's `input_event` records.
 #[test]
 fn an_input_device_button_talks_and_unplugging_releases_it() {

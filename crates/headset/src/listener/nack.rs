@@ -14,7 +14,7 @@ const FULL_RATE_MISSING_RUN: u32 = 5;
 /// NACKs after the first `NACK_ROUND_COUNT` follow at the frame rate, up to this total.
 const MAX_NACK_COUNT: u32 = 8;
 /// From this round on, a NACK for an isolated loss goes to both relays.
-const FIRST_DUAL_ROUND: u32 = 3;
+const FIRST_DUAL_ROUND: u32 = 2;
 
 /// A leaky bucket that received frames drain. While frames are delayed and repair does not help, it
 /// allows one NACK per four frames.

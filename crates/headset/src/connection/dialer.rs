@@ -27,7 +27,7 @@ const ATTEMPT_DELAY: Duration = Duration::from_millis(1500);
 const URGENT_ATTEMPT_DELAY: Duration = Duration::from_millis(200);
 /// A relay that is silent for this long may have restarted, and needs a new handshake.
 const RECONNECT_DELAY: Duration = Duration::from_millis(700);
-/// Replaces `RECONNECT_DELAY` for a site's only relay, which has no standby to cover a restart.
+/// Replaces `RECONNECT_DELAY` while no relay of the site is live.
 const URGENT_RECONNECT_DELAY: Duration = Duration::from_millis(300);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 const NOT_ENROLLED_RETRY_DELAY: Duration = Duration::from_secs(2);
@@ -154,11 +154,10 @@ impl Connections {
                 }
             }
         }
-        let reconnect_delay = if self.sites.ranked_relays.len() == 1 {
-            URGENT_RECONNECT_DELAY
-        } else {
-            RECONNECT_DELAY
-        };
+        let is_urgent = self.count_live_sessions(now, self.sites.site) == 0;
+        let min_delay = if is_urgent { URGENT_RECONNECT_DELAY } else { RECONNECT_DELAY };
+        // On a slow link, one lost ping leaves a session unanswered for several round trips.
+        let reconnect_delay = min_delay.max(self.estimator.get_round_trip().p50 * 6);
         for index in 0..self.sessions.len() {
             if self.sessions[index].heartbeat.get_unanswered_duration(now) > reconnect_delay {
                 self.connect_relay(now, self.sessions[index].node, false, outputs);

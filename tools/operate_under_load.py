@@ -17,13 +17,24 @@ import sys
 import tempfile
 import time
 from collections.abc import Iterator
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any
 
 from local_cluster import QUAYVOX, REPOSITORY, Cluster, run_cluster, run_process, wait_until
 
 MIN_ON_TIME_PERCENT = 99.9
+# The servers get a third of these, and the headsets the rest.
+CPUS = sorted(os.sched_getaffinity(0))
+
+
+def find_free_port() -> int | None:
+    """Return a port that is free for both UDP and TCP, or None if this attempt found none."""
+    with socket.socket(type=socket.SOCK_DGRAM) as udp_socket, suppress(OSError):
+        udp_socket.bind(("127.0.0.1", 0))
+        with socket.create_server(udp_socket.getsockname()):
+            return int(udp_socket.getsockname()[1])
+    return None
 
 
 class Operator:
@@ -54,15 +65,14 @@ class Operator:
 
     def enrol_node(self, role: str, verb: str, name: str, *options: str) -> None:
         """Run `ctl node VERB NAME OPTIONS` with a free address, then enrol and start the node."""
-        with socket.create_server(("127.0.0.1", 0)) as listener:
-            port = listener.getsockname()[1]
+        port = wait_until(find_free_port)
         issued = self.cluster.run_ctl("node", verb, name, *options, f"--address=127.0.0.1:{port}")
         directory = self.cluster.directory / str(port)
         paths = [f"--directory={directory}", f"--runtime-dir={directory}-run"]
-        self.cluster.run_ctl("node", "enrol", issued["token"], *paths)
+        self.cluster.capture_ctl_output("node", "enrol", issued["token"], *paths)
         self.commands[name] = [QUAYVOX, role, f"--config={directory}/node.toml"]
         self.start_node(name)
-        self.cluster.run_ctl("node", "refresh")
+        self.cluster.capture_ctl_output("node", "refresh")
 
     def run_jobs(self) -> Iterator[str]:
         """Yield the name of each job once it is complete."""
@@ -97,6 +107,7 @@ def run_load_test(cluster: Cluster, processes: ExitStack, arguments: argparse.Na
     command = [QUAYVOX, "loadtest", str(scenario), f"--cluster={cluster.directory}/cluster.json"]
     command += [f"--report={report}", f"--seed={arguments.seed}"]
     command += [f"--set=duration_s={arguments.duration_s}"]
+    command = ["taskset", "--cpu-list", ",".join(map(str, CPUS[len(CPUS) // 3 :])), *command]
     load_test = processes.enter_context(run_process(*command, stderr=subprocess.PIPE))
     assert load_test.stderr
     for line in load_test.stderr:
@@ -118,6 +129,7 @@ def main() -> int:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--duration-s", type=int, default=60)
     arguments = parser.parse_args()
+    os.sched_setaffinity(0, CPUS[: max(1, len(CPUS) // 3)])
     with ExitStack() as processes:
         directory = Path(processes.enter_context(tempfile.TemporaryDirectory()))
         cluster = processes.enter_context(run_cluster(directory, "--sites=4", "--control-nodes=5"))

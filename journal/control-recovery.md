@@ -59,3 +59,26 @@ Sampling is weak evidence: 20 million sampled states missed the one-poll counter
   resigned before it reconnected to the recovering node.
 - The whole-system simulator found a panic in the library: a campaign after a checkpoint was installed, while the library's applied
   index was still old. That index now advances when the checkpoint is synced, and the node does not campaign before.
+
+## Keys and revocations after every disk rolls back
+
+At first relays held only routes. So a retry applied twice, and a revoked token worked again.
+
+| Option | Result |
+| --- | --- |
+| Answer *unknown* to a retry that may predate the rollback | Rejected: a plain HTTP client does not say that it retries |
+| Match a request against the recovered changes' content | Rejected: a new `mute Anna` equals an old one, and a relay may hold only a snapshot |
+| Send accounts and tokens to relays | Rejected: relays would hold password hashes, and could add an admin |
+| A list of revoked credentials | Rejected: it grows for ever |
+| **Digests of recent keys, and of the credentials that remain** | Adopted: at most 128 KiB of keys in a snapshot, and a relay can only take access away |
+
+The digests are outside the hash chain, and a log entry names the rules that it was written under, so old logs replay
+to the same hashes. Failing safe can remove the last admin token, hence `ctl recover --issue-token`. A node that has finished its
+polls, but still awaits the relays, used to trust its old tokens for local reads; it no longer does.
+
+The independent check found three gaps in the first version. A restore reset the key digests. A restore revived cancelled
+schedules. And an enrolment token was dropped whenever its user had changed, so one shift change voided them all; a
+redemption's digest is now its token's.
+
+A restore took headsets from the backup, which revived revoked ones. It now takes them from the running cluster. Only an
+operator knows whether a user was removed on purpose, so such a user returns with no headset by default.

@@ -32,6 +32,21 @@ unnecessary. A backed-off probe happened to fall just after that outage. Sweepin
 round trip passes 200 ms, a probe is always in flight, which is itself the condition for the next. The interval is now at least
 four round trips: in the minute after one message over a 600 ms round trip, 39 datagrams where there were 607.
 
+## Large changes over the WAN
+
+A roster of 9,000 moves has about 300 kB, and took over a second to acknowledge. Loss and reordering held the window at
+its minimum. One such message, over a round trip of 30 ms with 0.1% loss and the jitter above, 21 times:
+
+| Minimum window | Packets of reordering that count as loss | Median | Maximum |
+| --- | --- | --- | --- |
+| 32 KiB | 3 | 378 ms | 416 ms |
+| 32 KiB | 1,000 | 326 ms | 358 ms |
+| **32 Mbit/s times the best round trip, 32 to 128 KiB** | **3** | 144 ms | 173 ms |
+| The same | 1,000 | 113 ms | 143 ms |
+
+We expected reordering to be the main cause, and it was not, so QUIC's threshold stays. The window is unchanged on Wi-Fi. The
+cost is that a connection does not back off below it on a thin WAN link; that was not measured.
+
 ## Other decisions
 
 - **Idle connections.** State machines have their own heartbeats, so QUIC only has to free dead connections. Each end

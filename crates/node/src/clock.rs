@@ -30,13 +30,13 @@ impl Clock {
     }
 
     /// The inverse of `to_instant`.
-    pub(crate) fn to_local_time(&self, instant: Instant) -> LocalTime {
+    pub(crate) fn to_local_time(self, instant: Instant) -> LocalTime {
         self.start_time + instant.saturating_duration_since(self.start_instant)
     }
 
     /// For a library that takes its time as an argument. After a suspend, the result is ahead of
     /// `Instant::now`.
-    pub(crate) fn to_instant(&self, time: LocalTime) -> Instant {
+    pub(crate) fn to_instant(self, time: LocalTime) -> Instant {
         self.start_instant + (time - self.start_time)
     }
 }

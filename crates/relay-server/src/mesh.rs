@@ -69,10 +69,7 @@ pub(crate) fn create_mesh(wakers: &[Waker]) -> Vec<MeshPort> {
 impl MeshPort {
     /// Drops and counts `message` if the ring is full.
     pub fn push_message(&mut self, destination: usize, message: WorkerMessage) {
-        let required_count = if message.is_sheddable() { RESERVED_SLOT_COUNT + 1 } else { 1 };
-        let push = |producer: &mut Producer<_>| {
-            producer.write_chunk_uninit(required_count).is_ok() && producer.push(message).is_ok()
-        };
+        let push = |producer| push_with_reserve(producer, message, message.is_sheddable());
         match self.producers[destination].as_mut().map(push) {
             Some(true) => self.wake_mask |= 1 << destination,
             _ => self.dropped_count += 1,
@@ -100,5 +97,28 @@ impl MeshPort {
             }
         }
         count
+    }
+}
+
+/// Returns whether `value` was queued.
+fn push_with_reserve<T>(producer: &mut Producer<T>, value: T, is_sheddable: bool) -> bool {
+    let required_count = if is_sheddable { RESERVED_SLOT_COUNT + 1 } else { 1 };
+    // Unlike `slots`, this reads the consumer's index only if the cached one does not suffice.
+    producer.write_chunk_uninit(required_count).is_ok() && producer.push(value).is_ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn sheddable_messages_leave_the_reserved_slots_free() {
+        let (mut producer, _consumer) = RingBuffer::new(RING_CAPACITY);
+        let counts = [true, false].map(|is_sheddable| {
+            (0..RING_CAPACITY)
+                .filter(|index| push_with_reserve(&mut producer, *index, is_sheddable))
+                .count()
+        });
+        assert_eq!(counts, [RING_CAPACITY - RESERVED_SLOT_COUNT, RESERVED_SLOT_COUNT]);
     }
 }

@@ -20,8 +20,6 @@ use crate::servers::Server;
 use crate::workload::{RunPlan, Workload};
 
 const CONNECT_INTERVAL: Duration = Duration::from_millis(1);
-/// Headsets request redundancy until they have measured their link as clean.
-const WARM_UP_DURATION: Duration = Duration::from_secs(4);
 
 pub struct Testbed {
     pub network: Network,
@@ -101,7 +99,8 @@ impl<'a> Session<'a> {
     }
 
     pub fn warm_up(&self) -> anyhow::Result<()> {
-        let plan = self.start_run(self.workload.default_talker_count, WARM_UP_DURATION);
+        let plan =
+            self.start_run(self.workload.default_talker_count, self.server.get_warm_up_duration());
         self.testbed.sleep_until(plan.end_time);
         ensure!(
             self.fleet.collect_deliveries().wrong_count == 0,

@@ -21,8 +21,14 @@ pub fn measure_cost(
 ) -> anyhow::Result<()> {
     let mut runs = Runs::new();
     for &shape in &options.workloads {
-        measure_rounds(testbed, options, shape, &mut runs)?;
-        let costs = options.servers.iter().map(|&kind| {
+        let mut kinds = options.servers.clone();
+        kinds.retain(|kind| match shape {
+            Shape::Dispatch => true,
+            Shape::Teams | Shape::Mix => [Mumble, Bare, Relay, RelayAfXdp].contains(kind),
+            Shape::Terminal => *kind == Relay,
+        });
+        measure_rounds(testbed, options, shape, &kinds, &mut runs)?;
+        let costs = kinds.iter().map(|&kind| {
             let costs = runs[&(shape, kind)].iter().map(Measurement::get_cpu_us_per_pair);
             format!("{kind:?} {}", format_spread(costs))
         });
@@ -36,13 +42,14 @@ fn measure_rounds(
     testbed: &Testbed,
     options: &Options,
     shape: Shape,
+    kinds: &[ServerKind],
     runs: &mut Runs,
 ) -> anyhow::Result<()> {
     let workload = Arc::new(Workload::new(shape, 1));
     let talker_count = options.talkers.unwrap_or(workload.default_talker_count);
     // Mumble takes a minute to accept its clients, so it is suspended between its runs.
     let mut suspended_mumble: Option<Session> = None;
-    for &kind in (0..options.runs).flat_map(|_| &options.servers) {
+    for &kind in (0..options.runs).flat_map(|_| kinds) {
         println!("Cost: {shape:?}, {kind:?}");
         let session = match suspended_mumble.take_if(|_| kind == Mumble) {
             Some(session) => session,

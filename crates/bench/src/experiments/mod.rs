@@ -26,7 +26,7 @@ use crate::workload::Shape;
 pub struct Options {
     #[arg(value_enum, default_values_t = Experiment::value_variants().to_vec())]
     experiments: Vec<Experiment>,
-    /// The servers of `cost`, `saturation` and `faults`
+    /// The servers of `cost`, `saturation` and `faults`; only dispatch in `cost` runs all
     #[arg(long, value_enum, value_delimiter = ',', default_values_t = ServerKind::value_variants().to_vec())]
     servers: Vec<ServerKind>,
     /// The workloads of `cost` and `saturation`, which runs only teams and dispatch
@@ -36,7 +36,7 @@ pub struct Options {
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..))]
     runs: u8,
     /// The measured duration of one run
-    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u64).range(1..=50))]
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u64).range(1..=50))]
     seconds: u64,
     /// CPUs for the servers; clients get the others [default: 8 for saturation, else 4]
     #[arg(long)]

@@ -92,6 +92,11 @@ impl Server for BareLoop {
         Ok(vec![self.cpu_clock])
     }
 
+    /// Suffices to resolve the next hops.
+    fn get_warm_up_duration(&self) -> Duration {
+        Duration::from_millis(500)
+    }
+
     fn start_run(&self, plan: &RunPlan) {
         self.plans.send(plan.clone()).expect("the send loop outlives this value");
     }

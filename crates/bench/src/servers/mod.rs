@@ -7,6 +7,7 @@ pub mod relay;
 
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use nix::time::ClockId;
 use nix::unistd::Pid;
@@ -41,6 +42,10 @@ pub trait Server {
     }
     fn read_drop_counts(&self) -> anyhow::Result<DropCounts> {
         Ok(DropCounts::new())
+    }
+    /// Headsets request redundancy until they have measured their link as clean.
+    fn get_warm_up_duration(&self) -> Duration {
+        Duration::from_secs(4)
     }
     fn start_run(&self, _plan: &RunPlan) {}
 }

@@ -41,7 +41,7 @@ pub struct ControlSection {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct RelaySection {
-    /// The number of forwarding threads; the default is 1.
+    /// The greatest number of forwarding threads; the default is 1.
     pub workers: Option<usize>,
     /// The least time in microseconds between two wake-ups of a busy worker; 0 wakes on arrival.
     pub batch_interval_us: Option<u64>,

@@ -50,6 +50,9 @@ period turns the same distortion into a smaller time error.
 Through real engines, 2 of 434 tones are now mismatched, with an error of 0.7 ms at the median and 1.6 ms at p99. The cost
 is that a delay error within 5 ms of a multiple of 106.7 ms goes unnoticed.
 
+Occasional mismatches in overloaded runs (1 of 1,664) are within the method's noise: a simulation with no Wi-Fi loss
+has 15 of 6,920.
+
 ## A carrier that the codec moves
 
 The first full-size runs each reported a few `unrecorded_audio` violations, always of the 2,000 Hz carrier. The first

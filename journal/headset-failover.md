@@ -32,6 +32,15 @@ The order now applies at once until the roles have matched it once, which gave 0
 - A relay keeps hearing a headset whose downlink is dead, so it would never report that member as
   dropped. The headset now marks its datagrams while its link alarm is active.
 
+## When every relay of a site restarts
+
+Headsets fell back to another site after 300 ms, but redialled their own relays only after 700 ms. They now
+redial after 300 ms if no relay of the site is live. With both relays down for 0.3 s in `sweep`, the gap
+fell from 1,620 to 700 ms at p99, and failovers from 562 to 48.
+
+A fixed 300 ms was wrong: with 80 ms of Wi-Fi delay, one lost ping exceeded it, and headsets replaced
+healthy sessions forever. The delay is now at least six round trips.
+
 ## Site discovery
 
 A headset whose primary is more than 10 ms away measures the other sites. It first moved to any site

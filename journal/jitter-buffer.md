@@ -50,6 +50,25 @@ There is no knee, so the threshold is a judgement. Passing the deadline makes *e
 we took the high end: 20% of the last 100 frames, with at least three in each quarter so that one
 stall never qualifies. The delay returns at 8%.
 
+## Recovery after a bad period
+
+After 8 s of 20% loss and 30 ms of Wi-Fi delay (p99 200 ms), stale statistics kept delays raised and NACKs
+late. An idle listener kept them until its next burst, however much later. Three rules fix that:
+
+1. A run of outliers on one side (4 round trips, or 16 frames) replaces a window's earlier samples.
+2. The raised delay ends after 25 consecutive frames that arrive in time.
+3. A burst whose first frame took less than half of the recorded median does not inherit a raised delay.
+
+| On time, % (`sweep`, simulated), in second | 1 | 2 | 3 | 4 | 5 |
+| --- | --- | --- | --- | --- | --- |
+| Before | 25.4 | 27.2 | 62.8 | 86.0 | 92.3 |
+| **All three** | 47.7 | 98.9 | 99.8 | 100.0 | 100.0 |
+| Without 1 | 38.3 | 96.0 | 96.9 | 98.0 | 98.8 |
+| Without 2 | 43.7 | 92.4 | 99.6 | 99.8 | 100.0 |
+| Without 3 | 34.5 | 90.5 | 96.3 | 98.3 | 98.5 |
+
+A raised delay also leaves one frame for repair, no longer a round trip: 144 ms instead of 210 on 40 ms Wi-Fi.
+
 ## Known cost
 
 A frame whose predecessor is missing waits for it until the limit. Between sites, under 40 ms outages,

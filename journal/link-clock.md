@@ -54,3 +54,40 @@ put it, while "half of the best round trip" falls with the next shorter sample: 
 twice the bound. A unit test shows an error of 196 ms against a bound of 154. The filter now carries
 a worst-case error through each correction. With that and the ceiling together, the same run had no
 violation, and its oldest frame was 283 ms. That is 63 ms past the ceiling; neither was run alone.
+
+## A bound from causality
+
+A review of that fix found two things. The 63 ms were probably no hidden age: the ceiling applied to the
+*estimated* age, and the margins allowed a true age of 284 ms. And the worst-case error was still unsound,
+because it left out drift and the filter's extrapolation between samples. A seeded test with random queues
+(up to 500 ms each way), idle times and drift made it understate an age by up to 232 ms.
+
+Expiry no longer depends on the filter. No datagram arrives before it is sent, so each echo's transit time
+bounds the offset; the least one, aged at 2,000 ppm, is kept. A queue, or a pause between reading the clock
+and sending, only loosens it. The ceiling and the extra frame of margin are gone, and 5 ms of slack remain.
+A soak of 900 headsets on 4 vCPUs, with a fault every 2 s, was so overloaded that its median delay was
+277 ms. It had no `too_old` frame, and the oldest was 284 ms. (It did fail the liveness check.)
+
+The bound overstates an age by the best delay of the *reverse* path, so a round trip above about 250 ms
+is silent. No tighter bound exists without assuming symmetry. It also needs a limit on drift: with
+clocks at ±10,000 ppm, frames played at 466 ms, so scenarios now accept ±1,000.
+
+## The estimate, and the margin for its error
+
+`sweep`, simulated, one run of 12 to 20 s each; on-time shares.
+
+| Change | Condition | Before | After |
+| --- | --- | --- | --- |
+| Past a 100 ms round trip, echo the latest datagram, not the least delayed | WAN 90 ms; 100 ms | 96.7%; 85.1% | 98.9%; 89.0% |
+| The same from 20 ms (rejected) | WAN 40 ms, p99 150 ms, three seeds | 98.1, 99.9, 99.9% | 98.3, 99.1, 99.6% |
+| Skew prior of 500 ppm, from 200 | Clocks at ±1,000 ppm | 90.1% | 99.2% |
+| On-site margin of a third of the bound, about 1.3 ms (rejected) | Reference link | 100.000% | 99.975% |
+| Margin between sites of 4 ms, from 2.25 | WAN 100 ms, 30 s | 88.3% | 86.2% |
+
+A minimum is lower in the busier direction, which on a long WAN set the two directions' delays about
+4 ms apart. The last row is a cost, accepted because a WAN with heavy jitter once played 8% of its frames
+up to 3 ms late. The wider skew prior makes that more likely.
+
+A relay's *restart* caused rare gaps of 180 ms: a burst's first frame came over a session with two or three
+samples, and anchored the playout just past the deadline. A link now adds 32 ms over its squared sample
+count to each age. Over 60 restarts, late pairs fell from 14 to 0 and the longest gap from 180 to 60 ms.

@@ -68,7 +68,64 @@ The first version had no answer to a round trip that leaves no time for a NACK.
 | 4 / 12 ms | 98.665%, 1.90 datagrams | 99.511%, 2.39 |
 | 6 / 14 ms | 93.448%, 1.58 | 99.244%, 2.52 |
 
-The standby now mirrors the downlink when the link is lossy and the median round trip is between 2/7
-of the budget and all of it. It does not when the median exceeds four times the best round trip, since
-that indicates queueing. The link model has no airtime contention, so that guard is untested under
-real congestion.
+The standby then mirrored the downlink when the link was lossy and the median round trip was between 2/7
+of the budget and all of it. A guard against queueing (a median above four times the best round trip)
+turned out to disable it on every link with heavy jitter, and is gone; the upper limit, now 5/4 of the
+budget, ends copies that cause queueing. The link model has no airtime contention, so that is untested
+under real congestion. Copies now also start when the 90th-percentile round trip exceeds half of the
+budget, and the talker doubles its copies too.
+
+The figures from here on are single simulated runs of `sweep`, of 12 to 90 s.
+
+| On site %, datagrams | Wi-Fi 2 / 200 ms | Wi-Fi 10 / 30 ms |
+| --- | --- | --- |
+| Before | 97.715, 2.34 | 44.9, 2.58 |
+| **Now** | 99.854, 3.02 | 84.1, 2.87 |
+| Without the jitter condition | 99.123, 2.78 | 84.1, 2.87 |
+| Without doubled uplink copies | 99.489, 2.93 | 51.4, 2.61 |
+
+## NACK timing
+
+- Sending the third and fourth rounds to both relays gives 99.865% at 20% loss. The fourth alone gives
+  99.669%, and neither 99.515%. The third costs 0.024 datagrams per pair on the reference link.
+- Listeners send a NACK for 16% of the pairs where 6% are lost or late, so a later first NACK looked like
+  a saving. It is none: the rounds then overlap. Datagrams rose from 1.820 to 1.833, and on-site fell from
+  99.999% to 99.985%.
+
+## Backing off
+
+When frames are delayed and not lost, every timer fires, and every NACK is answered. On a slow link or
+an overloaded relay, that multiplied the load. Datagrams per pair over a 24 s run (1.8 normally) with 8 s
+of 20% loss and 30 ms of delay (p99 200 ms):
+
+| | Datagrams | Between sites % |
+| --- | --- | --- |
+| Before | 2.669 | 94.4 |
+| **With all of the below** | 2.076 | 93.9 |
+| Without step detection in the delay estimates | 2.531 | 97.0 |
+| Without the NACK limiter | 2.300 | 95.0 |
+| Without probing a slow relay once per round trip | 2.125 | 94.2 |
+
+So the bound on airtime costs frames between sites, where late NACKs still helped.
+
+The first limiter (32 NACKs, refilled by a quarter per frame and by four per timely repair) saturated
+under 40 ms outages: 93.27% on site against 93.79% before. Doubling it, and refilling by three quarters
+for a frame that arrives on schedule, gave 93.61%, and 2.127 datagrams in the table above. A smaller
+clock margin regained the rest.
+
+## Loss between sites
+
+Both paths to a site share one WAN, so an outage there loses both copies. An ingress relay now requests the
+frames before a sequence gap, if a round trip still fits the deadline. It needs no timer, and costs nothing
+without loss. Redundant copies on trunks would add bytes to a congested WAN, and were not built.
+
+| 5% WAN loss | Independent | 10 ms outages | 50 ms outages |
+| --- | --- | --- | --- |
+| Before, % between sites | 99.73 | 96.87 | 94.91 |
+| With trunk NACKs | 99.97 | 99.72 | 98.83 |
+
+## Fewer datagrams on clean links
+
+One uplink copy saves 9% (1.553 to 1.410), but a relay crash then left gaps of 840 ms at p99 instead of
+none. Fewer pings would leave the link alarm less time to probe. Both stay. A talker's pings now share
+its frames' datagrams, and a lone relay gets one copy on a clean link.

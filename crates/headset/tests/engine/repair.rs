@@ -1,6 +1,9 @@
 //! The gain and the cost of repair on links that are worse than the reference link.
 
+use std::time::Duration;
+
 use quayvox_harness::network::LinkProfile;
+use quayvox_routing::SiteId;
 
 use crate::testbed::*;
 
@@ -70,4 +73,19 @@ fn a_talkers_pings_share_datagrams_with_speech_on_a_clean_link() {
         // One copy of each frame for each relay, and three pongs a second.
         assert!(testbed.datagram_count.abs_diff(expected_count) <= 3, "{}", testbed.datagram_count);
     }
+}
+
+#[test]
+fn a_talkers_short_roam_loses_no_frame_between_sites() {
+    let mut testbed = Testbed::start(2);
+    testbed.clients[LISTENER].site = SiteId(1);
+    testbed.restart_client(LISTENER);
+    testbed.advance_millis(2000);
+    testbed.press_talk(TALKER);
+    testbed.advance_millis(1000);
+    testbed.set_link_state(TALKER, LinkState::Down);
+    testbed.advance_millis(60);
+    testbed.set_link_state(TALKER, LinkState::Up);
+    testbed.finish_burst(1000);
+    assert_eq!(testbed.count_missed_frames(Duration::from_millis(150)), 0);
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quayvox_protocol::datagram::{FrameId, Stamp, StreamId, get_sequence_distance};
+use quayvox_protocol::datagram::{FRAME_DURATION, FrameId, Stamp, StreamId, get_sequence_distance};
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{NodeId, Revision, Route, Snapshot, UserId, Verdict};
 use rustc_hash::FxHashMap;
@@ -81,6 +81,21 @@ impl FrameCache {
             return None;
         }
         self.get_entry(handle).map(|_| handle)
+    }
+
+    /// Iterates backwards over the gap that directly precedes `stamp` in its burst, for at most `span`.
+    pub fn iter_missing_predecessors(
+        &mut self,
+        stamp: Stamp,
+        span: Duration,
+    ) -> impl Iterator<Item = FrameId> {
+        (1..=u32::from(stamp.burst_index))
+            .take_while(move |offset| FRAME_DURATION * *offset <= span)
+            .map(move |offset| FrameId {
+                sequence: stamp.sequence.wrapping_sub(offset),
+                ..stamp.get_id()
+            })
+            .take_while(|id| self.find_cached(*id).is_none())
     }
 
     /// Returns a frame that has not expired, and whose talker passes the gate of `snapshot`.

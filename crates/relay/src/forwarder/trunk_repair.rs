@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quayvox_protocol::datagram::{FRAME_DURATION, FrameId, Stamp};
+use quayvox_protocol::datagram::{FrameId, Stamp};
 
 use super::Forwarder;
 use crate::DropReason;
@@ -20,13 +20,11 @@ impl Forwarder {
         stamp: &Stamp,
         repair_age: Duration,
     ) {
-        for offset in 1..=u32::from(stamp.burst_index) {
-            let id = FrameId { sequence: stamp.sequence.wrapping_sub(offset), ..stamp.get_id() };
+        for id in
+            self.cache.iter_missing_predecessors(*stamp, MAX_REPAIR_AGE.saturating_sub(repair_age))
+        {
             let nacks = &mut self.trunks.trunks[trunk_index].pending_nacks;
-            if repair_age + FRAME_DURATION * offset > MAX_REPAIR_AGE
-                || nacks.len() >= MAX_PENDING_NACK_COUNT
-                || self.cache.find_cached(id).is_some()
-            {
+            if nacks.len() >= MAX_PENDING_NACK_COUNT {
                 return;
             }
             nacks.push_back(id);

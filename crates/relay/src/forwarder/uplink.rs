@@ -106,6 +106,9 @@ impl Forwarder {
         if cached.is_none() && !session.frame_limiter.try_acquire(now) {
             return Err(DropReason::RateLimited);
         }
+        if session.expected_frame.is_some_and(|expected| expected.follows_outage()) {
+            self.request_outage_frames(now, index, &frame.stamp, now - capture.estimate);
+        }
         self.nack_timers.expect_successor((index, session), &frame.stamp, capture);
 
         let partner = (self.table.listeners[index as usize].partner)

@@ -18,6 +18,8 @@ const MIN_NACK_INTERVAL_MICROS: u32 = 1000;
 /// After this many consecutive missing frames the link is down or the talker has stalled, and NACKs
 /// do not help.
 const MAX_MISSING_FRAME_COUNT: u8 = 8;
+/// An older frame cannot be repaired and cross the WAN before the deadline.
+const MAX_OUTAGE_REPAIR_AGE: Duration = Duration::from_millis(115);
 
 /// The frame after the newest one of a talker.
 #[derive(Clone, Copy)]
@@ -29,6 +31,11 @@ pub(super) struct ExpectedFrame {
 }
 
 impl ExpectedFrame {
+    /// Returns whether every NACK for the previous frame went unanswered.
+    pub fn follows_outage(&self) -> bool {
+        self.missing_frame_count > 0
+    }
+
     fn compute_nack_time(&self, policy: &RepairPolicy) -> LocalTime {
         let interval = u64::from(policy.nack_interval_micros.max(MIN_NACK_INTERVAL_MICROS));
         let delay = u64::from(policy.nack_delay_micros) + interval * u64::from(self.nack_count);
@@ -99,6 +106,35 @@ impl NackTimers {
 }
 
 impl Forwarder {
+    /// Requests the missing frames that directly precede `stamp`, whose frame is `age` old. Only
+    /// listeners at other sites can still play them.
+    pub(super) fn request_outage_frames(
+        &mut self,
+        now: LocalTime,
+        index: u32,
+        stamp: &Stamp,
+        age: Duration,
+    ) {
+        let channel = self.table.channels.get(&stamp.route.channel);
+        if channel.is_none_or(|channel| channel.destinations.remote_sites.is_empty())
+            || self.scheduler.is_overloaded(now)
+        {
+            return;
+        }
+        for id in
+            self.cache.iter_missing_predecessors(*stamp, MAX_OUTAGE_REPAIR_AGE.saturating_sub(age))
+        {
+            let listener = (index, &mut self.table.listeners[index as usize]);
+            let result = self.scheduler.push_record(
+                now,
+                TrafficClass::Signalling,
+                listener,
+                Pending::Nack(id),
+            );
+            self.counters.count_error(result);
+        }
+    }
+
     /// Fires the timers that are due, and discards stale ones so that they cause no wake-up.
     pub(super) fn process_nack_timers(&mut self, due_by: LocalTime) {
         while let Some(&Reverse((deadline, index))) = self.nack_timers.queue.peek() {

@@ -70,7 +70,8 @@ The first version had no answer to a round trip that leaves no time for a NACK.
 
 The standby then mirrored the downlink when the link was lossy and the median round trip was between 2/7
 of the budget and all of it. A guard against queueing (a median above four times the best round trip)
-turned out to disable it on every link with heavy jitter, and is gone; the upper limit, now 5/4 of the
+turned out to disable it on every link with heavy jitter. It remains only for a lone relay, whose
+overload the copies prolonged. Otherwise the upper limit, now 5/4 of the
 budget, ends copies that cause queueing. The link model has no airtime contention, so that is untested
 under real congestion. Copies now also start when the 90th-percentile round trip exceeds half of the
 budget, and the talker doubles its copies too.
@@ -123,6 +124,10 @@ without loss. Redundant copies on trunks would add bytes to a congested WAN, and
 | --- | --- | --- | --- |
 | Before, % between sites | 99.73 | 96.87 | 94.91 |
 | With trunk NACKs | 99.97 | 99.72 | 98.83 |
+
+A relay likewise requests the frames that a talker sent during a roam, if the channel has listeners at other
+sites. With 60% of the channels between sites and 80 ms roams, recovery at p95 fell from 106 and 107 ms to
+84 and 92 (two seeds). The on-time share did not change.
 
 ## Fewer datagrams on clean links
 

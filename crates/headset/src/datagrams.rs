@@ -103,6 +103,7 @@ impl Headset {
     pub(crate) fn needs_copies(&self) -> bool {
         self.config.repair.slow_link_copies
             && self.connections.estimator.needs_copies(self.listener.get_network_budget())
+            && !self.connections.is_lone_relay_queueing()
     }
 
     /// Returns false if `record` does not fit in `writer`.

@@ -109,6 +109,14 @@ impl Connections {
         })
     }
 
+    /// Returns whether there is no standby, and the median round trip is far above the best one.
+    /// Further copies would then wait in the same queue.
+    pub fn is_lone_relay_queueing(&self) -> bool {
+        let best = self.get_primary().and_then(|primary| primary.link.clock.get_best_round_trip());
+        self.standby.is_none()
+            && best.is_some_and(|best| self.estimator.get_round_trip().p50 >= best * 4)
+    }
+
     /// Queues `record` for the primary, or if `prefers_standby` for the standby if there is one.
     pub fn enqueue(&mut self, prefers_standby: bool, record: Outgoing) {
         let node = self.standby.filter(|_| prefers_standby).or(self.primary);

@@ -89,3 +89,15 @@ fn a_talkers_short_roam_loses_no_frame_between_sites() {
     testbed.finish_burst(1000);
     assert_eq!(testbed.count_missed_frames(Duration::from_millis(150)), 0);
 }
+
+#[test]
+fn a_queue_at_a_lone_relay_adds_no_copies() {
+    let mut testbed = Testbed::start_with_relays(2, 1);
+    testbed.press_talk(TALKER);
+    testbed.advance_millis(5000);
+    set_profiles(&mut testbed, create_clean_link(10.0));
+    testbed.advance_millis(3000);
+    testbed.datagram_count = 0;
+    testbed.advance_millis(4000);
+    assert!(testbed.datagram_count < 500, "{} datagrams for 200 frames", testbed.datagram_count);
+}

@@ -24,6 +24,7 @@ FRAME_LENGTH = 960
 WINDOW_LENGTH = 1920
 # A symbol must fill this many consecutive windows, which excludes the codec's transients.
 MIN_WINDOW_COUNT = 3
+MIN_PAUSE_S = 0.2
 FREQUENCIES = 400 + 100 * np.arange(len(TALKERS) * SYMBOL_COUNT).reshape(-1, SYMBOL_COUNT)
 
 
@@ -41,16 +42,22 @@ def write_tones(talker: str, pipe: IO[bytes], is_plugged_in: threading.Event) ->
             time.sleep(max(0.0, due_time - time.time()))
 
 
+def estimate_write_time(pipe: IO[bytes]) -> float:
+    """Return when the last byte read from `pipe` was written, given the backlog that follows it."""
+    now = time.time()
+    backlog_size = int.from_bytes(fcntl.ioctl(pipe, termios.FIONREAD, bytes(4)), sys.byteorder)
+    return now - backlog_size / 2 / SAMPLE_RATE
+
+
 def read_window(pipe: IO[bytes]) -> tuple[bytes, float] | None:
-    """Return the next window and the time of its write, which excludes the pipe's backlog."""
-    block = b""
+    """Return the next window and its end time. A window never spans a pause of the writer."""
+    block, write_time = b"", 0.0
     while missing_size := 2 * WINDOW_LENGTH - len(block):
         if not (chunk := os.read(pipe.fileno(), missing_size)):
             return None
-        block += chunk
-    now = time.time()
-    backlog_size = int.from_bytes(fcntl.ioctl(pipe, termios.FIONREAD, bytes(4)), sys.byteorder)
-    return block, now - backlog_size / 2 / SAMPLE_RATE
+        previous_time, write_time = write_time, estimate_write_time(pipe)
+        block = chunk if write_time - previous_time > MIN_PAUSE_S else block + chunk
+    return block, write_time
 
 
 def record_tones(listener: str, pipe: IO[bytes], history: History) -> None:

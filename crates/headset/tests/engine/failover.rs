@@ -130,7 +130,7 @@ fn audio_resumes_within_700_ms_after_all_relays_of_a_site_restart() {
             testbed.start_relay(index);
         }
         testbed.finish_burst(3000);
-        let missed_count = testbed.collect_delays().iter().filter(|delay| delay.is_none()).count();
+        let missed_count = testbed.count_missed_frames(ON_SITE_DEADLINE);
         assert!(missed_count <= 35, "missed {missed_count} frames with {relay_count} relays");
     }
 }

@@ -48,6 +48,34 @@ bands can use lower ones; neither version sent anything in 300 s of noise alone.
 gained far more than pre-roll does. The onset in "all" is the first sound within 30 dB of the
 utterance's peak, which at low SNR can lie under the noise.
 
+### A spectral detector
+
+The table above describes the three-band detector, which is replaced. It also opened for noise whose
+level swells slightly. The candidate is a likelihood ratio over 156 FFT bins, prototyped in NumPy:
+
+| Detector | Mean clipped in "all" at 10 dB | Time open in noise swelling by ±2 dB | ±3 dB |
+| --- | --- | --- | --- |
+| Three bands | 41 ms | 50% | 72% |
+| Likelihood ratio | 14 ms | 67% | 83% |
+| Normalized by each frame's median bin | 43 ms | 0% | 0% |
+| **Normalized by the median of earlier frames** | 8 ms | 4% | 21% |
+
+Normalizing by the frame itself removes a broadband onset along with the swell. An onset is abrupt and
+a swell is not, so earlier frames separate them.
+
+The Rust version, with new noise for each trial; mean / maximum ms with one frame of pre-roll. The
+unseen words and their voice played no part in choosing the constants.
+
+| Speech | Three bands, 10 dB | Spectral, 10 dB | Three bands, 0 dB | Spectral, 0 dB |
+| --- | --- | --- | --- | --- |
+| "Stop" | 0 / 0 | 0 / 0 | 0.3 / 4 | 0 / 0 |
+| Six synthetic commands | 8.2 / 48 | 3.0 / 46 | 40 / 116 | 27 / 122 |
+| Eight unseen words | 3.9 / 54 | 0.8 / 26 | 40 / 102 | 33 / 88 |
+| All recordings | 42 / 272 | 14 / 258 | 91 / 442 | 71 / 442 |
+
+The worst recording starts with 260 ms about 20 dB below its speech level, so 10 dB under the noise.
+At 40 dB SNR the -56 dBFS floor clipped 72 ms once, so it is now -60 dBFS.
+
 ## Gain control
 
 Gain adapts only on frames that the detector calls speech, and leaves -26 to -16 dBFS alone, so a

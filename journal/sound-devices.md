@@ -26,7 +26,7 @@ a stream joins that thread. The old stream is now closed on a thread of its own,
 leaks a few threads and no longer stops recovery. The same experiment then recovered from all 291
 losses.
 
-## CPU: the target is missed
+## CPU through ALSA
 
 | Change | Effect |
 | --- | --- |
@@ -55,8 +55,7 @@ kernel, 5% to playout's interpolation and 2% to voice detection. Through PulseAu
 | Resynchronize after a device stall | See below | Kept |
 
 The four threads of the plugin and its callbacks use 9 to 15% of a core, so no change to the engine
-thread reaches 5% through it. Not tried: a backend that drives PulseAudio or ALSA directly from the
-engine thread's `ppoll`.
+thread reaches 5% through it. That led to the native backend below.
 
 ## A busy loop after a device stall
 
@@ -77,3 +76,43 @@ PulseAudio was paused for 350 ms, three times:
 
 Without a pause there is no gain: 15.8 to 22.2% before, and 15.2 to 23.4% after. A stall of under
 100 ms still adds its duration to the output delay until the clock steps.
+
+## A native backend with no audio thread
+
+The engine thread now speaks PulseAudio's protocol on a non-blocking socket. Every 50 ms it asks for
+the stream's position, which gives the time at which each sample sounds. A timer then writes each
+block just before the device takes it, and the server's requests are ignored. The capture socket wakes
+the thread only for the period that completes a frame. Capture runs before datagrams are handled, which
+removes the objection to that change above.
+
+ALSA devices keep their callbacks: a plugin's calls can block, as the deadlock above showed.
+
+Two runs of the dev profile, at a load average of about 80:
+
+| Path | Share of a core | Wake-ups a second | Sound server's share |
+| --- | --- | --- | --- |
+| ALSA plugin, 5 ms | 21.8, 23.1% | 2,987, 2,772 | 16.1, 16.9% |
+| Native, 5 ms | 9.9, 9.4% | 498, 490 | 15.7, 14.3% |
+| Native, 10 ms | 8.2, 8.6% | 388, 409 | 11.4, 10.4% |
+| WAV input, no output | 7.7, 7.5% | 417, 424 | |
+
+To check the reported delay, one null sink served as earpiece and microphone, and the period of the
+echo gave 54.9 ms against a reported 54.7. On PipeWire 0.3.65, the same test gave 65.5 against 55.3;
+the cause was not found. Unplugging and recovery worked there.
+
+### What remains
+
+Under similar load, a C program that only sleeps used 53 to 59 µs per wake-up, so 500 wake-ups a second
+cost 2.8% of a core before any work. Of the native client's profile, 48% was the kernel and 22% libopus.
+Four clients, each with one option, then ran concurrently, three times in rotation:
+
+| Option | Share of a core | Without it | Decision |
+| --- | --- | --- | --- |
+| Interpolate in chunks of 16 samples | 9.0, 8.1, 7.9% | 8.9, 7.9, 8.1% | No gain |
+| Read the capture socket only when a period is due | 9.4, 8.7, 8.8% | The same | No gain |
+| Never wake for a datagram; use kernel timestamps | 8.0, 7.4, 7.5% | The same | Rejected: a NACK's answer waits up to 5 ms, and 8 frames were concealed against 3 |
+| Encoder complexity 3 | 8.4, 8.2, 8.0% | 8.9, 8.6, 8.6% | Not adopted: the saving is small, and lower settings cost PESQ |
+| Encoder complexity 0 | 8.3, 8.4, 8.4% | The same | Rejected: 0.13 PESQ |
+| The first three, and complexity 0 | 8.0, 8.1, 7.2% | The same | |
+
+libopus is already built optimized, with run-time selection of AVX2, so no compiler flag was tried.

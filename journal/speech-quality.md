@@ -41,3 +41,18 @@ machine's load and the engine's repair code changed in between.
 Each recording peaked near -50 dBFS above 12 kHz, against -83 for the codec. In both recordings
 examined, the peak was at the loudest syllable, not at the relay crash, and the limiter alone gives
 the same level.
+
+## A wandering target
+
+Later runs scored 4.27 to 4.35 between sites, with almost no frame lost. The lag of each recording
+against its source showed a sawtooth: the target follows noisy quantiles, and the delay rose by up to
+10 ms at the full rate, then fell at the slow rate.
+
+| Option | PESQ between sites |
+| --- | --- |
+| Before | 4.27, 4.35, 4.30, 4.28, 4.29 |
+| Raise the delay at the slow rate too | 4.30, 4.24, 4.26, 4.24 |
+| **Leave errors of up to 15 ms, where the target is over 30 ms below the limit** | 4.34, 4.35, 4.34, 4.33, 4.36, 4.32, 4.35, 4.37 |
+
+The guess that the slow rate is free was wrong. Each new spurt starts at the target, so the error
+persists only on an open microphone.

@@ -7,7 +7,7 @@ use ratatui::Frame;
 use ratatui::layout::Constraint::{Fill, Length};
 use ratatui::layout::Layout;
 use ratatui::style::{Style, Stylize};
-use ratatui::text::Line;
+use ratatui::text::{Line, Text};
 use ratatui::widgets::{Block, LineGauge, Paragraph, Row, Table, Wrap};
 
 use crate::notice::{ChannelStatus, ClientStatus, LinkFigures, Notice};
@@ -34,7 +34,7 @@ impl Screen {
 
     pub fn draw_frame(&self, frame: &mut Frame, status: &ClientStatus) {
         let banners = create_banners(status);
-        let channel_height = status.channels.len().max(1) as u16 + 2;
+        let channel_height = status.channels.iter().map(get_row_height).sum::<u16>().max(1) + 2;
         let heights = [
             Length(2),
             Length(banners.len() as u16),
@@ -122,6 +122,10 @@ fn create_banners(status: &ClientStatus) -> Vec<Line<'_>> {
         .collect()
 }
 
+fn get_row_height(channel: &ChannelStatus) -> u16 {
+    channel.talkers.len().max(1) as u16
+}
+
 fn create_channel_row(channel: &ChannelStatus) -> Row<'_> {
     let flags = [
         (channel.safety_critical, "safety"),
@@ -137,11 +141,12 @@ fn create_channel_row(channel: &ChannelStatus) -> Row<'_> {
         .collect();
     let marker = if channel.is_selected { ">" } else { "" };
     Row::new([
-        marker.bold(),
-        channel.name.bold(),
-        flags.join(" ").dim(),
-        talkers.join(", ").green(),
+        Text::from(marker).bold(),
+        Text::from(&*channel.name).bold(),
+        Text::from(flags.join(" ")).dim(),
+        Text::from_iter(talkers).green(),
     ])
+    .height(get_row_height(channel))
 }
 
 fn create_meter(label: &str, level: f32) -> LineGauge<'_> {

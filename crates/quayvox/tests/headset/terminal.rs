@@ -36,7 +36,8 @@ impl Drop for Tmux {
 
 #[test]
 fn the_screen_shows_talkers_and_its_keys_work() {
-    let (cluster, [anna, ben]) = start_crew(1, ["anna", "ben"]);
+    let (cluster, [anna, ben, other]) = start_crew(1, ["anna", "ben", "maximiliana-lindqvist"]);
+    let _other = HeadsetProcess::start(&other, "none", "--talk open");
     let mut peer = HeadsetProcess::start_with_tone(&ben, 400, "--talk open");
     let tmux = Tmux { socket_path: cluster.get_path("tmux.socket") };
     let command = [
@@ -51,6 +52,7 @@ fn the_screen_shows_talkers_and_its_keys_work() {
     ];
     tmux.run_command(&[&["new-session", "-d", "-x", "80", "-y", "24"], &command[..]].concat());
     tmux.wait_for_text("ben (");
+    tmux.wait_for_text("lindqvist (");
     tmux.wait_for_text("Push to talk on crew");
     tmux.run_command(&["send-keys", "Space"]);
     tmux.wait_for_text("TALKING on crew");

@@ -14,6 +14,9 @@ use crate::sound::file_sink::FileSink;
 /// With the clock's own slew, less than the step at which playout skips audio.
 const MAX_LATENCY_CHANGE_PER_BLOCK: Duration = Duration::from_micros(100);
 
+/// A greater change applies at once. An idle device starts with up to 2 s of latency.
+const LATENCY_STEP_THRESHOLD: Duration = Duration::from_millis(10);
+
 #[derive(Default)]
 struct Playback {
     write_position: u64,
@@ -62,7 +65,9 @@ impl Connection<Playback> {
         render: &mut dyn FnMut(LocalTime, &mut [f32]),
     ) -> anyhow::Result<()> {
         let Playback { write_position, latency, samples, .. } = &mut self.state;
-        let previous_latency = latency.unwrap_or(lead_time);
+        let previous_latency = latency
+            .filter(|latency| latency.abs_diff(lead_time) < LATENCY_STEP_THRESHOLD)
+            .unwrap_or(lead_time);
         let latency = *latency.insert(lead_time.clamp(
             previous_latency.saturating_sub(MAX_LATENCY_CHANGE_PER_BLOCK),
             previous_latency + MAX_LATENCY_CHANGE_PER_BLOCK,

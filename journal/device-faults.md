@@ -1,0 +1,35 @@
+# A lost microphone or earpiece is a drop-out
+
+## Problem
+
+A signaller whose headset was unplugged stayed online, so the crane driver heard silence and no
+alarm. Only the signaller was warned, and only of a lost microphone.
+
+## Options
+
+| Option | Decision |
+| --- | --- |
+| The headset stops pinging | Not built: it adds the 1.2 s presence timeout, and ends the emergency button |
+| Treat any fault as unreachable | Not built: a talker would hear "no one is listening" while a member without a microphone listens |
+| A reliable `DeviceFaults` message, and a third presence state, `ListenOnly` | Kept. Members hear the existing drop-out alarm, because the required action is the same |
+
+A relay closes the connection of a headset that exceeds its request rate with this message, because
+dropping it would hide a fault. The headset repeats it after each attachment.
+
+Between two sites on the reference link, after killing or pausing the sound server, the warning took
+0.67 to 0.89 s through ALSA and 0.47 to 0.50 s natively.
+
+By default, PulseAudio moves a stream to another device when its own is removed, and the samples keep
+coming. Native streams forbid that, and `default` is resolved only once. Digital silence is not
+treated as a fault, because a hardware mute switch or a noise gate produces it too.
+
+## Pipes: live or a recording?
+
+`--input -` serves both `arecord`, whose backlog is hidden delay, and `cat`, which must lose nothing.
+
+1. A pipe that once filled a 500 ms queue counted as a recording for ever. Pausing the client for
+   1.5 s left a live writer's speech 316 to 356 ms late, and its stall was never reported.
+2. Treating every pipe as live fixed that, and discarded the speech of `cat`. That was a mistake.
+3. Now the client reads up to 30 s ahead. A recording's backlog grows, shrinks or is full, so only a
+   backlog that stays level is removed, along with what a live writer delivers while the client starts
+   or stalls. All ten test beeps arrived whole from `cat`, and from live chunks of 10 ms to 1 s.

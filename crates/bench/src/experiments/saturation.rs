@@ -12,6 +12,8 @@ use crate::workload::{Class, Shape, Workload};
 
 /// Small, because after a deep overload headsets request more repair for half a minute.
 const STEP_FACTOR: f64 = 1.12;
+/// The search ends after this many consecutive levels have failed.
+const MAX_FAILURE_COUNT: usize = 2;
 
 pub fn measure_saturation(
     testbed: &Testbed,
@@ -58,20 +60,25 @@ pub fn measure_saturation(
 /// Returns the highest tested talker count at which all runs were sustained, and its pair rate.
 fn find_sustained_level(session: &Session, options: &Options) -> anyhow::Result<(usize, f64)> {
     let measure_level = |talker_count| {
-        let run = session.measure_run(talker_count, options.get_run_duration())?;
-        anyhow::Ok(run.is_sustained().then(|| run.get_pair_rate()))
+        let rates = (0..options.runs).map(|_| {
+            let run = session.measure_run(talker_count, options.get_run_duration())?;
+            Ok(run.is_sustained().then(|| run.get_pair_rate()))
+        });
+        let rates = rates.collect::<anyhow::Result<Option<Vec<_>>>>()?;
+        anyhow::Ok(rates.map(|rates| (talker_count, rates[0])))
     };
-    let mut talker_count = options.talkers.unwrap_or(session.workload.default_talker_count);
-    while talker_count < session.workload.count_clients() && measure_level(talker_count)?.is_some()
-    {
+    let first_count = options.talkers.unwrap_or(session.workload.default_talker_count);
+    let (mut talker_count, mut sustained, mut failure_count) = (first_count.max(1), None, 0);
+    while failure_count < MAX_FAILURE_COUNT && talker_count <= session.workload.count_clients() {
+        let level = measure_level(talker_count)?;
+        failure_count = if level.is_some() { 0 } else { failure_count + 1 };
+        sustained = level.or(sustained);
         talker_count = (talker_count as f64 * STEP_FACTOR).ceil() as usize;
     }
-    loop {
+    talker_count = first_count;
+    while sustained.is_none() && talker_count > 1 {
         talker_count = (talker_count as f64 / STEP_FACTOR) as usize;
-        let rates = (0..options.runs).map(|_| measure_level(talker_count));
-        // A run with no talker is always sustained.
-        if let Some(rates) = rates.collect::<anyhow::Result<Option<Vec<_>>>>()? {
-            return Ok((talker_count, rates[0]));
-        }
+        sustained = measure_level(talker_count)?;
     }
+    Ok(sustained.unwrap_or_default())
 }

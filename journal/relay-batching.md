@@ -12,7 +12,7 @@ Teams, two relays, two runs each. This series used a receive model that adds abo
 | `batch_interval_us` | CPU per pair in process, µs | Delay p50 / p99, ms |
 | --- | --- | --- |
 | 0: wake on arrival | 16.2, 17.9 | 0.29-0.32 / 0.48-0.56 |
-| 300 (adopted) | 12.6, 12.8 | 0.57 / 1.05-1.07 |
+| 300 (the first choice) | 12.6, 12.8 | 0.57 / 1.05-1.07 |
 | 600 | 11.0, 11.5 | 0.80-0.82 / 1.61-1.66 |
 
 The p99 grows by twice the interval, because a frame may pass both relays of the site.
@@ -22,7 +22,7 @@ The p99 grows by twice the interval, because a frame may pass both relays of the
 | Rule | Dispatch, CPU per pair in process, µs |
 | --- | --- |
 | After each wake-up that found a datagram | 7.2, 7.4 |
-| Only while more than one datagram arrives per interval (adopted) | 6.6, and 5.7 in a run whose frames shared datagrams |
+| Only while more than one datagram arrives per interval (the first choice) | 6.6, and 5.7 in a run whose frames shared datagrams |
 
 The first rule makes a lone ping cost two wake-ups: its own, and a poll that finds nothing.
 
@@ -30,3 +30,47 @@ The first rule makes a lone ping cost two wake-ups: its own, and a poll that fin
 
 Each QUIC connection had its own liveness deadline. Rounding the deadlines to 250 ms moved teams from 13.9-14.0 to
 12.6-12.8 µs. Processes differ by about 1 µs, so that is an upper bound of the gain.
+
+## One hop instead of two
+
+The 1 ms target allowed only 300 µs, because half of a crew heard the talker through both relays: the standby's own copy
+came 2 ms later. On a clean uplink the headset now sends both copies at once (`27b02c7`). The mesh copy is then a backup
+that can wait 4 ms, and the interval can double (`e4fae66`).
+
+These series are three alternating runs of one binary with temporary switches, on a 32-vCPU machine. Its host was
+contended during the first run. CPU is in µs per pair.
+
+| Teams | Total CPU | Delay p99, ms |
+| --- | --- | --- |
+| Delayed second copy, 300 µs | 17.8, 14.3, 13.7 | 1.32, 0.91, 0.90 |
+| Simultaneous copies, 300 µs | 17.1, 15.3, 13.7 | 1.22, 0.64, 0.59 |
+| Simultaneous copies, 600 µs (adopted) | 16.1, 13.1, 11.7 | 1.25, 0.93, 0.89 |
+
+We expected fewer mesh datagrams to save CPU by themselves; they did not. On a lossy link the second copy is still delayed,
+so a frame that takes the mesh can wait two intervals. That cost at most 0.002 points of on-time share on `peak`.
+
+## One thread for all workers
+
+Each busy thread wakes once per interval, so giving a relay more workers raised its cost. A worker is now a value that
+moves between threads (`781156d`): the first thread runs all of them until it is 75% busy or 4 ms behind. Filling one worker
+with sessions before the next was rejected, because a session's load is unknown when it connects.
+
+`relay_cpu_us_per_pair` of `quayvox loadtest`, 10 s:
+
+| | `peak`, 2 workers per relay | `peer-team`, 4 workers (a later series) |
+| --- | --- | --- |
+| One thread, 600 µs (adopted) | 17.1, 14.5, 15.1 | 12.4, 12.2, 11.8 |
+| A thread for each worker | 20.8, 17.8, 17.2 | 14.2, 13.2, 12.9 |
+| 300 µs | 20.6, 18.1, 17.1 | |
+
+## Changes with no proven gain
+
+| Change | With | Without | Decision |
+| --- | --- | --- | --- |
+| A ping that is due within 20 ms leaves when a frame arrives. Dispatch, CPU | 8.5, 6.3, 6.6 | 7.1, 6.6, 6.7; frames shared datagrams in the first and last | Kept: it also saves the headset a wake-up |
+| Poll during each burst of arrivals, in place of the rule by mean rate above (`5bb8a08`). Dispatch, CPU | 6.3, 5.9, 6.5 | 8.5, 6.3, 6.6, on another machine | Kept: it needs no rate window |
+| A 500 µs scheduler slice for workers. `peak`, CPU | 13.3, 13.7, 13.3 | 13.4, 13.2, 13.9 | |
+| The same. Voice during a connection storm, p99 in ms | 2.2, 21, 1.8 | 53, 8.5, 9.0 | Kept |
+| Huge pages for the heap. Teams, CPU | 12.4, 13.2, 13.9 | 15.6, 13.4, 13.3 | Not adopted |
+
+The first pair of runs for the ping change read 15.7 and 9.0. That was other work on the measured CPUs.

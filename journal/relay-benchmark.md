@@ -35,9 +35,16 @@ similar share of that thread's CPU.
 - The first run of each series showed 0.4 to 1.0 duplicates per pair. Headsets request redundancy until they have measured
   their link, so each series now starts with a warm-up. The storm has none.
 
+## Order of runs
+
+In `cost`, servers alternate. Relays start afresh for each run, because processes differ by 1 to 2 µs. Mumble takes a minute
+to connect its clients and loads its CPUs while idle, so it is stopped with SIGSTOP between its runs. That does not raise its
+cost: 31.0 µs before the first suspension, and 27.2 and 28.5 after, on a busy machine.
+
+`saturation` first bisected. A level far above saturation left the headsets requesting extra copies, and the following levels
+failed with it: 575,000 pairs per second passed on the way up, and only 325,000 on the way down. It now climbs by 12%.
+
 ## Limits
 
-Servers run one after another, three runs each, and do not alternate: an idle Mumble with 2,500 clients would load the
-measured CPUs, and it takes a minute to reconnect. The published mix, moves, fault and Mumble saturation runs shared the
-machine with another experiment on other CPUs. With two dispatch talkers, the cost falls by a third when their random phases
+With two dispatch talkers, the cost falls by a third when their random phases
 overlap and their frames share datagrams; none of the published runs had that.

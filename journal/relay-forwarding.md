@@ -35,6 +35,10 @@ Prefetching saves 40%. The verdict cache is within the noise, and was worse in t
 profile put its lookups at 3.5% of the process, and they grow with the snapshot. Neither change was measured by itself
 on real sockets, where runs differ by about 1 µs in 12.
 
+Two later steps followed the profile, where the frame cache's lookup and stale NACK timers took 4.7% of a worker. Both now read
+small dense tables (`1ad7a05`); that step was not measured by itself. Prefetching only the half of a session that a datagram
+uses (`79e712b`) gave 13.8, 11.9 and 13.6 µs per team pair, against 13.4, 13.2 and 14.6 in alternating runs, which is within the noise.
+
 ## When a revision applies
 
 Applying before the disk write could let a restarted relay issue a view older than one that it has issued. Applying

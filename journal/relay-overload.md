@@ -29,8 +29,30 @@ pin its first worker to the same CPU.
 Dispatch goes far past the send path's packet rate because datagrams are built at the moment of sending: a backlog merges
 frames, down to 0.33 datagrams per pair at 3,150,000 pairs per second.
 
+## Priority channels lost more than ordinary ones
+
+At twice dispatch saturation, priority channels delivered 92% and ordinary ones 99.9%. The benchmark now reports each drop
+counter of the relay and of both kernels' sockets. With three workers at 3,150,000 pairs per second, one run each:
+
+| Load generator | Ordinary | Priority | Dropped by clients' sockets |
+| --- | --- | --- | --- |
+| All clients share threads | 72.3% | 56.0% | 105,746 |
+| Priority clients have their own threads (`623a204`) | 47.9% | 100.000% | 5,600 |
+
+So the loss was the generator's. Priority frames are merged least, their listeners get the most datagrams, and a saturated
+client thread reads as many from each socket. The search also found three real inversions:
+
+| Defect | Fix |
+| --- | --- |
+| A talker's own NACKs used up its datagram limit, which then dropped its frames and pings | Datagrams with only NACKs count separately |
+| A full ring between workers dropped any message | A quarter of it is reserved for priority frames and health |
+| Receive livelock: with reception alone saturating the workers, 0.22 datagrams left per pair, and priority channels delivered 61% after 223 ms in the socket | Up to 256 urgent datagrams leave per round. After 24 full receive batches, datagrams of headsets with no priority channel are dropped unopened until the socket is empty (`892e2d9`) |
+
+After these, eight workers on `af_xdp` at 1,013,000 team pairs per second delivered 100.000% of priority pairs in three runs
+(p99 32, 58 and 68 ms), and 91% to 94% of the others.
+
 ## Open
 
-Past about 1,650,000 dispatch pairs per second, priority channels lose more pairs than ordinary ones (8% against 0.1% at twice
-saturation), although their delay stays lower. Their frames are merged least, so their listeners get the most datagrams, and
-we suspect that the load generator's sockets overflow. The relay's drop counters were not read in those runs.
+An overload outlasts its cause. Its loss and delay make headsets request a second copy of each frame, so lower loads that
+followed one took 1.3 to 1.7 datagrams per pair, against 1.15. The relay drops those copies only while it is overloaded.
+Suppressing them for seconds would let one scheduling stall hurt the slow links that need them, so that was not built.

@@ -30,7 +30,10 @@ never waits for one: that datagram takes the UDP socket, which also makes the ke
 | `af_packet` | 99.969% | 20 / 220 ms | 2.7 million |
 | `af_xdp` | 99.973% | 20 / 240 ms | 2.7 million |
 
-No run had a violation. Both long gaps were at the first kill; we have not found their cause.
+No run had a violation. We suspected the bypass paths of the long gaps, wrongly: in three more runs of the pause and the first
+kill, the longest gap was 60 ms on `socket` and 80 ms on both others. The simulator, which has no send path, then produced
+180 ms. The gap was at the relay's *restart*, which the event includes. A burst began 0.2 s after it, and two listeners played
+its first frames under 1 ms past the deadline, because the new link's clock had not converged. `4d59913` fixes that.
 
 ## Distance from the roofline
 
@@ -38,5 +41,9 @@ On dispatch the relays cost 2.2 to 2.5 µs more than the bare loop on every path
 most of it to 1,500 pings a second, each of which wakes an idle virtual CPU: with 21 times the load, `af_xdp` costs 2.1 µs in
 process. On teams the relays also receive 0.75 headset datagrams per pair where Mumble receives 0.32, because each frame
 goes to both. That is the price of an inaudible failover and a 1 s link alarm, and we keep it.
+
+That attribution was only partly right: grouping the pings gained at most 0.3 µs ([relay-batching.md](relay-batching.md)). A later
+profile of dispatch put 76% of a worker in `sendmmsg` and 21% in user space, where cache misses lead. The bare loop has no
+per-listener state, and one thread whose caches stay warmer than those of two relays.
 
 Not tried: `AF_XDP` reception, zero-copy mode (veth has none), and segmentation offload on trunks.

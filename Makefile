@@ -35,6 +35,7 @@ $(ACCEPTANCE_TARGETS): build .venv/test.installed
 
 acceptance-scenarios:
 	$(PYTHON) tools/acceptance.py
+	QUAYVOX=$(QUAYVOX) $(PYTHON) tools/operate_under_load.py
 
 acceptance-faults:
 	$(QUAYVOX) simulate --random 100000

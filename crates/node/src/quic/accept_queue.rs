@@ -7,8 +7,8 @@ use quayvox_protocol::time::LocalTime;
 use quinn_proto::Incoming;
 
 const MAX_LENGTH: usize = 4096;
-/// Leaves one second of the client's `CONNECT_TIMEOUT` for the handshake.
-const MAX_WAIT: Duration = Duration::from_secs(2);
+/// Leaves 400 ms of the client's `CONNECT_TIMEOUT` for the handshake.
+const MAX_WAIT: Duration = Duration::from_millis(2600);
 
 /// Last in, first out: under overload, the newest clients are the ones that can still finish.
 #[derive(Default)]

@@ -6,6 +6,7 @@ use std::os::fd::AsFd;
 use std::time::Duration;
 
 use quayvox_protocol::machine::{DatagramEndpoint, MessageEndpoint, Persistent, Timed};
+use quayvox_protocol::time::LocalTime;
 
 use crate::disk::DiskWriter;
 use crate::udp::{ReceiveBatch, SendBatch};
@@ -13,6 +14,7 @@ use crate::{Clock, Disk, QuicTransport, Waker};
 
 const BATCH_SIZE: usize = 64;
 const MAX_RECEIVE_DURATION: Duration = Duration::from_millis(5);
+const MEMORY_RELEASE_INTERVAL: Duration = Duration::from_secs(10);
 
 /// The caller owns the loop: it passes its own inputs to the machine, takes the machine's own
 /// outputs, and calls [`EventLoop::run_once`]. Threads that queue an input call [`Waker::wake`].
@@ -24,6 +26,7 @@ pub struct EventLoop {
     waker: Waker,
     receive_batch: ReceiveBatch,
     send_batch: SendBatch,
+    next_memory_release_at: LocalTime,
 }
 
 impl EventLoop {
@@ -42,6 +45,7 @@ impl EventLoop {
             waker,
             receive_batch: ReceiveBatch::new(BATCH_SIZE),
             send_batch: SendBatch::new(BATCH_SIZE),
+            next_memory_release_at: clock.now(),
         })
     }
 
@@ -77,6 +81,10 @@ impl EventLoop {
         let now = self.clock.now();
         if machine.poll_timeout().is_some_and(|deadline| deadline <= now) {
             machine.handle_timeout(now);
+        }
+        if is_socket_empty && now >= self.next_memory_release_at {
+            self.next_memory_release_at = now + MEMORY_RELEASE_INTERVAL;
+            crate::process::release_free_memory();
         }
         self.flush_output(machine).map(drop)
     }

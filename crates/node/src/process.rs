@@ -36,6 +36,15 @@ pub fn raise_file_limit() -> io::Result<u64> {
     Ok(hard_limit)
 }
 
+/// Returns the allocator's free pages to the kernel. Otherwise glibc keeps the peak of each burst.
+pub(crate) fn release_free_memory() {
+    // SAFETY: `malloc_trim` takes no pointer, and locks each arena.
+    #[cfg(target_env = "gnu")]
+    unsafe {
+        libc::malloc_trim(0);
+    }
+}
+
 /// Returns the CPUs on which the calling thread may run.
 pub fn get_affinity() -> io::Result<Vec<usize>> {
     let set = sched_getaffinity(CURRENT_THREAD)?;

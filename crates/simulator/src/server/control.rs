@@ -49,6 +49,7 @@ impl Program for ControlProgram {
 
     fn start(environment: &Environment, disk: DiskState, seed: u64, now: LocalTime) -> Self {
         let mut config = Config::new(environment.node, environment.topology.clone());
+        config.min_compaction_interval = std::time::Duration::ZERO;
         config.compaction_entry_count =
             COMPACTION_ENTRY_COUNTS[seed as usize % COMPACTION_ENTRY_COUNTS.len()];
         let control = Control::new(config, disk, seed, now).expect("a node reads what it wrote");

@@ -57,3 +57,9 @@ pub fn set_affinity(cpus: &[usize]) -> io::Result<()> {
     cpus.iter().try_for_each(|&cpu| set.set(cpu))?;
     Ok(sched_setaffinity(CURRENT_THREAD, &set)?)
 }
+
+/// Leaves the calling thread only the CPU time that no other thread needs.
+pub(crate) fn set_idle_priority() {
+    // SAFETY: zero is a valid `sched_param`, and it outlives the call.
+    unsafe { libc::sched_setscheduler(0, libc::SCHED_IDLE, &std::mem::zeroed()) };
+}

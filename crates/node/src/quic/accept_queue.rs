@@ -29,7 +29,7 @@ impl AcceptQueue {
         Some(self.0.pop_back()?.1)
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+    pub fn len(&self) -> usize {
+        self.0.len()
     }
 }

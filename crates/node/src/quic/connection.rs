@@ -85,6 +85,11 @@ impl Connection {
         }
     }
 
+    /// Returns whether a client is connecting, so that the state machine knows nothing of it yet.
+    pub fn is_accepting(&self) -> bool {
+        matches!(self.state, State::Handshaking { expected_peer: None, .. })
+    }
+
     /// Counts one datagram, and returns whether it is within the peer's rate limit.
     pub fn admit_datagram(&mut self, now: LocalTime) -> bool {
         if !matches!(self.state, State::Open { peer: Identity::Headset { .. }, .. }) {

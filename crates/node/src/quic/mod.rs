@@ -4,24 +4,30 @@ mod accept_queue;
 mod congestion;
 mod connection;
 pub mod framing;
+mod handshake_thread;
 mod liveness;
 mod settings;
 mod statistics;
 mod streams;
 mod tls;
 
+use std::collections::hash_map::Entry;
 use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use accept_queue::AcceptQueue;
 use bytes::{Bytes, BytesMut};
 use congestion::CongestionControl;
 use connection::{Connection, Context};
+use handshake_thread::HandshakeThread;
 use quayvox_protocol::machine::{DatagramEndpoint, MessageEndpoint, Timed, Transmit};
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::{ConnectionId, Identity, TransportCommand, TransportEvent};
-use quinn_proto::{ClientConfig, ConnectionHandle, DatagramEvent, Endpoint, Incoming};
+use quinn_proto::{
+    ClientConfig, ConnectionEvent, ConnectionHandle, DatagramEvent, Endpoint, Incoming,
+};
 use rustc_hash::FxHashMap;
 pub use statistics::Statistics;
 
@@ -34,6 +40,11 @@ pub const PROTOCOL_VERSIONS: &[u32] = &[1];
 pub const MAX_CONNECTIONS: usize = 32_768;
 /// Bounds the time for which handshakes delay the datagrams of open connections.
 const ACCEPTS_PER_TIMEOUT: usize = 4;
+/// From this length of the accept queue on, a second thread shares the handshakes.
+const STORM_QUEUE_LENGTH: usize = 32;
+/// Further datagrams for a connection on that thread are dropped.
+const MAX_DEFERRED_EVENT_COUNT: usize = 8;
+const HANDSHAKE_POLL_INTERVAL: Duration = Duration::from_micros(500);
 
 /// One QUIC endpoint. Call `poll_transmit` until it returns `None` before each `poll_timeout`.
 pub struct QuicTransport {
@@ -46,7 +57,8 @@ pub struct QuicTransport {
     next_id: u64,
     accept_queue: AcceptQueue,
     accepts_per_timeout: usize,
-    /// `None` while `accept_queue` is empty.
+    handshake_thread: Option<HandshakeThread>,
+    /// `None` while no connection is in `accept_queue` or on `handshake_thread`.
     accept_time: Option<LocalTime>,
     timers: BTreeSet<(LocalTime, ConnectionHandle)>,
     /// Connections that may have a datagram to send or a new deadline.
@@ -93,6 +105,7 @@ impl QuicTransport {
             next_id: 0,
             accept_queue: AcceptQueue::default(),
             accept_time: None,
+            handshake_thread: None,
             accepts_per_timeout: ACCEPTS_PER_TIMEOUT,
             timers: BTreeSet::new(),
             transmit_queue: VecDeque::new(),
@@ -205,6 +218,7 @@ impl QuicTransport {
     }
 
     fn accept_queued_connections(&mut self, now: LocalTime) {
+        self.collect_handshakes(now);
         while let Some(incoming) = self.accept_queue.pop_expired(now) {
             self.refuse(now, incoming, "too many clients are connecting");
         }
@@ -217,7 +231,49 @@ impl QuicTransport {
                 None => break,
             }
         }
-        self.accept_time = (!self.accept_queue.is_empty()).then(|| now.add_signed_micros(1));
+        let is_thread_busy =
+            self.handshake_thread.as_ref().is_some_and(|thread| !thread.deferred_events.is_empty());
+        self.accept_time = match self.accept_queue.len() {
+            0 => is_thread_busy.then(|| now + HANDSHAKE_POLL_INTERVAL),
+            _ => Some(now.add_signed_micros(1)),
+        };
+    }
+
+    /// Returns `event` unless the handshake thread takes it.
+    fn offload_event(
+        &mut self,
+        handle: ConnectionHandle,
+        event: ConnectionEvent,
+    ) -> Option<ConnectionEvent> {
+        let is_storm = self.accept_queue.len() >= STORM_QUEUE_LENGTH;
+        if is_storm && self.handshake_thread.is_none() {
+            self.handshake_thread = HandshakeThread::spawn().ok();
+        }
+        let Some(thread) = &mut self.handshake_thread else { return Some(event) };
+        if let Some(events) = thread.deferred_events.get_mut(&handle) {
+            events.extend((events.len() < MAX_DEFERRED_EVENT_COUNT).then_some(event));
+        } else if is_storm
+            && thread.has_capacity()
+            && let Entry::Occupied(entry) = self.connections.entry(handle)
+            && entry.get().is_accepting()
+        {
+            thread.submit_event(handle, entry.remove(), event);
+        } else {
+            return Some(event);
+        }
+        None
+    }
+
+    fn collect_handshakes(&mut self, now: LocalTime) {
+        while let Some((handle, mut connection, events)) =
+            self.handshake_thread.as_mut().and_then(HandshakeThread::poll_result)
+        {
+            connection.is_in_transmit_queue = false;
+            self.connections.insert(handle, connection);
+            self.update_connection(now, handle, |connection, _| {
+                events.into_iter().for_each(|event| connection.quic.handle_event(event))
+            });
+        }
     }
 
     fn accept(&mut self, now: LocalTime, incoming: Incoming) {
@@ -299,6 +355,7 @@ impl DatagramEndpoint for QuicTransport {
         let data = BytesMut::from(&*datagram);
         match self.endpoint.handle(instant, source, None, None, data, &mut payload) {
             Some(DatagramEvent::ConnectionEvent(handle, event)) => {
+                let Some(event) = self.offload_event(handle, event) else { return };
                 self.update_connection(now, handle, |connection, context| {
                     if connection.admit_datagram(now) {
                         connection.quic.handle_event(event);

@@ -84,8 +84,8 @@ impl HeadsetPool {
         };
         let thread_count = thread_cpus.len();
         let mut device_lists: Vec<Vec<Device>> = (0..thread_count).map(|_| Vec::new()).collect();
-        // A decoding headset costs several times more, so each thread must get an equal share.
-        specs.sort_by_key(|spec| spec.agent.is_decoding);
+        // Decoding and busy headsets cost several times more, so each thread gets an equal share.
+        specs.sort_by_key(|spec| (spec.agent.is_decoding, spec.pairs_per_s as u64));
         for (index, spec) in specs.into_iter().enumerate() {
             let status = Arc::<DeviceStatus>::default();
             pool.device_indexes.insert(spec.agent.user_index, index);

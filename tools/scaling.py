@@ -51,7 +51,7 @@ def main() -> None:
         parser.error(f"--idle must have the relay counts of --loaded, {relay_counts}")
 
     print(f"| Median / maximum | {' | '.join(f'{count:,} relays' for count in relay_counts)} |")
-    print("| --- " * (len(reports) + 1) + "|")
+    print("| --- " * (len(relay_counts) + 1) + "|")
     figure = Figure(figsize=(13, 3), layout="constrained")
     for index, (title, series_name, role, key) in enumerate(PANELS, start=1):
         reports = series[series_name]

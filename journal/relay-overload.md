@@ -32,7 +32,7 @@ frames, down to 0.33 datagrams per pair at 3,150,000 pairs per second.
 ## Priority channels lost more than ordinary ones
 
 At twice dispatch saturation, priority channels delivered 92% and ordinary ones 99.9%. The benchmark now reports each drop
-counter of the relay and of both kernels' sockets. With three workers at 3,150,000 pairs per second, one run each:
+counter of the relay and of both sides' sockets. With three workers at 3,150,000 pairs per second, one run each:
 
 | Load generator | Ordinary | Priority | Dropped by clients' sockets |
 | --- | --- | --- | --- |

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Moves users on a local cluster of the port's size, with no voice, and prints what the nodes use.
 
-Each row has the greatest value of any node of a role since the previous row. QUAYVOX names the binary.
+Each row has the greatest value of any node of a role since the previous row.
+QUAYVOX names the binary.
 """
 
 import argparse

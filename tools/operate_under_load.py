@@ -107,7 +107,9 @@ def run_load_test(cluster: Cluster, processes: ExitStack, arguments: argparse.Na
     command = [QUAYVOX, "loadtest", str(scenario), f"--cluster={cluster.directory}/cluster.json"]
     command += [f"--report={report}", f"--seed={arguments.seed}"]
     command += [f"--set=duration_s={arguments.duration_s}"]
-    command = ["taskset", "--cpu-list", ",".join(map(str, CPUS[len(CPUS) // 3 :])), *command]
+    headset_cpus = CPUS[len(CPUS) // 3 :]
+    command += [f"--threads={len(headset_cpus)}"]
+    command = ["taskset", "--cpu-list", ",".join(map(str, headset_cpus)), *command]
     load_test = processes.enter_context(run_process(*command, stderr=subprocess.PIPE))
     assert load_test.stderr
     for line in load_test.stderr:

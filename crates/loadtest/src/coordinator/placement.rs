@@ -11,7 +11,7 @@ use crate::expected_load::{IDLE_HEADSET_WEIGHT, SiteLoad, compute_site_loads};
 // Each weight is the number of pairs per second that cost as much CPU time.
 const IDLE_RELAY_WEIGHT: f64 = 500.0;
 const CONTROL_WEIGHT: f64 = 1000.0;
-const CONTROL_WEIGHT_PER_SITE: f64 = 500.0;
+const CONTROL_WEIGHT_PER_SITE: f64 = 100.0;
 /// A split site also pays for its datagrams between machines.
 const SPLIT_WEIGHT_FACTOR: f64 = 1.3;
 

@@ -22,8 +22,8 @@ use crate::worker::{Environment, RunEvent, WorkerRecord};
 
 const COMMAND_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Each thread draws a link's outages separately, so a cluster of the port's size gets only one.
-const LOCAL_NODES_PER_THREAD: usize = 16;
-const MIN_CORES_PER_THREAD: usize = 8;
+const LOCAL_NODES_PER_THREAD: usize = 18;
+const MIN_CORES_PER_THREAD: usize = 4;
 /// After a datagram, the thread sleeps this long instead of waking for the next one, which would cost
 /// its sender too. It adds about as much delay as a switched LAN. See `journal/load-generator.md`.
 const BUSY_POLL_INTERVAL: Duration = Duration::from_micros(200);

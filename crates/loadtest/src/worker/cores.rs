@@ -9,8 +9,8 @@ use crate::headsets::HeadsetSpec;
 // Each weight is the number of pairs per second that cost a headset thread as much CPU time.
 const DECODED_PAIR_WEIGHT: f64 = 7.0;
 const RELAYED_PAIR_WEIGHT: f64 = 0.8;
-const SERVER_WEIGHT: f64 = 1600.0;
-const PROXY_WEIGHT_PER_SERVER: f64 = 400.0;
+const SERVER_WEIGHT: f64 = 1400.0;
+const PROXY_WEIGHT_PER_SERVER: f64 = 600.0;
 /// About a third of a slow core. More threads would spend their time on polling.
 const WEIGHT_PER_THREAD: f64 = 20_000.0;
 /// Leaves time for views and handshakes, which have no weight.
@@ -100,7 +100,7 @@ mod tests {
     }
 
     #[test]
-    fn many_servers_get_most_cores_and_leave_one_to_the_proxy() {
+    fn many_servers_get_most_cores_and_leave_two_to_the_proxy() {
         let load = MachineLoad {
             headset_count: 125,
             headset_weight: 6000.0,
@@ -108,8 +108,8 @@ mod tests {
             server_count: 25,
         };
         let plan = load.divide_cores(&CPUS, 8, None);
-        assert_eq!(plan.headset_cpus, [[8, 9]]);
-        assert_eq!((&plan.proxy_cpus[..], &plan.server_cpus[..]), CPUS.split_at(2));
+        assert_eq!(plan.headset_cpus, [[8, 9, 10]]);
+        assert_eq!((&plan.proxy_cpus[..], &plan.server_cpus[..]), CPUS.split_at(3));
     }
 
     #[test]

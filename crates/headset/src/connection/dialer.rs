@@ -29,6 +29,9 @@ const URGENT_ATTEMPT_DELAY: Duration = Duration::from_millis(200);
 const RECONNECT_DELAY: Duration = Duration::from_millis(700);
 /// Replaces `RECONNECT_DELAY` while no relay of the site is live.
 const URGENT_RECONNECT_DELAY: Duration = Duration::from_millis(300);
+/// A completed handshake shows that the link is back. A silent session then has this long to answer
+/// before it is replaced.
+const REPLACEMENT_DELAY: Duration = Duration::from_millis(30);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 const NOT_ENROLLED_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// How often the choice is reconsidered while a relay is missing.
@@ -55,6 +58,8 @@ struct Handshake {
     keys: VoiceKeys,
     local_index: u32,
     expires_at: LocalTime,
+    /// The message and its due time, until it is sent.
+    pending_attach: Option<(LocalTime, Attach)>,
 }
 
 #[derive(Default)]
@@ -111,6 +116,7 @@ impl Connections {
 
     /// Starts the connections that are missing, and returns when to call it again.
     pub(super) fn start_connections(&mut self, now: LocalTime, outputs: &mut Outputs) -> LocalTime {
+        self.send_due_attaches(now, outputs);
         self.dialer.retry_times.retain(|_, time| *time > now);
         let handshakes =
             self.dialer.attempts.iter().filter_map(|attempt| attempt.handshake.as_ref());
@@ -140,7 +146,10 @@ impl Connections {
             }
         }
         let is_settled = is_complete && self.dialer.attempts.is_empty();
-        now + if is_settled { PING_INTERVAL } else { POLL_INTERVAL }
+        let get_attach_time =
+            |attempt: &Attempt| Some(attempt.handshake.as_ref()?.pending_attach.as_ref()?.0);
+        let poll_time = now + if is_settled { PING_INTERVAL } else { POLL_INTERVAL };
+        self.dialer.attempts.iter().filter_map(get_attach_time).fold(poll_time, Ord::min)
     }
 
     fn replace_missing_relays(&mut self, now: LocalTime, outputs: &mut Outputs) {
@@ -213,8 +222,32 @@ impl Connections {
         true
     }
 
-    /// Sends `Attach`, or closes the connection if it is no longer needed: attaching would replace
-    /// a session that has come back.
+    /// Sends each `Attach` that is due, or closes its connection if that is no longer needed:
+    /// attaching would replace a session that has come back.
+    fn send_due_attaches(&mut self, now: LocalTime, outputs: &mut Outputs) {
+        let mut attempts = std::mem::take(&mut self.dialer.attempts);
+        attempts.retain_mut(|attempt| {
+            let Some(Handshake { connection, pending_attach, .. }) = &mut attempt.handshake else {
+                return true;
+            };
+            let Some((_, attach)) = pending_attach.take_if(|(due_at, _)| *due_at <= now) else {
+                return true;
+            };
+            let is_site_needed = attempt.is_discovery
+                || attempt.site == self.sites.site
+                || self.count_live_sessions(now, self.sites.site) == 0;
+            let is_needed = is_site_needed
+                && self.find_session(attempt.node).is_none_or(|session| session.is_silent(now));
+            if is_needed {
+                send_message(*connection, HeadsetMessage::Attach(attach), outputs);
+            } else {
+                outputs.commands.push_back(TransportCommand::Close { connection: *connection });
+            }
+            is_needed
+        });
+        self.dialer.attempts = attempts;
+    }
+
     pub fn handle_connected(
         &mut self,
         now: LocalTime,
@@ -228,13 +261,7 @@ impl Connections {
             Identity::Relay(attempt.node) == peer && attempt.handshake.is_none()
         };
         let attempt = self.dialer.attempts.extract_if(.., is_peer).next();
-        let Some(mut attempt) = attempt.filter(|attempt| {
-            let is_site_needed = attempt.is_discovery
-                || attempt.site == self.sites.site
-                || self.count_live_sessions(now, self.sites.site) == 0;
-            is_site_needed
-                && self.find_session(attempt.node).is_none_or(|session| session.is_silent(now))
-        }) else {
+        let Some(mut attempt) = attempt else {
             return outputs.commands.push_back(TransportCommand::Close { connection });
         };
         let local_index = self.dialer.next_local_index;
@@ -245,10 +272,13 @@ impl Connections {
             site: self.sites.site.0,
             topology: self.sites.topology.revision.into(),
         };
-        send_message(connection, HeadsetMessage::Attach(attach), outputs);
+        let delay = self.find_session(attempt.node).map_or(Duration::ZERO, |_| REPLACEMENT_DELAY);
+        let pending_attach = Some((now + delay, attach));
         let expires_at = now + CONNECT_TIMEOUT;
-        attempt.handshake = Some(Handshake { connection, address, keys, local_index, expires_at });
+        attempt.handshake =
+            Some(Handshake { connection, address, keys, local_index, expires_at, pending_attach });
         self.dialer.attempts.push(attempt);
+        self.send_due_attaches(now, outputs);
     }
 
     pub fn handle_connect_failed(

@@ -146,3 +146,17 @@ fn a_session_with_a_lone_relay_survives_on_a_slow_lossy_link() {
         assert!(testbed.clients[0].engine.is_ready());
     }
 }
+
+#[test]
+fn a_link_outage_replaces_no_session() {
+    let mut testbed = Testbed::start(1);
+    for outage_millis in (700..1000).step_by(13) {
+        testbed.set_link_state(0, LinkState::Down);
+        testbed.advance_millis(outage_millis);
+        testbed.set_link_state(0, LinkState::Up);
+        for _ in 0..100 {
+            testbed.advance_millis(10);
+            assert!(testbed.clients[0].engine.is_ready(), "after {outage_millis} ms");
+        }
+    }
+}

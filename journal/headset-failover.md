@@ -41,6 +41,10 @@ fell from 1,620 to 700 ms at p99, and failovers from 562 to 48.
 A fixed 300 ms was wrong: with 80 ms of Wi-Fi delay, one lost ping exceeded it, and headsets replaced
 healthy sessions forever. The delay is now at least six round trips.
 
+The earlier redial also raised `bursty-wifi` from no failover to 11, 4 and 1 over three seeds: after an outage,
+the handshake could finish before the old session's pong. A silent session now has 30 ms more to answer.
+That restored 0 in each seed, and the restart's gap became 780 ms at p99.
+
 ## Site discovery
 
 A headset whose primary is more than 10 ms away measures the other sites. It first moved to any site

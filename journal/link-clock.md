@@ -86,7 +86,8 @@ clocks at ±10,000 ppm, frames played at 466 ms, so scenarios now accept ±1,000
 
 A minimum is lower in the busier direction, which on a long WAN set the two directions' delays about
 4 ms apart. The last row is a cost, accepted because a WAN with heavy jitter once played 8% of its frames
-up to 3 ms late. The wider skew prior makes that more likely.
+up to 3 ms late. The wider skew prior makes that more likely. Still open: the sweep's 60 ms point has 98.6%,
+with frames up to 4 ms late, where 40 and 80 ms have 99.99%. We suspect the estimate, and have not traced it.
 
 A relay's *restart* caused rare gaps of 180 ms: a burst's first frame came over a session with two or three
 samples, and anchored the playout just past the deadline. A link now adds 32 ms over its squared sample

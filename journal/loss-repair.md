@@ -39,7 +39,22 @@ The same with the loss in outages of 40 ms:
 | Without uplink NACKs | 93.398 | 96.410 | 2.08 | 334 |
 | Two downlink copies in place of NACKs | 93.470 | 95.721 | 2.59 | 518 |
 
-CPU was not measured per mechanism. A relay's cost is mostly per datagram, so that column is the proxy.
+Relay CPU, from the same scenario on real processes: three alternating runs of 8 s on 4 vCPUs of a shared host.
+Runs marked * were invalid, because the load generator was late.
+
+| Mechanisms | µs per pair | Datagrams |
+| --- | --- | --- |
+| None | 27.3, 22.4, 20.4 | 1.24-1.25 |
+| **Default** | 28.7, 22.7, 23.7 | 1.87-1.89 |
+| Without two uplink copies | 32.7*, 29.9, 25.8 | 1.96-2.09 |
+| Without uplink NACKs | 33.5*, 31.1, 27.9 | 1.89-1.99 |
+| Without downlink NACKs | 27.7, 25.6, 28.4 | 1.49-1.51 |
+| Without redundancy | 28.2, 22.3, 25.3 | 1.87-1.91 |
+| Without start copies | 30.8, 24.0, 29.0 | 1.84-1.87 |
+| Two downlink copies in place of NACKs | 26.3, 30.3, 33.3 | 2.38-2.43 |
+
+All repair together cost 1 to 16% in adjacent runs. The noise between runs exceeds any single mechanism's
+cost, so datagrams remain the better measure of each.
 
 ## Decisions
 

@@ -74,6 +74,7 @@ impl EngineLoop {
         let socket =
             bind_client_socket(options.bind.unwrap_or_else(|| get_wildcard_address(&topology)))?;
         if let Some(address) = options.bind
+            && address.ip() != Ipv6Addr::UNSPECIFIED
             && !topology
                 .iter_nodes(Role::Relay)
                 .any(|relay| relay.address.is_ipv6() == address.is_ipv6())

@@ -71,6 +71,14 @@ fn a_certificate_past_its_half_life_is_renewed() {
 }
 
 #[test]
+#[ignore = "needs IPv6"]
+fn a_dual_stack_bind_address_reaches_ipv4_relays() {
+    let (_cluster, [anna]) = start_crew(1, ["anna"]);
+    let mut headset = HeadsetProcess::start(&anna, "none", "--bind [::]:0");
+    assert_eq!(headset.get_status()["user"], "anna");
+}
+
+#[test]
 fn errors_at_start_name_the_cause() {
     let (cluster, [anna]) = start_crew(1, ["anna"]);
     let text_path = cluster.get_cluster_path();

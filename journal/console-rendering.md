@@ -54,4 +54,5 @@ Three alternating page loads on 4 cores:
 - A real headset could not join the load test's own cluster, whose WAN proxy dropped unknown sources, so
   the talker's latency was first measured with no WAN delay. The proxy now admits such clients.
 - A roster that moves 90,000 users is acknowledged in 2 to 3 s. In two of four finished runs, one
-  application exceeded the request timeout and was reported as unknown. The cause has not been profiled.
+  application exceeded the request timeout and was reported as unknown. It has not recurred
+  since the changes in `roster-conflicts.md`.

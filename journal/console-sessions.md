@@ -24,3 +24,9 @@ Without a majority, the page says that the session was not revoked.
 A browser refuses such a request if the user only clicked through the first node's certificate warning,
 so the banner also offers to navigate. The page stays on a node that has no majority: it may be the only
 one that hears the dispatcher's own site.
+
+## Revoking a headset
+
+We assumed that a revocation was as fast as a mute, because the relay stops sending at once. Timed at the
+earpiece, ten times each, a mute took 10 to 30 ms and a revocation 65 to 100 ms: the headset played out
+its jitter buffer. It now discards the buffer, and both take 10 to 35 ms.

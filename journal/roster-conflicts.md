@@ -39,4 +39,8 @@ window. Four rosters in one run of `shift-change` each, through the API:
 | 32 KiB | 1,046 to 1,231 | 366 to 849 |
 | 256 KiB | 466 to 528 | 459 to 619 |
 
+The minimum now grows with the round-trip time, up to 128 KiB. In the page, three runs took 597 to 877 ms
+and then 756 to 779 ms. A 90,000-row roster, whose outcome was unknown at 32 KiB, takes 5.6 s and then
+2.9 s. Compressing the entry was not tried.
+
 The last few of 2,500 headsets add 150 to 500 ms, on Wi-Fi that loses 5% of packets.

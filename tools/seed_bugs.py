@@ -7,7 +7,7 @@ import subprocess
 import sys
 import tomllib
 from pathlib import Path
-from typing import TypedDict
+from typing import NotRequired, TypedDict
 
 ROOT = Path(__file__).resolve().parent.parent
 COPY_DIRECTORY = ROOT / "target" / "seeded-bugs"
@@ -22,6 +22,7 @@ class Edit(TypedDict):
 class Bug(TypedDict):
     name: str
     violations: list[str]
+    min_seed_count: NotRequired[int]
     edits: list[Edit]
 
 
@@ -66,10 +67,11 @@ def main() -> int:
         if arguments.only not in bug["name"]:
             continue
         build_with_edits(bug["edits"])
-        counts = count_detections(bug["violations"], arguments.seed_count)
+        seed_count = max(arguments.seed_count, bug.get("min_seed_count", 0))
+        counts = count_detections(bug["violations"], seed_count)
         is_success &= all(counts.values())
         details = ", ".join(f"{kind} in {count}" for kind, count in counts.items())
-        print(f"{bug['name']}: {details} of {arguments.seed_count} seeds", flush=True)
+        print(f"{bug['name']}: {details} of {seed_count} seeds", flush=True)
     return 0 if is_success else 1
 
 

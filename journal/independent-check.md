@@ -13,13 +13,17 @@ python -m tools.promise_check --binary target/release/quayvox --seed 1 --duratio
 | --- | --- | --- |
 | An acknowledged change survives, and keeps its version | promises, 1 | `durability`, `read_values` |
 | A key applies at most once; a refused or invalid change never applies | promises, 1 | `idempotency`, `refusals` |
+| A retry gets the first result, after a rollback of each control disk too | control | `retries`, `idempotency` |
 | Reads are linearizable; `expected_version` holds | api | `real_time_order`, `read_values`, `preconditions` |
 | Versions apply in order | promises, 1 | `view_order` |
 | No muted or unrouted talker plays at the applied version | promises, 2 | `routing` |
 | `--wait` succeeds only once the change is in effect | ctl | `effect` |
 | A revoked headset hears nothing; a revoked token changes nothing | api | `headset_revocation`, `token_revocation` |
+| A restore revives no revoked headset, token, account or session | operations | `restore` |
 | Audio plays in order, and is at most 300 ms old | promises, 3 | `audio_order`, `audio_age` |
-| Audio resumes within 1 s, and continues without a majority | promises, 4 and 5 | `audio_gaps` |
+| Each route's audio starts or resumes within 1 s, and continues without a majority | promises, 4 and 5 | `audio_gaps` |
+| A lost link alarms within 1 s; a lost member or microphone within 2 s | headset | `warnings` |
+| A headset starts, and its emergency arrives, with no control node | promises, 5 | `warnings`, `processes` |
 | Nothing is acknowledged without a majority | promises, 5 | `majority` |
 | `ctl` ends within 5 s | ctl | `ctl_duration` |
 | A node recovers from any disk with no operator, and none exits | control | `processes` |
@@ -28,18 +32,20 @@ python -m tools.promise_check --binary target/release/quayvox --seed 1 --duratio
 
 The tool starts `quayvox dev` with 2 sites, 4 relays and 5 control nodes, and 8 `quayvox headset` processes on pipes. Each
 of 4 talkers sends a tone whose frequency changes every 250 ms. Four API writers and two `ctl --wait` writers make
-conflicting changes and repeat keys, and one reader queries each control node.
+conflicting changes and repeat keys, and one reader queries each control node. Another client repeats acknowledged keys
+of any age, and uses credentials that were revoked after the stale disks were copied.
 
 Each run stops a minority and a majority of the control nodes, the leader included, together with one relay. It does so in
 five ways: paused, or killed and restarted on an intact, rebooted, stale or empty disk. Before a majority loses its disks,
 the writers wait for the relays, because the documented limit allows the loss of a change that no relay holds.
+Each run also pauses a talker and a listener, stalls a microphone, and ends by restoring a backup.
 
 After each run, each check is also given a corrupted copy of the history, and must report more violations than on the
-real one. All 17 do.
+real one. All 20 do.
 
-Not covered: packet loss, network partitions, the on-time share, a relay's internal order of versions, emergency alerts,
-and five empty control disks. Audio is resolved to 120 ms, with a 200 ms allowance for detection, so single frames are left
-to the harness. Time in which the tool itself was not scheduled is subtracted from each duration.
+Not covered: packet loss, network partitions, the on-time share, a relay's internal order of versions, schedules, and five
+empty control disks. Audio is resolved to 120 ms, with an allowance of 200 ms for routing and 40 ms for age, so single frames
+are left to the harness. Time in which the tool itself was not scheduled is subtracted from each duration.
 
 ## Findings
 
@@ -99,3 +105,53 @@ carrier index. All carriers remain multiples of 100 Hz, so each stays on its nei
 to 2,600 Hz, where the detector's decimation filter has a computed gain about 1.4% lower; the threshold is a quarter of a
 tone's mean amplitude. `recovers_talkers_and_phases_from_decoded_mix` detects each of the 23 after decoding, and
 `detects_tone_of_talker_with_no_played_frame` passes.
+
+## Second review
+
+A second reviewer checked the causal age bound (668b647), keys and revocations across a rollback (9c7c545), and the
+device-fault warning (854c594). The reviewer also ran the main commands with good and bad input, and generated unusual but legal
+scenarios: 2 to 100 users, 1 to 6 relays per site, 1 to 7 control nodes, and each action and link key in combination. About
+8,000 ran in the simulator, and 210 on real processes.
+
+Violation counts found only the drift defect. Listing the runs on the reference link with under 99% on time found more.
+
+| Finding | Reproduction | State |
+| --- | --- | --- |
+| After a talker's pause, its input pipe counted as a recording for good. Speech stayed 316-356 ms old, and a stalled microphone gave no warning | Pause `headset --input -` for 1.5 s under a live writer | Fixed in 69428a9 and 6648391; `audio_age` went from 1,437 violations to 0, and `warnings` from 4 to 0 |
+| Loss between sites was not repaired | 5% WAN loss: 96.1% on time with 10 ms outages, and 95.3% with independent loss and one relay per site | Fixed in f15ae63: 99.75% and 99.62%. With 40 ms outages, 95.7% became 99.22% at 63cc8bf |
+| Frames played up to 466 ms after capture | `clock_drift_ppm = 10000` on slow links; 16 of 500 runs | The bound now covers 1,000 ppm, and scenarios refuse more (104cc74) |
+| The clock stopped during system suspend, which hides a frame's age | By reading; the test machine cannot suspend | Fixed in ae3163b; not tested by the reviewer |
+| A site's only relay restarted after 50 ms, and the longest gap was 1,080 ms; 1,900 ms with two sites | `kill_relay` with `relays_per_site = 1` | Fixed from ceebcce on: 620 and 760 ms at 63cc8bf |
+| That fix kept headsets from connecting on slow links | One relay, and 80 ms of Wi-Fi delay | Fixed in 583dbe9 |
+| A key applied twice | Restore, roll each control disk back, retry | Fixed in 72c3b80 |
+| A restore revived a cancelled schedule | Back up, cancel, restore | Fixed in 72c3b80 |
+| A rollback dropped an unused enrolment token | Mute its user first | Fixed in 72c3b80 |
+| A retry of `user revoke` exits with 1 after a rollback | Roll each control disk back | Fixed in 352fbd0 if the relays return deltas; otherwise a documented limit |
+| A rejected key can apply after a rollback | The same | A documented limit |
+| `--input` and `--output` with one WAV file truncated it | | Now an error |
+| A script that resumes `dev` and waits for `cluster.json` can read the previous run's file | Stop `dev`, start it, and poll at once | Kept, because the file's commands and token stay usable; delete the file first |
+
+### Changed tests
+
+| Change | Verdict |
+| --- | --- |
+| b3db65e expects 105 frames after a partition, not 100 | As strict: the count is still exact, and five frames are now repaired |
+| 2841728 waits 250 ms before it restarts a relay | Accepted: deltas that concern no site are now deferred, and the assertions are unchanged |
+| 69428a9 paced a test's single write to the input pipe | Weaker: it hid the loss of piped recordings. Restored in 6648391 |
+| 583dbe9 counted only unplayed frames after a relay's restart | Weaker: late frames passed. Restored |
+| 4f360d5, in this tool, drops a window that spans a listener's pause | The check was wrong: seed 103 timed 22 ms from before a pause as after it. Another reviewer found the replacement as strict |
+| `seed_bugs.py` runs 6,000 seeds for "acknowledge before sync" | 1,000 seeds gave no `version_order`; 6,000 gave 10, and 22 `lost_change`. Both checkers must still fire, but on a larger sample |
+
+### Runs after the last fixes
+
+Release profile at 63cc8bf, 100 s each, at a load average of 50 to 65. Each of the 20 checks detected its corrupted history.
+
+| Seed | Change attempts | Acknowledged | Reads | Longest gap | Checks with violations |
+| --- | --- | --- | --- | --- | --- |
+| 7001 | 7,833 | 2,696 | 3,658 | 0.32 s | None |
+| 7002 | 5,937 | 1,383 | 2,138 | 0.89 s | None |
+| 7003 | 6,903 | 2,013 | 2,829 | 0.44 s | None |
+| 7004 | 9,296 | 2,058 | 3,116 | 0.60 s | None |
+
+With seed 7002, the tool itself was not scheduled for 10.9 s in total. At the same commit, 1,200 new generated scenarios in the
+simulator and 30 on real processes had no violation.

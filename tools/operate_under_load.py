@@ -24,6 +24,8 @@ from typing import Any
 from local_cluster import QUAYVOX, REPOSITORY, Cluster, run_cluster, run_process, wait_until
 
 MIN_ON_TIME_PERCENT = 99.9
+# Separates the start of speech from the first job in the report's timeline.
+LEAD_IN_S = 5
 # The servers get a third of these, and the headsets the rest.
 CPUS = sorted(os.sched_getaffinity(0))
 
@@ -95,12 +97,13 @@ class Operator:
         for name in list(self.process_ids):
             self.stop_node(name)
             self.start_node(name)
-        yield "restarted every node"
+            yield f"restarted {name}"
 
 
 def run_load_test(cluster: Cluster, processes: ExitStack, arguments: argparse.Namespace) -> Any:
     """Do the jobs within the measured period of a load test, and return its report."""
-    scenario, report = cluster.directory / "peak.toml", cluster.directory / "report.json"
+    scenario = cluster.directory / "peak.toml"
+    report = arguments.report or cluster.directory / "report.json"
     # A load test cannot impair the links between servers that it did not start.
     peak = (REPOSITORY / "scenarios/peak.toml").read_text()
     scenario.write_text(re.sub(r"\[network\.wan\][^[]*", "", peak))
@@ -117,6 +120,7 @@ def run_load_test(cluster: Cluster, processes: ExitStack, arguments: argparse.Na
         if line.startswith("Running"):
             break
     start_time = time.monotonic()
+    time.sleep(LEAD_IN_S)
     for job in Operator(cluster, processes).run_jobs():
         print(f"{time.monotonic() - start_time:5.1f} s: {job}", flush=True)
     if time.monotonic() - start_time > arguments.duration_s:
@@ -130,6 +134,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--duration-s", type=int, default=60)
+    parser.add_argument("--report", type=Path, help="keep the load test's JSON report here")
     arguments = parser.parse_args()
     os.sched_setaffinity(0, CPUS[: max(1, len(CPUS) // 3)])
     with ExitStack() as processes:

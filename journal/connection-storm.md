@@ -24,8 +24,31 @@ placement changed in the last step too.
 
 A slow handshake also inflates the connection's first round-trip sample, so the estimate is reset when it opens.
 
-## Limit
+## The 2.9 s runs
 
-One thread does all handshakes. In a profile, 38% of its time was in the kernel, 23% in cryptography and 13% in quinn. The
-2 s target is missed by about 4% at the median. We have not found why one run in three takes 2.9 s. Sharding QUIC endpoints over
-threads would remove the limit, but a site's relay has only two cores, and one carries voice.
+The work took about 2 s, which was also the queue's limit. The last clients were refused, and their retry delay and clock
+synchronization cost 0.9 s. The limit is now 2.6 s.
+
+## A second thread
+
+Cryptography is over a third of the coordinator's time in a storm, and the rest is spread thinly. So while 32 or more clients
+wait, a second thread processes their second flights, which hold both signature checks. A relay has two cores, and one carries
+voice, so the thread's priority matters. Measured on an idle 32-core machine:
+
+| Design | Seconds until all are ready | Talkers' frames delivered; p99 delay |
+| --- | --- | --- |
+| One thread, 2 s limit | 1.89, 2.03, 2.91 | 100%; 2 to 8 ms |
+| Second thread at equal priority | 1.61, 1.77, 1.77 | 96.5 to 100%; 72 to 242 ms |
+| One thread, 2.6 s limit | 1.91, 1.96, 2.05, 2.18, 2.23, 2.24 | 97.5 to 100%; 2 to 72 ms |
+| Second thread at nice 19 | 1.97, 2.14, 2.19, 2.23, 2.29, 2.30 | 98.5 to 100%; 14 to 58 ms |
+| **Second thread at `SCHED_IDLE`** | 1.71, 1.71, 1.88, 1.99, 2.01, 2.03 | 97.3 to 100%; 9 to 177 ms |
+
+The first two rows are from an earlier build of the relay, which shed less; we did not find out why. The third and last rows
+alternated. The last row's two slowest runs shared their host with other work; its other four delivered at least 99.67%.
+
+## Probe backoff, rejected
+
+On a busy machine, with the clients' six cores over 90% used, the storm took 8 to 11 s and talkers lost up to 47% of their frames.
+Late headsets probe and ask for repairs, which doubled the uplink. We tried spacing probes by four times the queueing delay. On
+the idle machine it gained nothing (1.84, 2.05 and 2.93 s), on the busy one noise hid any effect, and it cost `bursty-wifi` 0.1
+points of its on-time share. A relay and headsets that are all short of CPU can still fall into this state.

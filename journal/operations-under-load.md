@@ -1,0 +1,25 @@
+# Routine jobs at peak load
+
+## Problem
+
+Adding, draining, replacing and removing nodes had been measured only by hand, with 500 users online.
+`tools/operate_under_load.py` does each job, and a rolling restart, on a local cluster while `peak` runs against it.
+
+## Runs
+
+All ran on a shared 32-vCPU machine, and none broke a promise.
+
+| Users online | Cores | On time | Late timers in the load generator |
+| --- | --- | --- | --- |
+| 500 | 12 | 99.999% | 0.00% |
+| 2,500, five runs | 16 | 95.9, 98.4, 98.5, 98.9, 99.1% | 2.3 to 5.0%, so each run is invalid |
+| 2,500, four runs beside heavy builds | 12 or 16 | 3 to 86% | 15 to 95% |
+
+**Wrong guess.** The worst seconds were the first three, and we blamed the start of speech. With 5 s before the first job,
+those seconds were at 100%, and the dip (88 and 93%) moved to the addition of the relay. Some restarts of a relay have a similar
+dip. Most other seconds are above 99.9%.
+
+The cause is open. A change of topology sends 5,000 messages at once, and a restart causes hundreds of handshakes. The load
+generator stalled for up to 200 ms in these runs, which real headsets would not, but the eight relays also shared five cores.
+In three runs, some listeners had gaps of 16 s or more; in the worst, most missed frames were played late. Headsets that move
+to another site would explain that, because these runs have no WAN delay, but we did not confirm it.

@@ -42,3 +42,17 @@ In the last run, the machines with the most late timers lost 1.4 to 2.3 of their
 relays use about 0.85 cores in forwarders, 0.25 in coordinators and 0.07 for the disk. About 7% of the forwarders' time
 repeats the gate's lookup for every stream after each snapshot. We left that, because skipping it would make the gate
 depend on a correct list of affected channels.
+
+Without events, the ratio to `peak` was 1.34, against 2.0 with them, both with even sites. So batching between sites was
+never the whole answer. With `site_skew = 0.3`, whose largest site was split between machines, one run gave 99.89% on time
+and a gap p99 of 440 ms at the crash. [Scale](../docs/scale.md) has the final runs.
+
+## One valid run was not enough
+
+At `63cc8bf`, two runs of `thousand-nodes` on 40 unselected machines each were invalid: 97.4% and 62.7% on time. Most of the
+late machines held 37 relays, and many had little steal time. We inferred that their single proxy thread had saturated. With
+two threads, and no whole machines for control nodes (`4387308`), three runs were valid, on machines chosen for low steal time,
+several of which had been among the late ones. The two causes are not separated.
+
+The product still adds work under such congestion: in the worse run, the median relay had tried 159 peers instead of 110,
+as substitutes for slow ingresses, and sent twice the datagrams.

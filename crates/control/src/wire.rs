@@ -10,7 +10,7 @@ use raft::eraftpb::{self, EntryType, MessageType};
 
 use crate::{Refusal, Request};
 
-const PEER_PROTOCOL_VERSION: u8 = 1;
+const PEER_PROTOCOL_VERSION: u8 = 2;
 
 /// One message between two control nodes.
 #[derive(Clone, PartialEq, Message)]

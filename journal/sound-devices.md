@@ -116,3 +116,6 @@ Four clients, each with one option, then ran concurrently, three times in rotati
 | The first three, and complexity 0 | 8.0, 8.1, 7.2% | The same | |
 
 libopus is already built optimized, with run-time selection of AVX2, so no compiler flag was tried.
+
+We expected an idle machine to halve these figures. At a load average of 3, an empty wake-up still cost
+46 µs, and the release build used 6.3% with files and 9.2% natively. The target remains missed.

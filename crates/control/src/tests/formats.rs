@@ -42,7 +42,7 @@ fn peer_messages_round_trip_and_corrupt_ones_decode_without_panic() {
         }
         bytes[0] += 1;
         assert!(
-            PeerEnvelope::from_bytes(&bytes).unwrap_err().to_string().contains("format version 2")
+            PeerEnvelope::from_bytes(&bytes).unwrap_err().to_string().contains("format version 3")
         );
     }
 }

@@ -12,6 +12,8 @@ from .model import build_routes, is_always_audible, is_routed
 DETECTION_DELAY_S = 0.2
 MAX_AGE_S = 0.3
 MAX_GAP_S = 1.0
+# The link alarm's 1 s, less the interval between a headset's pings.
+MIN_OFFLINE_PAUSE_S = 0.65
 MAX_CTL_DURATION_S = 5.0
 
 
@@ -146,6 +148,16 @@ def check_routing(history: History) -> Iterator[str]:
             yield f"{tone} is unrouted at versions {oldest} to {newest}"
 
 
+def get_effect_time(history: History, write: Write, listener: str) -> float:
+    """`--wait` covers online headsets. An offline one must apply `write` as it resumes."""
+    for pause in (
+        outage for outage in history.audio_outages if outage.name == f"{listener} paused"
+    ):
+        if pause.start + MIN_OFFLINE_PAUSE_S < write.end < pause.end:
+            return pause.end
+    return write.end
+
+
 def check_effect(history: History) -> Iterator[str]:
     """After `--wait`, no view has a route of the named user that the change's version lacks."""
     routes = build_routes(history)
@@ -156,7 +168,8 @@ def check_effect(history: History) -> Iterator[str]:
         for talker, listener in itertools.product(TALKERS, LISTENERS[:-1]):
             users = [talker] if operation["op"] == "mute" else [talker, listener]
             # An event's timestamp is taken when it is printed, after the view has applied.
-            deadline = write.end + DETECTION_DELAY_S + sum_stalls(history, write.end, write.end + 1)
+            time = get_effect_time(history, write, listener)
+            deadline = time + DETECTION_DELAY_S + sum_stalls(history, time, time + 1)
             version = get_applied_version(history, listener, deadline)
             if (
                 operation["user"] in users

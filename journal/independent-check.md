@@ -139,6 +139,7 @@ Violation counts found only the drift defect. Listing the runs on the reference 
 | 2841728 waits 250 ms before it restarts a relay | Accepted: deltas that concern no site are now deferred, and the assertions are unchanged |
 | 69428a9 paced a test's single write to the input pipe | Weaker: it hid the loss of piped recordings. Restored in 6648391 |
 | 583dbe9 counted only unplayed frames after a relay's restart | Weaker: late frames passed. Restored |
+| 5a61299 starts test headsets once the relays have their enrolment | Accepted: the assertions are unchanged. A headset that starts sooner can still fall back to another site, with a cue |
 | 4f360d5, in this tool, drops a window that spans a listener's pause | The check was wrong: seed 103 timed 22 ms from before a pause as after it. Another reviewer found the replacement as strict |
 | `seed_bugs.py` runs 6,000 seeds for "acknowledge before sync" | 1,000 seeds gave no `version_order`; 6,000 gave 10, and 22 `lost_change`. Both checkers must still fire, but on a larger sample |
 
@@ -155,3 +156,20 @@ Release profile at 63cc8bf, 100 s each, at a load average of 50 to 65. Each of t
 
 With seed 7002, the tool itself was not scheduled for 10.9 s in total. At the same commit, 1,200 new generated scenarios in the
 simulator and 30 on real processes had no violation.
+
+The check was repeated at a9680a1, after a further dialer fix; seed 8004 used the release profile, and the others `quick`.
+
+| Seed | Change attempts | Acknowledged | Reads | Longest gap | Checks with violations |
+| --- | --- | --- | --- | --- | --- |
+| 8001 | 10,247 | 3,518 | 4,492 | 0.31 s | None |
+| 8002 | 8,617 | 3,529 | 4,593 | 0.28 s | `effect`, twice |
+| 8003 | 9,894 | 4,067 | 5,125 | 0.28 s | None |
+| 8004 | 10,642 | 3,320 | 4,378 | 0.40 s | None |
+
+In seed 8002, `--wait` succeeded while a listener had been paused for 1.08 s. The promise covers online headsets; this one
+applied the changes as it resumed, and played nothing of the old route. The check was wrong, and now times a listener that has been
+paused for 0.65 s from its resumption. The same recorded history then has no violation, and its corrupted copy is still detected.
+
+An upgrade from the release before these fixes was run with a tone between two sites. A lone upgraded control node and its peers
+logged each other's format versions, and the other four kept accepting changes. Upgrading the five together, and then each relay
+in turn, kept an earlier key's result, and the tone's longest gap was 14 ms.

@@ -35,6 +35,9 @@ kill, the longest gap was 60 ms on `socket` and 80 ms on both others. The simula
 180 ms. The gap was at the relay's *restart*, which the event includes. A burst began 0.2 s after it, and two listeners played
 its first frames under 1 ms past the deadline, because the new link's clock had not converged. `4d59913` fixes that.
 
+With 600 headsets on a busy machine, `maintenance` and `control-faults` had no violation on either bypass path, and were 99.76% to
+99.96% on time; one of the four runs was invalid. Gap p99 reached 200 ms in `maintenance`; `socket` was not run beside them.
+
 ## Distance from the roofline
 
 On dispatch the relays cost 2.2 to 2.5 µs more than the bare loop on every path, so the excess is not in sending. We attribute

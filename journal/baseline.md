@@ -28,3 +28,24 @@ One 8-vCPU machine could not carry `peak` with its 13 servers at this commit: th
 
 The relay optimizations between the two show no gain here: the median is 12% worse, inside the baseline's range. The cause
 was not investigated. The load test also changed between them, in how many workers it gives a relay.
+
+## Commit 63cc8bf against it
+
+Full-length runs on a quiet 32-vCPU machine, alternately, seeds 1 to 3:
+
+| | Baseline | 63cc8bf |
+| --- | --- | --- |
+| `peak`: relay CPU per pair, µs | 17.55, 16.81, 16.75 | 13.16, 12.38, 13.39 |
+| `peak`: datagrams per pair | 1.655, 1.652, 1.650 | 1.733, 1.733, 1.729 |
+| `relay-faults`: relay CPU per pair, µs | 22.34, 21.96, 21.71 | 17.16, 16.38, 17.19 |
+| `relay-faults`: longest gap, ms | 40, 220, 320 | 20, 40, 40 |
+| `dispatch-failover`: on time, % | 99.735, 99.729, 99.840 | 99.992, 99.988, 99.984 |
+| `dispatch-failover`: datagrams per pair | 1.452, 1.472, 1.546 | 1.614, 1.632, 1.689 |
+| `dispatch-failover`: relay CPU per pair, µs | 9.15, 8.43, 8.56 | 9.11, 9.25, 9.46 |
+
+`peak` costs 22% less CPU; `relay-batching.md` has the changes. The higher on-time share costs 5% more datagrams at `peak`,
+and 10% more, with 8% more CPU, in `dispatch-failover`.
+
+**Wrong guess.** We thought that 12 cores of their own would isolate a load test from compilers on the other cores. `peak` with
+three relays per site fell to 63-66% on time there, before and after these changes alike, with under 1% steal time. The virtual
+CPUs probably share physical cores.

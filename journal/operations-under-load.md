@@ -12,6 +12,7 @@ All ran on a shared 32-vCPU machine, and none broke a promise.
 | Users online | Cores | On time | Late timers in the load generator |
 | --- | --- | --- | --- |
 | 500 | 12 | 99.999% | 0.00% |
+| 2,500, seeds 1 to 3, no builds | 28, 32, 32 | 99.961, 99.997, 99.999% | Each run is valid |
 | 2,500, five runs | 16 | 95.9, 98.4, 98.5, 98.9, 99.1% | 2.3 to 5.0%, so each run is invalid |
 | 2,500, four runs beside heavy builds | 12 or 16 | 3 to 86% | 15 to 95% |
 
@@ -19,7 +20,8 @@ All ran on a shared 32-vCPU machine, and none broke a promise.
 those seconds were at 100%, and the dip (88 and 93%) moved to the addition of the relay. Some restarts of a relay have a similar
 dip. Most other seconds are above 99.9%.
 
-The cause is open. A change of topology sends 5,000 messages at once, and a restart causes hundreds of handshakes. The load
+With 28 cores, the first seed still dipped to 98.9% for the second of that addition, and no gap exceeded 100 ms. So the
+misses on 16 cores came from a shortage of CPU, in the relays or the load generator. A change of topology sends 5,000 messages at once, and a restart causes hundreds of handshakes. The load
 generator stalled for up to 200 ms in these runs, which real headsets would not, but the eight relays also shared five cores.
 In three runs, some listeners had gaps of 16 s or more; in the worst, most missed frames were played late. Headsets that move
 to another site would explain that, because these runs have no WAN delay, but we did not confirm it.

@@ -56,3 +56,9 @@ Three alternating page loads on 4 cores:
 - A roster that moves 90,000 users is acknowledged in 2 to 3 s. In two of four finished runs, one
   application exceeded the request timeout and was reported as unknown. It has not recurred
   since the changes in `roster-conflicts.md`.
+
+## Fifty consoles on a contended host
+
+Two series seemed to show that consoles cost voice: 97.80, 99.99, 99.57, 99.73, 99.97 and 99.89% on time with them, against
+99.78, 99.62, 99.85, 99.51, 99.996 and 99.999% without. Six of these twelve runs were invalid for late timers. On a quiet
+host, all twelve runs were valid and within 99.998 to 99.999%, with or without consoles.

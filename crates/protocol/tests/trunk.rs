@@ -8,8 +8,12 @@ use quayvox_protocol::machine::MAX_DATAGRAM_SIZE;
 use quayvox_protocol::trunk::{Availability, Heartbeat, Presence, TRUNK_VERSION, TrunkMessage};
 use quayvox_routing::{Revision, UserId};
 
-const AVAILABILITIES: &[Availability] =
-    &[Availability::Unreachable, Availability::ListenOnly, Availability::Reachable];
+const AVAILABILITIES: &[Availability] = &[
+    Availability::Unreachable,
+    Availability::EarpieceLost,
+    Availability::ListenOnly,
+    Availability::Reachable,
+];
 
 proptest! {
     #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), failure_persistence: None, cases: 2000, ..Default::default() })]

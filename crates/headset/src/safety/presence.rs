@@ -19,7 +19,7 @@ pub(crate) struct Presence {
     reports: BTreeMap<(ConnectionId, ChannelId), Reachability>,
     /// The primary's latest report for each channel of the view.
     current: BTreeMap<ChannelId, Reachability>,
-    /// Unacknowledged members of safety-critical channels who are no longer reachable.
+    /// Unacknowledged members of safety-critical channels who are unreachable or have a device fault.
     dropped_members: BTreeSet<(ChannelId, UserId)>,
 }
 
@@ -55,12 +55,11 @@ impl Presence {
                 continue;
             };
             let previous = self.current.insert(channel.id, report.clone()).unwrap_or_default();
-            for user in previous.online_members.into_iter().map(UserId) {
+            for user in iter_dropped_members(&previous, report) {
                 if channel.safety_critical
                     && user != view.user.id
-                    && !report.online_members.contains(&user.0)
+                    && self.dropped_members.insert((channel.id, user))
                 {
-                    self.dropped_members.insert((channel.id, user));
                     outputs.emit_event(Event::MemberDropped { channel: channel.id, user });
                     alarms.raise_alarm(now, Cue::MemberDropped, outputs);
                 }
@@ -73,4 +72,14 @@ impl Presence {
         let is_partitioned = self.current.values().any(|report| report.is_partitioned);
         alarms.set_active(now, Cue::MembersUnreachable, is_partitioned, outputs);
     }
+}
+
+/// Yields the members who went offline since `previous`, then those with a new device fault.
+fn iter_dropped_members<'a>(
+    previous: &'a Reachability,
+    current: &'a Reachability,
+) -> impl Iterator<Item = UserId> {
+    let offline = previous.online_members.iter().filter(|id| !current.online_members.contains(id));
+    let faulty = current.faulty_members.iter().filter(|id| !previous.faulty_members.contains(id));
+    offline.chain(faulty).copied().map(UserId)
 }

@@ -107,7 +107,6 @@ fn a_device_fault_warns_a_safety_critical_channel_on_any_site_and_after_reattach
         assert_eq!(testbed.get_alarms(LISTENER), [Cue::MemberDropped]);
 
         // A member without a microphone still listens.
-
         testbed.press_talk(LISTENER);
         testbed.advance_millis(100);
         let cue_count = testbed.clients[LISTENER].find_cue_times(Cue::NoListeners).len();
@@ -116,6 +115,30 @@ fn a_device_fault_warns_a_safety_critical_channel_on_any_site_and_after_reattach
         testbed.clients[TALKER].engine.set_device_faults(testbed.now, DeviceFaults::default());
         testbed.advance_millis(1000);
         assert_eq!([TALKER, LISTENER].map(|index| testbed.get_alarms(index)), [[], []]);
+    }
+}
+
+#[test]
+fn a_device_fault_that_precedes_either_members_join_warns_a_safety_critical_channel() {
+    for (site, is_microphone_lost) in [(0, true), (0, false), (1, true), (1, false)] {
+        for join_order in [["user-0", "user-1"], ["user-1", "user-0"]] {
+            let faults = DeviceFaults { is_microphone_lost, is_earpiece_lost: !is_microphone_lost };
+            let mut testbed = Testbed::start(2);
+            testbed.clients[TALKER].site.0 = site;
+            testbed.restart_client(TALKER);
+            testbed.clients[TALKER].engine.set_device_faults(testbed.now, faults);
+            testbed.advance_millis(1000);
+            for user in join_order {
+                testbed.apply_change([Operation::move_user(user, "crew", "crane")]);
+            }
+            testbed.advance_millis(1000);
+            assert_eq!(testbed.get_alarms(LISTENER), [Cue::MemberDropped]);
+
+            testbed.clients[LISTENER].engine.acknowledge_alarms();
+            testbed.kill_relay(testbed.get_primary_index(LISTENER));
+            testbed.advance_millis(4000);
+            assert_eq!(testbed.clients[LISTENER].find_cue_times(Cue::MemberDropped).len(), 1);
+        }
     }
 }
 

@@ -89,6 +89,10 @@ pub struct Reachability {
     /// ascending order; otherwise empty. The headset warns when a user leaves this list.
     #[prost(uint32, repeated, tag = "4")]
     pub online_members: Vec<u32>,
+    /// Like `online_members`, for the reachable members with `DeviceFaults`. The headset warns when
+    /// a user enters this list, even one who was never in `online_members`.
+    #[prost(uint32, repeated, tag = "5")]
+    pub faulty_members: Vec<u32>,
 }
 
 /// An emergency alert. It may arrive many times; an acknowledged alert never becomes active again.

@@ -69,11 +69,19 @@ pub struct Hello {
 /// What an attached user can do. A user with several sessions has the greatest of their values.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Availability {
-    /// Silent for `access::PRESENCE_TIMEOUT`, or without a working earpiece.
+    /// Silent for `access::PRESENCE_TIMEOUT`.
     Unreachable,
+    /// Without a working earpiece.
+    EarpieceLost,
     /// Without a working microphone.
     ListenOnly,
     Reachable,
+}
+
+impl Availability {
+    pub fn can_hear(self) -> bool {
+        self >= Self::ListenOnly
+    }
 }
 
 /// The users attached to the sender or, between sites, to any relay of the sender's site.
@@ -91,6 +99,9 @@ pub struct Presence {
     /// Also listed in `unreachable`, for relays that predate this field.
     #[prost(uint32, repeated, tag = "5")]
     listen_only: Vec<u32>,
+    /// Also listed in `unreachable`, like `listen_only`.
+    #[prost(uint32, repeated, tag = "6")]
+    earpiece_lost: Vec<u32>,
 }
 
 impl Presence {
@@ -107,6 +118,10 @@ impl Presence {
                     presence.unreachable.push(user.0);
                     presence.listen_only.push(user.0);
                 }
+                Some(Availability::EarpieceLost) => {
+                    presence.unreachable.push(user.0);
+                    presence.earpiece_lost.push(user.0);
+                }
                 Some(Availability::Unreachable) => presence.unreachable.push(user.0),
                 None => presence.detached.push(user.0),
             }
@@ -119,6 +134,7 @@ impl Presence {
         [
             (&self.reachable, Some(Availability::Reachable)),
             (&self.unreachable, Some(Availability::Unreachable)),
+            (&self.earpiece_lost, Some(Availability::EarpieceLost)),
             (&self.listen_only, Some(Availability::ListenOnly)),
             (&self.detached, None),
         ]

@@ -156,13 +156,15 @@ impl Coordinator {
         let Audience { mut destinations, reachable_members, is_partitioned } =
             channel.map(|channel| self.locate_audience(snapshot, channel)).unwrap_or_default();
         let is_safety_critical = channel.is_some_and(|channel| channel.safety_critical);
-        let online_members: Vec<_> = reachable_members
-            .iter()
-            .filter(|(_, availability)| {
-                is_safety_critical && *availability == Availability::Reachable
-            })
-            .map(|(member, _)| member.0)
-            .collect();
+        let list_members = |states: &[Availability]| -> Vec<u32> {
+            reachable_members
+                .iter()
+                .filter(|(_, availability)| is_safety_critical && states.contains(availability))
+                .map(|(member, _)| member.0)
+                .collect()
+        };
+        let online_members = list_members(&[Availability::Reachable]);
+        let faulty_members = list_members(&[Availability::EarpieceLost, Availability::ListenOnly]);
 
         let tracked = self.channels.tracked.entry(id).or_default();
         for (connection, sent) in &mut tracked.listeners {
@@ -170,9 +172,12 @@ impl Coordinator {
             destinations.worker_mask |= 1 << session.address.worker;
             let reachability = Reachability {
                 channel: id.0,
-                has_listeners: reachable_members.iter().any(|(member, _)| *member != session.user),
+                has_listeners: reachable_members.iter().any(|(member, availability)| {
+                    *member != session.user && availability.can_hear()
+                }),
                 is_partitioned,
                 online_members: online_members.clone(),
+                faulty_members: faulty_members.clone(),
             };
             if sent.as_ref() != Some(&reachability) {
                 *sent = Some(reachability.clone());
@@ -222,7 +227,7 @@ impl Coordinator {
                     insert_sorted(&mut destinations.mesh_peers, attachment.node);
                 } else {
                     insert_sorted(&mut destinations.remote_sites, peer.site);
-                    is_partitioned |= attachment.availability > Availability::Unreachable
+                    is_partitioned |= attachment.availability.can_hear()
                         && !peer.state.is_up
                         && !self.peers.is_site_up(peer.site);
                 }

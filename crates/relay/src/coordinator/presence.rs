@@ -36,8 +36,10 @@ impl Attachment {
 }
 
 fn get_session_availability(session: &Session) -> Availability {
-    if !session.state.is_reachable || session.device_faults.is_earpiece_lost {
+    if !session.state.is_reachable {
         Availability::Unreachable
+    } else if session.device_faults.is_earpiece_lost {
+        Availability::EarpieceLost
     } else if session.device_faults.is_microphone_lost {
         Availability::ListenOnly
     } else {

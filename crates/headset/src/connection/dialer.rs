@@ -34,6 +34,9 @@ const URGENT_RECONNECT_DELAY: Duration = Duration::from_millis(300);
 const REPLACEMENT_DELAY: Duration = Duration::from_millis(30);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 const NOT_ENROLLED_RETRY_DELAY: Duration = Duration::from_secs(2);
+/// A relay that refuses a starting headset may not have its enrolment yet. For this long after the
+/// first refusal, the headset retries at `RETRY_DELAY` and does not fall back to another site.
+const ENROLMENT_TIMEOUT: Duration = Duration::from_millis(1500);
 /// How often the choice is reconsidered while a relay is missing.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -68,6 +71,14 @@ pub(super) struct Dialer {
     attempts: Vec<Attempt>,
     retry_times: BTreeMap<NodeId, LocalTime>,
     next_local_index: u32,
+    /// Set by the first refusal, if the headset has never had a primary.
+    enrolment_deadline: Option<LocalTime>,
+}
+
+impl Dialer {
+    fn awaits_enrolment(&self, now: LocalTime) -> bool {
+        self.enrolment_deadline.is_some_and(|deadline| now < deadline)
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -156,7 +167,10 @@ impl Connections {
         let available_count = self.connect_site(now, &self.sites.ranked_relays.clone(), outputs);
         if self.get_local_site().is_none() && self.has_live_session(now) {
             self.connect_site(now, &self.sites.rank_serving_relays(), outputs);
-        } else if available_count == 0 && !self.has_live_session(now) {
+        } else if available_count == 0
+            && !self.has_live_session(now)
+            && !self.dialer.awaits_enrolment(now)
+        {
             for relays in self.sites.iter_other_sites().collect::<Vec<_>>() {
                 if self.connect_site(now, &relays[..relays.len().min(SESSION_COUNT)], outputs) > 0 {
                     break;
@@ -334,7 +348,12 @@ impl Connections {
         outputs: &mut Outputs,
     ) {
         let Some(relay) = self.handle_closed(now, connection) else { return };
-        if reason == RefusalReason::NotEnrolled {
+        if self.primary.is_none()
+            && matches!(reason, RefusalReason::NotEnrolled | RefusalReason::Unavailable)
+        {
+            self.dialer.enrolment_deadline.get_or_insert(now + ENROLMENT_TIMEOUT);
+        }
+        if reason == RefusalReason::NotEnrolled && !self.dialer.awaits_enrolment(now) {
             self.delay_retry(now, relay, NOT_ENROLLED_RETRY_DELAY);
         }
         outputs.commands.push_back(TransportCommand::Close { connection });

@@ -85,6 +85,23 @@ fn falls_back_to_another_site_within_1_s_and_returns() {
 }
 
 #[test]
+fn a_new_headset_falls_back_only_if_its_site_lacks_the_enrolment_for_1500_ms() {
+    for (lag_millis, expected_cues) in [(600, vec![]), (2500, vec![Cue::SiteFallback])] {
+        let mut testbed = Testbed::start_with_relays(1, 1);
+        testbed.lagging_relay = Some(0);
+        testbed.start_second_headset(0);
+        testbed.advance_millis(lag_millis);
+        testbed.lagging_relay = None;
+        testbed.advance_millis(5000);
+        let client = &testbed.clients[1];
+        assert!(client.count_events(|event| matches!(event, Event::AttachRefused { .. })) > 0);
+        let cues = Cue::ALL.into_iter().filter(|cue| !client.find_cue_times(*cue).is_empty());
+        assert_eq!(cues.collect::<Vec<_>>(), expected_cues);
+        assert!(client.engine.is_ready() && !client.engine.get_status(testbed.now).is_fallback);
+    }
+}
+
+#[test]
 fn a_headset_carried_to_another_site_finds_its_relays() {
     let mut testbed = Testbed::start(2);
     testbed.restart_client(LISTENER);

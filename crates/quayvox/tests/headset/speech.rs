@@ -10,7 +10,6 @@ fn recorded_speech_crosses_sites_and_another_channel_stays_silent() {
     let (cluster, [anna, ben]) = start_crew(2, ["anna", "ben"]);
     run_ctl(&cluster, "channel add yard");
     let carl = cluster.add_member("carl", "yard");
-    wait_for_relays(&cluster);
     let outsider = HeadsetProcess::start(&carl, "none", "--site site-1");
     let output_path = cluster.get_path("heard.wav");
     let mut listener = HeadsetProcess::start(

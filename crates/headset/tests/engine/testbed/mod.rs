@@ -30,12 +30,13 @@ pub const ON_SITE_DEADLINE: Duration = Duration::from_millis(60);
 
 const HEADSET_ID: HeadsetId = HeadsetId(1);
 const DEVICE_DELAY: Duration = Duration::from_millis(5);
-const STEP_DURATION: Duration = Duration::from_micros(500);
 /// The low 32 bits of the clock wrap 9.9 s later.
 const START_TIME: LocalTime = LocalTime::from_micros(4_285_000_000);
 
 pub struct Testbed {
     pub now: LocalTime,
+    /// Also the least delay of a datagram.
+    pub step_duration: Duration,
     pub clients: Vec<Client>,
     /// The relays of site 0, then those of site 1. A killed relay is `None`.
     pub relays: Vec<Option<Relay>>,
@@ -98,6 +99,7 @@ impl Testbed {
         create_genesis(&snapshot, "test-token").apply_to(&mut disk.entries);
         let mut testbed = Self {
             now: START_TIME,
+            step_duration: Duration::from_micros(500),
             clients: Vec::new(),
             relays: (0..2 * relays_per_site).map(|_| None).collect(),
             is_partitioned: false,
@@ -141,7 +143,7 @@ impl Testbed {
     pub fn advance_millis(&mut self, millis: u64) {
         let end_time = self.now + Duration::from_millis(millis);
         while self.now < end_time {
-            self.now += STEP_DURATION;
+            self.now += self.step_duration;
             self.deliver_due_input();
             if self.now.as_micros().is_multiple_of(BLOCK_DURATION.as_micros() as u64) {
                 self.clients.iter_mut().for_each(|client| client.exchange_block(self.now));
@@ -184,11 +186,19 @@ impl Testbed {
         self.network.disconnect_host(Host::Relay(index));
     }
 
-    /// Enrols a second headset for the user of `client_index`, and appends its client.
-    pub fn add_second_headset(&mut self, client_index: usize) {
-        self.apply_change([AddHeadset { user: format!("user-{client_index}"), headset: 2 }.into()]);
+    /// Submits the enrolment of a second headset for the user of `client_index`, and appends its
+    /// client at once.
+    pub fn start_second_headset(&mut self, client_index: usize) {
+        self.submit_change(
+            [AddHeadset { user: format!("user-{client_index}"), headset: 2 }.into()],
+        );
         self.clients.push(self.create_client(client_index, HeadsetId(2), SiteId(0)));
-        self.advance_millis(1000);
+    }
+
+    /// Like `start_second_headset`, and returns once the client is attached.
+    pub fn add_second_headset(&mut self, client_index: usize) {
+        self.start_second_headset(client_index);
+        self.advance_millis(2000);
     }
 
     pub fn restart_client(&mut self, index: usize) {

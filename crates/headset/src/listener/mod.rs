@@ -29,6 +29,8 @@ const CROSS_SITE_DEADLINE: Duration = Duration::from_millis(150);
 /// The bound on the clock error is far above the usual error, so the margin for it is capped.
 const ON_SITE_CLOCK_MARGIN: Duration = Duration::from_millis(2);
 const CROSS_SITE_CLOCK_MARGIN: Duration = Duration::from_millis(4);
+/// Playout approaches its target from either side, so even an exact clock needs a margin.
+const MIN_CLOCK_MARGIN: Duration = Duration::from_millis(1);
 /// Slack below `MAX_FRAME_AGE`, for error in the sound devices' timestamps.
 const AGE_MARGIN: Duration = Duration::from_millis(5);
 /// The network keeps this much of the budget, however slow the sound device is.
@@ -129,12 +131,13 @@ impl Listener {
         } else {
             CROSS_SITE_CLOCK_MARGIN
         };
+        let clock_margin = clock_error.clamp(MIN_CLOCK_MARGIN, max_clock_margin);
         let lead_time = CodecMode::default().get_pipeline_delay() + self.block_duration / 2;
         let min_delay = FRAME_DURATION + MIN_NETWORK_BUDGET + lead_time;
         let subtract_margin =
             |delay: Duration, margin| delay.saturating_sub(self.device_delay + margin);
         Budget {
-            deadline: subtract_margin(deadline, clock_error.min(max_clock_margin)).max(min_delay),
+            deadline: subtract_margin(deadline, clock_margin).max(min_delay),
             max_delay: subtract_margin(MAX_FRAME_AGE, clock_error + AGE_MARGIN),
             lead_time,
         }

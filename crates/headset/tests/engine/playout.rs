@@ -25,6 +25,21 @@ fn plays_each_frame_on_time_on_the_reference_link_across_counter_wraps() {
 }
 
 #[test]
+fn headsets_that_start_together_on_a_fast_link_count_no_overdue_frame() {
+    let mut testbed = Testbed::start(2);
+    for index in [TALKER, LISTENER] {
+        testbed.restart_client(index);
+        testbed.clients[index].profile = create_clean_link(0.0);
+    }
+    testbed.step_duration = Duration::from_micros(20);
+    testbed.set_talk_mode(TALKER, TalkMode::OpenMicrophone);
+    testbed.advance_millis(2000);
+    let counters = testbed.clients[LISTENER].engine.get_counters();
+    assert!(counters.played_frame_count > 80);
+    assert_eq!(counters.overdue_frame_count, 0);
+}
+
+#[test]
 fn resumes_after_128_or_1025_packets_lost_in_a_row() {
     for (lost_count, client_index) in
         [(128, TALKER), (128, LISTENER), (1025, TALKER), (1025, LISTENER)]

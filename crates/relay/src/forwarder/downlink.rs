@@ -9,6 +9,7 @@ use smallvec::SmallVec;
 
 use super::Forwarder;
 use super::cache::{FrameCache, FrameHandle};
+use super::scheduler::TrafficClass;
 use super::session::{Pending, Session};
 use crate::{Counter, Counters, DropReason};
 
@@ -35,6 +36,9 @@ impl Forwarder {
             listener.pending.retain(|record| !builder.consume_record(*record));
             let writer = builder.writer;
             if !listener.pending.is_empty() {
+                let is_copy = |record: &_| matches!(record, Pending::Frame(_, Delivery::Second));
+                let class =
+                    if listener.pending.iter().all(is_copy) { TrafficClass::Copy } else { class };
                 self.scheduler.push_session(now, class, (index, listener));
             }
             if !writer.is_empty() {

@@ -83,7 +83,7 @@ impl Forwarder {
             (&channel.listeners[..], channel.destinations.is_priority)
         };
         let class = TrafficClass::from_fan_out(indices.len(), is_priority);
-        let is_overloaded = self.scheduler.is_overloaded(now);
+        let has_capacity = self.scheduler.has_capacity_for_copies(now);
 
         for &index in indices {
             let listener = &self.table.listeners[index as usize];
@@ -101,17 +101,21 @@ impl Forwarder {
                 Delivery::Second
             };
             let required_count = u8::from(delivery != Delivery::Second);
-            let copy_count = if is_overloaded {
-                required_count
-            } else {
+            let copy_count = if has_capacity {
                 required_count.max(count_requested_copies(listener, frame.stamp.burst_index))
+            } else {
+                required_count
             };
             if copy_count > 0 && self.scheduler.peek_session(class).is_none() {
                 self.table.prefetch_send_state(index);
             }
             let listener = &mut self.table.listeners[index as usize];
             for copy_index in 0..copy_count {
-                let delivery = if copy_index == 0 { delivery } else { Delivery::Second };
+                let (class, delivery) = if copy_index < required_count {
+                    (class, delivery)
+                } else {
+                    (TrafficClass::Copy, Delivery::Second)
+                };
                 let record = Pending::Frame(handle, delivery);
                 self.counters.count_error(self.scheduler.push_record(
                     now,

@@ -1,7 +1,7 @@
 //! Decides which session's datagram is built next.
 //!
 //! The classes take turns, one datagram each, so a crew's frame never waits for a whole large
-//! fan-out. Under overload, priority channels go first.
+//! fan-out. Under overload, priority channels go first. Additional copies get only idle time.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -16,6 +16,8 @@ const MAX_PENDING_RECORD_COUNT: usize = 48;
 /// A session that waited this long for its turn indicates overload.
 const OVERLOAD_QUEUE_DELAY: Duration = Duration::from_millis(20);
 const OVERLOAD_HOLD_TIME: Duration = Duration::from_millis(10);
+/// No further copy is queued while an earlier one has waited this long.
+const MAX_COPY_QUEUE_DELAY: Duration = Duration::from_millis(5);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum TrafficClass {
@@ -26,16 +28,20 @@ pub(super) enum TrafficClass {
     Small,
     Large,
     Repair,
+    /// Additional copies of a frame. A headset requests them when its round trip varies, so if they
+    /// delayed other traffic they would sustain their own cause. See `journal/relay-overload.md`.
+    Copy,
 }
 
 impl TrafficClass {
-    const ALL: [Self; 6] = [
+    const ALL: [Self; 7] = [
         Self::Signalling,
         Self::SmallPriority,
         Self::LargePriority,
         Self::Small,
         Self::Large,
         Self::Repair,
+        Self::Copy,
     ];
     /// The classes that are served first under overload.
     const URGENT_MASK: u8 = (1 << Self::Small as u8) - 1;
@@ -98,8 +104,11 @@ impl Scheduler {
 
     /// The caller clears the class's bit in the session's `queue_mask`.
     pub fn pop_session(&mut self, now: LocalTime) -> Option<(u32, TrafficClass)> {
-        let urgent = self.non_empty_mask & TrafficClass::URGENT_MASK;
-        let eligible = if self.has_urgent_backlog(now) { urgent } else { self.non_empty_mask };
+        let eligible = match self.non_empty_mask & !TrafficClass::Copy.get_mask() {
+            0 => self.non_empty_mask,
+            mask if self.has_urgent_backlog(now) => mask & TrafficClass::URGENT_MASK,
+            mask => mask,
+        };
         let later = eligible & (!1 << self.last_class_index);
         let class_index = if later != 0 { later } else { eligible }.trailing_zeros();
         let class = *TrafficClass::ALL.get(class_index as usize)?;
@@ -110,7 +119,7 @@ impl Scheduler {
         if queue.is_empty() {
             self.non_empty_mask &= !class.get_mask();
         }
-        if now > queued_at + OVERLOAD_QUEUE_DELAY {
+        if now > queued_at + OVERLOAD_QUEUE_DELAY && class != TrafficClass::Copy {
             self.report_overload(now);
         }
         Some((index, class))
@@ -118,6 +127,12 @@ impl Scheduler {
 
     pub fn peek_session(&self, class: TrafficClass) -> Option<u32> {
         self.queues[class as usize].front().map(|(index, _)| *index)
+    }
+
+    pub fn has_capacity_for_copies(&self, now: LocalTime) -> bool {
+        let oldest = self.queues[TrafficClass::Copy as usize].front();
+        !self.is_overloaded(now)
+            && oldest.is_none_or(|(_, queued_at)| now <= *queued_at + MAX_COPY_QUEUE_DELAY)
     }
 
     pub fn report_overload(&mut self, now: LocalTime) {

@@ -29,6 +29,15 @@ pub(super) enum Pending {
     Pong { ping_sent_at_micros: u64 },
 }
 
+impl Pending {
+    pub fn has_same_content(self, other: Self) -> bool {
+        match (self, other) {
+            (Self::Frame(handle, _), Self::Frame(other_handle, _)) => handle == other_handle,
+            _ => self == other,
+        }
+    }
+}
+
 #[repr(C)] // Sending a frame uses no field after `link`.
 pub(super) struct Session {
     pub user: UserId,

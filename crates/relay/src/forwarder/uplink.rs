@@ -148,7 +148,7 @@ impl Forwarder {
             None => Pending::End(self.cache.find_burst_end(id).ok_or(DropReason::NotCached)?),
         };
         let listener = &mut self.table.listeners[index as usize];
-        if listener.pending.contains(&record) {
+        if listener.pending.iter().any(|queued| queued.has_same_content(record)) {
             return Err(DropReason::Duplicate);
         }
         if !session.repair_limiter.try_acquire(now) {

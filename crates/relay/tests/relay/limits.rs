@@ -101,6 +101,7 @@ fn send_crew_frame_behind_dispatch(is_overloaded: bool) -> Cluster {
         );
         stamp
     });
+    cluster.run_for_ms(1);
     cluster.send_nack(1, 2, crew_stamp.get_id());
     cluster
 }

@@ -4,6 +4,7 @@ mod alerts;
 mod failover;
 mod forwarding;
 mod limits;
+mod overload;
 mod presence;
 mod revisions;
 mod scale;

@@ -2,7 +2,6 @@
 
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
-use std::os::fd::AsRawFd;
 
 use libc::{BPF_A, BPF_ABS, BPF_ALU, BPF_B, BPF_JGE, BPF_JMP, BPF_K, BPF_LD, BPF_MOD, BPF_RET};
 use nix::sys::socket::{setsockopt, sockopt};
@@ -33,23 +32,6 @@ pub(crate) fn bind_socket_group(
         libc::sock_fprog { len: instructions.len() as u16, filter: instructions.as_mut_ptr() };
     setsockopt(&quic, sockopt::AttachReusePortCbpf, &program)?;
     Ok(SocketGroup { voice, quic })
-}
-
-pub(crate) fn is_receive_buffer_half_full(socket: &UdpSocket) -> bool {
-    let mut sizes = [0u32; 2];
-    let (mut length, pointer) = (size_of_val(&sizes) as _, sizes.as_mut_ptr().cast());
-    // SAFETY: the kernel writes at most `length` bytes at `pointer`. A failure leaves the zeros.
-    unsafe {
-        libc::getsockopt(
-            socket.as_raw_fd(),
-            libc::SOL_SOCKET,
-            libc::SO_MEMINFO,
-            pointer,
-            &mut length,
-        )
-    };
-    let [used_size, capacity] = sizes;
-    used_size > capacity / 2
 }
 
 /// `if payload[0] >= 0x40 { worker_count } else { payload[1] % worker_count }` in classic BPF,
@@ -91,18 +73,6 @@ mod tests {
             let mut buffer = [0; 8];
             let length = socket.recv(&mut buffer).unwrap();
             assert_eq!(&buffer[..length], payload);
-        }
-    }
-
-    #[test]
-    fn detects_a_half_full_receive_buffer() {
-        let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
-        setsockopt(&socket, sockopt::RcvBuf, &16_384).unwrap();
-        for (datagram_count, expects_half_full) in [(1, false), (1000, true)] {
-            for _ in 0..datagram_count {
-                socket.send_to(&[0; 100], socket.local_addr().unwrap()).unwrap();
-            }
-            assert_eq!(is_receive_buffer_half_full(&socket), expects_half_full);
         }
     }
 

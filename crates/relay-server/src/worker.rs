@@ -15,7 +15,6 @@ use crate::coordinator::CoordinatorInput;
 use crate::mesh::{Mailbox, MeshPort, create_mesh};
 use crate::sender::{SEND_BATCH_SIZE, SEND_RETRY_INTERVAL, SendCounters, Sender, create_senders};
 use crate::settings::Settings;
-use crate::sockets::is_receive_buffer_half_full;
 
 /// Several times `SEND_BATCH_SIZE`, so that under overload work waits in the forwarder, which can
 /// merge and prioritize it, and not in the socket. See journal/relay-overload.md.
@@ -24,6 +23,8 @@ const RECEIVE_BATCH_SIZE: usize = 256;
 const INPUT_BATCH_SIZE: usize = 16;
 /// A worker is overloaded after this many consecutive full receive batches, or about 5 ms.
 const OVERLOAD_BATCH_COUNT: usize = 6;
+/// Bounds the reception of one round, so that a flood does not stop all sending.
+const MAX_EXTRA_BATCH_COUNT: usize = 3;
 
 pub(crate) enum WorkerInput {
     Command(WorkerCommand),
@@ -60,7 +61,6 @@ pub(crate) fn create_workers(
             mesh,
             coordinator: coordinator.clone(),
             full_batch_count: 0,
-            is_shedding_input: false,
         };
         (worker, Mailbox::new(input_sender, wakers[index].clone()))
     });
@@ -88,13 +88,19 @@ pub(crate) struct Worker {
     coordinator: Mailbox<CoordinatorInput>,
     /// The number of consecutive receive calls that returned a full batch.
     full_batch_count: usize,
-    is_shedding_input: bool,
 }
 
 impl Worker {
     pub fn receive_input(&mut self, round: &mut Round) -> io::Result<()> {
         round.has_backlog |= self.handle_inputs() == INPUT_BATCH_SIZE;
         round.arrival_count += self.receive_datagrams()?;
+        // Under overload the forwarder defers ordinary datagrams, so the socket empties quickly.
+        for _ in 0..MAX_EXTRA_BATCH_COUNT {
+            if self.full_batch_count < OVERLOAD_BATCH_COUNT {
+                break;
+            }
+            round.arrival_count += self.receive_datagrams()?;
+        }
         round.has_backlog |= self.full_batch_count > 0;
         self.notify_threads();
         Ok(())
@@ -156,10 +162,6 @@ impl Worker {
         let (count, now) = (datagrams.len(), self.clock.now());
         self.full_batch_count =
             if count == RECEIVE_BATCH_SIZE { self.full_batch_count + 1 } else { 0 };
-        // Before the kernel drops datagrams of any channel, empty the socket at the ordinary ones' cost.
-        self.is_shedding_input = self.full_batch_count >= OVERLOAD_BATCH_COUNT
-            && (self.is_shedding_input || is_receive_buffer_half_full(&self.socket));
-        self.forwarder.set_input_shedding(self.is_shedding_input);
         if self.full_batch_count >= OVERLOAD_BATCH_COUNT {
             self.forwarder.report_overload(now);
         }

@@ -47,11 +47,6 @@ impl Relay {
         self.forwarders.iter_mut().for_each(|forwarder| forwarder.report_overload(now));
     }
 
-    /// See [`Forwarder::set_input_shedding`].
-    pub fn set_input_shedding(&mut self, is_shedding: bool) {
-        self.forwarders.iter_mut().for_each(|forwarder| forwarder.set_input_shedding(is_shedding));
-    }
-
     /// Moves commands, events and messages between the parts until none is left.
     fn exchange_values(&mut self, now: LocalTime) {
         let mut has_moved = true;

@@ -3,6 +3,7 @@
 //! A frame enters in `uplink` or `trunk_traffic`, passes the gate and is queued in `fan_out`, and
 //! leaves in `downlink` or `trunk_traffic`.
 
+mod backlog;
 mod cache;
 mod downlink;
 mod failure_detector;
@@ -27,6 +28,7 @@ use quayvox_protocol::machine::{DatagramEndpoint, Timed, Transmit};
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{NodeId, Snapshot};
 
+use self::backlog::Backlog;
 use self::cache::FrameCache;
 use self::liveness::Liveness;
 use self::partners::Partners;
@@ -47,8 +49,8 @@ pub struct Forwarder {
     worker_count: usize,
     snapshot: Box<Snapshot>,
     has_snapshot: bool,
-    is_shedding_input: bool,
     readiness: Readiness,
+    backlog: Backlog,
     table: SessionTable,
     cache: FrameCache,
     /// The arguments of `accept_frame` for frames whose grant is newer than `snapshot`.
@@ -73,8 +75,8 @@ impl Forwarder {
             worker_count: config.worker_count,
             snapshot: Box::default(),
             has_snapshot: false,
-            is_shedding_input: false,
             readiness: Readiness::default(),
+            backlog: Backlog::default(),
             table: SessionTable::default(),
             cache: FrameCache::default(),
             held_frames: VecDeque::new(),
@@ -118,9 +120,7 @@ impl Forwarder {
 
     /// Starts to load the state that `handle_datagram` will need for `datagram`.
     pub fn prefetch_session(&self, datagram: &[u8]) {
-        if !self.is_shedding_input
-            && let Ok(header) = Header::parse(datagram)
-        {
+        if let Ok(header) = Header::parse(datagram) {
             self.table.prefetch_receive_state(header.session.index);
         }
     }
@@ -140,20 +140,21 @@ impl Forwarder {
         &self.counters
     }
 
-    /// Tells the forwarder that its input is backlogged by several milliseconds, so that it sheds
-    /// load for the next 10 ms.
+    /// Tells the forwarder that its input is backlogged by several milliseconds, so that for the
+    /// next 10 ms it sheds load, and defers the datagrams of headsets with no priority channel.
     pub fn report_overload(&mut self, now: LocalTime) {
         self.scheduler.report_overload(now);
-    }
-
-    /// While set, datagrams of headsets that are in no priority channel are dropped unopened.
-    pub fn set_input_shedding(&mut self, is_shedding: bool) {
-        self.is_shedding_input = is_shedding;
     }
 
     /// Returns whether the forwarder is overloaded, and has datagrams that it must not shed.
     pub fn has_urgent_backlog(&self, now: LocalTime) -> bool {
         self.scheduler.has_urgent_backlog(now)
+    }
+
+    fn parse_session_index(&self, datagram: &[u8]) -> Result<u32, DropReason> {
+        let session = Header::parse(datagram)?.session;
+        let is_local = usize::from(session.worker) == self.worker_index;
+        is_local.then_some(session.index).ok_or(DropReason::UnknownSession)
     }
 
     fn execute_instruction(&mut self, now: LocalTime, instruction: Instruction) {
@@ -221,6 +222,7 @@ fn estimate_capture_time(
 
 impl Timed for Forwarder {
     fn handle_timeout(&mut self, now: LocalTime) {
+        self.process_backlog(now);
         self.process_nack_timers(now);
         self.process_liveness_timers(now);
         self.trunks.flush_overdue_frames(now);
@@ -228,6 +230,7 @@ impl Timed for Forwarder {
 
     fn poll_timeout(&self) -> Option<LocalTime> {
         let deadlines = [
+            self.backlog.get_oldest_arrival(),
             self.nack_timers.get_next_deadline(),
             self.liveness.get_next_deadline(),
             self.trunks.get_next_deadline(),
@@ -239,16 +242,16 @@ impl Timed for Forwarder {
 impl DatagramEndpoint for Forwarder {
     fn handle_datagram(&mut self, now: LocalTime, source: SocketAddr, datagram: &mut [u8]) {
         self.counters.increment(Counter::DatagramsReceived);
-        let result = match Header::parse(datagram).map(|header| header.session) {
-            Err(error) => Err(error.into()),
-            Ok(session) if usize::from(session.worker) != self.worker_index => {
-                Err(DropReason::UnknownSession)
-            }
-            Ok(session) => match TrunkId::from_session_index(session.index) {
+        let result =
+            self.parse_session_index(datagram).and_then(|index| match TrunkId::from_session_index(
+                index,
+            ) {
                 Some(id) => self.receive_from_trunk(now, id, datagram),
-                None => self.receive_from_headset(now, session.index, source, datagram),
-            },
-        };
+                None if self.should_defer_input(now, index) => {
+                    self.backlog.push_datagram(now, source, datagram)
+                }
+                None => self.receive_from_headset(now, index, source, datagram),
+            });
         self.counters.count_error(result);
         // Only discards stale timers: the rest of the received batch may hold an overdue frame.
         self.process_nack_timers(LocalTime::default());

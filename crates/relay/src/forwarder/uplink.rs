@@ -19,10 +19,6 @@ impl Forwarder {
         source: SocketAddr,
         datagram: &mut [u8],
     ) -> Result<(), DropReason> {
-        let listener = self.table.listeners.get(index as usize);
-        if self.is_shedding_input && listener.is_some_and(|listener| !listener.has_priority) {
-            return Err(DropReason::Overloaded);
-        }
         // Taken out of the table, so that forwarding can borrow the rest of the forwarder.
         let slot = self.table.sessions.get_mut(index as usize);
         let mut session = slot.and_then(Option::take).ok_or(DropReason::UnknownSession)?;

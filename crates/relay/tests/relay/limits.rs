@@ -130,20 +130,6 @@ fn an_idle_trunk_carries_one_heartbeat_per_second() {
 }
 
 #[test]
-fn input_shedding_spares_the_members_of_priority_channels() {
-    let mut cluster = Cluster::start(1, 1, &[("a", &[1]), ("a", &[1]), ("b", &[1]), ("b", &[1])]);
-    let priority = Some(true);
-    cluster.commit_operation(UpdateChannel { channel: "b".into(), priority, ..Default::default() });
-    cluster.get_relay(1).set_input_shedding(true);
-    cluster.send_frames(0, 1);
-    cluster.send_frames(2, 1);
-    assert_eq!(cluster.take_frame_counts(), [0, 0, 0, 1]);
-    cluster.commit_operation(Operation::move_user("user0", "a", "b"));
-    cluster.send_frames(0, 1);
-    assert_eq!(cluster.take_frame_counts(), [0, 0, 1, 1]);
-}
-
-#[test]
 fn unanswered_dials_are_limited() {
     let mut cluster = Cluster::start(8, 10, &[]);
     cluster.restart_relay(1);

@@ -1,8 +1,10 @@
 use std::time::Duration;
 
 use quayvox_protocol::datagram::{Delivery, Record, Stamp};
-use quayvox_protocol::machine::{DatagramEndpoint, MAX_DATAGRAM_SIZE};
-use quayvox_routing::NodeId;
+use quayvox_protocol::machine::{DatagramEndpoint, MAX_DATAGRAM_SIZE, Timed};
+use quayvox_relay::DropReason;
+use quayvox_routing::operation::UpdateChannel;
+use quayvox_routing::{NodeId, Operation};
 
 use crate::support::{Cluster, FIRST_HEADSET_PORT, get_address};
 
@@ -66,4 +68,44 @@ fn a_nack_for_a_queued_frame_adds_no_datagram() {
     cluster.headsets[1].send_records(cluster.now, NodeId(2), &[nack]);
     receive_datagrams(&mut cluster, 1);
     assert_eq!(drain_recipients(&mut cluster), [1]);
+}
+
+/// Users 0 and 1 are in the ordinary channel "a", and users 2 and 3 in the priority channel "b".
+fn start_priority_cluster() -> Cluster {
+    let mut cluster = Cluster::start(1, 2, &[("a", &[2]), ("a", &[2]), ("b", &[2]), ("b", &[2])]);
+    let priority = Some(true);
+    cluster.commit_operation(UpdateChannel { channel: "b".into(), priority, ..Default::default() });
+    cluster
+}
+
+fn receive_frame_under_overload(cluster: &mut Cluster, index: usize) {
+    let now = cluster.now;
+    cluster.get_relay(2).report_overload(now);
+    receive_frame(cluster, index);
+}
+
+#[test]
+fn overload_defers_the_input_of_headsets_with_no_priority_channel() {
+    let mut cluster = start_priority_cluster();
+    receive_frame_under_overload(&mut cluster, 0);
+    receive_frame_under_overload(&mut cluster, 2);
+    assert_eq!(drain_recipients(&mut cluster), [3]);
+    let now = cluster.now;
+    assert_eq!(cluster.get_relay(2).poll_timeout(), Some(now));
+    cluster.get_relay(2).handle_timeout(now);
+    assert_eq!(drain_recipients(&mut cluster), [1]);
+
+    cluster.commit_operation(Operation::move_user("user0", "a", "b"));
+    receive_frame_under_overload(&mut cluster, 0);
+    assert_eq!(drain_recipients(&mut cluster), [2, 3]);
+}
+
+#[test]
+fn deferred_input_expires() {
+    let mut cluster = start_priority_cluster();
+    receive_frame_under_overload(&mut cluster, 0);
+    cluster.now += Duration::from_millis(100);
+    cluster.run_for_ms(5);
+    assert_eq!(cluster.take_frame_counts(), [0; 4]);
+    assert_eq!(cluster.get_drop_count(2, DropReason::Overloaded), 1);
 }

@@ -1,9 +1,15 @@
 //! Sets of CPUs: affinity and utilization.
 
-use std::time::Duration;
+use std::ops::Range;
 
 use anyhow::Context;
 use nix::unistd::{SysconfVar, sysconf};
+use quayvox_node::Clock;
+use quayvox_protocol::time::LocalTime;
+
+/// `idle` and `iowait` in `/proc/stat`.
+const IDLE_COLUMNS: Range<usize> = 3..5;
+const STEAL_COLUMNS: Range<usize> = 7..8;
 
 #[derive(Clone, Debug)]
 pub struct Cpus(pub Vec<usize>);
@@ -38,19 +44,30 @@ impl Cpus {
         Ok(drop_count)
     }
 
-    /// A tickless kernel measures idle time exactly, and only samples the other columns.
-    pub fn read_idle_time(&self) -> anyhow::Result<Duration> {
+    /// Returns a counter of the time for which these CPUs were not idle, with an arbitrary origin.
+    /// A tickless kernel measures idle time exactly, and only samples the time of tasks.
+    pub fn read_busy_seconds(&self, clock: Clock) -> anyhow::Result<f64> {
+        let elapsed = (clock.now() - LocalTime::MIN_START) * self.0.len() as u32;
+        Ok(elapsed.as_secs_f64() - self.sum_seconds(IDLE_COLUMNS)?)
+    }
+
+    /// Returns the time for which these virtual CPUs have waited for a CPU of their host.
+    pub fn read_steal_seconds(&self) -> anyhow::Result<f64> {
+        self.sum_seconds(STEAL_COLUMNS)
+    }
+
+    fn sum_seconds(&self, column_range: Range<usize>) -> anyhow::Result<f64> {
         let text = std::fs::read_to_string("/proc/stat")?;
         let mut tick_count = 0;
         for cpu in &self.0 {
             let prefix = format!("cpu{cpu} ");
             let line = text.lines().find_map(|line| line.strip_prefix(&prefix));
             let columns = line.with_context(|| format!("/proc/stat lacks CPU {cpu}"))?.split(' ');
-            for idle_or_iowait in columns.skip(3).take(2) {
-                tick_count += idle_or_iowait.parse::<u64>()?;
+            for column in columns.take(column_range.end).skip(column_range.start) {
+                tick_count += column.parse::<u64>()?;
             }
         }
         let tick_rate = sysconf(SysconfVar::CLK_TCK)?.context("CLK_TCK is undefined")?;
-        Ok(Duration::from_secs(tick_count) / tick_rate as u32)
+        Ok(tick_count as f64 / tick_rate as f64)
     }
 }

@@ -17,6 +17,10 @@ pub struct Measurement {
     /// All work on the server's CPUs, the kernel's receive processing included.
     pub total_cpu_seconds: f64,
     pub process_cpu_seconds: f64,
+    /// The part of `total_cpu_seconds` for which a virtual machine waited for its host.
+    pub steal_seconds: f64,
+    /// The busy share of the clients' CPUs. Near 1, the load generator is the limit.
+    pub client_utilization: f64,
     /// Of the largest process.
     pub peak_memory_mb: Option<u64>,
     pub drop_counts: DropCounts,
@@ -67,10 +71,11 @@ impl fmt::Display for Measurement {
         let Deliveries { duplicate_count, datagram_count, .. } = &self.deliveries;
         let total_cpu = self.get_cpu_us_per_pair();
         let process_cpu = self.process_cpu_seconds * 1e6 / self.count_pairs();
+        let steal = self.steal_seconds * 1e6 / self.count_pairs();
         write!(
             formatter,
-            "{:.0}k pairs/s | per pair: {total_cpu:.2} us CPU ({process_cpu:.2} in process), \
-             {:.2} datagrams down, {:.2} up, {:.3} duplicates",
+            "{:.0}k pairs/s | per pair: {total_cpu:.2} us CPU ({process_cpu:.2} in process, \
+             {steal:.2} steal), {:.2} datagrams down, {:.2} up, {:.3} duplicates",
             self.get_pair_rate() / 1e3,
             *datagram_count as f64 / self.count_pairs(),
             self.deliveries.uplink_count as f64 / self.count_pairs(),
@@ -84,6 +89,7 @@ impl fmt::Display for Measurement {
         if let Some(delay) = self.get_last_listener_p99_ms() {
             write!(formatter, " | last listener p99 {delay:.2} ms")?;
         }
+        write!(formatter, " | clients {:.0}% busy", 100.0 * self.client_utilization)?;
         if !self.drop_counts.is_empty() {
             write!(formatter, " | drops {:?}", self.drop_counts)?;
         }

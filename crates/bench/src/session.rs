@@ -156,6 +156,8 @@ impl<'a> Session<'a> {
             deliveries: self.fleet.collect_deliveries(),
             total_cpu_seconds: end_times[0] - start_times[0],
             process_cpu_seconds: end_times[1] - start_times[1],
+            steal_seconds: end_times[2] - start_times[2],
+            client_utilization: (end_times[3] - start_times[3]) / duration.as_secs_f64(),
             peak_memory_mb: memory_sizes.collect::<anyhow::Result<Vec<_>>>()?.into_iter().max(),
         };
         println!("  {measurement}");
@@ -176,16 +178,19 @@ impl<'a> Session<'a> {
         Ok(counts)
     }
 
-    /// Returns, at `time`, the busy seconds of the server's CPUs and those of its processes.
-    fn read_cpu_times(&self, time: LocalTime) -> anyhow::Result<[f64; 2]> {
-        let Testbed { server_cpus, clock, .. } = self.testbed;
+    /// Returns, at `time`, the seconds behind the four CPU fields of `Measurement`.
+    fn read_cpu_times(&self, time: LocalTime) -> anyhow::Result<[f64; 4]> {
+        let Testbed { server_cpus, client_cpus, clock, .. } = self.testbed;
         self.testbed.sleep_until(time);
-        let elapsed = (clock.now() - LocalTime::MIN_START) * server_cpus.0.len() as u32;
-        let busy_seconds = elapsed.as_secs_f64() - server_cpus.read_idle_time()?.as_secs_f64();
         let clocks = self.server.list_cpu_clocks()?;
         let process_time: nix::Result<Duration> =
             clocks.iter().map(|clock| clock.now().map(Duration::from)).sum();
-        Ok([busy_seconds, process_time?.as_secs_f64()])
+        Ok([
+            server_cpus.read_busy_seconds(*clock)?,
+            process_time?.as_secs_f64(),
+            server_cpus.read_steal_seconds()?,
+            client_cpus.read_busy_seconds(*clock)? / client_cpus.0.len() as f64,
+        ])
     }
 }
 

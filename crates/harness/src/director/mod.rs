@@ -1,6 +1,7 @@
 //! Turns a scenario into timed actions for an executor, and records their results. It does no I/O.
 
 mod action;
+mod changes;
 mod events;
 mod nodes;
 mod roster;
@@ -16,7 +17,7 @@ use std::time::Duration;
 pub use action::{
     Action, ChangeOutcome, ChangeRequest, ClusterStatus, HeadsetCommand, NodeCommand,
 };
-use users::PendingOperation;
+use changes::PendingOperation;
 
 use crate::TimerQueue;
 use crate::history::History;

@@ -86,9 +86,30 @@ clocks at ±10,000 ppm, frames played at 466 ms, so scenarios now accept ±1,000
 
 A minimum is lower in the busier direction, which on a long WAN set the two directions' delays about
 4 ms apart. The last row is a cost, accepted because a WAN with heavy jitter once played 8% of its frames
-up to 3 ms late. The wider skew prior makes that more likely. Still open: the sweep's 60 ms point has 98.6%,
-with frames up to 4 ms late, where 40 and 80 ms have 99.99%. We suspect the estimate, and have not traced it.
+up to 3 ms late. The wider skew prior makes that more likely.
 
 A relay's *restart* caused rare gaps of 180 ms: a burst's first frame came over a session with two or three
 samples, and anchored the playout just past the deadline. A link now adds 32 ms over its squared sample
 count to each age. Over 60 restarts, late pairs fell from 14 to 0 and the longest gap from 180 to 60 ms.
+
+## The dip at a WAN delay of 50 to 60 ms
+
+The sweep's 60 ms point had 98.6%, between 99.99% at 40 and 80 ms. The cause was the 100 ms threshold above. It is compared
+with the best *filtered* round trip, which on a jittery 60 ms WAN is below 100 ms, so the link stayed in the biased mode. The
+bias is pessimistic in the busier direction and optimistic in the other. Up to 45 ms, the buffer's spare time hid it.
+
+`sweep`, simulated, 16 s, seeds 11 to 15, which were not used to choose the changes. On time between sites, %, and pairs played late:
+
+| WAN median, p99 (ms) | Before | Threshold of 40 ms | And a margin of the path's spread, from spare time |
+| --- | --- | --- | --- |
+| 50, 67 | 97.03-98.82; 4,792 | 100.000; 0 | 100.000; 0 |
+| 60, 80 | 96.59-99.94; 4,389 | 100.000; 0 | 100.000; 0 |
+| 70, 93 | 99.992-100; 7 | The same | 99.998-100; 0 |
+| 40, 150 | 99.58-99.83; 0 | 99.32-99.81; 396 | 99.61-99.90; 8 |
+
+We had rejected a lower threshold for the last row alone, without trying the first two. Unfiltered samples are unbiased but
+noisy, and the margin covers that noise. It applies only where a whole frame period is left for repair, so not on site.
+
+To look for other dips, we then ran 150 random combinations of sites, relays, WAN delay (1 to 90 ms) and loss, Wi-Fi loss and
+delay, drift, mix tick and device delay. Eleven were under 99.9% on site or between sites, and three of those under 99%. All three had one relay per site
+and 1% WAN loss: a lone relay sends one copy over the WAN, and from 35 ms a repair is too slow.

@@ -41,3 +41,13 @@ fn plays_on_time_through_loss_moves_and_a_relay_crash() {
     assert!(report.on_time_percent.all.unwrap() >= 99.8, "{summary}");
     assert!(report.gap_ms.is_none_or(|gap| gap.max <= 200.0), "{summary}");
 }
+
+#[test]
+fn plays_on_time_between_sites_over_a_long_wan_with_jitter() {
+    let overrides =
+        ["duration_s=16", "network.wan.delay_median_ms=55", "network.wan.delay_p99_ms=75"];
+    let text = include_str!("../../../scenarios/sweep.toml");
+    let scenario = Scenario::parse(text, &overrides.map(String::from)).unwrap();
+    let report = analyze(&simulate_scenario(&scenario).unwrap());
+    assert!(report.on_time_percent.cross_site.unwrap() >= 99.9, "{}", report.format_summary());
+}

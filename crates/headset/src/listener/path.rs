@@ -137,8 +137,11 @@ impl PathEstimator {
             if is_lossy { round_trip.p90 * 3 + FRAME_DURATION } else { round_trip.p50 };
         let target =
             if self.is_extended { limit } else { first_age + repair_duration + budget.lead_time };
+        // The clock error grows with the path's jitter, so spare time widens the margin for it.
+        let spare_time = arrival_limit.saturating_sub(first_age + FRAME_DURATION);
+        let clock_margin = if self.is_extended { Duration::ZERO } else { spread.min(spare_time) };
         (
-            DelayTarget { target: target.min(limit), limit },
+            DelayTarget { target: target.min(limit - clock_margin), limit },
             NackSchedule { first_age, interval, last_age },
         )
     }

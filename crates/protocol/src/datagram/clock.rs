@@ -33,7 +33,7 @@ const BEST_ROUND_TRIP_WINDOW: u32 = 32;
 const ECHO_AGING_DIVISOR: i64 = 200;
 /// A longer link echoes its latest datagram, not its least delayed one. The minimum is lower in the
 /// busier direction, which there biases the offset by several milliseconds.
-const MAX_FILTERED_ROUND_TRIP_MICROS: u32 = 100_000;
+const MAX_FILTERED_ROUND_TRIP_MICROS: u32 = 40_000;
 
 /// Microseconds on the peer's monotonic clock.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]

@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use quayvox_api::ClusterFile;
+use quayvox_node::NodeConfig;
 use quayvox_node::files::write_private_file;
 use quayvox_routing::Role;
 
@@ -30,6 +31,10 @@ impl NodeDirectory {
 
     pub fn new(cluster_directory: &Path, node_name: &str, role: Role) -> Self {
         Self { path: cluster_directory.join(node_name), role }
+    }
+
+    pub fn load_config(&self) -> anyhow::Result<NodeConfig> {
+        Ok(NodeConfig::load(&self.path.join(Self::CONFIG))?)
     }
 
     /// Returns the argument list that runs the node with the `quayvox` binary at `program`.

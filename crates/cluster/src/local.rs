@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use quayvox_api::{Client, ClusterFile};
-use quayvox_node::NodeConfig;
+use quayvox_node::Disk;
 use quayvox_routing::Role;
 
 use crate::layout::write_cluster_file;
@@ -80,7 +80,9 @@ impl LocalCluster {
         let published_path = directory.join(CLUSTER_FILE_NAME);
         let is_resumed = nodes_directory.exists();
         let mut file = if is_resumed {
-            ClusterFile::read_file(&nodes_directory.join(CLUSTER_FILE_NAME))?
+            let file = ClusterFile::read_file(&nodes_directory.join(CLUSTER_FILE_NAME))?;
+            check_control_disks(&file, &nodes_directory)?;
+            file
         } else {
             ensure!(
                 !published_path.exists(),
@@ -96,7 +98,7 @@ impl LocalCluster {
         let mut processes = Vec::new();
         for node in &mut file.nodes {
             let node_directory = NodeDirectory::new(&nodes_directory, &node.name, node.role);
-            let config = NodeConfig::load(&node_directory.path.join(NodeDirectory::CONFIG))?;
+            let config = node_directory.load_config()?;
             let process = node_directory.spawn_process(program)?;
             node.command = node_directory.build_command(program)?;
             node.data_dir = config.data_dir;
@@ -141,6 +143,23 @@ impl LocalCluster {
         self.processes.swap_remove(index);
         Some(message)
     }
+}
+
+/// Fails if every control disk is empty, because those nodes would wait for each other for ever.
+fn check_control_disks(file: &ClusterFile, nodes_directory: &Path) -> anyhow::Result<()> {
+    for node in file.nodes.iter().filter(|node| node.role == Role::Control) {
+        let config = NodeDirectory::new(nodes_directory, &node.name, node.role).load_config()?;
+        let disk = Disk::open(&config.data_dir, &config.runtime_dir);
+        if !disk.is_ok_and(|(_, state)| state.entries.is_empty()) {
+            return Ok(());
+        }
+    }
+    bail!(
+        "the data_dir of every control node is empty. Name a new data directory, or run this for \
+         each control node:\n  quayvox control --config {}/NAME/{} --restore-disk BACKUP",
+        nodes_directory.display(),
+        NodeDirectory::CONFIG
+    )
 }
 
 impl Drop for LocalCluster {

@@ -62,6 +62,17 @@ fn refuses_a_directory_that_is_in_use() {
 }
 
 #[test]
+fn names_the_remedy_when_every_control_disk_is_empty() {
+    let mut cluster = DevCluster::start(&[]);
+    cluster.supervisor.stop_with_signal(libc::SIGTERM);
+    for name in cluster.list_node_names(Role::Control) {
+        std::fs::remove_dir_all(&cluster.get_node(&name).data_dir).unwrap();
+    }
+    let output = create_command(&["dev", "--data-dir"]).arg(cluster.get_path("")).output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("--restore-disk"));
+}
+
+#[test]
 fn demo_crews_come_online_again_after_a_resume() {
     let mut cluster = DevCluster::start(&["--demo", "--sites", "2"]);
     let is_online =

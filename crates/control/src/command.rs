@@ -101,6 +101,10 @@ pub struct ChangeCommand {
     pub base_version: Option<u64>,
     #[prost(enumeration = "ConflictRule", tag = 10)]
     pub conflict_rule: i32,
+    /// What the client asked for, if `change` was derived from the state. A retry derives other
+    /// operations, or none, so this identifies it instead.
+    #[prost(string, optional, tag = 11)]
+    pub intent: Option<String>,
 }
 
 /// Which changes to a named user, after `base_version`, are conflicts.

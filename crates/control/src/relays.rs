@@ -1,7 +1,8 @@
-//! Connections from relays, and the distribution of committed deltas to them.
+//! Connections from relays, and the distribution of committed deltas and rejections to them.
 
 use std::collections::{BTreeMap, VecDeque};
 
+use imbl::Vector;
 use quayvox_protocol::distribution::*;
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::{ConnectionId, TransportCommand};
@@ -24,6 +25,8 @@ struct RelayLink {
     is_subscribed: bool,
     /// The newest revision that a subscriber holds or has been sent.
     sent: Option<Revision>,
+    /// The digest of the newest rejection that a subscriber has been sent.
+    sent_rejection: Option<u64>,
     /// The value of `Relays::bulk_count` at this relay's last paced update.
     bulk_sequence: u64,
 }
@@ -43,6 +46,9 @@ pub(crate) struct Relays {
     revision_count: u32,
     counted: Option<Revision>,
     has_distributed_in_tick: bool,
+    /// The newest rejection that every subscriber has been sent.
+    distributed_rejection: Option<u64>,
+    has_sent_rejections_in_tick: bool,
     pub commands: VecDeque<TransportCommand>,
 }
 
@@ -86,6 +92,7 @@ impl Relays {
                 report: None,
                 is_subscribed: false,
                 sent: None,
+                sent_rejection: None,
                 bulk_sequence: 0,
             };
             if let Some(RelayLink { connection, .. }) = self.links.insert(relay, link) {
@@ -99,7 +106,7 @@ impl Relays {
             Ok(RelayToControl::Status(report)) => link.report = Some((*report, now)),
             Ok(RelayToControl::Subscribe(request)) => {
                 (link.is_subscribed, link.sent) = (true, request.revision.map(Into::into));
-                self.distributed = None;
+                (self.distributed, self.distributed_rejection) = (None, None);
             }
             Ok(RelayToControl::Unsubscribe(())) => link.is_subscribed = false,
             Ok(_) | Err(DecodeEnvelopeError::UnknownKind) => {}
@@ -142,7 +149,27 @@ impl Relays {
         }
         self.bulk_size = self.bulk_size.saturating_sub(BULK_SIZE_PER_TICK);
         self.revision_count = self.revision_count.saturating_sub(IMMEDIATE_UPDATES_PER_TICK);
-        self.has_distributed_in_tick = false;
+        (self.has_distributed_in_tick, self.has_sent_rejections_in_tick) = (false, false);
+    }
+
+    /// Sends each subscriber those of `digests` that it lacks, at most once in a tick.
+    pub fn distribute_rejections(&mut self, digests: &Vector<u64>) {
+        let newest = digests.last().copied();
+        if self.has_sent_rejections_in_tick || self.distributed_rejection == newest {
+            return;
+        }
+        (self.distributed_rejection, self.has_sent_rejections_in_tick) = (newest, true);
+        for link in self.links.values_mut().filter(|link| link.is_subscribed) {
+            let sent = std::mem::replace(&mut link.sent_rejection, newest);
+            let unsent = digests.iter().rev().copied().take_while(|digest| Some(*digest) != sent);
+            let mut digests = Vec::from_iter(unsent);
+            digests.reverse();
+            if !digests.is_empty() {
+                let message = ControlToRelay::Rejections(RejectionDigests { digests }).into_bytes();
+                self.commands
+                    .push_back(TransportCommand::Send { connection: link.connection, message });
+            }
+        }
     }
 
     /// Brings subscribers to `head`, those that have waited longest first. Subscribers at one

@@ -4,7 +4,7 @@
 use bytes::Bytes;
 use prost::{Message, Oneof};
 use quayvox_protocol::access::WireRevision;
-use quayvox_protocol::distribution::Update;
+use quayvox_protocol::distribution::{RejectionDigests, Update};
 use quayvox_protocol::trunk::envelope::{DecodeEnvelopeError, decode_envelope, encode_envelope};
 use raft::eraftpb::{self, EntryType, MessageType};
 
@@ -187,11 +187,14 @@ pub(crate) enum LogCommand {
     /// No relay was ahead of the log in this rollback epoch.
     #[prost(uint64, tag = 6)]
     Verify(u64),
+    /// Rejections that only relays hold.
+    #[prost(message, tag = 7)]
+    AdoptRejections(RejectionDigests),
 }
 
 #[derive(Message)]
 struct LogPayload {
-    #[prost(oneof = "LogCommand", tags = "1, 2, 3, 4, 5, 6")]
+    #[prost(oneof = "LogCommand", tags = "1, 2, 3, 4, 5, 6, 7")]
     command: Option<LogCommand>,
 }
 

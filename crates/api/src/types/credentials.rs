@@ -17,6 +17,19 @@ pub struct CredentialsRequest {
     pub users: Vec<String>,
 }
 
+/// Revokes all headsets of `user`. The other fields are those of a change.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RevocationRequest {
+    #[serde(default = "crate::generate_key")]
+    pub key: String,
+    pub user: String,
+    pub expected_version: Option<Version>,
+    pub base_version: Option<Version>,
+    #[serde(default)]
+    pub confirmed: bool,
+}
+
 #[derive(Clone, Serialize, Deserialize, ToSchema)]
 pub struct IssuedHeadset {
     pub user: UserId,

@@ -6,7 +6,7 @@ mod changes;
 mod credentials;
 mod directory;
 mod error;
-mod operations;
+mod recovery;
 mod schedule;
 mod status;
 
@@ -16,6 +16,6 @@ pub use changes::*;
 pub use credentials::*;
 pub use directory::*;
 pub use error::*;
-pub use operations::*;
+pub use recovery::*;
 pub use schedule::*;
 pub use status::*;

@@ -4,3 +4,4 @@ pub mod effect;
 pub mod explanation;
 pub mod safety;
 pub mod summary;
+pub mod undo;

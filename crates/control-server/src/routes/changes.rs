@@ -1,16 +1,18 @@
-//! Routing changes, their effect, and undo.
+//! Routing changes, their effect, undo and revocation.
 
-use std::cell::LazyCell;
 use std::time::Duration;
 
 use quayvox_api::types::*;
 use quayvox_control::{ChangeCommand, ConflictRule, State};
+use quayvox_routing::operation::RevokeHeadset;
 use quayvox_routing::{Change, Operation, Revision, Version};
 use tokio::task::block_in_place;
 
+use super::directory::require_user;
 use super::prelude::*;
 use crate::analysis::effect::EffectTracker;
 use crate::analysis::safety::SafetyCheck;
+use crate::analysis::undo::find_undo_conflict;
 
 const MAX_WAIT_MS: u64 = 30_000;
 
@@ -19,6 +21,7 @@ pub fn build_router() -> ApiRouter {
         .routes(routes!(post_change))
         .routes(routes!(get_effect))
         .routes(routes!(undo_change))
+        .routes(routes!(revoke_headsets))
 }
 
 /// Apply a batch of operations atomically
@@ -28,14 +31,16 @@ async fn post_change(
     caller: Dispatcher,
     Json(request): Json<ChangeRequest>,
 ) -> JsonResult<Acknowledgement> {
-    submit_change(&caller, request, ConflictRule::AnyChange).await.map(Json)
+    submit_change(&caller, request, ConflictRule::AnyChange, None).await.map(Json)
 }
 
-/// Checks `request` for moves that need confirmation, and submits it.
+/// Checks `request` for moves that need confirmation, and submits it. For `intent`, see
+/// [`ChangeCommand::intent`].
 pub async fn submit_change(
     caller: &Dispatcher,
     request: ChangeRequest,
     conflict_rule: ConflictRule,
+    intent: Option<String>,
 ) -> HttpResult<Acknowledgement> {
     let ChangeRequest { key, operations, expected_version, base_version, confirmed } = request;
     caller.authorize_operations(&operations)?;
@@ -59,6 +64,7 @@ pub async fn submit_change(
         expected_version: expected_version.map(|version| version.0),
         base_version: base_version.map(|version| version.0),
         conflict_rule: conflict_rule.into(),
+        intent,
         ..ChangeCommand::new(&Change { operations })
     };
     let Revision { lineage, version } = caller.submit_command(&key, command).await?;
@@ -89,7 +95,7 @@ async fn get_effect(
 
 /// Revert a change
 ///
-/// It is a conflict if a user or a channel's settings that the change altered have changed again.
+/// It is a conflict if a membership or setting that the change altered has changed again.
 #[utoipa::path(post, path = "/v1/changes/{version}/undo", params(("version" = u64, Path)),
     request_body = UndoRequest, responses((status = OK, body = Acknowledgement)))]
 async fn undo_change(
@@ -98,50 +104,57 @@ async fn undo_change(
     Json(UndoRequest { key, confirmed }): Json<UndoRequest>,
 ) -> JsonResult<Acknowledgement> {
     let state = caller.read_state().await?;
+    let is_retry = state.has_key(&caller.actor, &key);
+    let operations = if is_retry { Vec::new() } else { derive_inverse(&state, version)? };
+    let base_version = Some(state.snapshot.revision.version);
+    let request =
+        ChangeRequest { key, operations, expected_version: None, base_version, confirmed };
+    let intent = Some(format!("undo {version}"));
+    submit_change(&caller, request, ConflictRule::SameMembership, intent).await.map(Json)
+}
+
+fn derive_inverse(state: &NodeState, version: Version) -> HttpResult<Vec<Operation>> {
     let record =
-        state.find_audit_record(version).ok_or_else(|| reject_unknown_version(&state, version))?;
+        state.find_audit_record(version).ok_or_else(|| reject_unknown_version(state, version))?;
     let inverse = record.inverse.as_ref().ok_or_else(|| {
         HttpError::invalid(format!(
             "version {version} cannot be undone: it altered nothing, or a site, node or headset"
         ))
     })?;
     let operations = Change::decode(inverse).map_err(HttpError::invalid)?.operations;
-    if !state.has_key(&caller.actor, &key) {
-        block_in_place(|| check_channels_unchanged(&state, record.get_revision(), &operations))?;
+    if let Some(entity) = block_in_place(|| find_undo_conflict(state, &record, &operations)) {
+        let message =
+            format!("{entity} was changed after version {version}; review that change first");
+        return Err(HttpError::new(ErrorCode::Conflict, message));
     }
-    let base_version = Some(version);
-    let request =
-        ChangeRequest { key, operations, expected_version: None, base_version, confirmed };
-    submit_change(&caller, request, ConflictRule::AnyChange).await.map(Json)
+    Ok(operations)
 }
 
-/// `base_version` protects only users, so this protects the channels that an undo would alter.
-fn check_channels_unchanged(
-    state: &NodeState,
-    undone: Revision,
-    operations: &[Operation],
-) -> HttpResult<()> {
-    let old_snapshot = LazyCell::new(|| state.checkpoints.rebuild_snapshot(state, undone));
-    for operation in operations {
-        let (name, compares_members) = match operation {
-            Operation::UpdateChannel(update) => (&update.channel, false),
-            Operation::RemoveChannel(removal) => (&removal.channel, true),
-            _ => continue,
-        };
-        let [old, new] = [old_snapshot.as_ref(), Some(&state.snapshot)].map(|snapshot| {
-            let channel = snapshot?.find_channel(name)?;
-            let members = compares_members.then_some(&channel.listeners);
-            Some((channel.id, channel.site, channel.priority, channel.safety_critical, members))
-        });
-        if old != new {
-            let message = format!(
-                "channel {name:?} was changed after version {}; review that change first",
-                undone.version
-            );
-            return Err(HttpError::new(ErrorCode::Conflict, message));
-        }
+/// Revoke all headsets of a user
+#[utoipa::path(post, path = "/v1/revocations", request_body = RevocationRequest,
+    responses((status = OK, body = Acknowledgement)))]
+async fn revoke_headsets(
+    caller: Dispatcher,
+    Json(request): Json<RevocationRequest>,
+) -> JsonResult<Acknowledgement> {
+    let RevocationRequest { key, user, expected_version, base_version, confirmed } = request;
+    let state = caller.read_state().await?;
+    let is_retry = state.has_key(&caller.actor, &key);
+    let operations = if is_retry { Vec::new() } else { derive_revocations(&state, &user)? };
+    let request = ChangeRequest { key, operations, expected_version, base_version, confirmed };
+    let intent = Some(format!("revoke {user}"));
+    submit_change(&caller, request, ConflictRule::AnyChange, intent).await.map(Json)
+}
+
+fn derive_revocations(state: &State, user: &str) -> HttpResult<Vec<Operation>> {
+    let headsets = &require_user(&state.snapshot, user)?.headsets;
+    if headsets.is_empty() {
+        return Err(HttpError::invalid(format!("user {user:?} has no headset to revoke")));
     }
-    Ok(())
+    Ok(headsets
+        .iter()
+        .map(|id| RevokeHeadset { user: user.into(), headset: id.0 }.into())
+        .collect())
 }
 
 fn reject_unknown_version(state: &State, version: Version) -> HttpError {

@@ -191,7 +191,7 @@ async fn apply_roster(
         Some(_) if !query.skip_conflicts => ConflictRule::SameMembership,
         _ => ConflictRule::SkipSuperseded,
     };
-    match submit_change(&caller, request, conflict_rule).await {
+    match submit_change(&caller, request, conflict_rule, None).await {
         Ok(Acknowledgement { version, lineage, .. }) => {
             skipped_users.extend(list_omitted_users(&caller.get_state(), version, &operations));
             Ok(Json(acknowledge(Revision { lineage, version }, Some(skipped_users))))

@@ -43,6 +43,9 @@ fn apply_batch(state: State, entries: VecDeque<Entry>) -> AppliedBatch {
                 batch.keys.push(request.key);
             }
             Ok(Some(LogCommand::Adopt(update))) => state.adopt_update(&update),
+            Ok(Some(LogCommand::AdoptRejections(rejections))) => {
+                state.results.adopt_rejections(rejections.digests)
+            }
             Ok(command) => batch.node_command = command,
             Err(error) => stop_replica(error.into()),
         }
@@ -91,7 +94,10 @@ impl Control {
             Some(LogCommand::Verify(epoch)) => {
                 store.verified_epoch = store.verified_epoch.max(epoch)
             }
-            Some(LogCommand::Request(_) | LogCommand::Adopt(_)) | None => {}
+            Some(
+                LogCommand::Request(_) | LogCommand::Adopt(_) | LogCommand::AdoptRejections(_),
+            )
+            | None => {}
         }
         self.raft.advance_apply_to(batch.position.index);
         for delta in batch.deltas {

@@ -12,7 +12,7 @@ use quayvox_routing::{NodeId, Revision, Role, Topology};
 
 use crate::peers::Received;
 use crate::wire::{Heartbeat, PeerEnvelope, PeerMessage};
-use crate::{Control, Event};
+use crate::{Control, Event, State};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -46,6 +46,9 @@ impl MessageEndpoint for Control {
             {
                 match self.relays.receive_bytes(now, connection, &message) {
                     Some((_, RelayToControl::Update(update))) => self.handle_relay_update(update),
+                    Some((relay, RelayToControl::Rejections(rejections))) => {
+                        self.handle_relay_rejections(relay, rejections)
+                    }
                     None
                     | Some((_, RelayToControl::Subscribe(_) | RelayToControl::Unsubscribe(()))) => {
                     }
@@ -210,9 +213,10 @@ impl Control {
             self.events.push_back(Event::LeaderChanged { leader, term });
         }
         let is_serving = self.is_serving_relays();
-        let snapshot = &self.raft.store().state.snapshot;
+        let State { snapshot, results, .. } = &self.raft.store().state;
         if is_serving {
             self.relays.distribute_snapshot(snapshot);
+            self.relays.distribute_rejections(&results.rejection_digests);
             if self.announced.revision != snapshot.revision {
                 self.announced.revision = snapshot.revision;
                 self.events

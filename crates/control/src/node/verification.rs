@@ -1,12 +1,12 @@
 //! After a majority has recovered together, every control disk may be old. The leader then commits
 //! what relays hold before it assigns another version.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use quayvox_protocol::distribution::{CatchUpRequest, ControlToRelay, Update};
+use quayvox_protocol::distribution::{CatchUpRequest, ControlToRelay, RejectionDigests, Update};
 use quayvox_protocol::time::LocalTime;
-use quayvox_routing::{Node, Role, SiteId};
+use quayvox_routing::{Node, NodeId, Role, SiteId};
 
 use crate::Control;
 use crate::wire::LogCommand;
@@ -21,6 +21,14 @@ pub(super) struct Verification {
     pub forced_epoch: u64,
     sites_reported_at: Option<LocalTime>,
     fetch_sent_at: Option<LocalTime>,
+    rejection_fetches: BTreeMap<NodeId, RejectionFetch>,
+    /// Those in the relays' answers that the state lacks.
+    rejections: RejectionDigests,
+}
+
+enum RejectionFetch {
+    SentAt(LocalTime),
+    Answered,
 }
 
 impl Control {
@@ -48,6 +56,7 @@ impl Control {
             return;
         }
         let (epoch, revision) = (store.metadata.rollback_epoch, store.state.snapshot.revision);
+        let has_all_rejections = self.fetch_rejections();
         let has_all_sites = self.collect_awaited_sites().is_empty();
         let has_all_relays = self.partition_relays().1.is_empty();
         let reports = self
@@ -57,18 +66,49 @@ impl Control {
         let newest = reports.filter(|(reported, _)| revision < *reported).max();
         let Some(leadership) = &mut self.leadership else { return };
         let verification = &mut leadership.verification;
+        let is_forced = verification.forced_epoch == epoch;
         if let Some((_, relay)) = newest {
             if verification.fetch_sent_at.is_none_or(|sent_at| now - sent_at >= FETCH_TIMEOUT) {
                 verification.fetch_sent_at = Some(now);
                 let request = CatchUpRequest { revision: Some(revision.into()) };
                 self.relays.send_message(relay, ControlToRelay::Fetch(request));
             }
-        } else if has_all_sites || verification.forced_epoch == epoch {
+        } else if has_all_sites || is_forced {
             let reported_at = *verification.sites_reported_at.get_or_insert(now);
-            if has_all_relays || now - reported_at >= REPORT_GRACE_PERIOD {
-                *verification = Verification::default();
-                self.propose_commands(vec![LogCommand::Verify(epoch)]);
+            let is_overdue = now - reported_at >= REPORT_GRACE_PERIOD;
+            if (has_all_rejections && (has_all_relays || is_overdue)) || (is_forced && is_overdue) {
+                let adoption = LogCommand::AdoptRejections(std::mem::take(verification).rejections);
+                self.propose_commands(vec![adoption, LogCommand::Verify(epoch)]);
             }
+        }
+    }
+
+    /// Asks each reachable relay that holds rejections, and returns whether all have answered.
+    fn fetch_rejections(&mut self) -> bool {
+        let Some(leadership) = &mut self.leadership else { return false };
+        let fetches = &mut leadership.verification.rejection_fetches;
+        let holders =
+            self.relays.iter_reports(self.now).filter(|(_, report)| report.has_rejections);
+        let mut is_complete = true;
+        for (relay, _) in Vec::from_iter(holders) {
+            match fetches.get(&relay) {
+                Some(RejectionFetch::Answered) => continue,
+                Some(RejectionFetch::SentAt(time)) if self.now - *time < FETCH_TIMEOUT => {}
+                _ => {
+                    fetches.insert(relay, RejectionFetch::SentAt(self.now));
+                    self.relays.send_message(relay, ControlToRelay::FetchRejections(()));
+                }
+            }
+            is_complete = false;
+        }
+        is_complete
+    }
+
+    pub(super) fn handle_relay_rejections(&mut self, relay: NodeId, rejections: RejectionDigests) {
+        let unknown = self.get_state().results.select_unknown(rejections.digests);
+        if let Some(leadership) = &mut self.leadership {
+            leadership.verification.rejection_fetches.insert(relay, RejectionFetch::Answered);
+            leadership.verification.rejections.merge_digests(unknown);
         }
     }
 

@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 
 use imbl::{OrdMap, Vector};
+use quayvox_protocol::distribution::RejectionDigests;
 use quayvox_routing::Revision;
 use ring::digest;
 
 use super::CommandResult;
-use crate::{Command, Rejection, Request};
+use crate::{ChangeCommand, Command, Rejection, RejectionKind, Request};
 
 /// A retry is recognized until this many later requests have committed.
 const MAX_KEY_COUNT: usize = 200_000;
@@ -22,6 +23,9 @@ pub(super) fn digest_key(actor: &str, key: &str) -> u64 {
 pub(super) fn compute_fingerprint(request: &Request) -> u32 {
     let Some(mut command) = request.command.clone() else { return 0 };
     match &mut command {
+        Command::Change(ChangeCommand { intent: Some(intent), .. }) => {
+            return digest_bytes(intent.as_bytes()) as u32;
+        }
         Command::Change(change) => (change.expected_version, change.base_version) = (None, None),
         Command::AddToken(token) => token.expires_at_ms = None,
         Command::AddEnrolmentToken(token) => token.expires_at_ms = 0,
@@ -36,8 +40,11 @@ pub(super) fn compute_fingerprint(request: &Request) -> u32 {
 
 /// Returns the digest that relays hold: the start of the key's, and the end of the fingerprint.
 pub(super) fn digest_request(request: &Request) -> u64 {
-    shorten_key_digest(digest_key(&request.actor, &request.key))
-        | u64::from(compute_fingerprint(request) & SHORT_FINGERPRINT_MASK)
+    combine_digests(digest_key(&request.actor, &request.key), compute_fingerprint(request))
+}
+
+fn combine_digests(key_digest: u64, fingerprint: u32) -> u64 {
+    shorten_key_digest(key_digest) | u64::from(fingerprint & SHORT_FINGERPRINT_MASK)
 }
 
 fn shorten_key_digest(digest: u64) -> u64 {
@@ -50,7 +57,7 @@ pub(super) fn digest_bytes(bytes: &[u8]) -> u64 {
 }
 
 #[derive(Clone, Debug, PartialEq)]
-pub(super) struct KeyResult {
+pub(crate) struct KeyResult {
     pub fingerprint: u32,
     pub result: CommandResult,
 }
@@ -63,12 +70,14 @@ impl KeyResult {
 }
 
 #[derive(Clone, Debug, Default)]
-pub(super) struct KeyResults {
+pub(crate) struct KeyResults {
     /// Oldest first.
     results: Vector<(u64, KeyResult)>,
     /// Each digest's index in `results`, plus `dropped_count`.
     indexes: OrdMap<u64, usize>,
     dropped_count: usize,
+    /// The request digests of the newest rejections in `results`, oldest first.
+    pub rejection_digests: Vector<u64>,
 }
 
 impl PartialEq for KeyResults {
@@ -85,13 +94,35 @@ impl KeyResults {
     }
 
     /// Records a request of which only a relay's `request_digest` remains.
-    pub fn insert_adopted(&mut self, request_digest: u64, revision: Revision) {
+    pub fn insert_adopted(&mut self, request_digest: u64, result: CommandResult) {
         let fingerprint = request_digest as u32 & SHORT_FINGERPRINT_MASK;
         let digest = shorten_key_digest(request_digest);
-        self.insert(digest, KeyResult { fingerprint, result: Ok(revision) });
+        self.insert(digest, KeyResult { fingerprint, result });
+    }
+
+    /// Returns those of a relay's `request_digests` whose keys have no result.
+    pub fn select_unknown(&self, mut request_digests: Vec<u64>) -> Vec<u64> {
+        request_digests.retain(|digest| {
+            let last = digest | u64::from(SHORT_FINGERPRINT_MASK);
+            self.indexes.range(shorten_key_digest(*digest)..=last).next().is_none()
+        });
+        request_digests
+    }
+
+    pub fn adopt_rejections(&mut self, request_digests: Vec<u64>) {
+        let message = "an earlier attempt with this key was rejected; use a new key";
+        for digest in self.select_unknown(request_digests) {
+            self.insert_adopted(digest, Err(RejectionKind::Invalid.with_message(message)));
+        }
     }
 
     pub fn insert(&mut self, digest: u64, result: KeyResult) {
+        if result.result.is_err() {
+            if self.rejection_digests.len() == RejectionDigests::MAX_COUNT {
+                self.rejection_digests.pop_front();
+            }
+            self.rejection_digests.push_back(combine_digests(digest, result.fingerprint));
+        }
         self.indexes.insert(digest, self.dropped_count + self.results.len());
         self.results.push_back((digest, result));
         if self.results.len() > MAX_KEY_COUNT

@@ -55,7 +55,7 @@ pub struct State {
     pub removed_nodes: OrdSet<NodeId>,
     /// The snapshot at the start of each consecutive run of audit records.
     audit_bases: OrdMap<Revision, Snapshot>,
-    results: keys::KeyResults,
+    pub(crate) results: keys::KeyResults,
 }
 
 impl State {

@@ -97,7 +97,7 @@ impl State {
         let requests = self.snapshot.recovery.iter_requests(self.snapshot.revision);
         let adopted = Vec::from_iter(requests.take_while(|(revision, _)| *revision > base));
         for (revision, digest) in adopted.into_iter().rev() {
-            self.results.insert_adopted(digest, revision);
+            self.results.insert_adopted(digest, Ok(revision));
         }
     }
 }

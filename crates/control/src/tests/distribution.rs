@@ -94,3 +94,29 @@ fn frequent_changes_share_updates() {
         "{delta_counts:?}"
     );
 }
+
+#[test]
+fn rejection_lost_by_every_control_disk_is_recovered_from_a_relay() {
+    let mut cluster = Cluster::start(1, 1);
+    cluster.commit_operation(1, build_add_node(2, Role::Relay));
+    let (old_disk, revision) = (cluster.copy_disk(1), Some(Revision::new(1, 2).into()));
+    let connection = cluster.connect_relay(2, 1);
+    send_message(&mut cluster, connection, RelayToControl::Subscribe(CatchUpRequest { revision }));
+    let mute = Request::new("mute", &Change::from(Operation::mute_user("anna")));
+    assert!(matches!(cluster.execute_request(1, mute.clone()), Outcome::Rejected(_)));
+    let Some(ControlToRelay::Rejections(rejections)) = take_messages(&mut cluster).pop() else {
+        panic!("the subscriber got no rejection");
+    };
+
+    cluster.replace_disk(1, old_disk);
+    cluster.advance_ms(1000);
+    let connection = cluster.connect_relay(2, 1);
+    let report = RelayReport { revision, has_rejections: true, ..Default::default() };
+    send_message(&mut cluster, connection, RelayToControl::Status(report));
+    cluster.advance_ms(1500);
+    assert_eq!(take_messages(&mut cluster), vec![ControlToRelay::FetchRejections(()); 2]);
+    assert!(!cluster.get_node(1).is_ready());
+    send_message(&mut cluster, connection, RelayToControl::Rejections(rejections));
+    cluster.add_user(1, "anna");
+    assert!(matches!(cluster.execute_request(1, mute), Outcome::Rejected(_)));
+}

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use super::{CatchUpRequest, DISTRIBUTION_VERSION, Update};
+use super::{CatchUpRequest, DISTRIBUTION_VERSION, RejectionDigests, Update};
 use crate::access::{Alert, WireRevision};
 use crate::trunk::envelope::{DecodeEnvelopeError, decode_envelope, encode_envelope};
 
@@ -21,11 +21,17 @@ pub enum ControlToRelay {
     /// An alert that was acknowledged through the API. One relay suffices to spread it.
     #[prost(message, tag = "4")]
     Alert(Alert),
+    /// Committed rejections, for a subscriber to store.
+    #[prost(message, tag = "5")]
+    Rejections(RejectionDigests),
+    /// Like `Fetch`, but asks for the stored rejections.
+    #[prost(message, tag = "6")]
+    FetchRejections(()),
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
 struct Envelope {
-    #[prost(oneof = "ControlToRelay", tags = "1, 2, 3, 4")]
+    #[prost(oneof = "ControlToRelay", tags = "1, 2, 3, 4, 5, 6")]
     message: Option<ControlToRelay>,
 }
 

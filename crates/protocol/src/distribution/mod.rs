@@ -5,12 +5,14 @@
 
 mod catch_up;
 mod control;
+mod rejections;
 mod relay;
 
 use std::time::Duration;
 
 pub use catch_up::{CatchUpRequest, DeltaLog, Update};
 pub use control::{ControlStatus, ControlToRelay};
+pub use rejections::RejectionDigests;
 pub use relay::{RelayReport, RelayToControl, SessionReport, SessionReports};
 
 /// The first byte of each message.

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use super::{CatchUpRequest, DISTRIBUTION_VERSION, Update};
+use super::{CatchUpRequest, DISTRIBUTION_VERSION, RejectionDigests, Update};
 use crate::access::{Alert, DeviceFaults, ListenerStatistics, WireRevision};
 use crate::trunk::envelope::{DecodeEnvelopeError, decode_envelope, encode_envelope};
 
@@ -24,11 +24,14 @@ pub enum RelayToControl {
     /// Sent for each repetition and acknowledgement, and for each known alert after connecting.
     #[prost(message, tag = "6")]
     Alert(Alert),
+    /// The answer to `ControlToRelay::FetchRejections`.
+    #[prost(message, tag = "7")]
+    Rejections(RejectionDigests),
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
 struct Envelope {
-    #[prost(oneof = "RelayToControl", tags = "1, 2, 3, 4, 5, 6")]
+    #[prost(oneof = "RelayToControl", tags = "1, 2, 3, 4, 5, 6, 7")]
     message: Option<RelayToControl>,
 }
 
@@ -64,6 +67,8 @@ pub struct RelayReport {
     pub primary_listener_count: u32,
     #[prost(uint32, tag = "8")]
     pub sent_datagrams_per_s: u32,
+    #[prost(bool, tag = "9")]
+    pub has_rejections: bool,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]

@@ -37,6 +37,12 @@ fn wait_for_voter_count(cluster: &DevCluster, count: usize) {
     });
 }
 
+fn wait_until_applied(cluster: &DevCluster, version: &Value) {
+    cluster.wait_for_result("status", |status| {
+        collect_field(&status["nodes"], "applied_version").iter().all(|applied| applied == version)
+    });
+}
+
 fn erase_disk(cluster: &DevCluster, name: &str) {
     let node = cluster.get_node(name);
     for directory in [&node.data_dir, &node.runtime_dir] {
@@ -97,9 +103,7 @@ fn every_change_is_acknowledged_during_a_rolling_restart() {
 fn operator_forces_recovery_when_a_control_node_never_returns() {
     let mut cluster = DevCluster::start(&[]);
     let version = cluster.run_line("user add Anna")["version"].clone();
-    cluster.wait_for_result("status", |status| {
-        collect_field(&status["nodes"], "applied_version").iter().all(|applied| *applied == version)
-    });
+    wait_until_applied(&cluster, &version);
     cluster.run_line("recover");
     cluster.list_node_names(Role::Control).iter().for_each(|name| cluster.kill_node(name));
     std::fs::remove_dir_all(&cluster.get_node("control-0").runtime_dir).unwrap();
@@ -119,6 +123,21 @@ fn operator_forces_recovery_when_a_control_node_never_returns() {
     cluster.run_line("mute Anna");
 }
 
+/// Restarts every control node on a disk that holds only `port.backup`.
+fn restore_control_disks(cluster: &mut DevCluster) {
+    let names = cluster.list_node_names(Role::Control);
+    names.iter().for_each(|name| cluster.kill_node(name));
+    for name in &names {
+        let arguments = &cluster.get_node(name).command[1..];
+        let mut command = create_command(&[]);
+        command.args(arguments).arg("--restore-disk").arg(cluster.get_path("port.backup"));
+        assert_failure(command.output().unwrap(), 1, "not empty");
+        erase_disk(&cluster, name);
+        expect_success(command.output().unwrap());
+    }
+    names.iter().for_each(|name| cluster.restart_node(name));
+}
+
 #[test]
 fn backup_restarts_a_cluster_that_lost_every_control_disk() {
     let mut cluster = DevCluster::start(&[]);
@@ -131,17 +150,7 @@ fn backup_restarts_a_cluster_that_lost_every_control_disk() {
     cluster.wait_for_result(&format!("status --token {new_token}"), |status| {
         status["nodes"][3]["applied_version"].as_u64() > version.as_u64()
     });
-    let names = cluster.list_node_names(Role::Control);
-    names.iter().for_each(|name| cluster.kill_node(name));
-    for name in &names {
-        let arguments = &cluster.get_node(name).command[1..];
-        let mut command = create_command(&[]);
-        command.args(arguments).arg("--restore-disk").arg(cluster.get_path("port.backup"));
-        assert_failure(command.output().unwrap(), 1, "not empty");
-        erase_disk(&cluster, name);
-        expect_success(command.output().unwrap());
-    }
-    names.iter().for_each(|name| cluster.restart_node(name));
+    restore_control_disks(&mut cluster);
 
     let issue_token = "recover --issue-token --node-credentials nodes/control-0/credentials.json";
     let token = get_text(&cluster.wait_for_result(issue_token, |_| true));
@@ -149,4 +158,31 @@ fn backup_restarts_a_cluster_that_lost_every_control_disk() {
     let users = cluster.run_line(&format!("user list --token {token}"));
     assert_eq!(cluster.run_line(&late_change)["version"], version);
     assert_eq!(collect_field(&users, "name"), ["Anna", "Later"]);
+}
+
+#[test]
+fn retries_get_their_first_results_after_every_control_disk_rolls_back() {
+    let mut cluster = DevCluster::start(&[]);
+    let enrol = "user credentials Anna --output anna.json";
+    cluster.run_lines(&["user add Anna", enrol, "backup --output port.backup"]);
+    cluster.expect_failure("mute Bo --key mute", 1, "does not exist");
+    let undo = format!("undo {} --key undo", cluster.run_line("mute Anna")["version"]);
+    let lines = [&undo, "user revoke Anna --key revoke"];
+    let first_results = lines.map(|line| cluster.run_line(line));
+    cluster.run_line("user add Bo");
+    let version = cluster.run_line(enrol)["version"].clone();
+    wait_until_applied(&cluster, &version);
+    // A restarted relay returns a snapshot, from which no audit record can be recovered.
+    for name in cluster.list_node_names(Role::Relay) {
+        cluster.signal_node(&name, libc::SIGTERM);
+        cluster.wait_for_node_exit(&name);
+        cluster.restart_node(&name);
+    }
+    restore_control_disks(&mut cluster);
+    cluster.wait_until_healthy();
+
+    assert_eq!(lines.map(|line| cluster.run_line(line)), first_results);
+    cluster.expect_failure("user revoke Bo --key revoke", 1, "different request");
+    cluster.expect_failure("mute Bo --key mute", 1, "was rejected");
+    assert_eq!(cluster.run_line("user show Bo")["version"], version);
 }

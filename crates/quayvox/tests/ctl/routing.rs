@@ -72,11 +72,34 @@ fn undo_reverts_a_change_unless_it_would_overwrite_a_later_one() {
         ("mute Åse", "leave Åse Kaj"),
         ("channel update Kaj --priority true", "channel update Kaj --safety-critical true"),
         ("channel add Port", "join Søren Port"),
+        ("move Søren --from Kaj --to Kran", "join Søren Kran --listen-only"),
+        ("user update Søren --dispatcher true", "user update Søren --site site-0"),
+        ("user add Bo", "user credentials Bo --output bo.json"),
     ] {
         let undo = get_undo(first);
         cluster.run_line(second);
         cluster.expect_failure(&undo, 1, "was changed");
     }
+}
+
+#[test]
+fn undo_keeps_later_changes_to_other_fields_of_its_users() {
+    let cluster = start_cluster();
+    cluster.write_batch(
+        "roster.json",
+        [
+            json!({"op": "move", "user": "Søren", "from": "Kaj", "to": "Kran"}),
+            json!({"op": "update_user", "user": "Åse", "dispatcher": true}),
+            json!({"op": "add_user", "name": "Bo"}),
+        ],
+    );
+    let undo = format!("undo {} --key undo-1", cluster.run_line("apply roster.json")["version"]);
+    cluster.run_lines(&["mute Søren Åse Bo", "join Åse Kran"]);
+    assert_eq!(cluster.run_line(&undo), cluster.run_line(&undo));
+    let users = cluster.run_line("user list");
+    assert_eq!(collect_field(&users, "channels"), [json!(["Kaj"]), json!(["Kaj", "Kran"])]);
+    assert_eq!(collect_field(&users, "muted"), [true, true]);
+    assert_eq!(collect_field(&users, "dispatcher"), [false, false]);
 }
 
 #[test]

@@ -240,6 +240,13 @@ impl Coordinator {
                 let update = self.build_update(request.revision.map(Into::into));
                 self.outbox.send_message(id, RelayToControl::Update(update).into_bytes());
             }
+            Ok(ControlToRelay::Rejections(rejections)) => {
+                self.replica.store.add_rejections(rejections)
+            }
+            Ok(ControlToRelay::FetchRejections(())) => {
+                let rejections = self.replica.store.get_rejections().clone();
+                self.outbox.send_message(id, RelayToControl::Rejections(rejections).into_bytes());
+            }
             Ok(ControlToRelay::Alert(alert)) => self.merge_alert(now, alert, AlertSource::Local),
             Err(DecodeEnvelopeError::UnknownKind) => {}
             Err(error) => tracing::error!(%error, "ignoring a control node's message"),

@@ -95,6 +95,7 @@ impl Coordinator {
             session_count: status.session_count as u32,
             primary_listener_count: status.primary_listener_count as u32,
             sent_datagrams_per_s: self.reports.send_rates.values().sum(),
+            has_rejections: !self.replica.store.get_rejections().digests.is_empty(),
         })
     }
 }

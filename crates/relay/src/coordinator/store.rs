@@ -1,9 +1,10 @@
-//! The relay's disk: one snapshot, and the deltas after it.
+//! The relay's disk: one snapshot, the deltas after it, and the digests of rejected requests.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use prost::Message;
+use quayvox_protocol::distribution::RejectionDigests;
 use quayvox_protocol::storage::{Entries, WriteBatch, WriteError, WriteOperation};
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{ApplyDeltaError, DecodeError, Delta, Revision, Snapshot};
@@ -11,6 +12,7 @@ use quayvox_routing::{ApplyDeltaError, DecodeError, Delta, Revision, Snapshot};
 const FORMAT_VERSION: u8 = 1;
 const FORMAT_KEY: &[u8] = b"format";
 const SNAPSHOT_KEY: &[u8] = b"snapshot";
+const REJECTIONS_KEY: &[u8] = b"rejections";
 /// Followed by the delta's big-endian version.
 const DELTA_KEY_PREFIX: &[u8] = b"delta/";
 const DELTA_KEY_END: &[u8] = b"delta0";
@@ -24,8 +26,8 @@ pub(super) enum LoadError {
     UnsupportedFormat(Vec<u8>),
     #[error("stored snapshot is invalid: {0}")]
     Snapshot(#[from] DecodeError),
-    #[error("stored delta is invalid: {0}")]
-    Delta(#[from] prost::DecodeError),
+    #[error("stored entry is invalid: {0}")]
+    Entry(#[from] prost::DecodeError),
     #[error("stored delta does not apply: {0}")]
     Apply(#[from] ApplyDeltaError),
 }
@@ -33,6 +35,8 @@ pub(super) enum LoadError {
 #[derive(Default)]
 pub(super) struct Store {
     unwritten_deltas: Vec<Delta>,
+    rejections: RejectionDigests,
+    has_unwritten_rejections: bool,
     needs_snapshot: bool,
     needs_write: bool,
     snapshot_size: usize,
@@ -51,6 +55,8 @@ impl Store {
         }
         let encoded = entries.get(SNAPSHOT_KEY).cloned().unwrap_or_default();
         let mut store = Self { snapshot_size: encoded.len(), ..Self::default() };
+        store.rejections =
+            RejectionDigests::decode(entries.get(REJECTIONS_KEY).cloned().unwrap_or_default())?;
         let mut snapshot = Snapshot::decode(&encoded)?;
         for (_, encoded) in entries.range(DELTA_KEY_PREFIX.to_vec()..DELTA_KEY_END.to_vec()) {
             store.delta_size += encoded.len();
@@ -67,6 +73,17 @@ impl Store {
             self.request_snapshot_write();
         } else {
             self.unwritten_deltas.push(delta.clone());
+            self.request_write();
+        }
+    }
+
+    pub fn get_rejections(&self) -> &RejectionDigests {
+        &self.rejections
+    }
+
+    pub fn add_rejections(&mut self, rejections: RejectionDigests) {
+        if self.rejections.merge_digests(rejections.digests) {
+            self.has_unwritten_rejections = true;
             self.request_write();
         }
     }
@@ -103,7 +120,7 @@ impl Store {
             key: key.to_vec(),
             value: Bytes::from(value),
         };
-        let operations = if std::mem::take(&mut self.needs_snapshot) {
+        let mut operations = if std::mem::take(&mut self.needs_snapshot) {
             let encoded = head.encode();
             (self.snapshot_size, self.delta_size) = (encoded.len(), 0);
             vec![
@@ -119,6 +136,9 @@ impl Store {
             });
             operations.collect()
         };
+        if std::mem::take(&mut self.has_unwritten_rejections) {
+            operations.push(create_put(REJECTIONS_KEY, self.rejections.encode_to_vec()));
+        }
         Some(WriteBatch { operations, is_current })
     }
 
@@ -131,6 +151,7 @@ impl Store {
         if let Err(error) = result {
             tracing::error!(%error, "routes continue to apply in memory; retrying in {RETRY_DELAY:?}");
             self.retry_at = Some(now + RETRY_DELAY);
+            self.has_unwritten_rejections = true;
             self.request_snapshot_write();
         }
         self.writing_revision.take()

@@ -139,38 +139,23 @@ pub async fn run_command(command: UserCommand, context: &Context) -> anyhow::Res
                 .await
         }
         UserCommand::Revoke { name, headsets } if headsets.is_empty() => {
-            context.submit_change(build_full_revocation(&name, context).await?).await
+            revoke_all_headsets(name, context).await
         }
         UserCommand::Revoke { name, headsets } => {
-            context.submit_change(build_revocation(&name, headsets)).await
+            let build_revocation = |headset| RevokeHeadset { user: name.clone(), headset };
+            context
+                .submit_change(Change::from_iter(headsets.into_iter().map(build_revocation)))
+                .await
         }
     }
 }
 
-fn build_revocation(name: &str, headsets: impl IntoIterator<Item = u32>) -> Change {
-    headsets.into_iter().map(|headset| RevokeHeadset { user: name.into(), headset }).collect()
-}
-
-/// A repeated `--key` repeats the first attempt's change, whose headsets the user no longer has.
-async fn build_full_revocation(name: &str, context: &Context) -> anyhow::Result<Change> {
-    let headsets = context.get_client().get_user(name).await?.headsets;
-    if context.options.key.is_some() {
-        // A record that was recovered from a relay has lost its key. With no headset left, the
-        // last revocation is safe to repeat: it gets the key's result, or else is invalid.
-        let query = AuditQuery {
-            key: context.options.key.clone().filter(|_| !headsets.is_empty()),
-            search: Some(format!("of {name}")),
-            newest_first: true,
-            ..AuditQuery::default()
-        };
-        let is_revocation = |operation: &_| matches!(operation, Operation::RevokeHeadset(revoked) if revoked.user == name);
-        let mut records = context.get_client().search_audit(&query).await?.records.into_iter();
-        if let Some(record) = records.find(|record| record.operations.iter().all(is_revocation)) {
-            return Ok(Change { operations: record.operations });
-        }
-    }
-    anyhow::ensure!(!headsets.is_empty(), "user {name:?} has no headset to revoke");
-    Ok(build_revocation(name, headsets.iter().map(|id| id.0)))
+async fn revoke_all_headsets(user: String, context: &Context) -> anyhow::Result<()> {
+    let ChangeRequest { key, expected_version, base_version, confirmed, .. } =
+        context.build_change_request(Change::default());
+    let body = RevocationRequest { key, user, expected_version, base_version, confirmed };
+    let request = Request::post_json("/v1/revocations", &body);
+    context.report_change(context.get_client().fetch_json(request).await?).await
 }
 
 async fn issue_credentials(name: String, output: &Path, context: &Context) -> anyhow::Result<()> {

@@ -16,36 +16,39 @@ use quayvox_routing::{NodeId, Operation, Revision, Version};
 use crate::scheduler::ScheduledWork;
 use crate::secrets::verify_password;
 
+const FORMAT_VERSIONS: [u32; 2] = [1, 2];
 const USER_NAME: &str = "Søren Ågård";
 const LAST_REVISION: Revision = Revision::new(1, 6);
 
-fn get_path(file_name: &str) -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("fixtures/format-1").join(file_name)
+fn get_path(format_version: u32, file_name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR"))
+        .join(format!("fixtures/format-{format_version}/{file_name}"))
 }
 
-fn load_credentials() -> Credentials {
-    Credentials::load(&get_path("credentials.json")).unwrap()
+fn load_credentials(format_version: u32) -> Credentials {
+    Credentials::load(&get_path(format_version, "credentials.json")).unwrap()
 }
 
-fn find_node_id(name: &str) -> NodeId {
-    load_credentials().topology.find_node(name).unwrap().id
+fn find_node_id(format_version: u32, name: &str) -> NodeId {
+    load_credentials(format_version).topology.find_node(name).unwrap().id
 }
 
-fn open_data_directory(file_name: &str) -> DiskState {
+fn open_data_directory(format_version: u32, file_name: &str) -> DiskState {
     let directory = tempfile::tempdir().unwrap();
-    let mut contents = flate2::read::GzDecoder::new(File::open(get_path(file_name)).unwrap());
+    let mut contents =
+        flate2::read::GzDecoder::new(File::open(get_path(format_version, file_name)).unwrap());
     let mut database = File::create(directory.path().join(DATABASE_FILE_NAME)).unwrap();
     std::io::copy(&mut contents, &mut database).unwrap();
     Disk::open(directory.path(), &directory.path().join("run")).unwrap().1
 }
 
-fn assert_contents(state: &State) {
+fn assert_contents(format_version: u32, state: &State) {
     assert_eq!(state.snapshot.revision, LAST_REVISION);
     let user = state.snapshot.find_user(USER_NAME).unwrap();
     let channel = state.snapshot.find_channel("Kran 4").unwrap();
     assert!(user.muted && channel.safety_critical && channel.speakers.contains_key(&user.id));
     let identity = Identity::Headset { user: user.id, headset: user.headsets[0] };
-    assert_eq!(load_credentials().parse_identity().unwrap(), identity);
+    assert_eq!(load_credentials(format_version).parse_identity().unwrap(), identity);
 
     assert!(!state.rebuild_snapshot(Version(5)).unwrap().find_user(USER_NAME).unwrap().muted);
     assert_eq!(state.get_key_result("token:admin", "fixture-mute"), Some(&Ok(LAST_REVISION)));
@@ -59,29 +62,46 @@ fn assert_contents(state: &State) {
 }
 
 #[test]
-fn opens_backup_and_credentials_of_format_1() {
-    assert_contents(&State::decode(&fs::read(get_path("backup")).unwrap()).unwrap());
-}
-
-#[test]
-fn opens_control_data_directory_of_format_1() {
-    let config = Config::new(find_node_id("control-0"), load_credentials().topology);
-    let disk = open_data_directory("control.redb.gz");
-    let mut control = Control::new(config, disk, 1, LocalTime::MIN_START).unwrap();
-    // The only voter elects itself, and commits the tail of its log.
-    for _ in 0..200 {
-        let now = control.poll_timeout().unwrap();
-        control.handle_timeout(now);
-        while control.poll_write().is_some() {
-            control.handle_write_result(now, Ok(()));
-        }
+fn opens_backup_and_credentials_of_each_format() {
+    for format_version in FORMAT_VERSIONS {
+        assert_contents(
+            format_version,
+            &State::decode(&fs::read(get_path(format_version, "backup")).unwrap()).unwrap(),
+        );
     }
-    assert_contents(control.get_state());
 }
 
 #[test]
-fn opens_relay_data_directory_of_format_1() {
-    let config = RelayConfig::new(find_node_id("relay-0-0"));
-    let relay = Relay::new(config, open_data_directory("relay.redb.gz"), 1, LocalTime::MIN_START);
-    assert_eq!(relay.get_status().revision, Some(LAST_REVISION));
+fn opens_control_data_directory_of_each_format() {
+    for format_version in FORMAT_VERSIONS {
+        let config = Config::new(
+            find_node_id(format_version, "control-0"),
+            load_credentials(format_version).topology,
+        );
+        let disk = open_data_directory(format_version, "control.redb.gz");
+        let mut control = Control::new(config, disk, 1, LocalTime::MIN_START).unwrap();
+        // The only voter elects itself, and commits the tail of its log.
+        for _ in 0..200 {
+            let now = control.poll_timeout().unwrap();
+            control.handle_timeout(now);
+            while control.poll_write().is_some() {
+                control.handle_write_result(now, Ok(()));
+            }
+        }
+        assert_contents(format_version, control.get_state());
+    }
+}
+
+#[test]
+fn opens_relay_data_directory_of_each_format() {
+    for format_version in FORMAT_VERSIONS {
+        let config = RelayConfig::new(find_node_id(format_version, "relay-0-0"));
+        let relay = Relay::new(
+            config,
+            open_data_directory(format_version, "relay.redb.gz"),
+            1,
+            LocalTime::MIN_START,
+        );
+        assert_eq!(relay.get_status().revision, Some(LAST_REVISION));
+    }
 }

@@ -231,21 +231,23 @@ impl Connection {
         // Rounding up to the microsecond guarantees that quinn's timer has expired at the deadline.
         let quic_deadline = (self.quic.poll_timeout())
             .map(|instant| context.clock.to_local_time(instant + Duration::from_nanos(999)));
-        let state_deadline = match &self.state {
-            State::Handshaking { deadline, .. } => Some(*deadline),
-            State::Open { liveness, .. } => {
-                // A probe must be acknowledged before the next is due, or probing never ends.
-                let interval = PROBE_INTERVAL.max(4 * self.quic.rtt());
-                let probe_deadline = self.probe_deadline.unwrap_or(now + interval);
-                // The timer is kept while quinn's earliest timer is a short one, such as the
-                // acknowledgement delay, because that can hide a backed-off probe timeout.
-                self.probe_deadline = quic_deadline
-                    .filter(|deadline| *deadline > probe_deadline || self.probe_deadline.is_some())
-                    .map(|_| probe_deadline);
-                Some(liveness.deadline)
-            }
-            State::Closed => None,
+        let (state_deadline, is_probed) = match &self.state {
+            // A server that returns acknowledges a probe, and quinn then repeats its first flight.
+            State::Handshaking { expected_peer, deadline } => (
+                Some(*deadline),
+                expected_peer.is_some() && self.quic.stats().udp_rx.datagrams == 0,
+            ),
+            State::Open { liveness, .. } => (Some(liveness.deadline), true),
+            State::Closed => (None, false),
         };
+        // A probe must be acknowledged before the next is due, or probing never ends.
+        let interval = PROBE_INTERVAL.max(4 * self.quic.rtt());
+        let probe_deadline = self.probe_deadline.unwrap_or(now + interval);
+        // The timer is kept while quinn's earliest timer is a short one, such as the
+        // acknowledgement delay, because that can hide a backed-off probe timeout.
+        let needs_probe = |deadline| deadline > probe_deadline || self.probe_deadline.is_some();
+        self.probe_deadline =
+            (is_probed && quic_deadline.is_some_and(needs_probe)).then_some(probe_deadline);
         [quic_deadline, state_deadline, self.probe_deadline].into_iter().flatten().min()
     }
 

@@ -52,6 +52,22 @@ fn resumes_soon_after_outage_that_filled_congestion_window() {
 }
 
 #[test]
+fn connects_soon_after_server_returns_during_attempt() {
+    let measure_recovery = |outage_ms| {
+        let mut link = Link::with_client(HEADSET);
+        link.loss_probability = 1.0;
+        let command = TransportCommand::Connect { peer: RELAY, address: link.server.address };
+        link.client.transport.handle_command(link.now, command);
+        link.run_for(Duration::from_millis(outage_ms));
+        link.loss_probability = 0.0;
+        link.run_until(CONNECT_TIMEOUT, |link| link.client.session.is_some()).expect("it connects")
+    };
+    let max_delay = (100..=2500).step_by(100).map(measure_recovery).max().unwrap();
+    println!("connected at most {max_delay:?} after an outage");
+    assert!(max_delay < Duration::from_millis(500));
+}
+
+#[test]
 fn follows_client_that_reports_address_change() {
     let mut link = Link::with_connected_client(HEADSET);
     for host in 2..20 {

@@ -9,6 +9,8 @@ use crate::wire::{LogPosition, PollReply};
 pub(crate) struct PollResult {
     pub highest_term: u64,
     pub bound: LogPosition,
+    /// The first voter whose log is at `bound`, and which can therefore win an election.
+    pub best_voter: Option<NodeId>,
     /// A majority was recovering, so every copy of a committed entry may be gone.
     pub may_have_lost_commits: bool,
 }
@@ -66,9 +68,11 @@ impl Poller {
         };
         let incarnations = replies.iter().map(|(node, reply)| (*node, reply.incarnation)).collect();
         let current_count = replies.values().filter(|reply| !reply.is_recovering).count();
+        let bound = replies.values().map(|reply| reply.position).max().unwrap_or_default();
         let result = PollResult {
             highest_term: replies.values().map(|reply| reply.term).max().unwrap_or(0),
-            bound: replies.values().map(|reply| reply.position).max().unwrap_or_default(),
+            bound,
+            best_voter: replies.keys().copied().find(|node| replies[node].position == bound),
             may_have_lost_commits: (voters.len() - current_count) * 2 > voters.len(),
         };
         let is_confirmed = self.previous == incarnations;

@@ -79,6 +79,10 @@ impl Control {
         if is_receiving {
             raft.election_elapsed = 0;
         }
+        if self.election_timer.check_early_campaign(raft) && may_campaign && self.writes.is_synced()
+        {
+            return self.raft.campaign().expect("a follower accepts its own timeout");
+        }
         let Some(timeout) = self.election_timer.advance_tick(raft, &mut self.rng) else { return };
         if raft.state != StateRole::Leader && raft.election_elapsed + 1 >= timeout && !may_campaign
         {

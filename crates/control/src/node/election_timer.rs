@@ -12,6 +12,7 @@ pub(super) const ELECTION_TICKS: Range<usize> = 8..32;
 /// Voters campaign this far apart, in an order that rotates with the term, so votes rarely split.
 const STAGGER_TICKS: usize = 3;
 const MAX_SLOWDOWN: u64 = 8;
+const EXPEDITED_TICKS: usize = 2;
 
 #[derive(Default)]
 pub(super) struct ElectionTimer {
@@ -19,9 +20,22 @@ pub(super) struct ElectionTimer {
     tick_count: u64,
     /// The first term since this node last knew a leader.
     leaderless_term: Option<u64>,
+    /// Recovery polls have shown that there is no leader, and that this node has the best log.
+    pub is_expedited: bool,
 }
 
 impl ElectionTimer {
+    /// Returns whether to request pre-votes before the timeout. The request repeats until an
+    /// election starts, because voters that are still polling ignore it.
+    pub fn check_early_campaign(&mut self, raft: &raft::Raft<Store>) -> bool {
+        self.is_expedited &=
+            raft.leader_id == raft::INVALID_ID && raft.state != StateRole::Candidate;
+        let has_voted_for_another = ![raft::INVALID_ID, raft.id].contains(&raft.vote);
+        self.is_expedited
+            && !has_voted_for_another
+            && (raft.state == StateRole::Follower || raft.election_elapsed >= EXPEDITED_TICKS)
+    }
+
     /// Returns the election timeout in ticks, or `None` to skip this tick. The timer slows down
     /// with each failed election, until one outlasts the syncs of slow disks.
     pub fn advance_tick(&mut self, raft: &raft::Raft<Store>, rng: &mut SmallRng) -> Option<usize> {

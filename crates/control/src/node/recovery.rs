@@ -132,6 +132,7 @@ impl Control {
         if previous_bound.is_none() {
             (metadata.term, metadata.vote) = (result.highest_term + 1, self.config.node.0.into());
             self.restart_raft();
+            self.election_timer.is_expedited = result.best_voter == Some(self.config.node);
         }
     }
 

@@ -226,3 +226,18 @@ fn node_excluded_from_a_forced_recovery_discards_its_log() {
     assert_all_have_user(&mut cluster, "bo");
     assert!(!cluster.has_user(leader, "anna"));
 }
+
+#[test]
+fn best_log_is_elected_without_a_timeout_after_all_nodes_reboot() {
+    for seed in 1..=20 {
+        let mut cluster = Cluster::start(5, seed);
+        let [leader, follower, lagging @ ..] = cluster.get_roles::<5>();
+        lagging.into_iter().take(2).for_each(|node| cluster.crash_node(node));
+        cluster.add_user(leader, "anna");
+        (1..=5).for_each(|node| cluster.reboot_node(node));
+        // The shortest election timeout is 400 ms.
+        cluster.advance_ms(350);
+        assert!(cluster.get_node(follower).is_ready(), "seed {seed}");
+        assert_all_have_user(&mut cluster, "anna");
+    }
+}

@@ -69,7 +69,11 @@ impl Controls {
 
     pub fn remove_connection(&mut self, id: ConnectionId) {
         for control in self.nodes.values_mut() {
-            control.connection.take_if(|connection| connection.id == id);
+            let closed = control.connection.take_if(|connection| connection.id == id);
+            // A restarted node resets its old connections, and may be waiting for this relay's report.
+            if closed.is_some_and(|connection| connection.revision.is_some()) {
+                control.backoff = Backoff::default();
+            }
         }
     }
 
@@ -264,5 +268,27 @@ impl Coordinator {
             }
         }
         self.update_control_subscriptions(now);
+    }
+}
+
+#[test]
+fn reconnects_at_once_only_if_the_closing_node_was_current() {
+    for revision in [None, Some(Revision::new(1, 1))] {
+        let (now, id, node) = (LocalTime::MIN_START, ConnectionId(1), NodeId(1));
+        let connection = Some(ControlConnection {
+            id,
+            last_received: now,
+            timeout: STATUS_TIMEOUT,
+            revision,
+            is_subscribed: false,
+            fallback_until: now,
+        });
+        let (mut controls, mut backoff) = (Controls::default(), Backoff::default());
+        backoff.try_attempt(now);
+        let address = ([192, 0, 2, 1], 7400).into();
+        controls.nodes.insert(node, Control { address, connection, backoff });
+        controls.remove_connection(id);
+        let is_due = controls.nodes[&node].backoff.get_next_attempt_time() <= now;
+        assert_eq!(is_due, revision.is_some());
     }
 }

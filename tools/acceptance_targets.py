@@ -8,6 +8,8 @@ from typing import Any, Literal
 Report = dict[str, Any]
 Bound = Literal["at least", "at most"]
 
+MAX_GROWTH_RATIO = 1.1
+
 
 @dataclass(frozen=True)
 class Target:
@@ -86,7 +88,9 @@ def limit_growth(role: str, key: str) -> Target:
         third = len(samples) // 3
         return max(samples[-third:]) / max(samples[third:-third])
 
-    return Target(f"{role} `{key}`, last third over middle third", read_ratio, "at most", 1.1)
+    return Target(
+        f"{role} `{key}`, last third over middle third", read_ratio, "at most", MAX_GROWTH_RATIO
+    )
 
 
 def split_hours(report: Report) -> list[list[Report]]:

@@ -1,34 +1,61 @@
 #!/usr/bin/env python3
-"""Moves users on a local cluster of the port's size, with no voice, and prints what the nodes use.
+"""Sends requests to a local cluster of the port's size until each retention limit is passed.
 
-Each row has the greatest value of any node of a role since the previous row.
-QUAYVOX names the binary.
+Each row has the greatest value of any node of a role since the previous row. The exit status is 1
+if a value, other than the audit archive, is more than 10% greater in the last third of the run than
+in the middle third. QUAYVOX names the binary.
 """
 
 import argparse
+import asyncio
+import json
 import random
 import re
+import sys
 import tempfile
 import time
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Iterator
+from http import HTTPStatus
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
+from acceptance_targets import MAX_GROWTH_RATIO
 from local_cluster import Cluster, run_cluster
 
 USER_COUNT = 9000
 CHANNEL_COUNT = 600
-CLIENT_COUNT = 20
+CLIENT_COUNT = 300
 ROW_COUNT = 6
-MOVES_PER_SAMPLE = 100
+SAMPLE_INTERVAL_S = 0.5
+
+Usage = dict[str, float]
 
 
-def read_usage(node: dict[str, Any]) -> tuple[float, float, float]:
-    """Return the memory in MB, the disk use in MB and the descriptor count of `node`."""
-    process = Path(f"/proc/{node['pid']}")
+class Request(NamedTuple):
+    path: str
+    body: dict[str, Any]
+    is_valid: bool = True
+
+
+def read_usage(node: dict[str, Any]) -> Usage:
+    """Return what `node` uses, by column label."""
+    process, data_directory, role = (
+        Path(f"/proc/{node['pid']}"),
+        Path(node["data_dir"]),
+        node["role"],
+    )
     memory_kib = int(re.findall(r"VmRSS:\s*(\d+)", (process / "status").read_text())[0])
-    block_count = sum(path.stat().st_blocks for path in Path(node["data_dir"]).rglob("*"))
-    return memory_kib * 1024 / 1e6, block_count * 512 / 1e6, len(list((process / "fd").iterdir()))
+    files = (path for path in data_directory.iterdir() if path.name != "audit-archive")
+    return {
+        f"{role} memory MB": memory_kib * 1024 / 1e6,
+        f"{role} disk MB": sum_disk_use_mb(files),
+        f"{role} descriptors": len(list((process / "fd").iterdir())),
+    }
+
+
+def sum_disk_use_mb(paths: Iterator[Path]) -> float:
+    """Return the space that the files at `paths` occupy."""
+    return sum(path.stat().st_blocks for path in paths) * 512 / 1e6
 
 
 def create_users(cluster: Cluster) -> dict[str, int]:
@@ -42,42 +69,99 @@ def create_users(cluster: Cluster) -> dict[str, int]:
     return channels
 
 
-def move_users(cluster: Cluster, channels: dict[str, int], generator: random.Random) -> None:
-    """Move `MOVES_PER_SAMPLE` users, each in its own change, and update `channels`."""
-    changes = []
-    for user in generator.sample(list(channels), MOVES_PER_SAMPLE):
+def generate_requests(channels: dict[str, int], seed: int, other_share: float) -> Iterator[Request]:
+    """Yield moves of the users in `channels`, mixed with rejected and administrative requests."""
+    generator, users = random.Random(seed), list(channels)
+    while True:
+        user = generator.choice(users)
         move = {"op": "move", "user": user, "from": f"Gang {channels[user]}"}
         channels[user] = (channels[user] + generator.randrange(1, CHANNEL_COUNT)) % CHANNEL_COUNT
-        changes.append({"operations": [{**move, "to": f"Gang {channels[user]}"}]})
-    with ThreadPoolExecutor(CLIENT_COUNT) as pool:
-        list(pool.map(lambda change: cluster.call_api("/v1/changes", change), changes))
+        change = {"operations": [{**move, "to": f"Gang {channels[user]}"}]}
+        yield Request("/v1/changes", change)
+        if generator.random() < other_share:
+            yield Request("/v1/changes", change, is_valid=False)
+            yield Request("/v1/tokens", {"name": f"token-{seed}", "role": "viewer"})
+            yield Request("/v1/tokens/revoke", {"name": f"token-{seed}"})
 
 
-def measure_cluster(cluster: Cluster, move_count: int, moves_per_s: float) -> None:
-    """Print the table."""
-    channels, generator, start_time = create_users(cluster), random.Random(1), time.monotonic()
-    samples: dict[str, list[tuple[float, float, float]]] = {"control": [], "relay": []}
-    labels = [f"{role} {name}" for role in samples for name in ("MB", "disk MB", "descriptors")]
-    print(f"| moves | {' | '.join(labels)} |\n|{' --- |' * (len(labels) + 1)}")
-    for index in range(MOVES_PER_SAMPLE, move_count + 1, MOVES_PER_SAMPLE):
-        time.sleep(max(0, start_time + index / moves_per_s - time.monotonic()))
-        move_users(cluster, channels, generator)
-        for node in cluster.nodes:
-            samples[node["role"]].append(read_usage(node))
-        if index % (move_count // ROW_COUNT) == 0:
-            peaks = [max(column) for rows in samples.values() for column in zip(*rows, strict=True)]
-            print(f"| {index} | {' | '.join(f'{peak:.3g}' for peak in peaks)} |", flush=True)
-            samples = {role: [] for role in samples}
+async def run_client(cluster: Cluster, requests: Iterator[Request], times: Iterator[float]) -> None:
+    """Send one of `requests` at each of `times`. The standard HTTP client is too slow for this."""
+    host, port = cluster.control_nodes[0]["api_address"].rsplit(":", 1)
+    reader, writer = await asyncio.open_connection(host, port, ssl=cluster.tls_context)
+    headers = f"Host: {host}\r\nAuthorization: Bearer {cluster.token}"
+    for send_time, request in zip(times, requests, strict=False):
+        await asyncio.sleep(send_time - time.monotonic())
+        body = json.dumps(request.body)
+        head = f"POST {request.path} HTTP/1.1\r\n{headers}\r\nContent-Length: {len(body)}"
+        writer.write(f"{head}\r\n\r\n{body}".encode())
+        response = await reader.readuntil(b"\r\n\r\n")
+        response += await reader.readexactly(
+            int(re.findall(rb"content-length: (\d+)", response)[0])
+        )
+        if (int(response.split()[1]) == HTTPStatus.OK) != request.is_valid:
+            raise RuntimeError(f"unexpected response to {request}: {response!r}")
+    writer.close()
+
+
+async def measure_peaks(
+    cluster: Cluster, workloads: list[Iterator[Request]], request_count: int, requests_per_s: float
+) -> Usage:
+    """Send `request_count` requests, and return the peak usage meanwhile."""
+    start_time, peaks = time.monotonic(), Usage()
+    times = (start_time + index / requests_per_s for index in range(request_count))
+    clients = asyncio.gather(*(run_client(cluster, requests, times) for requests in workloads))
+    while not clients.done():
+        await asyncio.sleep(SAMPLE_INTERVAL_S)
+        for usage in map(read_usage, cluster.nodes):
+            peaks |= {label: max(value, peaks.get(label, 0)) for label, value in usage.items()}
+    await clients
+    return peaks
+
+
+def measure_cluster(cluster: Cluster, arguments: argparse.Namespace) -> list[Usage]:
+    """Print the table, and return its rows."""
+    users = list(create_users(cluster).items())
+    workloads = [
+        generate_requests(dict(users[index::CLIENT_COUNT]), index, arguments.other_share)
+        for index in range(CLIENT_COUNT)
+    ]
+    rows, row_size = [], arguments.request_count // ROW_COUNT
+    for index in range(ROW_COUNT):
+        row = asyncio.run(measure_peaks(cluster, workloads, row_size, arguments.requests_per_s))
+        if index == 0:
+            print(f"| requests | {' | '.join(row)} | archive MB |\n|{' --- |' * (len(row) + 2)}")
+        archive = Path(cluster.control_nodes[0]["data_dir"]).glob("audit-archive/*.gz")
+        cells = (f"{value:.3g}" for value in (*row.values(), sum_disk_use_mb(archive)))
+        print(f"| {(index + 1) * row_size} | {' | '.join(cells)} |", flush=True)
+        rows.append(row)
+    return rows
+
+
+def list_growing_columns(rows: list[Usage]) -> list[str]:
+    """Return the labels whose peak grows from the middle third of `rows` to the last third."""
+    third = len(rows) // 3
+    middle, last = (
+        {label: max(row[label] for row in part) for label in rows[0]}
+        for part in (rows[third:-third], rows[-third:])
+    )
+    return [label for label in last if last[label] > middle[label] * MAX_GROWTH_RATIO]
 
 
 def main() -> None:
     """Run one measurement."""
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--move-count", type=int, default=18_000)
-    parser.add_argument("--moves-per-s", type=float, default=180)
+    parser.add_argument("--request-count", type=int, default=1_500_000)
+    parser.add_argument("--requests-per-s", type=float, default=2500)
+    parser.add_argument(
+        "--other-share",
+        type=float,
+        default=0.06,
+        help="the share of moves that a rejected request and a short-lived token follow",
+    )
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory, run_cluster(Path(directory)) as cluster:
-        measure_cluster(cluster, arguments.move_count, arguments.moves_per_s)
+        if labels := list_growing_columns(measure_cluster(cluster, arguments)):
+            sys.exit(f"still growing: {', '.join(labels)}")
 
 
 if __name__ == "__main__":

@@ -111,8 +111,12 @@ fn main() -> Result<(), Box<dyn Error>> {
             }
         }
         Stage::GainControl => {
-            let mut gain_control = GainControl::default();
-            frames.iter_mut().for_each(|frame| gain_control.process_frame(frame));
+            let (mut detector, mut gain_control) =
+                (VoiceDetector::default(), GainControl::default());
+            for frame in frames {
+                detector.process_frame(frame);
+                gain_control.process_frame(frame, detector.get_score());
+            }
         }
         Stage::Limiter => {
             let mut mixer = Mixer::default();

@@ -1,7 +1,7 @@
 //! Automatic gain control for the microphone, followed by a limiter. It adds no delay.
 
 use crate::limiter::Limiter;
-use crate::{FRAME_SAMPLE_COUNT, FrameSamples, VoiceDetector, measure_rms};
+use crate::{FRAME_SAMPLE_COUNT, FrameSamples, measure_rms};
 
 /// Speech between -26 and -16 dBFS is left unchanged.
 const MIN_SPEECH_RMS: f32 = 0.05;
@@ -21,7 +21,6 @@ const MIN_AVERAGED_FRAME_COUNT: u16 = 15;
 
 #[derive(Clone, Debug)]
 pub struct GainControl {
-    detector: VoiceDetector,
     speech_power: f32,
     speech_frame_count: u16,
     gain: f32,
@@ -30,21 +29,16 @@ pub struct GainControl {
 
 impl Default for GainControl {
     fn default() -> Self {
-        Self {
-            detector: VoiceDetector::default(),
-            speech_power: 0.0,
-            speech_frame_count: 0,
-            gain: 1.0,
-            limiter: Limiter::default(),
-        }
+        Self { speech_power: 0.0, speech_frame_count: 0, gain: 1.0, limiter: Limiter::default() }
     }
 }
 
 impl GainControl {
     /// Scales `samples`. The gain adapts only during speech, so noise in pauses is not raised.
-    pub fn process_frame(&mut self, samples: &mut FrameSamples) {
+    /// `speech_score` is their [`crate::VoiceDetector::get_score`].
+    pub fn process_frame(&mut self, samples: &mut FrameSamples, speech_score: f32) {
         let previous_gain = self.gain;
-        if self.detector.score_frame(samples) > MIN_SPEECH_SCORE {
+        if speech_score > MIN_SPEECH_SCORE {
             self.adapt_gain(measure_rms(samples).powi(2));
         }
         let gain_step = (self.gain - previous_gain) / FRAME_SAMPLE_COUNT as f32;

@@ -41,7 +41,9 @@ pub type FrameSamples = [f32; FRAME_SAMPLE_COUNT];
 
 /// Returns the greatest magnitude in `samples`.
 pub fn measure_peak(samples: &[f32]) -> f32 {
-    samples.iter().fold(0.0, |peak, sample| peak.max(sample.abs()))
+    // Magnitudes have the order of their bit patterns, and an integer maximum vectorizes.
+    let peak_bits = samples.iter().map(|sample| sample.abs().to_bits() as i32).fold(0, i32::max);
+    f32::from_bits(peak_bits as u32)
 }
 
 /// Returns the root mean square of `samples`, or 0 if it is empty.

@@ -55,7 +55,7 @@ impl Mixer {
 
     /// Overwrites `output`, which has the length given to `begin_block`, with the mix.
     pub fn finish_block(&mut self, output: &mut [f32]) {
-        let [normal, priority, protected] = &self.buses;
+        let [normal, priority, protected] = &mut self.buses;
         if measure_peak(priority) > DUCKING_THRESHOLD {
             self.remaining_hold_samples = DUCKING_HOLD_SAMPLES;
         }
@@ -65,13 +65,18 @@ impl Mixer {
             -DUCKING_RELEASE_STEP
         };
         self.remaining_hold_samples = self.remaining_hold_samples.saturating_sub(output.len());
+        if step > 0.0 || self.attenuation > 0.0 {
+            for sample in normal.iter_mut() {
+                self.attenuation = (self.attenuation + step).clamp(0.0, 1.0 - DUCKED_GAIN);
+                *sample *= 1.0 - self.attenuation;
+            }
+        }
         for (((sample, normal), priority), protected) in
             output.iter_mut().zip(normal).zip(priority).zip(protected)
         {
-            self.attenuation = (self.attenuation + step).clamp(0.0, 1.0 - DUCKED_GAIN);
-            let sum = normal * (1.0 - self.attenuation) + priority + protected;
-            *sample = self.declicker.process_sample(sum);
+            *sample = *normal + *priority + *protected;
         }
+        self.declicker.process_block(output);
         self.limiter.process_block(output);
     }
 }

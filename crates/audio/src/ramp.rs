@@ -46,6 +46,13 @@ impl Declicker {
         self.ramp_index = 0;
     }
 
+    pub fn process_block(&mut self, samples: &mut [f32]) {
+        for sample in samples.iter_mut().take(RAMP_SAMPLE_COUNT - self.ramp_index) {
+            *sample = self.process_sample(*sample);
+        }
+        self.last_output = samples.last().copied().unwrap_or(self.last_output);
+    }
+
     pub fn process_sample(&mut self, sample: f32) -> f32 {
         self.last_output = sample;
         if self.ramp_index < RAMP_SAMPLE_COUNT {

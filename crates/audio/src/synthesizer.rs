@@ -7,12 +7,15 @@ use crate::{CodecError, Decoder, FRAME_SAMPLE_COUNT};
 
 const TAP_COUNT: usize = 6;
 const HISTORY_LENGTH: usize = TAP_COUNT - 1;
+/// Samples that are interpolated together, in vector registers. At the greatest rate deviation, the
+/// last one lies 0.08 samples outside its central taps, where the polynomial is still accurate.
+const CHUNK_LENGTH: usize = 16;
 pub(crate) const RESAMPLER_DELAY_SAMPLES: usize = TAP_COUNT / 2;
 
 pub(crate) struct Synthesizer {
     decoder: Decoder,
-    /// The end of the previous frame, then the current frame.
-    samples: [f32; HISTORY_LENGTH + FRAME_SAMPLE_COUNT],
+    /// The end of the previous frame, the current frame, and padding for the last chunk.
+    samples: [f32; HISTORY_LENGTH + FRAME_SAMPLE_COUNT + CHUNK_LENGTH],
     /// The greatest position read in the current frame, so that a clock step repeats no sample.
     read_position: f64,
     pub declicker: Declicker,
@@ -42,7 +45,7 @@ impl Synthesizer {
             apply_fade_out(&mut frame);
         }
         self.samples.copy_within(FRAME_SAMPLE_COUNT.., 0);
-        self.samples[HISTORY_LENGTH..].copy_from_slice(&frame);
+        self.samples[HISTORY_LENGTH..][..FRAME_SAMPLE_COUNT].copy_from_slice(&frame);
         self.read_position = 0.0;
     }
 
@@ -50,22 +53,40 @@ impl Synthesizer {
     /// indices are in `offsets`.
     pub fn add_samples(&mut self, span: &Range<f64>, offsets: Range<f64>, output: &mut [f32]) {
         let step = FRAME_SAMPLE_COUNT as f64 / (span.end - span.start);
-        let (start_index, end_index) = (offsets.start.ceil() as usize, offsets.end.ceil() as usize);
-        for (index, output_sample) in
-            output.iter_mut().enumerate().take(end_index).skip(start_index)
-        {
+        let end_index = output.len().min(offsets.end.ceil() as usize);
+        let mut index = offsets.start.ceil() as usize;
+        while index < end_index {
             let position = (index as f64 - span.start) * step;
-            let mut sample = 0.0;
-            if position >= self.read_position {
-                self.read_position = position;
-                let tap_index = (position as usize).min(FRAME_SAMPLE_COUNT - 1);
-                let fraction = (position - tap_index as f64) as f32;
-                sample = interpolate_sample(&self.samples[tap_index..][..TAP_COUNT], fraction);
-            } else if position + step >= self.read_position {
-                self.declicker.mark_discontinuity();
+            if position < self.read_position {
+                if position + step >= self.read_position {
+                    self.declicker.mark_discontinuity();
+                }
+                output[index] += self.declicker.process_sample(0.0);
+                index += 1;
+                continue;
             }
-            *output_sample += self.declicker.process_sample(sample);
+            let chunk =
+                &mut self.interpolate_chunk(position, step)[..CHUNK_LENGTH.min(end_index - index)];
+            self.declicker.process_block(chunk);
+            output[index..].iter_mut().zip(&*chunk).for_each(|(sum, sample)| *sum += sample);
+            self.read_position = position + (chunk.len() - 1) as f64 * step;
+            index += chunk.len();
         }
+    }
+
+    /// Returns the current frame's values at `position`, `position + step`, and so on.
+    fn interpolate_chunk(&self, position: f64, step: f64) -> [f32; CHUNK_LENGTH] {
+        let tap_index = (position as usize).min(FRAME_SAMPLE_COUNT - 1);
+        let taps = &self.samples[tap_index..][..HISTORY_LENGTH + CHUNK_LENGTH];
+        let (fraction, fraction_step) = ((position - tap_index as f64) as f32, (step - 1.0) as f32);
+        let mut chunk = [0.0; CHUNK_LENGTH];
+        for (index, sample) in chunk.iter_mut().enumerate() {
+            *sample = interpolate_sample(
+                &taps[index..],
+                fraction + fraction_step * f32::from(index as u8),
+            );
+        }
+        chunk
     }
 }
 
@@ -73,7 +94,8 @@ impl Synthesizer {
 fn interpolate_sample(taps: &[f32], fraction: f32) -> f32 {
     let [a, b, c, d, e, f] = [2.0, 1.0, 0.0, -1.0, -2.0, -3.0].map(|offset| fraction + offset);
     let (ab, cd, ef) = (a * b, c * d, e * f);
-    cd * ef * (a * taps[1] / 24.0 - b * taps[0] / 120.0)
-        + ab * ef * (c * taps[3] - d * taps[2]) / 12.0
-        + ab * cd * (e * taps[5] / 120.0 - f * taps[4] / 24.0)
+    let sum = cd * ef * (5.0 * a * taps[1] - b * taps[0])
+        + ab * ef * 10.0 * (c * taps[3] - d * taps[2])
+        + ab * cd * (e * taps[5] - 5.0 * f * taps[4]);
+    sum * (1.0 / 120.0)
 }

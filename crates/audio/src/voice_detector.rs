@@ -28,12 +28,14 @@ pub struct VoiceDetector {
     /// The recent power of the noise, relative to `noise`.
     noise_gain: f32,
     remaining_hangover_frames: u32,
+    score: f32,
 }
 
 impl VoiceDetector {
     /// Returns whether to send this frame: it, or a frame of the last 500 ms, holds speech.
     pub fn process_frame(&mut self, samples: &FrameSamples) -> bool {
-        self.remaining_hangover_frames = if self.score_frame(samples) > SPEECH_SCORE {
+        self.score = self.score_frame(samples);
+        self.remaining_hangover_frames = if self.score > SPEECH_SCORE {
             HANGOVER_FRAME_COUNT + 1
         } else {
             self.remaining_hangover_frames.saturating_sub(1)
@@ -41,8 +43,12 @@ impl VoiceDetector {
         self.remaining_hangover_frames > 0
     }
 
-    /// Returns the log-likelihood ratio of speech to noise alone.
-    pub(crate) fn score_frame(&mut self, samples: &FrameSamples) -> f32 {
+    /// Returns the latest frame's log-likelihood ratio of speech to noise alone.
+    pub fn get_score(&self) -> f32 {
+        self.score
+    }
+
+    fn score_frame(&mut self, samples: &FrameSamples) -> f32 {
         let spectrum = compute_spectrum(samples);
         let score = self.score_spectrum(&spectrum);
         self.noise.record_frame(spectrum);

@@ -132,11 +132,12 @@ fn the_last_cue_heard_gives_the_current_state() {
 #[test]
 fn gain_control_levels_quiet_and_loud_speech() {
     for (amplitude, expected_rms) in [(0.015, 0.05), (0.14, 0.1), (1.0, 0.16)] {
-        let mut gain_control = GainControl::default();
+        let (mut detector, mut gain_control) = (VoiceDetector::default(), GainControl::default());
         let mut frame = [0.0; FRAME_SAMPLE_COUNT];
         for frame_index in 0..400 {
             frame = create_tone(500, if frame_index % 40 < 10 { 0.0 } else { amplitude }, 0);
-            gain_control.process_frame(&mut frame);
+            detector.process_frame(&frame);
+            gain_control.process_frame(&mut frame, detector.get_score());
             assert!(measure_peak(&frame) < 0.98);
         }
         assert!((measure_rms(&frame) / expected_rms - 1.0).abs() < 0.1, "amplitude {amplitude}");
@@ -145,10 +146,11 @@ fn gain_control_levels_quiet_and_loud_speech() {
 
 #[test]
 fn gain_control_leaves_steady_noise_unchanged() {
-    let mut gain_control = GainControl::default();
+    let (mut detector, mut gain_control) = (VoiceDetector::default(), GainControl::default());
     for _ in 0..400 {
         let mut frame = create_tone(500, 0.01, 0);
-        gain_control.process_frame(&mut frame);
+        detector.process_frame(&frame);
+        gain_control.process_frame(&mut frame, detector.get_score());
         assert_eq!(frame, create_tone(500, 0.01, 0));
     }
 }

@@ -17,18 +17,20 @@ const MAX_CAPTURE_GAP: Duration = Duration::from_millis(20);
 pub(super) struct PcmFrame {
     pub samples: FrameSamples,
     pub captured_at: LocalTime,
+    /// `VoiceDetector::get_score`; 0 until `Microphone::detect_voice` sets it.
+    speech_score: f32,
 }
 
 impl PcmFrame {
     pub fn create_silence(captured_at: LocalTime) -> Self {
-        Self { samples: [0.0; FRAME_SAMPLE_COUNT], captured_at }
+        Self { samples: [0.0; FRAME_SAMPLE_COUNT], captured_at, speech_score: 0.0 }
     }
 }
 
 pub(super) struct Microphone {
     partial_frame: PcmFrame,
     sample_count: usize,
-    pub voice_detector: VoiceDetector,
+    voice_detector: VoiceDetector,
     /// The latest frame that voice activation did not send.
     pub pre_roll: Option<PcmFrame>,
     gain_control: Option<GainControl>,
@@ -93,6 +95,13 @@ impl Microphone {
         frame
     }
 
+    /// Returns whether voice activation would send `frame`.
+    pub fn detect_voice(&mut self, frame: &mut PcmFrame) -> bool {
+        let is_speech = self.voice_detector.process_frame(&frame.samples);
+        frame.speech_score = self.voice_detector.get_score();
+        is_speech
+    }
+
     pub fn has_unsent_audio(&self) -> bool {
         self.encoder.is_some() || self.sample_count > 0
     }
@@ -104,9 +113,10 @@ impl Microphone {
     }
 
     /// A frame that fails to encode gets an empty payload, which listeners conceal.
-    pub fn encode_frame(&mut self, samples: &mut FrameSamples) -> Payload {
+    pub fn encode_frame(&mut self, frame: &mut PcmFrame) -> Payload {
+        let samples = &mut frame.samples;
         if let Some(gain_control) = &mut self.gain_control {
-            gain_control.process_frame(samples);
+            gain_control.process_frame(samples, frame.speech_score);
         }
         if self.encoder.is_none() {
             self.encoder = Encoder::new(EncoderConfig::default()).ok();

@@ -79,8 +79,9 @@ impl Headset {
         if !is_hands_free && !self.is_talking() {
             return;
         }
-        while let Some(frame) = self.get_microphone().read_frame(end_time, &mut samples) {
-            let is_last = is_hands_free && self.detect_speech(&frame);
+        while let Some(mut frame) = self.get_microphone().read_frame(end_time, &mut samples) {
+            let is_speech = self.get_microphone().detect_voice(&mut frame);
+            let is_last = is_hands_free && self.update_hands_free_burst(&frame, is_speech);
             self.send_pcm_frame(frame, is_last);
         }
     }
@@ -153,8 +154,7 @@ impl Headset {
     }
 
     /// Starts a hands-free burst if `frame` calls for one. Returns whether `frame` ends the burst.
-    fn detect_speech(&mut self, frame: &PcmFrame) -> bool {
-        let is_speech = self.get_microphone().voice_detector.process_frame(&frame.samples);
+    fn update_hands_free_burst(&mut self, frame: &PcmFrame, is_speech: bool) -> bool {
         let is_onset = !std::mem::replace(&mut self.talk.is_speech, is_speech) && is_speech;
         self.talk.awaits_pause &= is_speech;
         let is_open = self.config.talk_mode == TalkMode::OpenMicrophone;
@@ -217,7 +217,7 @@ impl Headset {
 
     fn send_pcm_frame(&mut self, mut frame: PcmFrame, is_last: bool) {
         if self.is_talking() {
-            let payload = self.get_microphone().encode_frame(&mut frame.samples);
+            let payload = self.get_microphone().encode_frame(&mut frame);
             self.send_frame(frame.captured_at, payload, is_last);
         }
     }

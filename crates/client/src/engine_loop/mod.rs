@@ -1,8 +1,10 @@
 //! The thread that drives the engine with datagrams, audio blocks, commands and timers.
 
 mod commands;
+mod socket;
+mod wake_plan;
 
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::os::fd::AsFd;
 use std::path::Path;
 use std::sync::Arc;
@@ -13,7 +15,7 @@ use anyhow::{Context as _, bail};
 use crossbeam_channel::Receiver;
 use quayvox_headset::{DeviceFaults, Event, Headset, HeadsetConfig, TalkMode};
 use quayvox_node::process::register_shutdown_flag;
-use quayvox_node::udp::{ReceiveBatch, SendBatch, bind_client_socket};
+use quayvox_node::udp::is_quic_datagram;
 use quayvox_node::{Credentials, HeadsetStack, Renewal, Waker};
 use quayvox_protocol::machine::{DatagramEndpoint, Timed};
 use quayvox_protocol::time::LocalTime;
@@ -24,8 +26,9 @@ use crate::context::{Context, Input};
 use crate::notice::{Directory, Notice};
 use crate::options::{Options, TalkOption};
 use crate::sound::{Sink, Source, open_sink, open_source};
+use socket::{BATCH_CAPACITY, ClientSocket};
+use wake_plan::WakePlanner;
 
-const BATCH_CAPACITY: usize = 32;
 const MAX_RENDER_LATENESS: Duration = Duration::from_millis(1);
 /// After its first view, the headset waits this long for a standby relay before it counts as ready.
 const STANDBY_TIMEOUT: Duration = Duration::from_secs(1);
@@ -35,9 +38,8 @@ pub struct EngineLoop {
     inputs: Receiver<Input>,
     renewal: Renewal,
     stack: HeadsetStack<Headset>,
-    socket: UdpSocket,
-    receive_batch: ReceiveBatch,
-    send_batch: SendBatch,
+    socket: ClientSocket,
+    wake_planner: WakePlanner,
     source: Box<dyn Source>,
     sink: Box<dyn Sink>,
     directory: Directory,
@@ -71,8 +73,8 @@ impl EngineLoop {
             .site
             .as_deref()
             .map_or(Ok(credentials.site), |name| find_site(&topology, name))?;
-        let socket =
-            bind_client_socket(options.bind.unwrap_or_else(|| get_wildcard_address(&topology)))?;
+        let address = options.bind.unwrap_or_else(|| get_wildcard_address(&topology));
+        let socket = ClientSocket::bind(address, context.clock)?;
         if let Some(address) = options.bind
             && address.ip() != Ipv6Addr::UNSPECIFIED
             && !topology
@@ -102,8 +104,7 @@ impl EngineLoop {
             context: context.clone(),
             inputs,
             socket,
-            receive_batch: ReceiveBatch::new(BATCH_CAPACITY),
-            send_batch: SendBatch::new(BATCH_CAPACITY),
+            wake_planner: WakePlanner::default(),
             source,
             sink,
             directory: Directory::new(topology),
@@ -133,18 +134,24 @@ impl EngineLoop {
     }
 
     fn run_iteration(&mut self) -> anyhow::Result<()> {
-        let datagrams = self.receive_batch.receive(&self.socket)?;
+        let datagrams = self.socket.receive_datagrams()?;
+        let is_socket_empty = datagrams.len() < BATCH_CAPACITY;
         let now = self.context.clock.now();
-        // Captures first, so that a new view or a command never applies to earlier samples.
-        self.source
-            .read_blocks(now, &mut |end_time, block| self.stack.engine.capture(end_time, block));
-        for (source, datagram) in datagrams {
-            self.stack.handle_datagram(now, source, datagram);
+        let input = self.inputs.try_recv();
+        let engine = &mut self.stack.engine;
+        // A command or a new view must not apply to samples that were captured before it.
+        if input.is_ok() || self.source.is_read_due(now, engine.get_missing_sample_count()) {
+            capture_audio(now, self.source.as_mut(), engine);
+        }
+        for (arrived_at, source, datagram) in datagrams {
+            if is_quic_datagram(datagram) {
+                capture_audio(now, self.source.as_mut(), &mut self.stack.engine);
+            }
+            self.stack.handle_datagram(arrived_at, source, datagram);
         }
         let now = self.context.clock.now();
         self.render_audio(now);
-        let input = self.inputs.try_recv();
-        let is_idle = input.is_err();
+        let is_idle = is_socket_empty && input.is_err();
         match input {
             Ok(Input::Command(command, reply)) => {
                 let _ = reply
@@ -157,22 +164,26 @@ impl EngineLoop {
         }
         if self.stack.poll_timeout().is_some_and(|deadline| deadline <= now) {
             self.stack.handle_timeout(now);
+            self.renewal.synchronize(&self.directory.topology, &mut self.stack.transport);
         }
         self.send_datagrams();
         self.publish_events(now);
         if is_idle {
-            let deadlines = [self.source.get_deadline(), self.stack.poll_timeout()];
-            let deadline = deadlines.into_iter().flatten().fold(self.sink.get_deadline(), Ord::min);
-            let capture_socket =
-                self.source.get_wake_socket(self.stack.engine.get_missing_sample_count());
-            let sockets = capture_socket.into_iter().chain([self.socket.as_fd()]);
-            Waker::wait_for_any(
-                std::iter::once(&self.context.waker),
-                sockets,
-                deadline - self.context.clock.now(),
-            )?;
+            self.wait_for_input()?;
         }
         Ok(())
+    }
+
+    fn wait_for_input(&mut self) -> std::io::Result<()> {
+        let (now, engine) = (self.context.clock.now(), &self.stack.engine);
+        let audio_deadline =
+            self.source.get_deadline().into_iter().fold(self.sink.get_deadline(), Ord::min);
+        self.wake_planner.record_nack_count(now, engine.get_counters().sent_nack_count);
+        let plan = self.wake_planner.plan_wake_up(now, audio_deadline, self.stack.poll_timeout());
+        let capture_socket = self.source.request_wake_up(engine.get_missing_sample_count());
+        let sockets = [capture_socket, plan.wakes_for_datagram.then(|| self.socket.as_fd())];
+        let wakers = std::iter::once(&self.context.waker);
+        Waker::wait_for_any(wakers, sockets.into_iter().flatten(), plan.deadline - now)
     }
 
     fn render_audio(&mut self, now: LocalTime) {
@@ -198,8 +209,7 @@ impl EngineLoop {
     }
 
     fn send_datagrams(&mut self) {
-        let now = self.context.clock.now();
-        self.send_batch.send_all(&self.socket, |buffer| self.stack.poll_transmit(now, buffer));
+        self.socket.send_datagrams(&mut self.stack);
     }
 
     fn publish_events(&mut self, now: LocalTime) {
@@ -212,7 +222,6 @@ impl EngineLoop {
                 self.context.publish_notice(notice);
             }
         }
-        self.renewal.synchronize(&self.directory.topology, &mut self.stack.transport);
         if !self.has_been_ready
             && (self.stack.engine.is_ready()
                 || self.ready_deadline.is_some_and(|deadline| deadline <= now))
@@ -222,6 +231,10 @@ impl EngineLoop {
             self.context.publish_notice(Notice::Ready);
         }
     }
+}
+
+fn capture_audio(now: LocalTime, source: &mut dyn Source, engine: &mut Headset) {
+    source.read_blocks(now, &mut |end_time, block| engine.capture(end_time, block));
 }
 
 fn find_site(topology: &Topology, name: &str) -> anyhow::Result<SiteId> {

@@ -20,8 +20,8 @@ use super::ticker::{
 use crate::context::Context;
 use crate::notice::Notice;
 
-const QUEUE_CAPACITY: usize = convert_millis_to_blocks(500);
-const REFILL_INTERVAL: Duration = Duration::from_millis(100);
+const QUEUE_CAPACITY: usize = convert_millis_to_blocks(2000);
+const REFILL_INTERVAL: Duration = Duration::from_millis(500);
 
 pub struct FileSource {
     blocks: Receiver<SampleBlock>,

@@ -66,8 +66,14 @@ pub(crate) trait Source {
     /// Passes each block that is due to `capture`, with the time of its end.
     fn read_blocks(&mut self, now: LocalTime, capture: &mut dyn FnMut(LocalTime, &[f32]));
     fn get_deadline(&self) -> Option<LocalTime>;
-    /// Returns a socket on which to wait, if its next samples may complete a frame.
-    fn get_wake_socket(&self, _missing_sample_count: usize) -> Option<BorrowedFd<'_>> {
+    /// Returns false if `read_blocks` can wait, because `missing_sample_count` samples are far from
+    /// captured.
+    fn is_read_due(&self, _now: LocalTime, _missing_sample_count: usize) -> bool {
+        true
+    }
+    /// Arranges a wake-up for when `missing_sample_count` more samples are captured: through
+    /// `Context::waker`, or through the returned socket.
+    fn request_wake_up(&self, _missing_sample_count: usize) -> Option<BorrowedFd<'_>> {
         None
     }
     /// Returns the time from the microphone to a sample's capture time.

@@ -1,7 +1,7 @@
 //! The code that runs in a device's callback. It never locks or allocates.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use cpal::{FromSample, Sample};
@@ -36,6 +36,8 @@ impl CallbackReport {
 pub struct Callback {
     pub clock: Clock,
     pub waker: Waker,
+    /// An input wakes the engine thread once `position` has reached this value.
+    pub wake_position: Arc<AtomicU64>,
     pub channel_count: usize,
     pub position: u64,
     pub last_output_time: Option<LocalTime>,
@@ -59,7 +61,9 @@ impl Callback {
         });
         let transferred_count = samples.map_while(|sample| ring.push(sample).ok()).count();
         self.send_report(data.len() / self.channel_count, transferred_count, latency);
-        self.waker.wake();
+        if self.position >= self.wake_position.load(Ordering::Relaxed) {
+            self.waker.wake();
+        }
     }
 
     pub fn process_output<T: Sample + FromSample<f32>>(
@@ -108,6 +112,7 @@ mod tests {
         let callback = Callback {
             clock: Clock::new(),
             waker: Waker::new().unwrap(),
+            wake_position: Arc::default(),
             channel_count: 2,
             position: 0,
             last_output_time: None,

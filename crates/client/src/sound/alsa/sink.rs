@@ -167,7 +167,14 @@ mod tests {
         let converter = RateConverter::new(48_000, 48_000).unwrap();
         let mut sink = AlsaSink {
             updates: crossbeam_channel::never(),
-            connection: Some(Connection { ring, reports, clock, converter, position: 240 }),
+            connection: Some(Connection {
+                ring,
+                reports,
+                clock,
+                converter,
+                position: 240,
+                wake_position: Default::default(),
+            }),
             fallback: FileSink::default(),
             margin: RenderMargin::default(),
             samples: Vec::new(),

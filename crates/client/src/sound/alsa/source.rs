@@ -1,5 +1,7 @@
 //! The engine thread's end of a microphone.
 
+use std::os::fd::BorrowedFd;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use cpal::traits::DeviceTrait;
@@ -66,7 +68,8 @@ impl Source for AlsaSource {
             self.connection = connection;
             self.fallback = FileSource::open_silence();
         }
-        let Some(Connection { ring, reports, clock, converter, position }) = &mut self.connection
+        let Some(Connection { ring, reports, clock, converter, position, .. }) =
+            &mut self.connection
         else {
             return self.fallback.read_blocks(now, capture);
         };
@@ -93,6 +96,13 @@ impl Source for AlsaSource {
 
     fn get_deadline(&self) -> Option<LocalTime> {
         self.fallback.get_deadline().filter(|_| self.connection.is_none())
+    }
+
+    fn request_wake_up(&self, missing_sample_count: usize) -> Option<BorrowedFd<'_>> {
+        let Connection { converter, position, wake_position, .. } = self.connection.as_ref()?;
+        let input_length = converter.get_min_input_length(missing_sample_count);
+        wake_position.store(position + input_length as u64, Ordering::Relaxed);
+        None
     }
 
     fn get_latency(&self) -> Duration {

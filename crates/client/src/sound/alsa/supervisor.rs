@@ -1,7 +1,7 @@
 //! Opens a device on its own thread, and opens it again whenever its callbacks stop.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread;
 use std::time::Duration;
 
@@ -44,6 +44,8 @@ pub(super) struct Connection<Ring> {
     pub converter: RateConverter,
     /// The number of samples that the engine thread has moved through the ring.
     pub position: u64,
+    /// Shared with `Callback::wake_position`.
+    pub wake_position: Arc<AtomicU64>,
 }
 
 /// Yields a connection each time that the device opens, and `None` each time that it is lost.
@@ -129,9 +131,11 @@ impl<Ring: RingEnd> Supervisor<Ring> {
             Direction::Output => RateConverter::new(SAMPLE_RATE, config.sample_rate)?,
         };
         let (report_producer, reports) = RingBuffer::new(REPORT_CAPACITY);
+        let wake_position = Arc::<AtomicU64>::default();
         let callback = Callback {
             clock: self.context.clock,
             waker: self.context.waker.clone(),
+            wake_position: wake_position.clone(),
             channel_count: config.channels.into(),
             position: 0,
             last_output_time: None,
@@ -146,8 +150,14 @@ impl<Ring: RingEnd> Supervisor<Ring> {
         stream.play()?;
         let clock = DeviceClock::new(config.sample_rate);
         // If the engine thread has ended, the next update ends this thread.
-        let _ =
-            self.updates.send(Some(Connection { ring, reports, clock, converter, position: 0 }));
+        let _ = self.updates.send(Some(Connection {
+            ring,
+            reports,
+            clock,
+            converter,
+            position: 0,
+            wake_position,
+        }));
         Ok(stream)
     }
 }

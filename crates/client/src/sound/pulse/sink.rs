@@ -115,7 +115,9 @@ impl Sink for PulseSink {
         }
         let margin = &mut self.margin;
         self.device.run_transfer(|now, connection| {
-            connection.process_messages(now, margin)?;
+            if connection.stream.needs_timing(now) {
+                connection.process_messages(now, margin)?;
+            }
             while connection.get_due_time(margin).is_some_and(|time| time <= now) {
                 connection.write_block(now, connection.get_lead_time(margin), render)?;
                 margin.record_block();

@@ -16,6 +16,20 @@ use crate::sound::file_source::FileSource;
 /// clock needs exact arrival times.
 const TIMED_INTERVAL_LENGTH: u64 = 4800;
 
+impl Connection<Vec<f32>> {
+    /// Returns the start of the next period that completes a frame or is timed. Earlier periods are
+    /// read together, because each read wakes the server.
+    fn get_awaited_position(&self, missing_sample_count: usize) -> u64 {
+        let period_length = self.stream.description.period_length;
+        let frame_position =
+            self.position + missing_sample_count.saturating_sub(period_length) as u64;
+        let timed_position = (self.position + 1)
+            .saturating_sub(period_length as u64)
+            .next_multiple_of(TIMED_INTERVAL_LENGTH);
+        timed_position.clamp(self.position, frame_position)
+    }
+}
+
 pub struct PulseSource {
     /// Its state is a sample buffer.
     device: PulseDevice<Vec<f32>>,
@@ -70,11 +84,17 @@ impl Source for PulseSource {
         self.fallback.as_ref()?.get_deadline()
     }
 
-    fn get_wake_socket(&self, missing_sample_count: usize) -> Option<BorrowedFd<'_>> {
-        let Connection { stream, position, .. } = self.device.connection.as_ref()?;
-        let period_length = stream.description.period_length;
-        let is_timed = position % TIMED_INTERVAL_LENGTH < period_length as u64;
-        (is_timed || missing_sample_count <= period_length).then(|| stream.as_fd())
+    fn is_read_due(&self, now: LocalTime, missing_sample_count: usize) -> bool {
+        let Some(connection) = &self.device.connection else { return true };
+        let position = connection.get_awaited_position(missing_sample_count);
+        connection.clock.get_time(position).is_none_or(|time| time <= now)
+            || position == connection.position
+    }
+
+    fn request_wake_up(&self, missing_sample_count: usize) -> Option<BorrowedFd<'_>> {
+        let connection = self.device.connection.as_ref()?;
+        (connection.get_awaited_position(missing_sample_count) == connection.position)
+            .then(|| connection.stream.as_fd())
     }
 
     fn get_latency(&self) -> Duration {

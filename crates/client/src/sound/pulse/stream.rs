@@ -15,7 +15,7 @@ use crate::sound::device::Direction;
 const COMMAND_CHANNEL: u32 = u32::MAX;
 /// Holds 1.3 s of samples, and four times the server's largest message.
 const RECEIVE_BUFFER_SIZE: usize = 256 * 1024;
-const TIMING_INTERVAL: Duration = Duration::from_millis(50);
+const TIMING_INTERVAL: Duration = Duration::from_millis(100);
 /// After this long the stream is closed, which discards the audio queued for a stalled server.
 const TIMING_TIMEOUT: Duration = Duration::from_millis(150);
 
@@ -68,6 +68,11 @@ impl PulseStream {
             timing_requested_at: LocalTime::default(),
             awaits_timing: false,
         })
+    }
+
+    /// Returns whether a timing is outstanding, or due to be requested.
+    pub fn needs_timing(&self, now: LocalTime) -> bool {
+        self.awaits_timing || now - self.timing_requested_at >= TIMING_INTERVAL
     }
 
     /// Passes each received message to `handle_message`, and requests the next timing when due.
@@ -131,7 +136,7 @@ impl PulseStream {
         let elapsed = now - self.timing_requested_at;
         if self.awaits_timing {
             ensure!(elapsed < TIMING_TIMEOUT, "the server did not reply within {TIMING_TIMEOUT:?}");
-        } else if elapsed >= TIMING_INTERVAL {
+        } else if self.needs_timing(now) {
             (self.timing_requested_at, self.awaits_timing) = (now, true);
             let StreamDescription { direction, version, channel, .. } = self.description;
             let parameters = protocol::LatencyParams { channel, now: SystemTime::now() };

@@ -3,6 +3,7 @@
 use std::ffi::{CStr, CString};
 use std::io::BufReader;
 use std::os::unix::net::UnixStream;
+use std::time::Duration;
 
 use anyhow::Context as _;
 use pulseaudio::protocol::stream::{BufferAttr, StreamFlags};
@@ -43,6 +44,11 @@ impl Session {
         Ok(session)
     }
 
+    fn is_pipewire(&mut self) -> anyhow::Result<bool> {
+        let server: protocol::ServerInfo = self.send_request(&Command::GetServerInfo)?;
+        Ok(server.server_name.is_some_and(|name| name.to_string_lossy().contains("PipeWire")))
+    }
+
     fn send_request<Reply: CommandReply>(&mut self, command: &Command) -> anyhow::Result<Reply> {
         protocol::write_command_message(&mut self.socket, 0, command, self.version)?;
         // A larger buffer could take bytes of the messages that follow the reply.
@@ -79,14 +85,26 @@ pub fn list_devices() -> anyhow::Result<Vec<DeviceSummary>> {
     Ok(summaries.collect())
 }
 
-/// Opens the default device unless `name` starts with `NAME_PREFIX`.
+/// Returns the server's name for the device `name`, or `None` for the server's default device.
+fn get_server_name(name: &str, direction: Direction) -> Option<String> {
+    let variable = match direction {
+        Direction::Input => "PULSE_SOURCE",
+        Direction::Output => "PULSE_SINK",
+    };
+    let get_override = || std::env::var(variable).ok().filter(|name| !name.is_empty());
+    name.strip_prefix(NAME_PREFIX).map(String::from).or_else(get_override)
+}
+
 pub fn open_stream(
     name: &str,
     direction: Direction,
     period_length: usize,
 ) -> anyhow::Result<PulseStream> {
     let mut session = Session::authenticate(connect_socket()?)?;
-    let server_name = name.strip_prefix(NAME_PREFIX).map(CString::new).transpose()?;
+    // PipeWire's playback position includes the buffer that the device has just taken, and its
+    // latency does not.
+    let omits_buffer = direction == Direction::Output && session.is_pipewire()?;
+    let server_name = get_server_name(name, direction).map(CString::new).transpose()?;
     let sample_spec =
         SampleSpec { format: SampleFormat::Float32Le, channels: 1, sample_rate: SAMPLE_RATE };
     let (channel_map, props) = (ChannelMap::mono(), create_properties());
@@ -136,13 +154,15 @@ pub fn open_stream(
             (reply.channel, reply.sink_name, reply.stream_latency)
         }
     };
+    let buffer_duration = Duration::from_micros(latency_micros);
     let description = StreamDescription {
         device_name: server_name.map_or_else(|| name.into(), |name| format_device_name(&name)),
         direction,
         version: session.version,
         channel,
         period_length,
-        buffer_duration: std::time::Duration::from_micros(latency_micros),
+        buffer_duration,
+        unreported_latency: if omits_buffer { buffer_duration } else { Duration::ZERO },
     };
     Ok(PulseStream::new(session.socket, description)?)
 }

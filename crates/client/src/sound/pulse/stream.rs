@@ -29,6 +29,8 @@ pub struct StreamDescription {
     pub period_length: usize,
     /// The latency that the server configured on the device.
     pub buffer_duration: Duration,
+    /// The part of the device's latency that the server's timings omit.
+    pub unreported_latency: Duration,
 }
 
 /// At `time`, the device had transferred `position` samples, and the next one's sound was
@@ -128,7 +130,8 @@ impl PulseStream {
         Ok(Timing {
             time: self.timing_requested_at + request_delay.min(TIMING_TIMEOUT),
             position: offset.max(0) as u64 / SAMPLE_SIZE as u64,
-            latency: Duration::from_micros(u32::try_from(latency_micros)?.into()),
+            latency: Duration::from_micros(u32::try_from(latency_micros)?.into())
+                + self.description.unreported_latency,
         })
     }
 
@@ -188,6 +191,7 @@ mod tests {
             channel: 0,
             period_length: 240,
             buffer_duration: Duration::ZERO,
+            unreported_latency: Duration::from_millis(5),
         };
         (PulseStream::new(socket, description).unwrap(), server)
     }
@@ -197,6 +201,23 @@ mod tests {
         let (mut stream, _server) = create_stream();
         stream.exchange_messages(LocalTime::MIN_START, |_| {}).unwrap();
         assert!(stream.exchange_messages(LocalTime::MIN_START + TIMING_TIMEOUT, |_| {}).is_err());
+    }
+
+    #[test]
+    fn adds_the_unreported_latency_to_a_timing() {
+        let reply = protocol::RecordLatency {
+            sink_usec: 0,
+            source_usec: 2000,
+            playing: true,
+            local_time: SystemTime::UNIX_EPOCH,
+            remote_time: SystemTime::UNIX_EPOCH,
+            write_offset: 0,
+            read_offset: 0,
+        };
+        let mut message = Vec::new();
+        protocol::write_reply_message(&mut message, 0, &reply, protocol::MAX_VERSION).unwrap();
+        let timing = create_stream().0.parse_timing(&message).unwrap();
+        assert_eq!(timing.latency, Duration::from_millis(7));
     }
 
     proptest! {

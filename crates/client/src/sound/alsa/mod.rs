@@ -2,6 +2,7 @@
 //! wait-free rings, a supervisor thread that reopens the device, and the engine thread's end.
 
 mod callback;
+mod device;
 mod selection;
 mod sink;
 mod source;

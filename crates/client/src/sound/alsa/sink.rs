@@ -9,9 +9,8 @@ use quayvox_protocol::time::LocalTime;
 use rtrb::{Producer, RingBuffer};
 
 use super::callback::{Callback, CallbackReport, MAX_CALLBACK_INTERVAL};
-use super::supervisor::{
-    Connection, ConnectionUpdates, RingEnd, handle_stream_error, spawn_supervisor,
-};
+use super::device::AlsaDevice;
+use super::supervisor::{Connection, RingEnd, handle_stream_error, spawn_supervisor};
 use crate::context::Context;
 use crate::sound::Sink;
 use crate::sound::device::{DeviceOptions, Direction, RenderMargin};
@@ -43,31 +42,31 @@ struct PlannedBlock {
 }
 
 pub struct AlsaSink {
-    updates: ConnectionUpdates<Producer<f32>>,
-    connection: Option<Connection<Producer<f32>>>,
+    device: AlsaDevice<Producer<f32>>,
     /// Keeps playout running while the device takes no samples.
     fallback: FileSink,
     margin: RenderMargin,
     samples: Vec<f32>,
     last_report: Option<CallbackReport>,
-    is_lost: bool,
 }
 
 impl AlsaSink {
     pub fn open(name: &str, options: DeviceOptions, context: &Context) -> anyhow::Result<Self> {
-        Ok(Self {
-            updates: spawn_supervisor(name, options, context)?,
-            connection: None,
+        spawn_supervisor(name, options, context).map(AlsaDevice::new).map(Self::new)
+    }
+
+    fn new(device: AlsaDevice<Producer<f32>>) -> Self {
+        Self {
+            device,
             fallback: FileSink::default(),
             margin: RenderMargin::default(),
             samples: Vec::new(),
             last_report: None,
-            is_lost: false,
-        })
+        }
     }
 
     fn process_reports(&mut self) {
-        let Some(Connection { reports, clock, converter, .. }) = &mut self.connection else {
+        let Some(Connection { reports, clock, converter, .. }) = &mut self.device.connection else {
             return;
         };
         while let Ok(report) = reports.pop() {
@@ -89,14 +88,14 @@ impl AlsaSink {
                 }
             }
             clock.record_transfer(report.time, report.start_position..report.end_position);
-            self.is_lost = false;
+            self.device.is_lost = false;
             self.last_report = Some(report);
         }
     }
 
     /// Returns `None` while the device takes no samples.
     fn plan_block(&self) -> Option<PlannedBlock> {
-        let Connection { clock, converter, position, .. } = self.connection.as_ref()?;
+        let Connection { clock, converter, position, .. } = self.device.connection.as_ref()?;
         let report = self.last_report?;
         let period = (report.end_position - report.start_position).max(1);
         let queued_count = position.saturating_sub(report.next_position);
@@ -112,13 +111,12 @@ impl AlsaSink {
 
 impl Sink for AlsaSink {
     fn write_blocks(&mut self, now: LocalTime, render: &mut dyn FnMut(LocalTime, &mut [f32])) {
-        if let Ok(connection) = self.updates.try_recv() {
-            self.is_lost |= connection.is_none();
-            self.connection = connection;
+        if self.device.update_connection() {
             self.last_report = None;
         }
         self.process_reports();
-        while let (Some(block), Some(connection)) = (self.plan_block(), &mut self.connection) {
+        while let (Some(block), Some(connection)) = (self.plan_block(), &mut self.device.connection)
+        {
             if block.due_time > now {
                 return;
             }
@@ -138,14 +136,11 @@ impl Sink for AlsaSink {
     }
 
     fn get_latency(&self) -> Duration {
-        self.connection
-            .as_ref()
-            .map(|connection| connection.clock.get_latency())
-            .unwrap_or_default()
+        self.device.get_latency()
     }
 
     fn is_lost(&self) -> bool {
-        self.is_lost
+        self.device.is_lost
     }
 
     fn get_dropout_count(&self) -> u64 {
@@ -165,22 +160,12 @@ mod tests {
         let (mut report_producer, reports) = RingBuffer::new(4);
         let clock = DeviceClock::new(48_000);
         let converter = RateConverter::new(48_000, 48_000).unwrap();
-        let mut sink = AlsaSink {
-            updates: crossbeam_channel::never(),
-            connection: Some(Connection {
-                ring,
-                reports,
-                clock,
-                converter,
-                position: 240,
-                wake_position: Default::default(),
-            }),
-            fallback: FileSink::default(),
-            margin: RenderMargin::default(),
-            samples: Vec::new(),
-            last_report: None,
-            is_lost: false,
-        };
+        let (updates, update_receiver) = crossbeam_channel::bounded(1);
+        let wake_position = Default::default();
+        let connection =
+            Connection { ring, reports, clock, converter, position: 240, wake_position };
+        updates.send(Some(connection)).unwrap();
+        let mut sink = AlsaSink::new(AlsaDevice::new(update_receiver));
         for (index, millis) in (0..).zip([0, 5, 10, 360, 365, 370]) {
             let time = LocalTime::MIN_START + Duration::from_millis(millis);
             let report = CallbackReport {

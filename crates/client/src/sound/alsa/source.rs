@@ -10,9 +10,8 @@ use quayvox_protocol::time::LocalTime;
 use rtrb::{Consumer, RingBuffer};
 
 use super::callback::Callback;
-use super::supervisor::{
-    Connection, ConnectionUpdates, RingEnd, handle_stream_error, spawn_supervisor,
-};
+use super::device::AlsaDevice;
+use super::supervisor::{Connection, RingEnd, handle_stream_error, spawn_supervisor};
 use crate::context::Context;
 use crate::sound::Source;
 use crate::sound::device::{DeviceOptions, Direction};
@@ -40,36 +39,29 @@ impl RingEnd for Consumer<f32> {
 }
 
 pub struct AlsaSource {
-    updates: ConnectionUpdates<Consumer<f32>>,
-    connection: Option<Connection<Consumer<f32>>>,
+    device: AlsaDevice<Consumer<f32>>,
     /// Supplies silence while the device is lost, so that a burst can end.
     fallback: FileSource,
     samples: Vec<f32>,
-    is_lost: bool,
 }
 
 impl AlsaSource {
     pub fn open(name: &str, options: DeviceOptions, context: &Context) -> anyhow::Result<Self> {
-        let updates = spawn_supervisor(name, options, context)?;
         Ok(Self {
-            updates,
-            connection: None,
+            device: AlsaDevice::new(spawn_supervisor(name, options, context)?),
             fallback: FileSource::open_silence(),
             samples: Vec::new(),
-            is_lost: false,
         })
     }
 }
 
 impl Source for AlsaSource {
     fn read_blocks(&mut self, now: LocalTime, capture: &mut dyn FnMut(LocalTime, &[f32])) {
-        if let Ok(connection) = self.updates.try_recv() {
-            self.is_lost |= connection.is_none();
-            self.connection = connection;
+        if self.device.update_connection() {
             self.fallback = FileSource::open_silence();
         }
         let Some(Connection { ring, reports, clock, converter, position, .. }) =
-            &mut self.connection
+            &mut self.device.connection
         else {
             return self.fallback.read_blocks(now, capture);
         };
@@ -79,7 +71,7 @@ impl Source for AlsaSource {
                 continue;
             }
             clock.record_transfer(report.time, report.start_position..report.end_position);
-            self.is_lost = false;
+            self.device.is_lost = false;
             self.samples.clear();
             self.samples.extend((*position..report.end_position).map_while(|_| ring.pop().ok()));
             *position = report.end_position;
@@ -95,24 +87,22 @@ impl Source for AlsaSource {
     }
 
     fn get_deadline(&self) -> Option<LocalTime> {
-        self.fallback.get_deadline().filter(|_| self.connection.is_none())
+        self.fallback.get_deadline().filter(|_| self.device.connection.is_none())
     }
 
     fn request_wake_up(&self, missing_sample_count: usize) -> Option<BorrowedFd<'_>> {
-        let Connection { converter, position, wake_position, .. } = self.connection.as_ref()?;
+        let Connection { converter, position, wake_position, .. } =
+            self.device.connection.as_ref()?;
         let input_length = converter.get_min_input_length(missing_sample_count);
         wake_position.store(position + input_length as u64, Ordering::Relaxed);
         None
     }
 
     fn get_latency(&self) -> Duration {
-        self.connection
-            .as_ref()
-            .map(|connection| connection.clock.get_latency())
-            .unwrap_or_default()
+        self.device.get_latency()
     }
 
     fn is_lost(&self) -> bool {
-        self.is_lost
+        self.device.is_lost
     }
 }

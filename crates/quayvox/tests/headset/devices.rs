@@ -43,9 +43,16 @@ fn a_safety_critical_channel_is_warned_of_a_lost_or_stalled_device() {
 }
 
 #[test]
-fn a_stalled_pipe_is_a_lost_microphone() {
-    let (_cluster, [anna]) = start_crew(1, ["anna"]);
-    HeadsetProcess::start(&anna, "-", "").wait_for_cue("microphone_lost");
+fn a_member_whose_input_pipe_has_stalled_warns_a_safety_critical_channel_on_joining() {
+    let (cluster, [sam]) = start_crew(1, ["sam"]);
+    run_ctl(&cluster, "channel add crane --safety-critical");
+    let mut driver = HeadsetProcess::start(&cluster.add_member("anna", "crane"), "none", "");
+    let mut signaller = HeadsetProcess::start(&sam, "-", "");
+    signaller.wait_for_cue("microphone_lost");
+    let start_unix_ms = get_unix_ms();
+    run_ctl(&cluster, "join sam crane");
+    let event = driver.wait_for_event(json!({"event": "member_dropped", "user": "sam"}));
+    print_latency("warning after a join", start_unix_ms, &event);
 }
 
 #[test]

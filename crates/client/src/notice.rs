@@ -22,6 +22,10 @@ pub enum Notice {
         muted: bool,
         channels: Vec<Name>,
     },
+    /// Applies from the next burst.
+    ChannelSelected {
+        channel: Arc<str>,
+    },
     BurstStarted {
         channel: Name,
     },
@@ -203,7 +207,7 @@ impl Directory {
             .unwrap_or_else(|| format!("user {id}").into())
     }
 
-    fn get_channel_name(&self, id: ChannelId) -> Name {
+    pub fn get_channel_name(&self, id: ChannelId) -> Name {
         match self.views.iter().flatten().find_map(|view| view.get_channel(id)) {
             Some(channel) => channel.name.clone(),
             None if id == ChannelId::RADIO_CHECK => "radio check".into(),

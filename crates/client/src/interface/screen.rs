@@ -193,6 +193,7 @@ fn describe_notice(notice: &Notice) -> Option<String> {
             return None;
         }
         Notice::Cue { cue } => describe_cue(*cue).into(),
+        Notice::ChannelSelected { channel } => format!("Selected {channel} for the next burst"),
         Notice::RelayChanged { relay } => format!("Using {relay}"),
         Notice::RelayUnavailable { relay, reason } => format!("{relay}: {reason}"),
         Notice::SiteChanged { site, .. } => format!("Using the relays of {site}"),

@@ -9,12 +9,16 @@ use crate::Command;
 
 /// Longer than the interval of any usual auto-repeat setting.
 const RELEASE_DELAY: Duration = Duration::from_millis(150);
+/// Longer than the delay before the first repeat in any usual setting.
+const MAX_REPEAT_DELAY: Duration = Duration::from_millis(750);
 
 #[derive(Default)]
 pub enum TalkKey {
     #[default]
     Released,
-    Pressed,
+    Pressed {
+        pressed_at: Instant,
+    },
     Releasing {
         deadline: Instant,
     },
@@ -23,15 +27,26 @@ pub enum TalkKey {
 impl TalkKey {
     pub fn handle_press(&mut self, now: Instant) -> Option<Command> {
         if let Self::Released = self {
-            *self = Self::Pressed;
+            *self = Self::Pressed { pressed_at: now };
             return Some(Command::PressTalk);
         }
         *self = Self::Releasing { deadline: now + RELEASE_DELAY };
         None
     }
 
+    /// Makes the next tap start a burst, after the engine has refused or ended the previous one.
+    pub fn handle_burst_absence(&mut self, now: Instant) {
+        if matches!(self, Self::Pressed { pressed_at } if now - *pressed_at > MAX_REPEAT_DELAY) {
+            *self = Self::Released;
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        if let Self::Releasing { deadline } = self { Some(*deadline) } else { None }
+    }
+
     pub fn handle_timeout(&mut self, now: Instant) -> Option<Command> {
-        matches!(self, Self::Releasing { deadline } if *deadline <= now).then(|| {
+        self.poll_timeout().is_some_and(|deadline| deadline <= now).then(|| {
             *self = Self::Released;
             Command::ReleaseTalk
         })
@@ -41,6 +56,17 @@ impl TalkKey {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_tap_but_no_repeat_starts_a_burst_after_the_engine_ended_one() {
+        for (millis, expected) in [(500, None), (2000, Some(Command::PressTalk))] {
+            let (start, mut key) = (Instant::now(), TalkKey::default());
+            key.handle_press(start);
+            let now = start + Duration::from_millis(millis);
+            key.handle_burst_absence(now);
+            assert_eq!(key.handle_press(now), expected);
+        }
+    }
 
     #[test]
     fn holding_the_key_and_tapping_it_twice_each_give_one_burst() {

@@ -16,7 +16,7 @@ use crate::Command;
 use crate::context::Context;
 use crate::notice::Notice;
 
-const REDRAW_INTERVAL: Duration = Duration::from_millis(100);
+const REDRAW_INTERVAL: Duration = Duration::from_millis(200);
 
 pub fn run_terminal(context: &Context, notices: &Receiver<Notice>) -> io::Result<()> {
     let mut terminal = ratatui::try_init()?;
@@ -40,6 +40,7 @@ fn run_loop(
     let reports_releases = terminal::supports_keyboard_enhancement().unwrap_or(false);
     let mut talk_key = (!reports_releases).then(TalkKey::default);
     let mut screen = Screen::default();
+    let mut redraw_at = Instant::now();
     loop {
         for notice in notices.try_iter() {
             match notice {
@@ -47,10 +48,18 @@ fn run_loop(
                 notice => screen.record_notice(&notice),
             }
         }
-        if let Notice::Status(status) = context.execute_command(Command::GetStatus) {
-            terminal.draw(|frame| screen.draw_frame(frame, &status))?;
+        let now = Instant::now();
+        if now >= redraw_at {
+            redraw_at = now + REDRAW_INTERVAL;
+            if let Notice::Status(status) = context.execute_command(Command::GetStatus) {
+                terminal.draw(|frame| screen.draw_frame(frame, &status))?;
+                if let Some(key) = talk_key.as_mut().filter(|_| !status.is_talking) {
+                    key.handle_burst_absence(now);
+                }
+            }
         }
-        let command = match event::poll(REDRAW_INTERVAL)?.then(event::read).transpose()? {
+        let deadline = talk_key.iter().filter_map(TalkKey::poll_timeout).fold(redraw_at, Ord::min);
+        let command = match event::poll(deadline - now)?.then(event::read).transpose()? {
             Some(Event::Key(key)) => convert_key(key, talk_key.as_mut()),
             // The release would go to another window.
             Some(Event::FocusLost) if reports_releases => Some(Command::ReleaseTalk),
@@ -58,6 +67,7 @@ fn run_loop(
         };
         if let Some(command) = command {
             context.submit_command(command);
+            redraw_at = now;
         }
     }
 }

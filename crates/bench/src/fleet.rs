@@ -2,28 +2,31 @@
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::{SocketAddr, UdpSocket};
+use std::net::SocketAddr;
 use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use anyhow::ensure;
-use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags};
 use quayvox_node::Clock;
-use quayvox_node::udp::{ReceiveBatch, SendBatch, bind_client_socket, enable_timestamps};
-use quayvox_protocol::machine::Transmit;
+use quayvox_protocol::machine::{MAX_DATAGRAM_SIZE, Transmit};
 use quayvox_protocol::time::LocalTime;
+use rustc_hash::FxHashMap;
 
+use crate::client_socket::ClientSocket;
 use crate::delivery::{Deliveries, Payload};
-use crate::network::get_client_address;
+use crate::network::get_client_ip;
 use crate::workload::{Class, RunPlan, Spurt, Workload};
 
 /// Clients poll and never block on a socket, so no server pays for waking them.
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
-const RECEIVE_BATCH_SIZE: usize = 8;
+const RECEIVE_BATCH_SIZE: usize = 256;
 const READY_TIMEOUT: Duration = Duration::from_secs(45);
+
+/// By client index.
+pub type ClientAddresses = BTreeMap<usize, SocketAddr>;
 
 /// One client's protocol, without I/O.
 pub trait Participant: Send {
@@ -36,9 +39,6 @@ pub trait Participant: Send {
         deliver: &mut dyn FnMut(&[u8]),
     );
     fn is_ready(&self) -> bool;
-    fn get_local_address(&self, client_index: usize) -> SocketAddr {
-        get_client_address(client_index)
-    }
     fn capture_frame(&mut self, _now: LocalTime, _payload: &[u8], _is_last: bool) {}
     fn poll_transmit(&mut self, _now: LocalTime, _buffer: &mut [u8]) -> Option<Transmit> {
         None
@@ -56,6 +56,7 @@ enum Command {
 }
 
 pub struct Fleet {
+    pub addresses: ClientAddresses,
     shards: Vec<(mpsc::Sender<Command>, JoinHandle<()>)>,
     unready_count: Arc<AtomicUsize>,
 }
@@ -70,7 +71,7 @@ impl Fleet {
         thread_count: usize,
     ) -> anyhow::Result<Self> {
         let unready_count = Arc::new(AtomicUsize::new(participants.len()));
-        let mut shards = BTreeMap::new();
+        let (mut shards, mut addresses) = (BTreeMap::new(), ClientAddresses::new());
         for (client_index, participant) in participants {
             // Real headsets share no CPU, so one class's backlog must not overflow another's sockets.
             let class = workload.channels[workload.find_channel_index(client_index)].class;
@@ -81,7 +82,8 @@ impl Fleet {
                     entry.insert(Shard::new(workload.clone(), clock, unready_count.clone())?)
                 }
             };
-            shard.add_client(client_index, participant)?;
+            shard.add_client(client_index, participant);
+            addresses.insert(client_index, (get_client_ip(client_index), shard.socket.port).into());
         }
         let spawn_shard = |shard: Shard| {
             let (sender, commands) = mpsc::channel();
@@ -92,7 +94,11 @@ impl Fleet {
                 }),
             )
         };
-        Ok(Self { shards: shards.into_values().map(spawn_shard).collect(), unready_count })
+        Ok(Self {
+            addresses,
+            shards: shards.into_values().map(spawn_shard).collect(),
+            unready_count,
+        })
     }
 
     /// Starts the clients evenly over `ramp`, and waits until each is ready.
@@ -129,7 +135,6 @@ impl Fleet {
 }
 
 impl Drop for Fleet {
-    /// Stops the threads, which frees the clients' addresses for the next fleet.
     fn drop(&mut self) {
         for (commands, thread) in self.shards.drain(..) {
             drop(commands);
@@ -141,7 +146,6 @@ impl Drop for Fleet {
 struct Client {
     index: usize,
     channel_index: usize,
-    socket: UdpSocket,
     participant: Box<dyn Participant>,
     spurt: Option<Spurt>,
     /// This client's entry in `Shard::timers`, which is never after its real deadline.
@@ -154,10 +158,11 @@ struct Shard {
     clock: Clock,
     unready_count: Arc<AtomicUsize>,
     clients: Vec<Client>,
-    epoll: Epoll,
+    /// Indices into `clients`, by client index.
+    slots: FxHashMap<usize, usize>,
+    socket: ClientSocket,
     timers: BTreeSet<(LocalTime, usize)>,
-    receive_batch: ReceiveBatch,
-    send_batch: SendBatch,
+    buffer: [u8; MAX_DATAGRAM_SIZE],
     window: Range<LocalTime>,
     deliveries: Deliveries,
 }
@@ -173,39 +178,23 @@ impl Shard {
             clock,
             unready_count,
             clients: Vec::new(),
-            epoll: Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?,
+            slots: FxHashMap::default(),
+            socket: ClientSocket::bind()?,
             timers: BTreeSet::new(),
-            receive_batch: ReceiveBatch::with_timestamps(RECEIVE_BATCH_SIZE),
-            send_batch: SendBatch::new(1),
+            buffer: [0; MAX_DATAGRAM_SIZE],
             window: Range::default(),
             deliveries: Deliveries::default(),
         })
     }
 
-    fn add_client(
-        &mut self,
-        index: usize,
-        participant: Box<dyn Participant>,
-    ) -> anyhow::Result<()> {
-        let socket = bind_client_socket(participant.get_local_address(index))?;
-        enable_timestamps(&socket)?;
-        self.epoll.add(&socket, EpollEvent::new(EpollFlags::EPOLLIN, self.clients.len() as u64))?;
+    fn add_client(&mut self, index: usize, participant: Box<dyn Participant>) {
+        self.slots.insert(index, self.clients.len());
         let channel_index = self.workload.find_channel_index(index);
         let (spurt, wake_time, is_ready) = Default::default();
-        self.clients.push(Client {
-            index,
-            channel_index,
-            socket,
-            participant,
-            spurt,
-            wake_time,
-            is_ready,
-        });
-        Ok(())
+        self.clients.push(Client { index, channel_index, participant, spurt, wake_time, is_ready });
     }
 
     fn run(mut self, commands: &mpsc::Receiver<Command>) -> anyhow::Result<()> {
-        let mut events = [EpollEvent::empty(); 256];
         loop {
             match commands.try_recv() {
                 Ok(Command::Connect(ramp)) => self.schedule_connections(ramp),
@@ -216,9 +205,9 @@ impl Shard {
                 Err(mpsc::TryRecvError::Empty) => {}
                 Err(mpsc::TryRecvError::Disconnected) => return Ok(()),
             }
-            let event_count = self.epoll.wait(&mut events, 0u8)?;
-            for event in &events[..event_count] {
-                self.receive_datagrams(event.data() as usize)?;
+            let mut datagram_count = 0;
+            while datagram_count < RECEIVE_BATCH_SIZE && self.receive_datagram()? {
+                datagram_count += 1;
             }
             let now = self.clock.now();
             while let Some(&(time, slot)) = self.timers.first()
@@ -228,7 +217,7 @@ impl Shard {
                 self.clients[slot].wake_time = None;
                 self.advance_client(slot);
             }
-            if event_count < events.len() {
+            if datagram_count < RECEIVE_BATCH_SIZE {
                 let timeout =
                     self.timers.first().map_or(POLL_INTERVAL, |timer| timer.0 - self.clock.now());
                 std::thread::sleep(timeout.min(POLL_INTERVAL));
@@ -255,27 +244,29 @@ impl Shard {
         (0..self.clients.len()).for_each(|slot| self.advance_client(slot));
     }
 
-    fn receive_datagrams(&mut self, slot: usize) -> anyhow::Result<()> {
-        let client = &mut self.clients[slot];
+    /// Returns false if the socket is empty.
+    fn receive_datagram(&mut self) -> anyhow::Result<bool> {
+        let Some(arrival) = self.socket.receive_datagram(&mut self.buffer)? else {
+            return Ok(false);
+        };
+        let Some(&slot) = self.slots.get(&arrival.client_index) else {
+            self.deliveries.wrong_count += 1;
+            return Ok(true);
+        };
+        let (client, now) = (&mut self.clients[slot], self.clock.now());
         let listener = (client.index, &self.workload.channels[client.channel_index]);
-        for (source, arrival_time, datagram) in
-            self.receive_batch.receive_timestamped(&client.socket)?
-        {
-            let (now, arrival_time) =
-                (self.clock.now(), arrival_time.unwrap_or_else(SystemTime::now));
-            self.deliveries.datagram_count += u64::from(self.window.contains(&now));
-            client.participant.handle_datagram(now, source, datagram, &mut |payload| {
-                self.deliveries.record_payload(&self.window, listener, arrival_time, payload);
-            });
-        }
+        self.deliveries.datagram_count += u64::from(self.window.contains(&now));
+        let datagram = &mut self.buffer[..arrival.length];
+        client.participant.handle_datagram(now, arrival.source, datagram, &mut |payload| {
+            self.deliveries.record_payload(&self.window, listener, arrival.time, payload);
+        });
         self.advance_client(slot);
-        Ok(())
+        Ok(true)
     }
 
     /// Runs the client's due frames and timers, sends its datagrams, and schedules its next call.
     fn advance_client(&mut self, slot: usize) {
-        let Client { index, socket, participant, spurt, wake_time, is_ready, .. } =
-            &mut self.clients[slot];
+        let Client { index, participant, spurt, wake_time, is_ready, .. } = &mut self.clients[slot];
         let now = self.clock.now();
         while let Some(spurt) = spurt
             && let Some(time) = spurt.pop_frame_time(now)
@@ -289,7 +280,12 @@ impl Shard {
         if participant.poll_timeout().is_some_and(|deadline| deadline <= now) {
             participant.handle_timeout(now);
         }
-        while self.send_batch.send(socket, |buffer| participant.poll_transmit(now, buffer)) > 0 {
+        while let Some(transmit) = participant.poll_transmit(now, &mut self.buffer) {
+            self.socket.send_datagram(
+                *index,
+                transmit.destination,
+                &self.buffer[..transmit.length],
+            );
             self.deliveries.uplink_count += u64::from(self.window.contains(&now));
         }
         if !*is_ready && participant.is_ready() {

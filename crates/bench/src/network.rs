@@ -2,7 +2,7 @@
 //! and the kernel removes them when their last user exits.
 
 use std::fs::File;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::Ipv4Addr;
 use std::os::fd::AsRawFd;
 use std::process::Command;
 
@@ -15,13 +15,16 @@ pub const SERVER_IP: Ipv4Addr = Ipv4Addr::new(198, 18, 0, 1);
 /// The server reaches all clients through this address.
 pub const GATEWAY_IP: Ipv4Addr = Ipv4Addr::new(198, 18, 0, 2);
 const CLIENT_NETWORK: Ipv4Addr = Ipv4Addr::new(198, 19, 0, 0);
-const FIRST_CLIENT_PORT: u16 = 1024;
 const CURRENT_NAMESPACE: &str = "/proc/thread-self/ns/net";
 
 /// Each client has its own address, as on a real network.
-pub fn get_client_address(client_index: usize) -> SocketAddr {
-    let ip = Ipv4Addr::from_bits(CLIENT_NETWORK.to_bits() + 1 + client_index as u32);
-    (ip, FIRST_CLIENT_PORT + client_index as u16).into()
+pub fn get_client_ip(client_index: usize) -> Ipv4Addr {
+    Ipv4Addr::from_bits(CLIENT_NETWORK.to_bits() + 1 + client_index as u32)
+}
+
+/// The inverse of `get_client_ip`.
+pub fn get_client_index(ip: Ipv4Addr) -> usize {
+    ip.to_bits().wrapping_sub(get_client_ip(0).to_bits()) as usize
 }
 
 pub struct UdpCounters {

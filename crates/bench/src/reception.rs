@@ -6,8 +6,6 @@ use crate::network::{INTERFACE, Namespace, Network};
 
 /// Rings are polled throughout a run, so that no sender pays for waking a polling thread.
 const MAX_EMPTY_POLL_COUNT: u32 = 20_000;
-/// One CPU cannot deliver to sockets as fast as `AF_XDP` fills one ring.
-const CPUS_PER_RING: usize = 2;
 
 /// The two regimes of a network card with adaptive interrupt moderation, on the server's side.
 #[derive(Clone, Copy, PartialEq)]
@@ -25,23 +23,18 @@ impl Reception {
         network: &Network,
         server: &Cpus,
         pollers: &Cpus,
-        clients: &Cpus,
     ) -> anyhow::Result<()> {
         let ring_count = server.0.len();
         for index in 0..ring_count {
-            let receive_setting = format!("rx-{index}/rps_cpus");
             write_queue_mask(
                 &network.server,
                 &format!("tx-{index}/xps_cpus"),
                 &server.select(index, 1),
             )?;
             if self == Self::Interrupts {
+                let receive_setting = format!("rx-{index}/rps_cpus");
                 write_queue_mask(&network.server, &receive_setting, &server.select(0, 1))?;
             }
-            // veth steers ring `i + 1` by the setting of queue `i`, and ring 0 by that of queue 0.
-            let (first_ring, count) = if index == 0 { (0, 2) } else { (index + 1, 1) };
-            let cpus = clients.select(first_ring * CPUS_PER_RING, count * CPUS_PER_RING);
-            write_queue_mask(&network.client, &receive_setting, &cpus)?;
         }
         let interval_us = if self == Self::Polling { 200 } else { 50 };
         let pollers = pollers.select(0, ring_count);

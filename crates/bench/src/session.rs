@@ -51,7 +51,7 @@ impl Testbed {
         let client_cpus =
             all_cpus.select(server_cpu_count + poller_count, other_count - poller_count);
         let network = Network::create(server_cpu_count)?;
-        reception.configure_network(&network, &server_cpus, &poller_cpus, &client_cpus)?;
+        reception.configure_network(&network, &server_cpus, &poller_cpus)?;
         client_cpus.set_affinity()?;
         let testbed = Self { network, server_cpus, client_cpus, clock: Clock::new(), program };
         testbed.network.client.run_inside(|| experiment(&testbed))?;
@@ -117,7 +117,7 @@ impl<'a> Session<'a> {
     fn start_run(&self, talker_count: usize, duration: Duration) -> RunPlan {
         let plan = self.workload.plan_run(talker_count, self.testbed.clock.now(), duration);
         self.fleet.start_run(&plan);
-        self.server.start_run(&plan);
+        self.server.start_run(&plan, &self.fleet.addresses);
         plan
     }
 

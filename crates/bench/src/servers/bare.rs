@@ -15,8 +15,8 @@ use quayvox_relay_server::sender::{SEND_BATCH_SIZE, SEND_RETRY_INTERVAL, Sender,
 
 use super::Server;
 use crate::delivery::{PAYLOAD_SIZE, Payload};
-use crate::fleet::Participant;
-use crate::network::{INTERFACE, SERVER_IP, get_client_address};
+use crate::fleet::{ClientAddresses, Participant};
+use crate::network::{INTERFACE, SERVER_IP};
 use crate::session::Testbed;
 use crate::workload::RunPlan;
 
@@ -26,7 +26,7 @@ const DATAGRAM_SIZE: usize = 128;
 const MIN_WAKE_INTERVAL: Duration = Duration::from_millis(1);
 
 pub struct BareLoop {
-    plans: mpsc::Sender<RunPlan>,
+    plans: mpsc::Sender<(RunPlan, Vec<SocketAddr>)>,
     cpu_clock: ClockId,
 }
 
@@ -37,8 +37,8 @@ impl BareLoop {
             let sockets = [bind_server_socket((SERVER_IP, 0).into())?];
             let mut senders = create_senders(backend, Some(INTERFACE), &sockets)?;
             Ok(std::thread::spawn(move || {
-                for plan in plan_receiver {
-                    send_frames(plan, clock, &sockets[0], &mut senders[0]);
+                for (plan, addresses) in plan_receiver {
+                    send_frames(plan, addresses, clock, &sockets[0], &mut senders[0]);
                 }
             }))
         })?;
@@ -51,7 +51,13 @@ impl BareLoop {
     }
 }
 
-fn send_frames(mut plan: RunPlan, clock: Clock, socket: &UdpSocket, sender: &mut Sender) {
+fn send_frames(
+    mut plan: RunPlan,
+    addresses: Vec<SocketAddr>,
+    clock: Clock,
+    socket: &UdpSocket,
+    sender: &mut Sender,
+) {
     let mut now = clock.now();
     while let Some(time) = plan.spurts.iter().filter_map(|spurt| spurt.peek_frame_time()).min() {
         std::thread::sleep(time.max(now + MIN_WAKE_INTERVAL) - clock.now());
@@ -66,7 +72,7 @@ fn send_frames(mut plan: RunPlan, clock: Clock, socket: &UdpSocket, sender: &mut
         let mut poll_transmit = |buffer: &mut [u8]| {
             let (listener, payload) = pairs.next()?;
             buffer[..PAYLOAD_SIZE].copy_from_slice(&payload);
-            Some(Transmit { destination: get_client_address(listener), length: DATAGRAM_SIZE })
+            Some(Transmit { destination: addresses[listener], length: DATAGRAM_SIZE })
         };
         while sender.send(socket, now, &mut poll_transmit) == SEND_BATCH_SIZE {}
         while sender.has_backlog() {
@@ -97,8 +103,9 @@ impl Server for BareLoop {
         Duration::from_millis(500)
     }
 
-    fn start_run(&self, plan: &RunPlan) {
-        self.plans.send(plan.clone()).expect("the send loop outlives this value");
+    fn start_run(&self, plan: &RunPlan, addresses: &ClientAddresses) {
+        let addresses = addresses.values().copied().collect();
+        self.plans.send((plan.clone(), addresses)).expect("the send loop outlives this value");
     }
 }
 

@@ -5,10 +5,9 @@ use std::net::SocketAddr;
 use quayvox_headset::Headset;
 use quayvox_node::HeadsetStack;
 use quayvox_node::udp::is_quic_datagram;
-use quayvox_protocol::datagram::{FRAME_DURATION, Link, Record, SessionAddress};
+use quayvox_protocol::datagram::{FRAME_DURATION, Link, Record};
 use quayvox_protocol::machine::{DatagramEndpoint, MessageEndpoint, Timed, Transmit};
 use quayvox_protocol::time::LocalTime;
-use quayvox_protocol::transport::TransportEvent;
 
 use crate::fleet::Participant;
 
@@ -16,39 +15,25 @@ const FRAME_SAMPLE_COUNT: usize = 960;
 
 pub struct TappedHeadset {
     stack: HeadsetStack<Headset>,
-    /// A second receiver for each connection, newest last. It never sends.
-    taps: Vec<(SocketAddr, Link)>,
-    datagram_copy: Vec<u8>,
+    /// Spares each voice datagram the cache misses of the idle QUIC transport.
+    transport_deadline: Option<LocalTime>,
     render_time: LocalTime,
 }
 
 impl TappedHeadset {
     pub fn new(stack: HeadsetStack<Headset>) -> Self {
-        Self {
-            stack,
-            taps: Vec::new(),
-            datagram_copy: Vec::new(),
-            render_time: LocalTime::default(),
-        }
+        Self { stack, transport_deadline: None, render_time: LocalTime::default() }
     }
 
-    fn tap_frames(
-        &mut self,
-        now: LocalTime,
-        source: SocketAddr,
-        datagram: &[u8],
-        deliver: &mut dyn FnMut(&[u8]),
-    ) {
-        for (_, link) in self.taps.iter_mut().rev().filter(|(address, _)| *address == source) {
-            datagram.clone_into(&mut self.datagram_copy);
-            let Ok(opened) = link.open(now, &mut self.datagram_copy) else { continue };
-            for record in opened.records {
-                if let Ok(Record::Frame(frame)) = record {
-                    deliver(frame.payload);
-                }
-            }
-            return;
-        }
+    fn count_rejected_datagrams(&self) -> u64 {
+        let counters = self.stack.engine.get_counters();
+        counters.malformed_datagram_count
+            + counters.unauthenticated_datagram_count
+            + counters.replayed_datagram_count
+    }
+
+    fn is_transport_due(&self, now: LocalTime) -> bool {
+        self.transport_deadline.is_some_and(|deadline| deadline <= now)
     }
 
     /// Plays the blocks that have ended, which empties the jitter buffers with no timer.
@@ -73,18 +58,19 @@ impl Participant for TappedHeadset {
         deliver: &mut dyn FnMut(&[u8]),
     ) {
         if is_quic_datagram(datagram) {
-            self.stack.transport.handle_datagram(now, source, datagram);
-            while let Some(event) = self.stack.transport.poll_event() {
-                if let TransportEvent::Connected { address, keys, .. } = &event {
-                    self.taps.push((*address, Link::new(keys, SessionAddress::default())));
-                }
-                self.stack.engine.handle_transport(now, event);
-            }
-        } else {
-            self.tap_frames(now, source, datagram, deliver);
-            self.stack.engine.handle_datagram(now, source, datagram);
-            self.render_elapsed_blocks(now);
+            self.transport_deadline = Some(now);
+            return self.stack.handle_datagram(now, source, datagram);
         }
+        let rejected_count = self.count_rejected_datagrams();
+        self.stack.handle_datagram(now, source, datagram);
+        if self.count_rejected_datagrams() == rejected_count {
+            for record in Link::reread_records(datagram) {
+                if let Ok(Record::Frame(frame)) = record {
+                    deliver(frame.payload);
+                }
+            }
+        }
+        self.render_elapsed_blocks(now);
     }
 
     fn is_ready(&self) -> bool {
@@ -101,14 +87,28 @@ impl Participant for TappedHeadset {
     }
 
     fn poll_transmit(&mut self, now: LocalTime, buffer: &mut [u8]) -> Option<Transmit> {
-        self.stack.poll_transmit(now, buffer)
+        while let Some(command) = self.stack.engine.poll_transport() {
+            self.stack.transport.handle_command(now, command);
+            self.transport_deadline = Some(now);
+        }
+        if !self.is_transport_due(now) {
+            return self.stack.engine.poll_transmit(now, buffer);
+        }
+        let transmit = self.stack.poll_transmit(now, buffer);
+        if transmit.is_none() {
+            self.transport_deadline = self.stack.transport.poll_timeout();
+        }
+        transmit
     }
 
     fn handle_timeout(&mut self, now: LocalTime) {
-        self.stack.handle_timeout(now);
+        if self.is_transport_due(now) {
+            self.stack.transport.handle_timeout(now);
+        }
+        self.stack.engine.handle_timeout(now);
     }
 
     fn poll_timeout(&self) -> Option<LocalTime> {
-        self.stack.poll_timeout()
+        self.stack.engine.poll_timeout().into_iter().chain(self.transport_deadline).min()
     }
 }

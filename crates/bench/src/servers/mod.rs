@@ -13,7 +13,7 @@ use nix::time::ClockId;
 use nix::unistd::Pid;
 use quayvox_node::config::Backend;
 
-use crate::fleet::Participant;
+use crate::fleet::{ClientAddresses, Participant};
 use crate::measurement::DropCounts;
 use crate::session::Testbed;
 use crate::workload::{RunPlan, Workload};
@@ -47,7 +47,7 @@ pub trait Server {
     fn get_warm_up_duration(&self) -> Duration {
         Duration::from_secs(4)
     }
-    fn start_run(&self, _plan: &RunPlan) {}
+    fn start_run(&self, _plan: &RunPlan, _addresses: &ClientAddresses) {}
 }
 
 impl ServerKind {

@@ -123,6 +123,12 @@ impl Link {
         Ok(Opened { counter: header.counter, is_newest, sent_at, records: Records::new(records) })
     }
 
+    /// Returns the records of a `datagram` that `open` has decrypted in place.
+    pub fn reread_records(datagram: &[u8]) -> Records<'_> {
+        let end = datagram.len().saturating_sub(TAG_SIZE);
+        Records::new(datagram.get(RECORDS_OFFSET..end).unwrap_or_default())
+    }
+
     pub fn get_sent_count(&self) -> u64 {
         self.sent_count
     }

@@ -14,7 +14,7 @@ use tokio_rustls::{TlsConnector, rustls};
 
 use super::PORT;
 use super::voice::VoiceClient;
-use crate::network::{GATEWAY_IP, SERVER_IP, get_client_address};
+use crate::network::{GATEWAY_IP, SERVER_IP, get_client_ip};
 
 const VERSION: u16 = 0;
 const AUTHENTICATE: u16 = 2;
@@ -116,7 +116,7 @@ impl Connector {
         client_index: usize,
         channel_index: usize,
     ) -> anyhow::Result<VoiceClient> {
-        let (ip, username) = (get_client_address(client_index).ip(), format!("user{client_index}"));
+        let (ip, username) = (get_client_ip(client_index).into(), format!("user{client_index}"));
         let mut stream = self.authenticate_user(ip, &username, "").await?;
         let mut setup: CryptSetup = read_message(&mut stream, CRYPT_SETUP).await?;
         let UserState { session, .. } = read_message(&mut stream, SERVER_SYNC).await?;

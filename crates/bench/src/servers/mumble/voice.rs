@@ -11,7 +11,7 @@ use super::PORT;
 use super::ocb2::{Direction, Ocb2};
 use crate::delivery::PAYLOAD_SIZE;
 use crate::fleet::Participant;
-use crate::network::{SERVER_IP, get_client_address};
+use crate::network::SERVER_IP;
 
 const PING_TYPE: u8 = 1 << 5;
 const OPUS_TYPE: u8 = 4 << 5;
@@ -63,11 +63,6 @@ impl Participant for VoiceClient {
 
     fn is_ready(&self) -> bool {
         self.ping_time.is_none()
-    }
-
-    /// Leaves the fixed port to the other servers' clients, which run while Mumble is suspended.
-    fn get_local_address(&self, client_index: usize) -> SocketAddr {
-        (get_client_address(client_index).ip(), 0).into()
     }
 
     fn capture_frame(&mut self, _: LocalTime, payload: &[u8], _: bool) {

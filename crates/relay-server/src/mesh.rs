@@ -24,8 +24,13 @@ impl<T> Mailbox<T> {
 
     /// Discards `input` if the receiving thread has exited.
     pub fn send(&self, input: T) {
-        let _ = self.sender.send(input);
+        self.send_without_waking(input);
         self.waker.wake();
+    }
+
+    /// Like `send`, but `input` waits until the thread wakes for another reason.
+    pub fn send_without_waking(&self, input: T) {
+        let _ = self.sender.send(input);
     }
 }
 

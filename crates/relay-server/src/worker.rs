@@ -10,6 +10,7 @@ use quayvox_node::{Clock, Waker};
 use quayvox_protocol::machine::{DatagramEndpoint, Timed};
 use quayvox_protocol::time::LocalTime;
 use quayvox_relay::{Counters, Forwarder, WorkerCommand};
+use smallvec::SmallVec;
 
 use crate::coordinator::CoordinatorInput;
 use crate::mesh::{Mailbox, MeshPort, create_mesh};
@@ -118,7 +119,14 @@ impl Worker {
         self.notify_threads();
         for _ in 0..RECEIVE_BATCH_SIZE / SEND_BATCH_SIZE {
             let now = self.clock.now();
-            let poll_transmit = |buffer: &mut [u8]| self.forwarder.poll_transmit(now, buffer);
+            let mut call_count = 0;
+            let poll_transmit = |buffer: &mut [u8]| {
+                if call_count % Forwarder::PREFETCH_COUNT == 0 {
+                    self.forwarder.prefetch_output();
+                }
+                call_count += 1;
+                self.forwarder.poll_transmit(now, buffer)
+            };
             if self.sender.send(&self.socket, now, poll_transmit) < SEND_BATCH_SIZE {
                 return;
             } else if !self.forwarder.has_urgent_backlog(now) {
@@ -158,19 +166,20 @@ impl Worker {
     }
 
     fn receive_datagrams(&mut self) -> io::Result<usize> {
-        let datagrams = self.receive_batch.receive(&self.socket)?;
+        let mut datagrams = self.receive_batch.receive(&self.socket)?;
         let (count, now) = (datagrams.len(), self.clock.now());
         self.full_batch_count =
             if count == RECEIVE_BATCH_SIZE { self.full_batch_count + 1 } else { 0 };
         if self.full_batch_count >= OVERLOAD_BATCH_COUNT {
             self.forwarder.report_overload(now);
         }
-        let mut datagrams = datagrams.peekable();
-        while let Some((source, datagram)) = datagrams.next() {
-            if let Some((_, next_datagram)) = datagrams.peek() {
-                self.forwarder.prefetch_session(next_datagram);
+        while datagrams.len() > 0 {
+            let chunk: SmallVec<[_; Forwarder::PREFETCH_COUNT]> =
+                datagrams.by_ref().take(Forwarder::PREFETCH_COUNT).collect();
+            self.forwarder.prefetch_input(chunk.iter().map(|(_, datagram)| &**datagram));
+            for (source, datagram) in chunk {
+                self.forwarder.handle_datagram(now, source, datagram);
             }
-            self.forwarder.handle_datagram(now, source, datagram);
         }
         Ok(count)
     }
@@ -181,7 +190,8 @@ impl Worker {
         }
         self.mesh.wake_destinations();
         while let Some(event) = self.forwarder.poll_event() {
-            self.coordinator.send(CoordinatorInput::Event(event));
+            let send = if event.is_urgent() { Mailbox::send } else { Mailbox::send_without_waking };
+            send(&self.coordinator, CoordinatorInput::Event(event));
         }
     }
 }

@@ -29,6 +29,13 @@ pub struct WorkerCommand(pub(crate) Vec<Instruction>);
 /// From a forwarder to the coordinator. The shell delivers each one, in order.
 pub struct WorkerEvent(pub(crate) Observation);
 
+impl WorkerEvent {
+    /// Returns whether the shell must wake the coordinator for this event.
+    pub fn is_urgent(&self) -> bool {
+        !matches!(self.0, Observation::RetiredSnapshot(_) | Observation::SendRate { .. })
+    }
+}
+
 /// From one forwarder to another. It owns no heap memory. The shell may drop it if a ring is full.
 #[derive(Clone, Copy)]
 pub struct WorkerMessage(pub(crate) Transfer);

@@ -17,6 +17,7 @@ use quayvox_node::config::Backend;
 use quayvox_node::udp::SendBatch;
 use quayvox_protocol::machine::{MAX_DATAGRAM_SIZE, Transmit};
 use quayvox_protocol::time::LocalTime;
+use smallvec::SmallVec;
 use xdp::XdpSocket;
 
 /// Small enough that a worker reads its socket several times during a large fan-out.
@@ -46,7 +47,7 @@ trait FrameSocket: Send {
 struct Bypass {
     frames: Box<dyn FrameSocket>,
     next_hops: NextHopCache,
-    payload: [u8; MAX_DATAGRAM_SIZE],
+    payloads: Vec<u8>,
 }
 
 /// One worker's send path.
@@ -82,8 +83,8 @@ pub fn create_senders(
         let frames = open_socket(interface_index).with_context(|| {
             format!("cannot open relay.backend on {interface:?}; it needs {requirements}")
         })?;
-        let payload = [0; MAX_DATAGRAM_SIZE];
-        Ok(Sender::new(Some(Box::new(Bypass { frames, next_hops, payload }))))
+        let payloads = vec![0; SEND_BATCH_SIZE * MAX_DATAGRAM_SIZE];
+        Ok(Sender::new(Some(Box::new(Bypass { frames, next_hops, payloads }))))
     };
     caches.into_iter().map(create_sender).collect()
 }
@@ -100,34 +101,41 @@ impl Sender {
         now: LocalTime,
         mut poll_transmit: impl FnMut(&mut [u8]) -> Option<Transmit>,
     ) -> usize {
-        let Some(Bypass { frames, next_hops, payload }) = self.bypass.as_deref_mut() else {
+        let Some(Bypass { frames, next_hops, payloads }) = self.bypass.as_deref_mut() else {
             return self.batch.send(socket, poll_transmit);
         };
+        let mut datagrams = SmallVec::<[_; SEND_BATCH_SIZE]>::new();
+        let mut buffer = &mut payloads[..];
+        while datagrams.len() < SEND_BATCH_SIZE
+            && let Some(transmit) = poll_transmit(&mut buffer[..MAX_DATAGRAM_SIZE])
+        {
+            let (payload, rest) = buffer.split_at_mut(transmit.length);
+            datagrams.push((transmit.destination, &*payload, None));
+            buffer = rest;
+        }
         next_hops.apply_updates();
-        let (mut count, mut is_drained) = (0, false);
+        // In a loop of their own, the cache misses of the lookups overlap.
+        for (destination, _, next_hop) in &mut datagrams {
+            *next_hop = next_hops.find_next_hop(now, destination.ip());
+        }
+        let mut unsent = datagrams.iter();
         let mut write_frame = |mut frame: Option<&mut [u8]>| {
-            while count < SEND_BATCH_SIZE && !is_drained {
-                let Some(Transmit { destination, length }) = poll_transmit(payload) else {
-                    is_drained = true;
-                    break;
-                };
-                count += 1;
-                if let Some(frame) = &mut frame
-                    && let Some(next_hop) = next_hops.find_next_hop(now, destination.ip())
-                    && let Some(size) = next_hop.write_frame(destination, &payload[..length], frame)
+            for &(destination, payload, next_hop) in &mut unsent {
+                if let Some((frame, next_hop)) = frame.as_mut().zip(next_hop)
+                    && let Some(size) = next_hop.write_frame(destination, payload, frame)
                 {
                     self.counters.bypass_count += 1;
                     return Some(size);
                 }
-                let result = socket.send_to(&payload[..length], destination);
-                self.counters.error_count += u64::from(result.is_err());
+                self.counters.error_count +=
+                    u64::from(socket.send_to(payload, destination).is_err());
             }
             None
         };
         frames.send_frames(&mut |frame| write_frame(Some(frame)));
         // If the frame socket is full, the rest of the batch takes the UDP socket.
         write_frame(None);
-        count
+        datagrams.len()
     }
 
     /// Returns whether frames wait for a busy device. They leave only during a call of `send`.

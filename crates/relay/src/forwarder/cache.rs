@@ -83,6 +83,14 @@ impl FrameCache {
         self.get_entry(handle).map(|_| handle)
     }
 
+    /// Starts to load what `find_cached` and `insert` need for `id`.
+    pub fn prefetch_frame(&self, id: FrameId) {
+        if let Some(handle) = self.find_handle(id) {
+            prefetch_value(&self.slots[handle.stream_index as usize][handle.get_slot_index()]);
+            prefetch_value(&self.streams[handle.stream_index as usize]);
+        }
+    }
+
     /// Iterates backwards over the gap that directly precedes `stamp` in its burst, for at most `span`.
     pub fn iter_missing_predecessors(
         &mut self,

@@ -17,9 +17,6 @@ impl Forwarder {
     pub(super) fn poll_downlink(&mut self, now: LocalTime, buffer: &mut [u8]) -> Option<Transmit> {
         loop {
             let (index, class) = self.scheduler.pop_session(now)?;
-            if let Some(next_index) = self.scheduler.peek_session(class) {
-                self.table.prefetch_send_state(next_index);
-            }
             let Some((session, listener)) = self.table.get_mut(index) else { continue };
             listener.queue_mask &= !class.get_mask();
             let mut builder = DownlinkBuilder {

@@ -86,7 +86,7 @@ impl Forwarder {
         let has_capacity = self.scheduler.has_capacity_for_copies(now);
 
         for &index in indices {
-            let listener = &self.table.listeners[index as usize];
+            let listener = &mut self.table.listeners[index as usize];
             if !route.addresses_listener(listener.user, true) {
                 continue;
             }
@@ -106,10 +106,6 @@ impl Forwarder {
             } else {
                 required_count
             };
-            if copy_count > 0 && self.scheduler.peek_session(class).is_none() {
-                self.table.prefetch_send_state(index);
-            }
-            let listener = &mut self.table.listeners[index as usize];
             for copy_index in 0..copy_count {
                 let (class, delivery) = if copy_index < required_count {
                     (class, delivery)

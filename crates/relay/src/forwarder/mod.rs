@@ -118,13 +118,6 @@ impl Forwarder {
         self.forward_monitor_requests(now);
     }
 
-    /// Starts to load the state that `handle_datagram` will need for `datagram`.
-    pub fn prefetch_session(&self, datagram: &[u8]) {
-        if let Ok(header) = Header::parse(datagram) {
-            self.table.prefetch_receive_state(header.session.index);
-        }
-    }
-
     /// Returns a worker index and a message for that worker. `poll_transmit` produces none.
     #[inline]
     pub fn poll_message(&mut self) -> Option<(usize, WorkerMessage)> {

@@ -1,7 +1,57 @@
-//! A session spans about twenty cache lines, which the kernel's network code evicts between uses.
-//! Requesting them together overlaps their latencies. See `journal/relay-forwarding.md`.
+//! The kernel's network code evicts the forwarder's state between uses. Requesting it for a whole
+//! batch overlaps the cache and TLB misses. See `journal/relay-forwarding.md`.
 
+use std::mem::offset_of;
 use std::ops::Range;
+
+use quayvox_protocol::datagram::{Header, Link};
+use smallvec::SmallVec;
+
+use super::Forwarder;
+use super::session::Session;
+
+const SEND_STATE_END: usize = offset_of!(Session, link) + Link::SEND_STATE_SIZE;
+
+impl Forwarder {
+    /// The state of this many datagrams fits in a first-level cache.
+    pub const PREFETCH_COUNT: usize = 16;
+
+    /// Starts to load the state that `handle_datagram` needs for `datagrams`.
+    pub fn prefetch_input<'a>(&self, datagrams: impl Iterator<Item = &'a [u8]>) {
+        // Each loop reads what the previous one has requested, and its iterations are independent.
+        let sessions: SmallVec<[_; Self::PREFETCH_COUNT]> = datagrams
+            .filter_map(|datagram| {
+                let index = Header::parse(datagram).ok()?.session.index;
+                prefetch_value(self.table.listeners.get(index as usize)?);
+                self.table.get_session(index)
+            })
+            .collect();
+        sessions.iter().for_each(|session| prefetch_value(&session.expected_frame));
+        for &session in &sessions {
+            prefetch_bytes(session, 0..offset_of!(Session, link));
+            prefetch_bytes(session, SEND_STATE_END..size_of::<Session>());
+        }
+        for session in sessions {
+            if let Some(channel) = session.state.talk_channel
+                && let Some(expected) = &session.expected_frame
+            {
+                self.cache.prefetch_frame(expected.id);
+                self.table.channels.get(&channel).into_iter().for_each(prefetch_value);
+            }
+        }
+    }
+
+    /// Starts to load the state for the next `PREFETCH_COUNT` calls of `poll_transmit`.
+    pub fn prefetch_output(&self) {
+        let iter_sessions = || {
+            let indices = self.scheduler.iter_next_sessions(Self::PREFETCH_COUNT);
+            indices.filter_map(|index| self.table.get_session(index))
+        };
+        // The first access to a page waits for its TLB entry, so all of those start together.
+        iter_sessions().for_each(|session| prefetch_bytes(session, 0..1));
+        iter_sessions().for_each(|session| prefetch_bytes(session, 0..SEND_STATE_END));
+    }
+}
 
 #[inline]
 pub(super) fn prefetch_value<T>(value: &T) {
@@ -10,7 +60,7 @@ pub(super) fn prefetch_value<T>(value: &T) {
 
 #[cfg(target_arch = "x86_64")]
 #[inline]
-pub(super) fn prefetch_bytes<T>(value: &T, offsets: Range<usize>) {
+fn prefetch_bytes<T>(value: &T, offsets: Range<usize>) {
     use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
     const CACHE_LINE_SIZE: usize = 64;
 
@@ -23,4 +73,4 @@ pub(super) fn prefetch_bytes<T>(value: &T, offsets: Range<usize>) {
 }
 
 #[cfg(not(target_arch = "x86_64"))]
-pub(super) fn prefetch_bytes<T>(_: &T, _: Range<usize>) {}
+fn prefetch_bytes<T>(_: &T, _: Range<usize>) {}

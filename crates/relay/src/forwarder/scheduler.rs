@@ -125,8 +125,9 @@ impl Scheduler {
         Some((index, class))
     }
 
-    pub fn peek_session(&self, class: TrafficClass) -> Option<u32> {
-        self.queues[class as usize].front().map(|(index, _)| *index)
+    /// Yields the first `count` sessions of each queue.
+    pub fn iter_next_sessions(&self, count: usize) -> impl Iterator<Item = u32> {
+        self.queues.iter().flat_map(move |queue| queue.iter().take(count)).map(|(index, _)| *index)
     }
 
     pub fn has_capacity_for_copies(&self, now: LocalTime) -> bool {

@@ -1,6 +1,5 @@
 //! A forwarder's headsets, and the prepared fan-out list of each channel.
 
-use std::mem::offset_of;
 use std::net::SocketAddr;
 
 use quayvox_protocol::datagram::{Delivery, FrameId, Link, Ping, RepairPolicy};
@@ -12,13 +11,11 @@ use smallvec::SmallVec;
 
 use super::cache::FrameHandle;
 use super::partners::{PartnerIndex, Partners};
-use super::prefetch::{prefetch_bytes, prefetch_value};
 use super::uplink_repair::ExpectedFrame;
 use crate::rate_limit::RateLimiter;
 use crate::worker::{ChannelList, Destinations, SessionSetup, SessionState};
 
 const MAX_START_FRAME_COUNT: u8 = 8;
-const SEND_STATE_END: usize = offset_of!(Session, link) + Link::SEND_STATE_SIZE;
 
 /// A record that waits for a session's next datagram.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -111,18 +108,8 @@ impl SessionTable {
         Some((session, &mut self.listeners[index as usize]))
     }
 
-    pub fn prefetch_send_state(&self, index: u32) {
-        if let Some(session) = self.sessions[index as usize].as_deref() {
-            prefetch_bytes(session, 0..SEND_STATE_END);
-        }
-    }
-
-    pub fn prefetch_receive_state(&self, index: u32) {
-        if let Some(session) = self.sessions.get(index as usize).and_then(Option::as_deref) {
-            prefetch_bytes(session, 0..offset_of!(Session, link));
-            prefetch_bytes(session, SEND_STATE_END..size_of::<Session>());
-            prefetch_value(&self.listeners[index as usize]);
-        }
+    pub fn get_session(&self, index: u32) -> Option<&Session> {
+        self.sessions.get(index as usize)?.as_deref()
     }
 
     pub fn insert(&mut self, now: LocalTime, index: u32, setup: SessionSetup) {

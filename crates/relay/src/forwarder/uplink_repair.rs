@@ -24,7 +24,7 @@ const MAX_OUTAGE_REPAIR_AGE: Duration = Duration::from_millis(115);
 /// The frame after the newest one of a talker.
 #[derive(Clone, Copy)]
 pub(super) struct ExpectedFrame {
-    id: FrameId,
+    pub id: FrameId,
     due_at: LocalTime,
     nack_count: u8,
     missing_frame_count: u8,

@@ -36,6 +36,7 @@ $(ACCEPTANCE_TARGETS): build .venv/test.installed
 acceptance-scenarios:
 	$(PYTHON) tools/acceptance.py
 	QUAYVOX=$(QUAYVOX) $(PYTHON) tools/operate_under_load.py
+	QUAYVOX=$(QUAYVOX) $(PYTHON) tools/measure_growth.py
 
 acceptance-faults:
 	$(QUAYVOX) simulate --random 100000

@@ -33,6 +33,10 @@ const URGENT_RECONNECT_DELAY: Duration = Duration::from_millis(300);
 /// before it is replaced.
 const REPLACEMENT_DELAY: Duration = Duration::from_millis(30);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
+/// Replaces `RETRY_DELAY` while no session is live, after a timeout or the end of a session.
+const URGENT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// A draining relay refuses a headset only after a handshake, and all of its headsets leave at once.
+const DRAINING_RETRY_DELAY: Duration = Duration::from_secs(3);
 const NOT_ENROLLED_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// A relay that refuses a starting headset may not have its enrolment yet. For this long after the
 /// first refusal, the headset retries at `RETRY_DELAY` and does not fall back to another site.
@@ -70,6 +74,8 @@ pub(super) struct Dialer {
     /// At most one for each relay.
     attempts: Vec<Attempt>,
     retry_times: BTreeMap<NodeId, LocalTime>,
+    /// A relay that is draining, and until when it is not dialled while the site has another.
+    draining_relay: Option<(NodeId, LocalTime)>,
     next_local_index: u32,
     /// Set by the first refusal, if the headset has never had a primary.
     enrolment_deadline: Option<LocalTime>,
@@ -213,6 +219,11 @@ impl Connections {
         outputs: &mut Outputs,
     ) -> bool {
         let Some(relay) = self.sites.topology.nodes.get(&node) else { return false };
+        let is_draining =
+            self.dialer.draining_relay.is_some_and(|(other, until)| other == node && now < until);
+        if is_draining && self.count_live_sessions(now, relay.site) > 0 {
+            return false;
+        }
         let attempts = &mut self.dialer.attempts;
         let site_attempt_count =
             attempts.iter().filter(|attempt| attempt.site == relay.site).count();
@@ -302,8 +313,10 @@ impl Connections {
         reason: String,
         outputs: &mut Outputs,
     ) {
-        self.dialer.attempts.retain(|attempt| attempt.node != relay);
-        self.delay_retry(now, relay, RETRY_DELAY);
+        let attempt = self.dialer.attempts.extract_if(.., |attempt| attempt.node == relay).next();
+        let has_timed_out =
+            attempt.is_some_and(|attempt| now - attempt.started_at >= CONNECT_TIMEOUT);
+        self.delay_retry(now, relay, self.choose_retry_delay(now, has_timed_out));
         outputs.emit_event(Event::ConnectFailed { relay, reason });
     }
 
@@ -361,8 +374,10 @@ impl Connections {
     }
 
     pub fn handle_drain(&mut self, now: LocalTime, connection: ConnectionId) {
+        let retry_time = self.draw_retry_time(now, DRAINING_RETRY_DELAY);
         for session in self.sessions.iter_mut().filter(|session| session.connection == connection) {
             session.is_draining = true;
+            self.dialer.draining_relay = Some((session.node, retry_time));
         }
         self.next_timeout = now;
     }
@@ -371,10 +386,11 @@ impl Connections {
     pub fn handle_closed(&mut self, now: LocalTime, connection: ConnectionId) -> Option<NodeId> {
         let session =
             self.sessions.extract_if(.., |session| session.connection == connection).next();
+        let mean_delay = self.choose_retry_delay(now, session.is_some());
         let node = session
             .map(|session| session.node)
             .or_else(|| Some(self.take_attempt(connection)?.node))?;
-        self.delay_retry(now, node, RETRY_DELAY);
+        self.delay_retry(now, node, mean_delay);
         Some(node)
     }
 
@@ -387,10 +403,18 @@ impl Connections {
         self.dialer.attempts.extract_if(.., |attempt| attempt.uses_connection(connection)).next()
     }
 
+    /// `was_long_lived` is false for an attempt that failed at once, and so could repeat rapidly.
+    fn choose_retry_delay(&self, now: LocalTime, was_long_lived: bool) -> Duration {
+        if was_long_lived && !self.has_live_session(now) { URGENT_RETRY_DELAY } else { RETRY_DELAY }
+    }
+
     fn delay_retry(&mut self, now: LocalTime, node: NodeId, mean_delay: Duration) {
-        self.dialer
-            .retry_times
-            .insert(node, now + self.rng.random_range(mean_delay / 2..mean_delay * 3 / 2));
+        let retry_time = self.draw_retry_time(now, mean_delay);
+        self.dialer.retry_times.insert(node, retry_time);
         self.next_timeout = now;
+    }
+
+    fn draw_retry_time(&mut self, now: LocalTime, mean_delay: Duration) -> LocalTime {
+        now + self.rng.random_range(mean_delay / 2..mean_delay * 3 / 2)
     }
 }

@@ -49,6 +49,32 @@ fn a_draining_relay_is_left_with_no_lost_frame() {
 }
 
 #[test]
+fn a_draining_relay_is_not_dialled_again_at_once() {
+    let mut testbed = Testbed::start(2);
+    testbed.relays[0].as_mut().unwrap().start_drain(testbed.now);
+    testbed.advance_millis(1400);
+    for client in &testbed.clients {
+        assert_eq!(client.count_events(|event| matches!(event, Event::AttachRefused { .. })), 0);
+    }
+}
+
+#[test]
+fn audio_resumes_within_300_ms_of_a_lone_relays_return_from_any_outage() {
+    for outage_millis in (2800..4400).step_by(100) {
+        let mut testbed = Testbed::start_with_relays(2, 1);
+        testbed.is_partitioned = true;
+        testbed.press_talk(TALKER);
+        testbed.advance_millis(1000);
+        testbed.kill_relay(0);
+        testbed.advance_millis(outage_millis);
+        testbed.start_relay(0);
+        testbed.finish_burst(2000);
+        let gap_millis = 20 * testbed.count_missed_frames(ON_SITE_DEADLINE) as u64;
+        assert!(gap_millis <= outage_millis + 300, "{gap_millis} ms after {outage_millis} ms");
+    }
+}
+
+#[test]
 fn a_link_outage_causes_no_failover() {
     let mut testbed = Testbed::start(2);
     testbed.use_reference_links();

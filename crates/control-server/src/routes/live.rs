@@ -1,4 +1,4 @@
-//! Health and soft state. None of these endpoints needs a majority.
+//! Health, metrics and soft state. None of these endpoints needs a majority.
 
 use std::time::Duration;
 
@@ -6,6 +6,7 @@ use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use jiff::Timestamp;
 use quayvox_api::types::*;
+use quayvox_node::monitoring::{Monitor, encode_metrics};
 use quayvox_routing::SiteId;
 
 use super::prelude::*;
@@ -20,6 +21,7 @@ pub fn build_router() -> ApiRouter {
         .routes(routes!(get_health))
         .routes(routes!(get_readiness))
         .routes(routes!(get_status))
+        .routes(routes!(get_metrics))
         .routes(routes!(get_quality))
         .routes(routes!(stream_board))
         .routes(routes!(list_alerts))
@@ -44,6 +46,12 @@ async fn get_readiness(server: Anonymous) -> (StatusCode, Json<Health>) {
 #[utoipa::path(get, path = "/v1/status", responses((status = OK, body = ClusterStatus)))]
 async fn get_status(caller: Caller) -> Json<ClusterStatus> {
     Json(caller.get_state().build_status())
+}
+
+/// Get this node's metrics, in the OpenMetrics text format
+#[utoipa::path(get, path = "/metrics", responses((status = OK, body = String)))]
+async fn get_metrics(caller: Caller) -> String {
+    encode_metrics(caller.server.collect_metrics())
 }
 
 /// Get the history of the on-time share, per site

@@ -7,7 +7,7 @@ mod credentials;
 mod directory;
 mod explain;
 mod live;
-mod operations;
+mod recovery;
 mod rosters;
 mod schedules;
 mod sessions;
@@ -58,7 +58,7 @@ pub(crate) fn build_router(server: Arc<crate::Server>) -> Router {
         .merge(directory::build_router())
         .merge(explain::build_router())
         .merge(live::build_router())
-        .merge(operations::build_router())
+        .merge(recovery::build_router())
         .merge(rosters::build_router())
         .merge(schedules::build_router())
         .merge(sessions::build_router())

@@ -1,4 +1,4 @@
-//! Backup, restore, forced recovery and metrics.
+//! Backup, restore and forced recovery.
 
 use std::sync::Arc;
 
@@ -9,7 +9,6 @@ use jiff::Timestamp;
 use quayvox_api::generate_key;
 use quayvox_api::types::*;
 use quayvox_control::{self as control, Command, Restore};
-use quayvox_node::monitoring::{Monitor, encode_metrics};
 use quayvox_protocol::transport::Identity;
 use quayvox_routing::Revision;
 use tokio::task::block_in_place;
@@ -29,7 +28,6 @@ pub fn build_router() -> ApiRouter {
         .routes(routes!(restore_backup))
         .routes(routes!(get_recovery, force_recovery))
         .routes(routes!(issue_recovery_token))
-        .routes(routes!(get_metrics))
 }
 
 /// Download a consistent backup of the replicated state
@@ -122,10 +120,4 @@ async fn issue_recovery_token(
     let request = control::Request::new(key, Command::AddToken(token));
     server.control.submit_request(control::Request { actor: "recovery".into(), ..request }).await?;
     Ok(Json(text))
-}
-
-/// Get this node's metrics, in the OpenMetrics text format
-#[utoipa::path(get, path = "/metrics", responses((status = OK, body = String)))]
-async fn get_metrics(caller: Caller) -> String {
-    encode_metrics(caller.server.collect_metrics())
 }

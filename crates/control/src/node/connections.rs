@@ -150,7 +150,7 @@ impl Control {
         }
     }
 
-    fn build_heartbeat(&self) -> PeerEnvelope {
+    pub(super) fn build_heartbeat(&self) -> PeerEnvelope {
         let snapshot = &self.get_state().snapshot;
         self.build_envelope(PeerMessage::Heartbeat(Heartbeat {
             requests_per_s: self.requests.rate_per_s,

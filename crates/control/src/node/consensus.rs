@@ -72,6 +72,9 @@ impl Control {
         let is_receiving = self
             .get_leader()
             .is_some_and(|leader| self.peers.is_receiving_fragments(self.now, leader));
+        // A peer that finishes its polls after an election would depose the new leader.
+        let may_campaign_early =
+            may_campaign && self.writes.is_synced() && !self.is_any_peer_polling();
         let raft = &mut self.raft.raft;
         if !is_running {
             return raft.become_follower(raft.term, INVALID_ID);
@@ -79,8 +82,7 @@ impl Control {
         if is_receiving {
             raft.election_elapsed = 0;
         }
-        if self.election_timer.check_early_campaign(raft) && may_campaign && self.writes.is_synced()
-        {
+        if self.election_timer.check_early_campaign(raft) && may_campaign_early {
             return self.raft.campaign().expect("a follower accepts its own timeout");
         }
         let Some(timeout) = self.election_timer.advance_tick(raft, &mut self.rng) else { return };

@@ -25,15 +25,17 @@ pub(super) struct ElectionTimer {
 }
 
 impl ElectionTimer {
-    /// Returns whether to request pre-votes before the timeout. The request repeats until an
-    /// election starts, because voters that are still polling ignore it.
+    /// Returns whether to request pre-votes before the timeout. The request repeats until there is
+    /// a leader, because the polls leave the voters in different terms.
     pub fn check_early_campaign(&mut self, raft: &raft::Raft<Store>) -> bool {
         self.is_expedited &=
-            raft.leader_id == raft::INVALID_ID && raft.state != StateRole::Candidate;
-        let has_voted_for_another = ![raft::INVALID_ID, raft.id].contains(&raft.vote);
+            raft.leader_id == raft::INVALID_ID && [raft::INVALID_ID, raft.id].contains(&raft.vote);
         self.is_expedited
-            && !has_voted_for_another
-            && (raft.state == StateRole::Follower || raft.election_elapsed >= EXPEDITED_TICKS)
+            && match raft.state {
+                StateRole::Follower => true,
+                StateRole::PreCandidate => raft.election_elapsed >= EXPEDITED_TICKS,
+                StateRole::Candidate | StateRole::Leader => false,
+            }
     }
 
     /// Returns the election timeout in ticks, or `None` to skip this tick. The timer slows down

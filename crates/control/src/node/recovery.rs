@@ -65,6 +65,12 @@ impl Control {
             .is_none_or(|recovery| recovery.bound.is_some_and(|bound| position >= bound))
     }
 
+    pub(super) fn is_any_peer_polling(&self) -> bool {
+        let heartbeats =
+            self.peers.iter_nodes().map(|node| self.peers.get_heartbeat(self.now, node));
+        heartbeats.flatten().any(|heartbeat| heartbeat.admission_nonce.is_some())
+    }
+
     pub(super) fn collect_awaited_nodes(&self) -> Vec<NodeId> {
         let Some(recovery) = &self.recovery else { return Vec::new() };
         let mut voters = recovery.poller.collect_voters();
@@ -133,6 +139,7 @@ impl Control {
             (metadata.term, metadata.vote) = (result.highest_term + 1, self.config.node.0.into());
             self.restart_raft();
             self.election_timer.is_expedited = result.best_voter == Some(self.config.node);
+            self.peers.broadcast_heartbeat(self.build_heartbeat());
         }
     }
 

@@ -241,3 +241,14 @@ fn best_log_is_elected_without_a_timeout_after_all_nodes_reboot() {
         assert_all_have_user(&mut cluster, "anna");
     }
 }
+
+#[test]
+fn early_campaign_waits_for_a_voter_that_is_still_polling() {
+    let mut cluster = Cluster::start(3, 1);
+    cluster.discard =
+        Some(Box::new(|_, to, message| to == 3 && matches!(message, PeerMessage::PollReply(_))));
+    (1..=3).for_each(|node| cluster.reboot_node(node));
+    cluster.advance_ms(350);
+    assert!(!cluster.get_node(1).is_recovering() && !cluster.get_node(1).is_leader());
+    cluster.wait_until_converged();
+}

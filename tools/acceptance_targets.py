@@ -80,17 +80,31 @@ def limit_control_outage(label: str, times_s: set[float], path: str, limit_ms: f
     return limit_events(label, lambda event: event["at_s"] in times_s, path, limit_ms)
 
 
+def read_usage_samples(report: Report, role: str, key: str) -> list[float]:
+    """Return the greatest value of `key` among the nodes of `role`, for each sample of a run."""
+    return [float(entry[role][key] or 0) for entry in report["server_timeline"]]
+
+
 def limit_growth(role: str, key: str) -> Target:
     """Return a limit on the peak of a run's last third, relative to that of its middle third."""
 
     def read_ratio(report: Report) -> float:
-        samples = [float(entry[role][key] or 0) for entry in report["server_timeline"]]
+        samples = read_usage_samples(report, role, key)
         third = len(samples) // 3
         return max(samples[-third:]) / max(samples[third:-third])
 
     return Target(
         f"{role} `{key}`, last third over middle third", read_ratio, "at most", MAX_GROWTH_RATIO
     )
+
+
+def limit_disk_use(role: str, limit_mb: float) -> Target:
+    """Return a limit on the disk use of any node of `role`, at any time of a run."""
+
+    def read_peak(report: Report) -> float:
+        return max(read_usage_samples(report, role, "disk_mb"))
+
+    return Target(f"{role} `disk_mb`, peak", read_peak, "at most", limit_mb)
 
 
 def split_hours(report: Report) -> list[list[Report]]:
@@ -195,9 +209,15 @@ SUITES = {
     "thousand-nodes": Suite(limit_on_time(99.8, "all"), seed_count=1, is_default=False),
     "soak": Suite(
         [
-            limit_growth(role, key)
-            for role in ("relay", "control")
-            for key in ("rss_mb", "disk_mb", "descriptor_count")
+            *(
+                limit_growth(role, key)
+                for role in ("relay", "control")
+                for key in ("rss_mb", "descriptor_count")
+            ),
+            # The hour's changes do not reach the retention limits of keys and audit records, which
+            # measure_growth.py passes. journal/storage-growth.md derives these two budgets.
+            limit_disk_use("relay", 1.65),
+            limit_disk_use("control", 3.1),
         ],
         seed_count=1,
         is_default=False,

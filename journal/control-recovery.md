@@ -82,3 +82,25 @@ redemption's digest is now its token's.
 
 A restore took headsets from the backup, which revived revoked ones. It now takes them from the running cluster. Only an
 operator knows whether a user was removed on purpose, so such a user returns with no headset by default.
+
+## Rejected keys
+
+A rejection takes no version, so relays never saw its key. After a rollback, `mute Bo` could be rejected, and then apply when
+repeated after Bo was added.
+
+| Option | Result |
+| --- | --- |
+| Give each rejection an empty version | Rejected: a failed request would break other clients' `expected_version` |
+| Put the digests in the next delta | Rejected: it misses those after the last change |
+| Report the newest digest, and fetch only if it is unknown | Rejected: a relay merges two control nodes' lists, so its order proves nothing |
+| **Send them to subscribers as their own message, and fetch them from each** | Adopted: at most 32 KiB, and one round trip in recovery |
+
+A control node of the previous release ignores the entry that adopts them. If it then applied such a retry, the fork check would
+make it recover from the leader.
+
+## Requests that are derived from the state
+
+`ctl user revoke` looked up the user's headsets, so its retry was a different request, which it rebuilt from the audit log. A relay's
+snapshot brings no audit records, so that failed, as did the retry of an undo. Trusting any result of the key would report success
+for a key of another command. The server now derives the operations, and the key's fingerprint covers what the client asked for. A
+new operation would have been simpler, but older relays could not apply its deltas.

@@ -44,3 +44,10 @@ and then 756 to 779 ms. A 90,000-row roster, whose outcome was unknown at 32 KiB
 2.9 s. Compressing the entry was not tried.
 
 The last few of 2,500 headsets add 150 to 500 ms, on Wi-Fi that loses 5% of packets.
+
+## Undo
+
+An undo had the same fault: its `base_version` was the undone version, so one later mute among 9,000 users blocked it. It now uses
+the same two windows (`analysis/undo.rs`). For each user who has changed since, it compares the snapshots before and after the
+undone change with the current one. Snapshots do not show a mute that was lifted and repeated, so undoing a mute still conflicts with any later change
+to its user.

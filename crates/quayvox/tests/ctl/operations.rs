@@ -132,7 +132,7 @@ fn restore_control_disks(cluster: &mut DevCluster) {
         let mut command = create_command(&[]);
         command.args(arguments).arg("--restore-disk").arg(cluster.get_path("port.backup"));
         assert_failure(command.output().unwrap(), 1, "not empty");
-        erase_disk(&cluster, name);
+        erase_disk(cluster, name);
         expect_success(command.output().unwrap());
     }
     names.iter().for_each(|name| cluster.restart_node(name));

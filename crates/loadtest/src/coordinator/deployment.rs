@@ -19,7 +19,7 @@ use super::placement::Placement;
 use super::usage_report::compute_sample_interval;
 use super::workers::WorkerGroup;
 use crate::expected_load::compute_site_loads;
-use crate::network::NodeAddresses;
+use crate::network::{NodeAddresses, TUNNEL_ADDRESS_COUNT, TunnelLayout};
 use crate::provisioning::adopt_topology;
 use crate::servers::{DirectoryImage, REVISION_LOG, ServerSpec};
 use crate::worker::{Request, Response};
@@ -34,7 +34,7 @@ pub async fn start_cluster(
 ) -> anyhow::Result<ClusterFile> {
     eprintln!("Starting {} servers", population.nodes.len());
     let placement = Placement::new(population, workers.get_worker_count());
-    let addresses = allocate_addresses(population, &placement, workers).await?;
+    let (addresses, tunnel_addresses) = allocate_addresses(population, &placement, workers).await?;
     let describe_node = |(node, addresses): (&NodeSpec, &NodeAddresses)| NodeDescription {
         listen: Some(addresses.bound),
         api_address: (node.role == Role::Control).then_some(addresses.bound),
@@ -71,7 +71,10 @@ pub async fn start_cluster(
             relay_thread_count: loads[site].count_relay_threads(),
         });
     }
-    configure_workers(scenario, addresses, workers);
+    configure_workers(scenario, &addresses, workers, |worker_index| {
+        let (addresses, node_workers) = (tunnel_addresses.clone(), placement.node_workers.clone());
+        (addresses.len() > 1).then_some(TunnelLayout { worker_index, addresses, node_workers })
+    });
     let sample_interval = compute_sample_interval(scenario);
     workers.distribute_items(servers, &placement.node_workers, |servers| Request::StartServers {
         servers,
@@ -102,22 +105,36 @@ pub async fn adopt_cluster(
         scenario.cluster.sites
     );
     population.add_name_prefix(&format!("load-{:08x}-", rand::random::<u32>()));
-    configure_workers(scenario, adopt_topology(population, &topology), workers);
+    configure_workers(scenario, &adopt_topology(population, &topology), workers, |_| None);
     Ok(file)
 }
 
-fn configure_workers(scenario: &Scenario, nodes: Vec<NodeAddresses>, workers: &WorkerGroup) {
+fn configure_workers(
+    scenario: &Scenario,
+    nodes: &[NodeAddresses],
+    workers: &WorkerGroup,
+    create_layout: impl Fn(usize) -> Option<TunnelLayout>,
+) {
     let conditions = Arc::new(NetworkConditions::new(scenario));
-    workers.broadcast_request(&Request::Configure { nodes, conditions, seed: scenario.seed });
+    for worker_index in 0..workers.get_worker_count() {
+        let request = Request::Configure {
+            nodes: nodes.to_vec(),
+            conditions: conditions.clone(),
+            seed: scenario.seed,
+            tunnel_layout: create_layout(worker_index).map(Arc::new),
+        };
+        workers.send_request(worker_index, request);
+    }
 }
 
+/// Returns the addresses of each node, and the tunnel addresses of each worker.
 async fn allocate_addresses(
     population: &Population,
     placement: &Placement,
     workers: &mut WorkerGroup,
-) -> anyhow::Result<Vec<NodeAddresses>> {
+) -> anyhow::Result<(Vec<NodeAddresses>, Vec<Vec<SocketAddr>>)> {
     workers.distribute_items(population.nodes.iter().collect(), &placement.node_workers, |nodes| {
-        Request::AllocateAddresses { count: 2 * nodes.len() }
+        Request::AllocateAddresses { count: 2 * nodes.len() + TUNNEL_ADDRESS_COUNT }
     });
     let mut allocations: Vec<Option<Vec<SocketAddr>>> = vec![None; workers.get_worker_count()];
     while allocations.contains(&None) {
@@ -131,5 +148,6 @@ async fn allocate_addresses(
         Some(NodeAddresses { endpoint, advertised: addresses.pop()?, bound: addresses.pop()? })
     };
     let nodes = placement.node_workers.iter().enumerate().map(assign_addresses);
-    nodes.collect::<Option<_>>().context("a worker allocated too few addresses")
+    let nodes = nodes.collect::<Option<_>>().context("a worker allocated too few addresses")?;
+    Ok((nodes, allocations.into_iter().flatten().collect()))
 }

@@ -59,6 +59,7 @@ impl DemoCrews {
             addresses: Arc::new(AddressTable::new(nodes)),
             conditions: Arc::new(NetworkConditions::new(&scenario)),
             seed: scenario.seed,
+            tunnel_layout: None,
         };
         revoke_earlier_headsets(client, &snapshot, &agents).await?;
         let specs = enrol_headsets(client, &population, agents).await?;

@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use self::device::Device;
 use self::shard::{Shard, ShardCommand};
+use crate::network::Tunnel;
 use crate::threads::CommandThread;
 use crate::worker::{Environment, RunEvent, WorkerRecord};
 
@@ -93,8 +94,12 @@ impl HeadsetPool {
             let device = Device::new(index / thread_count, spec, topology.clone(), status);
             device_lists[index % thread_count].push(device);
         }
-        for (devices, cpus) in device_lists.into_iter().zip(thread_cpus) {
-            let shard = Shard::new(environment, devices)?;
+        for (thread_index, (devices, cpus)) in device_lists.into_iter().zip(thread_cpus).enumerate()
+        {
+            let bind_tunnel =
+                |layout| Tunnel::bind(environment, layout, thread_index, thread_count);
+            let tunnel = environment.tunnel_layout.clone().map(bind_tunnel).transpose()?;
+            let shard = Shard::new(environment, devices, tunnel)?;
             let run_loop = move |commands| {
                 set_affinity(&cpus)?;
                 shard.run_loop(&commands)

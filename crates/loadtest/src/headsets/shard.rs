@@ -9,9 +9,9 @@ use quayvox_harness::{HarnessTime, TimerQueue};
 use quayvox_node::udp::bind_client_socket;
 
 use super::device::{Device, DeviceCommand, Input};
-use super::radio::Radio;
+use super::radio::{Radio, Uplink};
 use crate::clock::HarnessClock;
-use crate::network::SocketPoller;
+use crate::network::{SocketPoller, Tunnel};
 use crate::worker::{Environment, RunEvent, WorkerRecord};
 
 /// The loop sleeps between polls instead of waking on each datagram, so that a relay on the same
@@ -33,13 +33,18 @@ pub struct Shard {
     /// Each input has its device's index.
     inputs: TimerQueue<(usize, Input)>,
     poller: SocketPoller,
+    tunnel: Option<Tunnel>,
     radio: Radio,
     timers: TimerStats,
     record: WorkerRecord,
 }
 
 impl Shard {
-    pub fn new(environment: &Environment, devices: Vec<Device>) -> anyhow::Result<Self> {
+    pub fn new(
+        environment: &Environment,
+        devices: Vec<Device>,
+        tunnel: Option<Tunnel>,
+    ) -> anyhow::Result<Self> {
         Ok(Self {
             clock: environment.clock.clone(),
             deadlines: vec![HarnessTime::NEVER; devices.len()],
@@ -47,6 +52,7 @@ impl Shard {
             poller: SocketPoller::new(environment.clock.clone())?,
             radio: Radio::new(environment, devices.iter().map(Device::get_config)),
             devices,
+            tunnel,
             timers: TimerStats::default(),
             record: WorkerRecord::default(),
         })
@@ -107,12 +113,16 @@ impl Shard {
     }
 
     fn receive_downlinks(&mut self) -> std::io::Result<()> {
-        self.poller.receive_datagrams(|index, sent_at, source, payload| {
+        let mut impair_datagram = |index, sent_at, source, payload: &[u8]| {
             self.radio.impair_downlink(index, sent_at, source, payload.len(), |arrival, source| {
                 let input = Input::Datagram { source, payload: payload.into() };
                 self.inputs.push(arrival, (index, input));
             });
-        })
+        };
+        if let Some(tunnel) = &mut self.tunnel {
+            tunnel.exchange_packets(&mut self.timers, &mut impair_datagram)?;
+        }
+        self.poller.receive_datagrams(impair_datagram)
     }
 
     fn run_devices(&mut self, now: HarnessTime) -> anyhow::Result<()> {
@@ -120,6 +130,9 @@ impl Shard {
             if matches!(input, Input::Boot | Input::Rebind) {
                 let socket = bind_client_socket((self.radio.local_ip, 0).into())?;
                 self.poller.insert_socket(index, socket.into())?;
+                if let Some(tunnel) = &mut self.tunnel {
+                    tunnel.rebind_device(index);
+                }
             }
             self.devices[index].handle_input(time, input, &mut self.radio)?;
             self.finish_step(index, time);
@@ -145,9 +158,13 @@ impl Shard {
             let now = self.clock.get_time();
             let Some((deadline, uplink)) = self.radio.uplinks.pop_due(now) else { return now };
             self.timers.record_timer(deadline, now);
-            if let Some(socket) = self.poller.get_socket(uplink.device_index) {
+            let Uplink { device_index, destination, payload } = uplink;
+            let is_tunneled = self.tunnel.as_mut().is_some_and(|tunnel| {
+                tunnel.try_send_uplink(now, device_index, destination, &payload)
+            });
+            if !is_tunneled && let Some(socket) = self.poller.get_socket(device_index) {
                 // A full socket buffer or a missing route is packet loss, as on a real network.
-                let _ = socket.send_to(&uplink.payload, uplink.destination);
+                let _ = socket.send_to(&payload, destination);
             }
         }
     }

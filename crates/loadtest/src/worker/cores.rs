@@ -64,7 +64,8 @@ impl MachineLoad {
         let required_count = (self.headset_weight / WEIGHT_PER_THREAD).ceil() as usize;
         let required_count =
             required_count.max(self.headset_count.div_ceil(MAX_HEADSETS_PER_THREAD));
-        let thread_count = thread_count.unwrap_or(required_count.min(own_core_count));
+        // A worker with no headset still needs a thread for its tunnel.
+        let thread_count = thread_count.unwrap_or(required_count.clamp(1, own_core_count));
 
         let is_divided = self.server_count > 0
             && total_weight >= MIN_DIVIDED_WEIGHT

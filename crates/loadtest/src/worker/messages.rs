@@ -14,20 +14,42 @@ use tokio::sync::mpsc::UnboundedSender;
 
 use super::machine::MachineRecord;
 use crate::headsets::{HeadsetSpec, PoolStatus};
-use crate::network::{NodeAddresses, PeerTraffic};
+use crate::network::{NodeAddresses, PeerTraffic, TunnelLayout};
 use crate::servers::{NodeUsage, ServerSpec};
 
 /// In the order of a run. A run on an existing cluster starts no servers.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Request {
-    ClockReply { sent_us: u64, answered_at: HarnessTime },
-    AllocateAddresses { count: usize },
-    Configure { nodes: Vec<NodeAddresses>, conditions: Arc<NetworkConditions>, seed: u64 },
-    StartServers { servers: Vec<ServerSpec>, sample_interval: Duration },
-    StartHeadsets { topology: Arc<Topology>, headsets: Vec<HeadsetSpec> },
+    ClockReply {
+        sent_us: u64,
+        answered_at: HarnessTime,
+    },
+    AllocateAddresses {
+        count: usize,
+    },
+    Configure {
+        nodes: Vec<NodeAddresses>,
+        conditions: Arc<NetworkConditions>,
+        seed: u64,
+        tunnel_layout: Option<Arc<TunnelLayout>>,
+    },
+    StartServers {
+        servers: Vec<ServerSpec>,
+        sample_interval: Duration,
+    },
+    StartHeadsets {
+        topology: Arc<Topology>,
+        headsets: Vec<HeadsetSpec>,
+    },
     Event(RunEvent),
-    Headset { user_index: usize, command: HeadsetCommand },
-    Node { node_index: usize, command: NodeCommand },
+    Headset {
+        user_index: usize,
+        command: HeadsetCommand,
+    },
+    Node {
+        node_index: usize,
+        command: NodeCommand,
+    },
     Finish,
 }
 

@@ -23,7 +23,7 @@ use self::cores::MachineLoad;
 use self::machine::{MachineRecord, read_steal_time_s};
 use crate::clock::HarnessClock;
 use crate::headsets::{DeviceCommand, HeadsetPool};
-use crate::network::{AddressTable, UdpProxy};
+use crate::network::{AddressTable, TunnelLayout, UdpProxy};
 use crate::servers::{ServerSpec, SupervisorCommand, start_supervisor};
 use crate::threads::{CommandThread, count_cores};
 
@@ -70,6 +70,8 @@ pub struct Environment {
     /// The conditions before any event.
     pub conditions: Arc<NetworkConditions>,
     pub seed: u64,
+    /// `None` unless the run starts servers on several workers.
+    pub tunnel_layout: Option<Arc<TunnelLayout>>,
 }
 
 /// Dropping it stops the worker, and waits until its servers are gone.
@@ -175,12 +177,13 @@ impl Worker {
                 self.responses
                     .send_response(Response::Addresses(addresses.collect::<Result<_, _>>()?));
             }
-            Request::Configure { nodes, conditions, seed } => {
+            Request::Configure { nodes, conditions, seed, tunnel_layout } => {
                 self.environment = Some(Environment {
                     clock: self.clock.clone(),
                     addresses: Arc::new(AddressTable::new(nodes)),
                     conditions,
                     seed,
+                    tunnel_layout,
                 });
             }
             Request::StartServers { servers, sample_interval } => {

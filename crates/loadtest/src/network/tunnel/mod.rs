@@ -1,0 +1,117 @@
+//! Carries datagrams between a headset and a relay on different workers, several in each packet.
+//!
+//! The network between workers may carry far fewer packets than a site's Wi-Fi does. The relay's
+//! worker has a socket for each such headset, so the relay still receives and sends each datagram by
+//! itself. Time in the tunnel adds to the measured delay. See `journal/load-generator.md`.
+
+mod gateway;
+mod packet;
+mod socket;
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use quayvox_harness::HarnessTime;
+use quayvox_harness::history::TimerStats;
+use serde::{Deserialize, Serialize};
+
+use self::gateway::Gateway;
+use self::packet::{SocketId, TunnelDatagram};
+use self::socket::TunnelSocket;
+use super::AddressTable;
+use crate::clock::HarnessClock;
+use crate::worker::Environment;
+
+/// The gateways of one worker, which its headset threads divide among themselves.
+pub const TUNNEL_ADDRESS_COUNT: usize = 8;
+
+#[derive(Serialize, Deserialize)]
+pub struct TunnelLayout {
+    pub worker_index: usize,
+    /// The gateways of each worker.
+    pub addresses: Vec<Vec<SocketAddr>>,
+    /// The worker index of each node.
+    pub node_workers: Vec<usize>,
+}
+
+/// One headset thread's part: the traffic of its own headsets, and its share of the gateways.
+pub struct Tunnel {
+    clock: HarnessClock,
+    layout: Arc<TunnelLayout>,
+    addresses: Arc<AddressTable>,
+    thread_index: usize,
+    socket: TunnelSocket,
+    /// Indexed by device.
+    generations: Vec<u8>,
+    gateways: Vec<Gateway>,
+}
+
+impl Tunnel {
+    pub fn bind(
+        environment: &Environment,
+        layout: Arc<TunnelLayout>,
+        thread_index: usize,
+        thread_count: usize,
+    ) -> io::Result<Self> {
+        let own_addresses = &layout.addresses[layout.worker_index];
+        let gateways = own_addresses.iter().skip(thread_index).step_by(thread_count);
+        let gateways = gateways.map(|&address| Gateway::bind(environment, &layout, address));
+        Ok(Self {
+            clock: environment.clock.clone(),
+            addresses: environment.addresses.clone(),
+            thread_index,
+            socket: TunnelSocket::bind((own_addresses[0].ip(), 0).into())?,
+            generations: Vec::new(),
+            gateways: gateways.collect::<io::Result<_>>()?,
+            layout,
+        })
+    }
+
+    /// Gives the device a new address at each remote relay. Datagrams to the old one are lost.
+    pub fn rebind_device(&mut self, device_index: usize) {
+        self.generations.resize(self.generations.len().max(device_index + 1), 0);
+        self.generations[device_index] = self.generations[device_index].wrapping_add(1);
+    }
+
+    /// Returns false, and sends nothing, unless `destination` is a node of another worker.
+    pub fn try_send_uplink(
+        &mut self,
+        now: HarnessTime,
+        device_index: usize,
+        destination: SocketAddr,
+        payload: &[u8],
+    ) -> bool {
+        let Some(node_index) = self.addresses.find_index(destination) else { return false };
+        let worker_index = self.layout.node_workers[node_index];
+        if worker_index == self.layout.worker_index {
+            return false;
+        }
+        let gateway = self.layout.addresses[worker_index][self.thread_index % TUNNEL_ADDRESS_COUNT];
+        let socket = SocketId { device_index, generation: self.generations[device_index] };
+        let datagram = TunnelDatagram { socket, node_index, payload: payload.into() };
+        self.socket.queue_datagram(now, gateway, &datagram);
+        true
+    }
+
+    /// Sends what is due, runs the gateways, and passes each downlink datagram to `handle_datagram`,
+    /// after its device's index, its arrival time and its source. It does not block.
+    pub fn exchange_packets(
+        &mut self,
+        timers: &mut TimerStats,
+        mut handle_datagram: impl FnMut(usize, HarnessTime, SocketAddr, &[u8]),
+    ) -> io::Result<()> {
+        self.socket.send_due_packets(self.clock.get_time());
+        self.gateways.iter_mut().try_for_each(|gateway| gateway.forward_datagrams(timers))?;
+        let datagrams = self.socket.receive_datagrams();
+        let now = self.clock.get_time();
+        for (_, TunnelDatagram { socket, node_index, payload }) in datagrams {
+            if self.generations.get(socket.device_index) == Some(&socket.generation)
+                && let Some(node) = self.addresses.nodes.get(node_index)
+            {
+                handle_datagram(socket.device_index, now, node.bound, &payload);
+            }
+        }
+        Ok(())
+    }
+}

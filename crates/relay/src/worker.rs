@@ -57,7 +57,7 @@ pub(crate) enum Instruction {
     SetSessionChannels { index: u32, channels: ChannelList },
     SetDestinations(ChannelId, Destinations),
     SetTrunk(Box<TrunkSetup>),
-    SetIngressRank(NodeId, usize),
+    SetIngressRank(NodeId, IngressRank),
     RemoveTrunk(NodeId),
 }
 
@@ -76,12 +76,19 @@ pub(crate) struct SessionSetup {
     pub link: Link,
 }
 
+#[derive(Clone, Copy, Default)]
+pub(crate) struct IngressRank {
+    /// The peers with index 0 and 1 are the preferred ingresses of their site.
+    pub index: usize,
+    /// No other relay of this relay's site ranks the peer first.
+    pub is_exclusive: bool,
+}
+
 pub(crate) struct TrunkSetup {
     pub id: TrunkId,
     /// `None` for a relay of this site.
     pub remote_site: Option<SiteId>,
-    /// The peers of rank 0 and 1 are the preferred ingresses of their site.
-    pub ingress_rank: usize,
+    pub ingress_rank: IngressRank,
     pub incarnation: u64,
     pub address: SocketAddr,
     pub link: Link,

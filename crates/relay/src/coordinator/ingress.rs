@@ -2,21 +2,23 @@
 //!
 //! For each two sites, both order their relays by one hash, and group them in pairs. The relays of
 //! pair `i` at one site are the ingresses of pair `i` at the other, so both directions share their
-//! trunks, and each relay has about two per remote site. See `journal/relay-scale.md`.
+//! trunks, and each relay has about two per remote site. Unless the remote site has fewer relays,
+//! each sender has an exclusive ingress, at its own index, and normally sends on that trunk alone.
+//! See `journal/relay-scale.md`.
 
 use std::cmp::Reverse;
 
 use quayvox_routing::{Node, NodeId, compute_rendezvous_score};
 
-use crate::worker::INGRESS_COUNT;
+use crate::worker::{INGRESS_COUNT, IngressRank};
 
-/// Returns `remote_relays` in the order in which `sender`, one of `own_relays`, prefers them. No
-/// sender's first ingress is another sender's second.
+/// Returns `remote_relays` in the order in which `sender`, one of `own_relays`, prefers them. Either
+/// each sender's first ingress is exclusive, or no sender's first ingress is another's second.
 pub(super) fn rank_ingresses(
     sender: &Node,
     own_relays: &[&Node],
     remote_relays: &[&Node],
-) -> Vec<NodeId> {
+) -> Vec<(NodeId, IngressRank)> {
     let Some(remote) = remote_relays.first() else { return Vec::new() };
     let key = u64::from(sender.site.0) + u64::from(remote.site.0);
     let compute_score = |node: NodeId| Reverse(compute_rendezvous_score(key, node));
@@ -25,7 +27,12 @@ pub(super) fn rank_ingresses(
 
     let mut ranking: Vec<_> = remote_relays.iter().map(|node| node.id).collect();
     ranking.sort_by_key(|node| compute_score(*node));
+    let exclusive =
+        ranking.get(sender_index).copied().filter(|_| own_relays.len() <= ranking.len());
     let pair_count = (ranking.len() / INGRESS_COUNT).max(1);
     ranking.rotate_left(sender_index / INGRESS_COUNT % pair_count * INGRESS_COUNT);
-    ranking
+    ranking.sort_by_key(|node| Some(*node) != exclusive);
+    let create_rank =
+        |(index, node)| (node, IngressRank { index, is_exclusive: Some(node) == exclusive });
+    ranking.into_iter().enumerate().map(create_rank).collect()
 }

@@ -16,7 +16,7 @@ use rustc_hash::FxHashMap;
 use super::Handshake;
 use super::backoff::Backoff;
 use super::ingress::rank_ingresses;
-use crate::worker::{INGRESS_COUNT, TrunkState};
+use crate::worker::{INGRESS_COUNT, IngressRank, TrunkState};
 
 /// A trunk that was down this long gets a new connection, because the peer may have restarted, and
 /// the old connection's retransmission timer has backed off.
@@ -93,7 +93,7 @@ pub(super) struct Peers {
     pub by_node: FxHashMap<NodeId, Peer>,
     pub by_connection: FxHashMap<ConnectionId, NodeId>,
     rankings: BTreeMap<SiteId, SiteRanking>,
-    ingress_ranks: FxHashMap<NodeId, usize>,
+    ingress_ranks: FxHashMap<NodeId, IngressRank>,
 }
 
 impl Peers {
@@ -102,7 +102,7 @@ impl Peers {
     }
 
     /// Unlike `get_ranking`, this ignores draining, which the forwarder learns from heartbeats.
-    pub fn get_ingress_rank(&self, node: NodeId) -> usize {
+    pub fn get_ingress_rank(&self, node: NodeId) -> IngressRank {
         self.ingress_ranks.get(&node).copied().unwrap_or_default()
     }
 
@@ -126,16 +126,15 @@ impl Peers {
         let Some(own_node) = own_node else { return };
         let own_relays = topology.rank_relays(own_node.site, own_node.site.0.into());
         for &site in topology.sites.keys() {
-            let mut relays = if site == own_node.site {
-                own_relays.iter().map(|node| node.id).collect()
+            let ranks = if site == own_node.site {
+                let create_rank = |index| IngressRank { index, is_exclusive: false };
+                own_relays.iter().map(|node| node.id).zip((0..).map(create_rank)).collect()
             } else {
-                rank_ingresses(
-                    own_node,
-                    &own_relays,
-                    &Vec::from_iter(topology.iter_site_relays(site)),
-                )
+                let remote_relays = Vec::from_iter(topology.iter_site_relays(site));
+                rank_ingresses(own_node, &own_relays, &remote_relays)
             };
-            self.ingress_ranks.extend(relays.iter().copied().zip(0..));
+            let mut relays = Vec::from_iter(ranks.iter().map(|(node, _)| *node));
+            self.ingress_ranks.extend(ranks);
             relays.sort_by_key(|node| topology.nodes[node].draining);
             self.rankings.entry(site).or_default().relays = relays;
         }

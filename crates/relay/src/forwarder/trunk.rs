@@ -11,7 +11,7 @@ use quayvox_routing::SiteId;
 
 use super::cache::FrameHandle;
 use super::failure_detector::{FailureDetector, MESH_FAST_INTERVAL, REMOTE_FAST_INTERVAL};
-use crate::worker::{Readiness, TrunkId, TrunkSetup, TrunkState};
+use crate::worker::{IngressRank, Readiness, TrunkId, TrunkSetup, TrunkState};
 
 /// After a reconnection, the previous keys send for this long, so that the peer has the new ones.
 const KEY_OVERLAP: Duration = Duration::from_millis(300);
@@ -25,7 +25,7 @@ struct PreviousLink {
 pub(super) struct Trunk {
     pub id: TrunkId,
     pub remote_site: Option<SiteId>,
-    pub ingress_rank: usize,
+    pub ingress_rank: IngressRank,
     pub address: SocketAddr,
     pub detector: FailureDetector,
     /// The peer's newest heartbeat.

@@ -14,7 +14,7 @@ use super::cache::FrameHandle;
 use super::failure_detector::MESH_FAST_INTERVAL;
 use super::trunk::Trunk;
 use crate::DropReason;
-use crate::worker::{INGRESS_COUNT, Paths, TrunkSetup};
+use crate::worker::{INGRESS_COUNT, IngressRank, Paths, TrunkSetup};
 
 const MAX_PENDING_FRAME_COUNT: usize = 16_384;
 /// A mesh peer that has been silent this long gets no more frames.
@@ -68,11 +68,11 @@ impl TrunkTable {
         index
     }
 
-    pub fn set_ingress_rank(&mut self, node: NodeId, rank: usize) {
+    pub fn set_ingress_rank(&mut self, node: NodeId, rank: IngressRank) {
         let Some(index) = self.find_index(node) else { return };
         self.trunks[index].ingress_rank = rank;
         let ranking = self.rankings.entry(self.trunks[index].remote_site).or_default();
-        ranking.sort_by_key(|index| self.trunks[*index].ingress_rank);
+        ranking.sort_by_key(|index| self.trunks[*index].ingress_rank.index);
     }
 
     pub fn remove_trunk(&mut self, node: NodeId) -> Option<Trunk> {
@@ -143,7 +143,12 @@ impl TrunkTable {
             return selected;
         }
         // A substitute may be the partner's ingress too, so a relay that needs one sends to both.
-        if selected.iter().map(|index| self.trunks[*index].ingress_rank).eq(0..INGRESS_COUNT) {
+        let get_rank = |index: &usize| self.trunks[*index].ingress_rank;
+        if get_rank(&selected[0]).is_exclusive {
+            if !paths.contains(Paths::FIRST_INGRESS | Paths::SECOND_INGRESS) {
+                selected.truncate(1);
+            }
+        } else if selected.iter().map(|index| get_rank(index).index).eq(0..INGRESS_COUNT) {
             if !paths.contains(Paths::FIRST_INGRESS) {
                 selected.remove(0);
             } else if !paths.contains(Paths::SECOND_INGRESS) {

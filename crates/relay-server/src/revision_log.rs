@@ -7,7 +7,7 @@ use std::time::SystemTime;
 
 use anyhow::Context;
 use quayvox_relay::RevisionSource;
-use quayvox_routing::Snapshot;
+use quayvox_routing::{ChainHash, Revision};
 
 pub(crate) struct RevisionLog {
     file: File,
@@ -20,23 +20,26 @@ impl RevisionLog {
         Ok(Self { file })
     }
 
-    /// Writes one line with one system call, so that SIGKILL leaves no partial line.
-    pub fn append_revision(
+    /// Writes a line for each revision with one system call, so that SIGKILL leaves no partial line.
+    pub fn append_revisions(
         &mut self,
-        snapshot: &Snapshot,
+        revisions: impl Iterator<Item = (Revision, ChainHash)>,
         source: RevisionSource,
         is_current: bool,
     ) {
-        let record = serde_json::json!({
+        let mut record = serde_json::json!({
             "unix_micros": SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64,
             "pid": std::process::id(),
-            "lineage": snapshot.revision.lineage,
-            "version": snapshot.revision.version,
-            "hash": snapshot.hash.get_prefix(),
             "source": format!("{source:?}").to_lowercase(),
             "is_current": is_current,
         });
-        if let Err(error) = self.file.write_all(format!("{record}\n").as_bytes()) {
+        let lines = revisions.map(|(revision, hash)| {
+            record["lineage"] = revision.lineage.0.into();
+            record["version"] = revision.version.0.into();
+            record["hash"] = hash.get_prefix().into();
+            format!("{record}\n")
+        });
+        if let Err(error) = self.file.write_all(lines.collect::<String>().as_bytes()) {
             tracing::warn!(%error, "cannot append to relay.revision_log");
         }
     }

@@ -3,14 +3,20 @@
 use std::net::SocketAddr;
 
 use quayvox_protocol::transport::ConnectionId;
-use quayvox_routing::{Revision, Snapshot};
+use quayvox_routing::{ChainHash, Revision, Snapshot};
 
 #[derive(Clone, Debug)]
 #[non_exhaustive]
 #[expect(clippy::large_enum_variant, reason = "most events are the large variant")]
 pub enum RelayEvent {
-    /// Emitted for each revision, in order, starting with the one on disk.
-    RevisionApplied { snapshot: Snapshot, source: RevisionSource, is_current: bool },
+    /// Emitted in order, starting with the revision on disk. Deltas that arrive together produce one
+    /// event, with those before the last in `intermediate_revisions`.
+    RevisionApplied {
+        snapshot: Snapshot,
+        intermediate_revisions: Vec<(Revision, ChainHash)>,
+        source: RevisionSource,
+        is_current: bool,
+    },
     /// The relay has stopped recovering.
     BecameCurrent,
     /// After `start_drain`: the process may exit.

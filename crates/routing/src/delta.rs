@@ -58,6 +58,15 @@ pub struct Applied {
     pub affected: Affected,
 }
 
+/// The result of consecutive deltas. The snapshots between them are never built.
+#[derive(Clone, Debug)]
+pub struct AppliedBatch {
+    pub snapshot: Snapshot,
+    pub affected: Affected,
+    /// The result of each delta but the last.
+    pub intermediate_revisions: Vec<(Revision, ChainHash)>,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ApplyDeltaError {
     #[error("delta for {received} is not newer than the applied {current}")]
@@ -108,6 +117,23 @@ impl Snapshot {
     }
 
     pub fn apply_delta(&self, delta: &Delta) -> Result<Applied, ApplyDeltaError> {
+        self.check_base(delta)?;
+        Ok(self.advance_version(&delta.decode_change()?, delta.clone())?)
+    }
+
+    /// Applies all of `deltas` or none, and copies each shared part once.
+    pub fn apply_deltas(&self, deltas: &[Delta]) -> Result<AppliedBatch, ApplyDeltaError> {
+        let (mut snapshot, mut intermediate_revisions) = (self.clone(), Vec::new());
+        for delta in deltas {
+            snapshot.check_base(delta)?;
+            snapshot.advance_in_place(&delta.decode_change()?, delta)?;
+            intermediate_revisions.push((snapshot.revision, snapshot.hash));
+        }
+        intermediate_revisions.pop();
+        Ok(AppliedBatch { affected: snapshot.diff(self), snapshot, intermediate_revisions })
+    }
+
+    fn check_base(&self, delta: &Delta) -> Result<(), ApplyDeltaError> {
         let (current, base) = (self.revision, delta.get_base_revision());
         if base < current {
             return Err(ApplyDeltaError::Stale { current, received: delta.get_revision() });
@@ -118,17 +144,23 @@ impl Snapshot {
         if delta.get_base_hash()? != self.hash {
             return Err(ApplyDeltaError::Fork(current));
         }
-        Ok(self.advance_version(&delta.decode_change()?, delta.clone())?)
+        Ok(())
     }
 
     fn advance_version(&self, change: &Change, delta: Delta) -> Result<Applied, ApplyChangeError> {
         let mut snapshot = self.clone();
-        snapshot.revision = delta.get_revision();
-        snapshot.hash = self.hash.extend_with(&delta.change);
-        snapshot.recovery.apply_update(delta.recovery.as_ref());
-        if !change.operations.is_empty() {
-            snapshot.apply_operations(&change.operations)?;
-        }
+        snapshot.advance_in_place(change, &delta)?;
         Ok(Applied { affected: snapshot.diff(self), snapshot, delta })
+    }
+
+    /// An error leaves the change partly applied.
+    fn advance_in_place(&mut self, change: &Change, delta: &Delta) -> Result<(), ApplyChangeError> {
+        self.revision = delta.get_revision();
+        self.hash = self.hash.extend_with(&delta.change);
+        self.recovery.apply_update(delta.recovery.as_ref());
+        if !change.operations.is_empty() {
+            self.apply_operations(&change.operations)?;
+        }
+        Ok(())
     }
 }

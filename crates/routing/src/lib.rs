@@ -18,7 +18,7 @@ mod snapshot;
 mod topology;
 mod view;
 
-pub use delta::{Applied, ApplyDeltaError, Delta};
+pub use delta::{Applied, AppliedBatch, ApplyDeltaError, Delta};
 pub use editor::{ApplyChangeError, MAX_CHANNELS_PER_USER, MAX_OPERATION_COUNT, OperationError};
 pub use entities::{Channel, ChannelSlice, Speaker, User};
 pub use gate::{Denial, Route, SpeakRight, Verdict, evaluate_gate};

@@ -61,10 +61,8 @@ impl Coordinator {
             self.release_deltas(now);
         }
         let deferred_count = self.replica.deferred.len();
-        for delta in &update.deltas {
-            if self.replica.receive_delta(delta) {
-                self.catch_up.log.push(delta.clone());
-            }
+        for delta in self.replica.receive_deltas(&update.deltas) {
+            self.catch_up.log.push(delta);
         }
         if self.replica.deferred.len() > deferred_count {
             self.schedule_release(now, deferred_count);

@@ -45,6 +45,11 @@ impl Channels {
         self.tracked.contains_key(&channel)
     }
 
+    /// Returns this relay's sessions that hear `channel`.
+    pub fn iter_listeners(&self, channel: ChannelId) -> impl Iterator<Item = ConnectionId> {
+        self.tracked.get(&channel).into_iter().flat_map(|tracked| tracked.listeners.keys().copied())
+    }
+
     /// `has_site_member` starts tracking the channel.
     pub fn mark_dirty(&mut self, channel: ChannelId, has_site_member: bool) {
         if has_site_member || self.tracked.contains_key(&channel) {
@@ -100,14 +105,15 @@ impl Coordinator {
         for &channel in &affected.channels {
             self.channels.mark_dirty(channel, false);
         }
-        for user in affected.users.iter().filter_map(|user| snapshot.users.get(user)) {
-            let is_on_site = self.compute_presence(user.id, Scope::Remote).is_some();
+        for id in &affected.users {
+            let presence = self.compute_presence(*id, Scope::Remote);
+            let Some(user) = presence.and_then(|_| snapshot.users.get(id)) else { continue };
             for channel in user
                 .channels
                 .iter()
                 .filter(|channel| affected.channels.binary_search(channel).is_ok())
             {
-                self.channels.mark_dirty(*channel, is_on_site);
+                self.channels.mark_dirty(*channel, true);
             }
         }
     }

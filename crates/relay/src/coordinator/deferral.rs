@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use quayvox_protocol::time::LocalTime;
-use quayvox_routing::{Applied, UserId};
+use quayvox_routing::{AppliedBatch, UserId};
 
 use super::Coordinator;
 use super::peers::Scope;
@@ -24,7 +24,7 @@ impl Coordinator {
         let mut new_deltas = self.replica.deferred.iter().skip(first_new_index);
         if now >= release_at
             || !self.readiness.is_current
-            || new_deltas.any(|applied| self.concerns_site(applied))
+            || new_deltas.any(|(batch, _)| self.concerns_site(batch))
         {
             self.release_deltas(now);
         } else {
@@ -47,7 +47,7 @@ impl Coordinator {
         self.publish_revisions(now);
     }
 
-    fn concerns_site(&self, Applied { snapshot, affected, .. }: &Applied) -> bool {
+    fn concerns_site(&self, AppliedBatch { snapshot, affected, .. }: &AppliedBatch) -> bool {
         let is_tracked = |channel| self.channels.is_tracked(channel);
         let concerns_user = |id: &UserId| {
             self.compute_presence(*id, Scope::Remote).is_some()

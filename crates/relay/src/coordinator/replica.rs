@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use quayvox_protocol::storage::{DiskState, WriteBatch, WriteError};
 use quayvox_protocol::time::LocalTime;
-use quayvox_routing::{Affected, Applied, ApplyDeltaError, Delta, Revision, Snapshot};
+use quayvox_routing::{Affected, AppliedBatch, ApplyDeltaError, Delta, Revision, Snapshot};
 
 use super::Coordinator;
 use super::store::Store;
@@ -18,8 +18,7 @@ use crate::{RelayEvent, RevisionSource};
 const WRITE_TIMEOUT: Duration = Duration::from_millis(25);
 
 struct ReceivedRevision {
-    snapshot: Snapshot,
-    affected: Affected,
+    batch: AppliedBatch,
     source: RevisionSource,
     apply_at: LocalTime,
 }
@@ -29,7 +28,7 @@ pub(super) struct Replica {
     /// The newest received snapshot.
     pub head: Option<Snapshot>,
     /// The deltas from `released` to `head`.
-    pub deferred: Vec<Applied>,
+    pub deferred: Vec<(AppliedBatch, Vec<Delta>)>,
     pub released_at: LocalTime,
     released: Option<Snapshot>,
     pub store: Store,
@@ -50,8 +49,7 @@ impl Replica {
         let mut replica = Self { store, ..Self::default() };
         if let Some(snapshot) = snapshot {
             replica.current_at = disk.is_current.then_some(snapshot.revision);
-            replica.head = Some(snapshot.clone());
-            replica.release_revision(now, snapshot, Affected::default(), RevisionSource::Disk);
+            replica.release_snapshot(now, snapshot, Affected::default(), RevisionSource::Disk);
         }
         replica
     }
@@ -76,27 +74,35 @@ impl Replica {
         }
     }
 
-    /// Returns whether `delta` advanced the head.
-    pub fn receive_delta(&mut self, delta: &Delta) -> bool {
-        self.observe_revision(delta.get_revision(), false);
-        match self.head.as_ref().map(|head| head.apply_delta(delta)) {
-            Some(Ok(applied)) => {
-                self.head = Some(applied.snapshot.clone());
-                self.deferred.push(applied);
-                return true;
+    /// Returns those of `deltas` that advanced the head.
+    pub fn receive_deltas(&mut self, deltas: &[Delta]) -> Vec<Delta> {
+        let revision = self.get_revision();
+        let is_stale = |delta: &&Delta| Some(delta.get_base_revision()) < revision;
+        let deltas = &deltas[deltas.iter().take_while(is_stale).count()..];
+        let Some(last) = deltas.last() else { return Vec::new() };
+        self.observe_revision(last.get_revision(), false);
+        match self.head.as_ref().map(|head| head.apply_deltas(deltas)) {
+            Some(Ok(batch)) => {
+                self.head = Some(batch.snapshot.clone());
+                self.deferred.push((batch, deltas.to_vec()));
+                return deltas.to_vec();
+            }
+            // The deltas before the invalid one still apply.
+            Some(Err(_)) if deltas.len() > 1 => {
+                return deltas.chunks(1).flat_map(|delta| self.receive_deltas(delta)).collect();
             }
             None | Some(Err(ApplyDeltaError::Stale { .. } | ApplyDeltaError::Gap { .. })) => {}
             Some(Err(ApplyDeltaError::Fork(revision))) => self.report_fork(revision),
             Some(Err(error)) => tracing::error!(%error, "refusing a delta"),
         }
-        false
+        Vec::new()
     }
 
     pub fn release_deltas(&mut self, now: LocalTime) {
         self.released_at = now;
-        for Applied { snapshot, affected, delta } in std::mem::take(&mut self.deferred) {
-            self.store.append_delta(&delta);
-            self.release_revision(now, snapshot, affected, RevisionSource::Delta);
+        for (batch, deltas) in std::mem::take(&mut self.deferred) {
+            deltas.iter().for_each(|delta| self.store.append_delta(delta));
+            self.release_batch(now, batch, RevisionSource::Delta);
         }
     }
 
@@ -115,8 +121,7 @@ impl Replica {
             .is_some_and(|revision| revision.lineage == snapshot.revision.lineage);
         self.release_deltas(now);
         self.store.request_snapshot_write();
-        self.head = Some(snapshot.clone());
-        self.release_revision(now, snapshot, affected, RevisionSource::Snapshot);
+        self.release_snapshot(now, snapshot, affected, RevisionSource::Snapshot);
         true
     }
 
@@ -128,18 +133,24 @@ impl Replica {
         }
     }
 
-    fn release_revision(
+    fn release_snapshot(
         &mut self,
         now: LocalTime,
         snapshot: Snapshot,
-        mut affected: Affected,
+        affected: Affected,
         source: RevisionSource,
     ) {
-        self.observe_revision(snapshot.revision, false);
-        affected.topology |= self.released.replace(snapshot.clone()).is_none();
+        self.head = Some(snapshot.clone());
+        let batch = AppliedBatch { snapshot, affected, intermediate_revisions: Vec::new() };
+        self.release_batch(now, batch, source);
+    }
+
+    fn release_batch(&mut self, now: LocalTime, mut batch: AppliedBatch, source: RevisionSource) {
+        self.observe_revision(batch.snapshot.revision, false);
+        batch.affected.topology |= self.released.replace(batch.snapshot.clone()).is_none();
         let awaits_write = source != RevisionSource::Disk && !self.store.has_failed();
         let apply_at = if awaits_write { now + WRITE_TIMEOUT } else { now };
-        self.unapplied.push_back(ReceivedRevision { snapshot, affected, source, apply_at });
+        self.unapplied.push_back(ReceivedRevision { batch, source, apply_at });
     }
 
     pub fn poll_write(&mut self) -> Option<WriteBatch> {
@@ -153,7 +164,7 @@ impl Replica {
         for received in self
             .unapplied
             .iter_mut()
-            .take_while(|received| Some(received.snapshot.revision) <= written)
+            .take_while(|received| Some(received.batch.snapshot.revision) <= written)
         {
             received.apply_at = now;
         }
@@ -163,13 +174,16 @@ impl Replica {
 impl Coordinator {
     /// Applies the revisions that are on disk, or whose write is overdue.
     pub(super) fn publish_revisions(&mut self, now: LocalTime) {
-        let (mut users, mut has_new_topology) = (BTreeSet::new(), false);
+        let (mut connections, mut has_new_topology) = (BTreeSet::new(), false);
         let mut newest = None;
         while let Some(received) =
             self.replica.unapplied.pop_front_if(|received| received.apply_at <= now)
         {
-            let ReceivedRevision { snapshot, affected, source, .. } = received;
-            users.extend(affected.collect_view_users(&snapshot));
+            let AppliedBatch { snapshot, affected, intermediate_revisions } = received.batch;
+            connections
+                .extend(affected.users.iter().flat_map(|id| self.sessions.iter_connections(*id)));
+            connections
+                .extend(affected.slices.iter().flat_map(|id| self.channels.iter_listeners(*id)));
             has_new_topology |= affected.topology;
             self.mark_affected_channels(&snapshot, &affected);
             self.replica.applied_revision = Some(snapshot.revision);
@@ -177,7 +191,8 @@ impl Coordinator {
             let is_current = self.replica.is_current();
             self.outbox.events.push_back(RelayEvent::RevisionApplied {
                 snapshot,
-                source,
+                intermediate_revisions,
+                source: received.source,
                 is_current,
             });
         }
@@ -195,8 +210,6 @@ impl Coordinator {
             self.maintain_peers(now);
             self.synchronize_all_sessions(now);
         }
-        let connections: Vec<_> =
-            users.iter().flat_map(|user| self.sessions.iter_connections(*user)).collect();
         for connection in connections {
             self.synchronize_session(now, connection);
         }

@@ -10,11 +10,15 @@ fn start_crew() -> Cluster {
 }
 
 fn list_applied_versions(cluster: &mut Cluster, port: u16) -> Vec<(u64, RevisionSource)> {
-    let versions = cluster.get_host(port).events.iter().filter_map(|event| match event {
-        RelayEvent::RevisionApplied { snapshot, source, .. } => {
-            Some((snapshot.revision.version.0, *source))
+    let versions = cluster.get_host(port).events.iter().flat_map(|event| match event {
+        RelayEvent::RevisionApplied { snapshot, intermediate_revisions, source, .. } => {
+            let revisions = intermediate_revisions.iter().map(|(revision, _)| *revision);
+            revisions
+                .chain([snapshot.revision])
+                .map(|revision| (revision.version.0, *source))
+                .collect()
         }
-        _ => None,
+        _ => Vec::new(),
     });
     versions.collect()
 }

@@ -68,12 +68,15 @@ pub async fn start_cluster(
             role,
             files,
             keeps_stale_disk,
-            relay_thread_count: loads[site].count_relay_threads(),
+            relay_thread_count: loads[site].count_relay_threads()
+                + usize::from(placement.has_remote_listeners(site)),
         });
     }
+    // IPv6 has only one loopback address, so its datagrams cross the network one by one.
+    let has_tunnel = tunnel_addresses.len() > 1 && addresses[0].bound.is_ipv4();
     configure_workers(scenario, &addresses, workers, |worker_index| {
         let (addresses, node_workers) = (tunnel_addresses.clone(), placement.node_workers.clone());
-        (addresses.len() > 1).then_some(TunnelLayout { worker_index, addresses, node_workers })
+        has_tunnel.then_some(TunnelLayout { worker_index, addresses, node_workers })
     });
     let sample_interval = compute_sample_interval(scenario);
     workers.distribute_items(servers, &placement.node_workers, |servers| Request::StartServers {

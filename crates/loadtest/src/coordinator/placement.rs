@@ -1,7 +1,8 @@
 //! Assigns servers and headsets to workers, so that the busiest worker has the least load.
 //!
 //! A site stays on one worker unless splitting it helps. A headset then runs beside its primary
-//! relay, so that most of its datagrams still cross no network.
+//! relay, so that most of its datagrams still cross no network. Only if that does not suffice do some of
+//! each relay's listeners run on other workers.
 
 use quayvox_harness::Population;
 use quayvox_routing::{Role, Topology};
@@ -12,7 +13,8 @@ use crate::expected_load::{IDLE_HEADSET_WEIGHT, SiteLoad, compute_site_loads};
 const IDLE_RELAY_WEIGHT: f64 = 500.0;
 const CONTROL_WEIGHT: f64 = 1000.0;
 const CONTROL_WEIGHT_PER_SITE: f64 = 100.0;
-/// A split site also pays for its datagrams between machines.
+/// A split site also pays for its datagrams between machines, and again if listeners leave their
+/// relay's machine.
 const SPLIT_WEIGHT_FACTOR: f64 = 1.3;
 
 pub struct Placement {
@@ -20,6 +22,7 @@ pub struct Placement {
     pub node_workers: Vec<usize>,
     /// The worker index of each equal share of each site. A site has at least one share per relay.
     share_workers: Vec<Vec<usize>>,
+    loads: Vec<SiteLoad>,
     max_weight: f64,
 }
 
@@ -34,21 +37,24 @@ impl Placement {
         let loads = compute_site_loads(population);
         let mut part_counts = vec![1; loads.len()];
         let mut best = Self::assign_parts(population, &loads, &part_counts, worker_count);
-        for total_count in loads.len()..loads.len() + worker_count {
+        for _ in 0..worker_count {
             let get_weight = |site: usize| compute_weight(loads[site]) / part_counts[site] as f64;
-            // Headsets leave their relay's machine only if a worker would otherwise have none.
-            let has_spare_relay = |site: usize| part_counts[site] < loads[site].relay_count;
-            let site = (0..loads.len())
-                .filter(|&site| has_spare_relay(site) || total_count < worker_count)
-                .max_by_key(|&site| (has_spare_relay(site), get_weight(site) as u64));
-            let Some(site) = site else { break };
-            part_counts[site] += 1;
+            let Some(site) = (0..loads.len()).max_by_key(|&site| get_weight(site) as u64) else {
+                break;
+            };
+            let relay_count = loads[site].relay_count.max(1);
+            part_counts[site] += if part_counts[site] < relay_count { 1 } else { relay_count };
             let candidate = Self::assign_parts(population, &loads, &part_counts, worker_count);
             if candidate.max_weight < best.max_weight {
                 best = candidate;
             }
         }
         best
+    }
+
+    /// Returns whether each relay of `site` is too busy to have all of its listeners beside it.
+    pub fn has_remote_listeners(&self, site: usize) -> bool {
+        self.share_workers[site].len() > self.loads[site].relay_count
     }
 
     /// Returns the worker index of each online user.
@@ -81,7 +87,8 @@ impl Placement {
         let mut parts = Vec::new();
         for (site, (&load, &part_count)) in loads.iter().zip(part_counts).enumerate() {
             let share_count = load.relay_count.max(part_count);
-            let factor = if part_count > 1 { SPLIT_WEIGHT_FACTOR } else { 1.0 };
+            let split_level = i32::from(part_count > 1) + i32::from(part_count > load.relay_count);
+            let factor = SPLIT_WEIGHT_FACTOR.powi(split_level);
             let share_weight = factor * compute_weight(load) / share_count as f64;
             let counts = (0..part_count).map(|index| (share_count + index) / part_count);
             parts.extend(
@@ -115,7 +122,12 @@ impl Placement {
                 workers[(*index * workers.len()).div_ceil(loads[node.site].relay_count)];
             *index += 1;
         }
-        Self { node_workers, share_workers, max_weight: weights.into_iter().fold(0.0, f64::max) }
+        Self {
+            node_workers,
+            share_workers,
+            loads: loads.into(),
+            max_weight: weights.into_iter().fold(0.0, f64::max),
+        }
     }
 }
 
@@ -147,7 +159,8 @@ mod tests {
         assert_eq!(count_site_workers(PEAK, 4), [1; 4]);
         assert_eq!(count_site_workers(PEAK, 8), [2, 2, 2, 1]);
         assert!(count_site_workers(PEAK, 16)[0] > 2);
-        let counts = count_site_workers(TEN_TIMES, 30);
+        let counts = count_site_workers(TEN_TIMES, 16);
         assert_eq!((counts[0], counts[39]), (3, 1));
+        assert_eq!(count_site_workers(TEN_TIMES, 46)[0], 6);
     }
 }

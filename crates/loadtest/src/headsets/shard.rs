@@ -120,7 +120,7 @@ impl Shard {
             });
         };
         if let Some(tunnel) = &mut self.tunnel {
-            tunnel.exchange_packets(&mut self.timers, &mut impair_datagram)?;
+            tunnel.exchange_packets(&mut impair_datagram)?;
         }
         self.poller.receive_datagrams(impair_datagram)
     }

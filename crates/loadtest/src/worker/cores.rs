@@ -34,6 +34,8 @@ pub struct MachineLoad {
     headset_weight: f64,
     pairs_per_s: f64,
     server_count: usize,
+    /// The threads of a relay that also serves many headsets of other workers; otherwise 0.
+    pub shared_relay_thread_count: usize,
 }
 
 impl MachineLoad {
@@ -60,10 +62,14 @@ impl MachineLoad {
         let total_weight =
             own_weight + RELAYED_PAIR_WEIGHT * self.pairs_per_s + SERVER_WEIGHT * server_count;
         let own_core_count = (core_count as f64 * own_weight / total_weight).round() as usize;
-        let own_core_count = own_core_count.min(core_count - 1).max(1);
+        let own_core_count = own_core_count
+            .min(core_count - 1 - self.shared_relay_thread_count.min(core_count / 2))
+            .max(1);
         let required_count = (self.headset_weight / WEIGHT_PER_THREAD).ceil() as usize;
         let required_count =
             required_count.max(self.headset_count.div_ceil(MAX_HEADSETS_PER_THREAD));
+        let required_count =
+            if self.shared_relay_thread_count > 0 { own_core_count } else { required_count };
         // A worker with no headset still needs a thread for its tunnel.
         let thread_count = thread_count.unwrap_or(required_count.clamp(1, own_core_count));
 
@@ -91,6 +97,7 @@ mod tests {
         headset_weight: 214_000.0,
         pairs_per_s: 155_000.0,
         server_count: 13,
+        shared_relay_thread_count: 0,
     };
 
     #[test]
@@ -101,12 +108,20 @@ mod tests {
     }
 
     #[test]
+    fn a_relay_with_remote_listeners_gets_a_core_for_each_thread() {
+        let plan =
+            MachineLoad { shared_relay_thread_count: 3, ..PEAK }.divide_cores(&CPUS, 8, None);
+        assert_eq!((plan.headset_cpus.len(), plan.server_cpus.len()), (4, 4));
+    }
+
+    #[test]
     fn many_servers_get_most_cores_and_leave_two_to_the_proxy() {
         let load = MachineLoad {
             headset_count: 125,
             headset_weight: 6000.0,
             pairs_per_s: 4000.0,
             server_count: 25,
+            ..PEAK
         };
         let plan = load.divide_cores(&CPUS, 8, None);
         assert_eq!(plan.headset_cpus, [[8, 9, 10]]);
@@ -120,6 +135,7 @@ mod tests {
             headset_weight: 7000.0,
             pairs_per_s: 1000.0,
             server_count: 7,
+            ..PEAK
         };
         for (load, cpu_count, core_count) in
             [(light, 8, 8), (PEAK, 8, 4), (PEAK, 2, 2), (PEAK, 1, 1)]

@@ -17,6 +17,7 @@ pub use messages::{Request, Response, ResponseSender, RunEvent, WorkerRecord};
 use quayvox_cluster::ports::{DEFAULT_PORT_RANGE, PortAllocator};
 use quayvox_harness::network::NetworkConditions;
 use quayvox_node::process::get_affinity;
+use quayvox_routing::Role;
 use tempfile::TempDir;
 
 use self::cores::MachineLoad;
@@ -94,6 +95,7 @@ impl WorkerHandle {
             clock,
             thread_count: options.thread_count.map(usize::from),
             server_count: 0,
+            max_relay_thread_count: 0,
             ports: PortAllocator::new(ip, options.get_port_range()),
             directory: options.create_directory()?,
             responses,
@@ -125,6 +127,7 @@ struct Worker {
     clock: HarnessClock,
     thread_count: Option<usize>,
     server_count: usize,
+    max_relay_thread_count: usize,
     ports: PortAllocator,
     directory: TempDir,
     responses: ResponseSender,
@@ -191,7 +194,10 @@ impl Worker {
             }
             Request::StartHeadsets { topology, headsets } => {
                 let environment = self.environment.as_ref().context("no Configure request came")?;
-                let load = MachineLoad::new(&headsets, self.server_count);
+                let mut load = MachineLoad::new(&headsets, self.server_count);
+                if environment.tunnel_layout.is_some() && self.max_relay_thread_count > 1 {
+                    load.shared_relay_thread_count = self.max_relay_thread_count;
+                }
                 let plan = load.divide_cores(&get_affinity()?, count_cores(), self.thread_count);
                 if let Some((supervisor, proxy)) = &self.servers {
                     supervisor.send_command(SupervisorCommand::SetAffinity(plan.server_cpus));
@@ -232,6 +238,9 @@ impl Worker {
         }
         let proxy = UdpProxy::start(environment, &proxy_addresses, servers.len())?;
         self.server_count = servers.len();
+        let relays = servers.iter().filter(|server| server.role == Role::Relay);
+        self.max_relay_thread_count =
+            relays.map(|server| server.relay_thread_count).max().unwrap_or(0);
         let (directory, responses) = (self.directory.path(), self.responses.clone());
         self.servers =
             Some((start_supervisor(directory, servers, sample_interval, responses)?, proxy));

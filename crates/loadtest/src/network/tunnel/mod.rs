@@ -1,10 +1,11 @@
 //! Carries datagrams between a headset and a relay on different workers, several in each packet.
 //!
 //! The network between workers may carry far fewer packets than a site's Wi-Fi does. The relay's
-//! worker has a socket for each such headset, so the relay still receives and sends each datagram by
+//! worker has an address for each such headset, so the relay still receives and sends each datagram by
 //! itself. Time in the tunnel adds to the measured delay. See `journal/load-generator.md`.
 
 mod gateway;
+mod loopback;
 mod packet;
 mod socket;
 
@@ -13,7 +14,6 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use quayvox_harness::HarnessTime;
-use quayvox_harness::history::TimerStats;
 use serde::{Deserialize, Serialize};
 
 use self::gateway::Gateway;
@@ -24,7 +24,7 @@ use crate::clock::HarnessClock;
 use crate::worker::Environment;
 
 /// The gateways of one worker, which its headset threads divide among themselves.
-pub const TUNNEL_ADDRESS_COUNT: usize = 8;
+pub const TUNNEL_ADDRESS_COUNT: usize = 4;
 
 #[derive(Serialize, Deserialize)]
 pub struct TunnelLayout {
@@ -56,7 +56,8 @@ impl Tunnel {
     ) -> io::Result<Self> {
         let own_addresses = &layout.addresses[layout.worker_index];
         let gateways = own_addresses.iter().skip(thread_index).step_by(thread_count);
-        let gateways = gateways.map(|&address| Gateway::bind(environment, &layout, address));
+        let gateways =
+            gateways.map(|&address| Gateway::bind(environment.addresses.clone(), &layout, address));
         Ok(Self {
             clock: environment.clock.clone(),
             addresses: environment.addresses.clone(),
@@ -98,11 +99,12 @@ impl Tunnel {
     /// after its device's index, its arrival time and its source. It does not block.
     pub fn exchange_packets(
         &mut self,
-        timers: &mut TimerStats,
         mut handle_datagram: impl FnMut(usize, HarnessTime, SocketAddr, &[u8]),
     ) -> io::Result<()> {
         self.socket.send_due_packets(self.clock.get_time());
-        self.gateways.iter_mut().try_for_each(|gateway| gateway.forward_datagrams(timers))?;
+        self.gateways
+            .iter_mut()
+            .try_for_each(|gateway| gateway.forward_datagrams(self.clock.get_time()))?;
         let datagrams = self.socket.receive_datagrams();
         let now = self.clock.get_time();
         for (_, TunnelDatagram { socket, node_index, payload }) in datagrams {

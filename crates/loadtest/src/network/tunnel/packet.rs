@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 pub const MAX_PACKET_SIZE: usize = 1452;
 
 /// A headset's socket, among those of its thread.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SocketId {
     pub device_index: usize,
     /// Changes with each new socket of the device.

@@ -16,8 +16,10 @@ const REJECTIONS_KEY: &[u8] = b"rejections";
 /// Followed by the delta's big-endian version.
 const DELTA_KEY_PREFIX: &[u8] = b"delta/";
 const DELTA_KEY_END: &[u8] = b"delta0";
-/// The snapshot is rewritten once the deltas after it exceed both an eighth of its size and this.
+/// The snapshot is rewritten once the deltas after it exceed both this, and half of the snapshot's
+/// size above `SMALL_SNAPSHOT_SIZE`.
 const MIN_COMPACTION_SIZE: usize = 64 * 1024;
+const SMALL_SNAPSHOT_SIZE: usize = 1 << 20;
 const RETRY_DELAY: Duration = Duration::from_secs(2);
 
 #[derive(Debug, thiserror::Error)]
@@ -57,19 +59,19 @@ impl Store {
         let mut store = Self { snapshot_size: encoded.len(), ..Self::default() };
         store.rejections =
             RejectionDigests::decode(entries.get(REJECTIONS_KEY).cloned().unwrap_or_default())?;
-        let mut snapshot = Snapshot::decode(&encoded)?;
+        let mut deltas = Vec::new();
         for (_, encoded) in entries.range(DELTA_KEY_PREFIX.to_vec()..DELTA_KEY_END.to_vec()) {
             store.delta_size += encoded.len();
-            snapshot = snapshot.apply_delta(&Delta::decode(encoded.clone())?)?.snapshot;
+            deltas.push(Delta::decode(encoded.clone())?);
         }
+        let snapshot = Snapshot::decode(&encoded)?.apply_deltas(&deltas)?.snapshot;
         Ok((store, Some(snapshot)))
     }
 
     pub fn append_delta(&mut self, delta: &Delta) {
         self.delta_size += delta.encoded_len();
-        if self.needs_snapshot
-            || self.delta_size > (self.snapshot_size / 8).max(MIN_COMPACTION_SIZE)
-        {
+        let compaction_size = self.snapshot_size.saturating_sub(SMALL_SNAPSHOT_SIZE) / 2;
+        if self.needs_snapshot || self.delta_size > compaction_size.max(MIN_COMPACTION_SIZE) {
             self.request_snapshot_write();
         } else {
             self.unwritten_deltas.push(delta.clone());

@@ -1,4 +1,5 @@
 use quayvox_protocol::access::RefusalReason;
+use quayvox_protocol::distribution::Update;
 use quayvox_protocol::storage::DiskState;
 use quayvox_relay::{RelayEvent, RevisionSource};
 use quayvox_routing::{Lineage, Operation};
@@ -39,6 +40,30 @@ fn a_gap_in_deltas_is_filled_in_order_from_another_site() {
         [(1, RevisionSource::Snapshot), (2, RevisionSource::Delta), (3, RevisionSource::Delta)];
     assert_eq!(list_applied_versions(&mut cluster, 2), expected);
     assert_views_are_current(&cluster);
+}
+
+#[test]
+fn an_update_applies_from_its_first_new_delta_up_to_a_gap() {
+    let mut cluster = start_crew();
+    let operations = ["user0", "user1", "user2"]
+        .map(|user| [Operation::mute_user(user), Operation::unmute_user(user)]);
+    let mut deltas = Vec::new();
+    for operation in operations.into_iter().flatten() {
+        let applied = cluster.snapshot.apply_change(&operation.into()).unwrap();
+        cluster.snapshot = applied.snapshot;
+        deltas.push(applied.delta);
+    }
+    for (indexes, last_version) in [([0, 1, 3], 3), ([1, 2, 3], 5), ([3, 4, 5], 7)] {
+        let deltas = indexes.map(|index| deltas[index].clone()).into();
+        cluster.push_update(1, Update { snapshot: None, deltas });
+        cluster.run_for_ms(5);
+        let versions =
+            list_applied_versions(&mut cluster, 1).into_iter().map(|(version, _)| version);
+        assert_eq!(Vec::from_iter(versions), Vec::from_iter(1..=last_version));
+    }
+    assert_views_are_current(&cluster);
+    cluster.restart_relay(1);
+    assert_eq!(cluster.get_relay(1).get_status().revision, Some(cluster.snapshot.revision));
 }
 
 #[test]

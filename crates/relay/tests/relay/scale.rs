@@ -14,6 +14,24 @@ fn a_relay_has_two_trunks_per_remote_site() {
 }
 
 #[test]
+fn each_relay_of_a_site_sends_to_its_own_ingress() {
+    let mut cluster = Cluster::start(
+        2,
+        3,
+        &[("a", &[1, 2]), ("a", &[2, 3]), ("a", &[3, 1]), ("a", &[4, 5]), ("a", &[5, 6])],
+    );
+
+    for talker_index in 0..3 {
+        cluster.send_frames(talker_index, 10);
+    }
+    cluster.run_for_ms(20);
+    assert_eq!(cluster.take_frame_counts()[3..], [30, 30]);
+    // A relay copies to its two peers only the frames for which it is an ingress.
+    let counts = [4, 5, 6].map(|port| cluster.get_count(port, Counter::TrunkFramesSent));
+    assert!(counts.iter().all(|count| (30..=40).contains(count)), "{counts:?}");
+}
+
+#[test]
 fn no_frame_is_lost_when_the_ingresses_of_a_large_site_crash_in_turn() {
     for standby in 2..=8 {
         let mut cluster = Cluster::start(2, 8, &[("a", &[1, standby]), ("a", &[15, 16])]);

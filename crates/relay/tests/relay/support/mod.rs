@@ -165,7 +165,7 @@ impl Cluster {
         self.run_for_ms(5);
     }
 
-    fn push_update(&mut self, port: u16, update: Update) {
+    pub fn push_update(&mut self, port: u16, update: Update) {
         let control = (CONTROL_PORT, Identity::Control(NodeId(self.hosts.len() as u32 + 1)));
         let connection =
             self.open_connection([(port, Identity::Relay(NodeId(port.into()))), control]);

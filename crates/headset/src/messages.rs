@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use quayvox_protocol::access::{DecodeMessageError, HeadsetMessage, RefusalReason, RelayMessage};
-use quayvox_protocol::datagram::SessionAddress;
 use quayvox_protocol::machine::MessageEndpoint;
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::{ConnectionId, Identity, TransportCommand, TransportEvent};
@@ -55,12 +54,7 @@ impl Headset {
         let (connections, outputs) = (&mut self.connections, &mut self.outputs);
         match message {
             RelayMessage::Attached(attached) => {
-                connections.handle_attached(
-                    now,
-                    connection,
-                    SessionAddress::from_bits(attached.session),
-                    outputs,
-                );
+                connections.handle_attached(now, connection, attached, outputs);
                 self.report_device_faults(connection);
             }
             RelayMessage::Refused(refused) => {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use quayvox_protocol::access::{Attach, HeadsetMessage, RefusalReason};
+use quayvox_protocol::access::{Attach, Attached, HeadsetMessage, RefusalReason};
 use quayvox_protocol::datagram::{Link, SessionAddress};
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::{
@@ -153,7 +153,9 @@ impl Connections {
         let live_count = self.count_live_sessions(now, self.sites.site);
         let is_complete = live_count >= self.sites.ranked_relays.len().clamp(1, SESSION_COUNT);
         if !is_complete {
-            self.replace_missing_relays(now, outputs);
+            if !self.defers_standby_replacement(now) {
+                self.replace_missing_relays(now, outputs);
+            }
             self.postpone_rebalance(now);
         } else if self.is_rebalancing(now) {
             let preferred: Vec<_> =
@@ -167,6 +169,24 @@ impl Connections {
             |attempt: &Attempt| Some(attempt.handshake.as_ref()?.pending_attach.as_ref()?.0);
         let poll_time = now + if is_settled { PING_INTERVAL } else { POLL_INTERVAL };
         self.dialer.attempts.iter().filter_map(get_attach_time).fold(poll_time, Ord::min)
+    }
+
+    /// Returns whether a relay has failed, another one serves the headset, and it is too early to
+    /// load a third, which has just taken over other headsets.
+    fn defers_standby_replacement(&self, now: LocalTime) -> bool {
+        let is_serving = |session: &Session| {
+            session.is_live(now)
+                && session.site == self.sites.site
+                && !session.is_draining
+                && !session.is_isolated
+        };
+        let has_just_failed = |session: &Session| {
+            session.is_silent(now)
+                && session.heartbeat.get_unanswered_duration(now) < session.standby_delay
+        };
+        self.sites.ranked_relays.len() > SESSION_COUNT
+            && self.sessions.iter().any(is_serving)
+            && self.sessions.iter().any(has_just_failed)
     }
 
     fn replace_missing_relays(&mut self, now: LocalTime, outputs: &mut Outputs) {
@@ -324,7 +344,7 @@ impl Connections {
         &mut self,
         now: LocalTime,
         connection: ConnectionId,
-        peer_session: SessionAddress,
+        attached: Attached,
         outputs: &mut Outputs,
     ) {
         let Some(Attempt { node, site, handshake: Some(handshake), .. }) =
@@ -341,11 +361,12 @@ impl Connections {
             address: handshake.address,
             connection,
             local_index: handshake.local_index,
-            link: Link::new(&handshake.keys, peer_session),
+            link: Link::new(&handshake.keys, SessionAddress::from_bits(attached.session)),
             outbox: VecDeque::new(),
             is_draining: false,
             is_isolated: false,
             attached_at: now,
+            standby_delay: Duration::from_millis(attached.standby_delay_ms.into()),
             heartbeat: Heartbeat::new(now),
             closes_at: None,
             reported_counts: Default::default(),

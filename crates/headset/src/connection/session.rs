@@ -38,6 +38,8 @@ pub(crate) struct Session {
     pub is_draining: bool,
     pub(super) is_isolated: bool,
     pub(super) attached_at: LocalTime,
+    /// See `Attached::standby_delay_ms`.
+    pub(super) standby_delay: Duration,
     pub(super) heartbeat: Heartbeat,
     /// Set while the session is neither primary nor standby.
     pub(super) closes_at: Option<LocalTime>,

@@ -35,6 +35,35 @@ fn a_dead_relay_is_replaced_before_the_next_one_fails() {
     assert_eq!(testbed.count_missed_frames(ON_SITE_DEADLINE), 0);
 }
 
+/// Returns a site of 450 headsets and three relays, 700 ms after the crash of relay 0.
+fn start_with_paced_replacement() -> Testbed {
+    let mut testbed = Testbed::start_with_relays(450, 3);
+    testbed.press_talk(TALKER);
+    testbed.advance_millis(100);
+    testbed.kill_relay(0);
+    testbed.advance_millis(700);
+    testbed
+}
+
+#[test]
+fn the_headsets_of_a_dead_relay_get_their_new_standby_one_by_one() {
+    let mut testbed = start_with_paced_replacement();
+    let is_promotion = |event: &Event| matches!(event, Event::PrimaryChanged { .. });
+    let promoted = testbed.clients.iter().filter(|client| client.count_events(is_promotion) > 0);
+    let (ready, waiting): (Vec<_>, Vec<_>) = promoted.partition(|client| client.engine.is_ready());
+    assert!(ready.len() > 10 && waiting.len() > 10, "{} and {}", ready.len(), waiting.len());
+    testbed.advance_millis(1500);
+    assert!(testbed.clients.iter().all(|client| client.engine.is_ready()));
+}
+
+#[test]
+fn a_second_crash_ends_the_standby_delay() {
+    let mut testbed = start_with_paced_replacement();
+    testbed.kill_relay(1);
+    testbed.advance_millis(1000);
+    assert!((0..testbed.clients.len()).all(|index| testbed.get_primary_index(index) == 2));
+}
+
 #[test]
 fn a_draining_relay_is_left_with_no_lost_frame() {
     let mut testbed = Testbed::start_with_relays(2, 3);

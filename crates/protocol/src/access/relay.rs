@@ -54,6 +54,10 @@ pub struct Attached {
     /// `SessionAddress::to_bits` of the relay's end of the link.
     #[prost(uint64, tag = "1")]
     pub session: u64,
+    /// If this relay fails while the headset's other one works, the headset waits this long before
+    /// it attaches to a third. It differs between sessions, so that their handshakes are paced.
+    #[prost(uint32, tag = "2")]
+    pub standby_delay_ms: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, prost::Enumeration, serde::Serialize)]

@@ -42,17 +42,12 @@ impl CoordinatorThread {
     /// Starts a drain once `shutdown_flag` is set, and returns when the drain is complete.
     pub fn run_until_drained(mut self, shutdown_flag: &AtomicBool) -> anyhow::Result<()> {
         let mut is_draining = false;
-        let interval =
-            Duration::from_millis(std::env::var("QV_WAKE").map_or(0, |v| v.parse().unwrap()));
-        let mut next = self.clock.now(); //X
         loop {
             if !is_draining && shutdown_flag.load(Ordering::Relaxed) {
                 is_draining = true;
                 tracing::info!("draining before exit");
                 self.coordinator.start_drain(self.clock.now());
             }
-            std::thread::sleep(next - self.clock.now());
-            next = self.clock.now() + interval; //X
             self.exchange_with_workers();
             while let Some(event) = self.coordinator.poll_event() {
                 if matches!(event, RelayEvent::Drained) {
@@ -64,7 +59,6 @@ impl CoordinatorThread {
             }
             self.renewal.synchronize(&self.topology, self.event_loop.get_transport());
             self.event_loop.run_once(&mut self.coordinator, MAX_WAIT)?;
-            self.exchange_with_workers(); //X
         }
     }
 

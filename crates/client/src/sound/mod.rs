@@ -23,6 +23,7 @@ use quayvox_protocol::time::LocalTime;
 
 use crate::context::Context;
 use alsa::{AlsaSink, AlsaSource};
+use device::Direction;
 use file_sink::FileSink;
 use file_source::FileSource;
 use pipe_source::PipeSource;
@@ -123,10 +124,10 @@ pub(crate) fn open_source(
             }
         }
         Endpoint::Wav(path) => Box::new(FileSource::open_wav(path, context)?),
-        Endpoint::Device(name) if pulse::provides_device(name) => {
-            Box::new(PulseSource::open(name, options, context)?)
-        }
-        Endpoint::Device(name) => Box::new(AlsaSource::open(name, options, context)?),
+        Endpoint::Device(name) => match pulse::resolve_device_name(name, Direction::Input) {
+            Some(name) => Box::new(PulseSource::open(&name, options, context)?),
+            None => Box::new(AlsaSource::open(name, options, context)?),
+        },
     })
 }
 
@@ -139,9 +140,9 @@ pub(crate) fn open_sink(
         Endpoint::None => Box::new(FileSink::default()),
         Endpoint::Pipe => Box::new(FileSink::open_pipe(context)?),
         Endpoint::Wav(path) => Box::new(FileSink::open_wav(path, context)?),
-        Endpoint::Device(name) if pulse::provides_device(name) => {
-            Box::new(PulseSink::open(name, options, context)?)
-        }
-        Endpoint::Device(name) => Box::new(AlsaSink::open(name, options, context)?),
+        Endpoint::Device(name) => match pulse::resolve_device_name(name, Direction::Output) {
+            Some(name) => Box::new(PulseSink::open(&name, options, context)?),
+            None => Box::new(AlsaSink::open(name, options, context)?),
+        },
     })
 }

@@ -85,6 +85,21 @@ fn an_unplugged_default_device_is_reported_and_not_replaced_by_another() {
     listener.wait_for_tone(400, 1.0);
 }
 
+#[test]
+fn an_alsa_name_or_pulse_source_selects_a_native_device() {
+    let (cluster, [anna]) = start_crew(1, ["anna"]);
+    let server = SoundServer::start(&cluster);
+    server.run_pactl("set-default-source earpiece.monitor");
+    let mut command = HeadsetProcess::create_command(&anna, "default", "--output direct-earpiece");
+    let mut headset = HeadsetProcess::spawn(
+        server.configure_command(&mut command).env("PULSE_SOURCE", "microphone.monitor"),
+    );
+    for (index, device) in ["pulse:earpiece", "pulse:microphone.monitor"].iter().enumerate() {
+        server.run_pactl(&format!("unload-module {index}"));
+        headset.wait_for_event(json!({"event": "device_lost", "device": device}));
+    }
+}
+
 /// Anna's tone plays on Ben's earpiece, which Carl captures and sends to Dora in another channel.
 #[test]
 fn audio_passes_through_devices_at_other_rates_and_after_the_server_restarts() {

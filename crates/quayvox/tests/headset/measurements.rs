@@ -113,6 +113,7 @@ fn measures_a_client_that_talks_and_hears_three_talkers() {
         (SPEECH_PATH, "--output -"),
         ("pulse:microphone.monitor", "--output pulse:earpiece"),
         ("pulse:microphone.monitor", "--output pulse:earpiece --period-ms 10"),
+        ("direct-microphone", "--output direct-earpiece"),
         ("microphone", "--output earpiece"),
     ] {
         let _talkers =

@@ -2,12 +2,14 @@
 //! wait-free rings, a supervisor thread that reopens the device, and the engine thread's end.
 
 mod callback;
+mod definition;
 mod device;
 mod selection;
 mod sink;
 mod source;
 mod supervisor;
 
+pub use definition::find_pulse_plugin;
 pub use selection::list_devices;
 pub use sink::AlsaSink;
 pub use source::AlsaSource;

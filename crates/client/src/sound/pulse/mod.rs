@@ -9,7 +9,10 @@ mod sink;
 mod source;
 mod stream;
 
-use super::device::DEFAULT_DEVICE_NAME;
+use std::path::Path;
+
+use super::alsa::find_pulse_plugin;
+use super::device::{DEFAULT_DEVICE_NAME, Direction};
 pub use handshake::list_devices;
 pub use sink::PulseSink;
 pub use source::PulseSource;
@@ -18,8 +21,22 @@ const NAME_PREFIX: &str = "pulse:";
 /// Streams are mono `f32` at the engine's rate; the server converts.
 const SAMPLE_SIZE: usize = size_of::<f32>();
 
-/// The default device is the sound server's if one runs.
-pub fn provides_device(name: &str) -> bool {
-    name.starts_with(NAME_PREFIX)
-        || (name == DEFAULT_DEVICE_NAME && handshake::connect_socket().is_ok())
+/// Returns the name under which the sound server provides the device `name`. The default device is
+/// the server's if one runs. ALSA's plugin for the server is bypassed, because it triples the CPU use.
+pub fn resolve_device_name(name: &str, direction: Direction) -> Option<String> {
+    if name.starts_with(NAME_PREFIX) {
+        return Some(name.into());
+    }
+    handshake::connect_socket().ok()?;
+    if name == DEFAULT_DEVICE_NAME {
+        return Some(name.into());
+    }
+    let (plugin, socket_path) =
+        (find_pulse_plugin(name, direction)?, pulseaudio::socket_path_from_env()?);
+    let is_same_server = plugin
+        .server
+        .is_none_or(|server| Path::new(server.trim_start_matches("unix:")) == socket_path);
+    is_same_server.then(|| {
+        plugin.device.map_or(DEFAULT_DEVICE_NAME.into(), |device| format!("{NAME_PREFIX}{device}"))
+    })
 }

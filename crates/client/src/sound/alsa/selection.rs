@@ -10,10 +10,14 @@ use crate::sound::device::{DEFAULT_DEVICE_NAME, DeviceOptions, DeviceSummary, Di
 
 /// In order of preference.
 const SAMPLE_FORMATS: [SampleFormat; 3] = [SampleFormat::I16, SampleFormat::F32, SampleFormat::I32];
+/// This device has no clock, so its callbacks would run in a busy loop.
+const NULL_DEVICE_NAME: &str = "null";
 
+/// Returns `None` for an unusable device.
 fn summarize_device(device: &Device) -> Option<DeviceSummary> {
+    let id = device.id().ok().filter(|id| id.id() != NULL_DEVICE_NAME)?;
     Some(DeviceSummary {
-        name: device.id().ok()?.id().into(),
+        name: id.id().into(),
         description: device.description().ok()?.name().into(),
         has_input: device.supports_input(),
         has_output: device.supports_output(),

@@ -35,6 +35,7 @@ CELT, 0.23, 0.20 and 0.20 s.
   for 70% more bytes in every copy on Wi-Fi. `CodecMode::Celt` stays in the `audio` crate. The
   engine has no switch for it, because every talker and listener must agree on the lookahead.
 - **Complexity 5.** The first guess was 9, libopus's default. It costs 40% more CPU for 0.01.
+  `client-cpu.md` has the lower settings.
 - **Redundancy, not FEC.** FEC at the same bitrate costs 0.15 on every frame, lost or not, which
   alone exceeds the allowance of 0.1 for the whole network. At 40 kbit/s it nearly equals redundancy
   with fewer bytes, but the talker decides for all listeners and hops, and a relay that never decodes

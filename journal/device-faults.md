@@ -23,6 +23,20 @@ By default, PulseAudio moves a stream to another device when its own is removed,
 coming. Native streams forbid that, and `default` is resolved only once. Digital silence is not
 treated as a fault, because a hardware mute switch or a noise gate produces it too.
 
+## A fault that precedes the join
+
+The alarm sounded when a member left the relay's list of online members. One whose device was already
+dead when either member joined never entered that list, so no one was warned.
+
+| Option | Decision |
+| --- | --- |
+| Warn of every member who is not online | Not built: each shift would start with an alarm |
+| Warn of members who are attached but not reachable | Not built: a crashed relay's stale attachments look the same |
+| A presence state for a lost earpiece, and a list of faulty members | Kept. Both are new protobuf fields, so older nodes behave as before |
+
+A member whose headset is switched off before the join still raises no alarm. A talker who is then
+alone hears "no one is listening".
+
 ## Pipes: live or a recording?
 
 `--input -` serves both `arecord`, whose backlog is hidden delay, and `cat`, which must lose nothing.

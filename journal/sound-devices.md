@@ -98,7 +98,7 @@ Two runs of the dev profile, at a load average of about 80:
 
 To check the reported delay, one null sink served as earpiece and microphone, and the period of the
 echo gave 54.9 ms against a reported 54.7. On PipeWire 0.3.65, the same test gave 65.5 against 55.3;
-the cause was not found. Unplugging and recovery worked there.
+see "PipeWire's latency" below. Unplugging and recovery worked there.
 
 ### What remains
 
@@ -118,4 +118,25 @@ Four clients, each with one option, then ran concurrently, three times in rotati
 libopus is already built optimized, with run-time selection of AVX2, so no compiler flag was tried.
 
 We expected an idle machine to halve these figures. At a load average of 3, an empty wake-up still cost
-46 µs, and the release build used 6.3% with files and 9.2% natively. The target remains missed.
+46 µs, and the release build used 6.3% with files and 9.2% natively. `client-cpu.md` continues from here.
+
+## PipeWire's latency
+
+PipeWire's timing replies had a latency of 0, and a position that advances by a whole 5.3 ms quantum at
+the start of each cycle. PulseAudio counts that buffer in its latency. So the client believed that each
+sample sounded one quantum before the server took it, and wrote it that much too early. It now adds the
+buffer's duration when the server is PipeWire.
+
+| Server | Period of the echo | Reported delay |
+| --- | --- | --- |
+| PipeWire 0.3.65, before | 60.3, 60.1, 59.7 ms | 55.3, 55.1, 54.7 ms |
+| PipeWire 0.3.65, after | 55.0, 55.1 ms | 55.5, 55.1 ms |
+| PulseAudio | 49.5 ms | 54.3 ms |
+
+That explains 5 of the 10 ms. The other 5 were added by the test, because the monitor of PulseAudio's
+null sink delivers a period before it has sounded. We infer that PipeWire's monitor delivers it one
+cycle later, as a microphone would; only a physical loopback could confirm that.
+
+## ALSA's `null` device
+
+It was listed like any other, has no clock, and made the client use three cores. It is no longer offered.

@@ -25,3 +25,23 @@ misses on 16 cores came from a shortage of CPU, in the relays or the load genera
 generator stalled for up to 200 ms in these runs, which real headsets would not, but the eight relays also shared five cores.
 In three runs, some listeners had gaps of 16 s or more; in the worst, most missed frames were played late. Headsets that move
 to another site would explain that, because these runs have no WAN delay, but we did not confirm it.
+
+## A drain caused its own connection storm
+
+`maintenance` on four shared 8-vCPU machines gave 99.904% and 99.849%, and in the simulator 99.999%. Three seconds of those 200 held over
+80% of the misses, each just after a relay's SIGTERM. CPU time per thread, every 200 ms, showed why. Half a second after the announcement,
+all 784 headsets of a site closed their sessions, and redialled the same relay. It refused each after a full handshake, and they
+repeated that until it exited.
+
+A headset now leaves a draining relay alone for 1.5 to 4.5 s, unless the site has no other. One site of 784 headsets with a drain and a
+rolling restart in 30 s, alternating on one such machine, two runs each:
+
+| | Before | After |
+| --- | --- | --- |
+| The draining relay's coordinator in its last 1.4 s, of one core | 78%, 69% | 14%, 11% |
+| On time | 99.994%, 99.363% | 99.976%, 99.996% |
+
+**Wrong guess:** that all headsets change their primary in one round trip. The other relay's worker went from 37% to 60% with no
+overshoot, so we did not spread that step. The handshakes at a relay's return remain, and cost up to 0.2% of that second's frames; the load
+generator runs 784 clients' handshakes on five threads. The worse run before the change lost most at such a return, so two runs
+do not establish the gain in the on-time share.

@@ -59,3 +59,19 @@ cost is that a connection does not back off below it on a thin WAN link; that wa
   relay's forwarder sees the new address in the next voice heartbeat, and redirects the QUIC connection to it.
 - **Restart.** The stateless reset key derives from the node's private key, so a restarted process resets its
   predecessor's connections at their first packet.
+
+## Finding a relay that has returned
+
+An unanswered handshake was repeated after 0.12, 0.36, 0.84 and 1.8 s, timed out at 3 s, and was followed by a retry delay of 0.25 to 0.75 s.
+So a site's only relay could run for two seconds before a headset tried it. With 120 headsets, 5% loss and eight outages of 0.1 to 4.6 s
+in each run, the longest gap beyond the outage was:
+
+| Design | Longest gap of each run, ms |
+| --- | --- |
+| Before | 1,940, 4,200, 2,520 |
+| An unanswered handshake sends a probe every 200 ms | 1,180 |
+| Also a retry delay of 100 ms while no session is live | 800, 880, 660 |
+
+Resending the first datagram unchanged would inflate the round-trip estimate, and restarting the attempt would lose its place in the
+accept queue. A probe has a new packet number, and costs 48 kbit/s per headset while a relay is down. We attribute the remaining tail to
+lost handshake packets.

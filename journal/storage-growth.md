@@ -41,6 +41,6 @@ None was built. A control node would need 27 bytes per change to pass the old ch
 The old check was wrong, because the hour ends before any limit but the relays' is reached. Two replace it.
 
 - `tools/measure_growth.py` passes every retention limit in the first third of its run, and applies the same 10% to disk, memory
-  and descriptors. [The manual](../docs/control.md#checks-and-figures) has its figures.
+  and descriptors. [The manual](../docs/control.md#growth) has its figures.
 - The soak has budgets: 1.65 MB for a relay, and 3.1 MB for a control node. Those are the figures of the soak above, plus 0.11 and
   0.2 MB for the whole hour. The old check allowed 0.12 and 0.24 MB in 20 minutes.

@@ -93,7 +93,10 @@ repeated after Bo was added.
 | Give each rejection an empty version | Rejected: a failed request would break other clients' `expected_version` |
 | Put the digests in the next delta | Rejected: it misses those after the last change |
 | Report the newest digest, and fetch only if it is unknown | Rejected: a relay merges two control nodes' lists, so its order proves nothing |
-| **Send them to subscribers as their own message, and fetch them from each** | Adopted: at most 32 KiB, and one round trip in recovery |
+| **Send them to subscribers as their own message, and fetch them from each** | Adopted: at most 64 KiB, and one round trip in recovery |
+
+The independent check broke the first version, which capped the union of the answers: a lagging relay's old digests evicted all the
+newest. The union now has no cap, and a recovered node does not send relays the digests that precede it.
 
 A control node of the previous release ignores the entry that adopts them. If it then applied such a retry, the fork check would
 make it recover from the leader.

@@ -23,7 +23,7 @@ pub(super) struct Verification {
     fetch_sent_at: Option<LocalTime>,
     rejection_fetches: BTreeMap<NodeId, RejectionFetch>,
     /// Those in the relays' answers that the state lacks.
-    rejections: RejectionDigests,
+    rejections: BTreeSet<u64>,
 }
 
 enum RejectionFetch {
@@ -77,7 +77,8 @@ impl Control {
             let reported_at = *verification.sites_reported_at.get_or_insert(now);
             let is_overdue = now - reported_at >= REPORT_GRACE_PERIOD;
             if (has_all_rejections && (has_all_relays || is_overdue)) || (is_forced && is_overdue) {
-                let adoption = LogCommand::AdoptRejections(std::mem::take(verification).rejections);
+                let digests = Vec::from_iter(std::mem::take(verification).rejections);
+                let adoption = LogCommand::AdoptRejections(RejectionDigests { digests });
                 self.propose_commands(vec![adoption, LogCommand::Verify(epoch)]);
             }
         }
@@ -108,7 +109,7 @@ impl Control {
         let unknown = self.get_state().results.select_unknown(rejections.digests);
         if let Some(leadership) = &mut self.leadership {
             leadership.verification.rejection_fetches.insert(relay, RejectionFetch::Answered);
-            leadership.verification.rejections.merge_digests(unknown);
+            leadership.verification.rejections.extend(unknown);
         }
     }
 

@@ -76,7 +76,7 @@ pub(crate) struct KeyResults {
     /// Each digest's index in `results`, plus `dropped_count`.
     indexes: OrdMap<u64, usize>,
     dropped_count: usize,
-    /// The request digests of the newest rejections in `results`, oldest first.
+    /// The request digests of the newest rejections since the last adopted one, oldest first.
     pub rejection_digests: Vector<u64>,
 }
 
@@ -117,7 +117,12 @@ impl KeyResults {
     }
 
     pub fn insert(&mut self, digest: u64, result: KeyResult) {
-        if result.result.is_err() {
+        let is_adopted =
+            digest == shorten_key_digest(digest) && result.fingerprint <= SHORT_FINGERPRINT_MASK;
+        if result.result.is_err() && is_adopted {
+            // Relays are ahead of this list, whose digests would evict their newer ones.
+            self.rejection_digests.clear();
+        } else if result.result.is_err() {
             if self.rejection_digests.len() == RejectionDigests::MAX_COUNT {
                 self.rejection_digests.pop_front();
             }

@@ -120,3 +120,33 @@ fn rejection_lost_by_every_control_disk_is_recovered_from_a_relay() {
     cluster.add_user(1, "anna");
     assert!(matches!(cluster.execute_request(1, mute), Outcome::Rejected(_)));
 }
+
+#[test]
+fn old_rejections_of_a_lagging_relay_or_disk_displace_no_newer_ones() {
+    let mut cluster = Cluster::start(1, 1);
+    (2..=3).for_each(|id| cluster.commit_operation(1, build_add_node(id, Role::Relay)));
+    let build_mute = |key| Request::new(key, &Change::from(Operation::mute_user("anna")));
+    cluster.execute_request(1, build_mute("old"));
+    let (old_disk, revision) = (cluster.copy_disk(1), Some(Revision::new(1, 3).into()));
+    cluster.execute_request(1, build_mute("new"));
+    let subscription = RelayToControl::Subscribe(CatchUpRequest { revision });
+    let connection = cluster.connect_relay(2, 1);
+    send_message(&mut cluster, connection, subscription.clone());
+    let Some(ControlToRelay::Rejections(newest)) = take_messages(&mut cluster).pop() else {
+        panic!("the subscriber got no rejection");
+    };
+
+    cluster.replace_disk(1, old_disk);
+    cluster.advance_ms(1000);
+    let digests = (1..=10_000).map(|index| index << 16).collect();
+    for (relay, rejections) in [(2, newest), (3, RejectionDigests { digests })] {
+        let connection = cluster.connect_relay(relay, 1);
+        let report = RelayReport { revision, has_rejections: true, ..Default::default() };
+        send_message(&mut cluster, connection, RelayToControl::Status(report));
+        send_message(&mut cluster, connection, subscription.clone());
+        send_message(&mut cluster, connection, RelayToControl::Rejections(rejections));
+    }
+    assert_eq!(take_messages(&mut cluster), vec![ControlToRelay::FetchRejections(()); 2]);
+    cluster.add_user(1, "anna");
+    assert!(matches!(cluster.execute_request(1, build_mute("new")), Outcome::Rejected(_)));
+}

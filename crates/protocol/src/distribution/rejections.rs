@@ -11,7 +11,10 @@ pub struct RejectionDigests {
 }
 
 impl RejectionDigests {
+    /// A control node distributes this many.
     pub const MAX_COUNT: usize = 4096;
+    /// Leaves room for the older list of a control node that lags.
+    const MAX_MERGED_COUNT: usize = 2 * Self::MAX_COUNT;
 
     /// Appends those of `digests` that are new, and returns whether there were any.
     pub fn merge_digests(&mut self, digests: impl IntoIterator<Item = u64>) -> bool {
@@ -19,14 +22,15 @@ impl RejectionDigests {
         let mut known = BTreeSet::from_iter(self.digests.iter().copied());
         self.digests.extend(digests.into_iter().filter(|digest| known.insert(*digest)));
         let new_count = self.digests.len();
-        self.digests.drain(..new_count.saturating_sub(Self::MAX_COUNT));
+        self.digests.drain(..new_count.saturating_sub(Self::MAX_MERGED_COUNT));
         new_count > old_count
     }
 }
 
 #[test]
 fn keeps_the_newest_distinct_digests() {
-    let (mut rejections, limit) = (RejectionDigests::default(), RejectionDigests::MAX_COUNT as u64);
+    let (mut rejections, limit) =
+        (RejectionDigests::default(), RejectionDigests::MAX_MERGED_COUNT as u64);
     assert!(rejections.merge_digests(0..limit));
     assert!(!rejections.merge_digests([5, 6]));
     assert!(rejections.merge_digests([5, limit]));

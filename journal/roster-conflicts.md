@@ -48,6 +48,6 @@ The last few of 2,500 headsets add 150 to 500 ms, on Wi-Fi that loses 5% of pack
 ## Undo
 
 An undo had the same fault: its `base_version` was the undone version, so one later mute among 9,000 users blocked it. It now uses
-the same two windows (`analysis/undo.rs`). For each user who has changed since, it compares the snapshots before and after the
-undone change with the current one. Snapshots do not show a mute that was lifted and repeated, so undoing a mute still conflicts with any later change
-to its user.
+the same two windows (`analysis/undo.rs`). The first version compared only the current snapshot with those around the undone
+change. The independent check then undid a `leave` that had been reverted and deliberately repeated. So if a named user has changed
+since, each later version is now replayed and compared.

@@ -1,10 +1,7 @@
 //! Finds later changes that an undo would overwrite.
 
-use std::cell::LazyCell;
-
 use quayvox_control::AuditRecord;
-use quayvox_routing::operation::{RemoveChannel, UpdateChannel};
-use quayvox_routing::{ChannelId, Operation, Snapshot, User};
+use quayvox_routing::{Affected, Applied, ChannelId, Operation, Snapshot, User, UserId};
 
 use crate::state::NodeState;
 
@@ -15,73 +12,98 @@ pub fn find_undo_conflict(
     record: &AuditRecord,
     inverse: &[Operation],
 ) -> Option<String> {
-    let (current, version) = (&state.snapshot, record.get_revision().version);
-    let history = LazyCell::new(|| {
-        let before = state.checkpoints.rebuild_snapshot(state, record.delta.get_base_revision())?;
-        let after = before.apply_delta(&record.delta).ok()?.snapshot;
-        Some(History { before, after, current })
-    });
-    inverse.iter().find_map(|operation| match operation {
-        Operation::UpdateChannel(UpdateChannel { channel, .. })
-        | Operation::RemoveChannel(RemoveChannel { channel }) => {
-            let is_removal = matches!(operation, Operation::RemoveChannel(_));
-            let has_conflict =
-                |history: &History| history.has_channel_conflict(channel, is_removal);
-            history.as_ref().is_none_or(has_conflict).then(|| format!("channel {channel:?}"))
-        }
+    let suspect = inverse.iter().find_map(|operation| match operation {
+        Operation::UpdateChannel(update) => Some(format!("channel {:?}", update.channel)),
+        Operation::RemoveChannel(removal) => Some(format!("channel {:?}", removal.channel)),
         _ => {
-            let user = current.find_user(operation.get_user_name()?)?;
-            let has_conflict = user.changed_at > version
-                && history.as_ref().is_none_or(|history| history.has_user_conflict(user));
-            has_conflict.then(|| format!("user {:?}", user.name))
+            let user = state.snapshot.find_user(operation.get_user_name()?)?;
+            (user.changed_at > record.get_revision().version)
+                .then(|| format!("user {:?}", user.name))
         }
-    })
+    })?;
+    replay_later_changes(state, record).unwrap_or(Some(suspect))
 }
 
-/// The snapshots around the change that is undone, and the current one.
-struct History<'a> {
+/// The audit log lacks a version, as after a recovery from a relay's snapshot.
+struct IncompleteHistory;
+
+/// Checks each later version, because a change that was reverted and repeated is a conflict too.
+fn replay_later_changes(
+    state: &NodeState,
+    record: &AuditRecord,
+) -> Result<Option<String>, IncompleteHistory> {
+    let before = state.checkpoints.rebuild_snapshot(state, record.delta.get_base_revision());
+    let before = before.ok_or(IncompleteHistory)?;
+    let Applied { mut snapshot, affected, .. } =
+        before.apply_delta(&record.delta).or(Err(IncompleteHistory))?;
+    let undone = UndoneChange { before, after: snapshot.clone(), affected };
+    for later in state.audit.iter_from(record.get_revision()).skip(1) {
+        let applied = snapshot.apply_delta(&later.delta).or(Err(IncompleteHistory))?;
+        if let Some(conflict) = undone.find_conflict(&applied) {
+            return Ok(Some(conflict));
+        }
+        snapshot = applied.snapshot;
+    }
+    (snapshot.revision == state.snapshot.revision).then_some(None).ok_or(IncompleteHistory)
+}
+
+struct UndoneChange {
     before: Snapshot,
     after: Snapshot,
-    current: &'a Snapshot,
+    affected: Affected,
 }
 
-impl History<'_> {
-    fn has_channel_conflict(&self, name: &str, compares_members: bool) -> bool {
-        let [after, current] = [&self.after, self.current].map(|snapshot| {
-            let channel = snapshot.find_channel(name)?;
-            let members = compares_members.then_some(&channel.listeners);
-            Some((channel.id, channel.site, channel.priority, channel.safety_critical, members))
+impl UndoneChange {
+    fn find_conflict(&self, later: &Applied) -> Option<String> {
+        let user = later.affected.users.iter().find(|id| {
+            self.affected.users.binary_search(id).is_ok()
+                && self.has_user_conflict(**id, &later.snapshot)
         });
-        after != current
+        if let Some(id) = user {
+            return Some(format!("user {:?}", self.after.users.get(id)?.name));
+        }
+        let mut channels = later.affected.channels.iter();
+        let id = channels.find(|id| self.has_channel_conflict(**id, &later.snapshot))?;
+        Some(format!("channel {:?}", self.after.channels.get(id)?.name))
     }
 
-    /// `user` is from the current snapshot, and has changed since `after`.
-    fn has_user_conflict(&self, user: &User) -> bool {
-        let Some(after) = self.after.users.get(&user.id).filter(|after| after.name == user.name)
-        else {
+    fn has_channel_conflict(&self, id: ChannelId, later: &Snapshot) -> bool {
+        let is_removed_by_undo = !self.before.channels.contains_key(&id);
+        let [before, after, later] = [&self.before, &self.after, later].map(|snapshot| {
+            let channel = snapshot.channels.get(&id)?;
+            let members = is_removed_by_undo.then_some(&channel.listeners);
+            Some((&channel.name, channel.site, channel.priority, channel.safety_critical, members))
+        });
+        before != after && after != later
+    }
+
+    fn has_user_conflict(&self, id: UserId, later: &Snapshot) -> bool {
+        let (Some(after), Some(user)) = (self.after.users.get(&id), later.users.get(&id)) else {
             return true;
         };
         let get_settings = |user: &User| (user.name.clone(), user.site, user.dispatcher);
         let has_new_settings = get_settings(after) != get_settings(user);
-        let get_membership = |snapshot: &Snapshot, id: &ChannelId| {
-            let channel = snapshot.channels.get(id)?;
-            channel.listeners.contains(&user.id).then(|| channel.speakers.contains_key(&user.id))
+        let get_membership = |snapshot: &Snapshot, channel: &ChannelId| {
+            let channel = snapshot.channels.get(channel)?;
+            channel.listeners.contains(&id).then(|| channel.speakers.contains_key(&id))
         };
-        let differs_from_after =
-            |snapshot, id| get_membership(snapshot, id) != get_membership(&self.after, id);
-        let Some(before) = self.before.users.get(&user.id) else {
+        let differs_from_after = |snapshot, channel| {
+            get_membership(snapshot, channel) != get_membership(&self.after, channel)
+        };
+        let Some(before) = self.before.users.get(&id) else {
             // The undo removes the user, which overwrites everything but a mute.
             let mut channels = after.channels.iter().chain(&user.channels);
             return has_new_settings
                 || after.headsets != user.headsets
-                || channels.any(|id| differs_from_after(self.current, id));
+                || channels.any(|channel| differs_from_after(later, channel));
         };
         let mut channels = before.channels.iter().chain(&after.channels);
-        // Snapshots do not show a repeated mute, so any later change protects a mute.
+        // A later change may rely on a mute, and the undo's operations rely on the name.
         before.muted != after.muted
+            || after.name != user.name
             || (get_settings(before) != get_settings(after) && has_new_settings)
-            || channels.any(|id| {
-                differs_from_after(&self.before, id) && differs_from_after(self.current, id)
+            || channels.any(|channel| {
+                differs_from_after(&self.before, channel) && differs_from_after(later, channel)
             })
     }
 }

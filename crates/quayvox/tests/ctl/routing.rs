@@ -74,10 +74,11 @@ fn undo_reverts_a_change_unless_it_would_overwrite_a_later_one() {
         ("channel add Port", "join Søren Port"),
         ("move Søren --from Kaj --to Kran", "join Søren Kran --listen-only"),
         ("user update Søren --dispatcher true", "user update Søren --site site-0"),
+        ("leave Søren Port", "join Søren Port|leave Søren Port"),
         ("user add Bo", "user credentials Bo --output bo.json"),
     ] {
         let undo = get_undo(first);
-        cluster.run_line(second);
+        second.split('|').for_each(|line| drop(cluster.run_line(line)));
         cluster.expect_failure(&undo, 1, "was changed");
     }
 }

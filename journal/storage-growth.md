@@ -27,7 +27,7 @@ So nothing leaks: each byte belongs to the audit log or to a key.
 
 ## Options
 
-None was built. A control node would need 27 bytes per change to pass the old check, and a random key alone has 16.
+None was built. A control node would need 27 bytes per change to pass the check, and a random key alone has 16.
 
 | Option | Saves, per move | Why not |
 | --- | --- | --- |
@@ -38,9 +38,10 @@ None was built. A control node would need 27 bytes per change to pass the old ch
 
 ## The checks now
 
-The old check was wrong, because the hour ends before any limit but the relays' is reached. Two replace it.
+The hour ends before any limit but the relays' is reached, so a control disk is not flat in it. We first replaced that check with
+budgets, but they were fitted to the run that had failed. It stays, as a miss, and two more checks tell retention from a leak.
 
 - `tools/measure_growth.py` passes every retention limit in the first third of its run, and applies the same 10% to disk, memory
   and descriptors. [The manual](../docs/control.md#growth) has its figures.
 - The soak has budgets: 1.65 MB for a relay, and 3.1 MB for a control node. Those are the figures of the soak above, plus 0.11 and
-  0.2 MB for the whole hour. The old check allowed 0.12 and 0.24 MB in 20 minutes.
+  0.2 MB for the whole hour. The ratio allows 0.12 and 0.24 MB in 20 minutes.

@@ -212,10 +212,10 @@ SUITES = {
             *(
                 limit_growth(role, key)
                 for role in ("relay", "control")
-                for key in ("rss_mb", "descriptor_count")
+                for key in ("rss_mb", "disk_mb", "descriptor_count")
             ),
-            # The hour's changes do not reach the retention limits of keys and audit records, which
-            # measure_growth.py passes. journal/storage-growth.md derives these two budgets.
+            # Keys and audit records are still accumulating after an hour, so disk use can miss its
+            # ratio with no leak. These budgets detect a leak; see journal/storage-growth.md.
             limit_disk_use("relay", 1.65),
             limit_disk_use("control", 3.1),
         ],

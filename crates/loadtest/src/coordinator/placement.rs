@@ -12,7 +12,8 @@ use crate::expected_load::{IDLE_HEADSET_WEIGHT, SiteLoad, compute_site_loads};
 // Each weight is the number of pairs per second that cost as much CPU time.
 const IDLE_RELAY_WEIGHT: f64 = 500.0;
 const CONTROL_WEIGHT: f64 = 1000.0;
-const CONTROL_WEIGHT_PER_SITE: f64 = 100.0;
+/// Each site adds trunks or subscribers, and changes, to every server.
+const SERVER_WEIGHT_PER_SITE: f64 = 200.0;
 /// A split site also pays for its datagrams between machines, and again if listeners leave their
 /// relay's machine.
 const SPLIT_WEIGHT_FACTOR: f64 = 1.3;
@@ -38,7 +39,8 @@ impl Placement {
         let mut part_counts = vec![1; loads.len()];
         let mut best = Self::assign_parts(population, &loads, &part_counts, worker_count);
         for _ in 0..worker_count {
-            let get_weight = |site: usize| compute_weight(loads[site]) / part_counts[site] as f64;
+            let get_weight =
+                |site: usize| compute_weight(loads[site], loads.len()) / part_counts[site] as f64;
             let Some(site) = (0..loads.len()).max_by_key(|&site| get_weight(site) as u64) else {
                 break;
             };
@@ -89,7 +91,7 @@ impl Placement {
             let share_count = load.relay_count.max(part_count);
             let split_level = i32::from(part_count > 1) + i32::from(part_count > load.relay_count);
             let factor = SPLIT_WEIGHT_FACTOR.powi(split_level);
-            let share_weight = factor * compute_weight(load) / share_count as f64;
+            let share_weight = factor * compute_weight(load, loads.len()) / share_count as f64;
             let counts = (0..part_count).map(|index| (share_count + index) / part_count);
             parts.extend(
                 counts.map(|count| (share_weight * count as f64, Part::Shares { site, count })),
@@ -97,7 +99,7 @@ impl Placement {
         }
         let iter_nodes =
             |role| population.nodes.iter().enumerate().filter(move |(_, node)| node.role == role);
-        let control_weight = CONTROL_WEIGHT + CONTROL_WEIGHT_PER_SITE * loads.len() as f64;
+        let control_weight = CONTROL_WEIGHT + SERVER_WEIGHT_PER_SITE * loads.len() as f64;
         for (node_index, _) in iter_nodes(Role::Control) {
             parts.push((control_weight, Part::Control { node_index }));
         }
@@ -131,10 +133,11 @@ impl Placement {
     }
 }
 
-fn compute_weight(load: SiteLoad) -> f64 {
+fn compute_weight(load: SiteLoad, site_count: usize) -> f64 {
+    let relay_weight = IDLE_RELAY_WEIGHT + SERVER_WEIGHT_PER_SITE * site_count as f64;
     load.pairs_per_s
         + IDLE_HEADSET_WEIGHT * load.headset_count as f64
-        + IDLE_RELAY_WEIGHT * load.relay_count as f64
+        + relay_weight * load.relay_count as f64
 }
 
 #[cfg(test)]
@@ -159,7 +162,7 @@ mod tests {
         assert_eq!(count_site_workers(PEAK, 4), [1; 4]);
         assert_eq!(count_site_workers(PEAK, 8), [2, 2, 2, 1]);
         assert!(count_site_workers(PEAK, 16)[0] > 2);
-        let counts = count_site_workers(TEN_TIMES, 16);
+        let counts = count_site_workers(TEN_TIMES, 30);
         assert_eq!((counts[0], counts[39]), (3, 1));
         assert_eq!(count_site_workers(TEN_TIMES, 46)[0], 6);
     }

@@ -35,9 +35,9 @@ fn a_dead_relay_is_replaced_before_the_next_one_fails() {
     assert_eq!(testbed.count_missed_frames(ON_SITE_DEADLINE), 0);
 }
 
-/// Returns a site of 450 headsets and three relays, 700 ms after the crash of relay 0.
+/// Returns a site of 1,050 headsets and three relays, 700 ms after the crash of relay 0.
 fn start_with_paced_replacement() -> Testbed {
-    let mut testbed = Testbed::start_with_relays(450, 3);
+    let mut testbed = Testbed::start_with_relays(1050, 3);
     testbed.press_talk(TALKER);
     testbed.advance_millis(100);
     testbed.kill_relay(0);

@@ -21,6 +21,8 @@ const MAX_SESSION_COUNT: usize = 50_000;
 /// The interval between the handshakes of this relay's headsets after it fails. See
 /// `journal/scale-on-real-processes.md`.
 const STANDBY_INTERVAL_MS: u32 = 3;
+/// This many do not overload the other relays, and so do not wait.
+const UNPACED_SESSION_COUNT: u32 = 400;
 const MAX_STANDBY_DELAY_MS: u32 = 10_000;
 /// Closing a connection discards unsent messages, so a refused headset has this long to close it.
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(2);
@@ -169,7 +171,8 @@ impl Coordinator {
             Instruction::AddSession { index: address.index, setup },
         );
         let rank = address.index * self.config.worker_count as u32 + u32::from(address.worker);
-        let standby_delay_ms = rank * STANDBY_INTERVAL_MS % MAX_STANDBY_DELAY_MS;
+        let standby_delay_ms =
+            rank.saturating_sub(UNPACED_SESSION_COUNT) * STANDBY_INTERVAL_MS % MAX_STANDBY_DELAY_MS;
         self.send_to_headset(
             connection,
             RelayMessage::Attached(Attached { session: address.to_bits(), standby_delay_ms }),

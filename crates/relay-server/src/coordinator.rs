@@ -6,11 +6,13 @@ use std::time::Duration;
 
 use quayvox_node::quic::Statistics;
 use quayvox_node::{Clock, EventLoop, Renewal};
+use quayvox_protocol::machine::Timed;
 use quayvox_relay::{Coordinator, RelayEvent, RelayStatus, WorkerEvent};
 use quayvox_routing::Topology;
 
 use crate::mesh::Mailbox;
 use crate::revision_log::RevisionLog;
+use crate::wake_limiter::{WakeLimiter, read_thread_cpu_time};
 use crate::worker::WorkerInput;
 
 /// Bounds the delay of a signal that another thread has handled.
@@ -34,6 +36,7 @@ pub(crate) struct CoordinatorThread {
     pub workers: Vec<Mailbox<WorkerInput>>,
     pub revision_log: Option<RevisionLog>,
     pub renewal: Renewal,
+    pub wake_limiter: WakeLimiter,
     /// The topology of the last applied snapshot.
     pub topology: Arc<Topology>,
 }
@@ -58,7 +61,17 @@ impl CoordinatorThread {
                 self.handle_event(event);
             }
             self.renewal.synchronize(&self.topology, self.event_loop.get_transport());
+            self.limit_wake_ups();
             self.event_loop.run_once(&mut self.coordinator, MAX_WAIT)?;
+        }
+    }
+
+    fn limit_wake_ups(&mut self) {
+        let now = self.clock.now();
+        let delay = self.wake_limiter.compute_delay(now, read_thread_cpu_time());
+        // The transport's timer is due while clients wait to be accepted.
+        if self.event_loop.get_transport().poll_timeout().is_none_or(|deadline| deadline > now) {
+            std::thread::sleep(delay);
         }
     }
 
@@ -90,6 +103,8 @@ impl CoordinatorThread {
                 is_current,
             } => {
                 tracing::debug!(revision = %snapshot.revision, ?source, "revision applied");
+                self.wake_limiter
+                    .record_revisions(self.clock.now(), intermediate_revisions.len() + 1);
                 self.topology = snapshot.topology.clone();
                 if let Some(log) = &mut self.revision_log {
                     let revisions = intermediate_revisions

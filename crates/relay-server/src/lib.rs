@@ -9,6 +9,7 @@ mod revision_log;
 pub mod sender;
 mod settings;
 mod sockets;
+mod wake_limiter;
 mod worker;
 mod worker_thread;
 
@@ -67,6 +68,7 @@ pub fn run_relay(config: &NodeConfig) -> anyhow::Result<()> {
         inputs,
         workers,
         revision_log,
+        wake_limiter: Default::default(),
         renewal,
         topology,
     }

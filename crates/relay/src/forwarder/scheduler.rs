@@ -1,7 +1,7 @@
 //! Decides which session's datagram is built next.
 //!
-//! The classes take turns, one datagram each, so a crew's frame never waits for a whole large
-//! fan-out. Under overload, priority channels go first. Additional copies get only idle time.
+//! The classes take turns, but a crew's frames do not wait for a large fan-out unless that is late.
+//! Under overload, priority channels go first. Additional copies get only idle time.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -16,6 +16,8 @@ const MAX_PENDING_RECORD_COUNT: usize = 48;
 /// A session that waited this long for its turn indicates overload.
 const OVERLOAD_QUEUE_DELAY: Duration = Duration::from_millis(20);
 const OVERLOAD_HOLD_TIME: Duration = Duration::from_millis(10);
+/// A large fan-out yields to small ones until it has waited this long.
+const MAX_YIELD_DELAY: Duration = Duration::from_millis(2);
 /// No further copy is queued while an earlier one has waited this long.
 const MAX_COPY_QUEUE_DELAY: Duration = Duration::from_millis(5);
 
@@ -45,6 +47,7 @@ impl TrafficClass {
     ];
     /// The classes that are served first under overload.
     const URGENT_MASK: u8 = (1 << Self::Small as u8) - 1;
+    const SMALL_MASK: u8 = Self::SmallPriority.get_mask() | Self::Small.get_mask();
 
     pub fn from_fan_out(listener_count: usize, is_priority: bool) -> Self {
         match (listener_count <= MAX_SMALL_FAN_OUT, is_priority) {
@@ -55,7 +58,7 @@ impl TrafficClass {
         }
     }
 
-    pub fn get_mask(self) -> u8 {
+    pub const fn get_mask(self) -> u8 {
         1 << self as u8
     }
 }
@@ -107,6 +110,11 @@ impl Scheduler {
         let eligible = match self.non_empty_mask & !TrafficClass::Copy.get_mask() {
             0 => self.non_empty_mask,
             mask if self.has_urgent_backlog(now) => mask & TrafficClass::URGENT_MASK,
+            mask if mask & TrafficClass::SMALL_MASK != 0
+                && self.get_queue_delay(now, TrafficClass::Large) < MAX_YIELD_DELAY =>
+            {
+                mask & !TrafficClass::Large.get_mask()
+            }
             mask => mask,
         };
         let later = eligible & (!1 << self.last_class_index);
@@ -131,9 +139,14 @@ impl Scheduler {
     }
 
     pub fn has_capacity_for_copies(&self, now: LocalTime) -> bool {
-        let oldest = self.queues[TrafficClass::Copy as usize].front();
         !self.is_overloaded(now)
-            && oldest.is_none_or(|(_, queued_at)| now <= *queued_at + MAX_COPY_QUEUE_DELAY)
+            && self.get_queue_delay(now, TrafficClass::Copy) <= MAX_COPY_QUEUE_DELAY
+    }
+
+    fn get_queue_delay(&self, now: LocalTime, class: TrafficClass) -> Duration {
+        self.queues[class as usize]
+            .front()
+            .map_or(Duration::ZERO, |(_, queued_at)| now - *queued_at)
     }
 
     pub fn report_overload(&mut self, now: LocalTime) {

@@ -109,3 +109,15 @@ fn deferred_input_expires() {
     assert_eq!(cluster.take_frame_counts(), [0; 4]);
     assert_eq!(cluster.get_drop_count(2, DropReason::Overloaded), 1);
 }
+
+#[test]
+fn a_large_fan_out_yields_to_crews_until_it_is_late() {
+    let users = [vec![("crew", &[2][..]); 4], vec![("dispatch", &[2][..]); 30]].concat();
+    let mut cluster = Cluster::start(1, 2, &users);
+    for (delay_ms, expects_crew_first) in [(0, true), (3, false)] {
+        receive_frame(&mut cluster, 4);
+        cluster.now += Duration::from_millis(delay_ms);
+        receive_frame(&mut cluster, 0);
+        assert_eq!(drain_recipients(&mut cluster).starts_with(&[1, 2, 3]), expects_crew_first);
+    }
+}

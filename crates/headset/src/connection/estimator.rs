@@ -12,6 +12,8 @@ const LOSS_WINDOW: f32 = 500.0;
 /// A link counts as lossy until this many datagrams have shown otherwise.
 const MIN_CLEAN_DATAGRAM_COUNT: f32 = 150.0;
 const LOSSY_THRESHOLD_PERCENT: f32 = 0.5;
+/// One lost datagram exceeds this for several hundred datagrams.
+const LOSSLESS_THRESHOLD_PERCENT: f32 = 0.05;
 /// Timer and scheduling jitter on both ends, which a faster link does not reduce.
 const MIN_ROUND_TRIP: Duration = Duration::from_millis(3);
 const MAX_SECOND_COPY_DELAY: Duration = Duration::from_millis(3);
@@ -37,6 +39,10 @@ impl LossEstimator {
 
     pub fn get_percent(&self) -> f32 {
         100.0 * self.lost / self.expected.max(1.0)
+    }
+
+    pub fn is_lossless(&self) -> bool {
+        self.get_percent() < LOSSLESS_THRESHOLD_PERCENT
     }
 
     pub fn is_lossy(&self) -> bool {

@@ -13,6 +13,9 @@ use crate::quantiles::{QuantileWindow, Quantiles};
 pub(super) const NACK_ROUND_COUNT: u32 = 4;
 const MIN_SAMPLE_COUNT: u64 = 16;
 const MIN_SPREAD: Duration = Duration::from_millis(1);
+/// On a path with no recent loss, an overdue frame is usually in a queue, which NACKs lengthen. The
+/// first waits this long after the median arrival, if the deadline allows.
+const LOSSLESS_NACK_DELAY: Duration = Duration::from_millis(8);
 /// Keeps the schedule clear of `Budget::max_delay`, which varies from frame to frame.
 const EXPIRY_MARGIN: Duration = Duration::from_millis(10);
 /// A path counts as lossy for this many frames after an earlier hop repaired a frame.
@@ -124,9 +127,16 @@ impl PathEstimator {
         // With time to spare, a NACK waits until the frame or the previous answer is very unlikely
         // to be in flight. A tight deadline compresses the rounds.
         let final_round_age = arrival_limit.saturating_sub(round_trip.p50 * 5 / 4);
-        let first_age = final_round_age
-            .saturating_sub(round_trip.p50 * 2)
-            .clamp(median_age + spread * 3 / 4, median_age + spread * 2);
+        let limit_first_age = |max_delay| {
+            let age = final_round_age.saturating_sub(round_trip.p50 * 2);
+            age.clamp(median_age + spread * 3 / 4, median_age + max_delay)
+        };
+        let overdue_age = limit_first_age(spread * 2);
+        let first_age = if link.downlink_loss.is_lossless() && self.remaining_lossy_frames == 0 {
+            limit_first_age(LOSSLESS_NACK_DELAY.max(spread * 2))
+        } else {
+            overdue_age
+        };
         let interval = (final_round_age.saturating_sub(first_age) / (NACK_ROUND_COUNT - 1))
             .clamp(round_trip.p50 / 2, round_trip.p90);
         let last_age = arrival_limit.saturating_sub(round_trip.p50 * 2 / 3);
@@ -136,7 +146,7 @@ impl PathEstimator {
         let repair_duration =
             if is_lossy { round_trip.p90 * 3 + FRAME_DURATION } else { round_trip.p50 };
         let target =
-            if self.is_extended { limit } else { first_age + repair_duration + budget.lead_time };
+            if self.is_extended { limit } else { overdue_age + repair_duration + budget.lead_time };
         // The clock error grows with the path's jitter, so spare time widens the margin for it.
         let spare_time = arrival_limit.saturating_sub(first_age + FRAME_DURATION);
         let clock_margin = if self.is_extended { Duration::ZERO } else { spread.min(spare_time) };
@@ -144,5 +154,24 @@ impl PathEstimator {
             DelayTarget { target: target.min(limit - clock_margin), limit },
             NackSchedule { first_age, interval, last_age },
         )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_first_nack_waits_longer_until_a_datagram_is_lost() {
+        let [deadline, max_delay, lead_time, age] = [53, 290, 9, 21].map(Duration::from_millis);
+        let (mut path, mut link) = (PathEstimator::default(), LinkEstimator::default());
+        (0..100).for_each(|_| path.record_copy(age, Delivery::First, false));
+        let [lossless, after_loss] = [500, 499].map(|received_count| {
+            link.downlink_loss.record_counts(received_count, 500);
+            path.compute_timing(Budget { deadline, max_delay, lead_time }, &link)
+        });
+        assert_eq!(lossless.1.first_age, age + LOSSLESS_NACK_DELAY);
+        assert_eq!(after_loss.1.first_age, age + MIN_SPREAD * 2);
+        assert_eq!(lossless.0.target, after_loss.0.target);
     }
 }

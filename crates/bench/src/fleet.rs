@@ -1,6 +1,5 @@
 //! The threads that drive clients. Each server's clients send and receive through this same code.
 
-use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::ops::Range;
@@ -16,13 +15,14 @@ use quayvox_protocol::time::LocalTime;
 use rustc_hash::FxHashMap;
 
 use crate::client_socket::ClientSocket;
+use crate::cpus::Cpus;
 use crate::delivery::{Deliveries, Payload};
 use crate::network::get_client_ip;
 use crate::workload::{Class, RunPlan, Spurt, Workload};
 
 /// Clients poll and never block on a socket, so no server pays for waking them.
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
-const RECEIVE_BATCH_SIZE: usize = 256;
+const RECEIVE_BATCH_SIZE: usize = 64;
 const READY_TIMEOUT: Duration = Duration::from_secs(45);
 
 /// By client index.
@@ -62,41 +62,44 @@ pub struct Fleet {
 }
 
 impl Fleet {
-    /// Binds a socket for each of `participants`, which are pairs of a client index and a protocol.
-    /// Clients send nothing before `connect_clients`.
+    /// Divides `participants`, which are pairs of a client index and a protocol, among one thread for
+    /// each of `cpus`. Clients send nothing before `connect_clients`.
     pub fn spawn(
         participants: Vec<(usize, Box<dyn Participant>)>,
         workload: &Arc<Workload>,
         clock: Clock,
-        thread_count: usize,
+        cpus: &Cpus,
     ) -> anyhow::Result<Self> {
         let unready_count = Arc::new(AtomicUsize::new(participants.len()));
-        let (mut shards, mut addresses) = (BTreeMap::new(), ClientAddresses::new());
+        let create_shard = |_| Shard::new(workload.clone(), clock, unready_count.clone());
+        let mut shards = cpus.0.iter().map(create_shard).collect::<anyhow::Result<Vec<_>>>()?;
+        // Real headsets share no CPU, so one class's backlog must not overflow another's socket.
+        let has_priority =
+            |index| workload.channels[workload.find_channel_index(index)].class == Class::Priority;
+        let priority_count = participants.iter().filter(|(index, _)| has_priority(*index)).count();
+        let split_index = ((shards.len() - 1) * priority_count).div_ceil(participants.len());
+        let mut addresses = ClientAddresses::new();
         for (client_index, participant) in participants {
-            // Real headsets share no CPU, so one class's backlog must not overflow another's sockets.
-            let class = workload.channels[workload.find_channel_index(client_index)].class;
-            let shard = match shards.entry((class == Class::Priority, client_index % thread_count))
-            {
-                Entry::Occupied(entry) => entry.into_mut(),
-                Entry::Vacant(entry) => {
-                    entry.insert(Shard::new(workload.clone(), clock, unready_count.clone())?)
-                }
-            };
+            let (priority_shards, other_shards) = shards.split_at_mut(split_index);
+            let is_separate = has_priority(client_index) && split_index > 0;
+            let candidates = if is_separate { priority_shards } else { other_shards };
+            let shard = &mut candidates[client_index % candidates.len()];
             shard.add_client(client_index, participant);
             addresses.insert(client_index, (get_client_ip(client_index), shard.socket.port).into());
         }
-        let spawn_shard = |shard: Shard| {
+        let spawn_shard = |(shard, &cpu): (Shard, _)| {
             let (sender, commands) = mpsc::channel();
             (
                 sender,
                 std::thread::spawn(move || {
+                    Cpus(vec![cpu]).set_affinity().expect("the process may use the clients' CPUs");
                     shard.run(&commands).expect("client sockets do not fail")
                 }),
             )
         };
         Ok(Self {
             addresses,
-            shards: shards.into_values().map(spawn_shard).collect(),
+            shards: shards.into_iter().zip(&cpus.0).map(spawn_shard).collect(),
             unready_count,
         })
     }

@@ -19,7 +19,7 @@ use crate::reception::Reception;
 use crate::servers::Server;
 use crate::workload::{RunPlan, Workload};
 
-const CONNECT_INTERVAL: Duration = Duration::from_millis(1);
+const CONNECT_INTERVAL: Duration = Duration::from_micros(600);
 
 pub struct Testbed {
     pub network: Network,
@@ -91,8 +91,7 @@ impl<'a> Session<'a> {
         let (start_time, client_count) = (Instant::now(), workload.count_clients());
         let participants =
             server.create_participants(client_count)?.into_iter().enumerate().collect();
-        let fleet =
-            Fleet::spawn(participants, workload, testbed.clock, testbed.client_cpus.0.len())?;
+        let fleet = Fleet::spawn(participants, workload, testbed.clock, &testbed.client_cpus)?;
         fleet.connect_clients(CONNECT_INTERVAL * client_count as u32)?;
         println!("  {client_count} clients created and connected in {:.2?}", start_time.elapsed());
         Ok(Self { testbed, server, workload: workload.clone(), fleet })

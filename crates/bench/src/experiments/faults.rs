@@ -52,9 +52,12 @@ fn run_load_test(
     let (address, secret) =
         (format!("{SERVER_IP}:7500"), format!("{:032x}", rand::random::<u128>()));
     let program = options.find_program()?;
+    // Like a load test with one worker, the headsets get about half of the CPUs.
+    let cpu_count = std::thread::available_parallelism()?.get();
+    let thread_count = cpu_count.div_ceil(2 * LOAD_WORKER_COUNT).to_string();
     let create_command = || {
         let mut command = Command::new(&program);
-        bind_to_supervisor(&mut command).args(["loadtest", "--threads", "1"]).envs([
+        bind_to_supervisor(&mut command).args(["loadtest", "--threads", &thread_count]).envs([
             ("QUAYVOX_LOADTEST_SECRET", secret.as_str()),
             ("QUAYVOX_RELAY_BACKEND", backend),
             ("QUAYVOX_RELAY_INTERFACE", INTERFACE),

@@ -22,19 +22,22 @@ pub fn measure_storm(
 ) -> anyhow::Result<()> {
     println!("Storm");
     let workload = Arc::new(Workload::new(Shape::Teams, 2));
-    let spawn_fleet =
-        |clients| Fleet::spawn(clients, &workload, testbed.clock, testbed.client_cpus.0.len());
+    // Connecting clients must not delay the talkers' threads.
+    let (cpus, talker_cpu_count) = (&testbed.client_cpus, testbed.client_cpus.0.len().div_ceil(4));
+    let talker_cpus = cpus.select(0, talker_cpu_count);
+    let storm_cpus = cpus.select(talker_cpu_count, cpus.0.len() - talker_cpu_count);
+    let spawn_fleet = |clients, cpus| Fleet::spawn(clients, &workload, testbed.clock, cpus);
     let mut durations = Vec::new();
     for _ in 0..options.runs {
         let server = RelaySite::start(testbed, &workload, options.get_site_config())?;
         let participants = server.create_participants(workload.count_clients())?;
         let mut clients: Vec<_> = participants.into_iter().enumerate().collect();
-        let new_clients = spawn_fleet(clients.split_off(clients.len() / 2))?;
+        let new_clients = spawn_fleet(clients.split_off(clients.len() / 2), &storm_cpus)?;
         let session = Session {
             testbed,
             server: Rc::new(server),
             workload: workload.clone(),
-            fleet: spawn_fleet(clients)?,
+            fleet: spawn_fleet(clients, &talker_cpus)?,
         };
         session.fleet.connect_clients(Duration::from_secs(3))?;
         // These talkers and their listeners are all in the first half of the population.

@@ -1,8 +1,8 @@
 //! Process-wide settings: signals, panics, CPU affinity and resource limits.
 
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, OnceLock};
 
 use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
@@ -10,6 +10,9 @@ use nix::unistd::Pid;
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 const CURRENT_THREAD: Pid = Pid::from_raw(0);
+
+/// The affinity before the first call of `pin_thread`.
+static UNPINNED_CPUS: OnceLock<Vec<usize>> = OnceLock::new();
 
 /// Returns a flag that SIGINT and SIGTERM set.
 pub fn register_shutdown_flag() -> io::Result<Arc<AtomicBool>> {
@@ -58,8 +61,20 @@ pub fn set_affinity(cpus: &[usize]) -> io::Result<()> {
     Ok(sched_setaffinity(CURRENT_THREAD, &set)?)
 }
 
-/// Leaves the calling thread only the CPU time that no other thread needs.
+/// Confines the calling thread, and the threads that it starts, to `cpu`. Logs a failure.
+pub fn pin_thread(cpu: usize) {
+    UNPINNED_CPUS.get_or_init(|| get_affinity().unwrap_or_default());
+    if let Err(error) = set_affinity(&[cpu]) {
+        tracing::warn!(cpu, %error, "cannot pin a thread to its CPU");
+    }
+}
+
+/// Leaves the calling thread only the time that no other thread needs, on any CPU of the process.
 pub(crate) fn set_idle_priority() {
+    if let Some(cpus) = UNPINNED_CPUS.get() {
+        // A failure only leaves the thread fewer CPUs.
+        let _ = set_affinity(cpus);
+    }
     // SAFETY: zero is a valid `sched_param`, and it outlives the call.
     unsafe { libc::sched_setscheduler(0, libc::SCHED_IDLE, &std::mem::zeroed()) };
 }

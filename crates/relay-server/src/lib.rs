@@ -5,6 +5,7 @@ mod load;
 mod mesh;
 mod moderation;
 mod monitor;
+mod placement;
 mod revision_log;
 pub mod sender;
 mod settings;
@@ -17,13 +18,14 @@ use std::sync::{Arc, mpsc};
 
 use anyhow::Context;
 use quayvox_node::monitoring::spawn_monitoring_server;
-use quayvox_node::process::{abort_on_panic, register_shutdown_flag};
+use quayvox_node::process::{abort_on_panic, get_affinity, pin_thread, register_shutdown_flag};
 use quayvox_node::{Clock, Credentials, Disk, EventLoop, NodeConfig, QuicTransport, Renewal};
 use quayvox_relay::Coordinator;
 
 use crate::coordinator::CoordinatorThread;
 use crate::mesh::Mailbox;
 use crate::monitor::RelayMonitor;
+use crate::placement::Placement;
 use crate::revision_log::RevisionLog;
 use crate::settings::Settings;
 
@@ -33,6 +35,8 @@ pub fn run_relay(config: &NodeConfig) -> anyhow::Result<()> {
     let shutdown_flag = register_shutdown_flag()?;
     let credentials = Credentials::load(&config.credentials)?;
     let settings = Settings::resolve(config, &credentials)?;
+    let placement = Placement::new(&get_affinity()?, settings.relay.worker_count);
+    placement.coordinator_cpu.into_iter().for_each(pin_thread);
     let clock = Clock::new();
     let transport = QuicTransport::new(&credentials.tls, clock.now())
         .with_context(|| format!("cannot use credentials {}", config.credentials.display()))?;
@@ -45,7 +49,12 @@ pub fn run_relay(config: &NodeConfig) -> anyhow::Result<()> {
     let mailbox = Mailbox::new(input_sender, event_loop.get_waker());
     let (unstarted_workers, workers) =
         worker::create_workers(&settings, sockets.voice, clock, &mailbox)?;
-    worker_thread::spawn_threads(unstarted_workers, settings.batch_interval, clock)?;
+    worker_thread::spawn_threads(
+        unstarted_workers,
+        &placement.worker_cpus,
+        settings.batch_interval,
+        clock,
+    )?;
     if let Some(address) = config.monitoring_listen {
         let name = credentials.name.clone();
         let monitor = RelayMonitor { name, coordinator: mailbox, workers: workers.clone() };

@@ -6,7 +6,7 @@ use std::io;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use quayvox_node::process::{get_affinity, set_affinity};
+use quayvox_node::process::pin_thread;
 use quayvox_node::{Clock, Waker};
 use quayvox_protocol::time::LocalTime;
 
@@ -18,14 +18,14 @@ use crate::worker::{Round, Worker};
 const MAX_WAIT: Duration = Duration::from_secs(10);
 const SCHEDULER_SLICE: Duration = Duration::from_micros(500);
 
-/// Starts one thread for each of `workers`. The threads run until the process exits.
+/// Starts one thread for each of `workers`, pinned to its entry in `cpus`, if any. The threads run
+/// until the process exits.
 pub(crate) fn spawn_threads(
     workers: Vec<Worker>,
+    cpus: &[usize],
     batch_interval: Duration,
     clock: Clock,
 ) -> io::Result<()> {
-    // With one CPU per worker, the scheduler must not put two on one; see journal/relay-overload.md.
-    let pinned_cpus = Some(get_affinity()?).filter(|cpus| cpus.len() == workers.len());
     let create_mailbox = |worker: &Worker| {
         let (sender, receiver) = mpsc::channel();
         (Mailbox::new(sender, worker.waker.clone()), receiver)
@@ -43,11 +43,9 @@ pub(crate) fn spawn_threads(
             load_monitor: (index == 0).then(|| LoadMonitor::new(clock.now())),
             moderation: Moderation::new(batch_interval),
         };
-        let cpu = pinned_cpus.as_ref().map(|cpus| cpus[index]);
+        let cpu = cpus.get(index).copied();
         std::thread::Builder::new().name(format!("worker-{index}")).spawn(move || {
-            if let Some(Err(error)) = cpu.map(|cpu| set_affinity(&[cpu])) {
-                tracing::warn!(index, %error, "cannot pin a worker thread to its CPU");
-            }
+            cpu.into_iter().for_each(pin_thread);
             request_short_slice();
             let Err(error) = thread.run();
             tracing::error!(index, %error, "a worker failed");

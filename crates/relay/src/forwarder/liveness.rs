@@ -132,7 +132,7 @@ impl Forwarder {
     /// Returns a lower bound on the datagrams per second that the headsets send.
     fn sweep_sessions(&mut self, now: LocalTime) -> u32 {
         let mut datagram_rate = 0;
-        for session in self.table.sessions.iter_mut().flatten() {
+        for session in self.table.activities.iter_mut().flatten() {
             let previous_state = session.state;
             let silence = now - session.last_heard;
             session.state.is_reachable &= silence < PRESENCE_TIMEOUT;

@@ -23,16 +23,19 @@ impl Forwarder {
             .filter_map(|datagram| {
                 let index = Header::parse(datagram).ok()?.session.index;
                 prefetch_value(self.table.listeners.get(index as usize)?);
-                self.table.get_session(index)
+                let activity = &self.table.activities[index as usize];
+                prefetch_value(activity);
+                Some((self.table.get_session(index)?, activity))
             })
             .collect();
-        sessions.iter().for_each(|session| prefetch_value(&session.expected_frame));
-        for &session in &sessions {
+        sessions.iter().for_each(|(session, _)| prefetch_value(&session.expected_frame));
+        for &(session, _) in &sessions {
             prefetch_bytes(session, 0..offset_of!(Session, link));
             prefetch_bytes(session, SEND_STATE_END..size_of::<Session>());
         }
-        for session in sessions {
-            if let Some(channel) = session.state.talk_channel
+        for (session, activity) in sessions {
+            if let Some(channel) =
+                activity.as_ref().and_then(|activity| activity.state.talk_channel)
                 && let Some(expected) = &session.expected_frame
             {
                 self.cache.prefetch_frame(expected.id);

@@ -42,10 +42,6 @@ pub(super) struct Session {
     pub channels: ChannelList,
     pub policy: RepairPolicy,
     pub link: Link,
-    pub connection: ConnectionId,
-    pub state: SessionState,
-    pub last_heard: LocalTime,
-    pub last_frame_at: LocalTime,
     /// A ping with a lower packet counter was overtaken, and its fields are ignored.
     pub min_ping_counter: u64,
     pub expected_frame: Option<ExpectedFrame>,
@@ -54,6 +50,14 @@ pub(super) struct Session {
     /// Counts distinct frames, of which speech has 50 per second.
     pub frame_limiter: RateLimiter<80, 60>,
     pub repair_limiter: RateLimiter<200, 50>,
+}
+
+/// The part of a session that the periodic sweep reads, kept in a dense array.
+pub(super) struct Activity {
+    pub connection: ConnectionId,
+    pub state: SessionState,
+    pub last_heard: LocalTime,
+    pub last_frame_at: LocalTime,
 }
 
 /// The part of a session that a fan-out touches, kept in a dense array.
@@ -92,10 +96,11 @@ pub(super) struct ChannelFanOut {
     pub destinations: Destinations,
 }
 
-/// `sessions` and `listeners` are both indexed by session index.
+/// `sessions`, `activities` and `listeners` are indexed by session index.
 #[derive(Default)]
 pub(super) struct SessionTable {
     pub sessions: Vec<Option<Box<Session>>>,
+    pub activities: Vec<Option<Activity>>,
     pub listeners: Vec<Listener>,
     pub channels: FxHashMap<ChannelId, ChannelFanOut>,
     /// The fan-out list of each user's radio check.
@@ -112,25 +117,30 @@ impl SessionTable {
         self.sessions.get(index as usize)?.as_deref()
     }
 
+    /// Panics if no session has `index`.
+    pub fn get_activity(&mut self, index: u32) -> &mut Activity {
+        self.activities[index as usize].as_mut().expect("each session has an activity")
+    }
+
     pub fn insert(&mut self, now: LocalTime, index: u32, setup: SessionSetup) {
         self.user_sessions.entry(setup.user).or_default().push(index);
         let index = index as usize;
         if index >= self.sessions.len() {
             self.sessions.resize_with(index + 1, || None);
+            self.activities.resize_with(index + 1, || None);
             self.listeners.resize_with(index + 1, Listener::default);
         }
         let SessionSetup { connection, user, address, link } = setup;
         self.listeners[index] = Listener { user, ..Listener::default() };
+        let state = SessionState { is_reachable: true, ..SessionState::default() };
+        self.activities[index] =
+            Some(Activity { connection, state, last_heard: now, last_frame_at: now });
         self.sessions[index] = Some(Box::new(Session {
-            connection,
             user,
             address,
             link,
             channels: ChannelList::new(),
             policy: RepairPolicy::default(),
-            state: SessionState { is_reachable: true, ..SessionState::default() },
-            last_heard: now,
-            last_frame_at: now,
             min_ping_counter: 0,
             expected_frame: None,
             datagram_limiters: Default::default(),
@@ -142,6 +152,7 @@ impl SessionTable {
     pub fn remove(&mut self, index: u32) {
         self.set_channels(index, ChannelList::new());
         let Some(session) = self.sessions[index as usize].take() else { return };
+        self.activities[index as usize] = None;
         let indices = self.user_sessions.entry(session.user).or_default();
         indices.retain(|other| *other != index);
         if indices.is_empty() {

@@ -40,13 +40,13 @@ impl Forwarder {
         if !session.datagram_limiters[usize::from(has_only_nacks)].try_acquire(now) {
             return Err(DropReason::RateLimited);
         }
+        let activity = self.table.get_activity(index);
+        let (connection, previous_state) = (activity.connection, activity.state);
+        (activity.state.is_reachable, activity.last_heard) = (true, now);
         if opened.is_newest && session.address != source {
             session.address = source;
-            self.observations.push_back(Observation::SessionRoamed(session.connection, source));
+            self.observations.push_back(Observation::SessionRoamed(connection, source));
         }
-        let previous_state = session.state;
-        session.state.is_reachable = true;
-        session.last_heard = now;
         self.record_headset_datagram(now);
 
         for record in opened.records {
@@ -72,7 +72,7 @@ impl Forwarder {
                     Ok(())
                 }
                 Ok(Record::LinkLost) => {
-                    session.state.is_reachable = false;
+                    self.table.get_activity(index).state.is_reachable = false;
                     Ok(())
                 }
                 Ok(_) => Ok(()),
@@ -80,9 +80,9 @@ impl Forwarder {
             };
             self.counters.count_error(result);
         }
-        if session.state != previous_state {
-            self.observations
-                .push_back(Observation::SessionChanged(session.connection, session.state));
+        let state = self.table.get_activity(index).state;
+        if state != previous_state {
+            self.observations.push_back(Observation::SessionChanged(connection, state));
         }
         Ok(())
     }
@@ -123,8 +123,9 @@ impl Forwarder {
         let result =
             self.accept_frame(now, &StoredFrame::new(frame, capture), cached, origin, true);
         if matches!(result, Ok(()) | Err(DropReason::Duplicate)) {
-            session.last_frame_at = now;
-            session.state.talk_channel = Some(frame.stamp.route.channel);
+            let activity = self.table.get_activity(index);
+            activity.last_frame_at = now;
+            activity.state.talk_channel = Some(frame.stamp.route.channel);
         }
         result
     }
@@ -161,18 +162,18 @@ impl Forwarder {
         sent_at: PeerTime,
         ping: &Ping,
     ) -> Result<(), DropReason> {
-        let listener = &mut self.table.listeners[index as usize];
         if counter + 1 == session.min_ping_counter {
             // A second ping in one datagram.
             return Err(DropReason::Duplicate);
         }
         if counter >= session.min_ping_counter {
             session.min_ping_counter = counter + 1;
-            listener.adopt_ping(ping, self.node, &self.partners);
+            self.table.listeners[index as usize].adopt_ping(ping, self.node, &self.partners);
             session.policy = ping.policy;
-            session.state.is_primary = listener.is_primary;
-            session.state.applied = ping.applied;
+            let state = &mut self.table.get_activity(index).state;
+            (state.is_primary, state.applied) = (ping.primary == self.node, ping.applied);
         }
+        let listener = &mut self.table.listeners[index as usize];
         let record = Pending::Pong { ping_sent_at_micros: sent_at.0 };
         self.scheduler.push_record(now, TrafficClass::Signalling, (index, listener), record)
     }

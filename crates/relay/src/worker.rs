@@ -1,6 +1,8 @@
 //! The values that a shell moves between the coordinator and the forwarders.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 use quayvox_protocol::datagram::{CaptureTime, Delivery, Frame, Link, MAX_PAYLOAD_SIZE, Stamp};
 use quayvox_protocol::time::LocalTime;
@@ -50,11 +52,20 @@ impl WorkerMessage {
 pub(crate) type ChannelList = SmallVec<[ChannelId; 4]>;
 
 pub(crate) enum Instruction {
-    SetSnapshot(Box<Snapshot>),
+    /// With the channels that differ from the previous snapshot.
+    SetSnapshot(Box<Snapshot>, Arc<BTreeSet<ChannelId>>),
     SetReadiness(Readiness),
-    AddSession { index: u32, setup: Box<SessionSetup> },
-    RemoveSession { index: u32 },
-    SetSessionChannels { index: u32, channels: ChannelList },
+    AddSession {
+        index: u32,
+        setup: Box<SessionSetup>,
+    },
+    RemoveSession {
+        index: u32,
+    },
+    SetSessionChannels {
+        index: u32,
+        channels: ChannelList,
+    },
     SetDestinations(ChannelId, Destinations),
     SetTrunk(Box<TrunkSetup>),
     SetIngressRank(NodeId, IngressRank),

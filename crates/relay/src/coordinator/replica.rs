@@ -2,6 +2,7 @@
 //! applied.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use quayvox_protocol::storage::{DiskState, WriteBatch, WriteError};
@@ -175,7 +176,7 @@ impl Coordinator {
     /// Applies the revisions that are on disk, or whose write is overdue.
     pub(super) fn publish_revisions(&mut self, now: LocalTime) {
         let (mut connections, mut has_new_topology) = (BTreeSet::new(), false);
-        let mut newest = None;
+        let (mut newest, mut channels) = (None, BTreeSet::new());
         while let Some(received) =
             self.replica.unapplied.pop_front_if(|received| received.apply_at <= now)
         {
@@ -184,6 +185,7 @@ impl Coordinator {
                 .extend(affected.users.iter().flat_map(|id| self.sessions.iter_connections(*id)));
             connections
                 .extend(affected.slices.iter().flat_map(|id| self.channels.iter_listeners(*id)));
+            channels.extend(affected.channels.iter().copied());
             has_new_topology |= affected.topology;
             self.mark_affected_channels(&snapshot, &affected);
             self.replica.applied_revision = Some(snapshot.revision);
@@ -200,7 +202,10 @@ impl Coordinator {
             self.timers.schedule(Timer::Publish, received.apply_at);
         }
         let Some(snapshot) = newest else { return };
-        self.outbox.instruct_all_workers(|| Instruction::SetSnapshot(Box::new(snapshot.clone())));
+        let channels = Arc::new(channels);
+        self.outbox.instruct_all_workers(|| {
+            Instruction::SetSnapshot(Box::new(snapshot.clone()), channels.clone())
+        });
         self.snapshot = Some(snapshot);
 
         if has_new_topology {

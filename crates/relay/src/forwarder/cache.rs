@@ -1,10 +1,11 @@
 //! The recent frames of each talker, for deduplication, redundancy and repair.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use quayvox_protocol::datagram::{FRAME_DURATION, FrameId, Stamp, StreamId, get_sequence_distance};
 use quayvox_protocol::time::LocalTime;
-use quayvox_routing::{NodeId, Revision, Route, Snapshot, UserId, Verdict};
+use quayvox_routing::{ChannelId, NodeId, Revision, Route, Snapshot, UserId, Verdict};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
@@ -132,9 +133,28 @@ impl FrameCache {
             .find_handle(stamp.get_id())
             .map(|handle| &self.streams[handle.stream_index as usize]);
         if stream.is_some_and(|stream| stream.passed == (stamp.route, snapshot.revision)) {
+            debug_assert_eq!(snapshot.check_talker(&stamp.route), Verdict::Pass);
             return Verdict::Pass;
         }
         snapshot.check_talker(&stamp.route)
+    }
+
+    /// Keeps the verdicts that a new snapshot cannot have changed. Within a lineage, a speak right
+    /// depends only on its channel, except that of a radio check.
+    pub fn renew_verdicts(
+        &mut self,
+        [previous, next]: [Revision; 2],
+        changed_channels: &BTreeSet<ChannelId>,
+    ) {
+        for (_, Stream { passed: (route, revision), .. }) in &mut self.streams {
+            if *revision == previous
+                && route.lineage == next.lineage
+                && route.channel != ChannelId::RADIO_CHECK
+                && !changed_channels.contains(&route.channel)
+            {
+                *revision = next;
+            }
+        }
     }
 
     /// Stores a frame that is not cached, and that passed the gate at revision `passed_at`.

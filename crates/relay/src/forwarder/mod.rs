@@ -152,7 +152,9 @@ impl Forwarder {
 
     fn execute_instruction(&mut self, now: LocalTime, instruction: Instruction) {
         match instruction {
-            Instruction::SetSnapshot(snapshot) => {
+            Instruction::SetSnapshot(snapshot, changed_channels) => {
+                self.cache
+                    .renew_verdicts([self.snapshot.revision, snapshot.revision], &changed_channels);
                 self.has_snapshot = true;
                 let retired = std::mem::replace(&mut self.snapshot, snapshot);
                 self.observations.push_back(Observation::RetiredSnapshot(retired));

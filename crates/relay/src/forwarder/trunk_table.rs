@@ -38,6 +38,7 @@ pub(super) struct TrunkTable {
     send_queue: VecDeque<usize>,
     /// When to send the mesh frames that still wait for a datagram.
     flush_at: Option<LocalTime>,
+    last_flush_at: LocalTime,
     /// The remote trunks whose frames wait for the next batch.
     remote_batch: Vec<usize>,
     remote_batch_at: LocalTime,
@@ -93,7 +94,8 @@ impl TrunkTable {
                 if is_urgent {
                     self.queue_trunk(index);
                 } else {
-                    self.flush_at.get_or_insert(now + MAX_BATCH_DELAY);
+                    // After a pause the frame leaves at once, which saves both relays a wake-up.
+                    self.flush_at.get_or_insert(now.max(self.last_flush_at + MAX_BATCH_DELAY));
                 }
                 self.queue_frame(index, handle)
             }
@@ -267,6 +269,7 @@ impl TrunkTable {
         if self.flush_at.take_if(|flush_at| *flush_at <= now).is_none() {
             return;
         }
+        self.last_flush_at = now;
         for position in 0..self.get_mesh_indices().len() {
             let index = self.get_mesh_indices()[position];
             if !self.trunks[index].pending_frames.is_empty() {

@@ -33,14 +33,23 @@ impl Forwarder {
             prefetch_bytes(session, 0..offset_of!(Session, link));
             prefetch_bytes(session, SEND_STATE_END..size_of::<Session>());
         }
+        let mut channels = SmallVec::<[_; Self::PREFETCH_COUNT]>::new();
         for (session, activity) in sessions {
             if let Some(channel) =
                 activity.as_ref().and_then(|activity| activity.state.talk_channel)
                 && let Some(expected) = &session.expected_frame
             {
                 self.cache.prefetch_frame(expected.id);
-                self.table.channels.get(&channel).into_iter().for_each(prefetch_value);
+                channels.extend(
+                    self.table.channels.get(&channel).inspect(|entry| prefetch_value(*entry)),
+                );
             }
+        }
+        for &index in
+            channels.iter().flat_map(|entry| entry.listeners.iter().take(Self::PREFETCH_COUNT))
+        {
+            prefetch_value(&self.table.listeners[index as usize]);
+            prefetch_value(&self.table.sessions[index as usize]);
         }
     }
 

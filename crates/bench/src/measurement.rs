@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::time::Duration;
 
 use crate::delivery::{Deliveries, create_histogram};
 use crate::workload::{Class, RunPlan};
@@ -57,12 +58,12 @@ impl Measurement {
         delays.get(delays.len() * 99 / 100).map(|delay| **delay as f64 / 1e3)
     }
 
-    /// Returns whether 99.9% of the pairs were delivered, with a p99 delay of at most 10 ms.
-    pub fn is_sustained(&self) -> bool {
+    /// Returns whether 99.9% of the pairs were delivered, with a p99 delay of at most `max_delay`.
+    pub fn is_sustained(&self, max_delay: Duration) -> bool {
         let mut delays = create_histogram();
         self.deliveries.delays.values().for_each(|class_delays| delays += class_delays);
         delays.len() as f64 >= 0.999 * self.count_pairs()
-            && delays.value_at_quantile(0.99) <= 10_000
+            && delays.value_at_quantile(0.99) <= max_delay.as_micros() as u64
     }
 }
 

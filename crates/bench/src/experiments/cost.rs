@@ -24,8 +24,8 @@ pub fn measure_cost(
         let mut kinds = options.servers.clone();
         kinds.retain(|kind| match shape {
             Shape::Dispatch => true,
-            Shape::Teams | Shape::Mix => [Mumble, Bare, Relay, RelayAfXdp].contains(kind),
-            Shape::Terminal => *kind == Relay,
+            Shape::Teams => [Mumble, Bare, Relay, RelayAfXdp].contains(kind),
+            Shape::Terminal | Shape::Mix => *kind == Relay,
         });
         measure_rounds(testbed, options, shape, &kinds, &mut runs)?;
         let costs = kinds.iter().map(|&kind| {

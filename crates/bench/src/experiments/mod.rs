@@ -36,7 +36,7 @@ pub struct Options {
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..))]
     runs: u8,
     /// The measured duration of one run
-    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u64).range(1..=50))]
+    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u64).range(1..=50))]
     seconds: u64,
     /// CPUs for the servers; clients get the others [default: 8 for saturation, else 4]
     #[arg(long)]

@@ -10,7 +10,7 @@ use super::Options;
 use super::summary::{Summary, format_spread};
 use crate::servers::relay::{RelaySite, format_channel_name};
 use crate::session::{Session, Testbed};
-use crate::workload::{Shape, Workload};
+use crate::workload::{Class, Shape, Workload};
 
 const MOVE_INTERVAL: Duration = Duration::from_millis(5);
 const USERS_PER_CHANNEL: usize = 15;
@@ -20,23 +20,27 @@ pub fn measure_moves(
     options: &Options,
     summary: &mut Summary,
 ) -> anyhow::Result<()> {
-    let measure = |enrolled_count| {
+    let mut delays_ms = Vec::new();
+    let mut measure = |enrolled_count| {
         println!(
             "Moves: {enrolled_count} users; runs alternate between no moves and one per {MOVE_INTERVAL:?}"
         );
-        measure_move_costs(testbed, options, enrolled_count)
+        measure_move_costs(testbed, options, enrolled_count, &mut delays_ms)
     };
     let costs = [measure(9_000)?, measure(90_000)?];
     let ratios = costs[0].iter().zip(&costs[1]).map(|(small, large)| large / small);
     summary.add_target("Move, 90,000/9,000 users", ..=2.0, ratios);
+    summary.add_target("Forwarding during moves, p99 ms", ..=1.0, delays_ms);
     summary.add_figure(format!("Move, us: {}", costs.map(format_spread).join(", ")));
     Ok(())
 }
 
+/// Returns the microseconds per move of each run, and appends its p99 delay to `delays_ms`.
 fn measure_move_costs(
     testbed: &Testbed,
     options: &Options,
     enrolled_count: usize,
+    delays_ms: &mut Vec<f64>,
 ) -> anyhow::Result<Vec<f64>> {
     let workload = Arc::new(Workload::new(Shape::Teams, 1));
     let server = Rc::new(RelaySite::start(testbed, &workload, options.get_site_config())?);
@@ -61,7 +65,7 @@ fn measure_move_costs(
         session.measure_run(talker_count, duration)?;
         let middle_time = server.read_coordinator_cpu_time()?;
         let mut move_count = 0;
-        session.measure_run_during(talker_count, duration, || {
+        let run = session.measure_run_during(talker_count, duration, || {
             let first_time = testbed.clock.now();
             while testbed.clock.now() < first_time + duration.mul_f32(0.9) {
                 move_user()?;
@@ -70,6 +74,7 @@ fn measure_move_costs(
             }
             Ok(())
         })?;
+        delays_ms.push(run.get_delay_ms(Class::Team, 0.99));
         let added_time = (server.read_coordinator_cpu_time()? - middle_time)
             .saturating_sub(middle_time - start_time);
         costs.push(added_time.as_secs_f64() * 1e6 / f64::from(move_count));

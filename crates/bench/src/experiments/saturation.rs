@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::Options;
 use super::summary::Summary;
@@ -10,6 +11,10 @@ use crate::servers::relay::SiteConfig;
 use crate::session::{Session, Testbed};
 use crate::workload::{Class, Shape, Workload};
 
+/// The p99 delay of a sustained load.
+const MAX_DELAY: Duration = Duration::from_millis(10);
+/// A level with at most this p99 delay is far from saturation, so the search does not repeat it.
+const UNSATURATED_DELAY: Duration = Duration::from_millis(3);
 /// Small, because after a deep overload headsets request more repair for half a minute.
 const STEP_FACTOR: f64 = 1.12;
 /// The search ends after this many consecutive levels have failed.
@@ -59,26 +64,37 @@ pub fn measure_saturation(
 
 /// Returns the highest tested talker count at which all runs were sustained, and its pair rate.
 fn find_sustained_level(session: &Session, options: &Options) -> anyhow::Result<(usize, f64)> {
-    let measure_level = |talker_count| {
-        let rates = (0..options.runs).map(|_| {
+    // Returns the pair rate, and whether `options.runs` runs have confirmed it.
+    let measure_level = |talker_count, allows_skipping| {
+        let mut pair_rate = 0.0;
+        for run_count in 1..=options.runs {
             let run = session.measure_run(talker_count, options.get_run_duration())?;
-            Ok(run.is_sustained().then(|| run.get_pair_rate()))
-        });
-        let rates = rates.collect::<anyhow::Result<Option<Vec<_>>>>()?;
-        anyhow::Ok(rates.map(|rates| (talker_count, rates[0])))
+            pair_rate = run.get_pair_rate();
+            if !run.is_sustained(MAX_DELAY) {
+                return Ok(None);
+            } else if allows_skipping && run.is_sustained(UNSATURATED_DELAY) {
+                return Ok(Some((pair_rate, run_count == options.runs)));
+            }
+        }
+        anyhow::Ok(Some((pair_rate, true)))
     };
-    let first_count = options.talkers.unwrap_or(session.workload.default_talker_count);
-    let (mut talker_count, mut sustained, mut failure_count) = (first_count.max(1), None, 0);
+    let mut talker_count = options.talkers.unwrap_or(session.workload.default_talker_count).max(1);
+    let step_down = |count| (count as f64 / STEP_FACTOR) as usize;
+    let (mut sustained, mut candidate_count) = ((0, 0.0), step_down(talker_count));
+    let mut failure_count = 0;
     while failure_count < MAX_FAILURE_COUNT && talker_count <= session.workload.count_clients() {
-        let level = measure_level(talker_count)?;
-        failure_count = if level.is_some() { 0 } else { failure_count + 1 };
-        sustained = level.or(sustained);
+        failure_count += 1;
+        if let Some((pair_rate, is_confirmed)) = measure_level(talker_count, true)? {
+            (candidate_count, failure_count) = (talker_count, 0);
+            sustained = if is_confirmed { (talker_count, pair_rate) } else { sustained };
+        }
         talker_count = (talker_count as f64 * STEP_FACTOR).ceil() as usize;
     }
-    talker_count = first_count;
-    while sustained.is_none() && talker_count > 1 {
-        talker_count = (talker_count as f64 / STEP_FACTOR) as usize;
-        sustained = measure_level(talker_count)?;
+    while candidate_count > sustained.0 {
+        match measure_level(candidate_count, false)? {
+            Some((pair_rate, _)) => sustained = (candidate_count, pair_rate),
+            None => candidate_count = step_down(candidate_count),
+        }
     }
-    Ok(sustained.unwrap_or_default())
+    Ok(sustained)
 }

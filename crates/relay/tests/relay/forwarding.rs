@@ -25,15 +25,19 @@ fn each_listener_gets_one_copy_from_its_primary() {
 
 #[test]
 fn a_mesh_copy_waits_for_a_batch_only_if_the_talker_sends_simultaneous_copies() {
-    for (has_simultaneous_copies, expected_counts) in [(false, [1, 0]), (true, [0, 1])] {
+    for (has_simultaneous_copies, expected_counts) in [(false, [2, 0]), (true, [1, 1])] {
         let mut cluster = Cluster::start(1, 2, &[("a", &[1, 2]), ("a", &[2, 1])]);
         cluster.headsets[0].policy.has_simultaneous_copies = has_simultaneous_copies;
         cluster.send_frames(0, 5);
         cluster.take_frame_counts();
         cluster.is_blocked = |source, destination| (source, destination) == (FIRST_HEADSET_PORT, 2);
-        let stamp = cluster.headsets[0].create_stamp();
-        cluster.headsets[0].send_frame(cluster.now, stamp);
-        let counts = [3, 5].map(|duration_ms| {
+        // The first frame follows a pause, so it never waits.
+        for _ in 0..2 {
+            let stamp = cluster.headsets[0].create_stamp();
+            cluster.headsets[0].send_frame(cluster.now, stamp);
+            cluster.run_for_ms(1);
+        }
+        let counts = [2, 5].map(|duration_ms| {
             cluster.run_for_ms(duration_ms);
             cluster.take_frame_counts()[1]
         });

@@ -92,6 +92,7 @@ impl Headset {
                 Record::Pong(pong) => {
                     self.connections.handle_pong(now, index, &pong, opened.is_newest)
                 }
+                Record::Overloaded => session.record_overload(now),
                 Record::Ping(_) | Record::LinkLost | Record::Extension { .. } => {}
             }
         }
@@ -117,6 +118,9 @@ impl Headset {
         match record {
             Outgoing::Frame { sequence, delivery } => {
                 self.write_frame(now, sequence, delivery, writer)
+            }
+            Outgoing::Nack(_) if self.connections.sessions[session_index].is_overloaded(now) => {
+                true
             }
             Outgoing::Nack(id) => writer.push(&Record::Nack(id)),
             Outgoing::End(id) => writer.push(&Record::End(id)),

@@ -70,6 +70,7 @@ fn create_records(values: [u64; 12], payload: &[u8]) -> Vec<Record<'_>> {
         Record::Nack(stamp.get_id()),
         Record::End(stamp.get_id()),
         Record::LinkLost,
+        Record::Overloaded,
         Record::Clock(ClockEcho { sent_at_micros: values[2], received_at_micros: values[3] }),
         Record::Ping(Ping {
             primary: NodeId(f),

@@ -1,5 +1,6 @@
 //! When to ping one relay, and whether it answers.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use quayvox_protocol::time::LocalTime;
@@ -11,8 +12,8 @@ pub(super) const PROBE_INTERVAL: Duration = Duration::from_millis(25);
 pub(super) const MAX_PING_ADVANCE: Duration = Duration::from_millis(20);
 /// The standby is probed at the full rate until the link alarm has sounded.
 const FAST_PROBE_DURATION: Duration = Duration::from_millis(1000);
-/// For the standby in a long outage, and the limit for a slow relay, which is probed once per round
-/// trip.
+/// For an overloaded relay, and for the standby in a long outage. Also the limit for a slow relay,
+/// which is probed once per round trip.
 const SLOW_PROBE_INTERVAL: Duration = Duration::from_millis(100);
 const FAILED_RELAY_PROBE_INTERVAL: Duration = Duration::from_millis(200);
 /// Pings follow each other at the probe rate until this many replies have synchronized the clocks.
@@ -20,6 +21,8 @@ const INITIAL_PONG_COUNT: u32 = 8;
 /// A relay has failed once this many probes went unanswered while another relay was heard. An
 /// outage of the Wi-Fi link silences both, so it never counts.
 const FAILURE_PROBE_COUNT: u32 = 8;
+const MIN_OVERLOAD_HOLD_TIME: Duration = Duration::from_millis(40);
+const MAX_OVERLOAD_HOLD_TIME: Duration = Duration::from_millis(200);
 
 #[derive(Debug)]
 pub(super) struct Heartbeat {
@@ -34,6 +37,7 @@ pub(super) struct Heartbeat {
     /// Of the two latest replies, so that one late datagram changes nothing.
     round_trips: [Duration; 2],
     pub activity: Activity,
+    overload_period: Range<LocalTime>,
 }
 
 /// When a relay was last heard.
@@ -54,6 +58,7 @@ impl Heartbeat {
             pong_count: 0,
             round_trips: [Duration::ZERO; 2],
             activity: Activity::default(),
+            overload_period: Range::default(),
         }
     }
 
@@ -97,7 +102,7 @@ impl Heartbeat {
             }
             if self.has_failed() && now - others.pong_at < PING_INTERVAL {
                 FAILED_RELAY_PROBE_INTERVAL
-            } else if now - since > FAST_PROBE_DURATION && !is_primary {
+            } else if now - since > FAST_PROBE_DURATION && !is_primary || self.is_overloaded(now) {
                 SLOW_PROBE_INTERVAL
             } else {
                 PROBE_INTERVAL
@@ -129,6 +134,18 @@ impl Heartbeat {
         } else if self.unanswered_since.is_some() {
             self.unanswered_since = Some(self.min_ping_time);
         }
+    }
+
+    /// A longer overload is expected to last longer, so a brief one suppresses few NACKs.
+    pub fn record_overload(&mut self, now: LocalTime) {
+        let Range { start, end } = self.overload_period;
+        let start = if now - end > MAX_OVERLOAD_HOLD_TIME { now } else { start };
+        let hold_time = (now - start).clamp(MIN_OVERLOAD_HOLD_TIME, MAX_OVERLOAD_HOLD_TIME);
+        self.overload_period = start..now + hold_time;
+    }
+
+    pub fn is_overloaded(&self, now: LocalTime) -> bool {
+        now < self.overload_period.end
     }
 
     /// After two replies, the relay has received a clock echo and accepts frames.

@@ -54,6 +54,14 @@ impl Session {
         }
     }
 
+    pub fn record_overload(&mut self, now: LocalTime) {
+        self.heartbeat.record_overload(now);
+    }
+
+    pub fn is_overloaded(&self, now: LocalTime) -> bool {
+        self.heartbeat.is_overloaded(now)
+    }
+
     pub(super) fn is_live(&self, now: LocalTime) -> bool {
         self.heartbeat.is_usable() && !self.is_silent(now)
     }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use quayvox_harness::network::LinkProfile;
+use quayvox_relay::Counter;
 use quayvox_routing::SiteId;
 
 use crate::testbed::*;
@@ -100,4 +101,27 @@ fn a_queue_at_a_lone_relay_adds_no_copies() {
     testbed.datagram_count = 0;
     testbed.advance_millis(4000);
     assert!(testbed.datagram_count < 500, "{} datagrams for 200 frames", testbed.datagram_count);
+}
+
+#[test]
+fn a_listener_sends_no_nacks_while_its_relay_is_overloaded() {
+    let mut testbed = Testbed::start_with_relays(2, 1);
+    testbed.use_reference_links();
+    testbed.press_talk(TALKER);
+    let relay_index = testbed.get_primary_index(LISTENER);
+    let nack_counts = [true, true, false].map(|is_overloaded| {
+        for _ in 0..400 {
+            if is_overloaded {
+                testbed.relays[relay_index].as_mut().unwrap().report_overload(testbed.now);
+            }
+            testbed.advance_millis(5);
+        }
+        testbed.relays[relay_index]
+            .as_ref()
+            .unwrap()
+            .get_counters()
+            .get_count(Counter::NacksReceived)
+    });
+    assert_eq!(nack_counts[1], nack_counts[0]);
+    assert!(nack_counts[2] > nack_counts[1]);
 }

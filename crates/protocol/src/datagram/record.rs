@@ -12,6 +12,7 @@ const CLOCK_KIND: u8 = 4;
 const PING_KIND: u8 = 5;
 const PONG_KIND: u8 = 6;
 const LINK_LOST_KIND: u8 = 7;
+const OVERLOADED_KIND: u8 = 8;
 /// Kinds from this one up belong to the trunk protocol.
 pub const MIN_EXTENSION_KIND: u8 = 128;
 
@@ -36,6 +37,9 @@ pub enum Record<'a> {
     /// In each datagram of a headset whose link alarm is active. It cannot hear, so the relay
     /// reports it as unreachable until a datagram arrives without this record.
     LinkLost,
+    /// In each datagram of a relay that is shedding load. It would drop NACKs, so the headset
+    /// briefly sends it none, and probes it slowly.
+    Overloaded,
     /// `kind` is at least `MIN_EXTENSION_KIND`, and `body` has at most 255 bytes.
     Extension {
         kind: u8,
@@ -55,6 +59,7 @@ impl<'a> Record<'a> {
             Self::Clock(_) => (CLOCK_KIND, MAX_FIXED_BODY_SIZE),
             Self::Ping(_) => (PING_KIND, MAX_FIXED_BODY_SIZE),
             Self::LinkLost => (LINK_LOST_KIND, 0),
+            Self::Overloaded => (OVERLOADED_KIND, 0),
             Self::Pong(_) => (PONG_KIND, MAX_FIXED_BODY_SIZE),
             Self::Extension { kind, .. } if *kind < MIN_EXTENSION_KIND => return None,
             Self::Extension { kind, body } => (*kind, body.len()),
@@ -68,7 +73,7 @@ impl<'a> Record<'a> {
                 output.put_u64(echo.received_at_micros);
             }
             Self::Ping(ping) => ping.encode(&mut output),
-            Self::LinkLost => {}
+            Self::LinkLost | Self::Overloaded => {}
             Self::Pong(pong) => pong.encode(&mut output),
             Self::Extension { body, .. } => output.put_slice(body),
         }
@@ -92,6 +97,7 @@ impl<'a> Record<'a> {
             PING_KIND => Self::Ping(Ping::decode(&mut body)?),
             PONG_KIND => Self::Pong(Pong::decode(&mut body)?),
             LINK_LOST_KIND => Self::LinkLost,
+            OVERLOADED_KIND => Self::Overloaded,
             MIN_EXTENSION_KIND.. => Self::Extension { kind, body },
             _ => return Ok(None),
         }))

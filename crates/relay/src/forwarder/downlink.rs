@@ -19,9 +19,10 @@ impl Forwarder {
             let (index, class) = self.scheduler.pop_session(now)?;
             let Some((session, listener)) = self.table.get_mut(index) else { continue };
             listener.queue_mask &= !class.get_mask();
+            let is_overloaded = self.scheduler.is_overloaded(now);
             let mut builder = DownlinkBuilder {
                 now,
-                has_redundancy: session.policy.has_redundancy && !self.scheduler.is_overloaded(now),
+                has_redundancy: session.policy.has_redundancy && !is_overloaded,
                 is_isolated: self.partners.is_isolated,
                 session,
                 snapshot: &self.snapshot,
@@ -31,7 +32,7 @@ impl Forwarder {
                 written_frames: SmallVec::new(),
             };
             listener.pending.retain(|record| !builder.consume_record(*record));
-            let writer = builder.writer;
+            let mut writer = builder.writer;
             if !listener.pending.is_empty() {
                 let is_copy = |record: &_| matches!(record, Pending::Frame(_, Delivery::Second));
                 let class =
@@ -39,6 +40,9 @@ impl Forwarder {
                 self.scheduler.push_session(now, class, (index, listener));
             }
             if !writer.is_empty() {
+                if is_overloaded {
+                    writer.push(&Record::Overloaded);
+                }
                 self.counters.increment(Counter::HeadsetDatagramsSent);
                 let length = session.link.seal(now, writer);
                 return Some(Transmit { destination: session.address, length });

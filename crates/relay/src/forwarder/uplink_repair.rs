@@ -145,7 +145,10 @@ impl Forwarder {
             self.nack_timers.queue.pop();
             if is_live {
                 self.nack_timers.cancel_timer(index);
-                self.request_overdue_frame(due_by, index);
+                // Under overload the talker's next frame restarts the timer.
+                if !self.scheduler.is_overloaded(due_by) {
+                    self.request_overdue_frame(due_by, index);
+                }
             }
         }
     }
@@ -165,7 +168,7 @@ impl Forwarder {
             );
         }
         let record = Pending::Nack(expected.id);
-        if !self.scheduler.is_overloaded(now) && !listener.pending.contains(&record) {
+        if !listener.pending.contains(&record) {
             let class = TrafficClass::Signalling;
             self.counters.count_error(self.scheduler.push_record(
                 now,

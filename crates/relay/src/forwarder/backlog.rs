@@ -18,23 +18,30 @@ const MAX_BYTE_COUNT: usize = 4 << 20;
 /// The overload lasts while datagrams wait this long.
 const OVERLOAD_DELAY: Duration = Duration::from_millis(3);
 /// Datagrams per call of `handle_timeout`, between which the shell receives and sends.
-const BATCH_SIZE: usize = 128;
+const BATCH_SIZE: usize = 64;
+
+struct DeferredDatagram {
+    arrived_at: LocalTime,
+    index: u32,
+    source: SocketAddr,
+    length: usize,
+}
 
 #[derive(Default)]
 pub(super) struct Backlog {
-    /// The arrival time, source and length of each datagram in `bytes`.
-    datagrams: VecDeque<(LocalTime, SocketAddr, usize)>,
+    datagrams: VecDeque<DeferredDatagram>,
     bytes: VecDeque<u8>,
 }
 
 impl Backlog {
     pub fn get_oldest_arrival(&self) -> Option<LocalTime> {
-        self.datagrams.front().map(|(arrived_at, ..)| *arrived_at)
+        self.datagrams.front().map(|datagram| datagram.arrived_at)
     }
 
     pub fn push_datagram(
         &mut self,
         now: LocalTime,
+        index: u32,
         source: SocketAddr,
         datagram: &[u8],
     ) -> Result<(), DropReason> {
@@ -44,7 +51,12 @@ impl Backlog {
         if self.bytes.len() + datagram.len() > MAX_BYTE_COUNT {
             return Err(DropReason::Overloaded);
         }
-        self.datagrams.push_back((now, source, datagram.len()));
+        self.datagrams.push_back(DeferredDatagram {
+            arrived_at: now,
+            index,
+            source,
+            length: datagram.len(),
+        });
         self.bytes.extend(datagram);
         Ok(())
     }
@@ -58,23 +70,26 @@ impl Forwarder {
     }
 
     pub(super) fn process_backlog(&mut self, now: LocalTime) {
-        let mut processed_count = 0;
-        while processed_count < BATCH_SIZE
-            && let Some((arrived_at, source, length)) = self.backlog.datagrams.pop_front()
+        let Some(oldest_arrival) = self.backlog.get_oldest_arrival() else { return };
+        if now - oldest_arrival > OVERLOAD_DELAY {
+            self.scheduler.report_overload(now);
+        }
+        let Backlog { datagrams, bytes } = &mut self.backlog;
+        while let Some(expired) = datagrams.pop_front_if(|front| now - front.arrived_at > MAX_DELAY)
         {
-            if now - arrived_at > OVERLOAD_DELAY {
-                self.scheduler.report_overload(now);
+            bytes.drain(..expired.length);
+            self.counters.count_drop(DropReason::Overloaded);
+        }
+        let mut buffer = [0; MAX_DATAGRAM_SIZE];
+        for position in 0..BATCH_SIZE {
+            if position % Self::PREFETCH_COUNT == 0 {
+                let next_datagrams = self.backlog.datagrams.iter().take(Self::PREFETCH_COUNT);
+                self.prefetch_senders(next_datagrams.map(|datagram| datagram.index));
             }
-            let result = if now - arrived_at > MAX_DELAY {
-                self.backlog.bytes.drain(..length);
-                Err(DropReason::Overloaded)
-            } else {
-                processed_count += 1;
-                let datagram = &mut [0; MAX_DATAGRAM_SIZE][..length];
-                self.backlog.bytes.read_exact(datagram).expect("`bytes` holds each datagram");
-                self.parse_session_index(datagram)
-                    .and_then(|index| self.receive_from_headset(now, index, source, datagram))
-            };
+            let Some(deferred) = self.backlog.datagrams.pop_front() else { break };
+            let datagram = &mut buffer[..deferred.length];
+            self.backlog.bytes.read_exact(datagram).expect("`bytes` holds each datagram");
+            let result = self.receive_from_headset(now, deferred.index, deferred.source, datagram);
             self.counters.count_error(result);
         }
         self.forward_monitor_requests(now);

@@ -243,7 +243,7 @@ impl DatagramEndpoint for Forwarder {
             ) {
                 Some(id) => self.receive_from_trunk(now, id, datagram),
                 None if self.should_defer_input(now, index) => {
-                    self.backlog.push_datagram(now, source, datagram)
+                    self.backlog.push_datagram(now, index, source, datagram)
                 }
                 None => self.receive_from_headset(now, index, source, datagram),
             });

@@ -4,7 +4,7 @@
 use std::mem::offset_of;
 use std::ops::Range;
 
-use quayvox_protocol::datagram::{Header, Link};
+use quayvox_protocol::datagram::Link;
 use smallvec::SmallVec;
 
 use super::Forwarder;
@@ -18,10 +18,18 @@ impl Forwarder {
 
     /// Starts to load the state that `handle_datagram` needs for `datagrams`.
     pub fn prefetch_input<'a>(&self, datagrams: impl Iterator<Item = &'a [u8]>) {
+        // While there is a backlog, most datagrams only join it.
+        if self.backlog.get_oldest_arrival().is_none() {
+            self.prefetch_senders(
+                datagrams.flat_map(|datagram| self.parse_session_index(datagram)),
+            );
+        }
+    }
+
+    pub(super) fn prefetch_senders(&self, session_indices: impl Iterator<Item = u32>) {
         // Each loop reads what the previous one has requested, and its iterations are independent.
-        let sessions: SmallVec<[_; Self::PREFETCH_COUNT]> = datagrams
-            .filter_map(|datagram| {
-                let index = Header::parse(datagram).ok()?.session.index;
+        let sessions: SmallVec<[_; Self::PREFETCH_COUNT]> = session_indices
+            .filter_map(|index| {
                 prefetch_value(self.table.listeners.get(index as usize)?);
                 let activity = &self.table.activities[index as usize];
                 prefetch_value(activity);

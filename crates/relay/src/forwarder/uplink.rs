@@ -146,6 +146,8 @@ impl Forwarder {
         };
         let listener = &mut self.table.listeners[index as usize];
         if listener.pending.iter().any(|queued| queued.has_same_content(record)) {
+            // The queued record may be an additional copy, which would wait for idle time.
+            self.scheduler.push_session(now, TrafficClass::Repair, (index, listener));
             return Err(DropReason::Duplicate);
         }
         if !session.repair_limiter.try_acquire(now) {

@@ -165,6 +165,11 @@ struct Shard {
     slots: FxHashMap<usize, usize>,
     socket: ClientSocket,
     timers: BTreeSet<(LocalTime, usize)>,
+    /// The time of each talker's next frame, with its slot.
+    frame_times: BTreeSet<(LocalTime, usize)>,
+    /// Each datagram that arrived before this time has been handled. Later timers wait, because a
+    /// real headset does not request a frame that is in its socket behind those of other headsets.
+    received_until: LocalTime,
     buffer: [u8; MAX_DATAGRAM_SIZE],
     window: Range<LocalTime>,
     deliveries: Deliveries,
@@ -184,6 +189,8 @@ impl Shard {
             slots: FxHashMap::default(),
             socket: ClientSocket::bind()?,
             timers: BTreeSet::new(),
+            frame_times: BTreeSet::new(),
+            received_until: clock.now(),
             buffer: [0; MAX_DATAGRAM_SIZE],
             window: Range::default(),
             deliveries: Deliveries::default(),
@@ -212,17 +219,18 @@ impl Shard {
             while datagram_count < RECEIVE_BATCH_SIZE && self.receive_datagram()? {
                 datagram_count += 1;
             }
-            let now = self.clock.now();
+            self.capture_frames();
             while let Some(&(time, slot)) = self.timers.first()
-                && time <= now
+                && time <= self.received_until
             {
                 self.timers.pop_first();
                 self.clients[slot].wake_time = None;
                 self.advance_client(slot);
             }
             if datagram_count < RECEIVE_BATCH_SIZE {
-                let timeout =
-                    self.timers.first().map_or(POLL_INTERVAL, |timer| timer.0 - self.clock.now());
+                let next_timer =
+                    self.timers.first().into_iter().chain(self.frame_times.first()).min();
+                let timeout = next_timer.map_or(POLL_INTERVAL, |timer| timer.0 - self.clock.now());
                 std::thread::sleep(timeout.min(POLL_INTERVAL));
             }
         }
@@ -241,22 +249,47 @@ impl Shard {
             if let Ok(slot) =
                 self.clients.binary_search_by_key(&spurt.client_index, |client| client.index)
             {
+                self.frame_times.insert((spurt.period.start, slot));
                 self.clients[slot].spurt = Some(spurt);
             }
         }
-        (0..self.clients.len()).for_each(|slot| self.advance_client(slot));
+    }
+
+    fn capture_frames(&mut self) {
+        let now = self.clock.now();
+        while let Some(&(time, slot)) = self.frame_times.first()
+            && time <= now
+        {
+            self.frame_times.pop_first();
+            let Client { index, participant, spurt: Some(spurt), .. } = &mut self.clients[slot]
+            else {
+                continue;
+            };
+            if let Some(time) = spurt.pop_frame_time(now) {
+                participant.capture_frame(
+                    time,
+                    &Payload::encode(*index, time),
+                    spurt.period.is_empty(),
+                );
+                self.frame_times.extend(spurt.peek_frame_time().map(|time| (time, slot)));
+                self.advance_client(slot);
+            }
+        }
     }
 
     /// Returns false if the socket is empty.
     fn receive_datagram(&mut self) -> anyhow::Result<bool> {
+        let now = self.clock.now();
         let Some(arrival) = self.socket.receive_datagram(&mut self.buffer)? else {
+            self.received_until = now;
             return Ok(false);
         };
         let Some(&slot) = self.slots.get(&arrival.client_index) else {
             self.deliveries.wrong_count += 1;
             return Ok(true);
         };
-        let (client, now) = (&mut self.clients[slot], self.clock.now());
+        self.received_until = now - arrival.time.elapsed().unwrap_or_default();
+        let client = &mut self.clients[slot];
         let listener = (client.index, &self.workload.channels[client.channel_index]);
         self.deliveries.datagram_count += u64::from(self.window.contains(&now));
         let datagram = &mut self.buffer[..arrival.length];
@@ -267,20 +300,11 @@ impl Shard {
         Ok(true)
     }
 
-    /// Runs the client's due frames and timers, sends its datagrams, and schedules its next call.
+    /// Runs the client's due timers, sends its datagrams, and schedules its next call.
     fn advance_client(&mut self, slot: usize) {
-        let Client { index, participant, spurt, wake_time, is_ready, .. } = &mut self.clients[slot];
+        let Client { index, participant, wake_time, is_ready, .. } = &mut self.clients[slot];
         let now = self.clock.now();
-        while let Some(spurt) = spurt
-            && let Some(time) = spurt.pop_frame_time(now)
-        {
-            participant.capture_frame(
-                time,
-                &Payload::encode(*index, time),
-                spurt.period.is_empty(),
-            );
-        }
-        if participant.poll_timeout().is_some_and(|deadline| deadline <= now) {
+        if participant.poll_timeout().is_some_and(|deadline| deadline <= self.received_until) {
             participant.handle_timeout(now);
         }
         while let Some(transmit) = participant.poll_transmit(now, &mut self.buffer) {
@@ -295,9 +319,7 @@ impl Shard {
             *is_ready = true;
             self.unready_count.fetch_sub(1, Ordering::Relaxed);
         }
-        let deadlines =
-            [participant.poll_timeout(), spurt.as_ref().and_then(Spurt::peek_frame_time)];
-        if let Some(deadline) = deadlines.into_iter().flatten().min()
+        if let Some(deadline) = participant.poll_timeout()
             && wake_time.is_none_or(|time| deadline < time)
         {
             if let Some(previous) = wake_time.replace(deadline) {

@@ -14,6 +14,7 @@ import sys
 import tempfile
 import threading
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -73,6 +74,15 @@ def record_restore(cluster: Cluster, backup_path: Path, revoked_tokens: list[str
     return clients.history
 
 
+def describe_exits(cluster: Cluster, headsets: dict[str, Headset]) -> Iterator[str]:
+    for node in cluster.nodes:
+        if node.has_exited():
+            yield f"{node.name} exited with status {node.process and node.process.poll()}"
+    for user, headset in headsets.items():
+        if (status := headset.process.poll()) is not None:
+            yield f"{user} exited with status {status}"
+
+
 def record_history(binary: Path, directory: Path, seed: int, duration_s: float) -> History:
     history = History()
     with contextlib.ExitStack() as cleanup:
@@ -97,10 +107,8 @@ def record_history(binary: Path, directory: Path, seed: int, duration_s: float) 
         except TimeoutError as error:
             history.process_failures.append(str(error))
         history.end = time.time()
-        exited = [node.name for node in cluster.nodes if node.has_exited()]
         del headsets[REVOKED_LISTENER]
-        exited += [user for user, headset in headsets.items() if headset.process.poll() is not None]
-        history.process_failures += [f"{name} exited by itself" for name in exited]
+        history.process_failures += describe_exits(cluster, headsets)
         # The running headsets keep appending to the original lists.
         history = History(**{name: copy.copy(value) for name, value in vars(history).items()})
         if not history.process_failures:

@@ -71,6 +71,27 @@ def check_refusals(history: History) -> Iterator[str]:
             yield f"{write} applied as version {versions[write.key]}"
 
 
+def check_rejections(history: History) -> Iterator[str]:
+    versions = collect_versions_by_key(history)
+    for write in history.writes:
+        if write.is_rejected and write.key in versions:
+            yield f"{write} applied as version {versions[write.key]}"
+
+
+def check_undo(history: History) -> Iterator[str]:
+    """No version between a change and its undo alters the membership or mute that it reverts."""
+    routes = build_routes(history)
+    for write in history.writes:
+        if not (write.version and write.undone_version):
+            continue
+        name, channel = write.operations[0]["user"], write.operations[0].get("channel")
+        # A version that only revokes a credential has no audit record.
+        versions = routes.keys() & range(write.undone_version, write.version)
+        users = (routes[version][name] for version in versions)
+        if len({channel in user.channels if channel else user.is_muted for user in users}) > 1:
+            yield f"{write} overwrites a later change"
+
+
 def check_preconditions(history: History) -> Iterator[str]:
     for write in history.writes:
         if write.version and write.expected_version not in (None, write.version - 1):

@@ -4,10 +4,22 @@ import random
 import threading
 import time
 import uuid
+from dataclasses import replace
 from http.client import HTTPSConnection
 
 from .cluster import Cluster, Node
-from .history import CHANNELS, LISTENERS, SIGNALLER, TALKERS, History, Json, Outcome, Read, Write
+from .history import (
+    CHANNELS,
+    FAULTY_MEMBER,
+    LISTENERS,
+    SIGNALLER,
+    TALKERS,
+    History,
+    Json,
+    Outcome,
+    Read,
+    Write,
+)
 
 # These users have no headset. They change too often for a tone to be attributed to one version.
 CONTENDED_USERS = [f"contended-{index}" for index in range(3)]
@@ -18,6 +30,9 @@ CTL_OUTCOMES: dict[int, Outcome] = {
     4: "unknown",
     5: "acknowledged",
 }
+INVERSE_KINDS = {"mute": "unmute", "unmute": "mute", "join": "leave", "leave": "join"}
+# Fewer than the 4,096 rejected keys that survive a rollback.
+RECENT_WRITE_COUNT = 3000
 
 
 def draw_operation(rng: random.Random, users: list[str]) -> Json:
@@ -40,7 +55,7 @@ class Clients:
     def create_users(self) -> None:
         operations: list[Json] = [{"op": "add_channel", "name": name} for name in CHANNELS]
         operations.append({"op": "add_channel", "name": "fixed", "safety_critical": True})
-        headset_users = [*TALKERS, *LISTENERS, SIGNALLER]
+        headset_users = [*TALKERS, *LISTENERS, SIGNALLER, FAULTY_MEMBER]
         for index, user in enumerate(headset_users + CONTENDED_USERS):
             operations.append({"op": "add_user", "name": user, "site": f"site-{index % 2}"})
             if user != TALKERS[0]:
@@ -80,15 +95,21 @@ class Clients:
             self.post_change(connection, uuid.uuid4().hex, operations, revoked_token=token)
 
     def run_replayer(self, seed: int) -> None:
-        """Repeat acknowledged changes of any age, and use the revoked tokens."""
+        """Repeat acknowledged changes of any age and recent rejections; use the revoked tokens."""
         rng = random.Random(f"{seed}/replayer")
         while not self.is_stopping.wait(0.1):
             node, write = rng.choice(self.cluster.controls), rng.choice(self.history.writes)
             if write.version and not write.uses_ctl:
-                connection = self.cluster.create_connection(node)
-                self.post_change(connection, write.key, write.operations, write.expected_version)
+                self.send_write(self.cluster.create_connection(node), write)
             elif rng.random() < 0.3:
                 self.use_revoked_tokens(node)
+            first_attempts = {write.key: write for write in reversed(self.history.writes)}
+            recent_writes = sorted(first_attempts.values(), key=lambda write: write.start)
+            write = rng.choice(recent_writes[-RECENT_WRITE_COUNT:])
+            if write.is_rejected and not write.uses_revoked_token:
+                # With its outdated `expected_version`, a forgotten key would be rejected again.
+                write = replace(write, expected_version=None)
+                self.send_write(self.cluster.create_connection(node), write)
 
     def post_change(
         self,
@@ -98,15 +119,36 @@ class Clients:
         expected_version: int | None = None,
         revoked_token: str | None = None,
     ) -> Outcome:
-        start = time.time()
-        request = {"key": key, "operations": operations, "expected_version": expected_version}
-        status, body = self.cluster.send_request(connection, "/v1/changes", request, revoked_token)
+        write = Write(key, operations, 0, 0, "unknown", expected_version=expected_version)
+        return self.send_write(connection, write, revoked_token)
+
+    def send_write(
+        self, connection: HTTPSConnection, write: Write, revoked_token: str | None = None
+    ) -> Outcome:
+        """Send the request of `write`, and record it as a new attempt."""
+        path, write = "/v1/changes", replace(write, start=time.time())
+        request: Json = {"key": write.key}
+        if write.undone_version:
+            path += f"/{write.undone_version}/undo"
+        else:
+            request |= {"operations": write.operations, "expected_version": write.expected_version}
+        status, body = self.cluster.send_request(connection, path, request, revoked_token)
         outcomes: dict[int, Outcome] = {200: "acknowledged", 503: "refused"}
-        outcome = outcomes.get(status, "invalid" if 400 <= status < 500 else "unknown")
-        write = Write(key, operations, start, time.time(), outcome, body.get("version", 0))
-        write.expected_version, write.uses_revoked_token = expected_version, bool(revoked_token)
+        write.outcome = outcomes.get(status, "invalid" if 400 <= status < 500 else "unknown")
+        write.end, write.version = time.time(), body.get("version", 0)
+        write.is_rejected = write.outcome == "invalid" and body.get("committed", False)
+        write.uses_revoked_token = bool(revoked_token)
         self.history.writes.append(write)
-        return outcome
+        return write.outcome
+
+    def undo_recent_change(self, rng: random.Random) -> None:
+        write = rng.choice(self.history.writes[-100:])
+        operation, *others = write.operations
+        kind = INVERSE_KINDS.get(operation["op"])
+        if write.version and kind and not others and operation["user"] in CONTENDED_USERS:
+            undo = Write(uuid.uuid4().hex, [operation | {"op": kind}], 0, 0, "unknown")
+            undo.undone_version = write.version
+            self.send_write(self.cluster.create_connection(rng.choice(self.cluster.controls)), undo)
 
     def run_ctl_change(self, key: str, operation: Json) -> Outcome:
         arguments = [
@@ -140,6 +182,8 @@ class Clients:
                         outcome = self.post_change(connection, key, operations, expected_version)
                     if outcome != "unknown" and rng.random() < 0.8:
                         break
+                if not uses_ctl:
+                    self.undo_recent_change(rng)
 
     def run_reader(self, node: Node, seed: int) -> None:
         rng = random.Random(f"{seed}/reader/{node.name}")

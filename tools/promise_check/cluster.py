@@ -35,6 +35,8 @@ class Node:
         self.data_directory = Path(entry["data_dir"])
         self.stale_directory = self.data_directory.with_name("stale-data")
         self.pidfd = os.pidfd_open(entry["pid"])
+        # `None` while the process is a child of `dev`, which logs its exit status.
+        self.process: subprocess.Popen[bytes] | None = None
 
     def has_exited(self) -> bool:
         return bool(select.select([self.pidfd], [], [], 0)[0])
@@ -59,9 +61,9 @@ class Node:
         if disk_state == "stale":
             shutil.copytree(self.stale_directory, self.data_directory)
         with self.data_directory.with_name("node.log").open("ab") as log:
-            process = subprocess.Popen(self.entry["command"], stdout=log, stderr=log)
+            self.process = subprocess.Popen(self.entry["command"], stdout=log, stderr=log)
         os.close(self.pidfd)
-        self.pidfd = os.pidfd_open(process.pid)
+        self.pidfd = os.pidfd_open(self.process.pid)
 
 
 class Cluster:

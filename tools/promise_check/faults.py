@@ -10,9 +10,9 @@ from collections.abc import Callable, Iterator
 from functools import partial
 
 from .clients import CONTENDED_USERS, Clients
-from .cluster import Node
+from .cluster import Node, wait_until
 from .headsets import Headset
-from .history import CHANNELS, LISTENERS, SIGNALLER, TALKERS, ExpectedEvent, Interval
+from .history import CHANNELS, FAULTY_MEMBER, LISTENERS, SIGNALLER, TALKERS, ExpectedEvent, Interval
 
 DISK_STATES = ["intact", "rebooted", "stale", "empty"]
 WARNING_TIMEOUT_S = 2.0
@@ -63,6 +63,26 @@ class Faults:
             with stop_nodes([self.rng.choice(self.cluster.relays)], "intact"):
                 time.sleep(WARNING_TIMEOUT_S + 0.5)
             self.headsets[TALKERS[0]].is_plugged_in.set()
+
+    def join_with_stalled_microphone(self) -> None:
+        """A member whose microphone has already stalled joins the safety-critical channel."""
+        headset = Headset(self.cluster, FAULTY_MEMBER, self.history)
+        headset.wait_until_ready()
+        time.sleep(1)
+        operation = {"op": "join", "user": FAULTY_MEMBER, "channel": "fixed"}
+        with stop_nodes([self.rng.choice(self.cluster.relays)], "intact"):
+            self.expect_event(WARNING_TIMEOUT_S, event="member_dropped", user=FAULTY_MEMBER)
+            self.clients.run_ctl_change(uuid.uuid4().hex, operation)
+            time.sleep(WARNING_TIMEOUT_S)
+        self.clients.run_ctl_change(uuid.uuid4().hex, operation | {"op": "leave"})
+        headset.process.kill()
+
+    def restart_relays_in_turn(self) -> None:
+        for node in self.cluster.relays:
+            node.send_signal(signal.SIGTERM)
+            wait_until(node.has_exited, f"the drain of {node.name}")
+            node.restart_process("intact")
+            self.cluster.wait_for_recovery()
 
     def raise_emergency(self) -> None:
         """With no control node, start a headset, raise its emergency alert, and kill it."""
@@ -145,6 +165,8 @@ class Faults:
         faults["talker paused"] = partial(self.pause_headset, TALKERS[0])
         faults["listener paused"] = partial(self.pause_headset, LISTENERS[0])
         faults["microphone stalled"] = self.stall_microphone
+        faults["join with a stalled microphone"] = self.join_with_stalled_microphone
+        faults["rolling restart of the relays"] = self.restart_relays_in_turn
         faults["emergency without control nodes"] = self.raise_emergency
         names, deadline = self.rng.sample(list(faults), len(faults)), time.time() + duration_s
         while len(self.history.faults) < len(names) or time.time() < deadline:

@@ -14,7 +14,7 @@ from typing import IO
 import numpy as np
 
 from .cluster import Cluster, wait_until
-from .history import TALKERS, Event, History, Json, Tone, View
+from .history import FAULTY_MEMBER, TALKERS, Event, History, Json, Tone, View
 
 SAMPLE_RATE = 48_000
 SYMBOL_COUNT = 6
@@ -83,6 +83,8 @@ class Headset:
         command += ["--no-cues", "--bind=127.0.0.1:0"]
         if user in TALKERS:
             command += ["--talk=open", "--input=-", "--output=none"]
+        elif user == FAULTY_MEMBER:
+            command += ["--talk=ptt", "--input=-", "--output=-"]
         else:
             command += ["--talk=off", "--input=none", "--output=-"]
         pipe = subprocess.PIPE

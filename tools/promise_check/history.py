@@ -11,6 +11,8 @@ TALKERS = [f"talker-{index}" for index in range(4)]
 LISTENERS = [f"listener-{index}" for index in range(4)]
 REVOKED_LISTENER = LISTENERS[-1]
 SIGNALLER = "signaller"
+# Its input pipe never gets a sample.
+FAULTY_MEMBER = "faulty-member"
 CHANNELS = ["crew-0", "crew-1"]
 
 
@@ -28,6 +30,10 @@ class Write:
     is_in_effect: bool = False
     uses_ctl: bool = False
     uses_revoked_token: bool = False
+    # An invalid outcome that is the key's final result.
+    is_rejected: bool = False
+    # If set, the request is an undo, and `operations` is the inverse that the client expects.
+    undone_version: int | None = None
 
 
 @dataclass

@@ -15,6 +15,7 @@ def build_mutations(history: History) -> dict[Check, History]:
         return replace(history, writes=[*history.writes, added])
 
     write = next(write for write in history.writes if write.version)
+    undo = next(write for write in history.writes if write.version and write.undone_version)
     tones, reads, end = history.tones, history.reads, history.end
     old_tones = [replace(tone, symbol=(tone.symbol - 2) % SYMBOL_COUNT) for tone in tones[::50]]
     return {
@@ -24,6 +25,8 @@ def build_mutations(history: History) -> dict[Check, History]:
         checks.check_refusals: replace(
             history, writes=[replace(write, outcome="refused") for write in history.writes]
         ),
+        checks.check_rejections: add_write(replace(write, version=0, is_rejected=True)),
+        checks.check_undo: add_write(replace(undo, undone_version=write.version)),
         checks.check_preconditions: add_write(replace(write, expected_version=write.version)),
         checks.check_token_revocation: add_write(replace(write, uses_revoked_token=True)),
         checks.check_real_time_order: add_write(replace(write, key="old", start=end, end=end)),

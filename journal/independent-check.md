@@ -14,6 +14,8 @@ python -m tools.promise_check --binary target/release/quayvox --seed 1 --duratio
 | An acknowledged change survives, and keeps its version | promises, 1 | `durability`, `read_values` |
 | A key applies at most once; a refused or invalid change never applies | promises, 1 | `idempotency`, `refusals` |
 | A retry gets the first result, after a rollback of each control disk too | control | `retries`, `idempotency` |
+| A rejected key never applies, after such a rollback too | promises, 1 | `rejections` |
+| An undo overwrites no later change to its membership or mute | api | `undo` |
 | Reads are linearizable; `expected_version` holds | api | `real_time_order`, `read_values`, `preconditions` |
 | Versions apply in order | promises, 1 | `view_order` |
 | No muted or unrouted talker plays at the applied version | promises, 2 | `routing` |
@@ -22,7 +24,7 @@ python -m tools.promise_check --binary target/release/quayvox --seed 1 --duratio
 | A restore revives no revoked headset, token, account or session | operations | `restore` |
 | Audio plays in order, and is at most 300 ms old | promises, 3 | `audio_order`, `audio_age` |
 | Each route's audio starts or resumes within 1 s, and continues without a majority | promises, 4 and 5 | `audio_gaps` |
-| A lost link alarms within 1 s; a lost member or microphone within 2 s | headset | `warnings` |
+| A lost link alarms within 1 s; a lost member or microphone, or a join without one, within 2 s | headset | `warnings` |
 | A headset starts, and its emergency arrives, with no control node | promises, 5 | `warnings`, `processes` |
 | Nothing is acknowledged without a majority | promises, 5 | `majority` |
 | `ctl` ends within 5 s | ctl | `ctl_duration` |
@@ -32,16 +34,17 @@ python -m tools.promise_check --binary target/release/quayvox --seed 1 --duratio
 
 The tool starts `quayvox dev` with 2 sites, 4 relays and 5 control nodes, and 8 `quayvox headset` processes on pipes. Each
 of 4 talkers sends a tone whose frequency changes every 250 ms. Four API writers and two `ctl --wait` writers make
-conflicting changes and repeat keys, and one reader queries each control node. Another client repeats acknowledged keys
-of any age, and uses credentials that were revoked after the stale disks were copied.
+conflicting changes, undo them and repeat keys, and one reader queries each control node. Another client repeats acknowledged keys
+of any age and recently rejected ones, and uses credentials that were revoked after the stale disks were copied.
 
 Each run stops a minority and a majority of the control nodes, the leader included, together with one relay. It does so in
 five ways: paused, or killed and restarted on an intact, rebooted, stale or empty disk. Before a majority loses its disks,
 the writers wait for the relays, because the documented limit allows the loss of a change that no relay holds.
-Each run also pauses a talker and a listener, stalls a microphone, and ends by restoring a backup.
+Each run also pauses a talker and a listener, stalls a microphone with and without a burst of changes, drains and restarts each
+relay in turn, and ends by restoring a backup.
 
 After each run, each check is also given a corrupted copy of the history, and must report more violations than on the
-real one. All 20 do.
+real one. All 22 do.
 
 Not covered: packet loss, network partitions, the on-time share, a relay's internal order of versions, schedules, and five
 empty control disks. Audio is resolved to 120 ms, with an allowance of 200 ms for routing and 40 ms for age, so single frames
@@ -173,3 +176,32 @@ paused for 0.65 s from its resumption. The same recorded history then has no vio
 An upgrade from the release before these fixes was run with a tone between two sites. A lone upgraded control node and its peers
 logged each other's format versions, and the other four kept accepting changes. Upgrading the five together, and then each relay
 in turn, kept an earlier key's result, and the tone's longest gap was 14 ms.
+
+## Third review
+
+A third reviewer read each change after 231222e, and added the checks `rejections` and `undo`, and three faults. At 231222e, which
+did not yet promise either, seed 9001 has 22 violations of `rejections`, and 4 of `warnings` for a join with a stalled microphone.
+
+| Finding | Reproduction | State |
+| --- | --- | --- |
+| After a rollback, all of the last 4,096 rejected keys applied: a lagging relay's older digests evicted them | Reject 4,096 requests, kill one relay per site, reject 4,096 more, roll each control disk back, restart those relays, retry | Fixed in 37596f8 |
+| An undo overwrote a later change, because only the net state was compared; 40 violations with seed 9001 | `leave`, `join`, `leave`, then undo the first | Fixed in 33bb8be |
+| Paced handshakes left headsets with no standby. After a second relay crash 1 s later, the longest gap rose from 60 to 500 ms | Simulate a site of 600 headsets and 3 relays | Since 54a602a, only a relay's sessions after its first 400 wait |
+
+Seed 9001 failed in three more ways while the tool was extended:
+
+| Result | Cause |
+| --- | --- |
+| A paused relay exited with no log line | The tool ran in the background, and its shell ended during the pause. A stopped `sleep` got SIGHUP in the same arrangement. The tool now reports exit statuses |
+| A revoked token's key applied | The new code repeated that key with the valid token, and keys belong to one actor |
+| Gaps of 1.00 s at 52bccb1, and of 1.25 s at 231222e | Probably builds on the same cores, at a load average of up to 50. The first preceded any fault, and all 16 routes degraded together. Run concurrently, the two commits played 6,750 and 6,603 windows of the fixed route. The limit is unchanged |
+
+### Changed tests and methods
+
+| Change | Verdict |
+| --- | --- |
+| a2323a5 replaced the soak's ratio on disk use with budgets | As strict for leaks, but fitted to the run that had failed. cd1635b restores the ratio beside them |
+| 2edf441 gives each benchmark thread one socket | Accepted: it applies to each server, each payload is still checked, and the kernel still timestamps arrivals. Earlier figures are not comparable |
+| 10d3580 tunnels headset datagrams between load workers | Accepted: its delay and loss count against the product. Relays send those datagrams to loopback, so a network card's cost is not measured |
+| d6abdcc removes the tests of input shedding, with the mechanism | As strict: `overload.rs` asserts the same precedence of priority channels, and that deferred input expires |
+| 58d6ab7 no longer lets test headsets wait for their relays | Stricter: it reverts 5a61299 |

@@ -1,12 +1,14 @@
 """Faults of the cluster's own nodes. Each ends with every node running."""
 
 import contextlib
+import itertools
 import random
 import signal
 import threading
 import time
 import uuid
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 from .clients import CONTENDED_USERS, Clients
@@ -83,6 +85,26 @@ class Faults:
             wait_until(node.has_exited, f"the drain of {node.name}")
             node.restart_process("intact")
             self.cluster.wait_for_recovery()
+
+    def send_rapid_changes(self, user: str, deadline: float) -> None:
+        kinds = itertools.cycle(["mute", "unmute"])
+        while time.time() < deadline:
+            connection = self.cluster.create_connection(self.cluster.controls[0])
+            operations = [{"op": next(kinds), "user": user}]
+            self.clients.post_change(connection, uuid.uuid4().hex, operations)
+            time.sleep(0.01)
+
+    def stall_microphone_during_rapid_changes(self) -> None:
+        """Above 40 changes a second, nodes batch their updates and limit their wake-ups."""
+        deadline = time.time() + 6
+        with ThreadPoolExecutor() as pool:
+            tasks = [
+                pool.submit(self.send_rapid_changes, user, deadline) for user in CONTENDED_USERS
+            ]
+            time.sleep(2.5)
+            self.stall_microphone()
+        for task in tasks:
+            task.result()
 
     def raise_emergency(self) -> None:
         """With no control node, start a headset, raise its emergency alert, and kill it."""
@@ -166,6 +188,9 @@ class Faults:
         faults["listener paused"] = partial(self.pause_headset, LISTENERS[0])
         faults["microphone stalled"] = self.stall_microphone
         faults["join with a stalled microphone"] = self.join_with_stalled_microphone
+        faults["microphone stalled during rapid changes"] = (
+            self.stall_microphone_during_rapid_changes
+        )
         faults["rolling restart of the relays"] = self.restart_relays_in_turn
         faults["emergency without control nodes"] = self.raise_emergency
         names, deadline = self.rng.sample(list(faults), len(faults)), time.time() + duration_s

@@ -4,6 +4,8 @@
 //! relay, so that most of its datagrams still cross no network. Only if that does not suffice do some of
 //! each relay's listeners run on other workers.
 
+use std::ops::Range;
+
 use quayvox_harness::Population;
 use quayvox_routing::{Role, Topology};
 
@@ -17,6 +19,9 @@ const SERVER_WEIGHT_PER_SITE: f64 = 200.0;
 /// A split site also pays for its datagrams between machines, and again if listeners leave their
 /// relay's machine.
 const SPLIT_WEIGHT_FACTOR: f64 = 1.3;
+/// Of a relay's shares on different workers, the one beside it has this much more weight, and the
+/// others this much less.
+const RELAY_SHARE_BIAS: f64 = 0.25;
 
 pub struct Placement {
     /// The worker index of each node.
@@ -30,7 +35,7 @@ pub struct Placement {
 /// What is assigned to a worker as a whole.
 enum Part {
     Control { node_index: usize },
-    Shares { site: usize, count: usize },
+    Shares { site: usize, indexes: Range<usize> },
 }
 
 impl Placement {
@@ -41,9 +46,12 @@ impl Placement {
         for _ in 0..worker_count {
             let get_weight =
                 |site: usize| compute_weight(loads[site], loads.len()) / part_counts[site] as f64;
-            let Some(site) = (0..loads.len()).max_by_key(|&site| get_weight(site) as u64) else {
-                break;
-            };
+            // Remote listeners multiply the traffic between machines, so half at most are remote, unless
+            // a worker would have nothing to do.
+            let has_idle_worker = part_counts.iter().sum::<usize>() < worker_count;
+            let sites = (0..loads.len())
+                .filter(|&site| has_idle_worker || part_counts[site] <= loads[site].relay_count);
+            let Some(site) = sites.max_by_key(|&site| get_weight(site) as u64) else { break };
             let relay_count = loads[site].relay_count.max(1);
             part_counts[site] += if part_counts[site] < relay_count { 1 } else { relay_count };
             let candidate = Self::assign_parts(population, &loads, &part_counts, worker_count);
@@ -86,16 +94,24 @@ impl Placement {
         part_counts: &[usize],
         worker_count: usize,
     ) -> Self {
-        let mut parts = Vec::new();
+        let (mut parts, mut share_workers) = (Vec::new(), Vec::new());
         for (site, (&load, &part_count)) in loads.iter().zip(part_counts).enumerate() {
             let share_count = load.relay_count.max(part_count);
             let split_level = i32::from(part_count > 1) + i32::from(part_count > load.relay_count);
             let factor = SPLIT_WEIGHT_FACTOR.powi(split_level);
             let share_weight = factor * compute_weight(load, loads.len()) / share_count as f64;
-            let counts = (0..part_count).map(|index| (share_count + index) / part_count);
-            parts.extend(
-                counts.map(|count| (share_weight * count as f64, Part::Shares { site, count })),
-            );
+            for index in 0..part_count {
+                let indexes =
+                    share_count * index / part_count..share_count * (index + 1) / part_count;
+                let bias = match share_count / load.relay_count.max(1) {
+                    1 => 0.0,
+                    stride if index.is_multiple_of(stride) => RELAY_SHARE_BIAS,
+                    _ => -RELAY_SHARE_BIAS,
+                };
+                let weight = share_weight * (indexes.len() as f64 + bias);
+                parts.push((weight, Part::Shares { site, indexes }));
+            }
+            share_workers.push(vec![0; share_count]);
         }
         let iter_nodes =
             |role| population.nodes.iter().enumerate().filter(move |(_, node)| node.role == role);
@@ -106,7 +122,6 @@ impl Placement {
         parts.sort_by(|(weight, _), (other, _)| other.total_cmp(weight));
 
         let mut node_workers = vec![0; population.nodes.len()];
-        let mut share_workers = vec![Vec::new(); loads.len()];
         let mut weights = vec![0.0; worker_count];
         for (weight, part) in parts {
             let worker = (0..worker_count).min_by_key(|&index| weights[index] as u64);
@@ -114,7 +129,7 @@ impl Placement {
             weights[worker] += weight;
             match part {
                 Part::Control { node_index } => node_workers[node_index] = worker,
-                Part::Shares { site, count } => share_workers[site].extend(vec![worker; count]),
+                Part::Shares { site, indexes } => share_workers[site][indexes].fill(worker),
             }
         }
         let mut relay_indexes = vec![0; loads.len()];
@@ -158,12 +173,22 @@ mod tests {
     }
 
     #[test]
+    fn a_relay_with_remote_listeners_is_the_only_server_of_its_worker() {
+        let population = Population::new(&Scenario::parse(TEN_TIMES, &[]).unwrap());
+        let workers = Placement::new(&population, 52).node_workers;
+        for (node, worker) in population.nodes.iter().zip(&workers) {
+            if node.role == Role::Relay && node.site == 0 {
+                assert_eq!(workers.iter().filter(|other| *other == worker).count(), 1);
+            }
+        }
+    }
+
+    #[test]
     fn splits_a_site_only_if_that_unloads_the_busiest_worker() {
         assert_eq!(count_site_workers(PEAK, 4), [1; 4]);
         assert_eq!(count_site_workers(PEAK, 8), [2, 2, 2, 1]);
         assert!(count_site_workers(PEAK, 16)[0] > 2);
         let counts = count_site_workers(TEN_TIMES, 30);
-        assert_eq!((counts[0], counts[39]), (3, 1));
-        assert_eq!(count_site_workers(TEN_TIMES, 46)[0], 6);
+        assert_eq!((counts[0], counts[39]), (6, 1));
     }
 }

@@ -8,6 +8,8 @@ mod gateway;
 mod loopback;
 mod packet;
 mod socket;
+#[cfg(test)]
+mod tests;
 
 use std::io;
 use std::net::SocketAddr;

@@ -20,8 +20,6 @@ use crate::servers::Server;
 use crate::workload::{RunPlan, Workload};
 
 const CONNECT_INTERVAL: Duration = Duration::from_micros(600);
-/// CPUs that receive for the clients. More would be idle, while the clients' own are the limit.
-const MAX_POLLER_COUNT: usize = 4;
 
 pub struct Testbed {
     pub network: Network,
@@ -47,7 +45,7 @@ impl Testbed {
             "--server-cpus must be at least 2 and leave 3 of the {} CPUs, got {server_cpu_count}",
             all_cpus.0.len()
         );
-        let poller_count = server_cpu_count.min(other_count / 3).min(MAX_POLLER_COUNT);
+        let poller_count = server_cpu_count.min(other_count / 3);
         let server_cpus = all_cpus.select(0, server_cpu_count);
         let poller_cpus = all_cpus.select(server_cpu_count, poller_count);
         let client_cpus =

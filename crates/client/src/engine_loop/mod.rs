@@ -178,6 +178,7 @@ impl EngineLoop {
         let (now, engine) = (self.context.clock.now(), &self.stack.engine);
         let audio_deadline =
             self.source.get_deadline().into_iter().fold(self.sink.get_deadline(), Ord::min);
+        self.wake_planner.device_delay = self.get_device_delay();
         self.wake_planner.record_nack_count(now, engine.get_counters().sent_nack_count);
         let plan = self.wake_planner.plan_wake_up(now, audio_deadline, self.stack.poll_timeout());
         let capture_socket = self.source.request_wake_up(engine.get_missing_sample_count());

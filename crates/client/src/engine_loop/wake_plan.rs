@@ -11,6 +11,8 @@ pub const MAX_RECEIVE_DELAY: Duration = Duration::from_millis(5);
 const TIMER_SLACK: Duration = Duration::from_micros(2500);
 /// Timers have no slack for this long after a NACK, so that its retry is on time.
 const REPAIR_DURATION: Duration = Duration::from_millis(6);
+/// Slower sound devices leave so little time for loss repair that nothing is coalesced.
+const MAX_DEVICE_DELAY: Duration = Duration::from_millis(7);
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct WakePlan {
@@ -21,6 +23,7 @@ pub struct WakePlan {
 
 #[derive(Default)]
 pub struct WakePlanner {
+    pub device_delay: Duration,
     sent_nack_count: u64,
     repair_ends_at: LocalTime,
 }
@@ -39,10 +42,13 @@ impl WakePlanner {
         audio_deadline: LocalTime,
         timer_deadline: Option<LocalTime>,
     ) -> WakePlan {
-        let is_urgent =
-            |time: &LocalTime| *time < self.repair_ends_at || *time + TIMER_SLACK < audio_deadline;
+        let is_device_slow = self.device_delay > MAX_DEVICE_DELAY;
+        let is_urgent = |time: &LocalTime| {
+            is_device_slow || *time < self.repair_ends_at || *time + TIMER_SLACK < audio_deadline
+        };
         let deadline = timer_deadline.into_iter().filter(is_urgent).fold(audio_deadline, Ord::min);
-        WakePlan { deadline, wakes_for_datagram: deadline - now > MAX_RECEIVE_DELAY }
+        let wakes_for_datagram = is_device_slow || deadline - now > MAX_RECEIVE_DELAY;
+        WakePlan { deadline, wakes_for_datagram }
     }
 }
 
@@ -67,6 +73,13 @@ mod tests {
                 WakePlan { deadline: get_time(expected_millis), wakes_for_datagram: false }
             );
         }
+    }
+
+    #[test]
+    fn coalesces_nothing_with_slow_devices() {
+        let planner = WakePlanner { device_delay: Duration::from_millis(9), ..Default::default() };
+        let plan = planner.plan_wake_up(get_time(0), get_time(5), Some(get_time(3)));
+        assert_eq!(plan, WakePlan { deadline: get_time(3), wakes_for_datagram: true });
     }
 
     #[test]

@@ -102,5 +102,35 @@ Set-up is mostly the product's certificates and handshakes, and was left alone.
 Machines used to get whole sites, or a split site's headsets in arbitrary ranges. A split site's headsets now run beside
 their primary relay. That carried 3,400 headsets on three machines at 89% to 99.7% a second, and at about 20% once a
 relay was killed: a third of the site's datagrams then enter one machine, whose link carries about 60,000 a second.
-Packing several datagrams into each packet between workers would move that limit. By our estimate it would not move it
-far enough with 1,500-byte packets, and it was not built.
+
+## A tunnel between workers
+
+On newer machines (8 vCPUs, AMD family 26) we read the interface counters, instead of inferring the limit. After the crash,
+each surviving relay's machine sent 115,000 to 133,000 packets a second, and its link dropped up to 31,000 of them. So the
+link was one cause. We expected packing to remove the gap, and it did not: the machines were short of CPU too.
+
+The largest site of `ten-times` by itself (3,400 headsets, 173,000 pairs a second), with a relay down from 5 to 12 s. The
+machines differed between rows, and their speeds vary twofold, so only large differences mean anything.
+
+| Variant | Workers | Gap p99 at the crash, ms | What limited it |
+| --- | --- | --- | --- |
+| No tunnel | 3 | 980, 11,720 | The link |
+| One tunnel thread per worker, with a socket for each remote headset | 3 | 6,420 | That thread, we inferred: the link carried only 18,000 packets a second |
+| The headset threads share that work (`10d3580`) | 3 | 3,240 | CPU: 5.7 to 7.1 of 8 vCPUs busy |
+| The same, with two thirds of the listeners on other workers | 9 | 9,980 | The two threads beside each relay |
+| One socket, with a loopback address for each headset (`195b2da`) | 3 | 4,940 | Not profiled; 15% of timers were late |
+| The same, with half of the listeners on other workers | 6 | 880 | The first two seconds: see [handshakes](scale-on-real-processes.md) |
+| Paced handshakes (`e0e4136`) | 3 | 220, 480, 860, 900 | Forwarders waited for a core 15% to 27% of the time |
+| The same (adopted) | 6 | 100, 160, 1,720 | The same, up to 37% |
+
+The tunnel has a cost. Before any crash, the split site is 99.4% to 99.9% on time in most seconds of the better runs, with
+or without it, against 100.0% on one machine. The machines are 2 to 3 ms of round trip apart, and a repair can cross that
+distance four times within its budget of 28 ms. We did not subtract that time from the emulated Wi-Fi delay, because it
+varies, and the clocks agree only within 2 to 5 ms.
+
+Placement needed two corrections, each found by one full run:
+
+| Placement | Workers | Worst site, % | Gap p99, ms | Fault |
+| --- | --- | --- | --- | --- |
+| A relay weighs 500 pairs a second (`52bccb1`) | 46 | 76.1 | 60 | Up to six relays on a worker; with 40 sites, each needs a third of a core |
+| It weighs 200 more for each site (`d908a93`; 50 s) | 52 | 98.1 | 1,680 | The largest site's relays could share a worker with another server |

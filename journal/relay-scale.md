@@ -103,3 +103,40 @@ paths could meet in one relay. A sender that uses a substitute therefore sends t
 Not built: gateways that alone hold a site's trunks, which would leave about 30 trunks per relay but add a fourth relay
 to the path and a hop to presence; and dropping the backup copy within a site, which alone covers a broken link between
 two relays with no detection time.
+
+## An exclusive ingress for each sender
+
+With the choice by id, the middle relay of three sent on both of its trunks, so a site had four flows to each other site.
+Each relay now has its own ingress wherever the remote site has enough relays (`c22957b`), which leaves three, each sharing
+its trunk with the opposite flow. That quarter is counted, not timed: we did not measure this change by itself.
+
+## Wake-ups, not deltas
+
+A profile of real `ten-times` gave, per relay of a small site and in % of a core: forwarder 20.7, coordinator 7.3, and about
+2.5 for the disk. A relay of `peak` used 26.4 and 1.4 in the first two. The coordinator's largest named costs were the
+snapshot's tree lookups, copies and frees, so we first made those cheaper. That guess was wrong.
+
+Twelve sites of three relays, 3,600 headsets, 90,000 users, ten talkers and 222 moves a second, on one 32-vCPU machine,
+variants in turn. The first row is a release build, and the others have the `quick` profile, which may hide a small gain.
+In `e0e4136`, `QV_WAKE` selects the interval in milliseconds.
+
+| Variant | Median relay, % of a core | `effect_ms` p99 |
+| --- | --- | --- |
+| Before | 15.5, 14.2, 15.0 | 75, 75, 76 |
+| One copy and one comparison per update; only local listeners are visited; rarer snapshot rewrites (`d67a61c`, `c27c9dc`) | 15.3, 15.9, 14.9 | 75, 78, 74 |
+| Also at most one coordinator wake-up per 10 ms (adopted) | 11.1, 10.9, 10.8 | 92, 95, 97 |
+| Per 20 ms | 10.4, 10.5, 9.5 | 125, 122, 125 |
+
+Each view, acknowledgement and report had woken a thread whose caches the other processes had emptied, which a profile
+shows as a little more time everywhere. The limit (`9121665`) applies only above 40 changes a second, and not while clients
+wait to be accepted or an iteration takes 3 ms, so a lone mute and a connection storm never wait for it.
+
+Not built:
+
+- Applying moves before they are on disk, and syncing four times a second. It could save most of the disk thread's 1.8% to
+  2.8%, but a relay could then restart behind views that it has issued.
+- One update per 100 ms. It would add up to 50 ms to `effect_ms`, whose p99 is near 125 of the 200 allowed.
+
+Neither would reach 1.3 times `peak`. That allows the mean relay about 23% of a core, and forwarders alone use 21% to 24%,
+over half of it in the kernel's send path. A relay there serves about half the pairs of one at `peak`, and sends 2,500 to
+8,000 datagrams a second to other servers.

@@ -56,3 +56,31 @@ several of which had been among the late ones. The two causes are not separated.
 
 The product still adds work under such congestion: in the worse run, the median relay had tried 159 peers instead of 110,
 as substitutes for slow ingresses, and sent twice the datagrams.
+
+## Is the gap at the crash the product's?
+
+We ran the largest site of `ten-times` by itself (3,400 headsets, three relays, 14 s, one relay down for 9 s) on one machine
+of 32 vCPUs, where no datagram crosses a network. Seeds 8, 1 and 2, builds in turn:
+
+| Build | On time, % | Gap p99 / maximum, ms |
+| --- | --- | --- |
+| Before pacing (release profile) | 99.992, 99.989, 99.988 | 20 / 40 in each |
+| With pacing (`54a602a`, `quick` profile) | 99.994, 99.972, 99.975 | 20 / 20, 20 / 40, 20 / 20 |
+
+So with spare cores the product meets the targets, with or without the change below. The seconds of gap come from
+[workers of 8 vCPUs](load-generator.md).
+
+On 16 busy cores, a profile in steps of 100 ms did show a surge of the product's own. From 0.3 s after the crash, all 2,260
+affected headsets connected to their third relay at once.
+
+| Handshakes | CPU of the two coordinators, % of a core | On time in the crash's first two seconds, six workers, % |
+| --- | --- | --- |
+| All at once | 150 to 200, for 1.1 s | 70.3, 77.9 |
+| 3 ms apart (`e0e4136`) | 40 to 82 | 98.1, 98.5; 94.1, 97.2; 95.7, 93.4 |
+
+The relay derives each session's delay from its index, which is dense, so the rate is the same at any size and after any
+churn. A random delay at the headset would need the site's size, and a small site would wait for nothing.
+
+The cost is time without a standby. In a simulation of 600 headsets on three relays, a second crash 1 s after the first
+took gap p99 from 0 to 500 ms. So the first 400 sessions do not wait (`54a602a`), which covers a site of that size. At 3,400
+headsets, the last one waits about 5.6 s.

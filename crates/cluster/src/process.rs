@@ -21,6 +21,11 @@ pub fn bind_to_supervisor(command: &mut Command) -> &mut Command {
     command.env(SUPERVISOR_VARIABLE, std::process::id().to_string())
 }
 
+/// Returns whether this process belongs to a local cluster, and so shares its machine.
+pub fn is_supervised() -> bool {
+    std::env::var_os(SUPERVISOR_VARIABLE).is_some()
+}
+
 /// The child's half of [`bind_to_supervisor`]; it does nothing in any other process.
 pub fn exit_with_supervisor() {
     let Ok(supervisor) = std::env::var(SUPERVISOR_VARIABLE) else { return };

@@ -45,6 +45,9 @@ pub struct RelaySection {
     pub workers: Option<usize>,
     /// The least time in microseconds between two wake-ups of a busy worker; 0 wakes on arrival.
     pub batch_interval_us: Option<u64>,
+    /// Whether to pin threads if the CPUs fit the workers. The default is true, except in a local
+    /// cluster, whose relays would all choose the same CPUs.
+    pub pin_threads: Option<bool>,
     pub backend: Backend,
     /// The Ethernet interface of the `af_packet` and `af_xdp` back ends.
     pub interface: Option<String>,

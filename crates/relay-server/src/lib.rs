@@ -35,7 +35,10 @@ pub fn run_relay(config: &NodeConfig) -> anyhow::Result<()> {
     let shutdown_flag = register_shutdown_flag()?;
     let credentials = Credentials::load(&config.credentials)?;
     let settings = Settings::resolve(config, &credentials)?;
-    let placement = Placement::new(&get_affinity()?, settings.relay.worker_count);
+    let placement = match config.relay.pin_threads {
+        Some(false) => Placement::default(),
+        _ => Placement::new(&get_affinity()?, settings.relay.worker_count),
+    };
     placement.coordinator_cpu.into_iter().for_each(pin_thread);
     let clock = Clock::new();
     let transport = QuicTransport::new(&credentials.tls, clock.now())

@@ -152,6 +152,7 @@ fn write_relay_settings(directory: &NodeDirectory, site: SiteConfig) -> anyhow::
     let path = directory.path.join(NodeDirectory::CONFIG);
     let mut config = NodeConfig::load(&path)?;
     config.relay.workers = Some(site.worker_count);
+    config.relay.pin_threads = Some(true);
     config.relay.backend = site.backend;
     config.relay.interface = Some(INTERFACE.into());
     config.relay.batch_interval_us = site.batch_interval_us;

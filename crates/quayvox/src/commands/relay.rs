@@ -39,6 +39,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     config.relay.workers = arguments.workers.or(config.relay.workers);
     config.relay.backend = arguments.backend.unwrap_or(config.relay.backend);
     config.relay.interface = arguments.interface.or(config.relay.interface);
+    config.relay.pin_threads.get_or_insert(!quayvox_cluster::process::is_supervised());
     init_logging(config.log);
     quayvox_relay_server::run_relay(&config)?;
     Ok(ExitCode::SUCCESS)

@@ -25,7 +25,8 @@ pub fn measure_cost(
         kinds.retain(|kind| match shape {
             Shape::Dispatch => true,
             Shape::Teams => [Mumble, Bare, Relay, RelayAfXdp].contains(kind),
-            Shape::Terminal | Shape::Mix => *kind == Relay,
+            Shape::Mix => [Mumble, Bare, Relay].contains(kind),
+            Shape::Terminal => *kind == Relay,
         });
         measure_rounds(testbed, options, shape, &kinds, &mut runs)?;
         let costs = kinds.iter().map(|&kind| {

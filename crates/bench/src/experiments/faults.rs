@@ -23,7 +23,12 @@ const BACKENDS: [(ServerKind, &str); 3] = [
 ];
 
 pub fn run_fault_scenarios(options: &Options, summary: &mut Summary) -> anyhow::Result<()> {
-    for (_, backend) in BACKENDS.iter().filter(|(kind, _)| options.servers.contains(kind)) {
+    // Each ordinary load test covers `socket`, so it runs here only if it is the only server.
+    let is_selected = |kind: &ServerKind| match kind {
+        ServerKind::Relay => options.servers == [*kind],
+        _ => options.servers.contains(kind),
+    };
+    for (_, backend) in BACKENDS.iter().filter(|(kind, _)| is_selected(kind)) {
         let (mut gaps_ms, mut invalid_count) = (Vec::new(), 0);
         for scenario in &options.scenarios {
             println!("Faults: {}, {backend}", scenario.display());

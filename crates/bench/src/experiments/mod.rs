@@ -35,9 +35,9 @@ pub struct Options {
     /// Runs per measurement
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..))]
     runs: u8,
-    /// The measured duration of one run
-    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u64).range(1..=50))]
-    seconds: u64,
+    /// The measured duration of one run [default: 3 for saturation, else 2]
+    #[arg(long, value_parser = clap::value_parser!(u64).range(1..=50))]
+    seconds: Option<u64>,
     /// CPUs for the servers; clients get the others [default: 8 for saturation, else 4]
     #[arg(long)]
     server_cpus: Option<usize>,
@@ -82,7 +82,11 @@ impl Options {
     }
 
     fn get_run_duration(&self) -> Duration {
-        Duration::from_secs(self.seconds)
+        Duration::from_secs(self.seconds.unwrap_or(2))
+    }
+
+    fn get_saturation_duration(&self) -> Duration {
+        Duration::from_secs(self.seconds.unwrap_or(3))
     }
 
     /// Returns the default deployment: two relays with one worker each.

@@ -47,7 +47,8 @@ pub fn measure_saturation(
             pair_rates.insert(kind, pair_rate / 1e3);
             if talker_count > 0 && kind.is_relay() {
                 println!("  Twice the sustained load:");
-                let overload = session.measure_run(2 * talker_count, options.get_run_duration())?;
+                let overload =
+                    session.measure_run(2 * talker_count, options.get_saturation_duration())?;
                 priority_percents.extend(overload.get_delivered_percent(Class::Priority));
             }
         }
@@ -68,7 +69,7 @@ fn find_sustained_level(session: &Session, options: &Options) -> anyhow::Result<
     let measure_level = |talker_count, allows_skipping| {
         let mut pair_rate = 0.0;
         for run_count in 1..=options.runs {
-            let run = session.measure_run(talker_count, options.get_run_duration())?;
+            let run = session.measure_run(talker_count, options.get_saturation_duration())?;
             pair_rate = run.get_pair_rate();
             if !run.is_sustained(MAX_DELAY) {
                 return Ok(None);

@@ -72,5 +72,6 @@ with sessions before the next was rejected, because a session's load is unknown 
 | A 500 µs scheduler slice for workers. `peak`, CPU | 13.3, 13.7, 13.3 | 13.4, 13.2, 13.9 | |
 | The same. Voice during a connection storm, p99 in ms | 2.2, 21, 1.8 | 53, 8.5, 9.0 | Kept |
 | Huge pages for the heap. Teams, CPU | 12.4, 13.2, 13.9 | 15.6, 13.4, 13.3 | Not adopted |
+| After a pause, a backup mesh copy leaves at once, not after 4 ms (`59a84d3`). Dispatch, CPU | 6.3 | 6.1, on another machine | Kept: it needs no timer, and repairs sooner |
 
 The first pair of runs for the ping change read 15.7 and 9.0. That was other work on the measured CPUs.

@@ -27,6 +27,24 @@ The server's side has no model that is cheap at every rate:
 Saturation figures therefore understate the relay by up to 23% of its CPUs. Mumble has one voice thread, so it loses a
 similar share of that thread's CPU.
 
+## The load generator
+
+It was a limit of `saturation`, and nothing showed that. Each run now prints how busy the clients' CPUs were, and the server's
+steal time. The first such run had the clients 99% busy. The changes were not timed separately:
+
+| Defect | Change |
+| --- | --- |
+| A socket per client is cold at each use, and each frame was decrypted twice | One socket per thread, with an address per client. The polling CPUs then deliver to it without RPS (`2edf441`) |
+| Two threads shared each CPU, and sent frames late | One pinned thread per CPU (`2d89ce9`) |
+| A thread that fell behind sent NACKs for frames in its own socket | Timers wait for earlier datagrams, as on a headset with its own CPU (`0b40996`) |
+
+With the first change alone, the old relay sustained 406,000 team pairs per second. The generator's 16 CPUs are now 89% busy at
+1,051,000. Giving it four of the eight polling CPUs (`9538092`, reverted) lowered the result to 894,000.
+
+`faults` had gaps of seconds on the bypass paths, and we suspected their sockets' teardown. But it ran 2,500 headsets on eight
+threads, which also did the kernel's reception. On 12 busy CPUs, `socket` failed exactly like `af_xdp`: 81% and 84% of the
+harness's timers were late. With 16 threads on 32 CPUs, `af_xdp` had a gap p99 of 20 ms, and 0.05% late timers.
+
 ## Mistakes
 
 - veth applies queue 0's RPS mask to both ring 0 and ring 1. Two client CPUs had double work and dropped packets.

@@ -39,6 +39,15 @@ Two later steps followed the profile, where the frame cache's lookup and stale N
 small dense tables (`1ad7a05`); that step was not measured by itself. Prefetching only the half of a session that a datagram
 uses (`79e712b`) gave 13.8, 11.9 and 13.6 µs per team pair, against 13.4, 13.2 and 14.6 in alternating runs, which is within the noise.
 
+## Prefetching a batch
+
+A dependent load takes 225 to 470 ns on this virtual machine, once a few megabytes are in use. Prefetching one datagram ahead
+still waited for each TLB miss in turn. The worker now prefetches 16 datagrams at a time, in stages: sessions, then streams
+and channels, then listeners (`6af0409`, `85fbba5`). We expected a large gain. Teams cost 12.2, 13.3 and 12.1 µs per pair,
+against 13.4, 12.4 and 12.7 with no batch prefetch in alternating runs: about 0.3 µs, within the noise. Its gain at
+saturation, where batches are larger, was not isolated. Huge pages gave 596,000 against 475,000 pairs per second in one series,
+and 938,000 against 1,051,000 in another, so they stay off.
+
 ## When a revision applies
 
 Applying before the disk write could let a restarted relay issue a view older than one that it has issued. Applying

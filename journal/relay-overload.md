@@ -51,11 +51,10 @@ client thread reads as many from each socket. The search also found three real i
 After these, eight workers on `af_xdp` at 1,013,000 team pairs per second delivered 100.000% of priority pairs in three runs
 (p99 32, 58 and 68 ms), and 91% to 94% of the others.
 
-## Open
+## What this left
 
-An overload outlasts its cause. Its loss and delay make headsets request a second copy of each frame, so lower loads that
-followed one took 1.3 to 1.7 datagrams per pair, against 1.15. The relay drops those copies only while it is overloaded.
-Suppressing them for seconds would let one scheduling stall hurt the slow links that need them, so that was not built.
+An overload outlasted its cause: lower loads that followed one took 1.3 to 1.7 datagrams per pair, against 1.15.
+[relay-feedback.md](relay-feedback.md) has the causes, and the design that replaced dropping input.
 
 The first trigger for dropping input, 24 full batches, also fired in a connection storm, whose queue is never empty but
 short. Connected headsets lost up to 2.5% of their frames. It now needs a half-full socket buffer (`63cc8bf`): three storms on a
@@ -64,7 +63,3 @@ quiet host lost nothing, and priority p99 at twice team saturation became 100 an
 Teams on `socket` sustained 443,000, 554,000 and 499,000 pairs per second before the changes of
 [relay-batching.md](relay-batching.md), and 495,000 three times with the first of them, with one run per level. Fewer wake-ups
 do not help there: all eight CPUs are busy, about 30% of that outside the relay's process.
-
-Two regressions are present at `11aa862`, and are not yet bisected. The crews' p99 in the mix rose from 0.9 and
-1.0 ms (6.4 on a contended host) to 20-67 ms. Two of three runs on another machine had 0.3 duplicates per pair, so we suspect the
-extra copies above. The p99 at 200 moves per second rose from 1.1 ms, measured before those changes, to 7.6 ms.

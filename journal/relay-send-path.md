@@ -49,4 +49,29 @@ That attribution was only partly right: grouping the pings gained at most 0.3 µ
 profile of dispatch put 76% of a worker in `sendmmsg` and 21% in user space, where cache misses lead. The bare loop has no
 per-listener state, and one thread whose caches stay warmer than those of two relays.
 
+### Where the excess goes
+
+Samples of `perf` on the servers' CPUs, kernel included, for dispatch on `socket`. It is one run each on a busy machine, scaled so
+that the bare loop is 100.
+
+| Work | Bare loop | Two relays |
+| --- | --- | --- |
+| `sendmmsg`: two cold starts for each frame, and 2% more datagrams | 69 | 83 |
+| Freeing sent buffers | 8 | 12 |
+| Entering interrupts, mostly on an idle virtual CPU: one for each ping | 17 | 44 |
+| Forwarder: session state, encoding, encryption | 1 | 26 |
+| Timers, scheduling and other system calls | 4 | 20 |
+| Reception, in the kernel and `recvmmsg` | 0 | 12 |
+| Coordinator in user space; each headset sends statistics every 10 s | 0 | 8 |
+
+The target of 1.2 leaves 20 in all, which the send path's own excess nearly uses. Write-space wake-ups, IP identifiers and
+control messages do not appear among the leading symbols. Route lookups are about 8% of `sendmmsg`, but the bare loop would share
+any saving there.
+
+| Option | Result |
+| --- | --- |
+| No mesh copy of a frame that the talker sent to both relays | Teams: 11.5, 11.7 and 11.2 µs against 12.2, 13.3 and 12.1, where Mumble took 23.1. Not adopted: if one relay stops hearing a talker, its listeners would depend on NACKs |
+| Align talkers' frames, so that they share datagrams | Not built. It would halve dispatch's datagrams here, but Wi-Fi jitter exceeds a fan-out's duration |
+| A pong waits for the next frame | Not built: at most 1.5% of dispatch's datagrams, and it needs a hold time in each pong |
+
 Not tried: `AF_XDP` reception, zero-copy mode (veth has none), and segmentation offload on trunks.

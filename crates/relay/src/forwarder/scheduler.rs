@@ -31,7 +31,7 @@ pub(super) enum TrafficClass {
     Large,
     Repair,
     /// Additional copies of a frame. A headset requests them when its round trip varies, so if they
-    /// delayed other traffic they would sustain their own cause. See `journal/relay-overload.md`.
+    /// delayed other traffic they would sustain their own cause. See `journal/relay-feedback.md`.
     Copy,
 }
 

@@ -45,3 +45,18 @@ rolling restart in 30 s, alternating on one such machine, two runs each:
 overshoot, so we did not spread that step. The handshakes at a relay's return remain, and cost up to 0.2% of that second's frames; the load
 generator runs 784 clients' handshakes on five threads. The worse run before the change lost most at such a return, so two runs
 do not establish the gain in the on-time share.
+
+## A lasting delay after two sites lost power
+
+On 21 machines, the on-time share was 99.1% between faults, but stayed near 87% after two sites had rebooted; the frames played late.
+The load machines were a few milliseconds from every site. We suspected site discovery: a headset whose fallback relay is slow for a moment
+adopts any site under 10 ms, for good. The same outage with 1,000 headsets on one machine, one run each:
+
+| Round trip between sites | Slow as the outage starts | On time afterwards |
+| --- | --- | --- |
+| 30 ms | Nothing, or all Wi-Fi | 100.0% |
+| 2 ms | Nothing, or all Wi-Fi | 100.0% |
+| 2 ms | The fallback site, for 3 s | 91% to 99% |
+
+That reproduces the symptom, although the runs with a slow link were invalid for late timers. Suspending discovery during a fallback should
+prevent it, and is not built.

@@ -113,8 +113,10 @@ impl Worker {
         let now = self.clock.now();
         round.arrival_count +=
             self.mesh.drain_messages(|message| self.forwarder.handle_message(now, message));
-        if self.forwarder.poll_timeout().is_some_and(|deadline| deadline <= now) {
+        if self.is_timer_due(now) {
             self.forwarder.handle_timeout(now);
+            // Deferred input takes several calls, and must not wait for the next poll.
+            round.has_backlog |= self.is_timer_due(now);
         }
         self.notify_threads();
         for _ in 0..RECEIVE_BATCH_SIZE / SEND_BATCH_SIZE {
@@ -143,6 +145,10 @@ impl Worker {
     pub fn get_deadline(&self, now: LocalTime) -> Option<LocalTime> {
         let retry_time = self.sender.has_backlog().then(|| now + SEND_RETRY_INTERVAL);
         self.forwarder.poll_timeout().into_iter().chain(retry_time).min()
+    }
+
+    fn is_timer_due(&self, now: LocalTime) -> bool {
+        self.forwarder.poll_timeout().is_some_and(|deadline| deadline <= now)
     }
 
     fn handle_inputs(&mut self) -> usize {

@@ -84,3 +84,19 @@ churn. A random delay at the headset would need the site's size, and a small sit
 The cost is time without a standby. In a simulation of 600 headsets on three relays, a second crash 1 s after the first
 took gap p99 from 0 to 500 ms. So the first 400 sessions do not wait (`54a602a`), which covers a site of that size. At 3,400
 headsets, the last one waits about 5.6 s.
+
+## The whole scenario after these changes
+
+Three runs each. The machines differ, so the rows isolate no change.
+
+| Commit | Workers | Worst group, % | Worst site, % | Gap p99, ms | µs per pair | `peak`, µs |
+| --- | --- | --- | --- | --- | --- | --- |
+| `63cc8bf` | 43 | 99.00-99.40 | 95.2-97.5 | 760-3,960 | 32.7-33.8 | 16.2-18.3 |
+| `5a12229` | 54 | 99.76, 99.68, 99.56 | 99.3, 97.8, 95.7 | 40, 80, 40 | 34.3, 33.2, 33.3 | 15.6, 15.2, 13.8 |
+
+The gap is nearly closed. Relay CPU did not fall, although the [limit on wake-ups](relay-scale.md) saves 4% of a core per
+relay by itself, and the ratio rose from 1.9 to 2.2 because `peak` became cheaper. One run without that limit, with
+overloaded workers, cost 36.1 µs. More sites are split now, and the largest site by itself cost 16 to 18 µs on three workers
+and 21 on six, so the new placement probably spends what the limit saved. We did not separate the two.
+
+The growth run with 100 relays was first tried on four workers. It overloaded them (invalid, 48% on time), and was repeated on ten.

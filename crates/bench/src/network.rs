@@ -56,11 +56,19 @@ impl Namespace {
         result
     }
 
+    /// Returns the sums over IPv4 and IPv6.
     pub fn read_udp_counters(&self) -> anyhow::Result<UdpCounters> {
-        let text =
-            self.run_inside(|| Ok(std::fs::read_to_string("/proc/thread-self/net/snmp")?))?;
-        let line = text.lines().rev().find_map(|line| line.strip_prefix("Udp: "));
-        let counts: Vec<u64> = line.unwrap_or_default().split(' ').flat_map(str::parse).collect();
+        let read_file = |name| {
+            self.run_inside(|| {
+                Ok(std::fs::read_to_string(format!("/proc/thread-self/net/{name}"))?)
+            })
+        };
+        let (ipv4_text, ipv6_text) = (read_file("snmp")?, read_file("snmp6")?);
+        let ipv4_line = ipv4_text.lines().rev().find_map(|line| line.strip_prefix("Udp: "));
+        let ipv4_counts = ipv4_line.unwrap_or_default().split(' ').flat_map(str::parse::<u64>);
+        let ipv6_lines = ipv6_text.lines().filter(|line| line.starts_with("Udp6"));
+        let ipv6_counts = ipv6_lines.flat_map(str::split_whitespace).flat_map(str::parse::<u64>);
+        let counts: Vec<_> = ipv4_counts.zip(ipv6_counts).map(|(ipv4, ipv6)| ipv4 + ipv6).collect();
         let &[delivered_count, unbound_count, error_count, sent_count] =
             counts.first_chunk().context("the kernel reports no UDP counters")?;
         let received_count = delivered_count + unbound_count + error_count;

@@ -9,13 +9,15 @@ use serde_json::Value;
 
 use super::Options;
 use super::summary::Summary;
-use crate::network::{INTERFACE, Network, SERVER_IP};
+use crate::network::{INTERFACE, Network};
 use crate::servers::ServerKind;
 
 /// Twice the port's sites, so that each site's headsets are split over two load-test workers.
 const LOAD_WORKER_COUNT: usize = 8;
 /// `af_xdp` takes one queue for each of the two workers of up to 12 relays.
 const QUEUE_COUNT: usize = 24;
+/// Over IPv4 the load test tunnels headsets' datagrams, which then take no bypass path.
+const IPV6_ADDRESSES: [&str; 2] = ["2001:2::1", "2001:2::2"];
 const BACKENDS: [(ServerKind, &str); 3] = [
     (ServerKind::Relay, "socket"),
     (ServerKind::RelayAfPacket, "af_packet"),
@@ -33,6 +35,11 @@ pub fn run_fault_scenarios(options: &Options, summary: &mut Summary) -> anyhow::
         for scenario in &options.scenarios {
             println!("Faults: {}, {backend}", scenario.display());
             let network = Network::create(QUEUE_COUNT)?;
+            for (namespace, ip) in
+                [&network.server, &network.client].into_iter().zip(IPV6_ADDRESSES)
+            {
+                namespace.run_script(&format!("ip address add {ip}/64 dev {INTERFACE} nodad"))?;
+            }
             let report = run_load_test(options, &network, scenario, backend)?;
             println!("  {} datagrams bypassed UDP", count_bypass_datagrams(&network)?);
             let events = report["events"].as_array().into_iter().flatten();
@@ -55,7 +62,7 @@ fn run_load_test(
     let directory = tempfile::tempdir()?;
     let report_path = directory.path().join("report.json");
     let (address, secret) =
-        (format!("{SERVER_IP}:7500"), format!("{:032x}", rand::random::<u128>()));
+        (format!("[{}]:7500", IPV6_ADDRESSES[0]), format!("{:032x}", rand::random::<u128>()));
     let program = options.find_program()?;
     // Like a load test with one worker, the headsets get about half of the CPUs.
     let cpu_count = std::thread::available_parallelism()?.get();

@@ -52,3 +52,10 @@ at less than half that round trip. Random fault seed 4210, the one failure in 10
 home relay was measured at 400 ms during a bad Wi-Fi period, and a remote one at 29 ms afterwards. Two
 headsets adopted the remote site, and applied the 60 ms deadline to two WAN legs. The new site must now
 be under 10 ms itself. On Wi-Fi whose best round trip exceeds that, the site must be configured.
+
+That rule had no way back where sites are under 10 ms apart. In a fault run whose load machines were near every site, the
+on-time share stayed near 87% after two sites had lost power. The likely cause: a relay that is slow during a reconnection
+storm seems remote, so the headset adopts another site, whose relays then never seem remote. Refusing to adopt during a fallback
+would strand a carried headset whose home site is down. Instead, a headset that has left its configured site measures it again
+after 3 s, then at doubling intervals of up to 5 minutes, and returns if it is near. An engine test covers the return; the
+fault run was not repeated.

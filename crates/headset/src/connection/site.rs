@@ -14,6 +14,7 @@ use crate::{Event, HeadsetConfig};
 /// A best round trip above this means that the relay is behind a WAN link.
 const REMOTE_ROUND_TRIP: Duration = Duration::from_millis(10);
 const DISCOVERY_INTERVAL: Duration = Duration::from_secs(300);
+const FIRST_HOME_PROBE_INTERVAL: Duration = Duration::from_secs(3);
 
 pub(super) struct SiteSelector {
     pub topology: Arc<Topology>,
@@ -27,6 +28,11 @@ pub(super) struct SiteSelector {
     pub discovery_queue: Vec<NodeId>,
     /// `None` if discovery is off.
     next_discovery_at: Option<LocalTime>,
+    /// The configured site, which the headset prefers whenever it is near.
+    home_site: SiteId,
+    /// When discovery last left `home_site`, and when it measures that site again.
+    left_home_at: LocalTime,
+    next_home_probe_at: LocalTime,
     is_fallback: bool,
     rendezvous_key: u64,
 }
@@ -40,6 +46,9 @@ impl SiteSelector {
             ranked_relays: Vec::new(),
             discovery_queue: Vec::new(),
             next_discovery_at: config.discovers_site.then(LocalTime::default),
+            home_site: config.site,
+            left_home_at: LocalTime::default(),
+            next_home_probe_at: LocalTime::default(),
             is_fallback: false,
             rendezvous_key: config.user.0.into(),
         };
@@ -97,9 +106,9 @@ impl Connections {
     /// If the primary seems remote, measures the other sites and moves to one that is local. A lower
     /// round trip alone proves nothing, because the Wi-Fi delay may have changed in between.
     pub(super) fn discover_site(&mut self, now: LocalTime) {
-        let get_round_trip = |session: &Session| {
-            session.link.clock.get_best_round_trip().filter(|_| session.heartbeat.is_synchronized())
-        };
+        if self.sites.site != self.sites.home_site {
+            self.probe_home_site(now);
+        }
         let (Some(next_discovery_at), Some(primary)) =
             (self.sites.next_discovery_at, self.get_primary())
         else {
@@ -114,6 +123,10 @@ impl Connections {
                     .is_some_and(|time| time < REMOTE_ROUND_TRIP.min(current / 2))
         });
         if let Some(site) = nearer.map(|session| session.site) {
+            if self.sites.site == self.sites.home_site {
+                self.sites.left_home_at = now;
+                self.sites.next_home_probe_at = now + FIRST_HOME_PROBE_INTERVAL;
+            }
             self.sites.set_site(site);
             self.sites.discovery_queue.clear();
             self.sites.next_discovery_at = Some(now);
@@ -126,4 +139,24 @@ impl Connections {
                 .collect();
         }
     }
+
+    /// Returns to the home site if it is near: it may have been down or slow when discovery left it.
+    /// The interval between probes doubles, up to `DISCOVERY_INTERVAL`.
+    fn probe_home_site(&mut self, now: LocalTime) {
+        let sites = &mut self.sites;
+        // An older session's best round trip may predate a move of the headset.
+        let home_sessions = self.sessions.iter().filter(|session| {
+            session.site == sites.home_site && session.attached_at > sites.left_home_at
+        });
+        if home_sessions.filter_map(get_round_trip).any(|time| time < REMOTE_ROUND_TRIP) {
+            sites.set_site(sites.home_site);
+        } else if now >= sites.next_home_probe_at {
+            sites.next_home_probe_at = now + (now - sites.left_home_at).min(DISCOVERY_INTERVAL);
+            sites.discovery_queue.extend(sites.rank_relays(sites.home_site).first());
+        }
+    }
+}
+
+fn get_round_trip(session: &Session) -> Option<Duration> {
+    session.link.clock.get_best_round_trip().filter(|_| session.heartbeat.is_synchronized())
 }

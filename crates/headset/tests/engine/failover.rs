@@ -171,6 +171,22 @@ fn a_headset_carried_to_another_site_finds_its_relays() {
 }
 
 #[test]
+fn a_headset_that_left_its_home_site_returns_once_that_site_is_near() {
+    let mut testbed = Testbed::start(2);
+    testbed.clients.iter_mut().for_each(|client| client.site = SiteId(1));
+    for (wan_delay_millis, expected_site) in [(15, SiteId(1)), (1, SiteId(0))] {
+        testbed.wan_delay = Duration::from_millis(wan_delay_millis);
+        testbed.advance_millis(60_000);
+        for client in &testbed.clients {
+            let status = client.engine.get_status(testbed.now);
+            assert_eq!((status.site, status.is_fallback), (expected_site, false));
+        }
+    }
+    testbed.send_burst(1000);
+    assert_eq!(testbed.count_missed_frames(ON_SITE_DEADLINE), 0);
+}
+
+#[test]
 fn slow_wifi_at_attachment_does_not_make_a_remote_site_seem_nearer() {
     for slow_millis in (300..1000).step_by(20) {
         let mut testbed = Testbed::start(1);

@@ -42,6 +42,7 @@ pub struct Testbed {
     pub relays: Vec<Option<Relay>>,
     pub is_partitioned: bool,
     pub is_control_up: bool,
+    pub wan_delay: Duration,
     /// This relay gets no messages from other servers, so it stays on its version.
     pub lagging_relay: Option<usize>,
     /// This relay does not run, and its datagrams queue.
@@ -104,6 +105,7 @@ impl Testbed {
             relays: (0..2 * relays_per_site).map(|_| None).collect(),
             is_partitioned: false,
             is_control_up: true,
+            wan_delay: Duration::from_millis(15),
             relays_per_site,
             lagging_relay: None,
             paused_relay: None,

@@ -12,7 +12,6 @@ use quayvox_routing::{NodeId, SiteId};
 
 use super::{LinkState, Testbed};
 
-const WAN_DELAY: Duration = Duration::from_millis(15);
 const MESSAGE_DELAY: Duration = Duration::from_millis(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -98,7 +97,7 @@ impl Testbed {
         if source == destination {
             Some(Duration::ZERO)
         } else {
-            (!self.is_partitioned).then_some(WAN_DELAY)
+            (!self.is_partitioned).then_some(self.wan_delay)
         }
     }
 

@@ -10,7 +10,7 @@ A client that talks and hears three talkers should use at most 5% of a core, and
 Two AMD EPYC virtual machines differ by a factor of nearly two. On the *busy* one, which also ran
 compilers, a C program that only sleeps used 47 to 83 µs per wake-up, with no consistent difference
 between `ppoll`, `nanosleep` and a `timerfd`. Variants ran there concurrently, for 8 s, each on its own
-reference link. Nine clients with the same sound path and loop spanned 7.3 to 8.2%, so single gains
+reference link. Nine identical clients spanned 7.3 to 8.2%, so single gains
 under 0.5 points are noise. On the *idle* one, release builds alternated three times.
 
 ## Wake-ups against the on-time share
@@ -32,8 +32,21 @@ listener on the reference link, 6.5 ms of device delay, and 50,000 frames a run.
 | 5 ms, but none after a NACK | 10 to 28 | 236, 296 | 6.7, 6.5 |
 | 5 ms: only audio blocks wake the thread | 48 to 73 | 214, 285 | 6.5, 6.6 |
 
-A late first NACK is harmless if its retries are on time. Each row is a setting of the three constants in
+A late first NACK is harmless if its retries are on time. Each row is a setting of the constants in
 `wake_plan.rs`.
+
+That held only for fast devices, which we first overlooked. Three 60 s runs of real pairs on the busy
+machine concealed 2 of 18,014 frames before and 1 after with files. Through PulseAudio, where dropouts had
+raised the device delay, they concealed 193 before and 246 after. The testbed agreed:
+
+| Device delay | Missed of 15,000, waking for everything | With coalescing |
+| --- | --- | --- |
+| 7.5 ms | 10, 4, 2 | 14, 15, 5 |
+| 9 ms | 8, 10, 9 | 25, 28, 24 |
+| 11.5 ms | 11, 9, 8 | 25, 32, 31 |
+
+So nothing is coalesced above 7 ms of device delay. With a 10 ms period, the idle machine then used 4.0 to
+4.7% of a core, not 3.8 to 4.2%. The other figures here precede that rule.
 
 ## Other changes
 
@@ -42,8 +55,8 @@ A late first NACK is harmless if its retries are on time. Each row is a setting 
 | Vectorized interpolation, mixing and peak measurement | Interpolation fell from 2.8 to 1.3% of the profile. Files 7.9 to 7.5%, PulseAudio 8.6 to 8.7% |
 | Gain control reuses the voice detector's score; renewal is polled only with timers | Files: 6.2 to 5.8% |
 | With those: read capture periods together, and ask for timings every 100 ms, not 50 | PulseAudio: 8.9 to 7.6%. Reads were 8% of the profile |
-| The ALSA callback wakes the engine only for a complete frame | With the first row and the slack, on a timer-paced ALSA plugin that imitates a card: 1,062 to 739 wake-ups a second, and 11.9 to 10.8% |
-| An ALSA name that only leads to PulseAudio uses the native backend | Idle machine: 11 to 29% through the plugin, 3.5 to 4.2% natively |
+| The ALSA callback wakes the engine only for a complete frame | With vectorization and coalescing, on a timer-paced ALSA plugin that imitates a card: 1,062 to 739 wake-ups a second, and 11.9 to 10.8% |
+| An ALSA name that only leads to PulseAudio uses the native backend | Idle machine: 11 to 26% through the plugin, 4.0 to 4.2% without it |
 | The screen redraws every 200 ms, not 100 | Its thread: 0.54 to 0.34% |
 
 ## Encoder complexity

@@ -46,7 +46,8 @@ raised the device delay, they concealed 193 before and 246 after. The testbed ag
 | 11.5 ms | 11, 9, 8 | 25, 32, 31 |
 
 So nothing is coalesced above 7 ms of device delay. With a 10 ms period, the idle machine then used 4.0 to
-4.7% of a core, not 3.8 to 4.2%. The other figures here precede that rule.
+4.7% of a core, not 3.8 to 4.2%. The pairs on PulseAudio, in a calmer period, concealed 31 frames before
+and 39 after, and those on files 2 and 2. The other figures here precede that rule.
 
 ## Other changes
 

@@ -92,14 +92,14 @@ class Faults:
             connection = self.cluster.create_connection(self.cluster.controls[0])
             operations = [{"op": next(kinds), "user": user}]
             self.clients.post_change(connection, uuid.uuid4().hex, operations)
-            time.sleep(0.01)
+            time.sleep(0.05)
 
     def stall_microphone_during_rapid_changes(self) -> None:
         """Above 40 changes a second, nodes batch their updates and limit their wake-ups."""
         deadline = time.time() + 6
-        with ThreadPoolExecutor() as pool:
+        with ThreadPoolExecutor(16) as pool:
             tasks = [
-                pool.submit(self.send_rapid_changes, user, deadline) for user in CONTENDED_USERS
+                pool.submit(self.send_rapid_changes, user, deadline) for user in CONTENDED_USERS * 4
             ]
             time.sleep(2.5)
             self.stall_microphone()

@@ -187,6 +187,7 @@ did not yet promise either, seed 9001 has 22 violations of `rejections`, and 4 o
 | After a rollback, all of the last 4,096 rejected keys applied: a lagging relay's older digests evicted them | Reject 4,096 requests, kill one relay per site, reject 4,096 more, roll each control disk back, restart those relays, retry | Fixed in 37596f8 |
 | An undo overwrote a later change, because only the net state was compared; 40 violations with seed 9001 | `leave`, `join`, `leave`, then undo the first | Fixed in 33bb8be |
 | Paced handshakes left headsets with no standby. After a second relay crash 1 s later, the longest gap rose from 60 to 500 ms | Simulate a site of 600 headsets and 3 relays | Since 54a602a, only a relay's sessions after its first 400 wait |
+| Relays that the load test restarts on shared CPUs would all pin their first worker to the same one | By reading 44cabf8 | Fixed in 86e5820 |
 
 Seed 9001 failed in three more ways while the tool was extended:
 
@@ -205,3 +206,10 @@ Seed 9001 failed in three more ways while the tool was extended:
 | 10d3580 tunnels headset datagrams between load workers | Accepted: its delay and loss count against the product. Relays send those datagrams to loopback, so a network card's cost is not measured |
 | d6abdcc removes the tests of input shedding, with the mechanism | As strict: `overload.rs` asserts the same precedence of priority channels, and that deferred input expires |
 | 58d6ab7 no longer lets test headsets wait for their relays | Stricter: it reverts 5a61299 |
+| de823f7 dropped Mumble and the bare loop from the mix, and sustained a load for 2 s, not 3 | Weaker. Both are restored in 5a12229; other runs stay at 2 s, and the mix omits `af_xdp` |
+| 0b40996 holds a benchmark client's timers while its shared socket has a backlog | Accepted: real headsets share no socket. It lowers the number of NACKs that the relay handles |
+| ff182ab expects the first mesh copy after a pause at once | As strict: the counts are still exact, and the second copy must still wait |
+| 54a602a tests paced handshakes with 1,050 headsets, not 450 | As strict: the assertions are unchanged |
+
+A later first NACK on a lossless path (94aa1e8) was suspected of losing frames on nearly clean links. It did not: with 400 simulated
+headsets and 0 to 1% loss, each pair was on time before and after it.

@@ -213,3 +213,19 @@ Seed 9001 failed in three more ways while the tool was extended:
 
 A later first NACK on a lossless path (94aa1e8) was suspected of losing frames on nearly clean links. It did not: with 400 simulated
 headsets and 0 to 1% loss, each pair was on time before and after it.
+
+### Runs at 8a74ed6
+
+Release profile, run concurrently on 28 vCPUs with no builds, for 119 to 129 s each. Each of the 22 checks detected its corrupted history.
+
+| Seed | Change attempts | Acknowledged | Reads | Longest gap | Checks with violations |
+| --- | --- | --- | --- | --- | --- |
+| 9001 | 8,211 | 3,382 | 4,413 | 0.32 s | None |
+| 9101 | 8,052 | 3,150 | 4,074 | 0.64 s | None |
+| 9102 | 9,181 | 3,291 | 4,351 | 0.48 s | None |
+| 9103 | 8,176 | 3,304 | 4,266 | 0.44 s | None |
+| 9104 | 8,822 | 3,467 | 4,392 | 0.45 s | None |
+| 9105 | 8,669 | 3,404 | 4,285 | 0.44 s | None |
+
+The first two findings no longer reproduce, and `simulate --random 3000` has no failure. `tools/seed_bugs.py` needed no update, and the
+simulator's checkers detected all 9 of its bugs.

@@ -49,3 +49,23 @@ and 10% more, with 8% more CPU, in `dispatch-failover`.
 **Wrong guess.** We thought that 12 cores of their own would isolate a load test from compilers on the other cores. `peak` with
 three relays per site fell to 63-66% on time there, before and after these changes alike, with under 1% steal time. The virtual
 CPUs probably share physical cores.
+
+## Commit 5a12229 against it
+
+`docs/results.md` has three scenarios on one machine. Five others ran alternately with `--workers 4`, seeds 1 to 3, on 8-vCPU
+machines whose steal time was 9% to 15% of their busy time. `shift-change` has only the baseline run above.
+
+| | Baseline | 5a12229 |
+| --- | --- | --- |
+| `peak`, 10 ms devices: on site, % | 99.925-99.966 | 99.875-99.973 |
+| `peak-clean`: on time, %; p50, ms | 99.990-99.999; 47.7 | 99.965-100; 47.0-47.1 |
+| `bursty-wifi`: on site, % | 93.59-93.84 | 93.65, 93.70, and 90.91 (invalid) |
+| `control-faults`: on time, % | 99.956-99.992 | 99.995-99.996 |
+| Acknowledgement after a leader crash; after a majority's return, ms | 567-623; 898-1,637 | 606-867; 651-722 |
+| `maintenance`: on time, % | 98.805-99.982 | 99.943-99.999 |
+
+**A suspected regression.** Seed 1 of `relay-faults` had long gaps twice, on two machines: 360 and 620 ms (p99). The second came
+a second after a relay's restart, so we suspected the new overload handling. Three replays of its first 26 s had at most 20 ms.
+In the failed run, the load test's own timers were up to 179 ms late, and most misses were outside the fault's site or window.
+Stopping every process three times for 180 ms gave gaps of that size both before the new handling (p99 560 ms) and with it
+(600 ms). A stall of the machine is therefore the likely cause. Why a gap lasts three times the stall is not traced.

@@ -62,7 +62,20 @@ cost: 31.0 µs before the first suspension, and 27.2 and 28.5 after, on a busy m
 `saturation` first bisected. A level far above saturation left the headsets requesting extra copies, and the following levels
 failed with it: 575,000 pairs per second passed on the way up, and only 325,000 on the way down. It now climbs by 12%.
 
+## A second machine
+
+The whole benchmark took 22 minutes at `5a12229`, on a 32-vCPU machine where each server took about a quarter more CPU time.
+Its idle counters were unusable: a relay's total read 5.7 µs with 8.2 in process, and 19.9 with 6.3. Crews' p99 was 0.95 to
+1.05 ms in the terminal and 1.0 to 1.9 ms in the mix, and the storm took 2.2 to 4.0 s. That run also found
+[a bug](relay-feedback.md#the-deferred-queue-slept), which may explain part of the last figure.
+
+After the fix, `relay-faults` there had a gap p99 of 580 ms on `af_packet` (an invalid run) and 820 ms on `af_xdp` (a valid one,
+with timers up to 105 ms late). Both had it at the same two events, one of them a pause, which closes no socket. We suspect
+overloaded threads of the load test, but did not confirm it. An alternating comparison with `231222e` followed, in which the
+mix had a p99 of 32 to 154 ms on the old code, and 46 and 223 ms on the new. About half of the servers' CPU time was then
+outside the relays, and we did not find out why, so it shows only that neither version meets the target on such a machine.
+
 ## Limits
 
 With two dispatch talkers, the cost falls by a third when their random phases
-overlap and their frames share datagrams; none of the published runs had that.
+overlap and their frames share datagrams.

@@ -55,8 +55,17 @@ forwarder, and are dropped only after 100 ms. Late frames are worth keeping, bec
 By itself it gained little, because of the NACK loop: priority p99 was 67 and 93 ms at 509,000 and 639,000 pairs per second,
 against 30 and 37 ms for the old code on a quieter host. With the record it is 1.7 to 9.3 ms at up to 25% above saturation.
 
+## The deferred queue slept
+
+We had tested deferral only on teams. Dispatch on `af_xdp` then sustained 200,000 pairs per second with mostly idle CPUs. A
+worker that had little to send slept for its poll interval after each 64 deferred datagrams, so the NACKs from a 20 ms stall
+held up frames for 100 ms. Staying awake (`9855952`) gave 1,250,000 on the same machine, with one run per level. The figures
+above precede this fix. Only the benchmark covers it.
+
 ## Open
 
-At twice the sustained load, priority p99 was still 118 to 148 ms, with a median under 2 ms. The load generator is then 96% to
-100% busy, and a relay's socket overflows. We suspect the worker that shares its CPU with the coordinator: in a profile with
+Single runs still have an episode of 100 ms at loads that other runs sustain with a p99 of 2 ms. Its trigger is unknown.
+
+At twice the sustained load, priority p99 is still 56 and 130 ms on teams, with a median under 2 ms. The load generator is then
+93% to 98% busy, and in earlier runs a relay's socket overflowed. We suspect the worker that shares its CPU with the coordinator: in a profile with
 three workers, one got half the time of the others. Lowering the coordinator's priority would delay mutes, so we did not.

@@ -1,19 +1,16 @@
 //! One socket for all clients of a thread, each with its own IP address. A socket per client is cold
 //! at each use, which made the load generator the limit. See journal/relay-benchmark.md.
 
-use std::io::{IoSlice, IoSliceMut};
+use std::io::IoSliceMut;
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::os::fd::AsRawFd;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Context;
 use nix::errno::Errno;
-use nix::libc::{in_addr, in_pktinfo, timespec};
-use nix::sys::socket::{
-    ControlMessage, ControlMessageOwned, MsgFlags, SockaddrIn, SockaddrStorage, recvmsg, sendmsg,
-    setsockopt, sockopt,
-};
-use quayvox_node::udp::bind_server_socket;
+use nix::libc::{in_pktinfo, timespec};
+use nix::sys::socket::{ControlMessageOwned, MsgFlags, SockaddrIn, recvmsg, setsockopt, sockopt};
+use quayvox_node::udp::{bind_server_socket, send_from_address};
 
 use crate::network::{get_client_index, get_client_ip};
 
@@ -70,14 +67,6 @@ impl ClientSocket {
 
     /// A datagram that the kernel refuses is lost, as on a network.
     pub fn send_datagram(&self, client_index: usize, destination: SocketAddr, datagram: &[u8]) {
-        let source = in_addr { s_addr: get_client_ip(client_index).to_bits().to_be() };
-        let info = in_pktinfo { ipi_ifindex: 0, ipi_spec_dst: source, ipi_addr: source };
-        let _ = sendmsg(
-            self.socket.as_raw_fd(),
-            &[IoSlice::new(datagram)],
-            &[ControlMessage::Ipv4PacketInfo(&info)],
-            MsgFlags::empty(),
-            Some(&SockaddrStorage::from(destination)),
-        );
+        let _ = send_from_address(&self.socket, get_client_ip(client_index), destination, datagram);
     }
 }

@@ -3,6 +3,7 @@
 mod address;
 mod receive;
 mod send;
+mod source;
 
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
@@ -12,6 +13,7 @@ pub use receive::ReceiveBatch;
 use rustix::net::sockopt::{Ipv4PathMtuDiscovery, set_ip_mtu_discover};
 pub use send::SendBatch;
 use socket2::{Domain, Socket, Type};
+pub use source::send_from_address;
 
 /// The IP traffic class of DSCP EF (46).
 pub const VOICE_TRAFFIC_CLASS: u8 = 46 << 2;

@@ -1,16 +1,15 @@
 //! One socket that sends from, and receives at, any address of 127.0.0.0/8, in batches.
 
-use std::io::{self, IoSlice, IoSliceMut};
+use std::io::{self, IoSliceMut};
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::os::fd::AsRawFd;
 
 use nix::errno::Errno;
-use nix::libc::{in_addr, in_pktinfo};
+use nix::libc::in_pktinfo;
 use nix::sys::socket::{
-    ControlMessage, ControlMessageOwned, MsgFlags, MultiHeaders, SockaddrIn, SockaddrStorage,
-    recvmmsg, sendmsg, setsockopt, sockopt,
+    ControlMessageOwned, MsgFlags, MultiHeaders, SockaddrIn, recvmmsg, setsockopt, sockopt,
 };
-use quayvox_node::udp::bind_server_socket;
+use quayvox_node::udp::{bind_server_socket, send_from_address};
 use quayvox_protocol::machine::MAX_DATAGRAM_SIZE;
 
 const BATCH_SIZE: usize = 32;
@@ -28,16 +27,8 @@ impl LoopbackSocket {
     }
 
     pub fn send_datagram(&self, source: Ipv4Addr, destination: SocketAddr, payload: &[u8]) {
-        let source = in_addr { s_addr: source.to_bits().to_be() };
-        let information = in_pktinfo { ipi_ifindex: 0, ipi_spec_dst: source, ipi_addr: source };
         // A full socket buffer is packet loss, as on a real network.
-        let _ = sendmsg(
-            self.socket.as_raw_fd(),
-            &[IoSlice::new(payload)],
-            &[ControlMessage::Ipv4PacketInfo(&information)],
-            MsgFlags::empty(),
-            Some(&SockaddrStorage::from(destination)),
-        );
+        let _ = send_from_address(&self.socket, source, destination, payload);
     }
 
     /// Passes each queued datagram to `handle_datagram`, after its source and its destination. It

@@ -85,13 +85,17 @@ def read_usage_samples(report: Report, role: str, key: str) -> list[float]:
     return [float(entry[role][key] or 0) for entry in report["server_timeline"]]
 
 
+def compute_growth_ratio(samples: list[float]) -> float:
+    """Return the peak of the last third of `samples` over that of the middle third."""
+    third = len(samples) // 3
+    return max(samples[-third:]) / max(samples[third:-third])
+
+
 def limit_growth(role: str, key: str) -> Target:
     """Return a limit on the peak of a run's last third, relative to that of its middle third."""
 
     def read_ratio(report: Report) -> float:
-        samples = read_usage_samples(report, role, key)
-        third = len(samples) // 3
-        return max(samples[-third:]) / max(samples[third:-third])
+        return compute_growth_ratio(read_usage_samples(report, role, key))
 
     return Target(
         f"{role} `{key}`, last third over middle third", read_ratio, "at most", MAX_GROWTH_RATIO

@@ -19,7 +19,7 @@ from http import HTTPStatus
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from acceptance_targets import MAX_GROWTH_RATIO
+from acceptance_targets import MAX_GROWTH_RATIO, compute_growth_ratio
 from local_cluster import Cluster, run_cluster
 
 USER_COUNT = 9000
@@ -139,12 +139,8 @@ def measure_cluster(cluster: Cluster, arguments: argparse.Namespace) -> list[Usa
 
 def list_growing_columns(rows: list[Usage]) -> list[str]:
     """Return the labels whose peak grows from the middle third of `rows` to the last third."""
-    third = len(rows) // 3
-    middle, last = (
-        {label: max(row[label] for row in part) for label in rows[0]}
-        for part in (rows[third:-third], rows[-third:])
-    )
-    return [label for label in last if last[label] > middle[label] * MAX_GROWTH_RATIO]
+    ratios = {label: compute_growth_ratio([row[label] for row in rows]) for label in rows[0]}
+    return [label for label, ratio in ratios.items() if ratio > MAX_GROWTH_RATIO]
 
 
 def main() -> None:

@@ -105,7 +105,20 @@ impl Disk {
     }
 
     fn commit_batch(&mut self, batch: &WriteBatch) -> Result<(), redb::Error> {
-        let database = self.database.take().map_or_else(&self.open_database, Ok)?;
+        let mut database = self.database.take().map_or_else(&self.open_database, Ok)?;
+        // Experiment: see journal/storage-growth.md.
+        let is_rewrite = batch.operations.iter().any(|operation| {
+            use quayvox_protocol::storage::WriteOperation::Put;
+            matches!(operation, Put { value, .. } if value.len() > 128 << 10)
+        });
+        let policy = std::env::var("COMPACTION").ok().filter(|_| is_rewrite).unwrap_or_default();
+        let mode = match policy.ends_with("pack") {
+            true => redb::CompactionMode::Maximum,
+            false => redb::CompactionMode::Balanced,
+        };
+        if policy.starts_with("before") {
+            database.compact(mode)?;
+        }
         let transaction = database.begin_write()?;
         apply_operations(&transaction, &batch.operations)?;
         {
@@ -115,6 +128,9 @@ impl Disk {
             metadata.insert("count", self.counter.count)?;
         }
         transaction.commit()?;
+        if policy.starts_with("after") {
+            database.compact(mode)?;
+        }
         self.database = Some(database);
         Ok(())
     }

@@ -7,7 +7,7 @@ use quayvox_control::{Config, Control, State};
 use quayvox_node::disk::DATABASE_FILE_NAME;
 use quayvox_node::{Credentials, Disk};
 use quayvox_protocol::machine::{Persistent, Timed};
-use quayvox_protocol::storage::DiskState;
+use quayvox_protocol::storage::{DiskState, WriteBatch, WriteOperation};
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::Identity;
 use quayvox_relay::{Relay, RelayConfig};
@@ -39,7 +39,18 @@ fn open_data_directory(format_version: u32, file_name: &str) -> DiskState {
         flate2::read::GzDecoder::new(File::open(get_path(format_version, file_name)).unwrap());
     let mut database = File::create(directory.path().join(DATABASE_FILE_NAME)).unwrap();
     std::io::copy(&mut contents, &mut database).unwrap();
-    Disk::open(directory.path(), &directory.path().join("run")).unwrap().1
+    let open_disk = || Disk::open(directory.path(), &directory.path().join("run")).unwrap();
+    let (mut disk, state) = open_disk();
+
+    // A large value causes a compaction, which must keep each entry.
+    let operation = WriteOperation::Put { key: vec![0], value: vec![1; 1 << 20].into() };
+    let batch = WriteBatch { operations: vec![operation], is_current: false };
+    disk.write(&batch).unwrap();
+    drop(disk);
+    let mut expected = state.entries.clone();
+    batch.apply_to(&mut expected);
+    assert!(open_disk().1.entries == expected);
+    state
 }
 
 fn assert_contents(format_version: u32, state: &State) {

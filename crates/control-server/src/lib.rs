@@ -73,7 +73,9 @@ pub fn run_control_node(config: &NodeConfig, api_hosts: Vec<String>) -> anyhow::
     let authority = Arc::new(CertificateAuthority::load(&credentials.tls.ca_certificate, ca_key)?);
 
     let clock = Clock::new();
-    let (disk, disk_state) = Disk::open(&config.data_dir, &config.runtime_dir)?;
+    let (mut disk, disk_state) = Disk::open(&config.data_dir, &config.runtime_dir)?;
+    // Every acknowledgement would wait for it.
+    disk.disable_compaction();
     let is_disk_current = disk_state.is_current;
     let control_config = Config::new(node.id, credentials.topology.clone());
     let control = Control::new(control_config, disk_state, rand::random(), clock.now())

@@ -14,8 +14,12 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
-use quayvox_protocol::storage::{DiskState, Entries, WriteBatch, WriteCounter, WriteError};
-use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, TableError};
+use quayvox_protocol::storage::{
+    DiskState, Entries, WriteBatch, WriteCounter, WriteError, WriteOperation,
+};
+use redb::{
+    CompactionMode, Database, ReadableDatabase, ReadableTable, TableDefinition, TableError,
+};
 use runtime_record::RuntimeRecord;
 use tables::{apply_operations, read_entries};
 pub(crate) use writer::DiskWriter;
@@ -25,6 +29,8 @@ pub const DATABASE_FILE_NAME: &str = "state.redb";
 const METADATA: TableDefinition<&str, u64> = TableDefinition::new("metadata");
 /// State machines keep their state in memory, so only the B-tree's upper pages are read again.
 const CACHE_SIZE: usize = 4 << 20;
+/// In bytes. A batch with a larger value starts with a compaction.
+const LARGE_VALUE_SIZE: usize = 128 << 10;
 
 #[derive(Debug, thiserror::Error)]
 pub enum OpenDiskError {
@@ -49,6 +55,7 @@ pub struct Disk {
     database: Option<Database>,
     counter: WriteCounter,
     record: RuntimeRecord,
+    is_compaction_enabled: bool,
 }
 
 impl Disk {
@@ -92,8 +99,21 @@ impl Disk {
             _ => record.delete().map(|()| WriteCounter { epoch: rand::random(), count: 0 }),
         }
         .map_err(convert_error)?;
-        let disk = Self { open_database, database: Some(database), counter, record };
+        let disk = Self {
+            open_database,
+            database: Some(database),
+            counter,
+            record,
+            is_compaction_enabled: true,
+        };
         Ok((disk, DiskState { entries, is_current }))
+    }
+
+    /// Compaction keeps the file near the size of its contents plus the largest value, but adds
+    /// several syncs to the write of that value. Without it, the file levels off at up to twice
+    /// that size. See `journal/storage-growth.md`.
+    pub fn disable_compaction(&mut self) {
+        self.is_compaction_enabled = false;
     }
 
     /// Applies `batch` atomically, syncs it, and then updates the runtime record.
@@ -106,18 +126,10 @@ impl Disk {
 
     fn commit_batch(&mut self, batch: &WriteBatch) -> Result<(), redb::Error> {
         let mut database = self.database.take().map_or_else(&self.open_database, Ok)?;
-        // Experiment: see journal/storage-growth.md.
-        let is_rewrite = batch.operations.iter().any(|operation| {
-            use quayvox_protocol::storage::WriteOperation::Put;
-            matches!(operation, Put { value, .. } if value.len() > 128 << 10)
-        });
-        let policy = std::env::var("COMPACTION").ok().filter(|_| is_rewrite).unwrap_or_default();
-        let mode = match policy.ends_with("pack") {
-            true => redb::CompactionMode::Maximum,
-            false => redb::CompactionMode::Balanced,
-        };
-        if policy.starts_with("before") {
-            database.compact(mode)?;
+        // redb prefers its smallest free block, even in a hole of the sparse file. A compaction
+        // releases the free blocks, so the value occupies only as many pages as it needs.
+        if self.is_compaction_enabled && has_large_value(batch) {
+            database.compact(CompactionMode::Balanced)?;
         }
         let transaction = database.begin_write()?;
         apply_operations(&transaction, &batch.operations)?;
@@ -128,12 +140,16 @@ impl Disk {
             metadata.insert("count", self.counter.count)?;
         }
         transaction.commit()?;
-        if policy.starts_with("after") {
-            database.compact(mode)?;
-        }
         self.database = Some(database);
         Ok(())
     }
+}
+
+fn has_large_value(batch: &WriteBatch) -> bool {
+    batch.operations.iter().any(|operation| match operation {
+        WriteOperation::Put { value, .. } => value.len() > LARGE_VALUE_SIZE,
+        WriteOperation::DeleteRange(_) => false,
+    })
 }
 
 fn create_private_directory(path: &Path) -> io::Result<()> {

@@ -1,4 +1,5 @@
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 
 use quayvox_protocol::storage::WriteOperation;
 use rand::rngs::SmallRng;
@@ -35,13 +36,28 @@ fn open_storage(storage: &FaultyStorage, runtime_directory: &TempDir) -> (Disk, 
 
 #[test]
 fn power_loss_keeps_confirmed_batches_and_tears_none() {
+    check_power_losses(40, draw_batch);
+}
+
+#[test]
+fn power_loss_during_compaction_keeps_confirmed_batches() {
+    check_power_losses(600, |random| {
+        let size = LARGE_VALUE_SIZE + random.random_range(1..100_000);
+        let mut batch = create_batch(20, vec![random.random(); size]);
+        batch.operations.extend(draw_batch(random).operations);
+        batch
+    });
+}
+
+fn check_power_losses(max_operation_count: usize, draw_batch: fn(&mut SmallRng) -> WriteBatch) {
     for seed in 0..40 {
         let (mut random, runtime_directory) = (SmallRng::seed_from_u64(seed), tempdir().unwrap());
         let storage = FaultyStorage::default();
         let (mut disk, _) = open_storage(&storage, &runtime_directory);
         let mut confirmed = Entries::new();
         for _ in 0..10 {
-            storage.lock_state().operation_budget = Some(random.random_range(0..40));
+            storage.lock_state().operation_budget =
+                Some(random.random_range(0..max_operation_count));
             let mut attempted = confirmed.clone();
             loop {
                 let batch = draw_batch(&mut random);
@@ -172,11 +188,22 @@ fn refuses_newer_format_version() {
 
 #[test]
 fn rewriting_a_growing_value_needs_little_more_than_two_copies() {
-    use std::os::unix::fs::MetadataExt;
-
     let directories = Directories::with_one_batch();
     let (mut disk, _) = directories.open_disk().unwrap();
-    for size in (1_000_000..2_500_000).step_by(100_000) {
+    disk.disable_compaction();
+    check_disk_use(&directories, disk, (1_000_000..2_500_000).step_by(100_000));
+}
+
+#[test]
+fn compaction_makes_disk_use_follow_a_value_that_grows_and_shrinks() {
+    let directories = Directories::with_one_batch();
+    let (disk, _) = directories.open_disk().unwrap();
+    let sizes = (500_000..1_500_000).step_by(20_000);
+    check_disk_use(&directories, disk, sizes.clone().chain(sizes.rev()));
+}
+
+fn check_disk_use(directories: &Directories, mut disk: Disk, sizes: impl Iterator<Item = usize>) {
+    for size in sizes {
         disk.write(&create_batch(0, vec![1; size])).unwrap();
         (1..4).for_each(|key| disk.write(&create_batch(key, vec![key; 100])).unwrap());
         let metadata = fs::metadata(directories.data.path().join(DATABASE_FILE_NAME)).unwrap();

@@ -26,6 +26,18 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} cannot write to its data_dir. Free space or replace the disk."
+      - alert: QuayvoxDiskSpaceLow
+        expr: quayvox_control_disk_available_bytes < 1e9
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has under 1 GB free. Move old files out of data_dir/audit-archive."
+      - alert: QuayvoxAuditArchiveFailing
+        expr: quayvox_control_archive_failing == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} cannot archive audit records, and will refuse changes. Its log has the cause."
       - alert: QuayvoxForkDetected
         expr: quayvox_relay_fork_detected == 1
         for: 0m

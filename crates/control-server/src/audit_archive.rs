@@ -14,40 +14,91 @@ use quayvox_node::files::write_private_file;
 use quayvox_routing::Revision;
 
 use crate::Server;
+use crate::handle::Input;
 use crate::routes::{describe_record, write_csv};
 
+pub const OVERDUE_MESSAGE: &str = "the control node cannot write to data_dir/audit-archive, and further \
+                                   changes would lose audit records; free some space";
 const DIRECTORY_NAME: &str = "audit-archive";
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
-const RETRY_INTERVAL: Duration = Duration::from_secs(10);
+/// In bytes. A segment is archived once it precedes this much of the log.
+const ARCHIVAL_THRESHOLD: usize = MAX_AUDIT_SIZE / 2;
 
-pub fn archive_old_records(server: Arc<Server>, data_directory: PathBuf) {
-    let directory = data_directory.join(DIRECTORY_NAME);
-    let mut archived_digests = HashSet::new();
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum ArchiveStatus {
+    #[default]
+    Healthy,
+    Failing,
+    /// Further changes would soon drop records that are not archived, so the node refuses them.
+    Overdue,
+}
+
+pub fn archive_old_records(server: Arc<Server>) {
+    let mut archive = Archive::new(server.data_directory.join(DIRECTORY_NAME), ARCHIVAL_THRESHOLD);
     loop {
+        let status = archive.archive_log(&server.control.get_state().audit);
+        server.control.send_input(Input::SetArchiveStatus(status));
         sleep(POLL_INTERVAL);
-        let audit = server.control.get_state().audit.clone();
-        let result =
-            archive_segments(&directory, &audit, MAX_AUDIT_SIZE / 2, &mut archived_digests);
-        if let Err(error) = result {
-            tracing::error!("cannot archive audit records in {directory:?}: {error:#}");
-            sleep(RETRY_INTERVAL);
-        }
     }
 }
 
-/// Archives the segments that a log of `recent_size` bytes would drop.
-fn archive_segments(
-    directory: &Path,
-    audit: &AuditLog,
-    recent_size: usize,
-    archived_digests: &mut HashSet<u64>,
-) -> anyhow::Result<()> {
-    let iter_due = || audit.iter_segments_beyond(recent_size);
-    for segment in iter_due().filter(|segment| !archived_digests.contains(&segment.digest)) {
-        write_segment(directory, segment)?;
+#[derive(Default)]
+struct Archive {
+    directory: PathBuf,
+    /// See [`ARCHIVAL_THRESHOLD`].
+    threshold: usize,
+    archived_digests: HashSet<u64>,
+    /// The log at the last successful poll. A large change can drop segments before they are due.
+    previous_log: AuditLog,
+    status: ArchiveStatus,
+}
+
+impl Archive {
+    fn new(directory: PathBuf, threshold: usize) -> Self {
+        Self { directory, threshold, ..Self::default() }
     }
-    *archived_digests = iter_due().map(|segment| segment.digest).collect();
-    Ok(())
+
+    fn archive_log(&mut self, audit: &AuditLog) -> ArchiveStatus {
+        let result = self.write_due_segments(audit);
+        let is_overdue = audit
+            .iter_segments_beyond(self.threshold * 3 / 2)
+            .any(|segment| !self.archived_digests.contains(&segment.digest));
+        let status = match result {
+            Ok(()) => ArchiveStatus::Healthy,
+            Err(_) if is_overdue => ArchiveStatus::Overdue,
+            Err(_) => ArchiveStatus::Failing,
+        };
+        let directory = &self.directory;
+        match result {
+            _ if status == self.status => {}
+            Ok(()) => tracing::info!("audit archive writes succeed again"),
+            Err(error) => {
+                tracing::error!(?status, "cannot archive audit records in {directory:?}: {error:#}")
+            }
+        }
+        self.status = status;
+        status
+    }
+
+    fn write_due_segments(&mut self, audit: &AuditLog) -> anyhow::Result<()> {
+        let iter_due = || audit.iter_segments_beyond(self.threshold);
+        let first_revision = match audit.get_segments().front() {
+            Some(segment) => Some(segment.get_base_revision()),
+            None => audit.iter().next().map(|record| record.delta.get_base_revision()),
+        };
+        let previous = self.previous_log.get_segments().iter();
+        let dropped =
+            previous.take_while(|segment| Some(segment.get_last_revision()) <= first_revision);
+        for segment in dropped.chain(iter_due()) {
+            if !self.archived_digests.contains(&segment.digest) {
+                write_segment(&self.directory, segment)?;
+                self.archived_digests.insert(segment.digest);
+            }
+        }
+        self.archived_digests = iter_due().map(|segment| segment.digest).collect();
+        self.previous_log = audit.clone();
+        Ok(())
+    }
 }
 
 fn write_segment(directory: &Path, segment: &AuditSegment) -> anyhow::Result<()> {
@@ -65,24 +116,67 @@ fn write_segment(directory: &Path, segment: &AuditSegment) -> anyhow::Result<()>
     Ok(write_private_file(&path, &encoder.finish()?)?)
 }
 
-#[test]
-fn each_change_is_in_the_archive_or_in_the_trimmed_state() {
-    let (directory, change_count) = (tempfile::tempdir().unwrap(), 5000);
-    let mut state = quayvox_control::State::default();
-    for index in 0..change_count {
-        let operation = quayvox_routing::Operation::add_user(&format!("user{index}"));
-        let change = quayvox_routing::Change::from(operation);
-        state.apply_request(&quayvox_control::Request::new(index.to_string(), &change)).unwrap();
-    }
-    let recent_size = state.audit.get_size() / 2;
-    archive_segments(directory.path(), &state.audit, recent_size, &mut HashSet::new()).unwrap();
-    state.trim_audit(recent_size);
+#[cfg(test)]
+mod tests {
+    use quayvox_control::State;
 
-    let texts = directory.path().read_dir().unwrap().map(|entry| {
-        let file = std::fs::File::open(entry.unwrap().path()).unwrap();
-        std::io::read_to_string(flate2::read::GzDecoder::new(file)).unwrap()
-    });
-    let archived_count = String::from_iter(texts).matches(",add user user").count();
-    assert!(archived_count > 0);
-    assert_eq!(archived_count + state.audit.iter().count(), change_count);
+    use super::*;
+
+    fn add_users(state: &mut State, indexes: std::ops::Range<usize>) {
+        for index in indexes {
+            let operation = quayvox_routing::Operation::add_user(&format!("user{index}"));
+            let change = quayvox_routing::Change::from(operation);
+            state
+                .apply_request(&quayvox_control::Request::new(index.to_string(), &change))
+                .unwrap();
+        }
+    }
+
+    #[test]
+    fn failing_archive_is_overdue_before_the_state_drops_a_record() {
+        let (file, mut state) = (tempfile::NamedTempFile::new().unwrap(), State::default());
+        add_users(&mut state, 0..5000);
+        let threshold = state.audit.get_size() * 9 / 10;
+        let mut archive = Archive::new(file.path().into(), threshold);
+        assert_eq!(archive.archive_log(&state.audit), ArchiveStatus::Failing);
+
+        add_users(&mut state, 5000..8000);
+        assert!(state.audit.get_size() < 2 * threshold);
+        assert_eq!(archive.archive_log(&state.audit), ArchiveStatus::Overdue);
+
+        let directory = tempfile::tempdir().unwrap();
+        archive.directory = directory.path().into();
+        assert_eq!(archive.archive_log(&state.audit), ArchiveStatus::Healthy);
+    }
+
+    #[test]
+    fn each_change_is_in_the_archive_or_in_the_trimmed_state() {
+        let (directory, change_count) = (tempfile::tempdir().unwrap(), 5000);
+        let mut state = State::default();
+        add_users(&mut state, 0..change_count);
+        let recent_size = state.audit.get_size() / 2;
+        let mut archive = Archive::new(directory.path().into(), recent_size);
+        assert_eq!(archive.archive_log(&state.audit), ArchiveStatus::Healthy);
+        state.trim_audit(recent_size);
+        assert!(count_archived_changes(directory.path()) > 0);
+        assert_eq!(
+            count_archived_changes(directory.path()) + state.audit.iter().count(),
+            change_count
+        );
+
+        state.trim_audit(recent_size / 4);
+        assert_eq!(archive.archive_log(&state.audit), ArchiveStatus::Healthy);
+        assert_eq!(
+            count_archived_changes(directory.path()) + state.audit.iter().count(),
+            change_count
+        );
+    }
+
+    fn count_archived_changes(directory: &Path) -> usize {
+        let texts = directory.read_dir().unwrap().map(|entry| {
+            let file = std::fs::File::open(entry.unwrap().path()).unwrap();
+            std::io::read_to_string(flate2::read::GzDecoder::new(file)).unwrap()
+        });
+        String::from_iter(texts).matches(",add user user").count()
+    }
 }

@@ -92,6 +92,7 @@ impl Driver {
                 self.replies.insert(self.control.submit_read(now), reply);
             }
             Input::PublishAlert(alert) => self.control.publish_alert(alert),
+            Input::SetArchiveStatus(status) => self.state.archive_status = status,
             Input::ForceRecovery => self.control.force_recovery(now),
             Input::BeginShutdown => {
                 self.state.is_shutting_down = true;

@@ -13,6 +13,7 @@ use quayvox_protocol::access::Alert;
 use quayvox_routing::Revision;
 use tokio::sync::{Semaphore, oneshot};
 
+use crate::audit_archive::{ArchiveStatus, OVERDUE_MESSAGE};
 use crate::http::{HttpError, HttpResult};
 use crate::state::NodeState;
 
@@ -23,6 +24,7 @@ pub enum Input {
     Submit(Box<Request>, oneshot::Sender<Outcome>),
     Read(oneshot::Sender<Outcome>),
     PublishAlert(Alert),
+    SetArchiveStatus(ArchiveStatus),
     ForceRecovery,
     BeginShutdown,
 }
@@ -83,6 +85,10 @@ impl ControlHandle {
 
     /// Sets the request's time. `Ok` means acknowledged, and included in `get_state`.
     pub async fn submit_request(&self, request: Request) -> HttpResult<Revision> {
+        if self.get_state().archive_status == ArchiveStatus::Overdue {
+            self.outcome_counts.refused.fetch_add(1, Ordering::Relaxed);
+            return Err(HttpError::new(ErrorCode::Refused, OVERDUE_MESSAGE));
+        }
         let request = Box::new(Request { time_ms: Timestamp::now().as_millisecond(), ..request });
         let outcome = self.request_outcome(|reply| Input::Submit(request, reply)).await;
         let count = match outcome {

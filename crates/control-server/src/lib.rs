@@ -21,6 +21,7 @@ mod soft_state;
 mod state;
 
 use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -53,6 +54,7 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 /// What all request handlers share.
 struct Server {
     control: ControlHandle,
+    data_directory: PathBuf,
     authority: Arc<CertificateAuthority>,
     secret: ClusterSecret,
     board: board::Board,
@@ -101,6 +103,7 @@ pub fn run_control_node(config: &NodeConfig, api_hosts: Vec<String>) -> anyhow::
     let tls = TlsSource { authority: authority.clone(), hosts };
     let server = Arc::new(Server {
         control,
+        data_directory: config.data_dir.clone(),
         secret: ClusterSecret::new(&authority.export_private_key()),
         authority,
         board: board::Board::default(),
@@ -111,8 +114,8 @@ pub fn run_control_node(config: &NodeConfig, api_hosts: Vec<String>) -> anyhow::
         spawn_monitoring_server(address, server.clone())?;
     }
     tracing::info!(name = &*node.name, %api_listen, is_disk_current, "control node started");
-    let (archived_server, data_directory) = (server.clone(), config.data_dir.clone());
-    runtime.spawn_blocking(|| audit_archive::archive_old_records(archived_server, data_directory));
+    let archived_server = server.clone();
+    runtime.spawn_blocking(|| audit_archive::archive_old_records(archived_server));
     let api_task = runtime.spawn(serve_api(server, listener, tls, shutdown_flag));
     driver.run_until(|| api_task.is_finished())?;
     let result = runtime.block_on(api_task)?;

@@ -3,9 +3,11 @@
 use std::sync::atomic::Ordering;
 
 use quayvox_api::types::NodeHealth;
+use quayvox_node::files::read_available_space;
 use quayvox_node::monitoring::{Metric, Monitor};
 
 use crate::Server;
+use crate::audit_archive::ArchiveStatus;
 use crate::state::NodeState;
 
 impl Monitor for Server {
@@ -18,6 +20,9 @@ impl Monitor for Server {
             "Open board streams",
             subscriber_count,
         ));
+        metrics.extend(read_available_space(&self.data_directory).ok().map(|size| {
+            Metric::new_gauge("control_disk_available_bytes", "Free space in data_dir", size as f64)
+        }));
         let counts = &self.control.outcome_counts;
         for (outcome, count) in [
             ("acknowledged", &counts.acknowledged),
@@ -70,11 +75,13 @@ fn collect_gauges(state: &NodeState) -> Vec<Metric> {
     let (status, cluster) = (&state.status, state.build_status());
     let active_alerts =
         state.soft.alerts.iter().filter(|record| record.alert.acknowledged_by.is_none());
+    let is_archive_failing = state.archive_status != ArchiveStatus::Healthy;
     let gauges = [
         ("control_ready", "1 if the node accepts changes", f64::from(state.accepts_requests)),
         ("control_leader", "1 on the leader", status.is_leader().into()),
         ("control_recovering", "1 while the disk may be old", status.is_recovering.into()),
         ("control_disk_failing", "1 while disk writes fail", status.disk_error.is_some().into()),
+        ("control_archive_failing", "1 while audit archive writes fail", is_archive_failing.into()),
         ("control_term", "The Raft term", status.term as f64),
         ("control_voters", "Raft voters", status.voters.len() as f64),
         ("control_version", "The applied routing version", cluster.version.0 as f64),

@@ -7,6 +7,7 @@ use quayvox_control::{Refusal, State, Status};
 use quayvox_node::quic::Statistics;
 use quayvox_routing::{Node, NodeId, Revision, Role, SiteId, Topology, UserId};
 
+use crate::audit_archive::{ArchiveStatus, OVERDUE_MESSAGE};
 use crate::checkpoints::Checkpoints;
 use crate::soft_state::SoftState;
 
@@ -20,6 +21,7 @@ pub struct NodeState {
     pub transport: Statistics,
     /// From the credentials file; it names the nodes while the disk is empty.
     pub seed_topology: Arc<Topology>,
+    pub archive_status: ArchiveStatus,
     pub accepts_requests: bool,
     pub is_shutting_down: bool,
 }
@@ -53,8 +55,11 @@ impl NodeState {
         let nodes = awaited_nodes.iter().map(|node| self.get_node_name(*node));
         let awaited: Vec<_> =
             nodes.chain(awaited_sites.iter().map(|site| self.get_site_name(*site))).collect();
+        let is_archive_overdue = self.archive_status == ArchiveStatus::Overdue;
         let mut message = if self.is_shutting_down {
             "this control node is shutting down".into()
+        } else if is_archive_overdue {
+            OVERDUE_MESSAGE.into()
         } else if self.accepts_requests {
             "ready".into()
         } else if disk_error.is_some() {
@@ -69,7 +74,7 @@ impl NodeState {
         if !awaited.is_empty() {
             message += &format!("; waiting for {}", awaited.join(", "));
         }
-        let ready = self.accepts_requests && !self.is_shutting_down;
+        let ready = self.accepts_requests && !self.is_shutting_down && !is_archive_overdue;
         Health { ready, recovering: *is_recovering, message }
     }
 

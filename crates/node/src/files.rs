@@ -1,4 +1,4 @@
-//! Reading and atomic replacement of small files.
+//! Reading and atomic replacement of small files, and free space.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -40,6 +40,12 @@ pub fn write_private_file(path: &Path, contents: &[u8]) -> Result<(), FileError>
         File::open(directory)?.sync_all()
     };
     write().map_err(|cause| FileError::Write { path: path.into(), cause })
+}
+
+/// Returns the bytes that an unprivileged process can still write to the file system of `path`.
+pub fn read_available_space(path: &Path) -> io::Result<u64> {
+    let statistics = rustix::fs::statvfs(path)?;
+    Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
 }
 
 pub(crate) fn get_parent_directory(path: &Path) -> &Path {

@@ -16,7 +16,7 @@ cd "$work_directory"
 root=debian/tmp
 documentation=$root/usr/share/doc/quayvox
 install -D -s "$binary" $root/usr/bin/quayvox
-install -D -t $root/DEBIAN "$packaging"/debian/{postinst,prerm}
+install -D -t $root/DEBIAN "$packaging"/debian/{postinst,prerm,postrm}
 install -D -m 644 "$packaging/sysusers.conf" $root/usr/lib/sysusers.d/quayvox.conf
 install -D -m 644 "$packaging/sysctl.conf" $root/usr/lib/sysctl.d/60-quayvox.conf
 install -D -m 644 "$packaging/../LICENSE" $documentation/copyright

@@ -37,14 +37,14 @@ pub(crate) struct Relays {
     connections: BTreeMap<ConnectionId, NodeId>,
     pub deltas: DeltaLog,
     /// `None` if a subscriber may be behind.
-    distributed: Option<Revision>,
-    head: Option<Revision>,
+    distributed_revision: Option<Revision>,
+    head_revision: Option<Revision>,
     /// A leaky bucket of the bytes in paced updates.
     bulk_size: usize,
     bulk_count: u64,
     /// A leaky bucket of new revisions.
     revision_count: u32,
-    counted: Option<Revision>,
+    counted_revision: Option<Revision>,
     has_distributed_in_tick: bool,
     /// The newest rejection that every subscriber has been sent.
     distributed_rejection: Option<u64>,
@@ -106,7 +106,7 @@ impl Relays {
             Ok(RelayToControl::Status(report)) => link.report = Some((*report, now)),
             Ok(RelayToControl::Subscribe(request)) => {
                 (link.is_subscribed, link.sent) = (true, request.revision.map(Into::into));
-                (self.distributed, self.distributed_rejection) = (None, None);
+                (self.distributed_revision, self.distributed_rejection) = (None, None);
             }
             Ok(RelayToControl::Unsubscribe(())) => link.is_subscribed = false,
             Ok(_) | Err(DecodeEnvelopeError::UnknownKind) => {}
@@ -145,7 +145,7 @@ impl Relays {
     /// Called once for each tick.
     pub fn replenish_budget(&mut self) {
         if self.bulk_size >= BULK_BURST_SIZE {
-            self.distributed = None;
+            self.distributed_revision = None;
         }
         self.bulk_size = self.bulk_size.saturating_sub(BULK_SIZE_PER_TICK);
         self.revision_count = self.revision_count.saturating_sub(IMMEDIATE_UPDATES_PER_TICK);
@@ -176,16 +176,16 @@ impl Relays {
     /// revision share one encoded update.
     pub fn distribute_snapshot(&mut self, head: &Snapshot) {
         let revision = Some(head.revision);
-        if std::mem::replace(&mut self.counted, revision) != revision {
+        if std::mem::replace(&mut self.counted_revision, revision) != revision {
             self.revision_count = (self.revision_count + 1).min(2 * IMMEDIATE_UPDATE_BURST);
         }
         let awaits_tick =
             self.has_distributed_in_tick && self.revision_count > IMMEDIATE_UPDATE_BURST;
-        if awaits_tick || std::mem::replace(&mut self.distributed, revision) == revision {
+        if awaits_tick || std::mem::replace(&mut self.distributed_revision, revision) == revision {
             return;
         }
         self.has_distributed_in_tick = true;
-        let previous_head = std::mem::replace(&mut self.head, revision);
+        let previous_head = std::mem::replace(&mut self.head_revision, revision);
         let mut links: Vec<_> = self
             .links
             .values_mut()

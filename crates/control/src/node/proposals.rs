@@ -77,11 +77,10 @@ impl Control {
 
     pub(super) fn finish_round(&mut self, read: ReadState) {
         let Some(leadership) = &mut self.leadership else { return };
-        let position =
+        let index =
             leadership.rounds.iter().position(|(round, _)| read.request_ctx == round.to_be_bytes());
-        let Some(position) = position else { return };
-        let batch: Batch =
-            leadership.rounds.drain(..=position).flat_map(|(_, batch)| batch).collect();
+        let Some(index) = index else { return };
+        let batch: Batch = leadership.rounds.drain(..=index).flat_map(|(_, batch)| batch).collect();
         if !self.can_propose() || self.raft.store().is_unverified() {
             return self.refuse_batch(batch);
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use quayvox_routing::operation::AddHeadset;
 use quayvox_routing::{Change, MAX_NAME_LENGTH, NodeId, UserId, fold_name};
 
-use super::apply::{check_limit, reject_as_invalid};
+use super::apply::{check_limit, reject_as_invalid, reject_as_missing};
 use super::changes::check_site;
 use super::revocations::retain_records;
 use crate::*;
@@ -176,10 +176,6 @@ impl State {
         }
         Ok(())
     }
-}
-
-pub(super) fn reject_as_missing(kind: &str, name: &str) -> Rejection {
-    RejectionKind::NotFound.with_message(format!("{kind} {name:?} does not exist"))
 }
 
 fn check_name(name: &str) -> Result<(), Rejection> {

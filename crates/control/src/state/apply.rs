@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use quayvox_routing::{Revision, Snapshot};
 
-use super::keys::{KeyResult, compute_fingerprint, digest_key};
+use super::digests::{compute_fingerprint, digest_key};
+use super::keys::KeyResult;
 use crate::*;
 
 pub(crate) type CommandResult = Result<Revision, Rejection>;
@@ -88,6 +89,10 @@ impl State {
 
 pub(super) fn reject_as_invalid(error: impl ToString) -> Rejection {
     RejectionKind::Invalid.with_message(error)
+}
+
+pub(super) fn reject_as_missing(kind: &str, name: &str) -> Rejection {
+    RejectionKind::NotFound.with_message(format!("{kind} {name:?} does not exist"))
 }
 
 pub(super) fn check_limit(kind: &str, count: usize, max_count: usize) -> Result<(), Rejection> {

@@ -11,7 +11,7 @@ use prost::Message;
 use quayvox_protocol::access::WireRevision;
 use quayvox_routing::{ChainHash, Revision};
 
-use super::keys::digest_bytes;
+use super::digests::digest_bytes;
 use crate::{AuditRecord, MAX_REQUEST_SIZE};
 
 /// In bytes: the largest change, and its inverse.

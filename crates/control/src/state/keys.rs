@@ -5,56 +5,15 @@ use std::collections::BTreeMap;
 use imbl::{OrdMap, Vector};
 use quayvox_protocol::distribution::RejectionDigests;
 use quayvox_routing::Revision;
-use ring::digest;
 
 use super::CommandResult;
-use crate::{ChangeCommand, Command, Rejection, RejectionKind, Request};
+use super::digests::{
+    SHORT_FINGERPRINT_MASK, combine_digests, compute_fingerprint, shorten_key_digest,
+};
+use crate::{Rejection, RejectionKind, Request};
 
 /// A retry is recognized until this many later requests have committed.
 const MAX_KEY_COUNT: usize = 200_000;
-const SHORT_FINGERPRINT_MASK: u32 = 0xffff;
-
-/// Keys are scoped to the actor, so two clients that number their requests do not collide.
-pub(super) fn digest_key(actor: &str, key: &str) -> u64 {
-    digest_bytes(&[&(actor.len() as u64).to_be_bytes(), actor.as_bytes(), key.as_bytes()].concat())
-}
-
-/// Identifies a command. It omits expiry times and what else may differ between retries.
-pub(super) fn compute_fingerprint(request: &Request) -> u32 {
-    let Some(mut command) = request.command.clone() else { return 0 };
-    match &mut command {
-        Command::Change(ChangeCommand { intent: Some(intent), .. }) => {
-            return digest_bytes(intent.as_bytes()) as u32;
-        }
-        Command::Change(change) => (change.expected_version, change.base_version) = (None, None),
-        Command::AddToken(token) => token.expires_at_ms = None,
-        Command::AddEnrolmentToken(token) => token.expires_at_ms = 0,
-        Command::Schedule(schedule) => schedule.due_at_ms = 0,
-        Command::Restore(restore) => restore.min_lineage = 0,
-        _ => {}
-    }
-    let mut bytes = Vec::new();
-    command.encode(&mut bytes);
-    digest_bytes(&bytes) as u32
-}
-
-/// Returns the digest that relays hold: the start of the key's, and the end of the fingerprint.
-pub(super) fn digest_request(request: &Request) -> u64 {
-    combine_digests(digest_key(&request.actor, &request.key), compute_fingerprint(request))
-}
-
-fn combine_digests(key_digest: u64, fingerprint: u32) -> u64 {
-    shorten_key_digest(key_digest) | u64::from(fingerprint & SHORT_FINGERPRINT_MASK)
-}
-
-fn shorten_key_digest(digest: u64) -> u64 {
-    digest & !u64::from(SHORT_FINGERPRINT_MASK)
-}
-
-pub(super) fn digest_bytes(bytes: &[u8]) -> u64 {
-    let hash = digest::digest(&digest::SHA256, bytes);
-    u64::from_be_bytes(*hash.as_ref().first_chunk().expect("SHA-256 yields 32 bytes"))
-}
 
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct KeyResult {

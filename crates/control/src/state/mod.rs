@@ -6,6 +6,7 @@ mod audit;
 mod audit_log;
 mod audit_segment;
 mod changes;
+mod digests;
 mod encoding;
 mod inverse;
 mod keys;

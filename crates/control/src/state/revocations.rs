@@ -13,7 +13,7 @@ use prost::Message;
 use quayvox_protocol::access::WireRevision;
 use quayvox_routing::{RecoveryUpdate, Snapshot, UserId};
 
-use super::keys::{digest_bytes, digest_request};
+use super::digests::{digest_bytes, digest_request};
 use crate::*;
 
 #[derive(Message)]

@@ -4,8 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use super::access::reject_as_missing;
-use super::apply::check_limit;
+use super::apply::{check_limit, reject_as_missing};
 use crate::*;
 
 const MAX_PENDING_COUNT: usize = 1000;

@@ -10,8 +10,8 @@ use rand::seq::SliceRandom;
 /// Below Linux's ephemeral range, so that no client socket takes the port of a stopped node.
 pub const DEFAULT_PORT_RANGE: RangeInclusive<u16> = 10_000..=32_767;
 
-/// Hands out distinct addresses whose port is free for both UDP and TCP. Until it is dropped, no
-/// allocator of any process hands them out again, even while their node is down.
+/// Allocates distinct addresses whose port is free for both UDP and TCP. Until it is dropped, no
+/// allocator of any process returns them again, even while their node is down.
 pub struct PortAllocator {
     ip: IpAddr,
     range: RangeInclusive<u16>,

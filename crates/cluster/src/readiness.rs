@@ -4,7 +4,6 @@ use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use quayvox_api::Client;
-use quayvox_api::types::NodeHealth;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
@@ -36,8 +35,7 @@ async fn check_readiness(client: &Client, node_names: &[&str]) -> anyhow::Result
     let status = client.get_status().await?;
     ensure!(status.has_majority, "the control nodes have no majority: {}", status.message);
     for node in status.nodes.iter().filter(|node| node_names.contains(&node.name.as_str())) {
-        let is_ready = matches!(node.health, NodeHealth::Healthy | NodeHealth::Draining);
-        ensure!(is_ready, "node {} is {:?}", node.name, node.health);
+        ensure!(node.health.is_operational(), "node {} is {:?}", node.name, node.health);
     }
     client.get_snapshot().await?;
     Ok(())

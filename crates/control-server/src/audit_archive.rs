@@ -14,8 +14,8 @@ use quayvox_node::files::write_private_file;
 use quayvox_routing::Revision;
 
 use crate::Server;
+use crate::analysis::audit_format::{describe_record, write_csv};
 use crate::handle::Input;
-use crate::routes::{describe_record, write_csv};
 
 pub const OVERDUE_MESSAGE: &str = "the control node cannot write to data_dir/audit-archive, and further \
                                    changes would lose audit records; free some space";

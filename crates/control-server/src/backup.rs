@@ -7,7 +7,7 @@ use bytes::Bytes;
 use quayvox_control::{MAX_REQUEST_SIZE, State, create_genesis_from_backup};
 use quayvox_node::{Credentials, Disk, NodeConfig};
 
-/// The room that a restore request needs besides the backup.
+/// The bytes that a restore request needs besides the backup.
 const REQUEST_OVERHEAD: usize = 64 * 1024;
 
 fn decode_backup(backup: &[u8]) -> anyhow::Result<State> {

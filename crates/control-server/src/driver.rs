@@ -107,11 +107,7 @@ impl Driver {
         while let Some(event) = self.control.poll_event() {
             self.handle_event(event);
         }
-        let status = self.control.get_status();
-        if let (Some(error), None) = (&status.disk_error, &self.state.status.disk_error) {
-            tracing::error!(error, "cannot write to data_dir");
-        }
-        self.state.status = status;
+        self.state.status = self.control.get_status();
         self.state.replicated = self.control.get_state().clone();
         self.state.accepts_requests = self.control.is_ready();
         self.published_state.store(Arc::new(self.state.clone()));
@@ -141,10 +137,10 @@ impl Driver {
     }
 
     fn run_housekeeping(&mut self) {
-        let NodeState { replicated, soft, checkpoints, transport, .. } = &mut self.state;
+        let NodeState { replicated, soft, snapshot_cache, transport, .. } = &mut self.state;
         let topology = &replicated.snapshot.topology;
         soft.remove_expired(Instant::now(), topology);
-        checkpoints.record_snapshot(Instant::now(), &replicated.snapshot);
+        snapshot_cache.record_snapshot(Instant::now(), &replicated.snapshot);
         self.renewal.synchronize(topology, self.event_loop.get_transport());
         *transport = self.event_loop.get_transport().get_statistics();
     }

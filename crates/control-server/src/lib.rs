@@ -5,7 +5,6 @@ mod analysis;
 mod audit_archive;
 mod backup;
 mod board;
-mod checkpoints;
 mod driver;
 #[cfg(test)]
 mod format_tests;
@@ -17,6 +16,7 @@ mod previews;
 mod routes;
 mod scheduler;
 mod secrets;
+mod snapshot_cache;
 mod soft_state;
 mod state;
 
@@ -146,7 +146,7 @@ async fn serve_api(
             sleep(SHUTDOWN_POLL_INTERVAL).await;
         }
     };
-    let hand_over = async {
+    let shutdown = async {
         wait_for_signal().await;
         tracing::info!("shutting down");
         let _ = tokio::time::timeout(LEADERSHIP_TRANSFER_TIMEOUT, server.control.begin_shutdown())
@@ -154,7 +154,7 @@ async fn serve_api(
     };
     let router = routes::build_router(server.clone());
     tokio::select! {
-        result = http::serve_connections(listener, tls, router, hand_over) => result,
+        result = http::serve_connections(listener, tls, router, shutdown) => result,
         () = async { wait_for_signal().await; sleep(SHUTDOWN_TIMEOUT).await } => Ok(()),
     }
 }

@@ -2,7 +2,6 @@
 
 use std::sync::atomic::Ordering;
 
-use quayvox_api::types::NodeHealth;
 use quayvox_node::files::read_available_space;
 use quayvox_node::monitoring::{Metric, Monitor};
 
@@ -92,11 +91,10 @@ fn collect_gauges(state: &NodeState) -> Vec<Metric> {
     let mut metrics =
         Vec::from(gauges.map(|(name, help, value)| Metric::new_gauge(name, help, value)));
     metrics.extend(cluster.nodes.iter().map(|node| {
-        let is_healthy = matches!(node.health, NodeHealth::Healthy | NodeHealth::Draining);
         Metric::new_gauge(
             "node_healthy",
             "1 if the node is reachable and current",
-            is_healthy.into(),
+            node.health.is_operational().into(),
         )
         .with_label("node", &node.name)
     }));

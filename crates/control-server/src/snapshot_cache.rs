@@ -11,9 +11,9 @@ const RETENTION: Duration = Duration::from_secs(30);
 const MIN_COUNT: usize = 16;
 
 #[derive(Clone, Default)]
-pub struct Checkpoints(OrdMap<Revision, (Instant, Snapshot)>);
+pub struct SnapshotCache(OrdMap<Revision, (Instant, Snapshot)>);
 
-impl Checkpoints {
+impl SnapshotCache {
     pub fn record_snapshot(&mut self, now: Instant, snapshot: &Snapshot) {
         if !self.0.contains_key(&snapshot.revision) {
             self.0.insert(snapshot.revision, (now, snapshot.clone()));
@@ -28,10 +28,10 @@ impl Checkpoints {
 
     /// Returns `None` if the audit log of `state` does not cover `revision`.
     pub fn rebuild_snapshot(&self, state: &State, revision: Revision) -> Option<Snapshot> {
-        self.replay_from_checkpoint(state, revision).or_else(|| state.rebuild_revision(revision))
+        self.replay_from_cache(state, revision).or_else(|| state.rebuild_revision(revision))
     }
 
-    fn replay_from_checkpoint(&self, state: &State, revision: Revision) -> Option<Snapshot> {
+    fn replay_from_cache(&self, state: &State, revision: Revision) -> Option<Snapshot> {
         let current = state.snapshot.revision;
         let mut snapshot = self.0.get_prev(&revision)?.1.1.clone();
         if revision >= current || snapshot.revision.lineage != current.lineage {
@@ -42,7 +42,7 @@ impl Checkpoints {
         loop {
             let delta = &records.next()?.delta;
             if snapshot.revision == revision {
-                // A forced recovery can replace the history that a checkpoint came from.
+                // A forced recovery can replace the history that a cached snapshot came from.
                 return (delta.get_base_hash() == Ok(snapshot.hash)).then_some(snapshot);
             }
             snapshot = snapshot.apply_delta(delta).ok()?.snapshot;

@@ -8,7 +8,7 @@ use quayvox_node::quic::Statistics;
 use quayvox_routing::{Node, NodeId, Revision, Role, SiteId, Topology, UserId};
 
 use crate::audit_archive::{ArchiveStatus, OVERDUE_MESSAGE};
-use crate::checkpoints::Checkpoints;
+use crate::snapshot_cache::SnapshotCache;
 use crate::soft_state::SoftState;
 
 /// Cloned in constant time.
@@ -17,7 +17,7 @@ pub struct NodeState {
     pub replicated: State,
     pub status: Status,
     pub soft: SoftState,
-    pub checkpoints: Checkpoints,
+    pub snapshot_cache: SnapshotCache,
     pub transport: Statistics,
     /// From the credentials file; it names the nodes while the disk is empty.
     pub seed_topology: Arc<Topology>,

@@ -24,6 +24,13 @@ pub enum NodeHealth {
     Unreachable,
 }
 
+impl NodeHealth {
+    /// Returns whether the node is reachable and current.
+    pub fn is_operational(self) -> bool {
+        matches!(self, Self::Healthy | Self::Draining)
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct NodeLoad {
     /// Headsets that use this relay as primary or standby.

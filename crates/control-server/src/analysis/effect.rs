@@ -60,8 +60,8 @@ impl EffectTracker {
     /// Returns `None` if the audit log does not cover `version`.
     pub fn new(state: &NodeState, version: Version) -> Option<Self> {
         let delta = &state.find_audit_record(version)?.delta;
-        let before = state.checkpoints.rebuild_snapshot(state, delta.get_base_revision())?;
-        let after = state.checkpoints.rebuild_snapshot(state, delta.get_revision())?;
+        let before = state.snapshot_cache.rebuild_snapshot(state, delta.get_base_revision())?;
+        let after = state.snapshot_cache.rebuild_snapshot(state, delta.get_revision())?;
         Some(Self::from_snapshots(state, &before, &after, &delta.decode_change().ok()?))
     }
 

@@ -32,7 +32,7 @@ fn replay_later_changes(
     state: &NodeState,
     record: &AuditRecord,
 ) -> Result<Option<String>, IncompleteHistory> {
-    let before = state.checkpoints.rebuild_snapshot(state, record.delta.get_base_revision());
+    let before = state.snapshot_cache.rebuild_snapshot(state, record.delta.get_base_revision());
     let before = before.ok_or(IncompleteHistory)?;
     let Applied { mut snapshot, affected, .. } =
         before.apply_delta(&record.delta).or(Err(IncompleteHistory))?;

@@ -5,11 +5,13 @@ mod error;
 mod extract;
 mod listener;
 mod session;
+mod sign_in_limiter;
 mod tls;
 
 pub use caller::{Admin, Caller, Dispatcher, authenticate_token, get_bearer_token};
 pub use error::{HttpError, HttpResult};
 pub use extract::{Body, Json, Path, Query};
 pub use listener::{Peer, serve_connections};
-pub use session::{SignInLimiter, get_session_id, issue_session_token, verify_session_token};
+pub use session::{get_session_id, issue_session_token, verify_session_token};
+pub use sign_in_limiter::SignInLimiter;
 pub use tls::TlsSource;

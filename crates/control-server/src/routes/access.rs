@@ -13,6 +13,7 @@ use super::prelude::*;
 use super::{compute_expiry, to_timestamp};
 use crate::secrets::hash_password;
 
+pub const API_TOKEN_PREFIX: &str = "qvt1_";
 const MAX_TOKEN_LIFETIME_S: u64 = 10 * 365 * 24 * 3600;
 const PASSWORD_LENGTHS: RangeInclusive<usize> = 8..=1024;
 const ROLES: [(AccessRole, control::AccessRole); 3] = [
@@ -89,7 +90,7 @@ async fn add_token(caller: Admin, Json(request): Json<TokenRequest>) -> JsonResu
         .map(|lifetime_s| compute_expiry(lifetime_s, MAX_TOKEN_LIFETIME_S))
         .transpose()?;
     let secret = caller.derive_bytes::<24>(&format!("API token {role} {sites:?} {name}"), &key);
-    let token = format!("qvt1_{}", HEXLOWER.encode(&secret));
+    let token = format!("{API_TOKEN_PREFIX}{}", HEXLOWER.encode(&secret));
     let record =
         Token { hash: hash_token(&token), name: name.trim().into(), role, sites, expires_at_ms };
     caller.submit_command(&key, Command::AddToken(record)).await?;

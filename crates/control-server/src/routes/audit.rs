@@ -1,15 +1,14 @@
 //! Search and export of the audit log.
 
 use axum::http::header::CONTENT_TYPE;
-use data_encoding::HEXLOWER;
 use quayvox_api::types::*;
-use quayvox_control::{self as control, State};
-use quayvox_routing::{Revision, fold_name};
+use quayvox_control::State;
 use tokio::task::block_in_place;
 
 use super::prelude::*;
-use super::to_timestamp;
-use crate::analysis::summary::{describe_operation, summarize_operations};
+use super::{build_text_filter, to_timestamp};
+use crate::analysis::audit_format::{describe_record, write_csv};
+use crate::analysis::summary::describe_operation;
 
 const DEFAULT_LIMIT: usize = 100;
 const MAX_LIMIT: usize = 10_000;
@@ -54,7 +53,7 @@ async fn search_administration_log(
 ) -> JsonResult<Vec<AdministrationRecord>> {
     let limit = get_limit(&query)?;
     let state = caller.read_state_allowing_stale(query.stale).await?;
-    let has_text = build_text_filter(&query);
+    let has_text = build_text_filter(query.search.as_deref());
     let records = state.administration_log.iter().rev().filter(|record| {
         is_in_period(&query, record.time_ms)
             && (has_text(&record.actor) || has_text(&record.summary))
@@ -77,22 +76,6 @@ async fn export_audit(caller: Caller, Query(query): Query<AuditQuery>) -> HttpRe
     Ok(([(CONTENT_TYPE, "text/csv; charset=utf-8")], csv).into_response())
 }
 
-pub fn write_csv(records: impl Iterator<Item = AuditRecord>) -> csv::Result<Vec<u8>> {
-    // The byte order mark makes spreadsheets read UTF-8.
-    let mut writer = csv::Writer::from_writer(Vec::from("\u{feff}"));
-    writer.write_record(["time", "lineage", "version", "actor", "operation"])?;
-    for AuditRecord { time, lineage, version, mut actor, operations, .. } in records {
-        // An operation's text starts with a verb, but a name could start a formula.
-        if actor.trim_start().starts_with(['=', '+', '-', '@']) {
-            actor.insert(0, '\'');
-        }
-        for operation in &operations {
-            writer.serialize((time, lineage, version, &actor, describe_operation(operation)))?;
-        }
-    }
-    Ok(writer.into_inner().map_err(csv::IntoInnerError::into_error)?)
-}
-
 fn get_limit(query: &AuditQuery) -> HttpResult<usize> {
     match query.limit.unwrap_or(DEFAULT_LIMIT) {
         limit @ 1..=MAX_LIMIT => Ok(limit),
@@ -105,13 +88,8 @@ fn is_in_period(query: &AuditQuery, time_ms: i64) -> bool {
     query.since.is_none_or(|since| since <= time) && query.until.is_none_or(|until| time <= until)
 }
 
-fn build_text_filter(query: &AuditQuery) -> impl Fn(&str) -> bool {
-    let search = query.search.as_deref().map(fold_name);
-    move |text| search.as_ref().is_none_or(|search| fold_name(text).contains(search))
-}
-
 fn iter_matching_changes(state: &State, query: &AuditQuery) -> impl Iterator<Item = AuditRecord> {
-    let has_text = build_text_filter(query);
+    let has_text = build_text_filter(query.search.as_deref());
     let records = state.audit.iter_selected(|segment| {
         query.after.is_none_or(|after| segment.get_last_revision().version > after)
             && query.before.is_none_or(|before| segment.get_base_revision().version < before)
@@ -132,31 +110,5 @@ fn iter_matching_changes(state: &State, query: &AuditQuery) -> impl Iterator<Ite
             is_actor_match || has_text(&describe_operation(operation))
         })
         .filter(|record| is_actor_match || !record.operations.is_empty())
-    })
-}
-
-/// Keeps the operations that `is_match` accepts, and returns `None` if it rejects all.
-pub fn describe_record(
-    record: &control::AuditRecord,
-    is_match: impl FnMut(&quayvox_routing::Operation) -> bool,
-) -> Option<AuditRecord> {
-    let mut operations = record.delta.decode_change().ok()?.operations;
-    let operation_count = operations.len();
-    operations.retain(is_match);
-    let Revision { lineage, version } = record.get_revision();
-    (operation_count == 0 || !operations.is_empty()).then(|| AuditRecord {
-        version,
-        lineage,
-        hash: HEXLOWER.encode(&record.hash),
-        key: record.key.clone(),
-        actor: record.actor.clone(),
-        time: to_timestamp(record.time_ms),
-        summary: match operation_count {
-            0 => "end a credential or a schedule; see the administration log".into(),
-            _ => summarize_operations(&operations),
-        },
-        undoable: record.inverse.is_some(),
-        operation_count,
-        operations,
     })
 }

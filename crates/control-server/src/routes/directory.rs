@@ -1,9 +1,10 @@
 //! Reads of users, channels and the whole snapshot.
 
 use quayvox_api::types::*;
-use quayvox_routing::{Channel, SiteId, Snapshot, User, fold_name};
+use quayvox_routing::{Channel, SiteId, Snapshot, User};
 use tokio::task::block_in_place;
 
+use super::build_text_filter;
 use super::prelude::*;
 
 pub fn build_router() -> ApiRouter {
@@ -78,11 +79,8 @@ fn build_filter(
     query: &ListQuery,
 ) -> HttpResult<impl Fn(&str, Option<SiteId>) -> bool + use<>> {
     let required_site = query.site.as_ref().map(|name| require_site(snapshot, name)).transpose()?;
-    let search = query.search.as_deref().map(fold_name);
-    Ok(move |name: &str, site| {
-        (required_site.is_none() || site == required_site)
-            && search.as_ref().is_none_or(|search| fold_name(name).contains(search))
-    })
+    let has_text = build_text_filter(query.search.as_deref());
+    Ok(move |name: &str, site| (required_site.is_none() || site == required_site) && has_text(name))
 }
 
 pub fn require_site(snapshot: &Snapshot, name: &str) -> HttpResult<SiteId> {

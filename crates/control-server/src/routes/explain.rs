@@ -5,8 +5,8 @@ use quayvox_api::types::{ExplainQuery, Explanation};
 use quayvox_routing::{Operation, Snapshot, User, fold_name};
 use tokio::task::block_in_place;
 
-use super::audit::describe_record;
 use super::prelude::*;
+use crate::analysis::audit_format::describe_record;
 use crate::analysis::explanation::{RouteExplanation, explain_route};
 
 const LISTED_CHANGE_COUNT: usize = 5;
@@ -59,7 +59,7 @@ fn find_snapshot_at(state: &NodeState, time: Timestamp) -> HttpResult<Snapshot> 
     }
     let record = state.audit.iter().rev().find(|record| record.time_ms <= time.as_millisecond());
     record
-        .and_then(|record| state.checkpoints.rebuild_snapshot(state, record.get_revision()))
+        .and_then(|record| state.snapshot_cache.rebuild_snapshot(state, record.get_revision()))
         .ok_or_else(|| {
             HttpError::invalid(format!("the audit log has no change at or before {time}"))
         })

@@ -20,12 +20,13 @@ use axum::http::{HeaderValue, Method, Uri, header};
 use axum::middleware::Next;
 use axum::routing::get;
 use quayvox_api::types::{ApiError, ErrorCode};
+use quayvox_routing::fold_name;
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, Ref, ResponseBuilder};
 
-pub use self::audit::{describe_record, write_csv};
 use self::prelude::*;
+use crate::analysis::to_timestamp;
 
 /// What each module of endpoints needs.
 mod prelude {
@@ -129,8 +130,10 @@ async fn allow_other_origins(request: Request, next: Next) -> Response {
     }
 }
 
-fn to_timestamp(unix_ms: i64) -> jiff::Timestamp {
-    jiff::Timestamp::from_millisecond(unix_ms).unwrap_or_default()
+/// Accepts each text that contains `search`, without regard to case.
+fn build_text_filter(search: Option<&str>) -> impl Fn(&str) -> bool + use<> {
+    let search = search.map(fold_name);
+    move |text| search.as_ref().is_none_or(|search| fold_name(text).contains(search))
 }
 
 /// Returns the Unix time in milliseconds after `lifetime_s`.

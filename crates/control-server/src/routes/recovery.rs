@@ -13,6 +13,7 @@ use quayvox_protocol::transport::Identity;
 use quayvox_routing::Revision;
 use tokio::task::block_in_place;
 
+use super::access::API_TOKEN_PREFIX;
 use super::compute_expiry;
 use super::prelude::*;
 use crate::Server;
@@ -109,7 +110,7 @@ async fn issue_recovery_token(
     let error = HttpError::new(ErrorCode::Forbidden, message);
     let Some(Identity::Control(node)) = peer.identity else { return Err(error) };
     server.control.read_state().await?.snapshot.topology.nodes.get(&node).ok_or(error)?;
-    let (key, text) = (generate_key(), format!("qvt1_{}", generate_key()));
+    let (key, text) = (generate_key(), format!("{API_TOKEN_PREFIX}{}", generate_key()));
     let token = control::Token {
         hash: control::hash_token(&text),
         name: format!("recovery-{key}"),

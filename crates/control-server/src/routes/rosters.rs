@@ -94,7 +94,7 @@ impl RosterQuery {
         let revision = Revision { version, ..state.snapshot.revision };
         let base = previews
             .find_snapshot(state, version)
-            .or_else(|| state.checkpoints.rebuild_snapshot(state, revision));
+            .or_else(|| state.snapshot_cache.rebuild_snapshot(state, revision));
         let base = base.ok_or_else(|| {
             let message = format!("base_version {version} is not in the audit log; preview again");
             HttpError::new(ErrorCode::Conflict, message)

@@ -22,6 +22,6 @@ its runtime directory. The cases below needed more than that.
 redb's storage back end is replaced by one in memory. It fails from a random operation on, and then keeps a random 80% of
 the unsynced 512-byte sectors, and either file length. Over 400 such power losses, each reopened disk held all confirmed
 batches, and the interrupted batch whole or not at all. redb's default one-phase commit with checksums is therefore
-enough, and we did not measure its two-phase commit.
+enough, and we did not measure its two-phase commit. Another 400 interrupt batches that start with a [compaction](storage-growth.md).
 
 The third, fourth and sixth rows of the table come from reasoning about the kernel, and have no test.

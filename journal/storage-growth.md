@@ -25,7 +25,52 @@ One node of each role was copied during 18,000 moves of 9,000 users, with random
 
 So nothing leaks: each byte belongs to the audit log or to a key.
 
-## Options
+## Growth past the limits
+
+`tools/measure_growth.py` later showed 47.2 to 49.3 MB on a control node and 1.71 to 1.91 MB on a relay, past every limit. Commit
+`7750291` has `replay_growth`, which sends the same requests through the real state machine, relay store and database in one process.
+
+| Run | Contents | Blocks on disk |
+| --- | --- | --- |
+| Control, replay, requests 0.6 to 6 million | 33.5 to 33.6 MB | 52.4 MB throughout |
+| Control, three real nodes, 0.56 to 1.5 million | 30.9 to 31.0 MB, as a backup | 48.24 MB on each, throughout |
+| Relay, replay, 0.25 to 1.5 million | 696 kB | 1.58 MB throughout, in a file of 2.10 MB |
+
+So nothing leaks there either.
+
+- **Control.** We guessed the allocator, wrongly: nodes with files of 57 and 76 MB used the same number of blocks, and compaction
+  saved only 1%. The blocks are the peak of the audit log, two checkpoints and the Raft log. The contents stop growing at about
+  request 500,000, and the peak needs two checkpoints of that size, which is the step from 47.2 to 48.2 MB. The second step did not
+  recur. It was probably one longer Raft log, which is at most 8 MiB or 5 s of requests.
+- **Relay.** We suspected the new snapshot threshold (`c27c9dc`), but at this size it only went from 74 to 66 kB. redb takes the
+  smallest free block, and freed pages merge into large blocks, so it prefers untouched pages at the file's end. The bound is the
+  file's length, which doubles only when no page is free. Whether it happens depends on the order of writes: not in the replay above,
+  but in a third of the soak replays below. That it also caused the 1.91 MB is an inference.
+
+## Compaction
+
+The replay ran the soak's 18,400 moves, with redb's `compact` around each write of a snapshot or checkpoint. The relay's 30 runs
+have 8,100 to 11,000 users, and random restarts. Write times are the tenth slowest of 12,000 on ext4, in three alternating runs.
+
+| Policy | Relay, MB | Ratio | Runs over 1.1 | Snapshot write, ms | Control, MB | Ratio |
+| --- | --- | --- | --- | --- | --- | --- |
+| None | 1.14 to 1.40 | 0.99 to 1.24 | 10 of 30 | 2.7 to 5.8 | 3.31 | 1.25 |
+| **Before the write** | 1.21 to 1.28 | 1.03 to 1.07 | 0 of 30 | 11.5 to 13.2 | 3.28 | 1.26 |
+| Before, and pack the pages | 1.16 | 1.12 | 1 of 1 | | 3.17 | 1.28 |
+| After the write | 0.68 to 0.76 | 1.04 to 1.12 | 3 of 30 | 9.2 to 9.5 | 2.39 | 1.29 |
+
+Relays now compact before the write. It costs 9 ms for each snapshot, and a route waits at most 25 ms for the disk in any case.
+Compacting afterwards looks smaller only because the second copy exists between two samples: the disk needs that space anyway.
+The margin is small, because a relay's contents have a ratio of 1.096 while its digest list fills. Past the limits, two real relays
+varied between 1.45 and 1.68 MB with no trend.
+
+Control nodes do not compact. Their contents have a ratio of 1.31, which no policy can undo. At the limits, compaction raised the
+slowest write from 0.13 to 1.6 s, on tmpfs and shared cores.
+
+Our first regression test, with snapshots of one size, passed without compaction too. The second limited the file's length, which
+still doubles for a while. The present one shrinks a value, and counts blocks.
+
+## Other options
 
 None was built. A control node would need 27 bytes per change to pass the check, and a random key alone has 16.
 
@@ -33,8 +78,21 @@ None was built. A control node would need 27 bytes per change to pass the check,
 | --- | --- | --- |
 | Omit the request digest from audit records | 8 bytes | Nodes of two releases would build different segments |
 | Store records in columns, and derive keys from them at start | Perhaps half | A new format, and a start that decompresses the whole log, for about 20 MB at the limits |
-| Compact the file after each rewrite | The second copy | Several more syncs in Raft's write path, and the peak stays |
 | Shorter retention, or a preallocated file | | The first weakens a promise, and the second only hides the growth |
+
+## The archive on a full disk
+
+A database at its peak size needs no new block, so on a full file system only the archive would fail. The node logged that, kept
+accepting changes, and 32 MiB later dropped records that it had not archived. Equal disks fill at the same time.
+
+Deleting old archive files would lose data too. Stopping Raft on that node would cost the majority a voter. So the node refuses
+its own clients' changes once the backlog is 16 MiB: any node that accepts a change has a nearly complete archive.
+
+One change of over 32 MiB also dropped segments before they were due. The archiver now writes those from its previous copy of the
+log. Records are still missed if about 64 MiB more follow them within one poll, of 1 s.
+
+With a regular file in place of the directory, a real node refused its 52nd change of 1 MB. After the repair, and one change of
+50 MB, each version was in the archive or the log.
 
 ## The checks now
 

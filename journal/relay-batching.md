@@ -31,6 +31,11 @@ The first rule makes a lone ping cost two wake-ups: its own, and a poll that fin
 Each QUIC connection had its own liveness deadline. Rounding the deadlines to 250 ms moved teams from 13.9-14.0 to
 12.6-12.8 µs. Processes differ by about 1 µs, so that is an upper bound of the gain.
 
+A later profile still put 11% of the relays' time in the coordinator, for 250 statistics reports a second, each a cold wake-up.
+Headsets now send them at multiples of 262 ms on the relay's clock. In three alternating runs on teams, the time in process was
+9.9, 9.5 and 8.5 µs per pair, against 10.3, 10.0 and 9.7. Aligning pings likewise was rejected: a burst of pongs delays speech,
+and Wi-Fi jitter would separate the interrupts again.
+
 ## One hop instead of two
 
 The 1 ms target allowed only 300 µs, because half of a crew heard the talker through both relays: the standby's own copy

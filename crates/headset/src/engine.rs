@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quayvox_audio::CuePlayer;
-use quayvox_protocol::access::{DeviceFaults, HeadsetMessage, ListenerStatistics};
+use quayvox_protocol::access::DeviceFaults;
 use quayvox_protocol::datagram::StreamId;
 use quayvox_protocol::machine::Timed;
 use quayvox_protocol::time::LocalTime;
@@ -12,15 +12,14 @@ use quayvox_routing::View;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
-use crate::connection::{Connections, send_message};
+use crate::connection::Connections;
 use crate::listener::Listener;
 use crate::outputs::Outputs;
 use crate::safety::{Alarms, Emergencies, Presence};
+use crate::statistics::STATISTICS_INTERVAL;
 use crate::talk::{TalkState, Uplink};
 use crate::view_store::ViewStore;
 use crate::{Counters, Event, HeadsetConfig, Status};
-
-const STATISTICS_INTERVAL: Duration = Duration::from_secs(10);
 
 /// One headset. It also implements `Timed`, `MessageEndpoint` and `DatagramEndpoint`.
 pub struct Headset {
@@ -37,8 +36,8 @@ pub struct Headset {
     pub(crate) presence: Presence,
     pub(crate) emergencies: Emergencies,
     pub(crate) outputs: Outputs,
-    next_statistics_at: LocalTime,
-    reported_counters: Counters,
+    pub(crate) next_statistics_at: LocalTime,
+    pub(crate) reported_counters: Counters,
 }
 
 impl Headset {
@@ -157,27 +156,6 @@ impl Headset {
             self.update_presence_alarms(now);
         }
     }
-
-    fn send_statistics(&mut self) {
-        let current = self.outputs.counters;
-        let previous = std::mem::replace(&mut self.reported_counters, current);
-        let Some(primary) = self.connections.get_primary() else { return };
-        let link = self.connections.estimator.get_quality();
-        let played_frame_count = current.played_frame_count - previous.played_frame_count;
-        let total_delay_micros = current.total_delay_micros - previous.total_delay_micros;
-        let statistics = ListenerStatistics {
-            played_frame_count: played_frame_count as u32,
-            concealed_frame_count: (current.concealed_frame_count - previous.concealed_frame_count)
-                as u32,
-            overdue_frame_count: (current.overdue_frame_count - previous.overdue_frame_count)
-                as u32,
-            mean_delay_micros: (total_delay_micros / played_frame_count.max(1)) as u32,
-            round_trip_micros: link.round_trip.unwrap_or_default().as_micros() as u32,
-            uplink_loss_percent: link.uplink_loss_percent,
-            downlink_loss_percent: link.downlink_loss_percent,
-        };
-        send_message(primary.connection, HeadsetMessage::Statistics(statistics), &mut self.outputs);
-    }
 }
 
 impl Timed for Headset {
@@ -192,10 +170,7 @@ impl Timed for Headset {
         self.expire_alerts(now);
         self.alarms.handle_timeout(now, &mut self.outputs);
         self.repeat_emergency(now);
-        if self.next_statistics_at <= now {
-            self.next_statistics_at = now + STATISTICS_INTERVAL;
-            self.send_statistics();
-        }
+        self.send_due_statistics(now);
     }
 
     fn poll_timeout(&self) -> Option<LocalTime> {

@@ -12,6 +12,7 @@ mod messages;
 mod outputs;
 mod quantiles;
 mod safety;
+mod statistics;
 mod status;
 mod talk;
 mod view_store;

@@ -1,0 +1,55 @@
+//! The periodic report of playout and link quality to the primary relay.
+
+use std::time::Duration;
+
+use quayvox_protocol::access::{HeadsetMessage, ListenerStatistics};
+use quayvox_protocol::datagram::PeerTime;
+use quayvox_protocol::time::LocalTime;
+
+use crate::Headset;
+use crate::connection::send_message;
+
+pub(crate) const STATISTICS_INTERVAL: Duration = Duration::from_secs(10);
+/// Reports leave at multiples of this on the relay's clock, so that one wake-up handles many. A
+/// power of two, because clock offsets wrap. See `journal/relay-batching.md`.
+const SLOT_MICROS: u64 = 1 << 18;
+const MAX_SLOT_OFFSET_MICROS: u64 = 20_000;
+
+impl Headset {
+    pub(crate) fn send_due_statistics(&mut self, now: LocalTime) {
+        if now < self.next_statistics_at {
+            return;
+        }
+        let slot_offset = (self.connections.get_primary())
+            .and_then(|primary| primary.link.clock.convert_to_local(now, PeerTime(0)))
+            .map_or(0, |origin| now.as_micros().wrapping_sub(origin.as_micros()) % SLOT_MICROS);
+        if slot_offset > MAX_SLOT_OFFSET_MICROS {
+            self.next_statistics_at = now + Duration::from_micros(SLOT_MICROS - slot_offset);
+        } else {
+            self.next_statistics_at =
+                now + STATISTICS_INTERVAL - Duration::from_micros(SLOT_MICROS / 2);
+            self.send_statistics();
+        }
+    }
+
+    fn send_statistics(&mut self) {
+        let current = self.outputs.counters;
+        let previous = std::mem::replace(&mut self.reported_counters, current);
+        let Some(primary) = self.connections.get_primary() else { return };
+        let link = self.connections.estimator.get_quality();
+        let played_frame_count = current.played_frame_count - previous.played_frame_count;
+        let total_delay_micros = current.total_delay_micros - previous.total_delay_micros;
+        let statistics = ListenerStatistics {
+            played_frame_count: played_frame_count as u32,
+            concealed_frame_count: (current.concealed_frame_count - previous.concealed_frame_count)
+                as u32,
+            overdue_frame_count: (current.overdue_frame_count - previous.overdue_frame_count)
+                as u32,
+            mean_delay_micros: (total_delay_micros / played_frame_count.max(1)) as u32,
+            round_trip_micros: link.round_trip.unwrap_or_default().as_micros() as u32,
+            uplink_loss_percent: link.uplink_loss_percent,
+            downlink_loss_percent: link.downlink_loss_percent,
+        };
+        send_message(primary.connection, HeadsetMessage::Statistics(statistics), &mut self.outputs);
+    }
+}

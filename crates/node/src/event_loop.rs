@@ -26,7 +26,7 @@ pub struct EventLoop {
     waker: Waker,
     receive_batch: ReceiveBatch,
     send_batch: SendBatch,
-    next_memory_release_at: LocalTime,
+    next_memory_release_at: Option<LocalTime>,
 }
 
 impl EventLoop {
@@ -45,8 +45,14 @@ impl EventLoop {
             waker,
             receive_batch: ReceiveBatch::new(BATCH_SIZE),
             send_batch: SendBatch::new(BATCH_SIZE),
-            next_memory_release_at: clock.now(),
+            next_memory_release_at: Some(clock.now()),
         })
+    }
+
+    /// Stops returning free memory to the kernel, which locks the allocator and interrupts all of the
+    /// process's CPUs. See journal/relay-feedback.md.
+    pub fn disable_memory_release(&mut self) {
+        self.next_memory_release_at = None;
     }
 
     pub fn get_waker(&self) -> Waker {
@@ -82,8 +88,8 @@ impl EventLoop {
         if machine.poll_timeout().is_some_and(|deadline| deadline <= now) {
             machine.handle_timeout(now);
         }
-        if is_socket_empty && now >= self.next_memory_release_at {
-            self.next_memory_release_at = now + MEMORY_RELEASE_INTERVAL;
+        if is_socket_empty && self.next_memory_release_at.is_some_and(|time| time <= now) {
+            self.next_memory_release_at = Some(now + MEMORY_RELEASE_INTERVAL);
             crate::process::release_free_memory();
         }
         self.flush_output(machine).map(drop)

@@ -69,6 +69,13 @@ pub fn pin_thread(cpu: usize) {
     }
 }
 
+/// Leaves the calling thread, and the threads that it starts, a quarter of a contended CPU.
+pub fn lower_thread_priority() {
+    const NICE_INCREMENT: i32 = 5;
+    // SAFETY: `nice` takes no pointer. On Linux it affects only the calling thread.
+    unsafe { libc::nice(NICE_INCREMENT) };
+}
+
 /// Leaves the calling thread only the time that no other thread needs, on any CPU of the process.
 pub(crate) fn set_idle_priority() {
     if let Some(cpus) = UNPINNED_CPUS.get() {

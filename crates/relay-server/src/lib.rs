@@ -18,7 +18,9 @@ use std::sync::{Arc, mpsc};
 
 use anyhow::Context;
 use quayvox_node::monitoring::spawn_monitoring_server;
-use quayvox_node::process::{abort_on_panic, get_affinity, pin_thread, register_shutdown_flag};
+use quayvox_node::process::{
+    abort_on_panic, get_affinity, lower_thread_priority, pin_thread, register_shutdown_flag,
+};
 use quayvox_node::{Clock, Credentials, Disk, EventLoop, NodeConfig, QuicTransport, Renewal};
 use quayvox_relay::Coordinator;
 
@@ -46,7 +48,8 @@ pub fn run_relay(config: &NodeConfig) -> anyhow::Result<()> {
     let (disk, disk_state) = Disk::open(&config.data_dir, &config.runtime_dir)?;
     let revision_log = config.relay.revision_log.as_deref().map(RevisionLog::open).transpose()?;
     let sockets = sockets::bind_socket_group(settings.listen, settings.relay.worker_count)?;
-    let event_loop = EventLoop::new(clock, sockets.quic, transport, disk)?;
+    let mut event_loop = EventLoop::new(clock, sockets.quic, transport, disk)?;
+    event_loop.disable_memory_release();
 
     let (input_sender, inputs) = mpsc::channel();
     let mailbox = Mailbox::new(input_sender, event_loop.get_waker());
@@ -58,6 +61,9 @@ pub fn run_relay(config: &NodeConfig) -> anyhow::Result<()> {
         settings.batch_interval,
         clock,
     )?;
+    if placement.has_workers_on_all_cpus() {
+        lower_thread_priority();
+    }
     if let Some(address) = config.monitoring_listen {
         let name = credentials.name.clone();
         let monitor = RelayMonitor { name, coordinator: mailbox, workers: workers.clone() };

@@ -24,6 +24,10 @@ impl Placement {
             _ => Self::default(),
         }
     }
+
+    pub fn has_workers_on_all_cpus(&self) -> bool {
+        !self.worker_cpus.is_empty() && self.coordinator_cpu.is_none()
+    }
 }
 
 #[cfg(test)]
@@ -39,6 +43,7 @@ mod tests {
             (4, vec![], None),
         ] {
             let expected = Placement { worker_cpus, coordinator_cpu };
+            assert_eq!(expected.has_workers_on_all_cpus(), worker_count == 3);
             assert_eq!(Placement::new(&[4, 5, 7], worker_count), expected);
         }
     }

@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use nix::sys::signal::Signal;
+
 use super::Options;
 use super::summary::Summary;
 use crate::servers::ServerKind;
@@ -19,6 +21,8 @@ const UNSATURATED_DELAY: Duration = Duration::from_millis(3);
 const STEP_FACTOR: f64 = 1.12;
 /// The search ends after this many consecutive levels have failed.
 const MAX_FAILURE_COUNT: usize = 2;
+/// Long enough for listeners to send NACKs.
+const PAUSE_DURATION: Duration = Duration::from_millis(15);
 
 pub fn measure_saturation(
     testbed: &Testbed,
@@ -46,6 +50,9 @@ pub fn measure_saturation(
             let (talker_count, pair_rate) = find_sustained_level(&session, options)?;
             pair_rates.insert(kind, pair_rate / 1e3);
             if talker_count > 0 && kind.is_relay() {
+                println!("  Half the sustained load, with a pause of {PAUSE_DURATION:?}:");
+                let delay_ms = measure_pause_delay_ms(&session, talker_count.div_ceil(2), options)?;
+                summary.add_figure(format!("{shape:?}, {kind:?}, paused: max {delay_ms:.0} ms"));
                 println!("  Twice the sustained load:");
                 let overload =
                     session.measure_run(2 * talker_count, options.get_saturation_duration())?;
@@ -61,6 +68,21 @@ pub fn measure_saturation(
         summary.add_target(&format!("Overload, {shape:?}, priority %"), 99.9.., priority_percents);
     }
     Ok(())
+}
+
+/// Returns the longest delay of an ordinary channel in a run during which the server is paused once.
+fn measure_pause_delay_ms(
+    session: &Session,
+    talker_count: usize,
+    options: &Options,
+) -> anyhow::Result<f64> {
+    let run =
+        session.measure_run_during(talker_count, options.get_saturation_duration(), || {
+            session.signal_server(Signal::SIGSTOP)?;
+            std::thread::sleep(PAUSE_DURATION);
+            Ok(session.signal_server(Signal::SIGCONT)?)
+        })?;
+    Ok(run.get_delay_ms(Class::Team, 1.0).max(run.get_delay_ms(Class::Dispatch, 1.0)))
 }
 
 /// Returns the highest tested talker count at which all runs were sustained, and its pair rate.

@@ -62,10 +62,50 @@ worker that had little to send slept for its poll interval after each 64 deferre
 held up frames for 100 ms. Staying awake (`9855952`) gave 1,250,000 on the same machine, with one run per level. The figures
 above precede this fix. Only the benchmark covers it.
 
-## Open
+## A pause of 12 ms became an episode of 300
 
-Single runs still have an episode of 100 ms at loads that other runs sustain with a p99 of 2 ms. Its trigger is unknown.
+Single runs still had a p99 of 100 ms or more at loads that other runs sustained with 2 ms. We first suspected the allocator's
+lock, and the switch between one thread and eight. A scheduler trace showed no worker blocked for more than 14 ms. A log of one
+worker, with a line every 10 ms, showed the mechanism:
 
-At twice the sustained load, priority p99 is still 56 and 130 ms on teams, with a median under 2 ms. The load generator is then
-93% to 98% busy, and in earlier runs a relay's socket overflowed. We suspect the worker that shares its CPU with the coordinator: in a profile with
-three workers, one got half the time of the others. Lowering the coordinator's priority would delay mutes, so we did not.
+| Period | Received | Sent | Oldest deferred datagram |
+| --- | --- | --- | --- |
+| Before | 440 | 1,150 | none |
+| The thread does not run for 12 ms | 35 | 32 | none |
+| The next 160 ms | 4,100, mostly NACKs | 130 to 500 | rises to 100 ms |
+| The 100 ms after that | 600 | 1,500, half of them pongs | 100 ms |
+
+It was a receive livelock. A round read 1,024 datagrams, opened 64 and sent 32. Listeners got neither frames nor the
+`Overloaded` record, so each sent four NACKs per frame until it gave up. Their probes waited in the same queue.
+
+Pausing the process with SIGSTOP reproduces it at will. Four workers on `af_xdp` carried 348,000 team pairs per second, and
+were paused for 15 ms in each of three runs of 1 s, and for 40 ms in a fourth. Figures are the ordinary channels' p99, in ms.
+
+| Change | 15 ms | 40 ms |
+| --- | --- | --- |
+| None; 93% to 99% delivered | 180, 220, 186 | 165 |
+| A: with a backlog, send 256 per round, and read 256 | 179, 107, 187 | 130 |
+| B: defer only speech, which the datagram's length reveals | 147, 185, 158 | 220 |
+| A and B | 75, 92, 87 | 77 |
+| A, B and C: no timers while the socket has a backlog, which spared 1,300 NACKs to talkers | 109, 40, 71 | 92 |
+| D: on a lossless link, one datagram of NACKs per frame to a silent relay | 43, 24, 36 | 182 |
+| A, B and D | 24, 22, 24 | 53 |
+| All four (adopted); all delivered | 19, 19, 19 | 51 |
+
+Two corrections followed.
+
+- Reading only 256 overflowed the socket at twice saturation: priority channels delivered 93% and 94%, against 99.7% and 100%
+  with up to 1,024. So a round still reads that many, and the 40 ms pause then gave 63 ms.
+- D first applied to both relays. In the simulator, `relay-faults` with no loss went from no missed pair to gaps of 80 ms, and
+  `dispatch-failover` from 100.000% to 99.958%. A standby is also silent while it lacks the frame, so D now applies only to the
+  primary, and both are back at 100.000%. On a lossy link D does nothing.
+
+Three smaller causes fed the episodes:
+
+| Cause | Change | Effect |
+| --- | --- | --- |
+| `malloc_trim`, every 10 s, took up to 99 ms with 17,500 headsets, and interrupts each CPU | Only control nodes call it | Not timed by itself |
+| With a worker on each CPU, the coordinator took up to half of one | It then runs at nice 5, which leaves it a quarter, so mutes still apply | At nice 10 and 665,000 pairs per second: 100% delivered with a p99 of 32 ms, against 94.9% and 131 ms |
+| Headsets took shed datagrams for link loss, and doubled their uplink | Loss during an overload does not count | At twice saturation, 0.51 to 0.55 uplink datagrams per pair, against 0.70 |
+
+`saturation` now includes a run with a pause, because no unit test covers the worker's rounds.

@@ -119,10 +119,15 @@ impl Headset {
             Outgoing::Frame { sequence, delivery } => {
                 self.write_frame(now, sequence, delivery, writer)
             }
-            Outgoing::Nack(_) if self.connections.sessions[session_index].is_overloaded(now) => {
-                true
+            Outgoing::Nack(id) => {
+                // On a lossless link, a silent primary is behind or dead. A standby is silent
+                // whenever it lacks the frame.
+                let primary = self.connections.get_primary().map(|primary| primary.node);
+                let session = &mut self.connections.sessions[session_index];
+                let is_paced = primary == Some(session.node)
+                    && self.connections.estimator.downlink_loss.is_lossless();
+                !session.try_record_nack(now, is_paced) || writer.push(&Record::Nack(id))
             }
-            Outgoing::Nack(id) => writer.push(&Record::Nack(id)),
             Outgoing::End(id) => writer.push(&Record::End(id)),
             Outgoing::Ping => {
                 let needs_copies = self.needs_copies();

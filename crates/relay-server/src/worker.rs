@@ -95,7 +95,7 @@ impl Worker {
     pub fn receive_input(&mut self, round: &mut Round) -> io::Result<()> {
         round.has_backlog |= self.handle_inputs() == INPUT_BATCH_SIZE;
         round.arrival_count += self.receive_datagrams()?;
-        // Under overload the forwarder defers ordinary datagrams, so the socket empties quickly.
+        // Under overload the forwarder defers ordinary speech, so the socket empties quickly.
         for _ in 0..MAX_EXTRA_BATCH_COUNT {
             if self.full_batch_count < OVERLOAD_BATCH_COUNT {
                 break;
@@ -107,13 +107,15 @@ impl Worker {
         Ok(())
     }
 
-    /// Handles other workers' messages and due timers, and sends one batch. Under overload it sends
-    /// more, so that reception does not starve the priority channels.
+    /// Handles other workers' messages and due timers, and sends one batch. With a backlog it
+    /// sends more, because listeners send NACKs until they get a datagram.
     pub fn send_output(&mut self, round: &mut Round) {
         let now = self.clock.now();
         round.arrival_count +=
             self.mesh.drain_messages(|message| self.forwarder.handle_message(now, message));
-        if self.is_timer_due(now) {
+        // NACK timers would request frames that wait in the socket. Under overload they are off.
+        let may_run_timers = self.full_batch_count == 0 || self.forwarder.is_overloaded(now);
+        if may_run_timers && self.is_timer_due(now) {
             self.forwarder.handle_timeout(now);
             // Deferred input takes several calls, and must not wait for the next poll.
             round.has_backlog |= self.is_timer_due(now);
@@ -131,7 +133,7 @@ impl Worker {
             };
             if self.sender.send(&self.socket, now, poll_transmit) < SEND_BATCH_SIZE {
                 return;
-            } else if !self.forwarder.has_urgent_backlog(now) {
+            } else if self.full_batch_count == 0 && !self.forwarder.is_overloaded(now) {
                 break;
             }
         }

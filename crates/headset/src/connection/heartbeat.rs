@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use quayvox_protocol::datagram::FRAME_DURATION;
 use quayvox_protocol::time::LocalTime;
 
 /// Per relay, so a headset with two relays pings three times a second.
@@ -38,6 +39,7 @@ pub(super) struct Heartbeat {
     round_trips: [Duration; 2],
     pub activity: Activity,
     overload_period: Range<LocalTime>,
+    last_nack_at: LocalTime,
 }
 
 /// When a relay was last heard.
@@ -59,6 +61,7 @@ impl Heartbeat {
             round_trips: [Duration::ZERO; 2],
             activity: Activity::default(),
             overload_period: Range::default(),
+            last_nack_at: LocalTime::default(),
         }
     }
 
@@ -144,7 +147,24 @@ impl Heartbeat {
         self.overload_period = start..now + hold_time;
     }
 
-    pub fn is_overloaded(&self, now: LocalTime) -> bool {
+    /// Returns whether a NACK may be sent at `now`. If `is_paced`, a silent relay gets one
+    /// datagram of NACKs per frame.
+    pub fn try_record_nack(&mut self, now: LocalTime, is_paced: bool) -> bool {
+        let is_outstanding = self.activity.datagram_at <= self.last_nack_at
+            && self.last_nack_at < now
+            && now - self.last_nack_at < FRAME_DURATION;
+        let is_allowed = !(self.is_overloaded(now) || is_paced && is_outstanding);
+        if is_allowed {
+            self.last_nack_at = now;
+        }
+        is_allowed
+    }
+
+    pub fn has_overload_since_pong(&self) -> bool {
+        self.overload_period.end > self.activity.pong_at
+    }
+
+    fn is_overloaded(&self, now: LocalTime) -> bool {
         now < self.overload_period.end
     }
 

@@ -58,8 +58,8 @@ impl Session {
         self.heartbeat.record_overload(now);
     }
 
-    pub fn is_overloaded(&self, now: LocalTime) -> bool {
-        self.heartbeat.is_overloaded(now)
+    pub fn try_record_nack(&mut self, now: LocalTime, is_paced: bool) -> bool {
+        self.heartbeat.try_record_nack(now, is_paced)
     }
 
     pub(super) fn is_live(&self, now: LocalTime) -> bool {
@@ -82,8 +82,9 @@ impl Session {
             (self.link.get_received_count() as u32, self.link.get_expected_count() as u32),
         ];
         let previous_counts = std::mem::replace(&mut self.reported_counts, counts);
-        // Datagrams lost at attachment, to a relay fault or in a long roam are not link loss.
-        if !self.is_live(now) {
+        // Datagrams lost at attachment, to a relay's fault or overload, or in a long roam are not
+        // link loss.
+        if !self.is_live(now) || self.heartbeat.has_overload_since_pong() {
             return;
         }
         let directions = [&mut estimator.uplink_loss, &mut estimator.downlink_loss];

@@ -4,6 +4,7 @@ mod failover;
 mod memory;
 mod playout;
 mod races;
+mod relay_load;
 mod repair;
 mod safety;
 mod talk;

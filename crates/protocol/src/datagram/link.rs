@@ -33,8 +33,13 @@ impl<'a> DatagramWriter<'a> {
         size.is_some()
     }
 
+    /// Returns the encoded size of the records so far.
+    pub fn len(&self) -> usize {
+        self.length - RECORDS_OFFSET
+    }
+
     pub fn is_empty(&self) -> bool {
-        self.length == RECORDS_OFFSET
+        self.len() == 0
     }
 }
 

@@ -1,4 +1,4 @@
-//! Datagrams of ordinary headsets that wait, unopened, while the forwarder is overloaded. The
+//! Speech of ordinary headsets that waits, unopened, while the forwarder is overloaded. The
 //! socket's queue then stays short, so priority channels and trunks overtake them.
 
 use std::collections::VecDeque;
@@ -19,6 +19,9 @@ const MAX_BYTE_COUNT: usize = 4 << 20;
 const OVERLOAD_DELAY: Duration = Duration::from_millis(3);
 /// Datagrams per call of `handle_timeout`, between which the shell receives and sends.
 const BATCH_SIZE: usize = 64;
+
+/// The size of a datagram with a ping and a clock echo. One with a frame of speech is longer.
+const MAX_SIGNALLING_SIZE: usize = 94;
 
 struct DeferredDatagram {
     arrived_at: LocalTime,
@@ -62,9 +65,20 @@ impl Backlog {
     }
 }
 
+/// Pings and NACKs do not wait: a late pong causes probes, and speech would wait behind both.
+pub(super) fn is_deferrable(datagram: &[u8]) -> bool {
+    datagram.len() > MAX_SIGNALLING_SIZE
+}
+
 impl Forwarder {
-    pub(super) fn should_defer_input(&self, now: LocalTime, session_index: u32) -> bool {
-        (self.scheduler.is_overloaded(now) || !self.backlog.datagrams.is_empty())
+    pub(super) fn should_defer_input(
+        &self,
+        now: LocalTime,
+        session_index: u32,
+        datagram: &[u8],
+    ) -> bool {
+        is_deferrable(datagram)
+            && (self.scheduler.is_overloaded(now) || !self.backlog.datagrams.is_empty())
             && (self.table.listeners.get(session_index as usize))
                 .is_some_and(|listener| !listener.has_priority)
     }

@@ -20,6 +20,12 @@ impl Forwarder {
             let Some((session, listener)) = self.table.get_mut(index) else { continue };
             listener.queue_mask &= !class.get_mask();
             let is_overloaded = self.scheduler.is_overloaded(now);
+            let mut writer = DatagramWriter::new(buffer);
+            if is_overloaded {
+                // It comes first, because it qualifies a pong's loss counts.
+                writer.push(&Record::Overloaded);
+            }
+            let prefix_size = writer.len();
             let mut builder = DownlinkBuilder {
                 now,
                 has_redundancy: session.policy.has_redundancy && !is_overloaded,
@@ -28,21 +34,18 @@ impl Forwarder {
                 snapshot: &self.snapshot,
                 cache: &mut self.cache,
                 counters: &mut self.counters,
-                writer: DatagramWriter::new(buffer),
+                writer,
                 written_frames: SmallVec::new(),
             };
             listener.pending.retain(|record| !builder.consume_record(*record));
-            let mut writer = builder.writer;
+            let writer = builder.writer;
             if !listener.pending.is_empty() {
                 let is_copy = |record: &_| matches!(record, Pending::Frame(_, Delivery::Second));
                 let class =
                     if listener.pending.iter().all(is_copy) { TrafficClass::Copy } else { class };
                 self.scheduler.push_session(now, class, (index, listener));
             }
-            if !writer.is_empty() {
-                if is_overloaded {
-                    writer.push(&Record::Overloaded);
-                }
+            if writer.len() > prefix_size {
                 self.counters.increment(Counter::HeadsetDatagramsSent);
                 let length = session.link.seal(now, writer);
                 return Some(Transmit { destination: session.address, length });

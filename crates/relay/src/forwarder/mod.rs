@@ -134,14 +134,13 @@ impl Forwarder {
     }
 
     /// Tells the forwarder that its input is backlogged by several milliseconds, so that for the
-    /// next 10 ms it sheds load, and defers the datagrams of headsets with no priority channel.
+    /// next 10 ms it sheds load, and defers the speech of headsets with no priority channel.
     pub fn report_overload(&mut self, now: LocalTime) {
         self.scheduler.report_overload(now);
     }
 
-    /// Returns whether the forwarder is overloaded, and has datagrams that it must not shed.
-    pub fn has_urgent_backlog(&self, now: LocalTime) -> bool {
-        self.scheduler.has_urgent_backlog(now)
+    pub fn is_overloaded(&self, now: LocalTime) -> bool {
+        self.scheduler.is_overloaded(now)
     }
 
     fn parse_session_index(&self, datagram: &[u8]) -> Result<u32, DropReason> {
@@ -242,7 +241,7 @@ impl DatagramEndpoint for Forwarder {
                 index,
             ) {
                 Some(id) => self.receive_from_trunk(now, id, datagram),
-                None if self.should_defer_input(now, index) => {
+                None if self.should_defer_input(now, index, datagram) => {
                     self.backlog.push_datagram(now, index, source, datagram)
                 }
                 None => self.receive_from_headset(now, index, source, datagram),

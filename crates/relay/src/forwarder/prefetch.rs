@@ -8,6 +8,7 @@ use quayvox_protocol::datagram::Link;
 use smallvec::SmallVec;
 
 use super::Forwarder;
+use super::backlog::is_deferrable;
 use super::session::Session;
 
 const SEND_STATE_END: usize = offset_of!(Session, link) + Link::SEND_STATE_SIZE;
@@ -18,12 +19,9 @@ impl Forwarder {
 
     /// Starts to load the state that `handle_datagram` needs for `datagrams`.
     pub fn prefetch_input<'a>(&self, datagrams: impl Iterator<Item = &'a [u8]>) {
-        // While there is a backlog, most datagrams only join it.
-        if self.backlog.get_oldest_arrival().is_none() {
-            self.prefetch_senders(
-                datagrams.flat_map(|datagram| self.parse_session_index(datagram)),
-            );
-        }
+        let has_backlog = self.backlog.get_oldest_arrival().is_some();
+        let opened = datagrams.filter(|datagram| !(has_backlog && is_deferrable(datagram)));
+        self.prefetch_senders(opened.flat_map(|datagram| self.parse_session_index(datagram)));
     }
 
     pub(super) fn prefetch_senders(&self, session_indices: impl Iterator<Item = u32>) {

@@ -153,7 +153,7 @@ impl Scheduler {
         self.overloaded_until = now + OVERLOAD_HOLD_TIME;
     }
 
-    pub fn has_urgent_backlog(&self, now: LocalTime) -> bool {
+    fn has_urgent_backlog(&self, now: LocalTime) -> bool {
         self.non_empty_mask & TrafficClass::URGENT_MASK != 0 && self.is_overloaded(now)
     }
 

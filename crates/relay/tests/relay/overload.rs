@@ -101,6 +101,16 @@ fn overload_defers_the_input_of_headsets_with_no_priority_channel() {
 }
 
 #[test]
+fn overload_drops_a_nack_without_deferring_it() {
+    let mut cluster = start_priority_cluster();
+    receive_frame_under_overload(&mut cluster, 0);
+    let nack = Record::Nack(cluster.headsets[0].create_stamp().get_id());
+    cluster.headsets[1].send_records(cluster.now, NodeId(2), &[nack]);
+    receive_datagrams(&mut cluster, 1);
+    assert_eq!(cluster.get_drop_count(2, DropReason::Overloaded), 1);
+}
+
+#[test]
 fn deferred_input_expires() {
     let mut cluster = start_priority_cluster();
     receive_frame_under_overload(&mut cluster, 0);

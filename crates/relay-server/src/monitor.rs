@@ -110,6 +110,7 @@ fn convert_status(status: &RelayStatus) -> impl Iterator<Item = Metric> {
         ("relay_current", "1 unless the relay is recovering", status.is_current.into()),
         ("relay_draining", "1 while the relay is draining", status.is_draining.into()),
         ("relay_fork_detected", "1 if a peer has another history", status.has_detected_fork.into()),
+        ("relay_disk_failing", "1 while writes fail", status.is_disk_failing.into()),
         ("relay_sessions", "Connected headsets", status.session_count as u64),
         (
             "relay_primary_listeners",

@@ -43,6 +43,9 @@ pub struct RelayStatus {
     pub is_draining: bool,
     /// True once a peer has offered another history for a revision that this relay holds.
     pub has_detected_fork: bool,
+    /// A write has failed, and waits for its retry.
+    #[serde(default)]
+    pub is_disk_failing: bool,
     pub session_count: usize,
     /// Reachable headsets that use this relay as their primary.
     pub primary_listener_count: usize,

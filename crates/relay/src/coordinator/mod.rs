@@ -152,6 +152,7 @@ impl Coordinator {
             is_current: self.readiness.is_current,
             is_draining: self.is_draining,
             has_detected_fork: self.replica.has_detected_fork,
+            is_disk_failing: self.replica.store.has_failed(),
             session_count: states.len(),
             primary_listener_count: states
                 .filter(|state| state.is_primary && state.is_reachable)

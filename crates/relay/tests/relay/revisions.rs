@@ -141,8 +141,11 @@ fn a_mute_takes_effect_on_a_stalled_or_full_disk() {
         cluster.commit_operation(Operation::mute_user("user0"));
         cluster.run_for_ms(25);
         assert_views_are_current(&cluster);
+        let is_disk_failing = cluster.get_relay(1).get_status().is_disk_failing;
+        assert_eq!(is_disk_failing, matches!(disk_mode, DiskMode::Full));
         cluster.get_host(1).disk_mode = DiskMode::Working;
         cluster.run_for_ms(2500);
+        assert!(!cluster.get_relay(1).get_status().is_disk_failing);
         cluster.restart_relay(1);
         assert_eq!(cluster.get_relay(1).get_status().revision, Some(cluster.snapshot.revision));
     }

@@ -25,6 +25,21 @@ The first version pinned whenever the CPU count fitted. Relays that share two CP
 does, would all have forwarded on one. `relay.pin_threads` is therefore off there (`86e5820`). The handshake thread runs only
 in idle time, and keeps both CPUs: a storm took 1.64 s with pinning and 1.61 s without.
 
+## The last of 500 listeners
+
+Its p99 in the mix stayed above 3 ms. Removing one part at a time shows where the time goes. Three runs of 6 s each:
+
+| Variant | Last listener, p99, ms | CPU in process, µs per pair |
+| --- | --- | --- |
+| Default | 3.49, 3.41, 3.32 | 7.0-7.2 |
+| `batch_interval_us = 0` | 2.85, 2.59, 2.99 | 9.3 |
+| No crew talks; the host withheld CPU time in the first run | 3.52, 2.51, 2.27 | |
+| The bare loop, which has no reception; runs of 2 s | 2.58, 2.78, 2.39 | 4.1-4.7 |
+
+So a relay's 250 datagrams and reception take about 1.8 ms, the poll interval 0.6, and the crews' frames in between 1.0. On a
+busier host, where the default gave 4.0 to 5.2 ms, not yielding to crews gave 3.4 to 4.5, and huge pages 3.7 to 5.3.
+We keep the interval: waking on arrival costs 30% more CPU, and `peak` divides that channel among the sites.
+
 ## The forwarder's share of a move
 
 We first suspected work that the forwarder does for each snapshot. Placement alone restored the delay, so that was wrong.

@@ -1,6 +1,7 @@
 //! The arrival statistics of one talker, and the playout delay and NACK times derived from them.
 //! An *age* runs from the capture of a frame's first sample. See `journal/jitter-buffer.md`.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use quayvox_audio::DelayTarget;
@@ -29,6 +30,10 @@ const RESTORE_LATE_PERCENT: u32 = 8;
 /// Each window needs this many late frames, so that one stall never extends the delay.
 const MIN_WINDOW_LATE_COUNT: u32 = 3;
 
+/// A run of this many late frames is a stall's backlog. A longer one is the path's new delay, which
+/// must be measured before the playout delay extends. See `journal/host-stall.md`.
+const BACKLOG_RUN_LENGTHS: RangeInclusive<u32> = 3..=2 * WINDOW_FRAME_COUNT;
+
 /// The constraints on the delay from capture until the sample leaves the mixer.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Budget {
@@ -55,6 +60,8 @@ pub(super) struct PathEstimator {
     remaining_lossy_frames: u16,
     /// Bit `n` is set if the `n`th latest frame arrived after its deadline.
     late_bitmap: u128,
+    /// The number of consecutive latest frames that arrived after their deadline, repaired or not.
+    late_run_length: u32,
     /// The delay is past the deadline, because too many frames arrive late.
     is_extended: bool,
 }
@@ -66,13 +73,25 @@ impl PathEstimator {
             self.remaining_lossy_frames = LOSSY_FRAME_COUNT;
         } else if matches!(delivery, Delivery::First | Delivery::Takeover) {
             self.remaining_lossy_frames = self.remaining_lossy_frames.saturating_sub(1);
-            self.transits.record_sample(age.saturating_sub(FRAME_DURATION));
+            let transit = age.saturating_sub(FRAME_DURATION);
+            if !self.is_backlog_sample(transit) {
+                self.transits.record_sample(transit);
+            }
         }
     }
 
-    /// Records whether the first copy of a frame was delayed past its deadline.
-    pub fn record_lateness(&mut self, is_late: bool) {
-        self.late_bitmap = self.late_bitmap << 1 | u128::from(is_late);
+    /// One backlog would raise the 90th percentile, and postpone NACKs past their last useful time.
+    fn is_backlog_sample(&self, transit: Duration) -> bool {
+        !self.is_extended
+            && BACKLOG_RUN_LENGTHS.contains(&self.late_run_length)
+            && self.transits.classify_sample(transit).is_gt()
+    }
+
+    /// Records whether the first copy of a frame arrived after its deadline.
+    pub fn record_lateness(&mut self, is_late: bool, is_repair: bool) {
+        self.late_run_length = if is_late { self.late_run_length.saturating_add(1) } else { 0 };
+        let is_delayed = is_late && !is_repair;
+        self.late_bitmap = self.late_bitmap << 1 | u128::from(is_delayed);
         let mut late_counts = (0..WINDOW_COUNT).map(|index| {
             (self.late_bitmap >> (index * WINDOW_FRAME_COUNT) & ((1 << WINDOW_FRAME_COUNT) - 1))
                 .count_ones()
@@ -82,7 +101,9 @@ impl PathEstimator {
         self.is_extended = if self.is_extended {
             late_percent > RESTORE_LATE_PERCENT && late_counts.next() != Some(0)
         } else {
-            late_percent >= EXTEND_LATE_PERCENT
+            // Without `is_delayed`, two past stalls qualify when each straddles two windows.
+            is_delayed
+                && late_percent >= EXTEND_LATE_PERCENT
                 && late_counts.all(|count| count >= MIN_WINDOW_LATE_COUNT)
         };
     }
@@ -160,6 +181,45 @@ impl PathEstimator {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn record_arrivals(path: &mut PathEstimator, ages_millis: impl IntoIterator<Item = u64>) {
+        for age_millis in ages_millis {
+            path.record_copy(Duration::from_millis(age_millis), Delivery::First, false);
+            path.record_lateness(age_millis > 45, false);
+        }
+    }
+
+    fn record_stall(path: &mut PathEstimator) {
+        record_arrivals(path, (60..=280).rev().step_by(20));
+    }
+
+    #[test]
+    fn a_stalls_backlog_does_not_postpone_later_nacks() {
+        let [deadline, max_delay, lead_time] = [53, 290, 9].map(Duration::from_millis);
+        let (budget, link) = (Budget { deadline, max_delay, lead_time }, LinkEstimator::default());
+        let mut path = PathEstimator::default();
+        record_arrivals(&mut path, [24; 100]);
+        let expected_age = path.compute_timing(budget, &link).1.first_age;
+        for _ in 0..2 {
+            record_stall(&mut path);
+            record_arrivals(&mut path, [24; 20]);
+            assert_eq!(path.compute_timing(budget, &link).1.first_age, expected_age);
+        }
+    }
+
+    #[test]
+    fn two_stalls_do_not_extend_the_delay() {
+        for timely_count in 1..100 {
+            let mut path = PathEstimator::default();
+            record_stall(&mut path);
+            record_arrivals(&mut path, vec![24; timely_count]);
+            record_stall(&mut path);
+            for _ in 0..100 {
+                assert!(!path.is_extended, "{timely_count} frames between the stalls");
+                record_arrivals(&mut path, [24]);
+            }
+        }
+    }
 
     #[test]
     fn the_first_nack_waits_longer_until_a_datagram_is_lost() {

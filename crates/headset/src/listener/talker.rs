@@ -83,7 +83,7 @@ impl Talker {
         }
         let is_repair =
             frame.is_recovered || matches!(frame.delivery, Delivery::Redundant | Delivery::Repair);
-        self.path.record_lateness(is_late && !is_repair);
+        self.path.record_lateness(is_late, is_repair);
         let previous_limit = self.delay.limit;
         (self.delay, self.nack_schedule) = self.path.compute_timing(budget, link);
         // The limit varies with each relay's clock error, and must not drop under a queued first frame.

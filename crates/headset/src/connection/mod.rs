@@ -165,9 +165,9 @@ impl Connections {
             session.is_isolated = pong.is_isolated;
         }
         let ping_sent_at = LocalTime::from_micros(pong.ping_sent_at_micros);
-        // A paused relay answers a run of probes at once; only the first reply is a sample.
+        // After a stall, both relays answer a run of probes at once; only the first reply is a sample.
         if session.site == self.sites.serving_site
-            && ping_sent_at >= session.heartbeat.activity.pong_at
+            && self.last_pong_at.is_none_or(|pong_at| ping_sent_at >= pong_at)
         {
             self.estimator.round_trips.record_sample(now - ping_sent_at);
         }

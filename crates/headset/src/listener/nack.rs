@@ -15,6 +15,8 @@ const FULL_RATE_MISSING_RUN: u32 = 5;
 const MAX_NACK_COUNT: u32 = 8;
 /// From this round on, a NACK for an isolated loss goes to both relays.
 const FIRST_DUAL_ROUND: u32 = 2;
+/// This many consecutive frames that arrive after their first NACK indicate a queue, not loss.
+const QUEUED_FRAME_COUNT: usize = 3;
 
 /// A leaky bucket that received frames drain. While frames are delayed and repair does not help, it
 /// allows one NACK per four frames.
@@ -69,11 +71,14 @@ pub(super) struct NackTracker {
     /// The first frame whose timer has yet to fire.
     expected: Option<MissingFrame>,
     limiter: NackLimiter,
+    /// The ages at arrival of the latest frames that advanced `highest_sequence`.
+    arrival_ages: [Duration; QUEUED_FRAME_COUNT],
 }
 
 impl NackTracker {
     pub fn record_frame(
         &mut self,
+        now: LocalTime,
         stamp: &Stamp,
         captured_at: LocalTime,
         schedule: NackSchedule,
@@ -88,19 +93,31 @@ impl NackTracker {
             return;
         }
         self.highest_sequence = Some(stamp.sequence);
+        self.arrival_ages.rotate_right(1);
+        self.arrival_ages[0] = if is_timely_repair { Duration::ZERO } else { now - captured_at };
+        let first_age = self.compute_first_age(schedule);
         let untracked_count =
             self.expected.map_or(advance - 1, |frame| get_advance(frame.sequence));
         if let Ok(untracked_count) = u32::try_from(untracked_count) {
             for offset in 1..=untracked_count.min(stamp.burst_index.into()).min(MAX_MISSING_RUN) {
                 let (sequence, time) =
                     (stamp.sequence.wrapping_sub(offset), captured_at - FRAME_DURATION * offset);
-                self.missing.push(MissingFrame::new(sequence, time, schedule.first_age));
+                self.missing.push(MissingFrame::new(sequence, time, first_age));
             }
-            let received = MissingFrame::new(stamp.sequence, captured_at, schedule.first_age);
-            self.expected = Some(received.create_successor(schedule.first_age));
+            let received = MissingFrame::new(stamp.sequence, captured_at, first_age);
+            self.expected = Some(received.create_successor(first_age));
         }
         if stamp.is_last {
             self.record_end(stamp.sequence);
+        }
+    }
+
+    /// Postpones the first NACK while frames wait in a queue, which NACKs would only lengthen. The
+    /// quantiles behind `schedule` adapt too slowly for that. See `journal/host-stall.md`.
+    fn compute_first_age(&self, schedule: NackSchedule) -> Duration {
+        match self.arrival_ages.into_iter().min() {
+            Some(min_age) if min_age > schedule.first_age => min_age + schedule.interval,
+            _ => schedule.first_age,
         }
     }
 
@@ -130,12 +147,13 @@ impl NackTracker {
         mut send_nack: impl FnMut(u32, bool),
     ) {
         let Some(highest_sequence) = self.highest_sequence else { return };
+        let first_age = self.compute_first_age(schedule);
         let get_run_length = |frame: &MissingFrame| {
             get_sequence_distance(frame.sequence, highest_sequence).max(0) as u32
         };
         while let Some(frame) = self.expected.take_if(|frame| frame.due_at <= now) {
             self.expected = (get_run_length(&frame) < MAX_MISSING_RUN)
-                .then(|| frame.create_successor(schedule.first_age));
+                .then(|| frame.create_successor(first_age));
             self.missing.push(frame);
         }
         // NACKs that share a datagram count once. The index is `prefers_standby`.

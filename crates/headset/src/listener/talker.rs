@@ -93,7 +93,7 @@ impl Talker {
         if is_routed {
             let is_timely_repair =
                 frame.delivery == Delivery::Repair && age + budget.lead_time <= self.delay.limit;
-            self.nacks.record_frame(&stamp, captured_at, self.nack_schedule, is_timely_repair);
+            self.nacks.record_frame(now, &stamp, captured_at, self.nack_schedule, is_timely_repair);
         }
         if outcome == InsertOutcome::Queued {
             (self.stamp, self.captured_at, self.received_at) = (stamp, captured_at, now);

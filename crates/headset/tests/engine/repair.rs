@@ -125,3 +125,34 @@ fn a_listener_sends_no_nacks_while_its_relay_is_overloaded() {
     assert_eq!(nack_counts[1], nack_counts[0]);
     assert!(nack_counts[2] > nack_counts[1]);
 }
+
+#[test]
+fn a_queue_on_the_path_causes_few_nacks() {
+    let mut testbed = Testbed::start_with_relays(2, 1);
+    testbed.press_talk(TALKER);
+    testbed.advance_millis(3000);
+    testbed.clients[TALKER].profile = create_clean_link(60.0);
+    testbed.advance_millis(400);
+    let listener_count = testbed.clients[LISTENER].engine.get_counters().sent_nack_count;
+    let relay_count =
+        testbed.relays[0].as_ref().unwrap().get_counters().get_count(Counter::NacksSent);
+    assert!(
+        listener_count <= 35 && relay_count <= 35,
+        "NACKs for 20 frames: {listener_count} from the listener, {relay_count} from the relay"
+    );
+}
+
+#[test]
+fn three_stalls_add_no_copies_afterwards() {
+    let mut testbed = Testbed::start(2);
+    testbed.press_talk(TALKER);
+    testbed.advance_millis(10_000);
+    for _ in 0..3 {
+        let stall_end = testbed.now + Duration::from_millis(180);
+        testbed.set_link_state(LISTENER, LinkState::StalledUntil(stall_end));
+        testbed.advance_millis(1500);
+    }
+    testbed.datagram_count = 0;
+    testbed.advance_millis(2000);
+    assert!(testbed.datagram_count < 350, "{} datagrams for 100 frames", testbed.datagram_count);
+}

@@ -28,6 +28,9 @@ pub(super) struct ExpectedFrame {
     due_at: LocalTime,
     nack_count: u8,
     missing_frame_count: u8,
+    /// An earlier frame arrived a whole period after its last NACK. The link delays frames instead of
+    /// losing them, so each gets only one NACK. See `journal/host-stall.md`.
+    is_queued: bool,
 }
 
 impl ExpectedFrame {
@@ -63,9 +66,11 @@ impl NackTimers {
         stamp: &Stamp,
         capture: CaptureTime,
     ) {
-        if session.expected_frame.is_some_and(|ExpectedFrame { id, .. }| {
-            id.stream == stamp.stream && get_sequence_distance(stamp.sequence, id.sequence) < 0
-        }) {
+        if let Some(expected) = &mut session.expected_frame
+            && expected.id.stream == stamp.stream
+            && let distance @ 1.. = get_sequence_distance(expected.id.sequence, stamp.sequence)
+        {
+            expected.is_queued |= (2..=expected.missing_frame_count.into()).contains(&distance);
             return;
         }
         let expected = session.expected_frame.insert(ExpectedFrame {
@@ -74,6 +79,7 @@ impl NackTimers {
                 + Duration::from_micros(stamp.next_due_micros.into()).min(MAX_FRAME_AGE),
             nack_count: 0,
             missing_frame_count: 0,
+            is_queued: false,
         });
         self.cancel_timer(index);
         if !stamp.is_last && session.policy.nack_count > 0 {
@@ -178,7 +184,9 @@ impl Forwarder {
             ));
         }
         expected.nack_count += 1;
-        if expected.nack_count >= session.policy.nack_count.min(MAX_NACK_COUNT) {
+        if expected.nack_count >= session.policy.nack_count.min(MAX_NACK_COUNT)
+            || expected.is_queued
+        {
             expected.id.sequence = expected.id.sequence.wrapping_add(1);
             expected.due_at += FRAME_DURATION;
             expected.nack_count = 0;

@@ -21,7 +21,8 @@ const STATUS_INTERVAL: Duration = Duration::from_millis(250);
 /// A mix tick sends nothing, so it may wait this long for the device's next datagram or timer, which
 /// finds the device's memory in the cache. See `journal/load-generator.md`.
 const MIX_TICK_SLACK: Duration = Duration::from_millis(30);
-/// Older timers are coalesced, so that an overloaded thread does not fall ever further behind.
+/// After a longer lag, all due timers run once at the present time, as on a stalled device. Replaying
+/// them would send NACKs and probes for a period that has passed. See `journal/host-stall.md`.
 const MAX_TIMER_LAG: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy)]
@@ -103,7 +104,7 @@ impl Device {
         loop {
             let deadline = self.stack_deadline.min(self.get_agent_deadline());
             let Some(stack) = self.stack.as_mut().filter(|_| deadline <= now) else { return };
-            self.time = self.time.max(deadline).max(now - MAX_TIMER_LAG);
+            self.time = self.time.max(if now - deadline > MAX_TIMER_LAG { now } else { deadline });
             self.agent.handle_timeout(self.time, &mut stack.engine);
             if self.stack_deadline <= self.time {
                 stack.handle_timeout(self.agent.get_local_time(self.time));

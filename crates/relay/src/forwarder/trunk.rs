@@ -31,6 +31,8 @@ pub(super) struct Trunk {
     /// The peer's newest heartbeat.
     pub heartbeat: Heartbeat,
     pub pending_frames: VecDeque<FrameHandle>,
+    /// Second copies of `pending_frames`, which follow them in the next batch.
+    pub pending_copies: VecDeque<FrameHandle>,
     pub pending_nacks: VecDeque<FrameId>,
     pub needs_heartbeat: bool,
     pub is_queued: bool,
@@ -54,6 +56,7 @@ impl Trunk {
             detector: FailureDetector::new(now, fast_interval),
             heartbeat: Heartbeat::default(),
             pending_frames: VecDeque::new(),
+            pending_copies: VecDeque::new(),
             pending_nacks: VecDeque::new(),
             needs_heartbeat: false,
             is_queued: false,

@@ -111,19 +111,31 @@ impl TrunkTable {
         handle: FrameHandle,
     ) -> Result<(), DropReason> {
         let mut result = Ok(());
-        for index in self.select_ingresses(site, paths) {
+        let ingresses = self.select_ingresses(site, paths);
+        // Between two lone relays, both paths use one trunk.
+        if let [index] = ingresses[..]
+            && paths.contains(Paths::FIRST_INGRESS | Paths::SECOND_INGRESS)
+            && self.trunks[index].pending_copies.len() < MAX_PENDING_FRAME_COUNT
+        {
+            self.trunks[index].pending_copies.push_back(handle);
+        }
+        for index in ingresses {
             self.monitor_trunk(now, index);
             result = self.queue_frame(index, handle).and(result);
-            match self.trunks[index].pending_frames.len() {
-                1 => self.add_to_remote_batch(now, index),
-                FULL_DATAGRAM_FRAME_COUNT.. => self.queue_trunk(index),
+            let trunk = &self.trunks[index];
+            // The previous batch's copies are in `pending_frames`, and do not end this batch early.
+            match (trunk.pending_frames.len(), trunk.pending_copies.len()) {
+                (1, _) => self.add_to_remote_batch(now, index),
+                (FULL_DATAGRAM_FRAME_COUNT.., 0) | (_, FULL_DATAGRAM_FRAME_COUNT..) => {
+                    self.queue_trunk(index)
+                }
                 _ => {}
             }
         }
         result
     }
 
-    fn add_to_remote_batch(&mut self, now: LocalTime, index: usize) {
+    pub fn add_to_remote_batch(&mut self, now: LocalTime, index: usize) {
         if self.remote_batch.is_empty() {
             self.remote_batch_at = self.remote_batch_at.max(now);
         }

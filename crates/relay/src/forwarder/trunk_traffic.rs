@@ -145,12 +145,16 @@ impl Forwarder {
                 trunk.pending_frames.pop_front();
             }
             if writer.is_empty() {
+                trunk.pending_copies.clear();
                 continue;
             }
             let length = trunk.get_sending_link(now).seal(now, writer);
             let transmit = Transmit { destination: trunk.address, length };
             if !trunk.pending_frames.is_empty() || !trunk.pending_nacks.is_empty() {
                 self.trunks.queue_trunk(index);
+            } else if !trunk.pending_copies.is_empty() {
+                trunk.pending_frames.append(&mut trunk.pending_copies);
+                self.trunks.add_to_remote_batch(now, index);
             }
             self.counters.increment(Counter::TrunkDatagramsSent);
             self.counters.add(Counter::TrunkFramesSent, frame_count);

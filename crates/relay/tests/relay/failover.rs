@@ -109,3 +109,14 @@ fn the_last_relay_of_a_site_becomes_its_ingress() {
         }
     }
 }
+
+#[test]
+fn two_lone_relays_exchange_two_copies_of_each_frame() {
+    let mut cluster = Cluster::start(2, 1, &[("a", &[1]), ("a", &[2])]);
+    cluster.send_frames(0, 20);
+    assert_eq!(cluster.get_count(1, Counter::TrunkFramesSent), 40);
+    let heartbeat_count = cluster.get_count(1, Counter::TrunkHeartbeatsSent);
+    assert_eq!(cluster.get_count(1, Counter::TrunkDatagramsSent) - heartbeat_count, 40);
+    assert_eq!(cluster.get_drop_count(2, DropReason::Duplicate), 20);
+    assert_eq!(cluster.headsets[1].frames.len(), 20);
+}

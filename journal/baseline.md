@@ -68,4 +68,4 @@ machines whose steal time was 9% to 15% of their busy time. `shift-change` has o
 a second after a relay's restart, so we suspected the new overload handling. Three replays of its first 26 s had at most 20 ms.
 In the failed run, the load test's own timers were up to 179 ms late, and most misses were outside the fault's site or window.
 Stopping every process three times for 180 ms gave gaps of that size both before the new handling (p99 560 ms) and with it
-(600 ms). A stall of the machine is therefore the likely cause. Why a gap lasts three times the stall is not traced.
+(600 ms). A stall of the machine is therefore the likely cause. `host-stall.md` explains why a gap lasted three times the stall.

@@ -45,6 +45,20 @@ The earlier redial also raised `bursty-wifi` from no failover to 11, 4 and 1 ove
 the handshake could finish before the old session's pong. A silent session now has 30 ms more to answer.
 That restored 0 in each seed, and the restart's gap became 780 ms at p99.
 
+## Faster replacement of a standby, rejected
+
+Handshakes after a crash are 3 ms apart (`scale-on-real-processes.md`), so a large site is exposed to a second crash for seconds.
+We tried 1 ms, with 2,400 headsets, 222 talkers and three relays on 8 shared vCPUs, alternately. The crash overloaded all six runs,
+which were invalid.
+
+| Interval | Window | On time in the first; second second after the crash, % |
+| --- | --- | --- |
+| 3 ms | 3.6 s | 79.4, 52.7, 91.2; 97.9, 90.3, 99.95 |
+| 1 ms | 1.2 s | 71.4, 71.5, 71.9; 90.3, 93.4, 94.2 |
+
+The ranges overlap, and the medians are worse. That does not show that 1 ms is safe, and one crash is far more common than two,
+so 3 ms stays. A third, idle connection for each headset would close the window, for 50% more connections. It was not built.
+
 ## Site discovery
 
 A headset whose primary is more than 10 ms away measures the other sites. It first moved to any site

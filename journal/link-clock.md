@@ -112,4 +112,4 @@ noisy, and the margin covers that noise. It applies only where a whole frame per
 
 To look for other dips, we then ran 150 random combinations of sites, relays, WAN delay (1 to 90 ms) and loss, Wi-Fi loss and
 delay, drift, mix tick and device delay. Eleven were under 99.9% on site or between sites, and three of those under 99%. All three had one relay per site
-and 1% WAN loss: a lone relay sends one copy over the WAN, and from 35 ms a repair is too slow.
+and 1% WAN loss: a lone relay sent one copy over the WAN, and from 35 ms a repair is too slow. `loss-repair.md` has the fix.

@@ -140,6 +140,16 @@ without loss. Redundant copies on trunks would add bytes to a congested WAN, and
 | Before, % between sites | 99.73 | 96.87 | 94.91 |
 | With trunk NACKs | 99.97 | 99.72 | 98.83 |
 
+Two lone relays have one trunk, and sent one copy on it. Forwarding both uplink copies would not do, because a talker on a clean
+link sends only one. The relay now repeats each frame itself. With a WAN of 50 ms and 1% loss (`sweep`, simulated, three seeds), the
+share between sites rose from 98.81-98.92% to 99.997-100%, for twice the trunk frames and 1.9 times the datagrams.
+
+| The second copy leaves | Datagrams for 250 frames to each of 29 sites; the test's limit is 2,416 |
+| --- | --- |
+| At once, in a datagram of its own | 3,364 |
+| With the next batch | 2,465 |
+| **With the next batch, which it does not end early** | Under the limit |
+
 A relay likewise requests the frames that a talker sent during a roam, if the channel has listeners at other
 sites. With 60% of the channels between sites and 80 ms roams, recovery at p95 fell from 106 and 107 ms to
 84 and 92 (two seeds). The on-time share did not change.

@@ -80,5 +80,6 @@ Simulated on-time shares, %. The first two rows are single seeds; in the others,
 
 ## Open
 
-A stall of only the relays still doubles. The likely cause is the NACKs and probes that running headsets send meanwhile, which
-wait in the relays' sockets ahead of live frames. Discarding them by their age was not tried.
+The figures above precede the fix of the relay's receive livelock (`222211f`). With it, gap p99 is 300, 340 and 260 ms after a stall
+of every process, and 320, 300 and 320 ms after one of only the relays. The likely cause of the latter's excess is the NACKs and probes
+that headsets send meanwhile, which wait in the relays' sockets ahead of live frames. Discarding them by their age was not tried.

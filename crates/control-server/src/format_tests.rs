@@ -44,7 +44,8 @@ fn open_data_directory(format_version: u32, file_name: &str) -> DiskState {
 
     // A large value causes a compaction, which must keep each entry.
     let operation = WriteOperation::Put { key: vec![0], value: vec![1; 1 << 20].into() };
-    let batch = WriteBatch { operations: vec![operation], is_current: false };
+    let batch =
+        WriteBatch { operations: vec![operation], is_current: false, is_failure_tolerated: false };
     disk.write(&batch).unwrap();
     drop(disk);
     let mut expected = state.entries.clone();

@@ -67,7 +67,11 @@ fn create_first_disk(state: State, term: u64) -> WriteBatch {
         ..Store::default()
     };
     store.compact_log(store.capture_checkpoint().encode_for_disk());
-    WriteBatch { operations: store.take_operations(), is_current: false }
+    WriteBatch {
+        operations: store.take_operations(),
+        is_current: false,
+        is_failure_tolerated: false,
+    }
 }
 
 #[derive(Default)]

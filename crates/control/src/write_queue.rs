@@ -65,7 +65,7 @@ impl<Action> WriteQueue<Action> {
         }
         let operations = self.queued.operations.clone();
         self.in_flight = Some((std::mem::take(&mut self.queued), now));
-        Some(WriteBatch { operations, is_current })
+        Some(WriteBatch { operations, is_current, is_failure_tolerated: false })
     }
 
     /// Returns the actions that may now run. A failed write is queued again.

@@ -28,6 +28,8 @@ pub struct WriteBatch {
     /// Copies the disk's write counter to the runtime directory after the sync. A recovering node
     /// passes false.
     pub is_current: bool,
+    /// The node acts on the batch even if the write fails, so a failure deletes the runtime record.
+    pub is_failure_tolerated: bool,
 }
 
 impl WriteBatch {

@@ -68,7 +68,9 @@ impl Disk {
 
     pub fn complete_write(&mut self) -> Result<(), WriteError> {
         if self.is_full {
-            self.pending = None;
+            if self.pending.take().is_some_and(|batch| batch.is_failure_tolerated) {
+                self.runtime_record = None;
+            }
             return Err(WriteError("no space left on device".into()));
         }
         self.sync_pending(true);

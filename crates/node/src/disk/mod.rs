@@ -119,9 +119,14 @@ impl Disk {
     /// Applies `batch` atomically, syncs it, and then updates the runtime record.
     pub fn write(&mut self, batch: &WriteBatch) -> Result<(), WriteError> {
         self.counter.count += 1;
-        self.commit_batch(batch).map_err(|error| WriteError(format!("data_dir: {error}")))?;
-        if batch.is_current { self.record.write(self.counter) } else { self.record.delete() }
-            .map_err(|error| WriteError(format!("runtime_dir: {error}")))
+        let commit_result = self.commit_batch(batch);
+        let record_result = match commit_result {
+            Ok(()) if batch.is_current => self.record.write(self.counter),
+            Err(_) if !batch.is_failure_tolerated => Ok(()),
+            _ => self.record.delete(),
+        };
+        commit_result.map_err(|error| WriteError(format!("data_dir: {error}")))?;
+        record_result.map_err(|error| WriteError(format!("runtime_dir: {error}")))
     }
 
     fn commit_batch(&mut self, batch: &WriteBatch) -> Result<(), redb::Error> {

@@ -11,7 +11,7 @@ use super::*;
 
 fn create_batch(key: u8, value: Vec<u8>) -> WriteBatch {
     let operation = WriteOperation::Put { key: vec![key], value: value.into() };
-    WriteBatch { operations: vec![operation], is_current: true }
+    WriteBatch { operations: vec![operation], is_current: true, is_failure_tolerated: false }
 }
 
 fn draw_batch(random: &mut SmallRng) -> WriteBatch {
@@ -25,7 +25,11 @@ fn draw_batch(random: &mut SmallRng) -> WriteBatch {
             value: vec![random.random(); random.random_range(0..9000)].into(),
         }
     };
-    WriteBatch { operations: (0..4).map(draw_operation).collect(), is_current: true }
+    WriteBatch {
+        operations: (0..4).map(draw_operation).collect(),
+        is_current: true,
+        is_failure_tolerated: false,
+    }
 }
 
 fn open_storage(storage: &FaultyStorage, runtime_directory: &TempDir) -> (Disk, DiskState) {
@@ -100,6 +104,21 @@ fn full_disk_fails_writes_until_space_is_free() {
     batches.iter().for_each(|batch| batch.apply_to(&mut expected));
     let (_, state) = open_storage(&storage, &runtime_directory);
     assert!(state.is_current && state.entries == expected);
+}
+
+#[test]
+fn disk_is_not_current_after_a_tolerated_failure() {
+    for is_failure_tolerated in [false, true] {
+        let (storage, runtime_directory) = (FaultyStorage::default(), tempdir().unwrap());
+        let (mut disk, _) = open_storage(&storage, &runtime_directory);
+        let batch = WriteBatch { is_failure_tolerated, ..create_batch(1, vec![1]) };
+        disk.write(&batch).unwrap();
+        storage.lock_state().operation_budget = Some(0);
+        assert!(disk.write(&batch).is_err());
+        storage.lock_state().operation_budget = None;
+        drop(disk);
+        assert_eq!(open_storage(&storage, &runtime_directory).1.is_current, !is_failure_tolerated);
+    }
 }
 
 struct Directories {

@@ -141,7 +141,7 @@ impl Store {
         if std::mem::take(&mut self.has_unwritten_rejections) {
             operations.push(create_put(REJECTIONS_KEY, self.rejections.encode_to_vec()));
         }
-        Some(WriteBatch { operations, is_current })
+        Some(WriteBatch { operations, is_current, is_failure_tolerated: true })
     }
 
     /// Returns the revision that the batch held.

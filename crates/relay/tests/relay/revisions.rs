@@ -143,6 +143,7 @@ fn a_mute_takes_effect_on_a_stalled_or_full_disk() {
         assert_views_are_current(&cluster);
         let is_disk_failing = cluster.get_relay(1).get_status().is_disk_failing;
         assert_eq!(is_disk_failing, matches!(disk_mode, DiskMode::Full));
+        assert_eq!(cluster.get_host(1).disk.is_current, !is_disk_failing);
         cluster.get_host(1).disk_mode = DiskMode::Working;
         cluster.run_for_ms(2500);
         assert!(!cluster.get_relay(1).get_status().is_disk_failing);

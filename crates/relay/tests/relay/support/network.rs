@@ -101,6 +101,7 @@ impl Cluster {
             && let Some(batch) = relay.poll_write()
         {
             if host.disk_mode == DiskMode::Full {
+                host.disk.is_current &= !batch.is_failure_tolerated;
                 relay.handle_write_result(self.now, Err(WriteError("no space".into())));
                 continue;
             }

@@ -76,7 +76,7 @@ async fn serve_node(
 ) {
     let get_health = move |lock: NodeLock| async move {
         let _guard = lock.lock().await;
-        Json(Health { ready, recovering: false, message: "no leader".into() })
+        Json(Health { ready, read_only: false, recovering: false, message: "no leader".into() })
     };
     let post_change = move |lock: NodeLock, Json(body): Json<ChangeRequest>| {
         answer_change(script, lock, body.key)

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use flate2::Compression;
 use flate2::write::GzEncoder;
-use quayvox_control::{AuditLog, AuditSegment, MAX_AUDIT_SIZE};
+use quayvox_control::{AuditLog, AuditSegment, Command, MAX_AUDIT_SIZE, Request};
 use quayvox_node::files::write_private_file;
 use quayvox_routing::Revision;
 
@@ -23,6 +23,8 @@ const DIRECTORY_NAME: &str = "audit-archive";
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// In bytes. A segment is archived once it precedes this much of the log.
 const ARCHIVAL_THRESHOLD: usize = MAX_AUDIT_SIZE / 2;
+/// In bytes. A larger change could drop records before the archive is seen to be overdue.
+const MAX_CHANGE_SIZE_WHILE_FAILING: usize = 1 << 20;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum ArchiveStatus {
@@ -31,6 +33,19 @@ pub enum ArchiveStatus {
     Failing,
     /// Further changes would soon drop records that are not archived, so the node refuses them.
     Overdue,
+}
+
+impl ArchiveStatus {
+    /// Refuses only new routing changes: schedules must run, and operators must sign in.
+    pub fn allows_request(self, request: &Request) -> bool {
+        match (self, &request.command) {
+            (Self::Failing, Some(Command::Change(change))) => {
+                change.change.len() <= MAX_CHANGE_SIZE_WHILE_FAILING
+            }
+            (Self::Overdue, Some(Command::Change(_) | Command::Schedule(_))) => false,
+            _ => true,
+        }
+    }
 }
 
 pub fn archive_old_records(server: Arc<Server>) {
@@ -147,6 +162,23 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         archive.directory = directory.path().into();
         assert_eq!(archive.archive_log(&state.audit), ArchiveStatus::Healthy);
+    }
+
+    #[test]
+    fn failing_archive_refuses_large_changes_first_and_never_a_scheduled_run() {
+        let create_request = |operation_count| {
+            let operations = vec![quayvox_routing::Operation::add_user("anna"); operation_count];
+            Request::new("key", &quayvox_routing::Change { operations })
+        };
+        let scheduled_run = Request::new("key", Command::RunScheduled(Default::default()));
+        let requests = [scheduled_run, create_request(1), create_request(200_000)];
+        for (status, expected) in [
+            (ArchiveStatus::Healthy, [true, true, true]),
+            (ArchiveStatus::Failing, [true, true, false]),
+            (ArchiveStatus::Overdue, [true, false, false]),
+        ] {
+            assert_eq!(requests.each_ref().map(|request| status.allows_request(request)), expected);
+        }
     }
 
     #[test]

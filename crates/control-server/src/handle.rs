@@ -85,7 +85,7 @@ impl ControlHandle {
 
     /// Sets the request's time. `Ok` means acknowledged, and included in `get_state`.
     pub async fn submit_request(&self, request: Request) -> HttpResult<Revision> {
-        if self.get_state().archive_status == ArchiveStatus::Overdue {
+        if !self.get_state().archive_status.allows_request(&request) {
             self.outcome_counts.refused.fetch_add(1, Ordering::Relaxed);
             return Err(HttpError::new(ErrorCode::Refused, OVERDUE_MESSAGE));
         }

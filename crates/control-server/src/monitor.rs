@@ -76,7 +76,7 @@ fn collect_gauges(state: &NodeState) -> Vec<Metric> {
         state.soft.alerts.iter().filter(|record| record.alert.acknowledged_by.is_none());
     let is_archive_failing = state.archive_status != ArchiveStatus::Healthy;
     let gauges = [
-        ("control_ready", "1 if the node accepts changes", f64::from(state.accepts_requests)),
+        ("control_ready", "1 if the node accepts changes", f64::from(state.get_health().ready)),
         ("control_leader", "1 on the leader", status.is_leader().into()),
         ("control_recovering", "1 while the disk may be old", status.is_recovering.into()),
         ("control_disk_failing", "1 while disk writes fail", status.disk_error.is_some().into()),

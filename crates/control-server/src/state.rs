@@ -74,8 +74,10 @@ impl NodeState {
         if !awaited.is_empty() {
             message += &format!("; waiting for {}", awaited.join(", "));
         }
-        let ready = self.accepts_requests && !self.is_shutting_down && !is_archive_overdue;
-        Health { ready, recovering: *is_recovering, message }
+        let is_serving = self.accepts_requests && !self.is_shutting_down;
+        let (ready, read_only) =
+            (is_serving && !is_archive_overdue, is_serving && is_archive_overdue);
+        Health { ready, read_only, recovering: *is_recovering, message }
     }
 
     /// Oldest first.

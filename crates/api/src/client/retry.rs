@@ -166,7 +166,7 @@ impl Client {
             };
             let Some((index, health)) = answer else { return std::future::pending().await };
             if let Some(health) = health {
-                if health.ready {
+                if health.ready || health.read_only && request.kind != RequestKind::Write {
                     return index;
                 }
                 if request.kind == RequestKind::StaleRead && !health.recovering {

@@ -6,8 +6,11 @@ use utoipa::ToSchema;
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Health {
-    /// The node is current, knows a leader, and is not shutting down.
+    /// The node is current, knows a leader, is not shutting down, and accepts changes.
     pub ready: bool,
+    /// The node serves reads, but refuses changes because it cannot archive their audit records.
+    #[serde(default)]
+    pub read_only: bool,
     pub recovering: bool,
     pub message: String,
 }

@@ -33,7 +33,8 @@ Each QUIC connection had its own liveness deadline. Rounding the deadlines to 25
 
 A later profile still put 11% of the relays' time in the coordinator, for 250 statistics reports a second, each a cold wake-up.
 Headsets now send them at multiples of 262 ms on the relay's clock. In three alternating runs on teams, the time in process was
-9.9, 9.5 and 8.5 µs per pair, against 10.3, 10.0 and 9.7. Aligning pings likewise was rejected: a burst of pongs delays speech,
+9.9, 9.5 and 8.5 µs per pair, against 10.3, 10.0 and 9.7. On a quiet machine the total was 11.5, 11.3 and 11.7, against 12.1,
+11.7 and 11.4, so the gain there is 2% and within the noise. Aligning pings likewise was rejected: a burst of pongs delays speech,
 and Wi-Fi jitter would separate the interrupts again.
 
 ## One hop instead of two

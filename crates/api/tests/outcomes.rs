@@ -30,6 +30,7 @@ enum Reply {
 #[derive(Clone, Copy, PartialEq)]
 enum MockNode {
     Ready,
+    ReadOnly,
     NoLeader,
     Stopped,
 }
@@ -71,19 +72,20 @@ async fn answer_change(script: Arc<Script>, lock: NodeLock, key: String) -> Resp
 async fn serve_node(
     listener: TcpListener,
     acceptor: TlsAcceptor,
-    ready: bool,
+    node: MockNode,
     script: Arc<Script>,
 ) {
     let get_health = move |lock: NodeLock| async move {
         let _guard = lock.lock().await;
-        Json(Health { ready, read_only: false, recovering: false, message: "no leader".into() })
+        let (ready, read_only) = (node == Ready, node == ReadOnly);
+        Json(Health { ready, read_only, recovering: false, message: "no leader".into() })
     };
     let post_change = move |lock: NodeLock, Json(body): Json<ChangeRequest>| {
         answer_change(script, lock, body.key)
     };
     let router = Router::new()
         .route("/healthz", get(get_health))
-        .route("/v1/changes", post(post_change))
+        .route("/v1/changes", post(post_change).get(|| async { "records" }))
         .with_state(Arc::default());
     while let Ok((stream, _)) = listener.accept().await {
         let (handshake, service) =
@@ -95,11 +97,8 @@ async fn serve_node(
     }
 }
 
-/// Returns the outcome of one change, and the number of attempts that reached a node.
-async fn submit_change(
-    nodes: &[MockNode],
-    replies: &[Reply],
-) -> (Result<Acknowledgement, RequestError>, usize) {
+/// The returned sockets reserve the ports of the stopped nodes.
+fn start_nodes(nodes: &[MockNode], replies: &[Reply]) -> (Client, Arc<Script>, Vec<TcpSocket>) {
     let identity = rcgen::generate_simple_self_signed([API_SERVER_NAME.to_string()]).unwrap();
     let private_key = identity.signing_key.serialize_der().try_into().unwrap();
     #[allow(deprecated, reason = "ring is the only provider that is compiled in")]
@@ -121,29 +120,41 @@ async fn submit_change(
             continue;
         }
         let listener = socket.listen(16).unwrap();
-        tokio::spawn(serve_node(
-            listener,
-            acceptor.clone(),
-            node == MockNode::Ready,
-            script.clone(),
-        ));
+        tokio::spawn(serve_node(listener, acceptor.clone(), node, script.clone()));
     }
+    (Client::new(config).unwrap(), script, closed_sockets)
+}
 
+/// Returns the outcome of one change, and the number of attempts that reached a node.
+async fn submit_change(
+    nodes: &[MockNode],
+    replies: &[Reply],
+) -> (Result<Acknowledgement, RequestError>, usize) {
+    let (client, script, _closed_sockets) = start_nodes(nodes, replies);
     let request = ChangeRequest::new(Operation::mute_user("Anna"));
-    let result = Client::new(config).unwrap().submit_change(&request).await;
+    let result = client.submit_change(&request).await;
     let keys = script.received_keys.lock().unwrap();
     assert!(keys.iter().all(|key| *key == request.key), "each attempt must carry the same key");
     (result, keys.len())
 }
 
 use ErrorCode::{Conflict, Refused, Unauthenticated, Unknown};
-use MockNode::{NoLeader, Ready, Stopped};
+use MockNode::{NoLeader, ReadOnly, Ready, Stopped};
 use Reply::{Acknowledge, CommittedError, Delay, Error, Hang};
 
 #[tokio::test]
 async fn skips_nodes_that_cannot_serve() {
     let outcome = submit_change(&[Stopped, NoLeader, Ready], &[Acknowledge]).await;
     assert!(matches!(outcome, (Ok(_), 1)), "{outcome:?}");
+}
+
+#[tokio::test]
+async fn read_only_node_gets_reads_and_no_changes() {
+    let (client, ..) = start_nodes(&[ReadOnly], &[Acknowledge]);
+    let request = quayvox_api::Request::get("/v1/changes");
+    assert_eq!(client.send_request(request).await.unwrap(), "records");
+    let outcome = submit_change(&[ReadOnly], &[Acknowledge]).await;
+    assert!(matches!(outcome, (Err(RequestError::Refused(_)), 0)), "{outcome:?}");
 }
 
 #[tokio::test]

@@ -5,6 +5,7 @@ listed the promises, recorded real clients while nodes failed, and read the risk
 
 ```sh
 python -m tools.promise_check --binary target/release/quayvox --seed 1 --duration-s 100
+python -m tools.promise_check.storage --binary target/release/quayvox
 ```
 
 ## Promises and checks
@@ -229,3 +230,58 @@ Release profile, run concurrently on 28 vCPUs with no builds, for 119 to 129 s e
 
 The first two findings no longer reproduce, and `simulate --random 3000` has no failure. `tools/seed_bugs.py` needed no update, and the
 simulator's checkers detected all 9 of its bugs.
+
+## Fourth review
+
+A fourth reviewer, a model that wrote none of the code, read the product and test changes from e50e9ec to a1d8909, and added
+`tools.promise_check.storage`. It fails a database with a file size limit, and an archive with a regular file in place of its
+directory; no file system was really full.
+
+| New promise | Check |
+| --- | --- |
+| A node with an overdue archive refuses changes, serves reads, runs schedules, and resumes by itself | `failing_leader_archive`, `failing_archives` |
+| No audit record is lost, across a restart, a large change, or a move of the archive's files | `failing_archives`, `large_change_with_failing_archives` |
+| A control node with a failing database refuses changes; clients fail over, and voice continues | `failing_leader_database` |
+| A relay with a failing database applies a mute, and restarts as recovering | `failing_relay_databases` |
+| A crash leaves a compacting relay's disk current | `crashes_during_compaction`: 100 kills at random times, during about 1,200 large changes |
+
+| Finding | Evidence | State |
+| --- | --- | --- |
+| After failed writes, a relay restarted as current at an old revision, and a muted talker became audible again | By reading; the check reproduces it at 65f87b4 | Fixed in ed68c1f |
+| With a failing archive, one large change and a restart lost audit records | By reading; the check loses 12 of 48 versions at 65f87b4 | Fixed in 7c130c0. By reading, over 16 MiB of scheduled changes can still do so |
+| A leader with an overdue archive ran no schedules, while the others accepted changes | By reading 14602d1 | Fixed in 7c130c0 |
+| With every archive overdue, `ctl` refused reads and backups | The same | Fixed in 7c130c0 |
+| `control_ready` stayed 1 while the node refused changes | The same | Fixed in 7c130c0 |
+| Headsets avoid a drained relay for up to 4.5 s, even if it has restarted, and meanwhile have no standby | Simulated crash of the other relay 1.5, 3 and 6 s after a drain: gaps of 680, 680 and 20 ms | Open; it predates e50e9ec |
+
+No test was weakened. f9353e4 changes the load test's method, and is accepted: every frame is still captured and counted. It lowers
+gaps and `late_timer_percent` after a stall of over 100 ms, so those figures are not comparable with earlier ones.
+
+### Runs at 7c130c0
+
+Release profile, two at a time on 6 vCPUs of a shared machine. Each of the 22 checks detected its corrupted history.
+
+| Seed | Change attempts | Acknowledged | Reads | Longest gap | Checks with violations |
+| --- | --- | --- | --- | --- | --- |
+| 10001 | 7,167 | 2,252 | 3,121 | 1.02 s | None |
+| 10002 | 7,031 | 2,102 | 2,989 | 1.18 s | None |
+| 10003 | 12,068 | 4,166 | 5,010 | 0.32 s | None |
+| 10004 | 11,213 | 4,213 | 5,053 | 0.44 s | None |
+
+In the first two runs the tool itself was not scheduled for 17 and 15 s. Without that time, their longest gaps are 0.46 and 0.82 s.
+
+The six storage checks had no violation, nor had `simulate --random 1000 --seed 710000`. In a temporary root, `postrm purge` deleted
+only the package's enable links. These load tests of `sweep` were valid, with no violation:
+
+| Seed | Conditions | Pairs | On time | Longest gap |
+| --- | --- | --- | --- | --- |
+| 601 | One relay per site, a WAN of 40 ms with 1% loss, moves and mutes | 478,922 | 99.96% between sites | 20 ms |
+| 602 | No Wi-Fi loss, so NACKs are paced; a relay's pause and two crashes | 605,647 | 99.9997% | 20 ms |
+| 603 | 30 overlapping random events in 50 s | 1,160,913 | 93.5% | 6,060 ms |
+
+That gap equals a network fault's duration, during which both relays of a site were also down. Later in that run, a relay's crash 3 s
+after two overlapping rolling restarts gave 1,080 ms, **over promise 4's limit**; the open finding is the probable cause. A real-process
+replay of only the relay faults was invalid, with 24% of its timers late. Simulated with one seed, that crash costs 1,140 ms before
+these changes and 460 ms after them.
+
+Not covered: a relay at saturation, and power loss during a compaction, which has only its unit test.

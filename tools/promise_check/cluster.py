@@ -61,7 +61,10 @@ class Node:
         if disk_state == "stale":
             shutil.copytree(self.stale_directory, self.data_directory)
         with self.data_directory.with_name("node.log").open("ab") as log:
-            self.process = subprocess.Popen(self.entry["command"], stdout=log, stderr=log)
+            # Python ignores SIGXFSZ. A node that inherits this gets an error past RLIMIT_FSIZE.
+            self.process = subprocess.Popen(
+                self.entry["command"], stdout=log, stderr=log, restore_signals=False
+            )
         os.close(self.pidfd)
         self.pidfd = os.pidfd_open(self.process.pid)
 

@@ -252,7 +252,7 @@ directory; no file system was really full.
 | A leader with an overdue archive ran no schedules, while the others accepted changes | By reading 14602d1 | Fixed in 7c130c0 |
 | With every archive overdue, `ctl` refused reads and backups | The same | Fixed in 7c130c0 |
 | `control_ready` stayed 1 while the node refused changes | The same | Fixed in 7c130c0 |
-| Headsets avoid a drained relay for up to 4.5 s, even if it has restarted, and meanwhile have no standby | Simulated crash of the other relay 1.5, 3 and 6 s after a drain: gaps of 680, 680 and 20 ms | Open; it predates e50e9ec |
+| Headsets avoid a drained relay for up to 4.5 s, even if it has restarted, and meanwhile have no standby | Simulated crash of the other relay 1.5, 3 and 6 s after a drain: gaps of 680, 680 and 20 ms | It predates e50e9ec. [Shortened](operations-under-load.md#a-crash-just-after-a-drain), and stated as a limit |
 
 No test was weakened. f9353e4 changes the load test's method, and is accepted: every frame is still captured and counted. It lowers
 gaps and `late_timer_percent` after a stall of over 100 ms, so those figures are not comparable with earlier ones.
@@ -280,7 +280,7 @@ only the package's enable links. These load tests of `sweep` were valid, with no
 | 603 | 30 overlapping random events in 50 s | 1,160,913 | 93.5% | 6,060 ms |
 
 That gap equals a network fault's duration, during which both relays of a site were also down. Later in that run, a relay's crash 3 s
-after two overlapping rolling restarts gave 1,080 ms, **over promise 4's limit**; the open finding is the probable cause. A real-process
+after two overlapping rolling restarts gave 1,080 ms, **over promise 4's limit**; the last finding is the probable cause. A real-process
 replay of only the relay faults was invalid, with 24% of its timers late. Simulated with one seed, that crash costs 1,140 ms before
 these changes and 460 ms after them.
 

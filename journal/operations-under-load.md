@@ -60,3 +60,16 @@ adopts any site under 10 ms, for good. The same outage with 1,000 headsets on on
 
 That reproduces the symptom, although the runs with a slow link were invalid for late timers. Suspending discovery during a fallback should
 prevent it, and is not built.
+
+## A crash just after a drain
+
+A headset that avoids a drained relay has no standby. It dialled that relay only after 300 ms of silence from the other, and now
+does so after 100 ms, so the handshake overlaps the wait. The same timeout ends the pacing of new standbys. In 12 simulated seeds of
+`sweep`, with a crash 2 s after the drain:
+
+| | Gap p99, ms | Longest gap, ms |
+| --- | --- | --- |
+| 300 ms | 620-720 | 640-740, and 1,320 in one seed |
+| 100 ms (adopted) | 440-520 | 440-540, and 1,040 and 1,080 in two |
+
+We attribute the outliers to repeatedly lost handshake packets, but did not trace them. Only a standby avoids a handshake.

@@ -175,7 +175,7 @@ impl Connections {
     /// load a third, which has just taken over other headsets.
     fn defers_standby_replacement(&self, now: LocalTime) -> bool {
         let is_serving = |session: &Session| {
-            session.is_live(now)
+            session.is_responsive(now)
                 && session.site == self.sites.site
                 && !session.is_draining
                 && !session.is_isolated
@@ -241,7 +241,10 @@ impl Connections {
         let Some(relay) = self.sites.topology.nodes.get(&node) else { return false };
         let is_draining =
             self.dialer.draining_relay.is_some_and(|(other, until)| other == node && now < until);
-        if is_draining && self.count_live_sessions(now, relay.site) > 0 {
+        let is_alternative = |session: &Session| {
+            session.site == relay.site && session.is_responsive(now) && !session.is_draining
+        };
+        if is_draining && self.sessions.iter().any(is_alternative) {
             return false;
         }
         let attempts = &mut self.dialer.attempts;

@@ -14,6 +14,8 @@ use super::heartbeat::Heartbeat;
 
 /// A session with a ping unanswered for this long is not live, whatever the cause.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(300);
+/// After this long, a headset with no other relay starts a handshake that it would otherwise defer.
+const SUSPICION_TIMEOUT: Duration = Duration::from_millis(100);
 const MAX_QUEUED_RECORDS: usize = 256;
 
 /// A record to send. Frames are named by sequence, and read from the uplink cache when sent.
@@ -64,6 +66,10 @@ impl Session {
 
     pub(super) fn is_live(&self, now: LocalTime) -> bool {
         self.heartbeat.is_usable() && !self.is_silent(now)
+    }
+
+    pub(super) fn is_responsive(&self, now: LocalTime) -> bool {
+        self.is_live(now) && self.heartbeat.get_unanswered_duration(now) < SUSPICION_TIMEOUT
     }
 
     pub(super) fn is_silent(&self, now: LocalTime) -> bool {

@@ -88,6 +88,20 @@ fn a_draining_relay_is_not_dialled_again_at_once() {
 }
 
 #[test]
+fn a_drained_relay_is_dialled_before_the_other_one_counts_as_silent() {
+    let mut testbed = Testbed::start(2);
+    testbed.press_talk(TALKER);
+    testbed.relays[0].as_mut().unwrap().start_drain(testbed.now);
+    testbed.advance_millis(700);
+    testbed.kill_relay(0);
+    testbed.start_relay(0);
+    testbed.advance_millis(500);
+    testbed.kill_relay(1);
+    testbed.advance_millis(280);
+    assert!(testbed.relays[0].as_ref().unwrap().get_status().session_count > 0);
+}
+
+#[test]
 fn audio_resumes_within_300_ms_of_a_lone_relays_return_from_any_outage() {
     for outage_millis in (2800..4400).step_by(100) {
         let mut testbed = Testbed::start_with_relays(2, 1);

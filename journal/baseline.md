@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is commit 65f87b4, the first on which the load test gave valid runs with no violation at the port's
+The baseline is commit 65f87b4, the first on which the load test gave valid runs with no violation at the port's
 peak load. Later commits are timed against it with the same command and report.
 
 `quayvox loadtest scenarios/NAME.toml --workers 4`, seed 1, full length, on four 8-vCPU AMD EPYC virtual machines, with

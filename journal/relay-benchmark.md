@@ -75,6 +75,9 @@ overloaded threads of the load test, but did not confirm it. An alternating comp
 mix had a p99 of 32 to 154 ms on the old code, and 46 and 223 ms on the new. About half of the servers' CPU time was then
 outside the relays, and we did not find out why, so it shows only that neither version meets the target on such a machine.
 
+A whole run at `7c130c0` was stopped when the host began to withhold about half of the servers' CPU time. Mumble then sustained 18,000
+team pairs per second, `socket` 80,000 and `af_xdp` 113,000.
+
 ## Limits
 
 With two dispatch talkers, the cost falls by a third when their random phases

@@ -109,3 +109,7 @@ Three smaller causes fed the episodes:
 | Headsets took shed datagrams for link loss, and doubled their uplink | Loss during an overload does not count | At twice saturation, 0.51 to 0.55 uplink datagrams per pair, against 0.70 |
 
 `saturation` now includes a run with a pause, because no unit test covers the worker's rounds.
+
+On a quiet machine, sustained team load hardly moved: 555,000 pairs per second on `socket` (556,000 before), and 905,000 on `af_xdp`
+(876,000). At twice that, priority p99 fell from 130 and 56 ms to 11 ms. The price is that ordinary channels then get 64% and 58% of
+their frames, against 90% and 93% with a p99 over 200 ms; a shorter send queue probably merges fewer frames per datagram.

@@ -75,3 +75,6 @@ any saving there.
 | A pong waits for the next frame | Not built: at most 1.5% of dispatch's datagrams, and it needs a hold time in each pong |
 
 Not tried: `AF_XDP` reception, zero-copy mode (veth has none), and segmentation offload on trunks.
+
+On teams, reception is the largest remaining item: each of the 47,000 uplink datagrams a second interrupts a virtual CPU. On
+dispatch with `af_xdp`, no user-space function exceeds 3% of the samples; building headers and checksums takes 4.5% in all.

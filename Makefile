@@ -42,6 +42,7 @@ acceptance-faults:
 	$(QUAYVOX) simulate --random 100000
 	$(PYTHON) tools/seed_bugs.py
 	$(PYTHON) -m tools.promise_check --binary $(QUAYVOX) --duration-s 100
+	$(PYTHON) -m tools.promise_check.storage --binary $(QUAYVOX)
 	cargo test --locked --release --package quayvox-control -- --ignored
 	tools/fuzz.sh
 

@@ -52,7 +52,16 @@ CPUs probably share physical cores.
 
 ## Commit 5a12229 against it
 
-`docs/results.md` has three scenarios on one machine. Five others ran alternately with `--workers 4`, seeds 1 to 3, on 8-vCPU
+Three scenarios ran alternately on one 32-vCPU machine, seeds 1 to 3. The host withheld up to 534 CPU-seconds from the new code's runs,
+and at most 5 from the baseline's.
+
+| | Baseline | 5a12229 |
+| --- | --- | --- |
+| `peak`: on site, %; relay CPU per pair, µs | 99.996-99.997; 16.6-17.4 | 99.935-99.999; 13.2-15.3 |
+| `relay-faults`: gap p99; longest, ms | 20-40; 60-200 | 0-20; 40, and 360; 400 (invalid) |
+| `dispatch-failover`: on time, %; longest gap, ms | 99.740-99.846; 100-1,060 | 99.970-99.989; 40-60 |
+
+Five others ran alternately with `--workers 4`, seeds 1 to 3, on 8-vCPU
 machines whose steal time was 9% to 15% of their busy time. `shift-change` has only the baseline run above.
 
 | | Baseline | 5a12229 |
@@ -69,3 +78,15 @@ a second after a relay's restart, so we suspected the new overload handling. Thr
 In the failed run, the load test's own timers were up to 179 ms late, and most misses were outside the fault's site or window.
 Stopping every process three times for 180 ms gave gaps of that size both before the new handling (p99 560 ms) and with it
 (600 ms). A stall of the machine is therefore the likely cause. `host-stall.md` explains why a gap lasted three times the stall.
+
+## Commit 75be001 against it
+
+One run each, on the 16-vCPU machine of `docs/results.md`. The new code's `peak` run is the one in which the load test stalled.
+
+| | Baseline | 75be001 |
+| --- | --- | --- |
+| `peak`, seed 4: on site, %; relay CPU per pair, µs | 99.996; 20.1 | 99.935; 15.1 |
+| `shift-change`: on time, %; `ack_ms` and `effect_ms`, p99 | 99.997; 104 and 26 | 99.998; 108 and 37 |
+
+Four runs of 7c130c0 beside a soak, while the host withheld about four CPUs, all missed: `peak` had 98.8% on site, `relay-faults`
+(invalid) 94.6%, `dispatch-failover` 98.7% with a gap p99 of 160 ms, and `shift-change` 99.79%.

@@ -75,6 +75,10 @@ overloaded threads of the load test, but did not confirm it. An alternating comp
 mix had a p99 of 32 to 154 ms on the old code, and 46 and 223 ms on the new. About half of the servers' CPU time was then
 outside the relays, and we did not find out why, so it shows only that neither version meets the target on such a machine.
 
+Once [a pause no longer fed itself](relay-feedback.md#a-pause-of-12-ms-became-an-episode-of-300), `relay-faults` there had a gap p99 of 20 ms
+on both paths, in one run each. The storm took 1.80 to 2.16 s, and minutes later 1.58 to 1.68, against 1.69 to 1.83 at `e50e9ec`.
+With some steal time, `af_xdp` sustained 707,000 team pairs per second, and Mumble 25,000 dispatch pairs.
+
 A whole run at `7c130c0` was stopped when the host began to withhold about half of the servers' CPU time. Mumble then sustained 18,000
 team pairs per second, `socket` 80,000 and `af_xdp` 113,000.
 

@@ -175,10 +175,7 @@ impl Connections {
     /// load a third, which has just taken over other headsets.
     fn defers_standby_replacement(&self, now: LocalTime) -> bool {
         let is_serving = |session: &Session| {
-            session.is_responsive(now)
-                && session.site == self.sites.site
-                && !session.is_draining
-                && !session.is_isolated
+            session.can_serve_site(now, self.sites.site) && !session.is_isolated
         };
         let has_just_failed = |session: &Session| {
             session.is_silent(now)
@@ -241,9 +238,7 @@ impl Connections {
         let Some(relay) = self.sites.topology.nodes.get(&node) else { return false };
         let is_draining =
             self.dialer.draining_relay.is_some_and(|(other, until)| other == node && now < until);
-        let is_alternative = |session: &Session| {
-            session.site == relay.site && session.is_responsive(now) && !session.is_draining
-        };
+        let is_alternative = |session: &Session| session.can_serve_site(now, relay.site);
         if is_draining && self.sessions.iter().any(is_alternative) {
             return false;
         }

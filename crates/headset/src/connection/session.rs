@@ -68,8 +68,11 @@ impl Session {
         self.heartbeat.is_usable() && !self.is_silent(now)
     }
 
-    pub(super) fn is_responsive(&self, now: LocalTime) -> bool {
-        self.is_live(now) && self.heartbeat.get_unanswered_duration(now) < SUSPICION_TIMEOUT
+    pub(super) fn can_serve_site(&self, now: LocalTime, site: SiteId) -> bool {
+        self.site == site
+            && !self.is_draining
+            && self.is_live(now)
+            && self.heartbeat.get_unanswered_duration(now) < SUSPICION_TIMEOUT
     }
 
     pub(super) fn is_silent(&self, now: LocalTime) -> bool {

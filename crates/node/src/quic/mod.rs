@@ -22,7 +22,9 @@ use bytes::{Bytes, BytesMut};
 use congestion::CongestionControl;
 use connection::{Connection, Context};
 use handshake_thread::HandshakeThread;
-use quayvox_protocol::machine::{DatagramEndpoint, MessageEndpoint, Timed, Transmit};
+use quayvox_protocol::machine::{
+    DatagramEndpoint, MAX_DATAGRAM_SIZE, MessageEndpoint, Timed, Transmit,
+};
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::{ConnectionId, Identity, TransportCommand, TransportEvent};
 use quinn_proto::{
@@ -284,7 +286,9 @@ impl QuicTransport {
             Err(error) => {
                 let reason = tls::describe_error(&error.cause);
                 self.context.statistics.record_failed_handshake(now, address, &reason);
-                self.responses.extend(error.response.map(|_| (address, payload)));
+                if error.response.is_some() {
+                    self.queue_response(address, payload);
+                }
             }
         }
     }
@@ -293,7 +297,15 @@ impl QuicTransport {
         let mut payload = Vec::new();
         let address = self.endpoint.refuse(incoming, &mut payload).destination;
         self.context.statistics.record_failed_handshake(now, address, reason);
-        self.responses.push_back((address, payload));
+        self.queue_response(address, payload);
+    }
+
+    /// Drops a `payload` that exceeds the send buffer: the size of a stateless reset follows that
+    /// of the unauthenticated datagram which caused it.
+    fn queue_response(&mut self, destination: SocketAddr, payload: Vec<u8>) {
+        if payload.len() <= MAX_DATAGRAM_SIZE {
+            self.responses.push_back((destination, payload));
+        }
     }
 
     fn insert_connection(
@@ -370,7 +382,7 @@ impl DatagramEndpoint for QuicTransport {
             }
             Some(DatagramEvent::Response(response)) => {
                 self.context.statistics.dropped_datagrams += 1;
-                self.responses.push_back((response.destination, payload));
+                self.queue_response(response.destination, payload);
             }
             None => self.context.statistics.dropped_datagrams += 1,
         }

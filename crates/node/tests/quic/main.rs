@@ -5,3 +5,4 @@ mod delivery;
 mod link;
 mod recovery;
 mod storm;
+mod stray_datagrams;

@@ -121,8 +121,8 @@ impl Encoder {
         Ok(payload)
     }
 
-    /// Discards the lookahead and prediction state. Call it before each spurt, so that no audio of
-    /// the previous spurt reaches the new one's channel.
+    /// Discards the lookahead and prediction state. Call it before each burst, so that no audio of
+    /// the previous burst reaches the new one's channel.
     pub fn reset_state(&mut self) -> Result<(), CodecError> {
         Ok(self.0.reset()?)
     }

@@ -9,7 +9,7 @@ const SLOW_RATE_DEVIATION: f64 = 0.0005;
 /// An excess of more than 15 ms is removed at the full rate.
 const MAX_SLOW_EXCESS_SAMPLES: f64 = 720.0;
 /// A target more than 30 ms below the limit, as between sites, follows noisy quantiles. Errors of up
-/// to 15 ms are then left until the next spurt. See `journal/speech-quality.md`.
+/// to 15 ms are then left until the next burst. See `journal/speech-quality.md`.
 const MIN_DEADBAND_SLACK_SAMPLES: f64 = 1440.0;
 const DEADBAND_SAMPLES: f64 = 720.0;
 /// The share of the schedule error that one frame corrects. A drift of 300 ppm leaves a steady

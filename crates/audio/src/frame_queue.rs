@@ -11,14 +11,14 @@ const MAX_QUEUED_FRAMES: usize = 32;
 #[derive(Clone, Debug)]
 pub struct Frame<T> {
     pub tag: T,
-    /// Increases by 1 for each frame of a spurt, and wraps.
+    /// Increases by 1 for each frame of a burst, and wraps.
     pub sequence: u32,
     /// When the frame's first sample entered the talker's engine, on the listener's clock.
     pub capture_time: AudioTime,
     /// The latest play time, whatever the delay limit.
     pub expiry_time: AudioTime,
-    pub starts_spurt: bool,
-    pub ends_spurt: bool,
+    pub starts_burst: bool,
+    pub ends_burst: bool,
     pub payload: Payload,
 }
 
@@ -72,7 +72,7 @@ impl<T> FrameQueue<T> {
         }
     }
 
-    /// Returns whether the first frame is a spurt's padding that lies after the next spurt's start.
+    /// Returns whether the first frame is a burst's padding that lies after the next burst's start.
     pub fn is_first_frame_overtaken(&self) -> bool {
         let pair = self.frames.front().zip(self.frames.get(1));
         pair.is_some_and(|(first, second)| second.capture_time < first.capture_time)
@@ -87,8 +87,8 @@ impl<T> FrameQueue<T> {
         Some(frame)
     }
 
-    /// Returns whether the frame before `frame` in its spurt has yet to arrive.
+    /// Returns whether the frame before `frame` in its burst has yet to arrive.
     pub fn is_predecessor_missing(&self, frame: &Frame<T>) -> bool {
-        !frame.starts_spurt && self.high_water_mark != Some(frame.sequence.wrapping_sub(1))
+        !frame.starts_burst && self.high_water_mark != Some(frame.sequence.wrapping_sub(1))
     }
 }

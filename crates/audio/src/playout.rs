@@ -18,7 +18,7 @@ const JOIN_TOLERANCE_SAMPLES: f64 = 144.0;
 /// A block that starts within 250 µs of the previous block's end continues it sample by sample.
 const CLOCK_TOLERANCE_SAMPLES: f64 = 12.0;
 const MAX_CONCEALED_RUN: u8 = 5;
-/// How fast a lowered limit takes effect within a spurt: about one frame in six is dropped.
+/// How fast a lowered limit takes effect within a burst: about one frame in six is dropped.
 const LIMIT_DECREASE_PER_FRAME: Duration = Duration::from_millis(4);
 
 /// Delays from capture until the sample leaves the mixer.
@@ -112,9 +112,9 @@ impl<T: Copy> Playout<T> {
         self.segment.as_ref().map(|segment| &segment.tag)
     }
 
-    /// Returns whether the next queued frame is the first of a spurt.
-    pub fn is_spurt_pending(&self) -> bool {
-        self.queue.frames.front().is_some_and(|frame| frame.starts_spurt)
+    /// Returns whether the next queued frame is the first of a burst.
+    pub fn is_burst_pending(&self) -> bool {
+        self.queue.frames.front().is_some_and(|frame| frame.starts_burst)
     }
 
     /// Returns whether nothing is playing or queued.
@@ -232,7 +232,7 @@ impl<T: Copy> Playout<T> {
             && due < end - JOIN_TOLERANCE_SAMPLES
             && (!self.queue.is_predecessor_missing(frame)
                 || end > self.convert_delay_to_offset(frame, delay.limit, origin));
-        if interrupts || frame.starts_spurt || due > end + JOIN_TOLERANCE_SAMPLES {
+        if interrupts || frame.starts_burst || due > end + JOIN_TOLERANCE_SAMPLES {
             due
         } else {
             end
@@ -285,8 +285,8 @@ impl<T: Copy> Playout<T> {
             self.synthesizer = Synthesizer::new().ok().map(Box::new);
         }
         if let Some(synthesizer) = &mut self.synthesizer {
-            synthesizer.load_frame(frame.payload.as_bytes(), frame.starts_spurt, frame.ends_spurt);
-            if !is_continuous || frame.starts_spurt {
+            synthesizer.load_frame(frame.payload.as_bytes(), frame.starts_burst, frame.ends_burst);
+            if !is_continuous || frame.starts_burst {
                 synthesizer.declicker.mark_discontinuity();
             }
         }
@@ -296,7 +296,7 @@ impl<T: Copy> Playout<T> {
             tag: frame.tag,
             span: start..start + compute_frame_length(early_samples, headroom_samples),
             is_concealment: false,
-            concealment_budget: if frame.ends_spurt { 0 } else { MAX_CONCEALED_RUN },
+            concealment_budget: if frame.ends_burst { 0 } else { MAX_CONCEALED_RUN },
             limit: delay.limit.max(self.get_limit(delay).saturating_sub(LIMIT_DECREASE_PER_FRAME)),
         });
         PlayedFrame {

@@ -32,9 +32,9 @@ impl Synthesizer {
     }
 
     /// Decodes the next frame. An empty or invalid `payload` is concealed.
-    pub fn load_frame(&mut self, payload: &[u8], starts_spurt: bool, fades_out: bool) {
+    pub fn load_frame(&mut self, payload: &[u8], starts_burst: bool, fades_out: bool) {
         let mut frame = [0.0; FRAME_SAMPLE_COUNT];
-        let reset_result = if starts_spurt { self.decoder.reset_state() } else { Ok(()) };
+        let reset_result = if starts_burst { self.decoder.reset_state() } else { Ok(()) };
         let result = reset_result
             .and_then(|()| self.decoder.decode_frame(payload, &mut frame))
             .or_else(|_| self.decoder.decode_frame(&[], &mut frame));

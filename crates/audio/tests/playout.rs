@@ -34,8 +34,8 @@ const fn create_delay(target_ms: u64, limit_ms: u64) -> DelayTarget {
 /// An arrival time in microseconds, and a frame tagged with its index.
 type Arrival = (u64, Frame<usize>);
 
-/// Returns one spurt whose frames arrive 24 ms after capture, and whose sequence wraps.
-fn create_spurt(frame_count: usize, frame_period_micros: u64) -> Vec<Arrival> {
+/// Returns one burst whose frames arrive 24 ms after capture, and whose sequence wraps.
+fn create_burst(frame_count: usize, frame_period_micros: u64) -> Vec<Arrival> {
     let create_arrival = |index: usize| {
         let capture_micros = 1_234 + index as u64 * frame_period_micros;
         let frame = Frame {
@@ -43,8 +43,8 @@ fn create_spurt(frame_count: usize, frame_period_micros: u64) -> Vec<Arrival> {
             sequence: (index as u32).wrapping_sub(15),
             capture_time: AudioTime::from_micros(capture_micros),
             expiry_time: AudioTime::from_micros(u64::MAX),
-            starts_spurt: index == 0,
-            ends_spurt: index == frame_count - 1,
+            starts_burst: index == 0,
+            ends_burst: index == frame_count - 1,
             payload: TONE_PAYLOADS[index % TONE_PAYLOADS.len()],
         };
         (capture_micros + 24_000, frame)
@@ -142,7 +142,7 @@ impl Recording {
 fn plays_at_the_target_delay_for_any_block_length() {
     for block_length in [6, 120, 480, 1026] {
         let recording = Listener { block_length, get_delay: |_| create_delay(55, 60), ..LISTENER }
-            .play_arrivals(create_spurt(30, 20_000));
+            .play_arrivals(create_burst(30, 20_000));
         assert_eq!(recording.indices.len(), 30);
         assert!(recording.delays_micros.iter().all(|delay| delay.abs_diff(55_000) <= 2));
         recording.assert_no_clicks();
@@ -153,7 +153,7 @@ fn plays_at_the_target_delay_for_any_block_length() {
 fn reported_play_time_matches_the_pcm() {
     let compute_chirp =
         |index: usize| 0.3 * (0.1 * index as f32 + 1e-5 * (index * index) as f32).sin();
-    let mut arrivals = create_spurt(20, 20_000);
+    let mut arrivals = create_burst(20, 20_000);
     for ((_, frame), payload) in arrivals.iter_mut().zip(encode_frames(20, compute_chirp)) {
         frame.payload = payload;
     }
@@ -170,7 +170,7 @@ fn reported_play_time_matches_the_pcm() {
 fn corrects_drift_without_dropping_or_repeating_frames() {
     for frame_period_micros in [19_994, 20_006] {
         let recording = Listener { decodes: false, ..LISTENER }
-            .play_arrivals(create_spurt(30_000, frame_period_micros));
+            .play_arrivals(create_burst(30_000, frame_period_micros));
         assert!(recording.indices.iter().copied().eq(0..30_000));
         assert!(recording.delays_micros.iter().all(|delay| delay.abs_diff(45_000) < 100));
     }
@@ -179,7 +179,7 @@ fn corrects_drift_without_dropping_or_repeating_frames() {
 #[test]
 fn resamples_at_the_greatest_rate_without_clicks() {
     for frame_period_micros in [19_910, 20_090] {
-        let recording = LISTENER.play_arrivals(create_spurt(100, frame_period_micros));
+        let recording = LISTENER.play_arrivals(create_burst(100, frame_period_micros));
         assert_eq!(recording.indices.len(), 100);
         recording.assert_no_clicks();
     }
@@ -187,7 +187,7 @@ fn resamples_at_the_greatest_rate_without_clicks() {
 
 #[test]
 fn plays_a_delayed_frame_inside_the_limit_and_returns_to_the_target() {
-    let mut arrivals = create_spurt(700, 20_000);
+    let mut arrivals = create_burst(700, 20_000);
     arrivals[5].0 += 18_000;
     let recording = LISTENER.play_arrivals(arrivals);
     recording.assert_only_resampled(700);
@@ -204,7 +204,7 @@ fn plays_a_delayed_frame_inside_the_limit_and_returns_to_the_target() {
 #[test]
 fn removes_an_excess_delay_above_15_ms_within_100_frames() {
     let get_delay = |now| create_delay(if now < 200_000 { 65 } else { 45 }, 140);
-    let recording = Listener { get_delay, ..LISTENER }.play_arrivals(create_spurt(100, 20_000));
+    let recording = Listener { get_delay, ..LISTENER }.play_arrivals(create_burst(100, 20_000));
     recording.assert_only_resampled(100);
     assert!(recording.delays_micros[5] > 64_900);
     assert!(recording.delays_micros[99] < 60_100);
@@ -213,7 +213,7 @@ fn removes_an_excess_delay_above_15_ms_within_100_frames() {
 #[test]
 fn conceals_a_frame_that_arrives_after_the_limit() {
     for lateness_micros in [26_000, 60_000] {
-        let mut arrivals = create_spurt(30, 20_000);
+        let mut arrivals = create_burst(30, 20_000);
         arrivals[15].0 += lateness_micros;
         let recording = LISTENER.play_arrivals(arrivals);
         assert_eq!(recording.list_missing_indices(30), [15]);
@@ -226,7 +226,7 @@ fn conceals_a_frame_that_arrives_after_the_limit() {
 #[test]
 fn resumes_at_the_target_after_long_losses() {
     for lost_count in [3, 128, 1025] {
-        let mut arrivals = create_spurt(lost_count + 20, 20_000);
+        let mut arrivals = create_burst(lost_count + 20, 20_000);
         arrivals.drain(10..10 + lost_count);
         let recording = LISTENER.play_arrivals(arrivals);
         assert_eq!(recording.indices.len(), 20);
@@ -238,7 +238,7 @@ fn resumes_at_the_target_after_long_losses() {
 #[test]
 fn drops_the_backlog_after_a_stall_of_the_listener() {
     let listener = Listener { is_stalled: |now| (200_000..600_000).contains(&now), ..LISTENER };
-    let recording = listener.play_arrivals(create_spurt(60, 20_000));
+    let recording = listener.play_arrivals(create_burst(60, 20_000));
     assert_eq!(recording.list_missing_indices(60).len(), 19);
     assert!(recording.delays_micros.iter().all(|delay| *delay <= 54_000));
 }
@@ -247,7 +247,7 @@ fn drops_the_backlog_after_a_stall_of_the_listener() {
 fn follows_a_raised_and_a_lowered_target_without_clicks() {
     let get_delay =
         |now| if (200_000..600_000).contains(&now) { create_delay(150, 150) } else { DELAY };
-    let recording = Listener { get_delay, ..LISTENER }.play_arrivals(create_spurt(100, 20_000));
+    let recording = Listener { get_delay, ..LISTENER }.play_arrivals(create_burst(100, 20_000));
     assert!(recording.delays_micros.iter().any(|delay| delay.abs_diff(150_000) < 3_000));
     assert!(*recording.delays_micros.last().unwrap() <= 54_000);
     let missing_indices = recording.list_missing_indices(100);
@@ -260,7 +260,7 @@ fn follows_a_raised_and_a_lowered_target_without_clicks() {
 #[test]
 fn stops_at_the_first_block_that_fails_the_gate() {
     let recording = Listener { is_routed: |now| now < 210_000, ..LISTENER }
-        .play_arrivals(create_spurt(30, 20_000));
+        .play_arrivals(create_burst(30, 20_000));
     assert!(measure_rms(&recording.samples[200 * 48..210 * 48]) > 0.1);
     assert_eq!(measure_peak(&recording.samples[210 * 48..]), 0.0);
 }
@@ -268,13 +268,13 @@ fn stops_at_the_first_block_that_fails_the_gate() {
 #[test]
 fn holds_a_frame_until_the_gate_passes_it() {
     let recording = Listener { is_routed: |now| now >= 45_000, ..LISTENER }
-        .play_arrivals(create_spurt(10, 20_000));
+        .play_arrivals(create_burst(10, 20_000));
     assert_eq!(recording.indices.len(), 10);
 }
 
 #[test]
 fn distinguishes_late_frames_from_duplicates_and_bounds_the_queue() {
-    let arrivals = create_spurt(40, 20_000);
+    let arrivals = create_burst(40, 20_000);
     let get_frame = |index: usize| arrivals[index].1.clone();
     let mut playout = Playout::new(CodecMode::Silk, None);
     assert_eq!(playout.insert_frame(get_frame(1)), InsertOutcome::Queued);
@@ -295,7 +295,7 @@ proptest! {
         copy_delays in prop::collection::vec(prop::collection::vec(0..50_000u64, 0..3), 80),
     ) {
         let mut arrivals = Vec::new();
-        for ((time, frame), delays) in create_spurt(80, 20_003).into_iter().zip(copy_delays) {
+        for ((time, frame), delays) in create_burst(80, 20_003).into_iter().zip(copy_delays) {
             arrivals.extend(delays.into_iter().map(|delay| (time + delay, frame.clone())));
         }
         let decoded = LISTENER.play_arrivals(arrivals.clone());
@@ -311,7 +311,7 @@ proptest! {
     fn arbitrary_payloads_give_finite_samples(
         payloads in prop::collection::vec(prop::collection::vec(any::<u8>(), 0..=MAX_PAYLOAD_SIZE), 10),
     ) {
-        let mut arrivals = create_spurt(10, 20_000);
+        let mut arrivals = create_burst(10, 20_000);
         for ((_, frame), bytes) in arrivals.iter_mut().zip(payloads) {
             frame.payload = Payload::from_bytes(&bytes).unwrap();
         }
@@ -321,7 +321,7 @@ proptest! {
 
 #[test]
 fn a_frame_never_plays_after_its_own_expiry_time() {
-    let mut arrivals = create_spurt(30, 20_000);
+    let mut arrivals = create_burst(30, 20_000);
     for index in [0, 10] {
         let (_, frame) = &mut arrivals[index];
         frame.expiry_time = frame.capture_time + (DELAY.target - Duration::from_millis(1));

@@ -18,7 +18,7 @@ use crate::client_socket::ClientSocket;
 use crate::cpus::Cpus;
 use crate::delivery::{Deliveries, Payload};
 use crate::network::get_client_ip;
-use crate::workload::{Class, RunPlan, Spurt, Workload};
+use crate::workload::{Burst, Class, RunPlan, Workload};
 
 /// Clients poll and never block on a socket, so no server pays for waking them.
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
@@ -150,7 +150,7 @@ struct Client {
     index: usize,
     channel_index: usize,
     participant: Box<dyn Participant>,
-    spurt: Option<Spurt>,
+    burst: Option<Burst>,
     /// This client's entry in `Shard::timers`, which is never after its real deadline.
     wake_time: Option<LocalTime>,
     is_ready: bool,
@@ -200,8 +200,8 @@ impl Shard {
     fn add_client(&mut self, index: usize, participant: Box<dyn Participant>) {
         self.slots.insert(index, self.clients.len());
         let channel_index = self.workload.find_channel_index(index);
-        let (spurt, wake_time, is_ready) = Default::default();
-        self.clients.push(Client { index, channel_index, participant, spurt, wake_time, is_ready });
+        let (burst, wake_time, is_ready) = Default::default();
+        self.clients.push(Client { index, channel_index, participant, burst, wake_time, is_ready });
     }
 
     fn run(mut self, commands: &mpsc::Receiver<Command>) -> anyhow::Result<()> {
@@ -245,12 +245,12 @@ impl Shard {
 
     fn start_run(&mut self, plan: RunPlan) {
         (self.window, self.deliveries) = (plan.window, Deliveries::default());
-        for spurt in plan.spurts {
+        for burst in plan.bursts {
             if let Ok(slot) =
-                self.clients.binary_search_by_key(&spurt.client_index, |client| client.index)
+                self.clients.binary_search_by_key(&burst.client_index, |client| client.index)
             {
-                self.frame_times.insert((spurt.period.start, slot));
-                self.clients[slot].spurt = Some(spurt);
+                self.frame_times.insert((burst.period.start, slot));
+                self.clients[slot].burst = Some(burst);
             }
         }
     }
@@ -261,17 +261,17 @@ impl Shard {
             && time <= now
         {
             self.frame_times.pop_first();
-            let Client { index, participant, spurt: Some(spurt), .. } = &mut self.clients[slot]
+            let Client { index, participant, burst: Some(burst), .. } = &mut self.clients[slot]
             else {
                 continue;
             };
-            if let Some(time) = spurt.pop_frame_time(now) {
+            if let Some(time) = burst.pop_frame_time(now) {
                 participant.capture_frame(
                     time,
                     &Payload::encode(*index, time),
-                    spurt.period.is_empty(),
+                    burst.period.is_empty(),
                 );
-                self.frame_times.extend(spurt.peek_frame_time().map(|time| (time, slot)));
+                self.frame_times.extend(burst.peek_frame_time().map(|time| (time, slot)));
                 self.advance_client(slot);
             }
         }

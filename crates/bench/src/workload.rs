@@ -99,16 +99,16 @@ impl Workload {
         })
     }
 
-    /// Schedules one spurt, at a random phase, for each of up to `talker_count` clients.
+    /// Schedules one burst, at a random phase, for each of up to `talker_count` clients.
     pub fn plan_run(&self, talker_count: usize, now: LocalTime, duration: Duration) -> RunPlan {
         let window = now + RAMP_DURATION..now + RAMP_DURATION + duration;
-        let create_spurt = |(client_index, channel): (usize, &Channel)| {
+        let create_burst = |(client_index, channel): (usize, &Channel)| {
             let offset = RAMP_DURATION.mul_f64(rand::random_range(0.05..0.5));
             let (members, class) = (channel.members.clone(), channel.class);
-            Spurt { client_index, members, class, period: now + offset..window.end + offset }
+            Burst { client_index, members, class, period: now + offset..window.end + offset }
         };
-        let spurts = self.iter_talkers().take(talker_count).map(create_spurt).collect();
-        RunPlan { spurts, end_time: window.end + RAMP_DURATION, window }
+        let bursts = self.iter_talkers().take(talker_count).map(create_burst).collect();
+        RunPlan { bursts, end_time: window.end + RAMP_DURATION, window }
     }
 }
 
@@ -121,7 +121,7 @@ fn divide_members(member_count: usize, channel_count: usize, skew: f64) -> Vec<u
 }
 
 #[derive(Clone)]
-pub struct Spurt {
+pub struct Burst {
     pub client_index: usize,
     /// The talker and its listeners.
     pub members: Range<usize>,
@@ -130,7 +130,7 @@ pub struct Spurt {
     pub period: Range<LocalTime>,
 }
 
-impl Spurt {
+impl Burst {
     pub fn peek_frame_time(&self) -> Option<LocalTime> {
         (!self.period.is_empty()).then_some(self.period.start)
     }
@@ -144,7 +144,7 @@ impl Spurt {
 
 #[derive(Clone)]
 pub struct RunPlan {
-    pub spurts: Vec<Spurt>,
+    pub bursts: Vec<Burst>,
     /// Frames that are scheduled in this range are measured.
     pub window: Range<LocalTime>,
     pub end_time: LocalTime,
@@ -155,7 +155,7 @@ impl RunPlan {
     pub fn count_pairs(&self, class: Class) -> u64 {
         let frame_count =
             (self.window.end - self.window.start).as_millis() / FRAME_DURATION.as_millis();
-        let spurts = self.spurts.iter().filter(|spurt| spurt.class == class);
-        spurts.map(|spurt| (spurt.members.len() as u64 - 1) * frame_count as u64).sum()
+        let bursts = self.bursts.iter().filter(|burst| burst.class == class);
+        bursts.map(|burst| (burst.members.len() as u64 - 1) * frame_count as u64).sum()
     }
 }

@@ -59,13 +59,13 @@ fn send_frames(
     sender: &mut Sender,
 ) {
     let mut now = clock.now();
-    while let Some(time) = plan.spurts.iter().filter_map(|spurt| spurt.peek_frame_time()).min() {
+    while let Some(time) = plan.bursts.iter().filter_map(|burst| burst.peek_frame_time()).min() {
         std::thread::sleep(time.max(now + MIN_WAKE_INTERVAL) - clock.now());
         now = clock.now();
-        let frames = plan.spurts.iter_mut().filter_map(|spurt| {
-            let talker = spurt.client_index;
-            let payload = Payload::encode(talker, spurt.pop_frame_time(now)?);
-            let listeners = spurt.members.clone().filter(move |&member| member != talker);
+        let frames = plan.bursts.iter_mut().filter_map(|burst| {
+            let talker = burst.client_index;
+            let payload = Payload::encode(talker, burst.pop_frame_time(now)?);
+            let listeners = burst.members.clone().filter(move |&member| member != talker);
             Some(listeners.map(move |listener| (listener, payload)))
         });
         let mut pairs = frames.flatten();

@@ -7,25 +7,25 @@ use quayvox_headset::{Headset, TalkError, TalkMode};
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::ChannelId;
 
-use crate::history::{HeadsetRecord, SpurtRecord};
+use crate::history::{BurstRecord, HeadsetRecord};
 use crate::time::{DriftingClock, FRAME, FRAME_US, HarnessTime};
 use crate::tone;
 
-/// 50 s. A longer spurt uses an open microphone, because the engine releases a stuck button.
+/// 50 s. A longer burst uses an open microphone, because the engine releases a stuck button.
 const MAX_PUSH_TO_TALK_FRAME_COUNT: u32 = 2500;
 
-struct PendingSpurt {
+struct PendingBurst {
     channel: ChannelId,
     start: HarnessTime,
     remaining_frame_count: u32,
     has_record: bool,
-    /// One burst per spurt: after the engine ends a burst, the rest of the spurt is not sent.
+    /// One burst per burst: after the engine ends a burst, the rest of the burst is not sent.
     has_started_burst: bool,
     is_cancelled: bool,
     is_open_microphone: bool,
 }
 
-impl PendingSpurt {
+impl PendingBurst {
     /// An open microphone's burst starts with the next PCM frame.
     fn start_burst(&self, now: LocalTime, headset: &mut Headset) -> Result<(), TalkError> {
         headset.select_channel(self.channel)?;
@@ -40,7 +40,7 @@ impl PendingSpurt {
 
 pub(super) struct Microphone {
     frame_period_us: f64,
-    spurts: VecDeque<PendingSpurt>,
+    bursts: VecDeque<PendingBurst>,
     /// The end of the latest frame.
     captured_until: HarnessTime,
     deadline: HarnessTime,
@@ -50,7 +50,7 @@ impl Microphone {
     pub fn new(drift_ppm: f64) -> Self {
         Self {
             frame_period_us: FRAME_US as f64 / (1.0 + drift_ppm * 1e-6),
-            spurts: VecDeque::new(),
+            bursts: VecDeque::new(),
             captured_until: HarnessTime(0),
             deadline: HarnessTime::NEVER,
         }
@@ -62,11 +62,11 @@ impl Microphone {
         self.deadline
     }
 
-    pub fn queue_spurt(&mut self, channel: ChannelId, start: HarnessTime, frame_count: u32) {
-        for spurt in self.spurts.iter_mut().filter(|spurt| spurt.is_cancelled) {
-            spurt.remaining_frame_count = 1;
+    pub fn queue_burst(&mut self, channel: ChannelId, start: HarnessTime, frame_count: u32) {
+        for burst in self.bursts.iter_mut().filter(|burst| burst.is_cancelled) {
+            burst.remaining_frame_count = 1;
         }
-        self.spurts.push_back(PendingSpurt {
+        self.bursts.push_back(PendingBurst {
             channel,
             start,
             remaining_frame_count: frame_count.max(1),
@@ -75,14 +75,14 @@ impl Microphone {
             is_cancelled: false,
             is_open_microphone: frame_count > MAX_PUSH_TO_TALK_FRAME_COUNT,
         });
-        if self.spurts.len() == 1 {
-            self.schedule_next_spurt();
+        if self.bursts.len() == 1 {
+            self.schedule_next_burst();
         }
     }
 
     /// The button stays down, so that it is the product that must stop the speech.
-    pub fn cancel_spurts(&mut self) {
-        self.spurts.iter_mut().for_each(|spurt| spurt.is_cancelled = true);
+    pub fn cancel_bursts(&mut self) {
+        self.bursts.iter_mut().for_each(|burst| burst.is_cancelled = true);
     }
 
     pub fn capture_frame(
@@ -91,22 +91,22 @@ impl Microphone {
         headset: &mut Headset,
         record: &mut HeadsetRecord,
     ) {
-        let spurt = self.spurts.front_mut().expect("a deadline is set only for a queued spurt");
+        let burst = self.bursts.front_mut().expect("a deadline is set only for a queued burst");
         let end_time = clock.to_local(self.deadline);
-        if spurt.is_cancelled && !headset.is_talking() {
-            return self.finish_spurt(end_time, headset);
+        if burst.is_cancelled && !headset.is_talking() {
+            return self.finish_burst(end_time, headset);
         }
-        if !std::mem::replace(&mut spurt.has_record, true) {
-            record.spurts.push(SpurtRecord::new(spurt.channel, spurt.start, self.frame_period_us));
+        if !std::mem::replace(&mut burst.has_record, true) {
+            record.bursts.push(BurstRecord::new(burst.channel, burst.start, self.frame_period_us));
         }
-        let spurt_record = record.spurts.last_mut().expect("a started spurt has a record");
+        let burst_record = record.bursts.last_mut().expect("a started burst has a record");
         let frame = &tone::get_cycle(record.user)
-            [tone::get_cycle_index(spurt_record, spurt_record.frame_count)];
-        spurt_record.frame_count += 1;
-        spurt_record.overrun_frame_count += u32::from(spurt.is_cancelled);
-        spurt.remaining_frame_count -= 1;
-        let is_last = spurt.remaining_frame_count == 0;
-        let is_first = !spurt.has_started_burst && spurt.start_burst(end_time, headset).is_ok();
+            [tone::get_cycle_index(burst_record, burst_record.frame_count)];
+        burst_record.frame_count += 1;
+        burst_record.overrun_frame_count += u32::from(burst.is_cancelled);
+        burst.remaining_frame_count -= 1;
+        let is_last = burst.remaining_frame_count == 0;
+        let is_first = !burst.has_started_burst && burst.start_burst(end_time, headset).is_ok();
         if headset.is_talking() && !record.is_decoding {
             headset.capture_encoded(end_time, frame.payload.as_bytes(), is_last);
         } else if headset.is_talking() && is_last {
@@ -115,25 +115,25 @@ impl Microphone {
         } else if headset.is_talking() || is_first {
             headset.capture(end_time, &frame.samples);
         }
-        spurt.has_started_burst |= headset.is_talking();
+        burst.has_started_burst |= headset.is_talking();
         self.captured_until = self.deadline;
-        self.deadline = spurt_record.get_capture_time(spurt_record.frame_count + 1);
+        self.deadline = burst_record.get_capture_time(burst_record.frame_count + 1);
         if is_last {
-            self.finish_spurt(end_time, headset);
+            self.finish_burst(end_time, headset);
         }
     }
 
-    fn finish_spurt(&mut self, now: LocalTime, headset: &mut Headset) {
+    fn finish_burst(&mut self, now: LocalTime, headset: &mut Headset) {
         headset.release_talk(now);
         headset.set_talk_mode(now, TalkMode::PushToTalk);
-        self.spurts.pop_front();
-        self.schedule_next_spurt();
+        self.bursts.pop_front();
+        self.schedule_next_burst();
     }
 
-    fn schedule_next_spurt(&mut self) {
-        self.deadline = self.spurts.front_mut().map_or(HarnessTime::NEVER, |spurt| {
-            spurt.start = spurt.start.max(self.captured_until);
-            HarnessTime(spurt.start.0 + self.frame_period_us as u64)
+    fn schedule_next_burst(&mut self) {
+        self.deadline = self.bursts.front_mut().map_or(HarnessTime::NEVER, |burst| {
+            burst.start = burst.start.max(self.captured_until);
+            HarnessTime(burst.start.0 + self.frame_period_us as u64)
         });
     }
 }

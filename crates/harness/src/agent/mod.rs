@@ -81,10 +81,10 @@ impl Agent {
     pub fn handle_command(&mut self, now: HarnessTime, command: HeadsetCommand) {
         let record = &mut self.recorder.record;
         match command {
-            HeadsetCommand::StartSpurt { channel, start, frame_count } => {
-                self.microphone.queue_spurt(channel, start.max(now - FRAME), frame_count);
+            HeadsetCommand::StartBurst { channel, start, frame_count } => {
+                self.microphone.queue_burst(channel, start.max(now - FRAME), frame_count);
             }
-            HeadsetCommand::CancelSpurt => self.microphone.cancel_spurts(),
+            HeadsetCommand::CancelBurst => self.microphone.cancel_bursts(),
             HeadsetCommand::PowerOff => {
                 self.recorder.record_power_off(now);
                 self.microphone = Microphone::new(self.drift_ppm);

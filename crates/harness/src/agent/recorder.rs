@@ -89,19 +89,19 @@ impl Recorder {
         });
     }
 
-    /// `captured_at` only selects the frame of the current spurt; the schedule gives its time.
+    /// `captured_at` only selects the frame of the current burst; the schedule gives its time.
     pub fn record_capture(&mut self, stamp: FrameStamp, captured_at: HarnessTime) {
-        let Some(spurt) = self.record.spurts.last_mut() else { return };
+        let Some(burst) = self.record.bursts.last_mut() else { return };
         let frame_index =
-            (captured_at.micros_since(spurt.start) as f64 / spurt.frame_period_us).round() as u32;
-        match spurt.captures.last_mut() {
+            (captured_at.micros_since(burst.start) as f64 / burst.frame_period_us).round() as u32;
+        match burst.captures.last_mut() {
             Some(run)
                 if run.first_frame_index + run.frame_count == frame_index
                     && continues_run(run.first_stamp, run.frame_count, stamp) =>
             {
                 run.frame_count += 1;
             }
-            _ => spurt.captures.push(CaptureRun {
+            _ => burst.captures.push(CaptureRun {
                 first_frame_index: frame_index,
                 first_stamp: stamp,
                 frame_count: 1,

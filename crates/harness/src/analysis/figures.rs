@@ -146,10 +146,10 @@ fn build_groups(index: &HistoryIndex, totals: &Totals) -> Vec<GroupReport> {
     let (scenario, measured) = (&index.history.scenario, index.history.measured);
     let mut frame_counts = vec![0; scenario.channel_groups.len()];
     for channel in index.channels.values() {
-        for (talker, spurt_index, _) in &channel.spurts {
-            let spurt = index.headsets[talker].get_spurt(*spurt_index);
-            let frames = spurt.find_frames(measured);
-            let scheduled_count = spurt.frame_count - spurt.overrun_frame_count;
+        for (talker, burst_index, _) in &channel.bursts {
+            let burst = index.headsets[talker].get_burst(*burst_index);
+            let frames = burst.find_frames(measured);
+            let scheduled_count = burst.frame_count - burst.overrun_frame_count;
             frame_counts[channel.group_index] +=
                 (frames.start..frames.end.min(scheduled_count)).len();
         }

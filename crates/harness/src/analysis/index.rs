@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 
 use super::model::RoutingModel;
 use crate::history::{
-    CaptureRun, FaultTarget, FrameStamp, HeadsetRecord, History, PlayRun, SpurtRecord,
+    BurstRecord, CaptureRun, FaultTarget, FrameStamp, HeadsetRecord, History, PlayRun,
 };
 use crate::population::UserSpec;
 use crate::scenario::NodeRole;
@@ -20,69 +20,69 @@ pub(super) const FAULT_WINDOW_EXTENSION: Duration = Duration::from_secs(2);
 /// Identifies a frame among its talker's, and orders them by capture.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct FrameKey {
-    pub spurt_index: u32,
+    pub burst_index: u32,
     pub frame_index: u32,
 }
 
 pub(super) struct IndexedHeadset<'a> {
     pub spec: &'a UserSpec,
     pub record: &'a HeadsetRecord,
-    /// (spurt index, run), in (stream, sequence) order.
+    /// (burst index, run), in (stream, sequence) order.
     captures: Vec<(u32, CaptureRun)>,
-    /// Whether any listener played the frame, by spurt and frame index.
+    /// Whether any listener played the frame, by burst and frame index.
     played_flags: Vec<Vec<AtomicBool>>,
 }
 
 impl<'a> IndexedHeadset<'a> {
     fn new(spec: &'a UserSpec, record: &'a HeadsetRecord) -> Self {
         let mut captures: Vec<_> = (0..)
-            .zip(&record.spurts)
-            .flat_map(|(spurt_index, spurt)| {
-                spurt.captures.iter().map(move |run| (spurt_index, *run))
+            .zip(&record.bursts)
+            .flat_map(|(burst_index, burst)| {
+                burst.captures.iter().map(move |run| (burst_index, *run))
             })
             .collect();
         captures.sort_by_key(|(_, run)| get_sort_key(run.first_stamp));
         let create_flags =
-            |spurt: &SpurtRecord| (0..spurt.frame_count).map(|_| AtomicBool::new(false)).collect();
+            |burst: &BurstRecord| (0..burst.frame_count).map(|_| AtomicBool::new(false)).collect();
         Self {
             spec,
             record,
             captures,
-            played_flags: record.spurts.iter().map(create_flags).collect(),
+            played_flags: record.bursts.iter().map(create_flags).collect(),
         }
     }
 
     #[inline]
-    pub fn get_spurt(&self, spurt_index: u32) -> &'a SpurtRecord {
-        &self.record.spurts[spurt_index as usize]
+    pub fn get_burst(&self, burst_index: u32) -> &'a BurstRecord {
+        &self.record.bursts[burst_index as usize]
     }
 
     #[inline]
     pub fn get_capture_time(&self, key: FrameKey) -> HarnessTime {
-        self.get_spurt(key.spurt_index).get_capture_time(key.frame_index)
+        self.get_burst(key.burst_index).get_capture_time(key.frame_index)
     }
 
     /// Returns the key of each frame of `run`; `None` if this talker captured no frame with its stamp.
     pub fn resolve_run(&self, run: &PlayRun) -> impl Iterator<Item = Option<FrameKey>> {
-        let (mut spurt_index, mut frame_indexes) = (0, 0..0);
+        let (mut burst_index, mut frame_indexes) = (0, 0..0);
         (0..run.count_frames()).map(move |offset| {
             if std::ops::Range::is_empty(&frame_indexes) {
-                (spurt_index, frame_indexes) =
+                (burst_index, frame_indexes) =
                     self.find_capture(run.first_stamp.advance_sequence(offset))?;
             }
-            Some(FrameKey { spurt_index, frame_index: frame_indexes.next()? })
+            Some(FrameKey { burst_index, frame_index: frame_indexes.next()? })
         })
     }
 
-    /// Returns the spurt of `stamp`, and the frame indexes from it to the end of its capture run.
+    /// Returns the burst of `stamp`, and the frame indexes from it to the end of its capture run.
     fn find_capture(&self, stamp: FrameStamp) -> Option<(u32, std::ops::Range<u32>)> {
         let end = self
             .captures
             .partition_point(|(_, run)| get_sort_key(run.first_stamp) <= get_sort_key(stamp));
-        let &(spurt_index, run) = self.captures[..end].last()?;
+        let &(burst_index, run) = self.captures[..end].last()?;
         let offset = stamp.sequence.wrapping_sub(run.first_stamp.sequence);
         (offset < run.frame_count && run.first_stamp.advance_sequence(offset) == stamp).then(|| {
-            (spurt_index, run.first_frame_index + offset..run.first_frame_index + run.frame_count)
+            (burst_index, run.first_frame_index + offset..run.first_frame_index + run.frame_count)
         })
     }
 
@@ -91,7 +91,7 @@ impl<'a> IndexedHeadset<'a> {
     }
 
     fn get_played_flag(&self, key: FrameKey) -> Option<&AtomicBool> {
-        self.played_flags[key.spurt_index as usize].get(key.frame_index as usize)
+        self.played_flags[key.burst_index as usize].get(key.frame_index as usize)
     }
 }
 
@@ -101,8 +101,8 @@ fn get_sort_key(stamp: FrameStamp) -> (u32, u32) {
 
 pub(super) struct IndexedChannel {
     pub group_index: usize,
-    /// (talker, spurt index, capture times) of each spurt.
-    pub spurts: Vec<(UserId, u32, Interval)>,
+    /// (talker, burst index, capture times) of each burst.
+    pub bursts: Vec<(UserId, u32, Interval)>,
 }
 
 pub(super) struct RelayFault {
@@ -138,7 +138,7 @@ impl<'a> HistoryIndex<'a> {
             .iter()
             .filter_map(|spec| Some((spec.id, IndexedHeadset::new(spec, records.get(&spec.id)?))));
         let channels = population.channels.iter().map(|spec| {
-            (spec.id, IndexedChannel { group_index: spec.group_index, spurts: Vec::new() })
+            (spec.id, IndexedChannel { group_index: spec.group_index, bursts: Vec::new() })
         });
         let mut index = Self {
             history,
@@ -148,7 +148,7 @@ impl<'a> HistoryIndex<'a> {
             relay_faults: Vec::new(),
             partitions: Vec::new(),
         };
-        index.add_spurts();
+        index.add_bursts();
         index.add_faults();
         index
     }
@@ -169,13 +169,13 @@ impl<'a> HistoryIndex<'a> {
         format!("{:.4} s", (time.0 as f64 - self.history.measured.start.0 as f64) / 1e6)
     }
 
-    fn add_spurts(&mut self) {
+    fn add_bursts(&mut self) {
         for (&talker, headset) in &self.headsets {
-            for (spurt_index, spurt) in (0..).zip(&headset.record.spurts) {
+            for (burst_index, burst) in (0..).zip(&headset.record.bursts) {
                 let interval =
-                    Interval::new(spurt.start, spurt.get_capture_time(spurt.frame_count));
-                if let Some(channel) = self.channels.get_mut(&spurt.channel) {
-                    channel.spurts.push((talker, spurt_index, interval));
+                    Interval::new(burst.start, burst.get_capture_time(burst.frame_count));
+                if let Some(channel) = self.channels.get_mut(&burst.channel) {
+                    channel.bursts.push((talker, burst_index, interval));
                 }
             }
         }

@@ -16,9 +16,9 @@ use crate::time::{HarnessTime, Interval};
 /// A miss this soon after a start, a roam or a new route is attributed to it.
 pub(super) const RECOVERY_WINDOW: Duration = Duration::from_secs(1);
 
-/// Consecutive pairs of one spurt.
+/// Consecutive pairs of one burst.
 pub(super) struct PairRange {
-    pub spurt_index: u32,
+    pub burst_index: u32,
     pub frame_indexes: Range<u32>,
     pub group_index: usize,
     /// The time at which both routes had been acknowledged.
@@ -49,10 +49,10 @@ pub(super) fn build_routes<'a>(
     for span in index.model.get_spans(listener.spec.id) {
         let Right::Listen(channel) = span.right else { continue };
         let channel = &index.channels[&channel];
-        for &(talker, spurt_index, capture_times) in &channel.spurts {
+        for &(talker, burst_index, capture_times) in &channel.bursts {
             if talker != listener.spec.id && capture_times.overlaps(span.interval) {
                 let route = routes.entry(talker).or_insert_with_key(create_route);
-                route.add_pairs(index, spurt_index, channel.group_index, span.interval);
+                route.add_pairs(index, burst_index, channel.group_index, span.interval);
             }
         }
     }
@@ -66,7 +66,7 @@ pub(super) fn build_routes<'a>(
         }
     }
     for route in routes.values_mut() {
-        route.pairs.sort_by_key(|range| (range.spurt_index, range.frame_indexes.start));
+        route.pairs.sort_by_key(|range| (range.burst_index, range.frame_indexes.start));
     }
     routes.into_values().collect()
 }
@@ -87,7 +87,7 @@ impl Route<'_> {
     /// Returns the number of pairs that were captured in `interval`.
     pub fn count_pairs(&self, interval: Interval) -> usize {
         let count_range = |range: &PairRange| {
-            let frames = self.talker.get_spurt(range.spurt_index).find_frames(interval);
+            let frames = self.talker.get_burst(range.burst_index).find_frames(interval);
             (frames.start.max(range.frame_indexes.start)..frames.end.min(range.frame_indexes.end))
                 .len()
         };
@@ -121,7 +121,7 @@ impl Route<'_> {
         let captured_at = self.talker.get_capture_time(key);
         let transit = Interval::new(captured_at, captured_at + self.get_deadline());
         let is_recent = |interval: Interval| interval.extend_end(RECOVERY_WINDOW).overlaps(transit);
-        let mut captures = self.talker.get_spurt(key.spurt_index).captures.iter();
+        let mut captures = self.talker.get_burst(key.burst_index).captures.iter();
         let relay_faults = index.relay_faults.iter().filter(|fault| self.is_affected_by(fault));
         let partitions =
             self.iter_partitions(index).map(|interval| interval.extend_end(FAULT_WINDOW_EXTENSION));
@@ -165,32 +165,32 @@ impl Route<'_> {
         })
     }
 
-    /// Adds the frames of a spurt whose routes and headsets are up from capture until the deadline.
+    /// Adds the frames of a burst whose routes and headsets are up from capture until the deadline.
     fn add_pairs(
         &mut self,
         index: &HistoryIndex,
-        spurt_index: u32,
+        burst_index: u32,
         group_index: usize,
         listening: Interval,
     ) {
-        let (talker, spurt) = (self.talker.spec.id, self.talker.get_spurt(spurt_index));
+        let (talker, burst) = (self.talker.spec.id, self.talker.get_burst(burst_index));
         let intersect_right = |right, interval: Interval| {
             index
                 .model
                 .iter_spans(talker, right)
                 .filter_map(move |span| span.interval.intersect(interval))
         };
-        let speaking = intersect_right(Right::Speak(spurt.channel), listening);
+        let speaking = intersect_right(Right::Speak(burst.channel), listening);
         for routed in speaking.flat_map(|interval| intersect_right(Right::Unmuted, interval)) {
             for part in self.remove_power_offs(routed) {
                 let capture_times = Interval::new(part.start, part.end - self.get_deadline());
                 let Some(capture_times) = capture_times.intersect(index.history.measured) else {
                     continue;
                 };
-                let frame_indexes = spurt.find_frames(capture_times);
+                let frame_indexes = burst.find_frames(capture_times);
                 if !frame_indexes.is_empty() {
                     self.pairs.push(PairRange {
-                        spurt_index,
+                        burst_index,
                         frame_indexes,
                         group_index,
                         routed_since: routed.start,

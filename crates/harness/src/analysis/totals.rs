@@ -111,17 +111,17 @@ impl Totals {
         outages: &[Interval],
         gaps: &mut Gaps,
     ) -> PairCounts {
-        let (history, spurt) = (index.history, route.talker.get_spurt(range.spurt_index));
+        let (history, burst) = (index.history, route.talker.get_burst(range.burst_index));
         let device_delay_us = (history.scenario.population.device_delay_ms * 1e3) as u64;
         let deadline_us = route.get_deadline().as_micros() as u64;
         let step_us = get_timeline_step_s(history) * 1_000_000;
-        let build_key = |frame_index| FrameKey { spurt_index: range.spurt_index, frame_index };
+        let build_key = |frame_index| FrameKey { burst_index: range.burst_index, frame_index };
         let first_played =
             route.played.partition_point(|frame| frame.key < build_key(range.frame_indexes.start));
         let mut played = route.played[first_played..].iter().peekable();
         let mut counts = PairCounts::default();
         for key in range.frame_indexes.clone().map(build_key) {
-            let captured_at = spurt.get_capture_time(key.frame_index);
+            let captured_at = burst.get_capture_time(key.frame_index);
             let frame = played.next_if(|frame| frame.key == key);
             if outages.iter().any(|outage| outage.contains(captured_at + FRAME)) {
                 self.unreachable_count += 1;
@@ -143,7 +143,7 @@ impl Totals {
             if key.frame_index == 0 {
                 self.first_frames += pair;
             }
-            if key.frame_index + 1 == spurt.frame_count {
+            if key.frame_index + 1 == burst.frame_count {
                 self.last_frames += pair;
             }
             if is_on_time {
@@ -184,10 +184,10 @@ impl Totals {
     fn add_roam_recoveries(&mut self, route: &Route) {
         for roam in route.iter_roams() {
             let get_capture_times = |range: &PairRange| {
-                let spurt = route.talker.get_spurt(range.spurt_index);
+                let burst = route.talker.get_burst(range.burst_index);
                 Interval::new(
-                    spurt.get_capture_time(range.frame_indexes.start),
-                    spurt.get_capture_time(range.frame_indexes.end),
+                    burst.get_capture_time(range.frame_indexes.start),
+                    burst.get_capture_time(range.frame_indexes.end),
                 )
             };
             let mut speeches = route.pairs.iter().map(get_capture_times);

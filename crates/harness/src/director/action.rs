@@ -36,10 +36,10 @@ pub enum Action {
 /// The executor passes each command to `Agent::handle_command`, then does its own part, if any.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum HeadsetCommand {
-    /// The spurt's first sample enters the engine at `start`.
-    StartSpurt { channel: ChannelId, start: HarnessTime, frame_count: u32 },
-    /// The talker's move or mute is acknowledged: the spurt ends when the engine ends its burst.
-    CancelSpurt,
+    /// The burst's first sample enters the engine at `start`.
+    StartBurst { channel: ChannelId, start: HarnessTime, frame_count: u32 },
+    /// The talker's move or mute is acknowledged: the burst ends when the engine ends its burst.
+    CancelBurst,
     /// The executor drops the engine and its connections without closing them.
     PowerOff,
     /// The executor creates a new engine, at `Agent::get_local_time`.

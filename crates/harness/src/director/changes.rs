@@ -9,7 +9,7 @@ use crate::history::{ChangeRecord, OperationRecord};
 use crate::population::{Member, Population};
 use crate::time::HarnessTime;
 
-/// The time from a move's or an unmute's acknowledgement until the user may start a spurt.
+/// The time from a move's or an unmute's acknowledgement until the user may start a burst.
 const REACTION_TIME: Duration = Duration::from_millis(250);
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 
@@ -115,13 +115,13 @@ impl Director {
                     user.has_pending_move = false;
                     self.roster.move_member(member, from, to);
                     if self.talk.get_channel(user_index) == Some(from) {
-                        self.cancel_spurt(now, user_index);
+                        self.cancel_burst(now, user_index);
                     }
                 }
                 (PendingOperation::Move { .. }, false) => user.has_pending_move = false,
                 (PendingOperation::Mute { until, .. }, true) => {
                     user.is_muted = true;
-                    self.cancel_spurt(now, user_index);
+                    self.cancel_burst(now, user_index);
                     self.tasks.push(until.max(now), Task::Unmute { user_index });
                 }
                 (PendingOperation::Unmute { .. }, false) => {

@@ -27,7 +27,7 @@ use crate::random::{SeededRng, create_rng};
 use crate::scenario::Scenario;
 use crate::time::{HarnessTime, Interval};
 
-/// The time before measured time, in which the first spurts start.
+/// The time before measured time, in which the first bursts start.
 const WARM_UP: Duration = Duration::from_secs(1);
 /// The time after measured time, in which frames in flight are played.
 const COOL_DOWN: Duration = Duration::from_millis(500);
@@ -36,9 +36,9 @@ const RESULT_TIMEOUT: Duration = Duration::from_secs(6);
 
 enum Task {
     Emit(Action),
-    StartInitialSpurt { group_index: usize },
+    StartInitialBurst { group_index: usize },
     PollGroup { group_index: usize },
-    CompleteSpurt { user_index: usize },
+    CompleteBurst { user_index: usize },
     RunStep { event_index: usize, step: Box<events::Step> },
     EndNodeFault { node_index: usize, command: NodeCommand },
     UpdateNetwork,
@@ -87,7 +87,7 @@ impl Director {
         if let Some(phase) = director.history.get_liveness_phase() {
             director.tasks.push(phase.start, Task::ProbeLiveness);
         }
-        director.schedule_initial_spurts(now);
+        director.schedule_initial_bursts(now);
         scenario.expand_events().iter().for_each(|event| director.schedule_event(event));
         director
     }
@@ -133,13 +133,13 @@ impl Director {
     fn run_task(&mut self, now: HarnessTime, task: Task, status: &dyn ClusterStatus) {
         match task {
             Task::Emit(action) => self.actions.push_back(action),
-            Task::StartInitialSpurt { group_index } => {
-                if !self.start_spurt(now, group_index, false) {
-                    self.start_spurt(now, group_index, true);
+            Task::StartInitialBurst { group_index } => {
+                if !self.start_burst(now, group_index, false) {
+                    self.start_burst(now, group_index, true);
                 }
             }
             Task::PollGroup { group_index } => self.poll_group(now, group_index),
-            Task::CompleteSpurt { user_index } => self.complete_spurt(now, user_index),
+            Task::CompleteBurst { user_index } => self.complete_burst(now, user_index),
             Task::RunStep { event_index, step } => self.run_step(now, event_index, *step, status),
             Task::EndNodeFault { node_index, command } => {
                 self.send_node_command(now, node_index, command)

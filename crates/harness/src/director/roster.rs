@@ -15,7 +15,7 @@ pub(super) struct UserStatus {
     pub is_muted: bool,
     pub off_until: HarnessTime,
     pub roaming_until: HarnessTime,
-    /// The user starts no spurt earlier; it models the reaction to a cue.
+    /// The user starts no burst earlier; it models the reaction to a cue.
     pub ready_at: HarnessTime,
 }
 

@@ -13,13 +13,13 @@ use crate::time::{FRAME, FRAME_US, HarnessTime, Interval};
 
 /// The period at which a group that is behind its schedule looks for a talker.
 const POLL_PERIOD: Duration = Duration::from_micros(49_700);
-/// A user pauses this long between spurts, unless the group is behind its schedule.
+/// A user pauses this long between bursts, unless the group is behind its schedule.
 const PAUSE: Duration = Duration::from_millis(200);
-/// Spurts continue this long after measured time, so that its end is not a spurt's end.
+/// Bursts continue this long after measured time, so that its end is not a burst's end.
 const OVERRUN: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy)]
-struct Spurt {
+struct Burst {
     channel_index: usize,
     end: HarnessTime,
 }
@@ -32,7 +32,7 @@ struct GroupSchedule {
     /// Measured talker time up to `updated_at`.
     elapsed_us: u64,
     updated_at: HarnessTime,
-    /// Measured talker time, including the rest of the spurts in progress.
+    /// Measured talker time, including the rest of the bursts in progress.
     committed_us: u64,
 }
 
@@ -42,7 +42,7 @@ pub(super) struct TalkSchedule {
     /// Indexed by channel.
     talker_counts: Vec<usize>,
     /// Indexed by user, like the fields below.
-    spurts: Vec<Option<Spurt>>,
+    bursts: Vec<Option<Burst>>,
     pause_ends: Vec<HarnessTime>,
     /// The group that needs this user for at least half of the time; other groups prefer others.
     reserved_groups: Vec<Option<usize>>,
@@ -70,7 +70,7 @@ impl TalkSchedule {
             rng,
             groups,
             talker_counts: vec![0; population.channels.len()],
-            spurts: vec![None; population.online_count],
+            bursts: vec![None; population.online_count],
             pause_ends: vec![HarnessTime(0); population.online_count],
             reserved_groups,
         }
@@ -78,18 +78,18 @@ impl TalkSchedule {
 
     /// Returns the index of the channel on which the user talks.
     pub fn get_channel(&self, user_index: usize) -> Option<usize> {
-        self.spurts[user_index].map(|spurt| spurt.channel_index)
+        self.bursts[user_index].map(|burst| burst.channel_index)
     }
 }
 
 impl Director {
-    /// Schedules the spurts that are in progress when measured time begins.
-    pub(super) fn schedule_initial_spurts(&mut self, now: HarnessTime) {
+    /// Schedules the bursts that are in progress when measured time begins.
+    pub(super) fn schedule_initial_bursts(&mut self, now: HarnessTime) {
         for (group_index, group) in self.history.scenario.channel_groups.iter().enumerate() {
             for _ in 0..group.active_talkers as usize {
                 let last_start = self.history.measured.start - OVERRUN;
                 let start = HarnessTime(self.talk.rng.random_range(now.0..last_start.0));
-                self.tasks.push(start, Task::StartInitialSpurt { group_index });
+                self.tasks.push(start, Task::StartInitialBurst { group_index });
             }
             self.tasks.push(self.history.measured.start, Task::PollGroup { group_index });
         }
@@ -102,28 +102,28 @@ impl Director {
         }
     }
 
-    /// Ends the user's spurt if its scheduled end is `now`.
-    pub(super) fn complete_spurt(&mut self, now: HarnessTime, user_index: usize) {
-        if self.talk.spurts[user_index].is_some_and(|spurt| spurt.end == now) {
-            self.replace_spurt(now, user_index);
+    /// Ends the user's burst if its scheduled end is `now`.
+    pub(super) fn complete_burst(&mut self, now: HarnessTime, user_index: usize) {
+        if self.talk.bursts[user_index].is_some_and(|burst| burst.end == now) {
+            self.replace_burst(now, user_index);
         }
     }
 
-    pub(super) fn cancel_spurt(&mut self, now: HarnessTime, user_index: usize) {
-        if self.talk.spurts[user_index].is_some() {
-            self.send_headset_command(user_index, HeadsetCommand::CancelSpurt);
-            self.replace_spurt(now, user_index);
+    pub(super) fn cancel_burst(&mut self, now: HarnessTime, user_index: usize) {
+        if self.talk.bursts[user_index].is_some() {
+            self.send_headset_command(user_index, HeadsetCommand::CancelBurst);
+            self.replace_burst(now, user_index);
         }
     }
 
-    fn replace_spurt(&mut self, now: HarnessTime, user_index: usize) {
-        let Some(spurt) = self.talk.spurts[user_index].take() else { return };
-        let group_index = self.history.population.channels[spurt.channel_index].group_index;
-        let cut_us = self.measure_overlap(now, spurt.end);
+    fn replace_burst(&mut self, now: HarnessTime, user_index: usize) {
+        let Some(burst) = self.talk.bursts[user_index].take() else { return };
+        let group_index = self.history.population.channels[burst.channel_index].group_index;
+        let cut_us = self.measure_overlap(now, burst.end);
         let group = self.update_group(now, group_index);
         group.active_count -= 1;
         group.committed_us = group.committed_us.saturating_sub(cut_us);
-        self.talk.talker_counts[spurt.channel_index] -= 1;
+        self.talk.talker_counts[burst.channel_index] -= 1;
         self.talk.pause_ends[user_index] = now + PAUSE;
         self.fill_group(now, group_index);
     }
@@ -142,7 +142,7 @@ impl Director {
         group
     }
 
-    /// Starts spurts until the group talks at the rate that its remaining time requires.
+    /// Starts bursts until the group talks at the rate that its remaining time requires.
     fn fill_group(&mut self, now: HarnessTime, group_index: usize) {
         let measured = self.history.measured;
         if !measured.contains(now) {
@@ -156,8 +156,8 @@ impl Director {
         let is_behind = deficit_us > 0.005 * self.compute_budget_us(group_index) as f64;
         while (self.talk.groups[group_index].active_count as f64) < rounded.min(1.5 * target + 1.0)
         {
-            if !(self.start_spurt(now, group_index, false)
-                || is_behind && self.start_spurt(now, group_index, true))
+            if !(self.start_burst(now, group_index, false)
+                || is_behind && self.start_burst(now, group_index, true))
             {
                 break;
             }
@@ -170,7 +170,7 @@ impl Director {
     }
 
     /// Returns false if the group's time is used up, or if it has no free talker.
-    pub(super) fn start_spurt(
+    pub(super) fn start_burst(
         &mut self,
         now: HarnessTime,
         group_index: usize,
@@ -189,7 +189,7 @@ impl Director {
         });
         let Some((virtual_time, channel_index, user_index)) = selection else { return false };
 
-        let mut length_us = self.draw_spurt_length(now, group_index);
+        let mut length_us = self.draw_burst_length(now, group_index);
         if self.measure_overlap(now, HarnessTime(now.0 + length_us)) > available_us + FRAME_US {
             length_us = self.history.measured.start.micros_since(now) + available_us;
         }
@@ -204,9 +204,9 @@ impl Director {
         group.active_count += 1;
         group.committed_us += measured_us;
         self.talk.talker_counts[channel_index] += 1;
-        self.talk.spurts[user_index] = Some(Spurt { channel_index, end });
-        self.tasks.push(end, Task::CompleteSpurt { user_index });
-        let command = HeadsetCommand::StartSpurt { channel, start: now, frame_count };
+        self.talk.bursts[user_index] = Some(Burst { channel_index, end });
+        self.tasks.push(end, Task::CompleteBurst { user_index });
+        let command = HeadsetCommand::StartBurst { channel, start: now, frame_count };
         self.send_headset_command(user_index, command);
         true
     }
@@ -226,7 +226,7 @@ impl Director {
             let user = &self.roster.users[user_index];
             let is_preferred = self.talk.pause_ends[user_index] <= now
                 && self.talk.reserved_groups[user_index].is_none_or(|index| index == group_index);
-            self.talk.spurts[user_index].is_none()
+            self.talk.bursts[user_index].is_none()
                 && !user.is_muted
                 && user.ready_at <= now
                 && (is_preferred || is_behind)
@@ -234,8 +234,8 @@ impl Director {
         self.roster.iter_speakers(channel_index).filter(is_free).collect()
     }
 
-    /// Before measured time, returns the residual length of a spurt that is in progress at its start.
-    fn draw_spurt_length(&mut self, now: HarnessTime, group_index: usize) -> u64 {
+    /// Before measured time, returns the residual length of a burst that is in progress at its start.
+    fn draw_burst_length(&mut self, now: HarnessTime, group_index: usize) -> u64 {
         let (scenario, measured) = (&self.history.scenario, self.history.measured);
         let (group, rng) = (&scenario.channel_groups[group_index], &mut self.talk.rng);
         let lengths = LogNormal::new(group.spurt_median_s, group.spurt_p99_s);

@@ -49,22 +49,22 @@ pub fn run_director(
     (director.into_history(), actions)
 }
 
-/// Returns the spurts of each channel, and asserts that a user has one at a time.
-fn collect_spurts(scenario: &Scenario) -> (History, Vec<Vec<Interval>>) {
+/// Returns the bursts of each channel, and asserts that a user has one at a time.
+fn collect_bursts(scenario: &Scenario) -> (History, Vec<Vec<Interval>>) {
     let (history, actions) = run_director(scenario, &[]);
     let mut by_user = vec![Vec::<(usize, Interval)>::new(); history.population.online_count];
     for (now, action) in actions {
         let Action::Headset { user_index, command } = action else { continue };
-        let spurts = &mut by_user[user_index];
+        let bursts = &mut by_user[user_index];
         match command {
-            HeadsetCommand::StartSpurt { channel, start, frame_count } => {
-                assert!(spurts.last().is_none_or(|(_, previous)| previous.end <= start));
-                spurts.push((
+            HeadsetCommand::StartBurst { channel, start, frame_count } => {
+                assert!(bursts.last().is_none_or(|(_, previous)| previous.end <= start));
+                bursts.push((
                     channel.0 as usize - 1,
                     Interval::new(start, start + FRAME * frame_count),
                 ));
             }
-            HeadsetCommand::CancelSpurt => spurts.last_mut().unwrap().1.end = now,
+            HeadsetCommand::CancelBurst => bursts.last_mut().unwrap().1.end = now,
             _ => {}
         }
     }
@@ -99,15 +99,15 @@ fn schedules_requested_talker_time_within_max_overlap() {
     let scenarios = shipped.map(|name| load_scenario(name, &[])).into_iter();
     let scenarios = scenarios.chain(variants.map(|overrides| load_scenario("demo", overrides)));
     for scenario in scenarios.chain((0..300).map(generate_small_scenario)) {
-        let (history, spurts) = collect_spurts(&scenario);
+        let (history, bursts) = collect_bursts(&scenario);
         let mut achieved_s = vec![0.0; scenario.channel_groups.len()];
-        for (channel, spurts) in history.population.channels.iter().zip(&spurts) {
-            achieved_s[channel.group_index] += spurts.iter().map(get_seconds).sum::<f64>();
-            let count_talkers = |spurt: &Interval| {
-                spurts.iter().filter(|other| other.contains(spurt.start)).count()
+        for (channel, bursts) in history.population.channels.iter().zip(&bursts) {
+            achieved_s[channel.group_index] += bursts.iter().map(get_seconds).sum::<f64>();
+            let count_talkers = |burst: &Interval| {
+                bursts.iter().filter(|other| other.contains(burst.start)).count()
             };
             let max_overlap = scenario.channel_groups[channel.group_index].max_overlap;
-            assert!(spurts.iter().all(|spurt| count_talkers(spurt) <= max_overlap));
+            assert!(bursts.iter().all(|burst| count_talkers(burst) <= max_overlap));
         }
         for (group, achieved_s) in scenario.channel_groups.iter().zip(achieved_s) {
             let ratio = achieved_s / (group.active_talkers * scenario.duration_s);
@@ -117,15 +117,15 @@ fn schedules_requested_talker_time_within_max_overlap() {
 }
 
 #[test]
-fn follows_spurt_lengths_and_channel_shares() {
-    let (history, spurts) = collect_spurts(&load_scenario("peak", &["duration_s=600"]));
-    for (channel, spurts) in history.population.channels.iter().zip(&spurts) {
-        let ratio = spurts.iter().map(get_seconds).sum::<f64>() / 600.0 / channel.talker_share;
+fn follows_burst_lengths_and_channel_shares() {
+    let (history, bursts) = collect_bursts(&load_scenario("peak", &["duration_s=600"]));
+    for (channel, bursts) in history.population.channels.iter().zip(&bursts) {
+        let ratio = bursts.iter().map(get_seconds).sum::<f64>() / 600.0 / channel.talker_share;
         assert!((0.85..1.15).contains(&ratio), "{ratio} in {}", channel.name);
     }
-    let spurts = spurts.concat();
-    assert_eq!(spurts.iter().filter(|spurt| spurt.start == history.measured.start).count(), 400);
-    let mut lengths_s: Vec<_> = spurts.iter().map(get_seconds).collect();
+    let bursts = bursts.concat();
+    assert_eq!(bursts.iter().filter(|burst| burst.start == history.measured.start).count(), 400);
+    let mut lengths_s: Vec<_> = bursts.iter().map(get_seconds).collect();
     lengths_s.sort_by(f64::total_cmp);
     assert!((2.9..3.1).contains(&lengths_s[lengths_s.len() / 2]));
     assert!((14.0..16.0).contains(&lengths_s[lengths_s.len() * 99 / 100]));
@@ -133,8 +133,8 @@ fn follows_spurt_lengths_and_channel_shares() {
 
 #[test]
 fn spans_run_with_open_microphones() {
-    let (history, spurts) = collect_spurts(&load_scenario("peer-team", &[]));
-    assert_eq!(spurts.concat(), [history.measured; 400]);
+    let (history, bursts) = collect_bursts(&load_scenario("peer-team", &[]));
+    assert_eq!(bursts.concat(), [history.measured; 400]);
 }
 
 #[test]

@@ -9,7 +9,7 @@ use super::{Action, Director, HeadsetCommand, Task};
 use crate::population::Member;
 use crate::time::HarnessTime;
 
-/// The time from switching a headset on until its user may start a spurt.
+/// The time from switching a headset on until its user may start a burst.
 const STARTUP_TIME: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
@@ -100,7 +100,7 @@ impl Director {
             self.choose_user(|director, user| director.roster.users[user].off_until < now)?;
         let user = &mut self.roster.users[user_index];
         (user.off_until, user.ready_at) = (until, until + STARTUP_TIME);
-        self.cancel_spurt(now, user_index);
+        self.cancel_burst(now, user_index);
         self.send_headset_command(user_index, HeadsetCommand::PowerOff);
         let power_on = Action::Headset { user_index, command: HeadsetCommand::PowerOn };
         self.tasks.push(until, Task::Emit(power_on));

@@ -15,7 +15,8 @@ pub struct HeadsetRecord {
     /// The intervals in which a roam made the link dead.
     pub roams: Vec<Interval>,
     pub views: Vec<ViewRecord>,
-    pub spurts: Vec<SpurtRecord>,
+    #[serde(rename = "spurts")]
+    pub bursts: Vec<BurstRecord>,
     /// The runs of one talker are in playout order.
     pub plays: Vec<PlayRun>,
     /// Changes of the primary relay.
@@ -56,7 +57,7 @@ impl FrameStamp {
 
 /// Speech that the schedule presented to the engine, whether or not the engine accepted it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct SpurtRecord {
+pub struct BurstRecord {
     pub channel: ChannelId,
     /// The time at which the first sample entered the engine.
     pub start: HarnessTime,
@@ -68,7 +69,7 @@ pub struct SpurtRecord {
     pub captures: Vec<CaptureRun>,
 }
 
-impl SpurtRecord {
+impl BurstRecord {
     pub fn new(channel: ChannelId, start: HarnessTime, frame_period_us: f64) -> Self {
         Self {
             channel,
@@ -95,7 +96,7 @@ impl SpurtRecord {
     }
 }
 
-/// Consecutive frames of a spurt that the engine stamped with consecutive sequence numbers.
+/// Consecutive frames of a burst that the engine stamped with consecutive sequence numbers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CaptureRun {
     pub first_frame_index: u32,

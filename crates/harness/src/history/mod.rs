@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 pub use files::{FORMAT_VERSION, HistoryError};
 pub use headset::{
-    CaptureRun, FrameStamp, HeadsetRecord, PlayRun, SpurtRecord, Tone, ToneWindow, ViewRecord,
+    BurstRecord, CaptureRun, FrameStamp, HeadsetRecord, PlayRun, Tone, ToneWindow, ViewRecord,
 };
 pub use merge::LoadRecord;
 

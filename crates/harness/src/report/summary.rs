@@ -67,7 +67,7 @@ impl Report {
                 ),
             ),
             (
-                "On time, spurt edges",
+                "On time, burst edges",
                 format_figures(
                     3,
                     &[(on_time.first_frame, "% first frame"), (on_time.last_frame, "% last frame")],

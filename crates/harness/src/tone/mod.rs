@@ -16,7 +16,7 @@ use rand::RngExt;
 
 pub use detector::ToneDetector;
 
-use crate::history::SpurtRecord;
+use crate::history::BurstRecord;
 use crate::random::create_rng;
 use crate::time::FRAME_US;
 
@@ -45,9 +45,9 @@ fn get_carrier_hertz(carrier_index: usize) -> f64 {
     if hertz < 1900.0 { hertz } else { hertz + 100.0 }
 }
 
-/// Returns the index, in the tone's cycle, of a spurt's frame.
-pub fn get_cycle_index(spurt: &SpurtRecord, frame_index: u32) -> usize {
-    (spurt.start.0 / FRAME_US + u64::from(frame_index)) as usize % CYCLE_FRAME_COUNT
+/// Returns the index, in the tone's cycle, of a burst's frame.
+pub fn get_cycle_index(burst: &BurstRecord, frame_index: u32) -> usize {
+    (burst.start.0 / FRAME_US + u64::from(frame_index)) as usize % CYCLE_FRAME_COUNT
 }
 
 /// Returns the distance between two phases, modulo the envelope's period.

@@ -62,14 +62,14 @@ impl Talker {
         let stamp = frame.stamp;
         let captured_at = self.smooth_capture_time(&stamp, capture.estimate).min(now);
         let age = now - captured_at;
-        let is_starting = self.playout.is_spurt_pending();
+        let is_starting = self.playout.is_burst_pending();
         let outcome = self.playout.insert_frame(quayvox_audio::Frame {
             tag: stamp,
             sequence: stamp.sequence,
             capture_time: AudioTime::from_micros(captured_at.as_micros()),
             expiry_time: AudioTime::from_micros((capture.estimate + budget.max_delay).as_micros()),
-            starts_spurt: stamp.burst_index == 0,
-            ends_spurt: stamp.is_last,
+            starts_burst: stamp.burst_index == 0,
+            ends_burst: stamp.is_last,
             payload: Payload::from_bytes(frame.payload).unwrap_or(Payload::EMPTY),
         });
         let is_first_copy = matches!(outcome, InsertOutcome::Queued | InsertOutcome::Late);

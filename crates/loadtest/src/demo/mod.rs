@@ -30,7 +30,7 @@ const CREW_KINDS: [&str; 4] = ["Crane", "Lashing", "Yard", "Gate"];
 pub struct DemoCrews {
     headsets: HeadsetPool,
     user_indexes: Vec<usize>,
-    next_spurt_at: Instant,
+    next_burst_at: Instant,
 }
 
 impl DemoCrews {
@@ -65,17 +65,17 @@ impl DemoCrews {
         let specs = enrol_headsets(client, &population, agents).await?;
         let thread_cpus = vec![quayvox_node::process::get_affinity()?];
         let headsets = HeadsetPool::start(&environment, &snapshot.topology, specs, thread_cpus)?;
-        Ok(Self { headsets, user_indexes, next_spurt_at: Instant::now() })
+        Ok(Self { headsets, user_indexes, next_burst_at: Instant::now() })
     }
 
     /// Makes a random user talk for 1 to 5 s, about twice a second. Call it more often than that.
-    pub fn start_due_spurt(&mut self) {
-        if self.next_spurt_at <= Instant::now()
+    pub fn start_due_burst(&mut self) {
+        if self.next_burst_at <= Instant::now()
             && let Some(&user_index) = self.user_indexes.choose(&mut rand::rng())
         {
             let frame_count = rand::random_range(50..250);
             self.headsets.send_command(user_index, DeviceCommand::TalkUnrecorded { frame_count });
-            self.next_spurt_at =
+            self.next_burst_at =
                 Instant::now() + Duration::from_millis(rand::random_range(0..1000));
         }
     }

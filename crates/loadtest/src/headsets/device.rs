@@ -147,7 +147,7 @@ impl Device {
                     // The same configuration gives the same clock, and an empty record.
                     self.agent = Agent::new(self.spec.agent);
                     let start = self.time;
-                    self.handle_command(HeadsetCommand::StartSpurt { channel, start, frame_count });
+                    self.handle_command(HeadsetCommand::StartBurst { channel, start, frame_count });
                 }
             }
             (_, None) => {}
@@ -165,7 +165,7 @@ impl Device {
         self.agent.handle_command(self.time, command);
         match command {
             HeadsetCommand::PowerOff => self.stack = None,
-            HeadsetCommand::StartSpurt { start, frame_count, .. } => {
+            HeadsetCommand::StartBurst { start, frame_count, .. } => {
                 // The extra frames cover clock drift.
                 let end = start.max(self.time) + FRAME * (frame_count + frame_count / 100 + 2);
                 self.captures_until = self.captures_until.max(end);

@@ -60,7 +60,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
             eprintln!("{message}\nIts command in {CLUSTER_FILE_NAME} starts it again.");
         }
         #[cfg(feature = "sound")]
-        crews.iter_mut().for_each(DemoCrews::start_due_spurt);
+        crews.iter_mut().for_each(DemoCrews::start_due_burst);
         std::thread::sleep(POLL_INTERVAL);
     }
     Ok(ExitCode::SUCCESS)

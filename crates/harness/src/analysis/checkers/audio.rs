@@ -81,17 +81,17 @@ fn find_frames<'a>(route: &'a Route, window: &ToneWindow) -> &'a [PlayedFrame] {
     &frames[..frames.partition_point(|frame| frame.played_at.0 < window.start.0 + CYCLE_US)]
 }
 
-/// Returns the phase that the record implies, if one spurt played without a gap throughout `frames`.
+/// Returns the phase that the record implies, if one burst played without a gap throughout `frames`.
 fn predict_phase(route: &Route, frames: &[PlayedFrame], window: &ToneWindow) -> Option<u64> {
     let (first, last) = (frames.first()?.key, frames.last()?.key);
-    let spurt = route.talker.get_spurt(first.spurt_index);
+    let burst = route.talker.get_burst(first.burst_index);
     let is_continuous = frames.len() >= SETTLING_FRAME_COUNT + CYCLE_FRAME_COUNT
-        && first.spurt_index == last.spurt_index
+        && first.burst_index == last.burst_index
         && (last.frame_index - first.frame_index) as usize + 1 == frames.len()
-        && last.frame_index + 1 < spurt.frame_count;
+        && last.frame_index + 1 < burst.frame_count;
     let middle = is_continuous.then(|| frames[SETTLING_FRAME_COUNT + CYCLE_FRAME_COUNT / 2])?;
     let middle_phase_us =
-        get_cycle_index(spurt, middle.key.frame_index) as u64 * crate::time::FRAME_US;
+        get_cycle_index(burst, middle.key.frame_index) as u64 * crate::time::FRAME_US;
     Some(
         (middle_phase_us + CYCLE_US - middle.played_at.micros_since(window.start) % CYCLE_US)
             % CYCLE_US,

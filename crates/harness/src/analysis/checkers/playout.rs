@@ -46,7 +46,7 @@ pub fn check_playout(
         let route_check = check_route(&index.model, listener.record, run);
         for (key, played_at) in talker.resolve_run(run).zip(run.iter_play_times()) {
             let channel = run.first_stamp.channel;
-            let Some(key) = key.filter(|key| talker.get_spurt(key.spurt_index).channel == channel)
+            let Some(key) = key.filter(|key| talker.get_burst(key.burst_index).channel == channel)
             else {
                 report_frame(
                     ViolationKind::Unrouted,

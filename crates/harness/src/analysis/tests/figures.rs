@@ -74,7 +74,7 @@ fn omits_pairs_while_switched_off_and_counts_reconnection() {
 #[test]
 fn counts_frames_that_engine_refused_as_missed() {
     let mut history = build_silent_history();
-    history.get_headset(TALKER).spurts[0].captures.clear();
+    history.get_headset(TALKER).bursts[0].captures.clear();
     assert_eq!(analyze(&history).missed_pairs, [(MissCause::NotCaptured, 1000)].into());
 }
 

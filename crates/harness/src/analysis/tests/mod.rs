@@ -88,11 +88,11 @@ fn build_silent_history() -> History {
         };
         history.headsets.push(HeadsetRecord { user, views: vec![view], ..Default::default() });
     }
-    let spurt = SpurtRecord {
+    let burst = BurstRecord {
         frame_count: FRAME_COUNT,
-        ..SpurtRecord::new(CHANNEL, get_time(0), 20_000.0)
+        ..BurstRecord::new(CHANNEL, get_time(0), 20_000.0)
     };
-    history.get_headset(TALKER).spurts.push(spurt);
+    history.get_headset(TALKER).bursts.push(burst);
     history.record_frames(TALKER, 0..FRAME_COUNT, |recorder, index| {
         recorder.record_capture(build_stamp(index), get_time(index))
     });

@@ -36,7 +36,7 @@ fn check_pair_counts(name: &str) {
     let (mut pair_count, mut played_count) = (0, 0);
     for (stream, (_, action)) in (0..).zip(actions) {
         let Action::Headset { user_index, command } = action else { continue };
-        let HeadsetCommand::StartSpurt { channel, start, frame_count } = command else { continue };
+        let HeadsetCommand::StartBurst { channel, start, frame_count } = command else { continue };
         let first_stamp = FrameStamp {
             talker: population.users[user_index].id,
             stream,
@@ -45,9 +45,9 @@ fn check_pair_counts(name: &str) {
             sequence: 0,
         };
         let captures = vec![CaptureRun { first_frame_index: 0, first_stamp, frame_count }];
-        let spurt =
-            SpurtRecord { frame_count, captures, ..SpurtRecord::new(channel, start, 20_000.0) };
-        recorders[user_index].record.spurts.push(spurt);
+        let burst =
+            BurstRecord { frame_count, captures, ..BurstRecord::new(channel, start, 20_000.0) };
+        recorders[user_index].record.bursts.push(burst);
         let members = population.channels[channel.0 as usize - 1].members.iter();
         for member in members.filter(|member| member.user_index != user_index) {
             for frame_index in 0..frame_count {

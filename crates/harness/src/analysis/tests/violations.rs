@@ -42,7 +42,7 @@ fn detects_frame_that_was_never_captured() {
 #[test]
 fn detects_speech_stamped_for_another_channel() {
     let mut history = build_flawless_history();
-    history.get_headset(TALKER).spurts[0].channel = OTHER_CHANNEL;
+    history.get_headset(TALKER).bursts[0].channel = OTHER_CHANNEL;
     assert_violations(&history, &[(Unrouted, 1000)]);
 }
 

@@ -29,7 +29,8 @@ pub struct Request {
     #[prost(oneof = "Credential", tags = "5, 6")]
     pub credential: Option<Credential>,
     /// An entry replays under the rules of the build that wrote it. Under version 0, a revocation
-    /// takes no routing version, and a restore revives revoked headsets.
+    /// takes no routing version, and a restore revives revoked headsets. Below version 2, speak
+    /// rights get no ids.
     #[prost(uint32, tag = 7)]
     pub rules_version: u32,
     /// The actor's sign-in session. The request is forbidden if that is revoked when it applies.
@@ -51,7 +52,7 @@ pub enum Credential {
 impl Request {
     /// Returns a request with no actor, time or site limit.
     pub fn new(key: impl Into<String>, command: impl Into<Command>) -> Self {
-        Self { key: key.into(), command: Some(command.into()), rules_version: 1, ..Self::default() }
+        Self { key: key.into(), command: Some(command.into()), rules_version: 2, ..Self::default() }
     }
 }
 

@@ -18,6 +18,10 @@ pub struct Delta {
     change: Bytes,
     #[prost(message, optional, tag = 5)]
     recovery: Option<RecoveryUpdate>,
+    /// False for a change that was committed before rights had ids. Nodes replay such changes from
+    /// different snapshots, and must still compute the same ids.
+    #[prost(bool, tag = 6)]
+    assigns_right_ids: bool,
 }
 
 impl Delta {
@@ -84,19 +88,25 @@ pub enum ApplyDeltaError {
 impl Snapshot {
     /// Returns the next version. A valid change that alters nothing still gets a version.
     pub fn apply_change(&self, change: &Change) -> Result<Applied, ApplyChangeError> {
-        self.apply_requested_change(change, None)
+        self.apply_requested_change(change, None, true)
     }
 
-    /// Like [`Self::apply_change`], and the delta also carries `recovery`.
+    /// Like [`Self::apply_change`], and the delta also carries `recovery`. `assigns_right_ids` is
+    /// false only to replay a change that was committed before rights had ids.
     pub fn apply_requested_change(
         &self,
         change: &Change,
         recovery: Option<RecoveryUpdate>,
+        assigns_right_ids: bool,
     ) -> Result<Applied, ApplyChangeError> {
         if change.operations.is_empty() {
             return Err(ApplyChangeError::OperationCount(0));
         }
-        self.advance_version(change, self.build_delta(change, recovery))
+        let delta = Delta { assigns_right_ids, ..self.build_delta(change, recovery) };
+        let mut applied = self.advance_version(change, delta)?;
+        // A change that edits no right has one encoding, whatever `assigns_right_ids` is.
+        applied.delta.assigns_right_ids &= !applied.affected.slices.is_empty();
+        Ok(applied)
     }
 
     /// Returns the next version with the same routes, whose delta carries only `recovery`.
@@ -113,6 +123,7 @@ impl Snapshot {
             base_hash: Bytes::copy_from_slice(&self.hash.0),
             change: change.encode().into(),
             recovery,
+            assigns_right_ids: false,
         }
     }
 
@@ -159,7 +170,7 @@ impl Snapshot {
         self.hash = self.hash.extend_with(&delta.change);
         self.recovery.apply_update(delta.recovery.as_ref());
         if !change.operations.is_empty() {
-            self.apply_operations(&change.operations)?;
+            self.apply_operations(&change.operations, delta.assigns_right_ids)?;
         }
         Ok(())
     }

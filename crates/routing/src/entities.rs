@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use imbl::{OrdMap, OrdSet};
 
-use crate::{ChannelId, HeadsetId, SiteId, SpeakRight, UserId, Version};
+use crate::{ChannelId, HeadsetId, RightId, SiteId, SpeakRight, UserId, Version};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct User {
@@ -21,6 +21,8 @@ pub struct User {
     pub headsets: Vec<HeadsetId>,
     /// The channels that the user hears, in id order.
     pub channels: Vec<ChannelId>,
+    /// The id of the last ended speak right, until a successor takes it.
+    pub ended_right_id: Option<RightId>,
     /// The last change to these fields, or to one of the user's speak rights.
     pub changed_at: Version,
 }
@@ -36,6 +38,7 @@ impl User {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Speaker {
     pub name: Arc<str>,
+    pub right_id: RightId,
     pub speak_since: Version,
     pub muted: bool,
 }

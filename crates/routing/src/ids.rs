@@ -51,6 +51,21 @@ impl ChannelId {
     pub const RADIO_CHECK: Self = Self(0);
 }
 
+/// Identifies one of a user's speak rights across moves: an ended right passes its id to its single
+/// successor, unless that is on a priority channel. The fields describe the first right of the chain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct RightId {
+    pub created_at: Version,
+    pub channel: ChannelId,
+}
+
+impl RightId {
+    /// Returns the id of a right on `channel` that comes from a snapshot or delta without ids.
+    pub fn from_channel(channel: ChannelId) -> Self {
+        Self { created_at: Version(0), channel }
+    }
+}
+
 /// A version within a lineage, ordered by lineage first.
 #[derive(
     Clone,

@@ -19,8 +19,9 @@ impl State {
         let change = resolve_conflicts(before, command, change)?;
         let ends_schedule = matches!(request.command, Some(Command::RunScheduled(_)));
         let recovery = Some(self.build_recovery_update(request, ends_schedule));
-        let applied =
-            before.apply_requested_change(&change, recovery).map_err(reject_as_invalid)?;
+        let applied = before
+            .apply_requested_change(&change, recovery, request.rules_version >= 2)
+            .map_err(reject_as_invalid)?;
         check_sites(request, before, &applied)?;
         check_control_nodes(before, &applied.snapshot)?;
         self.install_change(request, applied);

@@ -62,39 +62,54 @@ impl Snapshot {
         Ok(())
     }
 
-    pub(super) fn remove_channel(&mut self, name: &str) -> EditResult {
+    pub(super) fn remove_channel(&mut self, name: &str, edits: &mut RightEdits) -> EditResult {
         let id = self.resolve_channel(name)?;
         for user in self.channels[&id].listeners.clone() {
-            self.remove_member(user, id);
+            self.remove_member(user, id, edits);
         }
         self.channels.remove(&id);
         self.channel_ids.remove(fold_name(name).as_str());
         Ok(())
     }
 
-    pub(super) fn join_channel(&mut self, operation: &Join) -> EditResult {
+    pub(super) fn join_channel(&mut self, operation: &Join, edits: &mut RightEdits) -> EditResult {
         let user = self.resolve_user(&operation.user)?;
-        self.insert_member(user, self.resolve_channel(&operation.channel)?, !operation.listen_only)
+        self.insert_member(
+            user,
+            self.resolve_channel(&operation.channel)?,
+            !operation.listen_only,
+            edits,
+        )
     }
 
-    pub(super) fn leave_channel(&mut self, operation: &Leave) -> EditResult {
+    pub(super) fn leave_channel(
+        &mut self,
+        operation: &Leave,
+        edits: &mut RightEdits,
+    ) -> EditResult {
         let (user, channel) = self.resolve_member(&operation.user, &operation.channel)?;
-        self.remove_member(user, channel);
+        self.remove_member(user, channel, edits);
         Ok(())
     }
 
-    pub(super) fn move_user(&mut self, operation: &Move) -> EditResult {
+    pub(super) fn move_user(&mut self, operation: &Move, edits: &mut RightEdits) -> EditResult {
         let (user, from) = self.resolve_member(&operation.user, &operation.from)?;
         let to = self.resolve_channel(&operation.to)?;
         if from == to {
             return Err(OperationError::SameChannel(operation.to.clone()));
         }
         let may_speak = [from, to].iter().any(|id| self.channels[id].speakers.contains_key(&user));
-        self.remove_member(user, from);
-        self.insert_member(user, to, may_speak)
+        self.remove_member(user, from, edits);
+        self.insert_member(user, to, may_speak, edits)
     }
 
-    fn insert_member(&mut self, user: UserId, channel: ChannelId, may_speak: bool) -> EditResult {
+    fn insert_member(
+        &mut self,
+        user: UserId,
+        channel: ChannelId,
+        may_speak: bool,
+        edits: &mut RightEdits,
+    ) -> EditResult {
         if let Err(index) = self.users[&user].channels.binary_search(&channel) {
             let member = self.edit_user(user);
             if member.channels.len() >= MAX_CHANNELS_PER_USER {
@@ -103,24 +118,38 @@ impl Snapshot {
             member.channels.insert(index, channel);
             self.edit_channel(channel).listeners.insert(user);
         }
-        self.set_speak_right(user, channel, may_speak);
+        self.set_speak_right(user, channel, may_speak, edits);
         Ok(())
     }
 
-    pub(super) fn remove_member(&mut self, user: UserId, channel: ChannelId) {
-        self.set_speak_right(user, channel, false);
+    pub(super) fn remove_member(
+        &mut self,
+        user: UserId,
+        channel: ChannelId,
+        edits: &mut RightEdits,
+    ) {
+        self.set_speak_right(user, channel, false, edits);
         self.edit_user(user).channels.retain(|id| *id != channel);
         self.edit_channel(channel).listeners.remove(&user);
     }
 
     /// An existing right keeps its `speak_since`.
-    fn set_speak_right(&mut self, user: UserId, channel: ChannelId, may_speak: bool) {
+    fn set_speak_right(
+        &mut self,
+        user: UserId,
+        channel: ChannelId,
+        may_speak: bool,
+        edits: &mut RightEdits,
+    ) {
         if self.channels[&channel].speakers.contains_key(&user) == may_speak {
             return;
         }
+        edits.record_edit(user, &self.channels[&channel]);
+        let right_id = RightId::from_channel(channel);
         let speak_since = self.revision.version;
         let member = self.edit_user(user);
-        let speaker = Speaker { name: member.name.clone(), speak_since, muted: member.muted };
+        let speaker =
+            Speaker { name: member.name.clone(), right_id, speak_since, muted: member.muted };
         let speakers = &mut self.edit_slice(channel).speakers;
         if may_speak {
             speakers.insert(user, speaker);

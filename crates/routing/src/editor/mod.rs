@@ -2,6 +2,7 @@
 
 mod channels;
 mod nodes;
+mod rights;
 mod users;
 
 use std::sync::Arc;
@@ -9,6 +10,7 @@ use std::sync::Arc;
 use imbl::OrdMap;
 
 use crate::*;
+use rights::RightEdits;
 
 pub const MAX_OPERATION_COUNT: usize = 500_000;
 pub const MAX_CHANNELS_PER_USER: usize = 256;
@@ -56,17 +58,23 @@ impl Snapshot {
     pub(crate) fn apply_operations(
         &mut self,
         operations: &[Operation],
+        assigns_right_ids: bool,
     ) -> Result<(), ApplyChangeError> {
         if !(1..=MAX_OPERATION_COUNT).contains(&operations.len()) {
             return Err(ApplyChangeError::OperationCount(operations.len()));
         }
+        let mut edits = RightEdits::default();
         operations.iter().enumerate().try_for_each(|(index, operation)| {
-            self.apply_operation(operation)
+            self.apply_operation(operation, &mut edits)
                 .map_err(|error| ApplyChangeError::Operation { index, error })
-        })
+        })?;
+        if assigns_right_ids {
+            edits.assign_ids(self);
+        }
+        Ok(())
     }
 
-    fn apply_operation(&mut self, operation: &Operation) -> EditResult {
+    fn apply_operation(&mut self, operation: &Operation, edits: &mut RightEdits) -> EditResult {
         match operation {
             Operation::AddSite(operation) => self.add_site(&operation.name),
             Operation::RemoveSite(operation) => self.remove_site(&operation.site),
@@ -75,13 +83,13 @@ impl Snapshot {
             Operation::RemoveNode(operation) => self.remove_node(&operation.node),
             Operation::AddUser(operation) => self.add_user(operation),
             Operation::UpdateUser(operation) => self.update_user(operation),
-            Operation::RemoveUser(operation) => self.remove_user(&operation.user),
+            Operation::RemoveUser(operation) => self.remove_user(&operation.user, edits),
             Operation::AddChannel(operation) => self.add_channel(operation),
             Operation::UpdateChannel(operation) => self.update_channel(operation),
-            Operation::RemoveChannel(operation) => self.remove_channel(&operation.channel),
-            Operation::Join(operation) => self.join_channel(operation),
-            Operation::Leave(operation) => self.leave_channel(operation),
-            Operation::Move(operation) => self.move_user(operation),
+            Operation::RemoveChannel(operation) => self.remove_channel(&operation.channel, edits),
+            Operation::Join(operation) => self.join_channel(operation, edits),
+            Operation::Leave(operation) => self.leave_channel(operation, edits),
+            Operation::Move(operation) => self.move_user(operation, edits),
             Operation::Mute(operation) => self.set_muted(&operation.user, true),
             Operation::Unmute(operation) => self.set_muted(&operation.user, false),
             Operation::AddHeadset(operation) => self.add_headset(operation),

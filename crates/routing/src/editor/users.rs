@@ -56,10 +56,10 @@ impl Snapshot {
         Ok(())
     }
 
-    pub(super) fn remove_user(&mut self, name: &str) -> EditResult {
+    pub(super) fn remove_user(&mut self, name: &str, edits: &mut RightEdits) -> EditResult {
         let id = self.resolve_user(name)?;
         for channel in self.users[&id].channels.clone() {
-            self.remove_member(id, channel);
+            self.remove_member(id, channel, edits);
         }
         self.users.remove(&id);
         self.user_ids.remove(fold_name(name).as_str());

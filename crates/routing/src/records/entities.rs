@@ -25,6 +25,28 @@ pub(crate) struct UserRecord {
     channels: Vec<u32>,
     #[prost(uint64, tag = 9)]
     changed_at: u64,
+    #[prost(message, optional, tag = 10)]
+    ended_right_id: Option<RightIdRecord>,
+}
+
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+struct RightIdRecord {
+    #[prost(uint64, tag = 1)]
+    created_at: u64,
+    #[prost(uint32, tag = 2)]
+    channel: u32,
+}
+
+impl From<RightId> for RightIdRecord {
+    fn from(id: RightId) -> Self {
+        Self { created_at: id.created_at.0, channel: id.channel.0 }
+    }
+}
+
+impl From<RightIdRecord> for RightId {
+    fn from(record: RightIdRecord) -> Self {
+        Self { created_at: Version(record.created_at), channel: ChannelId(record.channel) }
+    }
 }
 
 /// A slice whose speakers are given as a difference from a base slice, or from no speakers.
@@ -56,6 +78,9 @@ struct SpeakerRecord {
     speak_since: u64,
     #[prost(bool, tag = 4)]
     muted: bool,
+    /// Absent if it is `RightId::from_channel` of the slice's channel.
+    #[prost(message, optional, tag = 5)]
+    right_id: Option<RightIdRecord>,
 }
 
 impl From<&User> for UserRecord {
@@ -69,6 +94,7 @@ impl From<&User> for UserRecord {
             unmuted_since: user.unmuted_since.0,
             headsets: user.headsets.iter().map(|headset| headset.0).collect(),
             channels: user.channels.iter().map(|channel| channel.0).collect(),
+            ended_right_id: user.ended_right_id.map(Into::into),
             changed_at: user.changed_at.0,
         }
     }
@@ -85,6 +111,7 @@ impl From<&UserRecord> for User {
             unmuted_since: Version(record.unmuted_since),
             headsets: record.headsets.iter().copied().map(HeadsetId).collect(),
             channels: record.channels.iter().copied().map(ChannelId).collect(),
+            ended_right_id: record.ended_right_id.map(Into::into),
             changed_at: Version(record.changed_at),
         }
     }
@@ -113,6 +140,8 @@ impl SliceRecord {
                         name: speaker.name.to_string(),
                         speak_since: speaker.speak_since.0,
                         muted: speaker.muted,
+                        right_id: (speaker.right_id != RightId::from_channel(slice.id))
+                            .then(|| speaker.right_id.into()),
                     });
                 }
             }
@@ -127,8 +156,10 @@ impl SliceRecord {
         }
         for record in &self.speakers {
             let (name, speak_since) = (record.name.as_str().into(), Version(record.speak_since));
-            speakers
-                .insert(UserId(record.user), Speaker { name, speak_since, muted: record.muted });
+            let right_id =
+                record.right_id.map_or(RightId::from_channel(ChannelId(self.id)), Into::into);
+            let speaker = Speaker { name, right_id, speak_since, muted: record.muted };
+            speakers.insert(UserId(record.user), speaker);
         }
         ChannelSlice {
             id: ChannelId(self.id),

@@ -1,11 +1,12 @@
 //! Headers and decrypted records of voice datagrams.
 #![no_main]
 
-use quayvox_protocol::datagram::{Header, Records};
+use quayvox_protocol::datagram::{Header, Records, SupervisionRecord};
 use quayvox_protocol::trunk::Heartbeat;
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     let _ = Header::parse(bytes);
     let _ = Heartbeat::parse(bytes);
+    let _ = SupervisionRecord::parse(bytes);
     assert!(Records::new(bytes).take(bytes.len() + 1).count() <= bytes.len());
 });

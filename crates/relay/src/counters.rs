@@ -27,6 +27,8 @@ pub enum DropReason {
     Overloaded,
     /// The link's clock has no sample yet, so the frame's age is unknown.
     ClockUnsynchronized,
+    /// `MAX_MIXED_TALKERS` louder or earlier talkers are being forwarded.
+    TalkerLimit,
 }
 
 impl From<DatagramError> for DropReason {

@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use quayvox_protocol::datagram::{CaptureTime, Delivery, Frame, Link, MAX_PAYLOAD_SIZE, Stamp};
+use quayvox_protocol::datagram::{
+    CaptureTime, Delivery, Frame, Link, MAX_PAYLOAD_SIZE, Stamp, SupervisionRecord,
+};
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::ConnectionId;
 use quayvox_routing::{ChannelId, NodeId, Revision, SiteId, Snapshot, UserId};
@@ -166,13 +168,13 @@ pub(crate) struct TrunkState {
 }
 
 #[derive(Clone, Copy)]
-#[expect(clippy::large_enum_variant, reason = "boxing a frame would allocate on the audio path")]
 pub(crate) enum Transfer {
     Frame {
         frame: StoredFrame,
         origin: Origin,
         is_priority: bool,
     },
+    Supervision(SupervisionRecord, Origin),
     /// To the trunk worker: speech depends on this peer, so detect its failure quickly.
     MonitorPeer(NodeId),
     /// From the trunk worker, after each change and periodically.

@@ -6,7 +6,7 @@ use bytes::{Buf, BufMut};
 use quayvox_routing::{ChannelId, HeadsetId, Lineage, Route, SiteId, Version};
 
 use super::wire::{read_optional, read_varint, write_optional, write_varint};
-use super::{DatagramError, FrameId};
+use super::{DatagramError, FrameId, SpeechLevel};
 use crate::time::LocalTime;
 
 pub const FRAME_DURATION: Duration = Duration::from_millis(20);
@@ -18,6 +18,7 @@ pub const MAX_PAYLOAD_SIZE: usize = 160;
 const DELIVERY_MASK: u8 = 0x07;
 const IS_LAST_FLAG: u8 = 0x08;
 const IS_RECOVERED_FLAG: u8 = 0x10;
+const LEVEL_SHIFT: u32 = 5;
 
 /// A device tag in the top 8 bits, and 24 bits that are drawn each time that the headset starts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -60,6 +61,7 @@ pub struct Stamp {
     pub burst_index: u8,
     /// True for the burst's final frame: no next frame is due.
     pub is_last: bool,
+    pub level: SpeechLevel,
 }
 
 impl Stamp {
@@ -141,6 +143,7 @@ impl<'a> Frame<'a> {
         let stamp = &self.stamp;
         output.put_u8(
             self.delivery as u8
+                | stamp.level.0 << LEVEL_SHIFT
                 | if stamp.is_last { IS_LAST_FLAG } else { 0 }
                 | if self.is_recovered { IS_RECOVERED_FLAG } else { 0 },
         );
@@ -184,6 +187,7 @@ impl<'a> Frame<'a> {
             site: read_optional(&mut input)?.map(SiteId),
             burst_index,
             is_last: flags & IS_LAST_FLAG != 0,
+            level: SpeechLevel(flags >> LEVEL_SHIFT),
         };
         let age =
             FrameAge { micros: read_varint(&mut input)?, error_micros: read_varint(&mut input)? };

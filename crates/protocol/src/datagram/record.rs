@@ -13,6 +13,9 @@ const PING_KIND: u8 = 5;
 const PONG_KIND: u8 = 6;
 const LINK_LOST_KIND: u8 = 7;
 const OVERLOADED_KIND: u8 = 8;
+const SUPERVISION_KIND: u8 = 9;
+const PADDING_KIND: u8 = 10;
+const NOT_FORWARDED_KIND: u8 = 11;
 /// Kinds from this one up belong to the trunk protocol.
 pub const MIN_EXTENSION_KIND: u8 = 128;
 
@@ -40,6 +43,12 @@ pub enum Record<'a> {
     /// In each datagram of a relay that is shedding load. It would drop NACKs, so the headset
     /// briefly sends it none, and probes it slowly.
     Overloaded,
+    /// With a ping or a pong, or on a trunk. Pass the body to `SupervisionRecord::parse`.
+    Supervision(&'a [u8]),
+    /// This many zero bytes.
+    Padding(u8),
+    /// To a talker: the relay left this frame out, so the user is not heard.
+    NotForwarded(FrameId),
     /// `kind` is at least `MIN_EXTENSION_KIND`, and `body` has at most 255 bytes.
     Extension {
         kind: u8,
@@ -60,6 +69,9 @@ impl<'a> Record<'a> {
             Self::Ping(_) => (PING_KIND, MAX_FIXED_BODY_SIZE),
             Self::LinkLost => (LINK_LOST_KIND, 0),
             Self::Overloaded => (OVERLOADED_KIND, 0),
+            Self::Supervision(body) => (SUPERVISION_KIND, body.len()),
+            Self::Padding(size) => (PADDING_KIND, usize::from(*size)),
+            Self::NotForwarded(_) => (NOT_FORWARDED_KIND, MAX_FIXED_BODY_SIZE),
             Self::Pong(_) => (PONG_KIND, MAX_FIXED_BODY_SIZE),
             Self::Extension { kind, .. } if *kind < MIN_EXTENSION_KIND => return None,
             Self::Extension { kind, body } => (*kind, body.len()),
@@ -67,7 +79,7 @@ impl<'a> Record<'a> {
         let mut output = buffer.get_mut(PREFIX_SIZE..PREFIX_SIZE + max_body_size)?;
         match self {
             Self::Frame(frame) => frame.encode(&mut output),
-            Self::Nack(id) | Self::End(id) => id.encode(&mut output),
+            Self::Nack(id) | Self::End(id) | Self::NotForwarded(id) => id.encode(&mut output),
             Self::Clock(echo) => {
                 output.put_u64(echo.sent_at_micros);
                 output.put_u64(echo.received_at_micros);
@@ -75,7 +87,8 @@ impl<'a> Record<'a> {
             Self::Ping(ping) => ping.encode(&mut output),
             Self::LinkLost | Self::Overloaded => {}
             Self::Pong(pong) => pong.encode(&mut output),
-            Self::Extension { body, .. } => output.put_slice(body),
+            Self::Supervision(body) | Self::Extension { body, .. } => output.put_slice(body),
+            Self::Padding(_) => output.put_bytes(0, max_body_size),
         }
         let body_size = max_body_size - output.len();
         buffer[0] = kind;
@@ -98,6 +111,9 @@ impl<'a> Record<'a> {
             PONG_KIND => Self::Pong(Pong::decode(&mut body)?),
             LINK_LOST_KIND => Self::LinkLost,
             OVERLOADED_KIND => Self::Overloaded,
+            SUPERVISION_KIND => Self::Supervision(body),
+            PADDING_KIND => Self::Padding(body.len() as u8),
+            NOT_FORWARDED_KIND => Self::NotForwarded(FrameId::decode(&mut body)?),
             MIN_EXTENSION_KIND.. => Self::Extension { kind, body },
             _ => return Ok(None),
         }))

@@ -1,6 +1,6 @@
 //! The path of a received frame: gate, cache, listeners, other forwarders and trunks.
 
-use quayvox_protocol::datagram::Delivery;
+use quayvox_protocol::datagram::{Delivery, SupervisionRecord};
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{ChannelId, Verdict};
 
@@ -32,6 +32,16 @@ impl Forwarder {
             Verdict::Deny(_) => Err(DropReason::NotRouted),
             Verdict::Hold => self.hold_frame(now, frame, origin, is_from_network),
             Verdict::Pass => {
+                if let Some(channel) = self.table.channels.get_mut(&frame.stamp.route.channel)
+                    && !channel.destinations.is_priority
+                    && !channel.talker_limiter.admit_frame(
+                        now,
+                        &frame.stamp,
+                        frame.capture.estimate,
+                    )
+                {
+                    return Err(DropReason::TalkerLimit);
+                }
                 let handle = self.cache.insert(now, frame, self.snapshot.revision)?;
                 self.liveness.schedule_sweep(now);
                 self.queue_for_listeners(now, frame, handle);
@@ -39,6 +49,29 @@ impl Forwarder {
                 Ok(())
             }
         }
+    }
+
+    /// Stores `record`, and passes it on along the paths that its sender's frames take.
+    pub(super) fn accept_supervision_record(
+        &mut self,
+        now: LocalTime,
+        record: &SupervisionRecord,
+        origin: Origin,
+        is_from_network: bool,
+    ) -> Result<(), DropReason> {
+        self.supervision.insert_record(now, record, origin.paths, &self.snapshot)?;
+        let Some(channel) = self.table.channels.get(&record.route.channel) else { return Ok(()) };
+        if self.worker_index == TRUNK_WORKER {
+            self.trunks.queue_supervision_record(now, record, &channel.destinations, origin.paths);
+        }
+        if is_from_network {
+            let worker_mask = channel.destinations.worker_mask | 1 << TRUNK_WORKER;
+            let others =
+                crate::worker::iter_worker_indices(worker_mask & !(1 << self.worker_index));
+            let transfer = Transfer::Supervision(*record, origin);
+            self.transfers.extend(others.map(|worker_index| (worker_index, transfer)));
+        }
+        Ok(())
     }
 
     /// Keeps a frame whose grant is newer than the snapshot.
@@ -88,6 +121,12 @@ impl Forwarder {
         for &index in indices {
             let listener = &mut self.table.listeners[index as usize];
             if !route.addresses_listener(listener.user, true) {
+                continue;
+            }
+            if let Some(limiter) = listener.talker_limiter.as_mut().filter(|_| !is_priority)
+                && !limiter.admit_frame(now, &frame.stamp, frame.capture.estimate)
+            {
+                self.counters.count_drop(DropReason::TalkerLimit);
                 continue;
             }
             let delivery = if listener.is_primary {

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use quayvox_protocol::datagram::{FrameId, Link};
+use quayvox_protocol::datagram::{FrameId, Link, SupervisionRecord};
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::trunk::Heartbeat;
 use quayvox_routing::SiteId;
@@ -34,6 +34,7 @@ pub(super) struct Trunk {
     /// Second copies of `pending_frames`, which follow them in the next batch.
     pub pending_copies: VecDeque<FrameHandle>,
     pub pending_nacks: VecDeque<FrameId>,
+    pub pending_supervision: VecDeque<SupervisionRecord>,
     pub needs_heartbeat: bool,
     pub is_queued: bool,
     pub timer_at: Option<LocalTime>,
@@ -58,6 +59,7 @@ impl Trunk {
             pending_frames: VecDeque::new(),
             pending_copies: VecDeque::new(),
             pending_nacks: VecDeque::new(),
+            pending_supervision: VecDeque::new(),
             needs_heartbeat: false,
             is_queued: false,
             timer_at: None,

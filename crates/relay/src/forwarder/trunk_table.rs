@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 use std::time::Duration;
 
+use quayvox_protocol::datagram::SupervisionRecord;
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{NodeId, SiteId};
 use rustc_hash::FxHashMap;
@@ -14,7 +15,7 @@ use super::cache::FrameHandle;
 use super::failure_detector::MESH_FAST_INTERVAL;
 use super::trunk::Trunk;
 use crate::DropReason;
-use crate::worker::{INGRESS_COUNT, IngressRank, Paths, TrunkSetup};
+use crate::worker::{Destinations, INGRESS_COUNT, IngressRank, Paths, TrunkSetup};
 
 const MAX_PENDING_FRAME_COUNT: usize = 16_384;
 /// A mesh peer that has been silent this long gets no more frames.
@@ -26,6 +27,9 @@ const MAX_BATCH_DELAY: Duration = Duration::from_millis(4);
 /// only a relay with many busy trunks delays a frame. See `journal/relay-scale.md`.
 const REMOTE_INTERVAL_PER_DATAGRAM: Duration = Duration::from_micros(600);
 const MAX_REMOTE_INTERVAL: Duration = Duration::from_millis(18);
+/// The longest that a supervision record waits to share a datagram.
+const SUPERVISION_BATCH_DELAY: Duration = Duration::from_millis(20);
+const MAX_PENDING_SUPERVISION_COUNT: usize = 4096;
 /// About as many frames as one datagram holds.
 const FULL_DATAGRAM_FRAME_COUNT: usize = 9;
 
@@ -42,6 +46,7 @@ pub(super) struct TrunkTable {
     /// The remote trunks whose frames wait for the next batch.
     remote_batch: Vec<usize>,
     remote_batch_at: LocalTime,
+    supervision_batch_at: Option<LocalTime>,
     /// An entry is stale once it differs from the trunk's `timer_at`.
     timers: BinaryHeap<Reverse<(LocalTime, usize)>>,
 }
@@ -133,6 +138,42 @@ impl TrunkTable {
             }
         }
         result
+    }
+
+    pub fn queue_supervision_record(
+        &mut self,
+        now: LocalTime,
+        record: &SupervisionRecord,
+        destinations: &Destinations,
+        paths: Paths,
+    ) {
+        let mut indices = SmallVec::<[usize; 16]>::new();
+        if paths.contains(Paths::MESH) {
+            indices
+                .extend(destinations.mesh_peers.iter().filter_map(|peer| self.find_index(*peer)));
+        }
+        for &site in destinations.remote_sites.iter().filter(|_| paths.is_all()) {
+            indices.extend(self.select_ingresses(site, paths));
+        }
+        for index in indices {
+            let records = &mut self.trunks[index].pending_supervision;
+            if records.len() == MAX_PENDING_SUPERVISION_COUNT {
+                records.pop_front();
+            }
+            records.push_back(*record);
+            self.supervision_batch_at.get_or_insert(now + SUPERVISION_BATCH_DELAY);
+        }
+    }
+
+    fn flush_supervision_batch(&mut self, now: LocalTime) {
+        if self.supervision_batch_at.take_if(|batch_at| *batch_at <= now).is_some() {
+            for index in 0..self.trunks.capacity() {
+                if self.trunks.get(index).is_some_and(|trunk| !trunk.pending_supervision.is_empty())
+                {
+                    self.queue_trunk(index);
+                }
+            }
+        }
     }
 
     pub fn add_to_remote_batch(&mut self, now: LocalTime, index: usize) {
@@ -251,7 +292,10 @@ impl TrunkTable {
 
     pub fn get_next_deadline(&self) -> Option<LocalTime> {
         let remote_batch_at = (!self.remote_batch.is_empty()).then_some(self.remote_batch_at);
-        [self.get_timer_deadline(), self.flush_at, remote_batch_at].into_iter().flatten().min()
+        [self.get_timer_deadline(), self.flush_at, remote_batch_at, self.supervision_batch_at]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     fn get_timer_deadline(&self) -> Option<LocalTime> {
@@ -261,6 +305,7 @@ impl TrunkTable {
     pub fn flush_overdue_frames(&mut self, now: LocalTime) {
         self.flush_mesh_frames(now);
         self.flush_remote_batch(now);
+        self.flush_supervision_batch(now);
     }
 
     fn flush_remote_batch(&mut self, now: LocalTime) {

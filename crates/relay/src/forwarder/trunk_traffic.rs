@@ -5,7 +5,7 @@ use quayvox_protocol::machine::Transmit;
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::trunk::Heartbeat;
 
-use super::Forwarder;
+use super::{Forwarder, supervision};
 use crate::worker::{Origin, Paths, StoredFrame, TrunkId};
 use crate::{Counter, DropReason};
 
@@ -21,12 +21,12 @@ impl Forwarder {
         let link = trunk.get_receiving_link(id.generation).ok_or(DropReason::UnknownSession)?;
         let opened = link.open(now, datagram)?;
 
-        // Clock and heartbeat records precede the NACKs and the frames.
+        // Clock and heartbeat records precede the others.
         let mut records = opened.records.peekable();
         let mut heartbeat = None;
-        while let Some(record) =
-            records.next_if(|record| !matches!(record, Ok(Record::Frame(_) | Record::Nack(_))))
-        {
+        while let Some(record) = records.next_if(|record| {
+            !matches!(record, Ok(Record::Frame(_) | Record::Nack(_) | Record::Supervision(_)))
+        }) {
             match record? {
                 Record::Clock(echo) => link.clock.handle_echo(now, opened.sent_at, echo),
                 Record::Extension { kind: Heartbeat::RECORD_KIND, body } if opened.is_newest => {
@@ -72,12 +72,20 @@ impl Forwarder {
                     self.counters.count_error(result);
                     continue;
                 }
+                Record::Supervision(body) => {
+                    let result = supervision::receive_record(&clock, now, opened.sent_at, body)
+                        .and_then(|record| {
+                            self.accept_supervision_record(now, &record, origin, true)
+                        });
+                    self.counters.count_error(result);
+                    continue;
+                }
                 _ => continue,
             };
             if origin.mesh_source.is_none() {
                 self.liveness.is_ingress = true;
             }
-            let result = super::estimate_capture_time(&clock, now, opened.sent_at, &frame)
+            let result = super::estimate_capture_time(&clock, now, opened.sent_at, frame.age)
                 .and_then(|capture| {
                     let cached = self.cache.find_cached(frame.stamp.get_id());
                     self.accept_frame(
@@ -126,6 +134,8 @@ impl Forwarder {
                 };
                 heartbeat.write_record(&mut writer);
             }
+            let records = &mut trunk.pending_supervision;
+            while records.pop_front_if(|record| record.write_record(&mut writer)).is_some() {}
             while trunk.pending_nacks.pop_front_if(|id| writer.push(&Record::Nack(*id))).is_some() {
             }
             let mut frame_count = 0;
@@ -150,7 +160,10 @@ impl Forwarder {
             }
             let length = trunk.get_sending_link(now).seal(now, writer);
             let transmit = Transmit { destination: trunk.address, length };
-            if !trunk.pending_frames.is_empty() || !trunk.pending_nacks.is_empty() {
+            if !trunk.pending_frames.is_empty()
+                || !trunk.pending_nacks.is_empty()
+                || !trunk.pending_supervision.is_empty()
+            {
                 self.trunks.queue_trunk(index);
             } else if !trunk.pending_copies.is_empty() {
                 trunk.pending_frames.append(&mut trunk.pending_copies);

@@ -90,6 +90,7 @@ impl MockHeadset {
             site: None,
             burst_index: 100,
             is_last: false,
+            level: Default::default(),
         }
     }
 

@@ -1,0 +1,162 @@
+//! The newest supervision record of each headset of each safety-critical channel.
+
+use std::time::Duration;
+
+use quayvox_protocol::datagram::{
+    DatagramWriter, ECHO_TIMEOUT, LinkClock, MAX_SUPERVISED_HEADSETS, MemberRole, PeerTime,
+    StreamId, SupervisionRecord,
+};
+use quayvox_protocol::time::LocalTime;
+use quayvox_routing::{ChannelId, Snapshot, UserId, Verdict, evaluate_gate};
+use rustc_hash::FxHashMap;
+
+use crate::DropReason;
+use crate::worker::Paths;
+
+/// A further headset's record replaces the channel's oldest.
+const MAX_ENTRY_COUNT: usize = 2 * MAX_SUPERVISED_HEADSETS;
+/// Bounds the records that wait for one session's next pong.
+const MAX_REPLY_COUNT: usize = 1024;
+/// A revoked headset's record is not renewed, so a newer one needs no check of its enrolment.
+const ENROLMENT_CHECK_AGE: Duration = Duration::from_millis(400);
+
+struct Entry {
+    record: SupervisionRecord,
+    received_at: LocalTime,
+    /// Where the record has been passed on.
+    paths: Paths,
+}
+
+#[derive(Default)]
+pub(super) struct SupervisionTable {
+    channels: FxHashMap<ChannelId, Vec<Entry>>,
+    /// The records for each session's next pong, by session index.
+    replies: Vec<Vec<SupervisionRecord>>,
+}
+
+/// Parses `body`, and adds this hop's transit time to the record's age.
+pub(super) fn receive_record(
+    clock: &LinkClock,
+    now: LocalTime,
+    sent_at: PeerTime,
+    body: &[u8],
+) -> Result<SupervisionRecord, DropReason> {
+    let record = SupervisionRecord::parse(body)?;
+    let capture = super::estimate_capture_time(clock, now, sent_at, record.age)?;
+    Ok(SupervisionRecord { age: capture.get_age(now), ..record })
+}
+
+fn get_headset_key(record: &SupervisionRecord) -> (UserId, u8) {
+    (record.route.talker, record.stream.get_device_tag())
+}
+
+fn is_enrolled(snapshot: &Snapshot, record: &SupervisionRecord) -> bool {
+    let (user, tag) = get_headset_key(record);
+    let mut headsets = snapshot.users.get(&user).into_iter().flat_map(|user| &user.headsets);
+    headsets.any(|headset| StreamId::new(*headset, 0).get_device_tag() == tag)
+}
+
+/// Returns whether the sender is a member, and, if it is a speaker, whether its frames would pass.
+fn is_routed(snapshot: &Snapshot, record: &SupervisionRecord) -> bool {
+    let route = &record.route;
+    snapshot.channels.get(&route.channel).is_some_and(|channel| {
+        let right = channel.get_speak_right(route.talker);
+        channel.safety_critical
+            && match record.role {
+                MemberRole::Speaker => {
+                    evaluate_gate(snapshot.revision, route, right, true) == Verdict::Pass
+                }
+                _ => channel.listeners.contains(&route.talker),
+            }
+    })
+}
+
+impl SupervisionTable {
+    /// Stores `record`, unless it is unrouted, outdated, or already passed on along `paths`.
+    pub fn insert_record(
+        &mut self,
+        now: LocalTime,
+        record: &SupervisionRecord,
+        paths: Paths,
+        snapshot: &Snapshot,
+    ) -> Result<(), DropReason> {
+        if !is_routed(snapshot, record) {
+            return Err(DropReason::NotRouted);
+        }
+        let entries = self.channels.entry(record.route.channel).or_default();
+        let (key, entry) =
+            (get_headset_key(record), Entry { record: *record, received_at: now, paths });
+        if let Some(stored) = entries.iter_mut().find(|other| get_headset_key(&other.record) == key)
+        {
+            let advance = record.timestamp_millis.wrapping_sub(stored.record.timestamp_millis);
+            let is_new = advance as i32 > 0 || advance == 0 && !stored.paths.contains(paths);
+            if stored.record.stream == record.stream && !is_new {
+                return Err(DropReason::Duplicate);
+            }
+            *stored = entry;
+        } else if entries.len() < MAX_ENTRY_COUNT {
+            entries.push(entry);
+        } else if let Some(oldest) = entries.iter_mut().min_by_key(|entry| entry.received_at) {
+            *oldest = entry;
+        }
+        Ok(())
+    }
+
+    /// Queues, for the session that sent `request`, the other headsets' recent records, and the
+    /// departure of each headset that it still echoes. Each keeps only its echo of that session.
+    pub fn queue_replies(
+        &mut self,
+        now: LocalTime,
+        session_index: u32,
+        request: &SupervisionRecord,
+        snapshot: &Snapshot,
+    ) {
+        let index = session_index as usize;
+        self.replies.resize_with(self.replies.len().max(index + 1), Vec::new);
+        let replies = &mut self.replies[index];
+        replies.retain(|reply| reply.route.channel != request.route.channel);
+        for entry in self.channels.get(&request.route.channel).into_iter().flatten() {
+            let (mut reply, wait) = (entry.record, now - entry.received_at);
+            let is_expected = request.echoes.find_echo(reply.stream).is_some();
+            if is_expected && wait > ENROLMENT_CHECK_AGE && !is_enrolled(snapshot, &reply) {
+                reply.role = MemberRole::Departed;
+            }
+            if (wait < ECHO_TIMEOUT || is_expected && reply.role == MemberRole::Departed)
+                && get_headset_key(&reply) != get_headset_key(request)
+                && replies.len() < MAX_REPLY_COUNT
+            {
+                reply.echoes = reply.echoes.find_echo(request.stream).into_iter().collect();
+                replies.push(reply);
+            }
+        }
+    }
+
+    /// Writes the session's queued replies. Returns false if some must wait for the next datagram.
+    pub fn write_replies(&mut self, session_index: u32, writer: &mut DatagramWriter<'_>) -> bool {
+        let Some(replies) = self.replies.get_mut(session_index as usize) else { return true };
+        while replies.pop_if(|reply| reply.write_record(writer)).is_some() {}
+        writer.pad_to_speech_size();
+        replies.is_empty()
+    }
+
+    pub fn remove_session(&mut self, session_index: u32) {
+        if let Some(replies) = self.replies.get_mut(session_index as usize) {
+            *replies = Vec::new();
+        }
+    }
+
+    /// Frees those of `changed_channels` that are no longer safety-critical in `snapshot`.
+    pub fn remove_unsupervised_channels<'a>(
+        &mut self,
+        snapshot: &Snapshot,
+        changed_channels: impl IntoIterator<Item = &'a ChannelId>,
+    ) {
+        for id in changed_channels {
+            if self.channels.contains_key(id)
+                && !snapshot.channels.get(id).is_some_and(|channel| channel.safety_critical)
+            {
+                self.channels.remove(id);
+            }
+        }
+    }
+}

@@ -9,10 +9,12 @@ pub mod files;
 pub mod headset_stack;
 pub mod logging;
 pub mod monitoring;
+pub mod panics;
 pub mod pki;
 pub mod process;
 pub mod quic;
 pub mod renewal;
+pub mod side_output;
 pub mod udp;
 pub mod waker;
 

@@ -1,12 +1,19 @@
-//! Structured logs on standard error.
+//! Structured logs on standard error. Records that it does not accept in time are lost.
 
 use std::io::IsTerminal;
+use std::sync::LazyLock;
 
 use serde::{Deserialize, Serialize};
 use tracing_subscriber::EnvFilter;
 
+use crate::side_output::SideOutput;
+
 /// The environment variable that overrides `level` with a `tracing` filter.
 const FILTER_VARIABLE: &str = "QUAYVOX_LOG";
+
+static STANDARD_ERROR: LazyLock<SideOutput> = LazyLock::new(|| {
+    SideOutput::spawn("log", std::io::stderr()).expect("a starting process can create a thread")
+});
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
@@ -37,9 +44,25 @@ pub enum LogFormat {
 pub fn init_logging(config: LogConfig) {
     let filter = EnvFilter::try_from_env(FILTER_VARIABLE)
         .unwrap_or_else(|_| EnvFilter::new(format!("error,quayvox={:?}", config.level)));
-    let builder = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    let output = &*STANDARD_ERROR;
+    let builder = tracing_subscriber::fmt().with_env_filter(filter).with_writer(move || output);
     let _already_installed = match config.format {
         LogFormat::Text => builder.with_ansi(std::io::stderr().is_terminal()).try_init(),
         LogFormat::Json => builder.json().flatten_event(true).try_init(),
     };
+}
+
+pub(crate) fn get_lost_record_count() -> u64 {
+    LazyLock::get(&STANDARD_ERROR).map_or(0, SideOutput::get_lost_count)
+}
+
+/// Gives queued records a bounded time to be written. Call it before the process ends.
+pub fn flush_log() {
+    LazyLock::get(&STANDARD_ERROR).into_iter().for_each(SideOutput::flush_records);
+}
+
+/// Writes `message` to standard error after the queued records, and then calls `flush_log`.
+pub fn write_final_message(message: String) {
+    STANDARD_ERROR.queue_record(message.into());
+    flush_log();
 }

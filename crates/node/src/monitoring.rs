@@ -1,17 +1,31 @@
 //! Plain HTTP endpoints for monitoring: `/metrics`, `/healthz`, `/readyz` and `/status`.
 
+use std::collections::VecDeque;
 use std::io;
 use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::http::{StatusCode, header};
 use axum::routing::get;
+use axum::serve::Listener;
 use axum::{Json, Router};
+use hyper::server::conn::http1;
+use hyper_util::rt::TokioIo;
+use hyper_util::service::TowerToHyperService;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
+use tokio::task::JoinHandle;
 
+use crate::logging::get_lost_record_count;
+use crate::panics::get_confined_panic_count;
+
+/// A further connection closes the oldest, so that leaked ones cannot use up the descriptors.
+const MAX_CONNECTION_COUNT: usize = 64;
+/// Covers a connection's one request and its response.
+const CONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
 const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 /// A server's state, read by the monitoring thread for each request.
@@ -72,8 +86,20 @@ impl Collector for Samples {
     }
 }
 
-/// Encodes `metrics` in the OpenMetrics text format.
-pub fn encode_metrics(metrics: Vec<Metric>) -> String {
+/// Encodes `metrics`, and those that every process has, in the OpenMetrics text format.
+pub fn encode_metrics(mut metrics: Vec<Metric>) -> String {
+    metrics.extend([
+        Metric::new_counter(
+            "lost_log_records",
+            "Log records that were not written",
+            get_lost_record_count(),
+        ),
+        Metric::new_counter(
+            "confined_panics",
+            "Panics that cost only their input",
+            get_confined_panic_count(),
+        ),
+    ]);
     let mut registry = Registry::with_prefix("quayvox");
     registry.register_collector(Box::new(Samples(metrics)));
     let mut text = String::new();
@@ -93,15 +119,28 @@ pub fn spawn_monitoring_server(
     listener.set_nonblocking(true)?;
     let bound_address = listener.local_addr()?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let serve = async {
-        axum::serve(tokio::net::TcpListener::from_std(listener)?, create_router(monitor)).await
-    };
-    std::thread::Builder::new().name("monitoring".into()).spawn(move || {
-        if let Err(error) = runtime.block_on(serve) {
-            tracing::error!(%error, "the monitoring server stopped");
-        }
-    })?;
+    let listener = runtime.block_on(async { tokio::net::TcpListener::from_std(listener) })?;
+    let serve = serve_connections(listener, create_router(monitor));
+    std::thread::Builder::new().name("monitoring".into()).spawn(move || runtime.block_on(serve))?;
     Ok(bound_address)
+}
+
+async fn serve_connections(mut listener: tokio::net::TcpListener, router: Router) {
+    let mut connections: VecDeque<JoinHandle<_>> = VecDeque::new();
+    loop {
+        let (stream, _) = Listener::accept(&mut listener).await;
+        connections.retain(|connection| !connection.is_finished());
+        if connections.len() >= MAX_CONNECTION_COUNT
+            && let Some(oldest) = connections.pop_front()
+        {
+            oldest.abort();
+            let _cancelled = oldest.await;
+        }
+        let service = TowerToHyperService::new(router.clone());
+        let connection =
+            http1::Builder::new().keep_alive(false).serve_connection(TokioIo::new(stream), service);
+        connections.push_back(tokio::spawn(tokio::time::timeout(CONNECTION_TIMEOUT, connection)));
+    }
 }
 
 fn create_router(monitor: Arc<dyn Monitor>) -> Router {

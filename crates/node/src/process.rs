@@ -9,6 +9,8 @@ use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::unistd::Pid;
 use signal_hook::consts::{SIGINT, SIGTERM};
 
+pub use crate::panics::abort_on_panic;
+
 const CURRENT_THREAD: Pid = Pid::from_raw(0);
 
 /// The affinity before the first call of `pin_thread`.
@@ -21,15 +23,6 @@ pub fn register_shutdown_flag() -> io::Result<Arc<AtomicBool>> {
         signal_hook::flag::register(signal, flag.clone())?;
     }
     Ok(flag)
-}
-
-/// Makes a panic on any thread end the process, so that peers fail over from a broken node.
-pub fn abort_on_panic() {
-    let print_panic = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |panic| {
-        print_panic(panic);
-        std::process::abort();
-    }));
 }
 
 /// Raises the soft limit on file descriptors to the hard limit, and returns it.

@@ -50,3 +50,20 @@ fn serves_metrics_health_readiness_and_status() {
         assert!(response.contains(expected_text), "{response}");
     }
 }
+
+#[test]
+fn closes_leaked_connections_and_keeps_answering() {
+    let address =
+        spawn_monitoring_server(([127, 0, 0, 1], 0).into(), Arc::new(RecoveringNode)).unwrap();
+    let leaked: Vec<_> = (0..300).map(|_| TcpStream::connect(address).unwrap()).collect();
+    let (mut stream, mut response) = (TcpStream::connect(address).unwrap(), String::new());
+    write!(stream, "GET /healthz HTTP/1.1\r\nhost: node\r\n\r\n").unwrap();
+    stream.read_to_string(&mut response).unwrap();
+    assert!(response.starts_with("HTTP/1.1 200"), "{response}");
+    for (index, mut stream) in leaked.into_iter().enumerate() {
+        // The oldest were closed at once, and the others are closed after their timeout.
+        stream.set_nonblocking(index < 200).unwrap();
+        stream.set_read_timeout(Some(std::time::Duration::from_secs(60))).unwrap();
+        assert_eq!(stream.read(&mut [0]).unwrap(), 0, "connection {index}");
+    }
+}

@@ -5,6 +5,7 @@ mod commands;
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser};
+use quayvox_node::logging::{flush_log, write_final_message};
 
 /// Group voice for a port.
 #[derive(Parser)]
@@ -52,8 +53,9 @@ fn main() -> ExitCode {
             Ok(ExitCode::SUCCESS)
         }
     };
+    flush_log();
     result.unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
+        write_final_message(format!("error: {error:#}\n"));
         ExitCode::FAILURE
     })
 }

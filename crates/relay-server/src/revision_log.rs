@@ -1,23 +1,24 @@
 //! An append-only record of applied revisions, from which a checker can verify their order.
 
 use std::fs::File;
-use std::io::Write;
 use std::path::Path;
 use std::time::SystemTime;
 
 use anyhow::Context;
+use quayvox_node::side_output::SideOutput;
 use quayvox_relay::RevisionSource;
 use quayvox_routing::{ChainHash, Revision};
 
 pub(crate) struct RevisionLog {
-    file: File,
+    output: SideOutput,
+    reported_lost_count: u64,
 }
 
 impl RevisionLog {
     pub fn open(path: &Path) -> anyhow::Result<Self> {
         let file = (File::options().append(true).create(true).open(path))
             .with_context(|| format!("cannot open relay.revision_log {}", path.display()))?;
-        Ok(Self { file })
+        Ok(Self { output: SideOutput::spawn("revision-log", file)?, reported_lost_count: 0 })
     }
 
     /// Writes a line for each revision with one system call, so that SIGKILL leaves no partial line.
@@ -39,8 +40,10 @@ impl RevisionLog {
             record["hash"] = hash.get_prefix().into();
             format!("{record}\n")
         });
-        if let Err(error) = self.file.write_all(lines.collect::<String>().as_bytes()) {
-            tracing::warn!(%error, "cannot append to relay.revision_log");
+        self.output.queue_record(lines.collect::<String>().into());
+        let lost_count = self.output.get_lost_count();
+        if std::mem::replace(&mut self.reported_lost_count, lost_count) != lost_count {
+            tracing::warn!(lost_count, "cannot append to relay.revision_log");
         }
     }
 }

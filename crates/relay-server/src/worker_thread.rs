@@ -49,6 +49,7 @@ pub(crate) fn spawn_threads(
             request_short_slice();
             let Err(error) = thread.run();
             tracing::error!(index, %error, "a worker failed");
+            quayvox_node::logging::flush_log();
             std::process::exit(1);
         })?;
     }

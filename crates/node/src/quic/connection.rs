@@ -55,6 +55,8 @@ pub(super) struct Connection {
     /// The deadline under which the transport's timer set holds this connection.
     pub scheduled_deadline: Option<LocalTime>,
     pub is_in_transmit_queue: bool,
+    /// The peer has authenticated as a headset.
+    pub is_headset: bool,
     /// Replaces the first address with the second as a destination, until quinn migrates.
     pub redirect: Option<(SocketAddr, SocketAddr)>,
     state: State,
@@ -76,6 +78,7 @@ impl Connection {
             quic,
             scheduled_deadline: None,
             is_in_transmit_queue: false,
+            is_headset: false,
             redirect: None,
             state: State::Handshaking { expected_peer, deadline: now + CONNECT_TIMEOUT },
             probe_deadline: None,
@@ -92,7 +95,7 @@ impl Connection {
 
     /// Counts one datagram, and returns whether it is within the peer's rate limit.
     pub fn admit_datagram(&mut self, now: LocalTime) -> bool {
-        if !matches!(self.state, State::Open { peer: Identity::Headset { .. }, .. }) {
+        if !self.is_headset {
             return true;
         }
         if now >= self.rate_window_end {
@@ -154,7 +157,8 @@ impl Connection {
         let Some((peer, keys)) = session else {
             return self.fail(now, "the peer's certificate has the wrong subject".into(), context);
         };
-        if !matches!(peer, Identity::Headset { .. }) {
+        self.is_headset = matches!(peer, Identity::Headset { .. });
+        if !self.is_headset {
             self.quic.set_receive_window(settings::NODE_RECEIVE_WINDOW.into());
         }
         // The first sample includes the wait in the server's accept queue, and would slow each
@@ -175,13 +179,18 @@ impl Connection {
     }
 
     /// Closes the connection, and reports that to the state machine.
-    fn fail(&mut self, now: LocalTime, reason: String, context: &mut Context) {
+    pub fn fail(&mut self, now: LocalTime, reason: String, context: &mut Context) {
+        self.report_failure(now, &reason, context);
+        self.close(now, reason.into(), context);
+    }
+
+    pub fn report_failure(&mut self, now: LocalTime, reason: &str, context: &mut Context) {
         let address = self.quic.remote_address();
         match self.state {
             State::Handshaking { expected_peer, .. } => {
-                context.statistics.record_failed_handshake(now, address, &reason);
+                context.statistics.record_failed_handshake(now, address, reason);
                 let create_event =
-                    |peer| TransportEvent::ConnectFailed { peer, reason: reason.clone() };
+                    |peer| TransportEvent::ConnectFailed { peer, reason: reason.into() };
                 context.events.extend(expected_peer.map(create_event));
             }
             State::Open { peer, .. } => {
@@ -190,7 +199,6 @@ impl Connection {
             }
             State::Closed => {}
         }
-        self.close(now, reason.into(), context);
     }
 
     /// Closes the connection with no event.
@@ -251,8 +259,13 @@ impl Connection {
         [quic_deadline, state_deadline, self.probe_deadline].into_iter().flatten().min()
     }
 
-    /// Writes the next datagram to `context.datagram`.
-    pub fn poll_transmit(&mut self, now: LocalTime, context: &mut Context) -> Option<Transmit> {
+    /// Writes the next datagram to `buffer`.
+    pub fn poll_transmit(
+        &mut self,
+        now: LocalTime,
+        context: &mut Context,
+        buffer: &mut [u8],
+    ) -> Option<Transmit> {
         context.datagram.clear();
         let instant = context.clock.to_instant(now);
         let mut poll = || self.quic.poll_transmit(instant, 1, &mut context.datagram);
@@ -261,6 +274,7 @@ impl Connection {
         } else {
             poll()
         }?;
+        buffer[..transmit.size].copy_from_slice(&context.datagram[..transmit.size]);
         self.redirect.take_if(|(stale, _)| *stale != self.quic.remote_address());
         let destination = self.redirect.map_or(transmit.destination, |(_, current)| current);
         Some(Transmit { destination, length: transmit.size })

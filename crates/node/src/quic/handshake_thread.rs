@@ -26,7 +26,8 @@ impl HandshakeThread {
             // At any other priority it delays voice; see `journal/connection-storm.md`.
             crate::process::set_idle_priority();
             for (handle, mut connection, event) in request_receiver {
-                connection.quic.handle_event(event);
+                // After a panic the handshake is incomplete, and times out.
+                crate::panics::confine_panic(|| connection.quic.handle_event(event));
                 // The transport may have been dropped.
                 let _ = result_sender.send((handle, connection));
             }

@@ -28,12 +28,14 @@ use quayvox_protocol::machine::{
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::{ConnectionId, Identity, TransportCommand, TransportEvent};
 use quinn_proto::{
-    ClientConfig, ConnectionEvent, ConnectionHandle, DatagramEvent, Endpoint, Incoming,
+    ClientConfig, ConnectionEvent, ConnectionHandle, DatagramEvent, Endpoint, EndpointEvent,
+    Incoming,
 };
 use rustc_hash::FxHashMap;
 pub use statistics::Statistics;
 
 use crate::Clock;
+use crate::panics::confine_panic;
 use crate::pki::{PkiError, TlsCredentials, format_identity};
 
 /// The wire protocol versions that this build supports, the preferred one first.
@@ -47,6 +49,7 @@ const STORM_QUEUE_LENGTH: usize = 32;
 /// Further datagrams for a connection on that thread are dropped.
 const MAX_DEFERRED_EVENT_COUNT: usize = 8;
 const HANDSHAKE_POLL_INTERVAL: Duration = Duration::from_micros(500);
+const PANIC_REASON: &str = "internal error on this connection";
 
 /// One QUIC endpoint. Call `poll_transmit` until it returns `None` before each `poll_timeout`.
 pub struct QuicTransport {
@@ -176,9 +179,27 @@ impl QuicTransport {
                 self.handle_command(now, command);
             }
             let Some(event) = self.poll_event() else { return has_delivered };
-            machine.handle_transport(now, event);
+            let (handle, mut deliver_event) = (self.find_headset_connection(&event), |event| {
+                machine.handle_transport(now, event)
+            });
+            if let Some(handle) = handle {
+                if confine_panic(|| deliver_event(event)).is_none() {
+                    self.update_connection(now, handle, |connection, context| {
+                        connection.fail(now, PANIC_REASON.into(), context);
+                    });
+                }
+            } else {
+                deliver_event(event);
+            }
             has_delivered = true;
         }
+    }
+
+    /// Returns the connection of `event`, if that is a headset's message.
+    fn find_headset_connection(&self, event: &TransportEvent) -> Option<ConnectionHandle> {
+        let TransportEvent::Message { connection, .. } = event else { return None };
+        let handle = *self.handles.get(connection)?;
+        self.connections.get(&handle)?.is_headset.then_some(handle)
     }
 
     /// Migrates each connection after the local address has changed.
@@ -227,7 +248,7 @@ impl QuicTransport {
         for _ in 0..self.accepts_per_timeout {
             match self.accept_queue.pop_newest() {
                 Some(incoming) if self.connections.len() < MAX_CONNECTIONS => {
-                    self.accept(now, incoming)
+                    confine_panic(|| self.accept(now, incoming));
                 }
                 Some(incoming) => self.refuse(now, incoming, "the connection limit is reached"),
                 None => break,
@@ -340,23 +361,39 @@ impl QuicTransport {
         update: impl FnOnce(&mut Connection, &mut Context),
     ) {
         let Some(connection) = self.connections.get_mut(&handle) else { return };
-        update(connection, &mut self.context);
-        while let Some(event) = connection.quic.poll_endpoint_events() {
-            if let Some(reply) = self.endpoint.handle_event(handle, event) {
-                connection.quic.handle_event(reply);
+        let result = confine_panic(|| {
+            update(connection, &mut self.context);
+            while let Some(event) = connection.quic.poll_endpoint_events() {
+                if let Some(reply) = self.endpoint.handle_event(handle, event) {
+                    connection.quic.handle_event(reply);
+                }
             }
-        }
-        connection.process_events(now, &mut self.context);
-        if connection.quic.is_drained() {
-            // The endpoint may reuse `handle` from here on.
-            if let Some(deadline) = connection.scheduled_deadline {
-                self.timers.remove(&(deadline, handle));
-            }
-            self.handles.remove(&connection.id);
-            self.connections.remove(&handle);
+            connection.process_events(now, &mut self.context);
+        });
+        if result.is_none() {
+            self.discard_connection(now, handle);
+        } else if connection.quic.is_drained() {
+            self.remove_connection(handle);
         } else if !std::mem::replace(&mut connection.is_in_transmit_queue, true) {
             self.transmit_queue.push_back(handle);
         }
+    }
+
+    /// Drops a connection after a panic, with no close frame. Its peer gets a stateless reset.
+    fn discard_connection(&mut self, now: LocalTime, handle: ConnectionHandle) {
+        let Some(mut connection) = self.remove_connection(handle) else { return };
+        connection.report_failure(now, PANIC_REASON, &mut self.context);
+        self.endpoint.handle_event(handle, EndpointEvent::drained());
+    }
+
+    /// The endpoint may reuse `handle` once it knows that the connection is drained.
+    fn remove_connection(&mut self, handle: ConnectionHandle) -> Option<Box<Connection>> {
+        let connection = self.connections.remove(&handle)?;
+        if let Some(deadline) = connection.scheduled_deadline {
+            self.timers.remove(&(deadline, handle));
+        }
+        self.handles.remove(&connection.id);
+        Some(connection)
     }
 }
 
@@ -365,7 +402,9 @@ impl DatagramEndpoint for QuicTransport {
         self.context.statistics.received_datagrams += 1;
         let (instant, mut payload) = (self.context.clock.to_instant(now), Vec::new());
         let data = BytesMut::from(&*datagram);
-        match self.endpoint.handle(instant, source, None, None, data, &mut payload) {
+        let parse_datagram =
+            || self.endpoint.handle(instant, source, None, None, data, &mut payload);
+        match confine_panic(parse_datagram).flatten() {
             Some(DatagramEvent::ConnectionEvent(handle, event)) => {
                 let Some(event) = self.offload_event(handle, event) else { return };
                 self.update_connection(now, handle, |connection, context| {
@@ -395,9 +434,13 @@ impl DatagramEndpoint for QuicTransport {
         }
         while let Some(handle) = self.transmit_queue.pop_front() {
             let Some(connection) = self.connections.get_mut(&handle) else { continue };
-            if let Some(transmit) = connection.poll_transmit(now, &mut self.context) {
-                buffer[..transmit.length]
-                    .copy_from_slice(&self.context.datagram[..transmit.length]);
+            let Some(transmit) =
+                confine_panic(|| connection.poll_transmit(now, &mut self.context, buffer))
+            else {
+                self.discard_connection(now, handle);
+                continue;
+            };
+            if let Some(transmit) = transmit {
                 self.context.statistics.sent_datagrams += 1;
                 self.context.statistics.sent_bytes += transmit.length as u64;
                 self.transmit_queue.push_back(handle);

@@ -1,6 +1,7 @@
 //! One end of an encrypted datagram link.
 
 use ring::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use ring::hmac;
 
 use super::header::HEADER_SIZE;
 use super::replay::ReplayWindow;
@@ -11,6 +12,16 @@ use crate::transport::VoiceKeys;
 
 const TAG_SIZE: usize = 16;
 const RECORDS_OFFSET: usize = HEADER_SIZE + size_of::<u64>();
+/// AES-GCM's confidentiality limit for datagrams of at most 2 KiB (RFC 9001, appendix B.1.1).
+const DATAGRAMS_PER_KEY: u64 = 1 << 28;
+
+/// Returns the key for the counters from `epoch * DATAGRAMS_PER_KEY`.
+#[cold]
+fn derive_key(secret: &[u8; 16], epoch: u64) -> LessSafeKey {
+    let derived = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, secret), &epoch.to_be_bytes());
+    let bytes = if epoch == 0 { secret } else { &derived.as_ref()[..secret.len()] };
+    LessSafeKey::new(UnboundKey::new(&AES_128_GCM, bytes).expect("key has 128 bits"))
+}
 
 /// Builds a datagram in the caller's buffer.
 pub struct DatagramWriter<'a> {
@@ -63,7 +74,9 @@ pub struct Link {
     receive_key: LessSafeKey,
     received_count: u64,
     replay_window: ReplayWindow,
+    receive_epoch: u64,
     pub clock: LinkClock,
+    secrets: VoiceKeys,
 }
 
 impl Link {
@@ -72,12 +85,11 @@ impl Link {
 
     /// `peer_session` is the address that the peer assigned to this link.
     pub fn new(keys: &VoiceKeys, peer_session: SessionAddress) -> Self {
-        let create_key = |bytes: &[u8; 16]| {
-            LessSafeKey::new(UnboundKey::new(&AES_128_GCM, bytes).expect("key has 128 bits"))
-        };
         Self {
-            send_key: create_key(&keys.send),
-            receive_key: create_key(&keys.receive),
+            send_key: derive_key(&keys.send, 0),
+            receive_key: derive_key(&keys.receive, 0),
+            receive_epoch: 0,
+            secrets: keys.clone(),
             peer_session,
             sent_count: 0,
             received_count: 0,
@@ -99,6 +111,9 @@ impl Link {
             .seal_in_place_separate_tag(nonce, Aad::empty(), &mut buffer[HEADER_SIZE..length])
             .expect("MAX_DATAGRAM_SIZE is within the AES-GCM input limit");
         buffer[length..length + TAG_SIZE].copy_from_slice(tag.as_ref());
+        if self.sent_count.is_multiple_of(DATAGRAMS_PER_KEY) {
+            self.send_key = derive_key(&self.secrets.send, self.sent_count / DATAGRAMS_PER_KEY);
+        }
         length + TAG_SIZE
     }
 
@@ -116,10 +131,15 @@ impl Link {
             return Err(DatagramError::Replayed);
         }
         let nonce = Nonce::assume_unique_for_key(header.encode());
-        let plaintext = self
-            .receive_key
+        let epoch = header.counter / DATAGRAMS_PER_KEY;
+        let adjacent_key = (epoch.abs_diff(self.receive_epoch) == 1)
+            .then(|| Box::new(derive_key(&self.secrets.receive, epoch)));
+        let plaintext = (adjacent_key.as_deref().unwrap_or(&self.receive_key))
             .open_in_place(nonce, Aad::empty(), &mut datagram[HEADER_SIZE..])
             .map_err(|_| DatagramError::Unauthenticated)?;
+        if let Some(key) = adjacent_key.filter(|_| epoch > self.receive_epoch) {
+            (self.receive_key, self.receive_epoch) = (*key, epoch);
+        }
         let (sent_at, records) = plaintext.split_first_chunk().ok_or(DatagramError::Malformed)?;
         let sent_at = PeerTime(u64::from_be_bytes(*sent_at));
         let is_newest = self.replay_window.insert(header.counter);
@@ -145,5 +165,25 @@ impl Link {
     /// Returns how many datagrams the peer is known to have sent.
     pub fn get_expected_count(&self) -> u64 {
         self.replay_window.get_next_counter()
+    }
+}
+
+#[test]
+fn keys_rotate_at_the_limit_with_no_loss() {
+    let (now, keys) = (LocalTime::MIN_START, VoiceKeys { send: [7; 16], receive: [7; 16] });
+    let [mut sender, mut receiver] = [(); 2].map(|()| Link::new(&keys, SessionAddress::default()));
+    for epoch in 1..4 {
+        sender.sent_count = epoch * DATAGRAMS_PER_KEY - 2;
+        let mut datagrams = [(); 4].map(|()| {
+            let mut buffer = [0; MAX_DATAGRAM_SIZE];
+            let length = sender.seal(now, DatagramWriter::new(&mut buffer));
+            buffer[..length].to_vec()
+        });
+        let mut unrotated = Link::new(&keys, SessionAddress::default());
+        (unrotated.receive_key, unrotated.receive_epoch) = (receiver.receive_key.clone(), epoch);
+        assert!(unrotated.open(now, &mut datagrams[2].clone()).is_err());
+        for index in [0, 2, 1, 3] {
+            receiver.open(now, &mut datagrams[index]).unwrap();
+        }
     }
 }

@@ -5,19 +5,19 @@
 //!    `Population::nodes`, and submits [`Population::build_setup_changes`];
 //! 2. creates an [`Agent`], an engine and a [`network::WifiLink`] for each element of
 //!    [`RunArgs::build_agent_configs`], and waits until every engine is ready;
-//! 3. performs each [`Action`] of a [`Director`], until `Action::Finish`;
+//! 3. performs each [`Action`] of a [`ScenarioScheduler`], until `Action::Finish`;
 //! 4. completes the [`History`], and passes it to [`RunArgs::write_outputs`] or [`analyze`].
 
 pub mod agent;
 mod analysis;
 mod cli;
-pub mod director;
 pub mod history;
 pub mod network;
 pub mod population;
 pub mod random;
 pub mod report;
 pub mod scenario;
+pub mod scheduler;
 pub mod time;
 mod timer_queue;
 mod tone;
@@ -25,10 +25,10 @@ mod tone;
 pub use agent::{Agent, AgentConfig};
 pub use analysis::analyze;
 pub use cli::RunArgs;
-pub use director::{Action, Director};
 pub use history::History;
 pub use population::Population;
 pub use report::Report;
 pub use scenario::Scenario;
+pub use scheduler::{Action, ScenarioScheduler};
 pub use time::HarnessTime;
 pub use timer_queue::TimerQueue;

@@ -1,6 +1,6 @@
 //! Runs a scenario on real processes and sockets. See `docs/loadtest.md`.
 //!
-//! The coordinator runs the harness's director, submits its changes, and writes the report. Each
+//! The coordinator runs the harness's scheduler, submits its changes, and writes the report. Each
 //! worker runs servers, a proxy between them, and headsets. A run on one machine has one worker, in
 //! the coordinator's process.
 

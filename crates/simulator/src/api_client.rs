@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quayvox_harness::HarnessTime;
-use quayvox_harness::director::{ChangeOutcome, ChangeRequest};
+use quayvox_harness::scheduler::{ChangeOutcome, ChangeRequest};
 
 use crate::network::{HostEvent, HostId, Network, Packet, Payload, Timer};
 

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use quayvox_harness::director::{ClusterStatus, HeadsetCommand, NodeCommand};
 use quayvox_harness::network::{Endpoint, EndpointKind};
 use quayvox_harness::random::create_rng;
 use quayvox_harness::scenario::DiskMode;
+use quayvox_harness::scheduler::{ClusterStatus, HeadsetCommand, NodeCommand};
 use quayvox_harness::{AgentConfig, HarnessTime, Population, Scenario};
 use quayvox_routing::operation::AddNode;
 use quayvox_routing::{ApplyChangeError, Lineage, Operation, Role, Snapshot};
@@ -46,11 +46,10 @@ impl Cluster {
         let (server_count, headset_count) = (population.nodes.len(), agents.len());
         let endpoints: Arc<[_]> = (0..server_count)
             .map(|index| population.get_node_endpoint(index))
-            .chain(
-                agents
-                    .iter()
-                    .map(|agent| Endpoint { site: agent.site, kind: EndpointKind::Headset }),
-            )
+            .chain(agents.iter().map(|agent| Endpoint {
+                site: agent.site,
+                kind: EndpointKind::Headset { user_index: agent.user_index },
+            }))
             .chain(
                 (0..scenario.cluster.sites)
                     .map(|site| Endpoint { site, kind: EndpointKind::ApiClient }),

@@ -17,9 +17,9 @@ use earpiece::Earpiece;
 use microphone::Microphone;
 pub(crate) use recorder::Recorder;
 
-use crate::director::HeadsetCommand;
 use crate::history::HeadsetRecord;
 use crate::random::{SeededRng, create_rng};
+use crate::scheduler::HeadsetCommand;
 use crate::time::{DriftingClock, FRAME, HarnessTime, Interval};
 
 pub struct Agent {

@@ -9,9 +9,9 @@ use super::index::{HistoryIndex, IndexedHeadset};
 use super::model::{Right, RoutingModel};
 use super::route::RECOVERY_WINDOW;
 use super::statistics::compute_quantiles;
-use crate::director::ChangeOutcome;
 use crate::history::{ChangeRecord, History, OperationRecord};
 use crate::report::ChangeReport;
+use crate::scheduler::ChangeOutcome;
 use crate::time::{HarnessTime, Interval};
 
 /// An outage that begins later than this after an acknowledgement does not excuse a headset.

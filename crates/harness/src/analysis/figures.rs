@@ -4,11 +4,11 @@ use super::changes::{measure_next_acknowledgement, summarize_changes};
 use super::index::HistoryIndex;
 use super::statistics::{Distribution, PairCounts, compute_ratio};
 use super::totals::{Totals, get_timeline_step_s};
-use crate::history::{EventRecord, FaultTarget, HeadsetRecord, History};
+use crate::history::{FaultTarget, HeadsetRecord, History};
 use crate::report::{
     AudioCheck, EventReport, GroupReport, HarnessReport, OnTimePercent, Report, TimelineEntry,
 };
-use crate::time::{FRAME, FRAME_US, HarnessTime};
+use crate::time::{FRAME, HarnessTime};
 
 const TALKER_TIME_TOLERANCE: f64 = 0.05;
 const MAX_LATE_TIMER_PERCENT: f64 = 1.0;
@@ -19,7 +19,9 @@ const MIN_LISTENER_PAIR_COUNT: u64 = 1000;
 pub(super) fn build_report(index: &HistoryIndex, totals: Totals) -> Report {
     let history = index.history;
     let (scenario, resources) = (&history.scenario, history.resources);
-    let pair_count = totals.by_relation.iter().map(|counts| counts.total).sum();
+    let [mut all_pairs, cross_site_pairs] = totals.by_relation;
+    all_pairs += cross_site_pairs;
+    let pair_count = all_pairs.total;
     let groups = build_groups(index, &totals);
     let count_in_measured_time = |select: fn(&HeadsetRecord) -> &Vec<HarnessTime>| {
         history
@@ -40,8 +42,10 @@ pub(super) fn build_report(index: &HistoryIndex, totals: Totals) -> Report {
         pair_count,
         unreachable_pair_count: totals.unreachable_count,
         on_time_percent: compute_on_time_percent(history, &totals),
+        played_percent: all_pairs.compute_played_percent(),
         delay_ms: totals.delays.each_ref().map(Distribution::compute_quantiles).into(),
-        gap_ms: totals.gaps.compute_quantiles(),
+        gap_ms: totals.gaps.all.compute_quantiles(),
+        silence_ms: totals.silences.all.compute_quantiles(),
         violations: totals.violations.get_counts(),
         violation_examples: totals.violations.get_examples(),
         changes: summarize_changes(index),
@@ -67,11 +71,8 @@ pub(super) fn build_report(index: &HistoryIndex, totals: Totals) -> Report {
         harness: build_harness_report(history),
         groups,
         extra: history.extra.clone(),
-        events: history
-            .events
-            .iter()
-            .zip(&totals.gaps_by_event)
-            .map(|(event, gaps)| build_event(history, event, gaps))
+        events: (0..history.events.len())
+            .map(|event_index| build_event(history, &totals, event_index))
             .collect(),
         timeline: build_timeline(history, &totals),
         delay_histogram: totals.delays.each_ref().map(Distribution::count_by_millisecond).into(),
@@ -162,6 +163,7 @@ fn build_groups(index: &HistoryIndex, totals: &Totals) -> Vec<GroupReport> {
             achieved_talkers: frame_count as f64 * FRAME.as_secs_f64() / scenario.duration_s,
             pair_count: counts.total,
             on_time_percent: counts.compute_percent(),
+            played_percent: counts.compute_played_percent(),
         })
         .collect()
 }
@@ -176,14 +178,11 @@ fn build_harness_report(history: &History) -> HarnessReport {
     }
 }
 
-fn build_event(
-    history: &History,
-    event: &EventRecord,
-    gaps: &Distribution<FRAME_US>,
-) -> EventReport {
+fn build_event(history: &History, totals: &Totals, event_index: usize) -> EventReport {
+    let event = &history.events[event_index];
     let nodes = event.faults.iter().filter_map(|fault| match fault.target {
         FaultTarget::Node { node_index } => Some(history.population.nodes[node_index].name.clone()),
-        FaultTarget::Partition { .. } | FaultTarget::Links => None,
+        _ => None,
     });
     let start = event.faults.first().map(|fault| fault.interval.start);
     let end = event.faults.last().map(|fault| fault.interval.end);
@@ -194,7 +193,8 @@ fn build_event(
         action: event.action.clone(),
         nodes: nodes.collect(),
         skipped_count: event.skipped_count,
-        gap_ms: gaps.compute_quantiles(),
+        gap_ms: totals.gaps.by_event[event_index].compute_quantiles(),
+        silence_ms: totals.silences.by_event[event_index].compute_quantiles(),
         ack_after_start_ms,
         ack_after_end_ms,
     }
@@ -207,6 +207,7 @@ fn build_timeline(history: &History, totals: &Totals) -> Vec<TimelineEntry> {
             at_s: step_index * get_timeline_step_s(history),
             pair_count: counts.total,
             on_time_percent: counts.compute_percent(),
+            played_percent: counts.compute_played_percent(),
             delay_p50_ms: delays.compute_quantiles().map(|quantiles| quantiles.p50),
         })
         .collect()

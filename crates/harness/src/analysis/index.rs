@@ -105,7 +105,8 @@ pub(super) struct IndexedChannel {
     pub bursts: Vec<(UserId, u32, Interval)>,
 }
 
-pub(super) struct RelayFault {
+/// A fault of one site's relay or network, during which the site's pairs still count.
+pub(super) struct SiteFault {
     pub event_index: usize,
     pub site: usize,
     /// It includes `FAULT_WINDOW_EXTENSION`.
@@ -124,7 +125,7 @@ pub(super) struct HistoryIndex<'a> {
     pub headsets: FxHashMap<UserId, IndexedHeadset<'a>>,
     pub channels: FxHashMap<ChannelId, IndexedChannel>,
     /// In event order.
-    pub relay_faults: Vec<RelayFault>,
+    pub site_faults: Vec<SiteFault>,
     pub partitions: Vec<Partition>,
 }
 
@@ -145,7 +146,7 @@ impl<'a> HistoryIndex<'a> {
             model: RoutingModel::new(history),
             headsets: headsets.collect(),
             channels: channels.collect(),
-            relay_faults: Vec::new(),
+            site_faults: Vec::new(),
             partitions: Vec::new(),
         };
         index.add_bursts();
@@ -190,11 +191,15 @@ impl<'a> HistoryIndex<'a> {
                         if nodes[node_index].role == NodeRole::Relay =>
                     {
                         let window = fault.interval.extend_end(FAULT_WINDOW_EXTENSION);
-                        self.relay_faults.push(RelayFault {
+                        self.site_faults.push(SiteFault {
                             event_index,
                             site: nodes[node_index].site,
                             window,
                         });
+                    }
+                    FaultTarget::Site { site } => {
+                        let window = fault.interval.extend_end(FAULT_WINDOW_EXTENSION);
+                        self.site_faults.push(SiteFault { event_index, site, window });
                     }
                     FaultTarget::Partition { site, one_way } => {
                         self.partitions.push(Partition { site, one_way, interval: fault.interval });

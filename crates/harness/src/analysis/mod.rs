@@ -3,6 +3,7 @@
 mod changes;
 mod checkers;
 mod figures;
+mod gaps;
 mod index;
 mod model;
 mod route;

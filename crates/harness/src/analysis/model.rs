@@ -6,8 +6,8 @@ use std::ops::Range;
 use quayvox_routing::{ChannelId, Revision, UserId};
 use rustc_hash::FxHashMap;
 
-use crate::director::ChangeOutcome;
 use crate::history::{ChangeRecord, History, OperationRecord};
+use crate::scheduler::ChangeOutcome;
 use crate::time::{HarnessTime, Interval};
 
 const LAST_REVISION: Revision = Revision::new(u32::MAX, u64::MAX);
@@ -38,7 +38,7 @@ pub(super) struct RoutingModel {
 }
 
 impl RoutingModel {
-    /// The director has at most one move, and one mute or unmute, in flight per user, so the order
+    /// The scheduler has at most one move, and one mute or unmute, in flight per user, so the order
     /// of the requests is the order in which they apply.
     pub fn new(history: &History) -> Self {
         let (mut model, population) = (Self::default(), &history.population);

@@ -7,7 +7,7 @@ use std::time::Duration;
 use quayvox_routing::UserId;
 
 use super::checkers::playout::{PlayedFrame, check_playout};
-use super::index::{FAULT_WINDOW_EXTENSION, FrameKey, HistoryIndex, IndexedHeadset, RelayFault};
+use super::index::{FAULT_WINDOW_EXTENSION, FrameKey, HistoryIndex, IndexedHeadset, SiteFault};
 use super::model::Right;
 use super::statistics::Violations;
 use crate::report::{CROSS_SITE_DEADLINE_MS, MissCause, ON_SITE_DEADLINE_MS};
@@ -107,7 +107,7 @@ impl Route<'_> {
         partitions.map(|partition| partition.interval)
     }
 
-    pub fn is_affected_by(&self, fault: &RelayFault) -> bool {
+    pub fn is_affected_by(&self, fault: &SiteFault) -> bool {
         fault.site == self.talker.spec.site || fault.site == self.listener.spec.site
     }
 
@@ -122,7 +122,7 @@ impl Route<'_> {
         let transit = Interval::new(captured_at, captured_at + self.get_deadline());
         let is_recent = |interval: Interval| interval.extend_end(RECOVERY_WINDOW).overlaps(transit);
         let mut captures = self.talker.get_burst(key.burst_index).captures.iter();
-        let relay_faults = index.relay_faults.iter().filter(|fault| self.is_affected_by(fault));
+        let site_faults = index.site_faults.iter().filter(|fault| self.is_affected_by(fault));
         let partitions =
             self.iter_partitions(index).map(|interval| interval.extend_end(FAULT_WINDOW_EXTENSION));
         if !captures
@@ -137,7 +137,7 @@ impl Route<'_> {
             && captured_at < range.routed_since + RECOVERY_WINDOW
         {
             MissCause::NewRoute
-        } else if relay_faults
+        } else if site_faults
             .map(|fault| fault.window)
             .chain(partitions)
             .any(|window| window.overlaps(transit))

@@ -17,6 +17,7 @@ pub(super) fn compute_ratio(numerator: u64, denominator: u64) -> Option<f64> {
 #[derive(Clone, Copy, Default)]
 pub(super) struct PairCounts {
     pub total: u64,
+    pub played: u64,
     pub on_time: u64,
 }
 
@@ -24,12 +25,17 @@ impl PairCounts {
     pub fn compute_percent(&self) -> Option<f64> {
         compute_ratio(100 * self.on_time, self.total)
     }
+
+    pub fn compute_played_percent(&self) -> Option<f64> {
+        compute_ratio(100 * self.played, self.total)
+    }
 }
 
 impl AddAssign for PairCounts {
     #[inline]
     fn add_assign(&mut self, other: Self) {
         self.total += other.total;
+        self.played += other.played;
         self.on_time += other.on_time;
     }
 }
@@ -121,4 +127,8 @@ impl AddAssign for Violations {
             examples.truncate(MAX_EXAMPLES_PER_KIND);
         }
     }
+}
+
+pub(super) fn add_elementwise<T: AddAssign>(sums: &mut [T], values: impl IntoIterator<Item = T>) {
+    sums.iter_mut().zip(values).for_each(|(sum, value)| *sum += value);
 }

@@ -1,17 +1,17 @@
 //! Counts pairs, delays and gaps, listener by listener.
 
 use std::collections::BTreeMap;
-use std::ops::AddAssign;
 use std::time::Duration;
 
 use super::checkers::audio::{ToneTotals, check_tones};
 use super::checkers::liveness::check_route_liveness;
+use super::gaps::{GapTotals, Gaps};
 use super::index::{FrameKey, HistoryIndex, IndexedHeadset};
 use super::route::{PairRange, Route, build_routes};
-use super::statistics::{Distribution, PairCounts, Violations};
+use super::statistics::{Distribution, PairCounts, Violations, add_elementwise};
 use crate::history::History;
 use crate::report::MissCause;
-use crate::time::{FRAME, FRAME_US, HarnessTime, Interval};
+use crate::time::{FRAME, Interval};
 
 /// A roam's recovery is measured on routes whose speech continues this long after it.
 const ROAM_SPEECH: Duration = Duration::from_millis(500);
@@ -34,36 +34,11 @@ pub(super) struct Totals {
     pub last_frames: PairCounts,
     pub unreachable_count: u64,
     pub misses: BTreeMap<MissCause, u64>,
-    pub gaps: Distribution<FRAME_US>,
-    pub gaps_by_event: Vec<Distribution<FRAME_US>>,
+    pub gaps: GapTotals,
+    pub silences: GapTotals,
     pub roam_recoveries: Distribution,
     pub tones: ToneTotals,
     pub violations: Violations,
-}
-
-/// The runs of one route's pairs that were not on time.
-#[derive(Default)]
-struct Gaps {
-    /// (capture times, pair count) of each gap.
-    runs: Vec<(Interval, u64)>,
-    is_open: bool,
-}
-
-impl Gaps {
-    fn add_miss(&mut self, captured_at: HarnessTime) {
-        match self.runs.last_mut().filter(|_| self.is_open) {
-            Some((interval, pair_count)) => {
-                (interval.end, *pair_count) = (captured_at + FRAME, *pair_count + 1)
-            }
-            None => self.runs.push((Interval::new(captured_at, captured_at + FRAME), 1)),
-        }
-        self.is_open = true;
-    }
-
-    fn find_longest_us(&self, window: Interval) -> u64 {
-        let overlapping = self.runs.iter().filter(|(interval, _)| interval.overlaps(window));
-        overlapping.map(|(_, pair_count)| pair_count * FRAME_US).max().unwrap_or(0)
-    }
 }
 
 impl Totals {
@@ -74,7 +49,8 @@ impl Totals {
             by_group: vec![PairCounts::default(); history.scenario.channel_groups.len()],
             by_time: vec![PairCounts::default(); step_count],
             delays_by_time: vec![Distribution::default(); step_count],
-            gaps_by_event: vec![Distribution::default(); history.events.len()],
+            gaps: GapTotals::new(history.events.len()),
+            silences: GapTotals::new(history.events.len()),
             ..Self::default()
         }
     }
@@ -88,14 +64,16 @@ impl Totals {
         let mut listener_counts = PairCounts::default();
         for route in &routes {
             let outages: Vec<_> = route.iter_roams().chain(route.iter_partitions(index)).collect();
-            let mut gaps = Gaps::default();
+            let mut runs = [Gaps::default(), Gaps::default()];
             for range in &route.pairs {
-                let counts = self.add_pairs(index, route, range, &outages, &mut gaps);
+                let counts = self.add_pairs(index, route, range, &outages, &mut runs);
                 listener_counts += counts;
                 self.by_group[range.group_index] += counts;
                 self.by_relation[usize::from(route.is_cross_site())] += counts;
             }
-            self.add_gaps(index, route, &gaps);
+            let [gaps, silences] = &runs;
+            self.gaps.add_gaps(index, route, gaps);
+            self.silences.add_gaps(index, route, silences);
             self.add_roam_recoveries(route);
             check_route_liveness(index, route, &mut self.violations);
         }
@@ -109,7 +87,7 @@ impl Totals {
         route: &Route,
         range: &PairRange,
         outages: &[Interval],
-        gaps: &mut Gaps,
+        [gaps, silences]: &mut [Gaps; 2],
     ) -> PairCounts {
         let (history, burst) = (index.history, route.talker.get_burst(range.burst_index));
         let device_delay_us = (history.scenario.population.device_delay_ms * 1e3) as u64;
@@ -137,7 +115,8 @@ impl Totals {
                 self.delays_by_time[step_index].record_micros(delay_us);
             }
             let is_on_time = delay_us.is_some_and(|delay_us| delay_us <= deadline_us);
-            let pair = PairCounts { total: 1, on_time: is_on_time.into() };
+            let pair =
+                PairCounts { total: 1, played: frame.is_some().into(), on_time: is_on_time.into() };
             counts += pair;
             self.by_time[step_index] += pair;
             if key.frame_index == 0 {
@@ -146,10 +125,9 @@ impl Totals {
             if key.frame_index + 1 == burst.frame_count {
                 self.last_frames += pair;
             }
-            if is_on_time {
-                gaps.is_open = false;
-            } else {
-                gaps.add_miss(captured_at);
+            gaps.add_pair(captured_at, !is_on_time);
+            silences.add_pair(captured_at, frame.is_none());
+            if !is_on_time {
                 let cause = frame.map_or_else(
                     || route.classify_loss(index, range, key),
                     |_| MissCause::PlayedLate,
@@ -158,25 +136,6 @@ impl Totals {
             }
         }
         counts
-    }
-
-    fn add_gaps(&mut self, index: &HistoryIndex, route: &Route, gaps: &Gaps) {
-        gaps.runs.iter().for_each(|(_, pair_count)| self.gaps.record_micros(pair_count * FRAME_US));
-        for faults in
-            index.relay_faults.chunk_by(|left, right| left.event_index == right.event_index)
-        {
-            let affecting = faults.iter().filter(|fault| route.is_affected_by(fault));
-            // A frame that was captured up to one deadline before the fault is still in transit.
-            let windows = affecting.map(|fault| {
-                Interval::new(fault.window.start - (route.get_deadline() - FRAME), fault.window.end)
-            });
-            let active_windows = windows.filter(|&window| route.count_pairs(window) > 0);
-            if let Some(longest_us) =
-                active_windows.map(|window| gaps.find_longest_us(window)).max()
-            {
-                self.gaps_by_event[faults[0].event_index].record_micros(longest_us);
-            }
-        }
     }
 
     /// A route that is still silent when its speech stops counts the speech that it missed. If
@@ -215,7 +174,6 @@ impl Totals {
         add_elementwise(&mut self.by_group, other.by_group);
         add_elementwise(&mut self.by_time, other.by_time);
         add_elementwise(&mut self.delays_by_time, other.delays_by_time);
-        add_elementwise(&mut self.gaps_by_event, other.gaps_by_event);
         self.by_listener.extend(other.by_listener);
         self.first_frames += other.first_frames;
         self.last_frames += other.last_frames;
@@ -225,13 +183,10 @@ impl Totals {
             .into_iter()
             .for_each(|(cause, count)| *self.misses.entry(cause).or_default() += count);
         self.gaps += other.gaps;
+        self.silences += other.silences;
         self.roam_recoveries += other.roam_recoveries;
         self.tones += other.tones;
         self.violations += other.violations;
         self
     }
-}
-
-fn add_elementwise<T: AddAssign>(sums: &mut [T], values: impl IntoIterator<Item = T>) {
-    sums.iter_mut().zip(values).for_each(|(sum, value)| *sum += value);
 }

@@ -6,14 +6,14 @@ use serde::{Deserialize, Serialize};
 
 use super::{HeadsetRecord, History, TimerStats, Traffic};
 
-/// What one load thread or machine recorded, with times on its estimate of the director's clock.
+/// What one load thread or machine recorded, with times on its estimate of the scheduler's clock.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct LoadRecord {
     pub headsets: Vec<HeadsetRecord>,
     pub wifi: Traffic,
     pub timers: TimerStats,
     pub errors: Vec<String>,
-    /// A bound on the error of that estimate; zero on the director's machine.
+    /// A bound on the error of that estimate; zero on the scheduler's machine.
     pub clock_error: Duration,
 }
 

@@ -17,12 +17,12 @@ pub use headset::{
 };
 pub use merge::LoadRecord;
 
-use crate::director::ChangeOutcome;
+pub use crate::network::Traffic;
 use crate::population::Population;
 use crate::scenario::Scenario;
 use crate::time::{HarnessTime, Interval};
 
-/// `Director::into_history` fills the fields down to `events`, and the executor the others.
+/// `ScenarioScheduler::into_history` fills the fields down to `events`, and the executor the others.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct History {
     pub scenario: Scenario,
@@ -92,6 +92,18 @@ impl OperationRecord {
     }
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ChangeOutcome {
+    Acknowledged(Revision),
+    /// Refused for lack of a majority; it must never apply.
+    Refused,
+    /// Rejected as inconsistent with the routing state. The scheduler submits only valid changes.
+    Invalid,
+    /// Timed out.
+    Unknown,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChangeRecord {
     pub idempotency_key: String,
@@ -132,8 +144,17 @@ pub struct FaultRecord {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "kind", rename_all = "snake_case")]
 pub enum FaultTarget {
-    Node { node_index: usize },
-    Partition { site: usize, one_way: bool },
+    Node {
+        node_index: usize,
+    },
+    Partition {
+        site: usize,
+        one_way: bool,
+    },
+    /// A network fault at `site` during which its pairs still count.
+    Site {
+        site: usize,
+    },
     Links,
 }
 
@@ -180,21 +201,6 @@ pub struct Resources {
     pub relay_cpu_us: Option<u64>,
     /// The maximum over all relays.
     pub relay_peak_rss_bytes: Option<u64>,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Traffic {
-    pub datagram_count: u64,
-    /// UDP payload bytes.
-    pub byte_count: u64,
-}
-
-impl AddAssign for Traffic {
-    #[inline]
-    fn add_assign(&mut self, other: Self) {
-        self.datagram_count += other.datagram_count;
-        self.byte_count += other.byte_count;
-    }
 }
 
 /// How well the harness kept its own timers.

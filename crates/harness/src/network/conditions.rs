@@ -7,7 +7,9 @@ use crate::scenario::{LinkKind, LinkOverride, PeerClass, Scenario};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum EndpointKind {
-    Headset,
+    Headset {
+        user_index: usize,
+    },
     /// A client of the HTTPS API.
     ApiClient,
     Control,
@@ -24,9 +26,18 @@ pub struct Endpoint {
 }
 
 impl Endpoint {
+    /// Returns 0 or 1: the side of a split site. Control nodes and API clients reach both.
+    fn get_half(self) -> Option<usize> {
+        match self.kind {
+            EndpointKind::Headset { user_index: index }
+            | EndpointKind::Relay { node_index: index } => Some(index % 2),
+            EndpointKind::Control | EndpointKind::ApiClient => None,
+        }
+    }
+
     fn get_class(self) -> Option<PeerClass> {
         match self.kind {
-            EndpointKind::Headset => Some(PeerClass::Headsets),
+            EndpointKind::Headset { .. } => Some(PeerClass::Headsets),
             EndpointKind::Control => Some(PeerClass::Control),
             EndpointKind::Relay { .. } => Some(PeerClass::Relays),
             EndpointKind::ApiClient => None,
@@ -38,6 +49,8 @@ impl Endpoint {
 pub(crate) enum NetworkFault {
     Override { link: LinkKind, site: Option<usize>, keys: LinkOverride },
     Partition { site: usize, one_way: bool },
+    PairPartition { sites: [usize; 2] },
+    Split { site: usize },
     Isolation { node_index: usize, from: PeerClass },
 }
 
@@ -49,6 +62,14 @@ impl NetworkFault {
                 source.site != destination.site
                     && (source.site == site || (!one_way && destination.site == site))
             }
+            Self::PairPartition { sites } => {
+                sites == [source.site, destination.site] || sites == [destination.site, source.site]
+            }
+            Self::Split { site } => {
+                let halves = source.get_half().zip(destination.get_half());
+                [source.site, destination.site] == [site; 2]
+                    && halves.is_some_and(|(first, second)| first != second)
+            }
             Self::Isolation { node_index, from } => {
                 [(source, destination), (destination, source)].iter().any(|(relay, peer)| {
                     relay.kind == EndpointKind::Relay { node_index }
@@ -59,7 +80,7 @@ impl NetworkFault {
     }
 }
 
-/// An immutable value; the director issues a new one at each change.
+/// An immutable value; the scheduler issues a new one at each change.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NetworkConditions {
     wifi: Vec<LinkProfile>,

@@ -1,13 +1,29 @@
 //! Loss, delay, reordering and duplication on one direction of one link.
 
+use std::ops::AddAssign;
+
 use rand::RngExt;
 use rand_distr::Exp1;
 use serde::{Deserialize, Serialize};
 
-use crate::history::Traffic;
 use crate::random::{LogNormal, SeededRng, create_rng};
 use crate::scenario::LinkConfig;
 use crate::time::HarnessTime;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Traffic {
+    pub datagram_count: u64,
+    /// UDP payload bytes.
+    pub byte_count: u64,
+}
+
+impl AddAssign for Traffic {
+    #[inline]
+    fn add_assign(&mut self, other: Self) {
+        self.datagram_count += other.datagram_count;
+        self.byte_count += other.byte_count;
+    }
+}
 
 /// A [`LinkConfig`] with its delay distribution precomputed.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -7,4 +7,4 @@ mod tests;
 
 pub(crate) use conditions::NetworkFault;
 pub use conditions::{Endpoint, EndpointKind, NetworkConditions};
-pub use link::{Arrivals, Link, LinkProfile, WifiLink};
+pub use link::{Arrivals, Link, LinkProfile, Traffic, WifiLink};

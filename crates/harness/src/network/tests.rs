@@ -95,7 +95,7 @@ fn blocks_packets_of_partitions_and_isolations() {
     let control = [0, 1, 2].map(|site| Endpoint { site, kind: EndpointKind::Control });
     let relays =
         [7, 8].map(|node_index| Endpoint { site: 0, kind: EndpointKind::Relay { node_index } });
-    let headset = Endpoint { site: 0, kind: EndpointKind::Headset };
+    let headset = Endpoint { site: 0, kind: EndpointKind::Headset { user_index: 0 } };
     for (first, second, expected) in [
         (control[1], control[0], [true, false]),
         (control[2], control[0], [true, true]),
@@ -106,5 +106,27 @@ fn blocks_packets_of_partitions_and_isolations() {
     ] {
         let actual = [conditions.is_blocked(first, second), conditions.is_blocked(second, first)];
         assert_eq!(actual, expected, "{first:?} and {second:?}");
+    }
+}
+
+#[test]
+fn blocks_only_the_cut_line_and_the_other_half() {
+    let faults =
+        vec![NetworkFault::PairPartition { sites: [1, 2] }, NetworkFault::Split { site: 0 }];
+    let conditions = NetworkConditions::with_faults(&load_scenario("peak", &[]), faults);
+    let build_relay =
+        |site, node_index| Endpoint { site, kind: EndpointKind::Relay { node_index } };
+    let headset = Endpoint { site: 0, kind: EndpointKind::Headset { user_index: 0 } };
+    for (first, second, expected) in [
+        (build_relay(1, 7), build_relay(2, 9), true),
+        (build_relay(1, 7), build_relay(1, 8), false),
+        (build_relay(1, 7), build_relay(0, 6), false),
+        (build_relay(0, 5), build_relay(0, 6), true),
+        (build_relay(0, 5), headset, true),
+        (build_relay(0, 6), headset, false),
+        (build_relay(0, 5), Endpoint { site: 0, kind: EndpointKind::Control }, false),
+    ] {
+        let actual = [conditions.is_blocked(first, second), conditions.is_blocked(second, first)];
+        assert_eq!(actual, [expected; 2], "{first:?} and {second:?}");
     }
 }

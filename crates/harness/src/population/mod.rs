@@ -1,7 +1,6 @@
 //! The nodes, users and channels that a scenario describes.
 
 mod setup;
-mod shares;
 #[cfg(test)]
 pub(crate) mod tests;
 
@@ -13,7 +12,7 @@ pub use setup::ResolveIdsError;
 
 use crate::network::{Endpoint, EndpointKind};
 use crate::random::{SeededRng, create_rng};
-use crate::scenario::{ChannelGroup, NodeRole, Scenario};
+use crate::scenario::{ChannelGroup, NodeRole, Scenario, apportion_by_zipf};
 
 /// The id of each online user's only headset.
 pub const HEADSET_ID: HeadsetId = HeadsetId(1);
@@ -55,6 +54,10 @@ pub struct ChannelSpec {
     pub site: Option<usize>,
     /// The mean number of members that talk at once.
     pub talker_share: f64,
+    #[serde(default)]
+    pub safety_critical: bool,
+    #[serde(default)]
+    pub priority: bool,
     pub members: Vec<Member>,
 }
 
@@ -70,9 +73,7 @@ impl Population {
         let (config, site_count) = (scenario.population, scenario.cluster.sites);
         let user_sites = [config.online_users, config.enrolled_users - config.online_users]
             .into_iter()
-            .flat_map(|total| {
-                (0..).zip(shares::apportion_by_zipf(total, site_count, config.site_skew, 0))
-            })
+            .flat_map(|total| (0..).zip(apportion_by_zipf(total, site_count, config.site_skew, 0)))
             .flat_map(|(site, user_count)| std::iter::repeat_n(site, user_count));
         let mut population = Self {
             site_names: (0..site_count).map(|site| format!("site-{site}")).collect(),
@@ -115,7 +116,16 @@ impl Population {
                 .collect();
             let id = ChannelId(self.channels.len() as u32 + 1);
             let name = format!("{}-{}", group.name, rank + 1);
-            self.channels.push(ChannelSpec { id, name, group_index, site, talker_share, members });
+            self.channels.push(ChannelSpec {
+                id,
+                name,
+                group_index,
+                site,
+                talker_share,
+                safety_critical: group.safety_critical,
+                priority: group.priority,
+                members,
+            });
         }
     }
 

@@ -24,7 +24,8 @@ impl Population {
         }
         for channel in &self.channels {
             let (name, site) = (channel.name.clone(), channel.site.map(get_site_name));
-            operations.push(AddChannel { name, site, ..AddChannel::default() }.into());
+            let (priority, safety_critical) = (channel.priority, channel.safety_critical);
+            operations.push(AddChannel { name, site, priority, safety_critical }.into());
             operations.extend(channel.members.iter().map(|member| {
                 let user = &self.users[member.user_index];
                 Operation::join_channel(&user.name, &channel.name, !member.can_speak)

@@ -25,8 +25,10 @@ pub struct Report {
     pub pair_count: u64,
     pub unreachable_pair_count: u64,
     pub on_time_percent: OnTimePercent,
+    pub played_percent: Option<f64>,
     pub delay_ms: BySiteRelation<Option<Quantiles>>,
     pub gap_ms: Option<Quantiles>,
+    pub silence_ms: Option<Quantiles>,
     /// It has an entry for each kind.
     pub violations: BTreeMap<ViolationKind, u64>,
     /// The first few violations of each kind.
@@ -176,6 +178,7 @@ pub struct GroupReport {
     pub achieved_talkers: f64,
     pub pair_count: u64,
     pub on_time_percent: Option<f64>,
+    pub played_percent: Option<f64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -185,6 +188,7 @@ pub struct EventReport {
     pub nodes: Vec<String>,
     pub skipped_count: usize,
     pub gap_ms: Option<Quantiles>,
+    pub silence_ms: Option<Quantiles>,
     /// From the fault's start until a change that was requested after it was acknowledged.
     pub ack_after_start_ms: Option<f64>,
     /// From the fault's end until the next acknowledgement.
@@ -196,5 +200,6 @@ pub struct TimelineEntry {
     pub at_s: u64,
     pub pair_count: u64,
     pub on_time_percent: Option<f64>,
+    pub played_percent: Option<f64>,
     pub delay_p50_ms: Option<f64>,
 }

@@ -77,6 +77,7 @@ impl Report {
                 "Pairs",
                 format!("{}, and {} unreachable", self.pair_count, self.unreachable_pair_count),
             ),
+            ("Played", format_figures(3, &[(self.played_percent, "% of all pairs")])),
             ("Missed pairs", format_counts(&self.missed_pairs)),
             (
                 "Talkers",
@@ -85,6 +86,7 @@ impl Report {
             ("Delay on site", format_quantiles(self.delay_ms.on_site)),
             ("Delay between sites", format_quantiles(self.delay_ms.cross_site)),
             ("Gaps", format_quantiles(self.gap_ms)),
+            ("Silences", format_quantiles(self.silence_ms)),
             ("Roam recovery", format_quantiles(self.roam_recovery_ms)),
             (
                 "Changes",

@@ -95,6 +95,13 @@ pub enum EventAction {
         site: usize,
         for_s: f64,
     },
+    /// Pauses the relay that is busiest at `at_s` for `pause_ms` of each `period_ms`.
+    SlowRelay {
+        site: usize,
+        for_s: f64,
+        pause_ms: f64,
+        period_ms: f64,
+    },
     KillControl {
         #[serde(default = "get_default_count")]
         count: usize,
@@ -114,6 +121,17 @@ pub enum EventAction {
         for_s: f64,
         #[serde(default)]
         one_way: bool,
+    },
+    /// Drops the traffic between two sites only.
+    PartitionSites {
+        site: usize,
+        other_site: usize,
+        for_s: f64,
+    },
+    /// Divides the site's relays and headsets into two halves that cannot reach each other.
+    SplitSite {
+        site: usize,
+        for_s: f64,
     },
     IsolateRelay {
         site: usize,

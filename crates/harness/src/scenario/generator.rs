@@ -43,6 +43,8 @@ pub fn generate_small_scenario(seed: u64) -> Scenario {
         active_talkers,
         activity_skew: 0.0,
         max_overlap: 2,
+        safety_critical: false,
+        priority: false,
         spurt_median_s: 0.8,
         spurt_p99_s: 4.0,
     };
@@ -77,6 +79,7 @@ pub fn generate_small_scenario(seed: u64) -> Scenario {
     let mut scenario = Scenario {
         name: format!("random-{seed}"),
         seed,
+        warm_up_s: 0.0,
         duration_s: fault_phase_s + recovery_s + liveness_s,
         liveness_s,
         cluster: ClusterConfig {

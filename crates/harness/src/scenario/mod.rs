@@ -3,6 +3,7 @@
 mod event;
 mod generator;
 mod overrides;
+mod shares;
 #[cfg(test)]
 pub(crate) mod tests;
 mod validation;
@@ -15,6 +16,7 @@ pub use event::{
     UserEvent,
 };
 pub use generator::{RandomFaults, generate_small_scenario};
+pub(crate) use shares::apportion_by_zipf;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ScenarioError {
@@ -32,6 +34,9 @@ pub struct Scenario {
     pub name: String,
     #[serde(default)]
     pub seed: u64,
+    /// Talk runs this long before measured time.
+    #[serde(default)]
+    pub warm_up_s: f64,
     pub duration_s: f64,
     /// The length of the final phase in which the cluster must work again; 0 disables the check.
     #[serde(default)]
@@ -102,6 +107,10 @@ pub struct ChannelGroup {
     pub activity_skew: f64,
     #[serde(default = "get_default_max_overlap")]
     pub max_overlap: usize,
+    #[serde(default)]
+    pub safety_critical: bool,
+    #[serde(default)]
+    pub priority: bool,
     pub spurt_median_s: f64,
     pub spurt_p99_s: f64,
 }

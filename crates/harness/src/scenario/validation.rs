@@ -75,6 +75,7 @@ impl Scenario {
         let root = Section(String::new());
         root.check_range("seed", self.seed, 0..=i64::MAX as u64)?;
         root.check_range("duration_s", self.duration_s, 0.1..=MAX_SECONDS)?;
+        root.check_seconds("warm_up_s", self.warm_up_s)?;
         if self.liveness_s != 0.0 {
             root.check_range("liveness_s", self.liveness_s, 1.0..=self.duration_s)?;
         }
@@ -177,7 +178,23 @@ impl Scenario {
                 (site, Some(for_s))
             }
             KillRelay { site, for_s, .. } | DrainRelay { site, for_s } => (Some(site), for_s),
+            SlowRelay { site, for_s, pause_ms, period_ms } => {
+                section.check_range("period_ms", period_ms, 1.0..=MAX_MILLISECONDS)?;
+                section.check_range("pause_ms", pause_ms, 0.0..=period_ms)?;
+                (Some(site), Some(for_s))
+            }
+            PartitionSites { site, other_site, for_s } => {
+                section.check_range("other_site", other_site, 0..=self.cluster.sites - 1)?;
+                section.require(
+                    other_site != site,
+                    "other_site",
+                    "different from site",
+                    other_site,
+                )?;
+                (Some(site), Some(for_s))
+            }
             PauseRelay { site, for_s }
+            | SplitSite { site, for_s }
             | PartitionSite { site, for_s, .. }
             | IsolateRelay { site, for_s, .. } => (Some(site), Some(for_s)),
             KillControl { count, for_s, .. } => {

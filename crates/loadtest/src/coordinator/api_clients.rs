@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use quayvox_api::types::ChangeRequest;
 use quayvox_api::{Client, ClientConfig, RequestError};
-use quayvox_harness::director::{self, ChangeOutcome};
 use quayvox_harness::network::{Endpoint, EndpointKind, NetworkConditions};
+use quayvox_harness::scheduler::{self, ChangeOutcome};
 use quayvox_harness::{Population, Scenario};
 use quayvox_routing::{Revision, Topology};
 use tokio::sync::watch;
@@ -74,11 +74,11 @@ impl ApiClients {
 
     pub fn submit_change(
         &self,
-        request: director::ChangeRequest,
+        request: scheduler::ChangeRequest,
     ) -> impl Future<Output = ChangeOutcome> + use<> {
         let client = self.site_clients[request.site].clone();
         let key = request.idempotency_key;
-        let request = ChangeRequest { key, ..ChangeRequest::new(request.change) };
+        let request = ChangeRequest { key, confirmed: true, ..ChangeRequest::new(request.change) };
         async move {
             match client.submit_change(&request).await {
                 Ok(result) => ChangeOutcome::Acknowledged(Revision {

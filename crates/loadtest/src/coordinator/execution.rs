@@ -1,10 +1,10 @@
-//! Performs the director's actions in real time.
+//! Performs the scheduler's actions in real time.
 
 use std::io::IsTerminal;
 use std::time::Duration;
 
-use quayvox_harness::director::ClusterStatus;
-use quayvox_harness::{Action, Director, HarnessTime};
+use quayvox_harness::scheduler::ClusterStatus;
+use quayvox_harness::{Action, HarnessTime, ScenarioScheduler};
 use quayvox_routing::NodeId;
 use tokio::task::JoinSet;
 
@@ -38,7 +38,7 @@ impl ClusterStatus for Executor {
 
 impl Executor {
     /// Returns at `Action::Finish`.
-    pub async fn run_director(&mut self, director: &mut Director) -> anyhow::Result<()> {
+    pub async fn run_scheduler(&mut self, scheduler: &mut ScenarioScheduler) -> anyhow::Result<()> {
         let is_terminal = std::io::stderr().is_terminal();
         let progress_interval = Duration::from_secs(if is_terminal { 1 } else { 10 });
         let mut progress_timer = tokio::time::interval(progress_interval);
@@ -46,7 +46,7 @@ impl Executor {
         // An existing cluster remembers the idempotency keys of earlier runs.
         let key_prefix = format!("{:08x}-", rand::random::<u32>());
         loop {
-            while let Some(action) = director.poll_action(self.clock.get_time(), self) {
+            while let Some(action) = scheduler.poll_action(self.clock.get_time(), self) {
                 match action {
                     Action::Finish => {
                         eprint!("{}", if is_terminal { "\x1b[K" } else { "" });
@@ -61,15 +61,15 @@ impl Executor {
                     action => self.forward_action(action),
                 }
             }
-            let deadline = director.poll_timeout().unwrap_or(HarnessTime::NEVER);
+            let deadline = scheduler.poll_timeout().unwrap_or(HarnessTime::NEVER);
             tokio::select! {
                 Some(result) = changes.join_next() => {
                     let (index, outcome) = result?;
-                    director.handle_change_result(self.clock.get_time(), index, outcome);
+                    scheduler.handle_change_result(self.clock.get_time(), index, outcome);
                 }
                 result = self.workers.receive_response() => drop(result?),
                 _ = progress_timer.tick() => {
-                    let line = director.format_progress(self.clock.get_time());
+                    let line = scheduler.format_progress(self.clock.get_time());
                     eprint!("{line}{}", if is_terminal { "\x1b[K\r" } else { "\n" });
                 }
                 () = tokio::time::sleep((deadline - self.clock.get_time()).min(progress_interval)) => {}

@@ -19,7 +19,7 @@ use quayvox_cluster::write_cluster_file;
 use quayvox_harness::history::FinalState;
 use quayvox_harness::population::ChannelSpec;
 use quayvox_harness::scenario::{EventAction, LinkConfig, LinkKind};
-use quayvox_harness::{Director, History, Population, RunArgs, Scenario};
+use quayvox_harness::{History, Population, RunArgs, Scenario, ScenarioScheduler};
 
 use self::api_clients::ApiClients;
 use self::execution::Executor;
@@ -104,13 +104,13 @@ pub async fn coordinate_run(
     }
 
     eprintln!("Running for {} s", scenario.duration_s);
-    let mut director = Director::new(scenario, Arc::new(population), clock.get_time());
+    let mut scheduler = ScenarioScheduler::new(scenario, Arc::new(population), clock.get_time());
     let node_ids = topology.nodes.keys().copied().collect();
     let node_workers = placement.node_workers;
     let mut executor = Executor { clock, workers, node_workers, user_workers, clients, node_ids };
-    executor.run_director(&mut director).await?;
+    executor.run_scheduler(&mut scheduler).await?;
 
-    let mut history = director.into_history();
+    let mut history = scheduler.into_history();
     let snapshot = client.with_timeout(FINAL_READ_TIMEOUT).get_snapshot().await;
     history.final_state = snapshot.ok().as_ref().map(FinalState::from_snapshot);
     let record = executor.workers.finish_run().await?;

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use quayvox_harness::director::HeadsetCommand;
 use quayvox_harness::history::{HeadsetRecord, TimerStats};
+use quayvox_harness::scheduler::HeadsetCommand;
 use quayvox_harness::time::FRAME;
 use quayvox_harness::{Agent, AgentConfig, HarnessTime};
 use quayvox_headset::{Headset, HeadsetConfig};
@@ -27,7 +27,7 @@ const MAX_TIMER_LAG: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy)]
 pub enum DeviceCommand {
-    Director(HeadsetCommand),
+    Scheduled(HeadsetCommand),
     /// Talks on the channel that the user has now, and discards the record so far.
     TalkUnrecorded {
         frame_count: u32,
@@ -140,7 +140,7 @@ impl Device {
                 let engine = Headset::new(config, self.agent.draw_engine_seed(), local_time);
                 self.stack = Some(HeadsetStack::new(engine, tls, local_time)?);
             }
-            (Input::Command(DeviceCommand::Director(command)), _) => self.handle_command(command),
+            (Input::Command(DeviceCommand::Scheduled(command)), _) => self.handle_command(command),
             (Input::Command(DeviceCommand::TalkUnrecorded { frame_count }), Some(stack)) => {
                 let status = stack.engine.get_status(local_time);
                 if let Some(channel) = status.talk_channel.filter(|_| !status.is_talking) {

@@ -35,7 +35,10 @@ impl Radio {
         agents: impl Iterator<Item = &'a AgentConfig>,
     ) -> Self {
         let create_link = |agent: &AgentConfig| {
-            let endpoint = Endpoint { site: agent.site, kind: EndpointKind::Headset };
+            let endpoint = Endpoint {
+                site: agent.site,
+                kind: EndpointKind::Headset { user_index: agent.user_index },
+            };
             (endpoint, WifiLink::new(environment.seed, agent.user_index))
         };
         Self {

@@ -3,8 +3,8 @@
 use std::sync::mpsc::{Receiver, TryRecvError};
 use std::time::Duration;
 
-use quayvox_harness::director::HeadsetCommand;
 use quayvox_harness::history::TimerStats;
+use quayvox_harness::scheduler::HeadsetCommand;
 use quayvox_harness::{HarnessTime, TimerQueue};
 use quayvox_node::udp::bind_client_socket;
 
@@ -92,10 +92,10 @@ impl Shard {
     fn queue_command(&mut self, now: HarnessTime, index: usize, command: DeviceCommand) {
         self.inputs.push(now, (index, Input::Command(command)));
         match command {
-            DeviceCommand::Director(HeadsetCommand::PowerOn) => {
+            DeviceCommand::Scheduled(HeadsetCommand::PowerOn) => {
                 self.inputs.push(now, (index, Input::Boot))
             }
-            DeviceCommand::Director(HeadsetCommand::Roam { until }) => {
+            DeviceCommand::Scheduled(HeadsetCommand::Roam { until }) => {
                 self.inputs.push(until, (index, Input::Rebind))
             }
             _ => {}

@@ -10,7 +10,7 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 pub use disk::DirectoryImage;
-use quayvox_harness::director::NodeCommand;
+use quayvox_harness::scheduler::NodeCommand;
 use quayvox_routing::Role;
 pub use server::{REVISION_LOG, ServerSpec};
 pub use usage::{NodeUsage, UsageSample};

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quayvox_harness::HarnessTime;
-use quayvox_harness::director::{HeadsetCommand, NodeCommand};
 use quayvox_harness::history::{LoadRecord, RelayRevision};
 use quayvox_harness::network::NetworkConditions;
+use quayvox_harness::scheduler::{HeadsetCommand, NodeCommand};
 use quayvox_routing::Topology;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc::UnboundedSender;

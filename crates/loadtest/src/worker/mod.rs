@@ -209,7 +209,7 @@ impl Worker {
             Request::Event(event) => self.handle_event(&event),
             Request::Headset { user_index, command } => {
                 let headsets = self.headsets.as_ref().context("no StartHeadsets request came")?;
-                headsets.send_command(user_index, DeviceCommand::Director(command));
+                headsets.send_command(user_index, DeviceCommand::Scheduled(command));
             }
             Request::Node { node_index, command } => {
                 let (supervisor, _) =

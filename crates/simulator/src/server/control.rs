@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use quayvox_control::{Config, Control, Outcome, Request, RequestId};
-use quayvox_harness::director::ChangeOutcome;
+use quayvox_harness::scheduler::ChangeOutcome;
 use quayvox_routing::Snapshot;
 
 use super::*;

@@ -7,10 +7,10 @@ use std::sync::Arc;
 
 pub use control::{ControlProgram, create_genesis};
 use quayvox_harness::HarnessTime;
-use quayvox_harness::director::NodeCommand;
 use quayvox_harness::history::{RelayRevision, Traffic};
 use quayvox_harness::random::{SeededRng, create_rng};
 use quayvox_harness::scenario::DiskMode;
+use quayvox_harness::scheduler::NodeCommand;
 use quayvox_harness::time::DriftingClock;
 use quayvox_protocol::machine::{MessageEndpoint, Persistent, Timed};
 use quayvox_protocol::storage::{DiskState, WriteBatch};

@@ -7,9 +7,9 @@ use quayvox_routing::{ChannelId, Revision, UserId};
 
 use crate::analysis::model::{Right, RoutingModel};
 use crate::analysis::statistics::Violations;
-use crate::director::ChangeOutcome;
 use crate::history::{History, OperationRecord};
 use crate::report::ViolationKind::{LostChange, RefusedButApplied};
+use crate::scheduler::ChangeOutcome;
 use crate::time::HarnessTime;
 
 /// One user's state, as the product reported it.

@@ -4,8 +4,8 @@ use crate::analysis::changes::iter_applications;
 use crate::analysis::index::HistoryIndex;
 use crate::analysis::route::Route;
 use crate::analysis::statistics::Violations;
-use crate::director::ChangeOutcome;
 use crate::report::ViolationKind::Liveness;
+use crate::scheduler::ChangeOutcome;
 
 /// Half a second of speech, of which a working route plays some even on a bursty link.
 const MIN_PAIR_COUNT: usize = 25;

@@ -202,3 +202,21 @@ fn escapes_scenario_name_in_html() {
         assert!(html.contains("&lt;test&gt;") && !html.contains("<test>") && !html.contains("NaN"));
     }
 }
+
+#[test]
+fn counts_late_frames_as_played_and_ends_silence_with_them() {
+    let mut history = build_silent_history();
+    history.add_fault(0..100, FaultTarget::Site { site: 0 });
+    history.play_frames(REMOTE_LISTENER, 0..FRAME_COUNT);
+    history.play_delayed_frames(LOCAL_LISTENER, 10..50, Duration::from_millis(56));
+    history.play_frames(LOCAL_LISTENER, 50..FRAME_COUNT);
+    let report = analyze(&history);
+    assert_eq!((report.on_time_percent.all, report.played_percent), (Some(95.0), Some(99.0)));
+    assert_eq!(
+        (report.groups[0].played_percent, report.timeline[0].played_percent),
+        (Some(99.0), Some(90.0))
+    );
+    let event = &report.events[0];
+    let lengths = [report.gap_ms, report.silence_ms, event.gap_ms, event.silence_ms];
+    assert_eq!(lengths.map(|quantiles| quantiles.unwrap().max), [1000.0, 200.0, 1000.0, 200.0]);
+}

@@ -11,10 +11,10 @@ use std::time::Duration;
 use quayvox_routing::{ChannelId, Revision, UserId};
 
 use crate::agent::Recorder;
-use crate::director::ChangeOutcome;
 use crate::history::*;
 use crate::population::{Member, Population};
 use crate::scenario::Scenario;
+use crate::scheduler::ChangeOutcome;
 use crate::time::{FRAME, HarnessTime, Interval};
 
 const TALKER: UserId = UserId(1);

@@ -3,13 +3,13 @@
 use std::time::Instant;
 
 use super::*;
-use crate::director::HeadsetCommand;
-use crate::director::tests::run_director;
 use crate::scenario::tests::load_scenario;
+use crate::scheduler::HeadsetCommand;
+use crate::scheduler::tests::run_scheduler;
 use crate::{Action, analyze};
 
 fn check_pair_counts(name: &str) {
-    let (mut history, actions) = run_director(&load_scenario(name, &["events=[]"]), &[]);
+    let (mut history, actions) = run_scheduler(&load_scenario(name, &["events=[]"]), &[]);
     let population = history.population.clone();
     let view = ViewRecord {
         applied_at: HarnessTime(0),

@@ -1,10 +1,11 @@
 //! Tracks which nodes run, and chooses the targets of node faults.
 
 use std::cmp::Reverse;
+use std::time::Duration;
 
 use rand::seq::SliceRandom;
 
-use super::{Action, ClusterStatus, Director, NodeCommand};
+use super::{Action, ClusterStatus, NodeCommand, ScenarioScheduler, Task};
 use crate::scenario::{ControlTarget, NodeRole};
 use crate::time::HarnessTime;
 
@@ -12,7 +13,17 @@ use crate::time::HarnessTime;
 pub(super) struct NodeState {
     /// True while the node is stopped or paused.
     is_down: bool,
+    is_paused: bool,
     started_at: HarnessTime,
+}
+
+/// Pauses a node periodically. It still counts as live, so other faults may choose it.
+#[derive(Clone, Copy)]
+pub(super) struct Slowdown {
+    pub node_index: usize,
+    pub pause: Duration,
+    pub period: Duration,
+    pub until: HarnessTime,
 }
 
 #[derive(Clone, Copy)]
@@ -22,7 +33,7 @@ pub(super) enum NodeSelector {
     Index(usize),
 }
 
-impl Director {
+impl ScenarioScheduler {
     /// Returns the live nodes that `selector` names, and the number that it asks for.
     pub(super) fn select_nodes(
         &mut self,
@@ -62,6 +73,24 @@ impl Director {
         }
     }
 
+    pub(super) fn pause_slow_node(&mut self, now: HarnessTime, slowdown: Slowdown) {
+        let Slowdown { node_index, pause, period, until } = slowdown;
+        if now >= until {
+            return;
+        }
+        if !self.nodes[node_index].is_down {
+            self.actions.push_back(Action::Node { node_index, command: NodeCommand::Pause });
+            self.tasks.push(until.min(now + pause), Task::ResumeSlowNode { node_index });
+        }
+        self.tasks.push(now + period, Task::PauseSlowNode(slowdown));
+    }
+
+    pub(super) fn resume_slow_node(&mut self, node_index: usize) {
+        if !self.nodes[node_index].is_paused {
+            self.actions.push_back(Action::Node { node_index, command: NodeCommand::Resume });
+        }
+    }
+
     pub(super) fn send_node_command(
         &mut self,
         now: HarnessTime,
@@ -71,9 +100,10 @@ impl Director {
         use NodeCommand::*;
         let node = &mut self.nodes[node_index];
         match command {
-            Kill | Terminate | TearWrite | Pause => node.is_down = true,
-            Start { .. } => *node = NodeState { is_down: false, started_at: now },
-            Resume => node.is_down = false,
+            Kill | Terminate | TearWrite => node.is_down = true,
+            Pause => (node.is_down, node.is_paused) = (true, true),
+            Start { .. } => *node = NodeState { started_at: now, ..NodeState::default() },
+            Resume => (node.is_down, node.is_paused) = (false, false),
             SetDiskDelay(_) | SetDiskFull(_) | StepWallClock { .. } => {}
         }
         self.actions.push_back(Action::Node { node_index, command });

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use rand::RngExt;
 
-use super::nodes::NodeSelector;
+use super::nodes::{NodeSelector, Slowdown};
 use super::users::UserTask;
-use super::{Action, ClusterStatus, Director, NodeCommand, Task};
+use super::{Action, ClusterStatus, NodeCommand, ScenarioScheduler, Task};
 use crate::history::{EventRecord, FaultRecord, FaultTarget};
 use crate::network::{NetworkConditions, NetworkFault};
 use crate::scenario::{ControlTarget, DiskMode, Event, EventAction, PeerClass, UserEvent};
@@ -26,9 +26,13 @@ pub(super) enum NodeFault {
     Reversible(NodeCommand, NodeCommand),
     Permanent(NodeCommand),
     Isolation(PeerClass),
+    Slowdown {
+        pause: Duration,
+        period: Duration,
+    },
 }
 
-impl Director {
+impl ScenarioScheduler {
     pub(super) fn schedule_event(&mut self, event: &Event) {
         let event_index = self.history.events.len();
         self.history.events.push(EventRecord {
@@ -78,6 +82,15 @@ impl Director {
             }
             PartitionSite { site, for_s, one_way } => {
                 plan_network(NetworkFault::Partition { site, one_way }, for_s)
+            }
+            PartitionSites { site, other_site, for_s } => {
+                plan_network(NetworkFault::PairPartition { sites: [site, other_site] }, for_s)
+            }
+            SplitSite { site, for_s } => plan_network(NetworkFault::Split { site }, for_s),
+            SlowRelay { site, for_s, pause_ms, period_ms } => {
+                let [pause, period] =
+                    [pause_ms, period_ms].map(|millis| Duration::from_secs_f64(millis / 1e3));
+                plan_nodes(Some(site), 1, NodeFault::Slowdown { pause, period }, Some(for_s))
             }
             KillRelay { site, for_s, disk } => {
                 plan_nodes(Some(site), 1, Reversible(Kill, Start { disk }), for_s)
@@ -151,13 +164,18 @@ impl Director {
             }
             Step::Network { fault, for_s } => {
                 let interval = Interval::new(now, now.add_seconds(for_s));
-                let target = match fault {
+                let targets = match fault {
                     NetworkFault::Partition { site, one_way } => {
-                        FaultTarget::Partition { site, one_way }
+                        vec![FaultTarget::Partition { site, one_way }]
                     }
-                    _ => FaultTarget::Links,
+                    NetworkFault::PairPartition { sites } => {
+                        sites.map(|site| FaultTarget::Site { site }).into()
+                    }
+                    NetworkFault::Split { site } => vec![FaultTarget::Site { site }],
+                    _ => vec![FaultTarget::Links],
                 };
-                self.history.events[event_index].faults.push(FaultRecord { interval, target });
+                let records = targets.into_iter().map(|target| FaultRecord { interval, target });
+                self.history.events[event_index].faults.extend(records);
                 self.start_network_fault(interval, fault);
             }
             Step::Node { selector, fault, for_s } => {
@@ -172,6 +190,13 @@ impl Director {
                             self.start_network_fault(
                                 interval,
                                 NetworkFault::Isolation { node_index, from },
+                            );
+                        }
+                        NodeFault::Slowdown { pause, period } => {
+                            let until = interval.end;
+                            self.pause_slow_node(
+                                now,
+                                Slowdown { node_index, pause, period, until },
                             );
                         }
                         NodeFault::Reversible(command, _) | NodeFault::Permanent(command) => {

@@ -21,20 +21,21 @@ impl ClusterStatus for FixedStatus {
 }
 
 /// Answers each change after 50 ms: with the next of `failures`, or else by applying it.
-pub fn run_director(
+pub fn run_scheduler(
     scenario: &Scenario,
     failures: &[ChangeOutcome],
 ) -> (History, Vec<(HarnessTime, Action)>) {
     let population = Arc::new(Population::new(scenario));
     let mut snapshot = build_snapshot(&population);
-    let mut director = Director::new(scenario, population, HarnessTime(0));
+    let mut scheduler = ScenarioScheduler::new(scenario, population, HarnessTime(0));
     let (mut failures, mut results, mut actions) =
         (failures.iter().copied(), TimerQueue::new(), Vec::new());
-    while let Some(now) = director.poll_timeout().into_iter().chain(results.peek_deadline()).min() {
+    while let Some(now) = scheduler.poll_timeout().into_iter().chain(results.peek_deadline()).min()
+    {
         while let Some((_, (change_index, outcome))) = results.pop_due(now) {
-            director.handle_change_result(now, change_index, outcome);
+            scheduler.handle_change_result(now, change_index, outcome);
         }
-        while let Some(action) = director.poll_action(now, &FixedStatus) {
+        while let Some(action) = scheduler.poll_action(now, &FixedStatus) {
             if let Action::SubmitChange(request) = &action {
                 let outcome = failures.next().unwrap_or_else(|| {
                     snapshot = snapshot.apply_change(&request.change).unwrap().snapshot;
@@ -46,12 +47,12 @@ pub fn run_director(
         }
     }
     assert!(matches!(actions.last(), Some((_, Action::Finish))));
-    (director.into_history(), actions)
+    (scheduler.into_history(), actions)
 }
 
 /// Returns the bursts of each channel, and asserts that a user has one at a time.
 fn collect_bursts(scenario: &Scenario) -> (History, Vec<Vec<Interval>>) {
-    let (history, actions) = run_director(scenario, &[]);
+    let (history, actions) = run_scheduler(scenario, &[]);
     let mut by_user = vec![Vec::<(usize, Interval)>::new(); history.population.online_count];
     for (now, action) in actions {
         let Action::Headset { user_index, command } = action else { continue };
@@ -89,7 +90,9 @@ fn schedules_requested_talker_time_within_max_overlap() {
         "peer-team",
         "ten-times",
     ];
-    let variants: [&[&str]; 5] = [
+    let variants: [&[&str]; 7] = [
+        &["warm_up_s=10"],
+        &["warm_up_s=7", "channel_groups.1.active_talkers=0.1"],
         &["channel_groups.1.talkers_per_channel=1", "events=[]"],
         &["channel_groups.1.active_talkers=0.1"],
         &["channel_groups.0.active_talkers=36"],
@@ -139,7 +142,7 @@ fn spans_run_with_open_microphones() {
 
 #[test]
 fn submits_moves_in_batches() {
-    let (history, _) = run_director(&load_scenario("shift-change", &[]), &[]);
+    let (history, _) = run_scheduler(&load_scenario("shift-change", &[]), &[]);
     let count_changes =
         |size| history.changes.iter().filter(|change| change.operations.len() == size).count();
     assert_eq!([count_changes(1), count_changes(8)], [1200 + 2 * 100, 100]);
@@ -149,7 +152,7 @@ fn submits_moves_in_batches() {
 fn retries_unknown_change_with_same_key_despite_refusal() {
     let scenario = load_scenario("demo", &["events.0.count=1", "events.1.count=0"]);
     let (history, actions) =
-        run_director(&scenario, &[ChangeOutcome::Unknown, ChangeOutcome::Refused]);
+        run_scheduler(&scenario, &[ChangeOutcome::Unknown, ChangeOutcome::Refused]);
     let [change] = &history.changes[..] else {
         panic!("expected one change: {:?}", history.changes)
     };
@@ -160,7 +163,7 @@ fn retries_unknown_change_with_same_key_despite_refusal() {
 
 #[test]
 fn chooses_fault_targets_from_cluster_status() {
-    let (history, actions) = run_director(&load_scenario("control-faults", &[]), &[]);
+    let (history, actions) = run_scheduler(&load_scenario("control-faults", &[]), &[]);
     let get_targets = |at_s: f64| -> Vec<_> {
         let event = history.events.iter().find(|event| event.at_s == at_s).unwrap();
         event.faults.iter().map(|fault| fault.target).collect()
@@ -176,4 +179,37 @@ fn chooses_fault_targets_from_cluster_status() {
         .iter()
         .find(|(_, action)| matches!(action, Action::Node { command, .. } if *command == expected));
     assert_eq!(restart.unwrap().0, history.measured.start.add_seconds(9.0));
+}
+
+#[test]
+fn talks_at_independent_phases_from_start_of_warm_up() {
+    let (history, actions) = run_scheduler(&load_scenario("peak", &["warm_up_s=10"]), &[]);
+    assert_eq!(history.measured.start, HarnessTime(11_000_000));
+    let bursts = Vec::from_iter(actions.iter().filter_map(|(_, action)| match *action {
+        Action::Headset {
+            command: HeadsetCommand::StartBurst { start, frame_count, .. }, ..
+        } => Some(Interval::new(start, start + FRAME * frame_count)),
+        _ => None,
+    }));
+    for time in (1..12).map(|second| HarnessTime(second * 1_000_000)) {
+        let talker_count = bursts.iter().filter(|burst| burst.contains(time)).count();
+        assert!((392..=404).contains(&talker_count), "{talker_count} talkers at {time:?}");
+    }
+    let phases = bursts.iter().map(|burst| burst.start.0 % crate::time::FRAME_US);
+    assert!(std::collections::BTreeSet::from_iter(phases.take(2000)).len() > 1800);
+}
+
+#[test]
+fn pauses_slow_relay_for_part_of_each_period() {
+    let (history, actions) =
+        run_scheduler(&load_scenario("slow-relay", &["events.0.for_s=0.1"]), &[]);
+    let start = history.measured.start.add_seconds(2.0);
+    let commands = actions.iter().filter_map(|(time, action)| match action {
+        Action::Node { command, .. } => Some(((*time - start).as_millis(), *command)),
+        _ => None,
+    });
+    let expected = [0, 35, 40, 75, 80, 100]
+        .into_iter()
+        .zip([NodeCommand::Pause, NodeCommand::Resume].repeat(3));
+    assert_eq!(Vec::from_iter(commands), Vec::from_iter(expected));
 }

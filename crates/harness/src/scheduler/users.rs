@@ -5,7 +5,7 @@ use std::time::Duration;
 use rand::RngExt;
 
 use super::changes::PendingOperation;
-use super::{Action, Director, HeadsetCommand, Task};
+use super::{Action, HeadsetCommand, ScenarioScheduler, Task};
 use crate::population::Member;
 use crate::time::HarnessTime;
 
@@ -20,7 +20,7 @@ pub(super) enum UserTask {
     Roam { for_s: f64 },
 }
 
-impl Director {
+impl ScenarioScheduler {
     /// Returns the number of targets for which no eligible user existed.
     pub(super) fn run_user_task(&mut self, now: HarnessTime, task: UserTask) -> usize {
         let target = match task {
@@ -57,15 +57,15 @@ impl Director {
 
     fn choose_move(&mut self, group_index: usize) -> Option<PendingOperation> {
         let population = self.history.population.clone();
-        let find_source = |director: &Self, user_index: usize| {
-            let user = &director.roster.users[user_index];
+        let find_source = |scheduler: &Self, user_index: usize| {
+            let user = &scheduler.roster.users[user_index];
             let mut channels = user.channel_indexes.iter().copied();
             channels.find(|&index| {
                 !user.has_pending_move && population.channels[index].group_index == group_index
             })
         };
         let user_index =
-            self.choose_user(|director, user| find_source(director, user).is_some())?;
+            self.choose_user(|scheduler, user| find_source(scheduler, user).is_some())?;
         let from = find_source(self, user_index)?;
         let site = population.users[user_index].site;
         let channels = self.roster.group_channels[group_index].clone();
@@ -84,10 +84,10 @@ impl Director {
     }
 
     pub(super) fn mute_user(&mut self, until: HarnessTime) -> Option<usize> {
-        let is_free = |director: &Self, user: usize| !director.roster.users[user].is_mute_target;
+        let is_free = |scheduler: &Self, user: usize| !scheduler.roster.users[user].is_mute_target;
         let user_index = self
-            .choose_user(|director, user| {
-                is_free(director, user) && director.talk.get_channel(user).is_some()
+            .choose_user(|scheduler, user| {
+                is_free(scheduler, user) && scheduler.talk.get_channel(user).is_some()
             })
             .or_else(|| self.choose_user(is_free))?;
         self.roster.users[user_index].is_mute_target = true;
@@ -97,7 +97,7 @@ impl Director {
 
     fn restart_headset(&mut self, now: HarnessTime, until: HarnessTime) -> Option<usize> {
         let user_index =
-            self.choose_user(|director, user| director.roster.users[user].off_until < now)?;
+            self.choose_user(|scheduler, user| scheduler.roster.users[user].off_until < now)?;
         let user = &mut self.roster.users[user_index];
         (user.off_until, user.ready_at) = (until, until + STARTUP_TIME);
         self.cancel_burst(now, user_index);
@@ -108,8 +108,8 @@ impl Director {
     }
 
     fn roam_headset(&mut self, now: HarnessTime, until: HarnessTime) -> Option<usize> {
-        let user_index = self.choose_user(|director, user_index| {
-            let user = &director.roster.users[user_index];
+        let user_index = self.choose_user(|scheduler, user_index| {
+            let user = &scheduler.roster.users[user_index];
             user.off_until.max(user.roaming_until) < now
         })?;
         self.roster.users[user_index].roaming_until = until;

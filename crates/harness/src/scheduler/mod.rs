@@ -14,12 +14,11 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use action::{
-    Action, ChangeOutcome, ChangeRequest, ClusterStatus, HeadsetCommand, NodeCommand,
-};
+pub use action::{Action, ChangeRequest, ClusterStatus, HeadsetCommand, NodeCommand};
 use changes::PendingOperation;
 
 use crate::TimerQueue;
+pub use crate::history::ChangeOutcome;
 use crate::history::History;
 use crate::network::NetworkFault;
 use crate::population::Population;
@@ -27,11 +26,11 @@ use crate::random::{SeededRng, create_rng};
 use crate::scenario::Scenario;
 use crate::time::{HarnessTime, Interval};
 
-/// The time before measured time, in which the first bursts start.
-const WARM_UP: Duration = Duration::from_secs(1);
+/// The time before `warm_up_s`, in which the first bursts start.
+const RAMP_UP: Duration = Duration::from_secs(1);
 /// The time after measured time, in which frames in flight are played.
 const COOL_DOWN: Duration = Duration::from_millis(500);
-/// How long after measured time the director waits for the results of pending changes.
+/// How long after measured time the scheduler waits for the results of pending changes.
 const RESULT_TIMEOUT: Duration = Duration::from_secs(6);
 
 enum Task {
@@ -41,6 +40,8 @@ enum Task {
     CompleteBurst { user_index: usize },
     RunStep { event_index: usize, step: Box<events::Step> },
     EndNodeFault { node_index: usize, command: NodeCommand },
+    PauseSlowNode(nodes::Slowdown),
+    ResumeSlowNode { node_index: usize },
     UpdateNetwork,
     Unmute { user_index: usize },
     RetryChange { change_index: usize },
@@ -49,7 +50,7 @@ enum Task {
     Finish,
 }
 
-pub struct Director {
+pub struct ScenarioScheduler {
     history: History,
     rng: SeededRng,
     tasks: TimerQueue<Task>,
@@ -64,32 +65,34 @@ pub struct Director {
     pending_changes: BTreeMap<usize, Vec<PendingOperation>>,
 }
 
-impl Director {
-    /// Call this once all online users are connected. Measured time begins 1 s after `now`.
+impl ScenarioScheduler {
+    /// Call this once all online users are connected. Measured time begins `warm_up_s` + 1 s after `now`.
     pub fn new(scenario: &Scenario, population: Arc<Population>, now: HarnessTime) -> Self {
-        let start = now + WARM_UP;
+        let talk_start = now + RAMP_UP;
+        let start = talk_start.add_seconds(scenario.warm_up_s);
         let end = start.add_seconds(scenario.duration_s);
-        let mut director = Self {
+        let mut scheduler = Self {
+            // Another purpose string would change the targets and times of each seed's events.
             rng: create_rng(scenario.seed, "director", 0),
             tasks: TimerQueue::new(),
             actions: VecDeque::new(),
             polled_at: now,
             roster: roster::Roster::new(&population),
-            talk: talk::TalkSchedule::new(scenario, &population),
+            talk: talk::TalkSchedule::new(scenario, &population, talk_start),
             nodes: vec![nodes::NodeState::default(); population.nodes.len()],
             network_faults: Vec::new(),
             pending_changes: BTreeMap::new(),
             history: History::new(scenario.clone(), population, Interval::new(start, end)),
         };
-        director.tasks.push(start, Task::Emit(Action::BeginMeasurement));
-        director.tasks.push(end, Task::Emit(Action::EndMeasurement));
-        director.tasks.push(end + COOL_DOWN, Task::Finish);
-        if let Some(phase) = director.history.get_liveness_phase() {
-            director.tasks.push(phase.start, Task::ProbeLiveness);
+        scheduler.tasks.push(start, Task::Emit(Action::BeginMeasurement));
+        scheduler.tasks.push(end, Task::Emit(Action::EndMeasurement));
+        scheduler.tasks.push(end + COOL_DOWN, Task::Finish);
+        if let Some(phase) = scheduler.history.get_liveness_phase() {
+            scheduler.tasks.push(phase.start, Task::ProbeLiveness);
         }
-        director.schedule_initial_bursts(now);
-        scenario.expand_events().iter().for_each(|event| director.schedule_event(event));
-        director
+        scheduler.schedule_initial_bursts(now);
+        scenario.expand_events().iter().for_each(|event| scheduler.schedule_event(event));
+        scheduler
     }
 
     pub fn get_measured_interval(&self) -> Interval {
@@ -125,7 +128,7 @@ impl Director {
         )
     }
 
-    /// Returns the director's part of the history.
+    /// Returns the scheduler's part of the history.
     pub fn into_history(self) -> History {
         self.history
     }
@@ -144,6 +147,8 @@ impl Director {
             Task::EndNodeFault { node_index, command } => {
                 self.send_node_command(now, node_index, command)
             }
+            Task::PauseSlowNode(slowdown) => self.pause_slow_node(now, slowdown),
+            Task::ResumeSlowNode { node_index } => self.resume_slow_node(node_index),
             Task::UpdateNetwork => self.update_network(now),
             Task::Unmute { .. } if now >= self.history.measured.end => {}
             Task::Unmute { user_index } => {

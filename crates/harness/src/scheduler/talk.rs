@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use rand::RngExt;
 
-use super::{Director, HeadsetCommand, Task};
+use super::{HeadsetCommand, ScenarioScheduler, Task};
 use crate::population::Population;
 use crate::random::{LogNormal, SeededRng, create_rng};
-use crate::scenario::Scenario;
+use crate::scenario::{ChannelGroup, Scenario};
 use crate::time::{FRAME, FRAME_US, HarnessTime, Interval};
 
 /// The period at which a group that is behind its schedule looks for a talker.
@@ -17,10 +17,13 @@ const POLL_PERIOD: Duration = Duration::from_micros(49_700);
 const PAUSE: Duration = Duration::from_millis(200);
 /// Bursts continue this long after measured time, so that its end is not a burst's end.
 const OVERRUN: Duration = Duration::from_millis(100);
+/// The share of a group's talker time that phase delays may take before it is made up.
+const MAX_PHASE_DELAY_SHARE: f64 = 0.005;
 
 #[derive(Clone, Copy)]
 struct Burst {
     channel_index: usize,
+    start: HarnessTime,
     end: HarnessTime,
 }
 
@@ -29,8 +32,11 @@ struct GroupSchedule {
     /// (virtual time, channel index), for weighted fair queueing by `talker_share`.
     channel_order: BTreeSet<(u64, usize)>,
     active_count: usize,
-    /// Measured talker time up to `updated_at`.
+    /// Talker time up to `updated_at`, in the warm-up or else in measured time.
     elapsed_us: u64,
+    /// The part of measured `elapsed_us` in which bursts waited for their frame phases.
+    phase_delay_us: u64,
+    max_phase_delay_us: u64,
     updated_at: HarnessTime,
     /// Measured talker time, including the rest of the bursts in progress.
     committed_us: u64,
@@ -38,6 +44,7 @@ struct GroupSchedule {
 
 pub(super) struct TalkSchedule {
     rng: SeededRng,
+    warm_up_start: HarnessTime,
     groups: Vec<GroupSchedule>,
     /// Indexed by channel.
     talker_counts: Vec<usize>,
@@ -49,10 +56,15 @@ pub(super) struct TalkSchedule {
 }
 
 impl TalkSchedule {
-    pub fn new(scenario: &Scenario, population: &Population) -> Self {
+    pub fn new(scenario: &Scenario, population: &Population, warm_up_start: HarnessTime) -> Self {
         let mut rng = create_rng(scenario.seed, "talk", 0);
-        let mut groups: Vec<_> =
-            scenario.channel_groups.iter().map(|_| GroupSchedule::default()).collect();
+        let create_group = |group: &ChannelGroup| {
+            // A group with no spare talker cannot make time up. Its phases take a random walk instead.
+            let capacity: f64 = group.compute_talker_capacities().iter().sum();
+            let divisor = if group.active_talkers < capacity { 1 } else { 20 };
+            GroupSchedule { max_phase_delay_us: FRAME_US / divisor, ..GroupSchedule::default() }
+        };
+        let mut groups: Vec<_> = scenario.channel_groups.iter().map(create_group).collect();
         let mut reserved_groups = vec![None; population.online_count];
         for (channel_index, channel) in population.channels.iter().enumerate() {
             let median_s = scenario.channel_groups[channel.group_index].spurt_median_s;
@@ -68,6 +80,7 @@ impl TalkSchedule {
         }
         Self {
             rng,
+            warm_up_start,
             groups,
             talker_counts: vec![0; population.channels.len()],
             bursts: vec![None; population.online_count],
@@ -82,16 +95,16 @@ impl TalkSchedule {
     }
 }
 
-impl Director {
-    /// Schedules the bursts that are in progress when measured time begins.
+impl ScenarioScheduler {
+    /// Schedules the bursts that are in progress when the warm-up begins.
     pub(super) fn schedule_initial_bursts(&mut self, now: HarnessTime) {
         for (group_index, group) in self.history.scenario.channel_groups.iter().enumerate() {
             for _ in 0..group.active_talkers as usize {
-                let last_start = self.history.measured.start - OVERRUN;
+                let last_start = self.talk.warm_up_start - OVERRUN;
                 let start = HarnessTime(self.talk.rng.random_range(now.0..last_start.0));
                 self.tasks.push(start, Task::StartInitialBurst { group_index });
             }
-            self.tasks.push(self.history.measured.start, Task::PollGroup { group_index });
+            self.tasks.push(self.talk.warm_up_start, Task::PollGroup { group_index });
         }
     }
 
@@ -119,7 +132,7 @@ impl Director {
     fn replace_burst(&mut self, now: HarnessTime, user_index: usize) {
         let Some(burst) = self.talk.bursts[user_index].take() else { return };
         let group_index = self.history.population.channels[burst.channel_index].group_index;
-        let cut_us = self.measure_overlap(now, burst.end);
+        let cut_us = self.measure_overlap(now.max(burst.start), burst.end);
         let group = self.update_group(now, group_index);
         group.active_count -= 1;
         group.committed_us = group.committed_us.saturating_sub(cut_us);
@@ -134,9 +147,19 @@ impl Director {
         overlap.map_or(0, |overlap| overlap.end.micros_since(overlap.start))
     }
 
+    /// Returns the start of the warm-up or of measured time, whichever contains `now`.
+    fn get_period_start(&self, now: HarnessTime) -> HarnessTime {
+        let measured = self.history.measured;
+        if now < measured.start { self.talk.warm_up_start } else { measured.start }
+    }
+
     fn update_group(&mut self, now: HarnessTime, group_index: usize) -> &mut GroupSchedule {
-        let step_us = self.measure_overlap(self.talk.groups[group_index].updated_at, now);
+        let period_start = self.get_period_start(now);
         let group = &mut self.talk.groups[group_index];
+        if group.updated_at < period_start {
+            (group.elapsed_us, group.updated_at) = (0, period_start);
+        }
+        let step_us = now.micros_since(group.updated_at);
         group.elapsed_us += step_us * group.active_count as u64;
         group.updated_at = group.updated_at.max(now);
         group
@@ -145,15 +168,18 @@ impl Director {
     /// Starts bursts until the group talks at the rate that its remaining time requires.
     fn fill_group(&mut self, now: HarnessTime, group_index: usize) {
         let measured = self.history.measured;
-        if !measured.contains(now) {
+        if now < self.talk.warm_up_start || now >= measured.end {
             return;
         }
         let target = self.history.scenario.channel_groups[group_index].active_talkers;
-        let deficit_us = target * now.micros_since(measured.start) as f64
-            - self.update_group(now, group_index).elapsed_us as f64;
+        let budget_us = self.compute_budget_us(group_index) as f64;
+        let expected_us = target * now.micros_since(self.get_period_start(now)) as f64;
+        let group = self.update_group(now, group_index);
+        let excess_delay_us = group.phase_delay_us as f64 - MAX_PHASE_DELAY_SHARE * budget_us;
+        let deficit_us = expected_us - group.elapsed_us as f64 + excess_delay_us.max(0.0);
         let required = target + deficit_us / measured.end.micros_since(now) as f64;
         let rounded = if deficit_us > 0.0 { required.ceil() } else { required.floor() };
-        let is_behind = deficit_us > 0.005 * self.compute_budget_us(group_index) as f64;
+        let is_behind = deficit_us > 0.005 * budget_us;
         while (self.talk.groups[group_index].active_count as f64) < rounded.min(1.5 * target + 1.0)
         {
             if !(self.start_burst(now, group_index, false)
@@ -189,24 +215,28 @@ impl Director {
         });
         let Some((virtual_time, channel_index, user_index)) = selection else { return false };
 
-        let mut length_us = self.draw_burst_length(now, group_index);
-        if self.measure_overlap(now, HarnessTime(now.0 + length_us)) > available_us + FRAME_US {
-            length_us = self.history.measured.start.micros_since(now) + available_us;
+        // Without the delay, a burst would inherit the frame phase of the one that it replaces.
+        let start = HarnessTime(now.0 + self.talk.rng.random_range(0..group.max_phase_delay_us));
+        let mut length_us = self.draw_burst_length(start, group_index);
+        if self.measure_overlap(start, HarnessTime(start.0 + length_us)) > available_us + FRAME_US {
+            length_us = self.history.measured.start.micros_since(start) + available_us;
         }
         let frame_count = ((length_us + FRAME_US / 2) / FRAME_US).max(1) as u32;
-        let end = now + FRAME * frame_count;
+        let end = start + FRAME * frame_count;
         let spec = &self.history.population.channels[channel_index];
         let (channel, cost) = (spec.id, (end.micros_since(now) as f64 / spec.talker_share) as u64);
-        let measured_us = self.measure_overlap(now, end);
+        let measured_us = self.measure_overlap(start, end);
+        let phase_delay_us = self.measure_overlap(now, start);
         let group = self.update_group(now, group_index);
         group.channel_order.remove(&(virtual_time, channel_index));
         group.channel_order.insert((virtual_time.saturating_add(cost), channel_index));
         group.active_count += 1;
         group.committed_us += measured_us;
+        group.phase_delay_us += phase_delay_us;
         self.talk.talker_counts[channel_index] += 1;
-        self.talk.bursts[user_index] = Some(Burst { channel_index, end });
+        self.talk.bursts[user_index] = Some(Burst { channel_index, start, end });
         self.tasks.push(end, Task::CompleteBurst { user_index });
-        let command = HeadsetCommand::StartBurst { channel, start: now, frame_count };
+        let command = HeadsetCommand::StartBurst { channel, start, frame_count };
         self.send_headset_command(user_index, command);
         true
     }
@@ -234,19 +264,21 @@ impl Director {
         self.roster.iter_speakers(channel_index).filter(is_free).collect()
     }
 
-    /// Before measured time, returns the residual length of a burst that is in progress at its start.
+    /// Before the warm-up, returns the residual length of a burst that is in progress at its start.
     fn draw_burst_length(&mut self, now: HarnessTime, group_index: usize) -> u64 {
         let (scenario, measured) = (&self.history.scenario, self.history.measured);
         let (group, rng) = (&scenario.channel_groups[group_index], &mut self.talk.rng);
         let lengths = LogNormal::new(group.spurt_median_s, group.spurt_p99_s);
-        let (length_s, remaining_fraction) = if now < measured.start {
+        let (length_s, remaining_fraction) = if now < self.talk.warm_up_start {
             (lengths.to_length_biased().draw_sample(rng), rng.random())
         } else {
             (lengths.draw_sample(rng), 1.0)
         };
         let mut end = measured.end + OVERRUN;
         if length_s < scenario.duration_s {
-            end = end.min(now.max(measured.start).add_seconds(length_s * remaining_fraction));
+            end = end.min(
+                now.max(self.talk.warm_up_start + FRAME).add_seconds(length_s * remaining_fraction),
+            );
         }
         end.micros_since(now)
     }

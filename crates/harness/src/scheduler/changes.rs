@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use quayvox_routing::{Change, Operation};
 
-use super::{Action, ChangeOutcome, ChangeRequest, Director, Task};
+use super::{Action, ChangeOutcome, ChangeRequest, ScenarioScheduler, Task};
 use crate::history::{ChangeRecord, OperationRecord};
 use crate::population::{Member, Population};
 use crate::time::HarnessTime;
@@ -50,7 +50,7 @@ impl PendingOperation {
     }
 }
 
-impl Director {
+impl ScenarioScheduler {
     pub(super) fn request_change(&mut self, operations: Vec<PendingOperation>) {
         let (population, change_index) = (&self.history.population, self.history.changes.len());
         // Ids are never reused, so the first user's id distinguishes runs on one cluster.

@@ -4,7 +4,7 @@ use crate::random::compute_zipf_weights;
 use crate::scenario::ChannelGroup;
 
 /// Divides `total` into `count` descending integers of at least `minimum`, in Zipf proportion.
-pub(super) fn apportion_by_zipf(
+pub(crate) fn apportion_by_zipf(
     total: usize,
     count: usize,
     skew: f64,
@@ -31,7 +31,7 @@ impl ChannelGroup {
         apportion_by_zipf(self.member_count, self.channel_count, self.size_skew, 2)
     }
 
-    pub(super) fn count_speakers(&self, channel_size: usize) -> usize {
+    pub(crate) fn count_speakers(&self, channel_size: usize) -> usize {
         match self.talkers_per_channel {
             0 => channel_size,
             limit => limit.min(channel_size),
@@ -45,7 +45,7 @@ impl ChannelGroup {
     }
 
     /// Returns each channel's share of `active_talkers`; a capped channel's excess goes to the others.
-    pub(super) fn compute_talker_shares(&self) -> Vec<f64> {
+    pub(crate) fn compute_talker_shares(&self) -> Vec<f64> {
         let weights = compute_zipf_weights(self.channel_count, self.activity_skew);
         let mut shares = self.compute_talker_capacities();
         let mut order: Vec<usize> = (0..self.channel_count).collect();

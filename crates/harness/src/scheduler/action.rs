@@ -1,9 +1,9 @@
-//! What the director asks of an executor, and what it needs to know in return.
+//! What the scheduler asks of an executor, and what it needs to know in return.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use quayvox_routing::{Change, ChannelId, Revision};
+use quayvox_routing::{Change, ChannelId};
 use serde::{Deserialize, Serialize};
 
 use crate::network::NetworkConditions;
@@ -28,7 +28,7 @@ pub enum Action {
         node_index: usize,
         command: NodeCommand,
     },
-    /// Submit the change, and call `Director::handle_change_result` once, within 5 s.
+    /// Submit the change, and call `ScenarioScheduler::handle_change_result` once, within 5 s.
     SubmitChange(ChangeRequest),
     SetNetwork(Arc<NetworkConditions>),
 }
@@ -76,23 +76,11 @@ pub enum NodeCommand {
 #[derive(Clone, Debug)]
 pub struct ChangeRequest {
     pub change_index: usize,
-    /// The director submits the same key again after an unknown outcome.
+    /// The scheduler submits the same key again after an unknown outcome.
     pub idempotency_key: String,
     /// The site from which the change is submitted.
     pub site: usize,
     pub change: Change,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum ChangeOutcome {
-    Acknowledged(Revision),
-    /// Refused for lack of a majority; it must never apply.
-    Refused,
-    /// Rejected as inconsistent with the routing state. The director submits only valid changes.
-    Invalid,
-    /// Timed out.
-    Unknown,
 }
 
 /// The executor's latest knowledge of the nodes, read only when a fault needs a target.

@@ -13,7 +13,7 @@ use std::time::Duration;
 pub use catch_up::{CatchUpRequest, DeltaLog, Update};
 pub use control::{ControlStatus, ControlToRelay};
 pub use rejections::RejectionDigests;
-pub use relay::{RelayReport, RelayToControl, SessionReport, SessionReports};
+pub use relay::{RelayHealth, RelayReport, RelayToControl, SessionReport, SessionReports};
 
 /// The first byte of each message.
 pub const DISTRIBUTION_VERSION: u8 = 1;

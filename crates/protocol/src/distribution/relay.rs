@@ -27,11 +27,14 @@ pub enum RelayToControl {
     /// The answer to `ControlToRelay::FetchRejections`.
     #[prost(message, tag = "7")]
     Rejections(RejectionDigests),
+    /// Sent after connecting, and whenever it changes.
+    #[prost(message, tag = "20")]
+    Health(RelayHealth),
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
 struct Envelope {
-    #[prost(oneof = "RelayToControl", tags = "1, 2, 3, 4, 5, 6, 7")]
+    #[prost(oneof = "RelayToControl", tags = "1, 2, 3, 4, 5, 6, 7, 20")]
     message: Option<RelayToControl>,
 }
 
@@ -69,6 +72,24 @@ pub struct RelayReport {
     pub sent_datagrams_per_s: u32,
     #[prost(bool, tag = "9")]
     pub has_rejections: bool,
+}
+
+/// What keeps speech from passing through a relay that answers.
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct RelayHealth {
+    #[prost(bool, tag = "1")]
+    pub is_disk_failing: bool,
+    #[prost(bool, tag = "2")]
+    pub has_reachable_headsets: bool,
+    /// Not 0 from when most of the relay's headsets go silent together, until headsets return.
+    #[prost(uint32, tag = "3")]
+    pub lost_headset_count: u32,
+    /// The other sites to which the relay has no trunk.
+    #[prost(uint32, repeated, tag = "4")]
+    pub unreachable_sites: Vec<u32>,
+    /// The relays of its own site to which it has no trunk.
+    #[prost(uint32, repeated, tag = "5")]
+    pub unreachable_site_relays: Vec<u32>,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]

@@ -7,6 +7,7 @@ mod channels;
 mod controls;
 mod deferral;
 mod dialer;
+mod health;
 mod ingress;
 mod lifecycle;
 mod outbox;

@@ -118,6 +118,22 @@ impl Peers {
             .any(|peer| peer.state.is_up)
     }
 
+    /// Returns the other sites that have relays, none of them with a trunk that is up.
+    pub fn iter_unreachable_sites(&self) -> impl Iterator<Item = SiteId> {
+        self.rankings.keys().copied().filter(|&site| {
+            Some(site) != self.own_site
+                && !self.get_ranking(site).is_empty()
+                && !self.is_site_up(site)
+        })
+    }
+
+    /// Returns the relays of this site whose trunk is down.
+    pub fn iter_unreachable_mesh_peers(&self) -> impl Iterator<Item = NodeId> {
+        let is_down =
+            |peer: &Peer| peer.scope == Some(Scope::Mesh) && peer.is_needed && !peer.state.is_up;
+        self.by_node.iter().filter(move |(_, peer)| is_down(peer)).map(|(node, _)| *node)
+    }
+
     pub fn rank_relays(&mut self, topology: &Topology, own_node: NodeId) {
         let own_node = topology.nodes.get(&own_node);
         self.own_site = own_node.map(|node| node.site);

@@ -11,6 +11,7 @@ use quayvox_protocol::transport::ConnectionId;
 use quayvox_routing::{HeadsetId, UserId};
 
 use super::Coordinator;
+use super::health::{HealthDetector, HealthSample};
 use super::sessions::Session;
 use super::timers::Timer;
 
@@ -23,6 +24,7 @@ const BATCH_DELAY_PER_PEER: Duration = Duration::from_millis(2);
 pub(super) struct Reports {
     changed_sessions: BTreeSet<(UserId, HeadsetId)>,
     next_status_at: LocalTime,
+    health: HealthDetector,
     /// Sent datagrams per second, by worker index.
     pub send_rates: BTreeMap<usize, u32>,
 }
@@ -61,6 +63,27 @@ impl Coordinator {
         if now >= self.reports.next_status_at {
             self.reports.next_status_at = now + STATUS_INTERVAL;
             self.send_to_controls(self.build_status_message());
+            if self.reports.health.add_sample(self.sample_health()) {
+                let health = self.reports.health.get_health().clone();
+                self.send_to_controls(RelayToControl::Health(health));
+            }
+        }
+    }
+
+    fn sample_health(&self) -> HealthSample {
+        let sessions = &self.sessions.by_connection;
+        let reachable_count =
+            sessions.values().filter(|session| session.state.is_reachable).count();
+        HealthSample {
+            is_disk_failing: self.replica.store.has_failed(),
+            reachable_headset_count: reachable_count as u32,
+            silent_headset_count: (sessions.len() - reachable_count) as u32,
+            unreachable_sites: self.peers.iter_unreachable_sites().map(|site| site.0).collect(),
+            unreachable_site_relays: self
+                .peers
+                .iter_unreachable_mesh_peers()
+                .map(|node| node.0)
+                .collect(),
         }
     }
 
@@ -68,6 +91,7 @@ impl Coordinator {
         let sessions = self.sessions.by_connection.values().map(describe_session).collect();
         let messages = [
             self.build_status_message(),
+            RelayToControl::Health(self.reports.health.get_health().clone()),
             RelayToControl::Sessions(SessionReports { is_complete: true, sessions }),
         ];
         for message in

@@ -1,0 +1,116 @@
+//! Detects that speech does not pass through this relay, from samples taken once per status
+//! interval. See `journal/cluster-health.md`.
+
+use std::collections::BTreeMap;
+
+use quayvox_protocol::distribution::RelayHealth;
+
+/// A trunk is reported once it is down in this many consecutive samples, which excludes a handshake.
+const MIN_DOWN_SAMPLE_COUNT: u32 = 3;
+
+#[derive(Default)]
+pub(super) struct HealthSample {
+    pub is_disk_failing: bool,
+    pub reachable_headset_count: u32,
+    /// Connected headsets that have stopped sending. One that shuts down closes its connection.
+    pub silent_headset_count: u32,
+    pub unreachable_sites: Vec<u32>,
+    pub unreachable_site_relays: Vec<u32>,
+}
+
+/// The numbers of headsets when most were last silent.
+#[derive(Clone, Copy)]
+struct HeadsetOutage {
+    silent_count: u32,
+    reachable_count: u32,
+}
+
+/// The number of consecutive samples that have contained each id.
+#[derive(Default)]
+struct Debouncer(BTreeMap<u32, u32>);
+
+impl Debouncer {
+    fn filter_ids(&mut self, ids: Vec<u32>) -> Vec<u32> {
+        let count_sample = |id| (id, self.0.get(&id).map_or(1, |count| count.saturating_add(1)));
+        self.0 = ids.into_iter().map(count_sample).collect();
+        let stable = self.0.iter().filter(|(_, count)| **count >= MIN_DOWN_SAMPLE_COUNT);
+        stable.map(|(id, _)| *id).collect()
+    }
+}
+
+#[derive(Default)]
+pub(super) struct HealthDetector {
+    /// Outlives the silent connections, which time out.
+    outage: Option<HeadsetOutage>,
+    sites: Debouncer,
+    site_relays: Debouncer,
+    health: RelayHealth,
+}
+
+impl HealthDetector {
+    pub fn get_health(&self) -> &RelayHealth {
+        &self.health
+    }
+
+    /// Returns whether `get_health` has changed.
+    pub fn add_sample(&mut self, sample: HealthSample) -> bool {
+        let (silent_count, reachable_count) =
+            (sample.silent_headset_count, sample.reachable_headset_count);
+        // The next shift may be smaller, so recovery is relative to the headsets that remained.
+        self.outage.take_if(|outage| 2 * reachable_count > 3 * outage.reachable_count);
+        if silent_count > reachable_count {
+            let silent_count = silent_count.max(self.outage.map_or(0, |old| old.silent_count));
+            self.outage = Some(HeadsetOutage { silent_count, reachable_count });
+        }
+        let health = RelayHealth {
+            is_disk_failing: sample.is_disk_failing,
+            has_reachable_headsets: reachable_count > 0,
+            lost_headset_count: self.outage.map_or(0, |outage| outage.silent_count),
+            unreachable_sites: self.sites.filter_ids(sample.unreachable_sites),
+            unreachable_site_relays: self.site_relays.filter_ids(sample.unreachable_site_relays),
+        };
+        std::mem::replace(&mut self.health, health) != self.health
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each sample is (reachable, silent). Returns `lost_headset_count` after each.
+    fn collect_lost_counts<const N: usize>(samples: [(u32, u32); N]) -> [u32; N] {
+        let mut detector = HealthDetector::default();
+        samples.map(|(reachable_headset_count, silent_headset_count)| {
+            let sample = HealthSample { reachable_headset_count, ..HealthSample::default() };
+            detector.add_sample(HealthSample { silent_headset_count, ..sample });
+            detector.get_health().lost_headset_count
+        })
+    }
+
+    #[test]
+    fn outage_outlives_its_connections_and_ends_when_a_headset_connects() {
+        let samples = [(600, 0), (0, 600), (0, 20), (0, 0), (1, 0)];
+        assert_eq!(collect_lost_counts(samples), [0, 600, 600, 600, 0]);
+    }
+
+    #[test]
+    fn partial_outage_ends_when_the_lost_headsets_return() {
+        let samples = [(600, 0), (200, 400), (210, 0), (590, 0)];
+        assert_eq!(collect_lost_counts(samples), [0, 400, 400, 0]);
+    }
+
+    #[test]
+    fn shutdowns_and_a_silent_minority_are_no_outage() {
+        assert_eq!(collect_lost_counts([(600, 0), (400, 200), (3, 1), (0, 0)]), [0; 4]);
+    }
+
+    #[test]
+    fn trunk_is_reported_after_three_consecutive_samples() {
+        let mut detector = HealthDetector::default();
+        let changes = [true, true, false, true, true, true, true, false].map(|is_down| {
+            let unreachable_sites = Vec::from_iter(is_down.then_some(7));
+            detector.add_sample(HealthSample { unreachable_sites, ..HealthSample::default() })
+        });
+        assert_eq!(changes, [false, false, false, false, false, true, false, true]);
+    }
+}

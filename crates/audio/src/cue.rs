@@ -30,10 +30,13 @@ pub enum Cue {
     Emergency,
     EmergencyAcknowledged,
     MicrophoneLost,
+    EarpieceLost,
+    TalkControlLost,
+    NoTalkChannel,
 }
 
 impl Cue {
-    pub const ALL: [Self; 14] = [
+    pub const ALL: [Self; 17] = [
         Self::Moved,
         Self::Muted,
         Self::Unmuted,
@@ -48,6 +51,9 @@ impl Cue {
         Self::Emergency,
         Self::EmergencyAcknowledged,
         Self::MicrophoneLost,
+        Self::EarpieceLost,
+        Self::TalkControlLost,
+        Self::NoTalkChannel,
     ];
 
     /// Returns the length of the sound, with the pause that separates it from the next cue.
@@ -70,6 +76,9 @@ impl Cue {
             Self::StuckButton => (&[(1320, 250), (0, 120)], 2),
             Self::SiteFallback => (&[(1047, 160), (587, 160), (1047, 160)], 1),
             Self::MicrophoneLost => (&[(740, 60), (0, 40), (740, 60), (0, 40), (494, 320)], 1),
+            Self::EarpieceLost => (&[(494, 320), (0, 40), (740, 60), (0, 40), (740, 60)], 1),
+            Self::TalkControlLost => (&[(740, 60), (0, 40), (494, 180), (0, 60)], 2),
+            Self::NoTalkChannel => (&[(587, 200), (0, 90)], 2),
             Self::Emergency => (&[(1400, 110), (1900, 110)], 4),
             Self::EmergencyAcknowledged => {
                 (&[(1400, 60), (0, 50), (1400, 60), (0, 50), (1900, 320)], 1)

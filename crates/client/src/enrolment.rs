@@ -6,18 +6,17 @@ use std::sync::Arc;
 use anyhow::{Context as _, ensure};
 use quayvox_api::EnrolmentToken;
 use quayvox_node::Credentials;
-use quayvox_node::files::write_private_file;
 use quayvox_node::pki::{SigningRequest, TlsCredentials};
 use quayvox_routing::Role;
+
+use crate::state_file::check_writable;
 
 /// Redeems `token` for a certificate of a new private key, and writes both to `path`.
 pub fn enrol_headset(token: &str, path: &Path, overwrites: bool) -> anyhow::Result<Credentials> {
     let token: EnrolmentToken = token.parse()?;
     ensure!(overwrites || !path.exists(), "{} exists; add --force to replace it", path.display());
     // The token works once, so an unwritable directory must fail first.
-    let probe_path = path.with_added_extension("enrolling");
-    write_private_file(&probe_path, &[])?;
-    std::fs::remove_file(probe_path)?;
+    check_writable(path)?;
 
     let SigningRequest { private_key, request } = SigningRequest::generate()?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;

@@ -12,6 +12,7 @@ mod logging;
 mod notice;
 mod options;
 mod sound;
+mod state_file;
 
 use std::thread;
 

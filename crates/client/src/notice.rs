@@ -26,6 +26,8 @@ pub enum Notice {
     ChannelSelected {
         channel: Arc<str>,
     },
+    /// The user has no speak right on the selected channel, so nothing is sent.
+    ChannelDeselected,
     BurstStarted {
         channel: Name,
     },
@@ -230,6 +232,10 @@ impl Directory {
                 self.topology = topology;
                 return None;
             }
+            Event::TalkChannelChanged { channel: Some(channel) } => {
+                Notice::ChannelSelected { channel: self.get_channel_name(channel) }
+            }
+            Event::TalkChannelChanged { channel: None } => Notice::ChannelDeselected,
             Event::BurstStarted { channel } => {
                 Notice::BurstStarted { channel: self.get_channel_name(channel) }
             }

@@ -68,6 +68,10 @@ pub struct Options {
     /// Accept commands, one per line, on this Unix socket
     #[arg(long, value_name = "PATH")]
     pub(crate) control_socket: Option<PathBuf>,
+    /// File that keeps the selected channel and other state across restarts [default: the
+    /// credentials file's path plus `.state`]
+    #[arg(long, value_name = "FILE")]
+    pub(crate) state_file: Option<PathBuf>,
     /// Print events as JSON lines even on a terminal
     #[arg(long)]
     pub(crate) json: bool,

@@ -29,6 +29,10 @@ pub enum Event {
     },
     /// Audio that the view revokes is already cleared.
     ViewApplied(Arc<View>),
+    /// The channel of the next bursts, which the shell must show. With `None`, nothing is sent.
+    TalkChannelChanged {
+        channel: Option<ChannelId>,
+    },
     BurstStarted {
         channel: ChannelId,
     },

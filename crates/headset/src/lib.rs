@@ -14,6 +14,7 @@ mod quantiles;
 mod safety;
 mod statistics;
 mod status;
+mod stored_state;
 mod talk;
 mod view_store;
 
@@ -24,4 +25,5 @@ pub use listener::MAX_MIXED_TALKERS;
 pub use quayvox_audio::Cue;
 pub use quayvox_protocol::access::DeviceFaults;
 pub use status::{Counters, LinkQuality, Status, TalkerStatus};
+pub use stored_state::{DecodeStateError, StoredState};
 pub use talk::TalkError;

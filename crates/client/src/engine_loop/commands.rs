@@ -74,9 +74,6 @@ impl EngineLoop {
 
     fn select_channel(&mut self, now: LocalTime, channel: ChannelId) -> anyhow::Result<()> {
         self.stack.engine.select_channel(channel)?;
-        self.context.publish_notice(Notice::ChannelSelected {
-            channel: self.directory.get_channel_name(channel),
-        });
         if self.pending_channel.take().is_some() {
             self.stack.engine.set_talk_mode(now, self.talk_mode.into());
         }

@@ -26,6 +26,7 @@ use crate::context::{Context, Input};
 use crate::notice::{Directory, Notice};
 use crate::options::{Options, TalkOption};
 use crate::sound::{Sink, Source, open_sink, open_source};
+use crate::state_file::StateFile;
 use socket::{BATCH_CAPACITY, ClientSocket};
 use wake_plan::WakePlanner;
 
@@ -39,6 +40,7 @@ pub struct EngineLoop {
     renewal: Renewal,
     stack: HeadsetStack<Headset>,
     socket: ClientSocket,
+    state_file: StateFile,
     wake_planner: WakePlanner,
     source: Box<dyn Source>,
     sink: Box<dyn Sink>,
@@ -92,10 +94,14 @@ impl EngineLoop {
             if options.channel.is_some() { TalkMode::Off } else { options.talk.into() };
         config.plays_cues = !options.no_cues;
         config.has_gain_control = !options.no_gain_control;
+        let state_path = options.state_file.clone();
+        let state_path = state_path.unwrap_or(credentials_path.with_added_extension("state"));
+        let (state_file, state) = StateFile::open(state_path, context);
         let now = context.clock.now();
         Ok(Self {
+            state_file,
             stack: HeadsetStack::new(
-                Headset::new(config, rand::random(), now),
+                Headset::with_state(config, Some(state), rand::random(), now),
                 &credentials.tls,
                 now,
             )?,
@@ -129,6 +135,7 @@ impl EngineLoop {
         self.send_datagrams();
         self.stack.transport.close_all(self.context.clock.now());
         self.send_datagrams();
+        self.state_file.flush_writes(self.context.clock.now(), &mut self.stack.engine);
         self.context.publish_notice(Notice::Stopped);
         result
     }
@@ -166,6 +173,7 @@ impl EngineLoop {
             self.stack.handle_timeout(now);
             self.renewal.synchronize(&self.directory.topology, &mut self.stack.transport);
         }
+        self.state_file.exchange_writes(now, &mut self.stack.engine);
         self.send_datagrams();
         self.publish_events(now);
         if is_idle {
@@ -202,6 +210,7 @@ impl EngineLoop {
         DeviceFaults {
             is_microphone_lost: self.source.is_lost(),
             is_earpiece_lost: self.sink.is_lost(),
+            ..DeviceFaults::default()
         }
     }
 

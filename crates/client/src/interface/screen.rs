@@ -114,8 +114,7 @@ fn create_banners(status: &ClientStatus) -> Vec<Line<'_>> {
         .alarms
         .iter()
         .filter(|cue| **cue != Cue::Emergency)
-        .map(|cue| describe_cue(*cue).into())
-        .chain(status.devices.is_earpiece_lost.then(|| "The earpiece is disconnected".into()));
+        .map(|cue| describe_cue(*cue).into());
     [talk_state]
         .into_iter()
         .chain(emergencies.chain(alarms).map(|text| Line::from(text).white().on_red()))
@@ -183,7 +182,10 @@ fn describe_cue(cue: Cue) -> &'static str {
         Cue::SiteFallback => "This site's relays are down",
         Cue::Emergency => "Emergency",
         Cue::EmergencyAcknowledged => "Emergency acknowledged",
-        Cue::MicrophoneLost => "The microphone is disconnected",
+        Cue::MicrophoneLost => "The microphone is disconnected or muted",
+        Cue::EarpieceLost => "The earpiece is disconnected or muted",
+        Cue::TalkControlLost => "The talk button is disconnected",
+        Cue::NoTalkChannel => "No channel is selected",
     }
 }
 

@@ -139,7 +139,8 @@ fn presence_flags_follow_device_faults() {
     for (is_microphone_lost, is_earpiece_lost, expected) in
         [(true, false, 2), (false, true, 4), (false, false, 0)]
     {
-        let device_faults = Some(DeviceFaults { is_microphone_lost, is_earpiece_lost });
+        let device_faults =
+            Some(DeviceFaults { is_microphone_lost, is_earpiece_lost, ..Default::default() });
         fixture.send_report(2, SessionReport { device_faults, ..build_report(1) });
         assert_eq!(fixture.state.soft.collect_presence()[0].2, expected);
     }

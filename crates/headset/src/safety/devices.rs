@@ -1,4 +1,4 @@
-//! Faults of this headset's sound devices, which its user and the relays must learn of.
+//! Faults of this headset's sound devices and talk control, which its user and the relays must learn of.
 
 use quayvox_audio::Cue;
 use quayvox_protocol::access::{DeviceFaults, HeadsetMessage};
@@ -9,14 +9,25 @@ use crate::Headset;
 use crate::connection::send_message;
 
 impl Headset {
-    /// Sets which sound devices are unplugged or stalled. With either fault, the user counts as
-    /// dropped out of safety-critical channels. Call it within 1 s of a fault, so that the other
-    /// members are warned within 2 s. An unchanged value has no effect.
-    pub fn set_device_faults(&mut self, now: LocalTime, faults: DeviceFaults) {
+    /// Sets which devices do not work; report the talk control only while it is needed to talk.
+    /// With any fault, the user counts as dropped out of safety-critical channels. Call it within 1 s
+    /// of a fault, so that the other members are warned within 2 s. An unchanged value has no effect.
+    pub fn set_device_faults(&mut self, now: LocalTime, mut faults: DeviceFaults) {
+        let alarms = [
+            (Cue::MicrophoneLost, faults.is_microphone_lost),
+            (Cue::EarpieceLost, faults.is_earpiece_lost),
+            (Cue::TalkControlLost, faults.is_talk_control_lost),
+        ];
+        for (cue, is_active) in alarms {
+            self.alarms.set_active(now, cue, is_active, &mut self.outputs);
+        }
+        faults.is_microphone_lost |= faults.is_talk_control_lost;
         if std::mem::replace(&mut self.device_faults, faults) != faults {
             let outputs = &mut self.outputs;
             self.connections.broadcast_message(HeadsetMessage::DeviceFaults(faults), outputs);
-            self.alarms.set_active(now, Cue::MicrophoneLost, faults.is_microphone_lost, outputs);
+            if faults.is_talk_control_lost {
+                self.release_talk(now);
+            }
         }
     }
 

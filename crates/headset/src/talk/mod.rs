@@ -2,6 +2,7 @@
 
 mod microphone;
 mod radio_check;
+mod selection;
 mod uplink;
 
 use std::time::Duration;
@@ -14,6 +15,8 @@ use quayvox_routing::{ChannelId, Route, View};
 use crate::{BurstEndReason, Event, Headset, TalkMode};
 use microphone::{Microphone, PcmFrame};
 use radio_check::RadioCheck;
+use selection::Selection;
+pub(crate) use selection::SelectionRecord;
 pub(crate) use uplink::Uplink;
 
 const STUCK_BUTTON_TIMEOUT: Duration = Duration::from_secs(60);
@@ -26,7 +29,7 @@ pub enum TalkError {
     NoView,
     #[error("the user is muted")]
     Muted,
-    #[error("the user has no speak right on the selected channel")]
+    #[error("the user has no speak right on the selected channel; select another")]
     NoSpeakRight,
     #[error("talk_mode is off")]
     Disabled,
@@ -42,7 +45,7 @@ struct Burst {
 
 #[derive(Default)]
 pub(crate) struct TalkState {
-    selected_channel: Option<ChannelId>,
+    selection: Selection,
     burst: Option<Burst>,
     /// Allocated at the first `capture`.
     microphone: Option<Box<Microphone>>,
@@ -64,7 +67,7 @@ impl TalkState {
     }
 
     pub fn get_channel(&self) -> Option<ChannelId> {
-        self.burst.as_ref().map(|burst| burst.route.channel).or(self.selected_channel)
+        self.burst.as_ref().map(|burst| burst.route.channel).or(self.selection.get_channel())
     }
 }
 
@@ -97,10 +100,12 @@ impl Headset {
     /// starts a new one.
     pub fn select_channel(&mut self, channel: ChannelId) -> Result<(), TalkError> {
         let view = self.views.applied.as_ref().ok_or(TalkError::NoView)?;
-        view.iter_talk_channels()
-            .find(|slice| slice.id == channel)
-            .ok_or(TalkError::NoSpeakRight)?;
-        let is_changed = self.talk.selected_channel.replace(channel) != Some(channel);
+        let is_changed = self.talk.selection.select_channel(
+            channel,
+            view,
+            &mut self.store,
+            &mut self.outputs,
+        )?;
         if is_changed && self.config.talk_mode == TalkMode::OpenMicrophone {
             self.flush_burst();
         }
@@ -118,7 +123,8 @@ impl Headset {
         if let Some(burst) = &self.talk.burst {
             return Ok(burst.route.channel);
         }
-        let result = self.start_burst(self.talk.selected_channel, Some(now + STUCK_BUTTON_TIMEOUT));
+        let result =
+            self.start_burst(self.talk.selection.get_channel(), Some(now + STUCK_BUTTON_TIMEOUT));
         self.warn_talker(result);
         result
     }
@@ -167,7 +173,7 @@ impl Headset {
             }
             Some(burst) => Ok(burst.route.channel),
             None if is_open || (is_speech && !self.talk.awaits_pause) => {
-                let result = self.start_burst(self.talk.selected_channel, None);
+                let result = self.start_burst(self.talk.selection.get_channel(), None);
                 if let Some(pre_roll) = self.get_microphone().pre_roll.take() {
                     self.send_pcm_frame(pre_roll, false);
                 }
@@ -210,6 +216,9 @@ impl Headset {
         let route = channel
             .and_then(|channel| view.get_talk_route(channel))
             .ok_or(TalkError::NoSpeakRight)?;
+        if button_timeout.is_some() {
+            self.talk.selection.confirm_channel(view, &mut self.store);
+        }
         self.talk.burst = Some(Burst { route, button_timeout, is_warned: false });
         self.outputs.emit_event(Event::BurstStarted { channel: route.channel });
         Ok(route.channel)
@@ -269,7 +278,9 @@ impl Headset {
     /// Ends a burst whose route `view` revokes, and follows a move of the selected channel.
     pub(crate) fn apply_view_to_talk(&mut self, previous: Option<&View>, view: &View) {
         let get_route = |view: &View| view.get_talk_route(self.talk.get_channel()?);
-        if previous.and_then(get_route) != get_route(view) || self.talk.selected_channel.is_none() {
+        if previous.and_then(get_route) != get_route(view)
+            || self.talk.selection.get_channel().is_none()
+        {
             self.talk.awaits_pause = self.is_talking() && !view.user.muted;
             self.end_burst(if view.user.muted {
                 BurstEndReason::Muted
@@ -278,13 +289,7 @@ impl Headset {
             });
             self.discard_audio();
         }
-        // Prefers the selected channel, then the destination of a move, then a crew's channel.
-        let selected = view.iter_talk_channels().min_by_key(|channel| {
-            let was_member =
-                previous.is_some_and(|previous| previous.get_channel(channel.id).is_some());
-            (Some(channel.id) != self.talk.selected_channel, was_member, channel.priority)
-        });
-        self.talk.selected_channel = selected.map(|channel| channel.id);
+        self.talk.selection.apply_view(view, &mut self.store, &mut self.outputs);
     }
 
     pub(crate) fn handle_talk_timeout(&mut self, now: LocalTime) {

@@ -86,7 +86,11 @@ fn a_dropped_member_of_a_safety_critical_channel_is_reported_but_a_relay_crash_i
 #[test]
 fn a_device_fault_warns_a_safety_critical_channel_on_any_site_and_after_reattaching() {
     for (site, is_microphone_lost) in [(0, true), (0, false), (1, true), (1, false)] {
-        let faults = DeviceFaults { is_microphone_lost, is_earpiece_lost: !is_microphone_lost };
+        let faults = DeviceFaults {
+            is_microphone_lost,
+            is_earpiece_lost: !is_microphone_lost,
+            ..Default::default()
+        };
         let mut testbed = Testbed::start(2);
         testbed.clients[TALKER].site.0 = site;
         testbed.restart_client(TALKER);
@@ -122,7 +126,11 @@ fn a_device_fault_warns_a_safety_critical_channel_on_any_site_and_after_reattach
 fn a_device_fault_that_precedes_either_members_join_warns_a_safety_critical_channel() {
     for (site, is_microphone_lost) in [(0, true), (0, false), (1, true), (1, false)] {
         for join_order in [["user-0", "user-1"], ["user-1", "user-0"]] {
-            let faults = DeviceFaults { is_microphone_lost, is_earpiece_lost: !is_microphone_lost };
+            let faults = DeviceFaults {
+                is_microphone_lost,
+                is_earpiece_lost: !is_microphone_lost,
+                ..Default::default()
+            };
             let mut testbed = Testbed::start(2);
             testbed.clients[TALKER].site.0 = site;
             testbed.restart_client(TALKER);

@@ -74,13 +74,17 @@ pub struct AlertId {
     pub nonce: u64,
 }
 
-/// The sound devices of a headset that are unplugged or stalled.
+/// The devices of a headset that are unplugged, stalled or muted.
 #[derive(Clone, Copy, PartialEq, Eq, prost::Message, serde::Serialize, serde::Deserialize)]
 pub struct DeviceFaults {
     #[prost(bool, tag = "1")]
     pub is_microphone_lost: bool,
     #[prost(bool, tag = "2")]
     pub is_earpiece_lost: bool,
+    /// No talk button works. The engine then also sends `is_microphone_lost`.
+    #[prost(bool, tag = "3")]
+    #[serde(default)]
+    pub is_talk_control_lost: bool,
 }
 
 /// Counts cover the time since the previous report.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use quayvox_audio::measure_peak;
 use quayvox_harness::network::{LinkProfile, WifiLink};
 use quayvox_harness::scenario::LinkConfig;
-use quayvox_headset::{Cue, Event, Headset, HeadsetConfig};
+use quayvox_headset::{Cue, Event, Headset, HeadsetConfig, StoredState};
 use quayvox_protocol::datagram::Stamp;
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::Identity;
@@ -64,6 +64,10 @@ pub struct Client {
     pub output: [f32; BLOCK_SAMPLE_COUNT],
     pub output_peak: f32,
     pub events: Vec<(LocalTime, Event)>,
+    /// What a restart keeps.
+    pub stored_state: StoredState,
+    /// If false, each write of `stored_state` fails.
+    pub is_storage_writable: bool,
 }
 
 fn compute_phase(harmonic: usize, index: usize) -> f32 {
@@ -71,7 +75,7 @@ fn compute_phase(harmonic: usize, index: usize) -> f32 {
 }
 
 impl Client {
-    pub fn new(config: HeadsetConfig, now: LocalTime) -> Self {
+    pub fn new(config: HeadsetConfig, stored_state: StoredState, now: LocalTime) -> Self {
         let seed = now.as_micros() + u64::from(config.user.0);
         Self {
             identity: Identity::Headset { user: config.user, headset: config.headset },
@@ -81,7 +85,9 @@ impl Client {
             downlink: LinkState::Up,
             receives_messages: true,
             wifi: WifiLink::new(seed, 0),
-            engine: Headset::new(config, seed, now),
+            engine: Headset::with_state(config, Some(stored_state.clone()), seed, now),
+            stored_state,
+            is_storage_writable: true,
             amplitude: 0.2,
             harmonic: 1,
             output: [0.0; _],
@@ -101,6 +107,12 @@ impl Client {
         if self.engine.get_next_render_time().is_some_and(|time| time < now + BLOCK_DURATION) {
             self.engine.render(now, &mut self.output);
             self.output_peak = self.output_peak.max(measure_peak(&self.output));
+        }
+        while let Some(bytes) = self.engine.poll_state_write() {
+            if self.is_storage_writable {
+                self.stored_state = StoredState::decode(&bytes).unwrap();
+            }
+            self.engine.handle_state_write_result(now, self.is_storage_writable);
         }
         self.events.extend(std::iter::from_fn(|| Some((now, self.engine.poll_event()?))));
     }

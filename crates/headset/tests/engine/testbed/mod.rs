@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use quayvox_control::{Config, Control, Outcome, Request, create_genesis};
-use quayvox_headset::{Cue, HeadsetConfig, TalkMode};
+use quayvox_headset::{Cue, HeadsetConfig, StoredState, TalkMode};
 use quayvox_protocol::machine::Persistent;
 use quayvox_protocol::storage::DiskState;
 use quayvox_protocol::time::LocalTime;
@@ -126,20 +126,23 @@ impl Testbed {
     }
 
     fn create_client(&self, index: usize, headset: HeadsetId, site: SiteId) -> Client {
+        Client::new(self.build_config(index, headset, site), StoredState::default(), self.now)
+    }
+
+    fn build_config(&self, index: usize, headset: HeadsetId, site: SiteId) -> HeadsetConfig {
         let defaults = HeadsetConfig::new(
             UserId(index as u32 + 1),
             headset,
             site,
             self.control.get_state().snapshot.topology.clone(),
         );
-        let config = HeadsetConfig {
+        HeadsetConfig {
             device_delay: DEVICE_DELAY,
             reports_frames: true,
             plays_cues: false,
             has_gain_control: false,
             ..defaults
-        };
-        Client::new(config, self.now)
+        }
     }
 
     pub fn advance_millis(&mut self, millis: u64) {
@@ -204,7 +207,9 @@ impl Testbed {
     }
 
     pub fn restart_client(&mut self, index: usize) {
-        self.clients[index] = self.create_client(index, HEADSET_ID, self.clients[index].site);
+        let config = self.build_config(index, HEADSET_ID, self.clients[index].site);
+        self.clients[index] =
+            Client::new(config, self.clients[index].stored_state.clone(), self.now);
         self.network.disconnect_host(Host::Client(index));
     }
 

@@ -1,0 +1,120 @@
+//! The channel of the next burst. See `journal/talk-selection.md`.
+
+use quayvox_audio::Cue;
+use quayvox_routing::{ChannelId, RightId, Version, View};
+
+use crate::outputs::Outputs;
+use crate::stored_state::StateStore;
+use crate::{Event, TalkError};
+
+/// The speak right that the user selected. Views never change it, so the channel that it resolves
+/// to does not depend on which views the headset skipped.
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub(crate) struct SelectionRecord {
+    #[prost(uint32, tag = 1)]
+    channel: u32,
+    #[prost(uint64, tag = 2)]
+    right_created_at: u64,
+    #[prost(uint32, tag = 3)]
+    right_channel: u32,
+}
+
+impl SelectionRecord {
+    /// Returns `None` if the user of `view` has no speak right on `channel`.
+    fn new(view: &View, channel: ChannelId) -> Option<Self> {
+        let id = view.get_channel(channel)?.speakers.get(&view.user.id)?.right_id;
+        Some(Self {
+            channel: channel.0,
+            right_created_at: id.created_at.0,
+            right_channel: id.channel.0,
+        })
+    }
+
+    fn find_channel(&self, view: &View) -> Option<ChannelId> {
+        let id = RightId {
+            created_at: Version(self.right_created_at),
+            channel: ChannelId(self.right_channel),
+        };
+        (view.iter_talk_channels().find(|slice| slice.speakers[&view.user.id].right_id == id))
+            .or_else(|| view.iter_talk_channels().find(|slice| slice.id.0 == self.channel))
+            .map(|slice| slice.id)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Selection {
+    /// The channel of the last `Event::TalkChannelChanged`.
+    channel: Option<ChannelId>,
+    has_view: bool,
+}
+
+impl Selection {
+    pub fn get_channel(&self) -> Option<ChannelId> {
+        self.channel
+    }
+
+    /// Finds the stored selection in `view`, and announces the result if it has changed.
+    pub fn apply_view(&mut self, view: &View, store: &mut StateStore, outputs: &mut Outputs) {
+        let is_first_view = !std::mem::replace(&mut self.has_view, true);
+        let crew_channel = view.iter_talk_channels().find(|slice| !slice.priority);
+        let default = crew_channel.and_then(|slice| SelectionRecord::new(view, slice.id));
+        let right_count = view.iter_talk_channels().count();
+        if is_first_view && store.is_outdated && right_count > 1 {
+            // This record matches no right.
+            store_selection(SelectionRecord::default(), store);
+        } else if let (None, Some(default)) = (store.get_record().talk_selection, default) {
+            store_selection(default, store);
+        }
+        let stored = store.get_record().talk_selection;
+        let channel = match stored {
+            Some(selection) => selection.find_channel(view),
+            // An announcer's headset starts on its priority channel, but no view moves it onto one.
+            None => (view.iter_talk_channels().map(|slice| slice.id))
+                .find(|id| (is_first_view && right_count == 1) || self.channel == Some(*id)),
+        };
+        if channel == self.channel && !is_first_view {
+            return;
+        }
+        let previous = self.channel.or(stored.map(|selection| ChannelId(selection.channel)));
+        self.announce_channel(channel, outputs);
+        if previous.is_some() && channel.is_none() {
+            outputs.play_cue(Cue::NoTalkChannel);
+        } else if previous.is_some() && previous != channel && is_first_view {
+            outputs.play_cue(Cue::Moved);
+        }
+    }
+
+    /// Stores and announces the user's choice. Returns whether the channel has changed.
+    pub fn select_channel(
+        &mut self,
+        channel: ChannelId,
+        view: &View,
+        store: &mut StateStore,
+        outputs: &mut Outputs,
+    ) -> Result<bool, TalkError> {
+        store_selection(SelectionRecord::new(view, channel).ok_or(TalkError::NoSpeakRight)?, store);
+        let is_changed = self.channel != Some(channel);
+        self.announce_channel(Some(channel), outputs);
+        Ok(is_changed)
+    }
+
+    /// Stores the right that a stored selection now resolves to, because the user talks on it.
+    pub fn confirm_channel(&self, view: &View, store: &mut StateStore) {
+        if let Some(selection) = self.channel.and_then(|id| SelectionRecord::new(view, id))
+            && store.get_record().talk_selection.is_some()
+        {
+            store_selection(selection, store);
+        }
+    }
+
+    fn announce_channel(&mut self, channel: Option<ChannelId>, outputs: &mut Outputs) {
+        self.channel = channel;
+        outputs.emit_event(Event::TalkChannelChanged { channel });
+    }
+}
+
+fn store_selection(selection: SelectionRecord, store: &mut StateStore) {
+    if store.get_record().talk_selection != Some(selection) {
+        store.edit_record(|record| record.talk_selection = Some(selection));
+    }
+}

@@ -12,7 +12,7 @@ use quayvox_routing::{Change, Operation};
 use serde::{Deserialize, Serialize};
 
 use crate::Server;
-use crate::analysis::safety::SafetyCheck;
+use crate::analysis::safety::SafetyRisks;
 use crate::state::NodeState;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -51,7 +51,7 @@ fn derive_operations(
     match serde_json::from_slice(&schedule.payload).map_err(|error| error.to_string())? {
         ScheduledWork::Operations(operations) => Ok((operations, ConflictRule::AnyChange)),
         ScheduledWork::Roster(roster, options) => {
-            let plan = roster.plan_change(&state.snapshot, options, |_| false);
+            let plan = roster.plan_change(&state.snapshot, options, |_| Ok(()));
             let operations = plan.into_operations().map_err(|error| error.to_string())?;
             // A move that commits while the run is in flight counts as made just after it.
             Ok((operations, ConflictRule::SkipSuperseded))
@@ -65,9 +65,8 @@ fn prepare_run(state: &NodeState, schedule: &ScheduledChange) -> ScheduledRun {
         Ok(derived) => derived,
         Err(error) => return ScheduledRun { error: Some(error), ..run },
     };
-    let mut check = SafetyCheck::new(state);
-    let (held_back, operations): (Vec<_>, Vec<_>) =
-        operations.into_iter().partition(|operation| check.describe_risk(operation).is_some());
+    let (operations, held_back) =
+        SafetyRisks::from_operations(state, &operations).split_operations(operations);
     if !held_back.is_empty() {
         run.held_back = Some(Change { operations: held_back }.encode().into());
     }

@@ -42,7 +42,11 @@ pub async fn create_population(
     population: &mut Population,
 ) -> anyhow::Result<Arc<Topology>> {
     let client = client.with_timeout(SETUP_TIMEOUT);
-    for change in population.build_setup_changes() {
+    for mut change in population.build_setup_changes() {
+        // Issuing credentials adds the headsets.
+        change
+            .operations
+            .retain(|operation| !matches!(operation, quayvox_routing::Operation::AddHeadset(_)));
         let request = ChangeRequest::new(change);
         client.submit_change(&request).await.context("cannot add the users and channels")?;
     }

@@ -49,7 +49,7 @@ impl Header {
                 columns: row
                     .cells
                     .iter()
-                    .map(|(index, text)| (*index, Column::from_header(text)))
+                    .map(|cell| (cell.column, Column::from_header(&cell.text)))
                     .collect(),
             });
         candidates

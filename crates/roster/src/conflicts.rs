@@ -29,7 +29,7 @@ impl Plan {
         let options = PlanOptions { create_users: true, create_channels: true };
         let previewed = roster
             .select_rows(&collect_rows(&removed))
-            .plan_change(base, options, |_| false)
+            .plan_change(base, options, |_| Ok(()))
             .preview;
         let requested_rows = collect_rows(&previewed.changes);
         removed.retain(|change| previewed.issue_count > 0 || requested_rows.contains(&change.row));

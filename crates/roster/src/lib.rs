@@ -6,16 +6,20 @@
 mod columns;
 mod conflicts;
 mod export;
+mod number_format;
 mod parse;
 mod plan;
 mod preview;
+mod sheet_layout;
 mod suggestion;
 mod table;
+mod workbook;
 
 pub use export::{ExportError, ExportFormat, export_roster};
 pub use parse::{ParseRosterError, Roster};
 pub use plan::{Plan, PlanOptions};
 pub use preview::{InvalidRoster, Membership, RosterPreview, RowIssue, UserChange};
+pub use table::CellDefect;
 
 pub const MAX_FILE_SIZE: usize = 32 << 20;
 pub const MAX_ROW_COUNT: usize = 200_000;

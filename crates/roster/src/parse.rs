@@ -2,14 +2,16 @@
 
 use std::collections::HashSet;
 
-use quayvox_routing::fold_name;
+use quayvox_routing::{EntityKind, fold_name};
 use serde::{Deserialize, Serialize};
 
 use crate::columns::{Column, Header, MAX_HEADER_ROW_COUNT};
-use crate::table::{Row, check_limit, decode_text, read_csv, read_workbook};
+use crate::table::{Cell, CellDefect, Row, Table, check_limit, decode_text, read_csv};
+use crate::workbook::read_workbook;
 use crate::{MAX_FILE_SIZE, Membership};
 
 const ZIP_SIGNATURE: &[u8] = b"PK\x03\x04";
+const COMPOUND_FILE_SIGNATURE: &[u8] = b"\xd0\xcf\x11\xe0";
 /// The last one wins a tie, as in a file of one column, whose names may hold commas.
 const DELIMITERS: [u8; 4] = *b"|,\t;";
 
@@ -25,6 +27,16 @@ pub enum ParseRosterError {
         "no header row was found; a roster is a CSV or XLSX file with columns such as Name (Navn) and Channel (Kanal)"
     )]
     NoHeader,
+    #[error("the file is {0} workbook; save it as XLSX or CSV")]
+    UnsupportedFormat(&'static str),
+    #[error(
+        "row {row}: the header has no channel column; name a visible one Channel (Kanal) or Listen (Lytter). Ignored columns: {ignored:?}"
+    )]
+    NoChannelColumn { row: usize, ignored: Vec<String> },
+    #[error("row {0}: a quotation mark (\") is not closed before the next row; close or remove it")]
+    UnclosedQuote(usize),
+    #[error("row {row}: cell {column}{row} ({text:?}) {defect}")]
+    UnreadableCell { row: usize, column: String, text: String, defect: CellDefect },
     #[error("row {row}: the header has more than one {column} column; rename or remove one")]
     RepeatedColumn { row: usize, column: &'static str },
     #[error(
@@ -43,6 +55,10 @@ pub struct Roster {
     pub(crate) sets_talk_channels: bool,
     pub(crate) sets_listen_channels: bool,
     pub(crate) ignored_columns: Vec<String>,
+    #[serde(default)]
+    pub(crate) hidden_columns: Vec<String>,
+    #[serde(default)]
+    pub(crate) hidden_row_count: usize,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,52 +73,111 @@ impl Roster {
     /// `sheet` selects a worksheet, and is needed only if several hold a roster.
     pub fn parse(bytes: &[u8], sheet: Option<&str>) -> Result<Self, ParseRosterError> {
         check_limit(bytes.len(), MAX_FILE_SIZE, "bytes")?;
-        let rows = if bytes.starts_with(ZIP_SIGNATURE) {
+        let table = if bytes.starts_with(ZIP_SIGNATURE) {
             select_sheet(bytes, sheet)?
+        } else if bytes.starts_with(COMPOUND_FILE_SIGNATURE) {
+            let format = "an Excel 97-2003 (XLS) or a password-protected";
+            return Err(ParseRosterError::UnsupportedFormat(format));
         } else {
             split_text(&decode_text(bytes))?
         };
+        let Table { rows, hidden_rows, hidden_cells, unclosed_quote_row } = table;
+        if let Some(row) = unclosed_quote_row {
+            return Err(ParseRosterError::UnclosedQuote(row));
+        }
         let header = Header::find(&rows).ok_or(ParseRosterError::NoHeader)?;
-        let header_row = &rows[header.row_index];
+        let mut rows = rows.into_iter().skip(header.row_index);
+        let header_row = rows.next().ok_or(ParseRosterError::NoHeader)?;
         for (kind, column) in [(Column::Name, "name"), (Column::Site, "site")] {
             if header.count_columns(kind) > 1 {
                 return Err(ParseRosterError::RepeatedColumn { row: header_row.number, column });
             }
         }
-        // A printed list repeats its header on each page.
-        let data_rows = rows[header.row_index..].iter().filter(|row| row.cells != header_row.cells);
         let ignored_cells =
-            header_row.cells.iter().filter(|(index, _)| header.columns[index] == Column::Ignored);
+            header_row.cells.iter().filter(|cell| header.columns[&cell.column] == Column::Ignored);
+        let ignored_columns: Vec<_> = ignored_cells.map(|cell| cell.text.clone()).collect();
+        let [sets_talk_channels, sets_listen_channels] = [false, true]
+            .map(|listen_only| header.count_columns(Column::Channel { listen_only }) > 0);
+        let sets_only_sites = header.count_columns(Column::Site) > 0 && ignored_columns.is_empty();
+        if !(sets_talk_channels || sets_listen_channels || sets_only_sites) {
+            let (row, ignored) = (header_row.number, ignored_columns);
+            return Err(ParseRosterError::NoChannelColumn { row, ignored });
+        }
+        // A printed list repeats its header on each page.
+        let data_rows = rows.filter(|row| row.cells != header_row.cells);
+        let entries: Vec<_> =
+            data_rows.map(|row| parse_entry(row, &header)).collect::<Result<_, _>>()?;
+        let hidden_headers = hidden_cells.into_iter().filter(|(row, _)| *row == header_row.number);
         Ok(Self {
-            entries: data_rows.map(|row| parse_entry(row, &header)).collect::<Result<_, _>>()?,
-            sets_talk_channels: header.count_columns(Column::Channel { listen_only: false }) > 0,
-            sets_listen_channels: header.count_columns(Column::Channel { listen_only: true }) > 0,
-            ignored_columns: ignored_cells.map(|(_, text)| text.clone()).collect(),
+            hidden_row_count: entries
+                .iter()
+                .filter(|entry| hidden_rows.contains(&entry.row))
+                .count(),
+            hidden_columns: hidden_headers.map(|(_, text)| text).collect(),
+            entries,
+            sets_talk_channels,
+            sets_listen_channels,
+            ignored_columns,
         })
+    }
+
+    pub fn get_hidden_row_count(&self) -> usize {
+        self.hidden_row_count
     }
 
     pub(crate) fn select_rows(&self, rows: &HashSet<usize>) -> Self {
         let entries = self.entries.iter().filter(|entry| rows.contains(&entry.row));
-        Self { entries: entries.cloned().collect(), ignored_columns: Vec::new(), ..*self }
+        let (ignored_columns, hidden_columns) = Default::default();
+        Self { entries: entries.cloned().collect(), ignored_columns, hidden_columns, ..*self }
+    }
+
+    /// Calls `update_name` on each user's and channel's name. Removes the rows for which it fails,
+    /// and returns one line for each.
+    pub fn update_names(
+        &mut self,
+        mut update_name: impl FnMut(EntityKind, &mut String) -> Result<(), String>,
+    ) -> Vec<String> {
+        let mut removed_rows = Vec::new();
+        self.entries.retain_mut(|Entry { row, name, memberships, .. }| {
+            let mut channels = memberships.iter_mut().map(|membership| &mut membership.channel);
+            let result = update_name(EntityKind::User, name).and_then(|()| {
+                channels.try_for_each(|name| update_name(EntityKind::Channel, name))
+            });
+            result
+                .map_err(|cause| removed_rows.push(format!("row {row} ({name}): {cause}")))
+                .is_ok()
+        });
+        removed_rows
+    }
+
+    /// Returns one line for each row.
+    pub fn describe_rows(&self) -> Vec<String> {
+        let describe_entry = |Entry { name, site, memberships, .. }: &Entry| {
+            let site = site.as_ref().map(|site| format!(" ({site})")).unwrap_or_default();
+            let channels = memberships.iter().map(Membership::to_string);
+            let channels = channels.reduce(|text, channel| text + ", " + &channel);
+            format!("{name}{site}: {}", channels.as_deref().unwrap_or("no channel listed"))
+        };
+        self.entries.iter().map(describe_entry).collect()
     }
 }
 
-fn select_sheet(bytes: &[u8], sheet: Option<&str>) -> Result<Vec<Row>, ParseRosterError> {
+fn select_sheet(bytes: &[u8], sheet: Option<&str>) -> Result<Table, ParseRosterError> {
     let mut tables = read_workbook(bytes)?;
-    tables.retain(|(_, rows)| Header::find(rows).is_some());
+    tables.retain(|(_, table)| Header::find(&table.rows).is_some());
     let names: Vec<_> = tables.iter().map(|(name, _)| name.clone()).collect();
     tables.retain(|(name, _)| sheet.is_none_or(|sheet| fold_name(sheet) == fold_name(name)));
     match <[_; 1]>::try_from(tables) {
-        Ok([(_, rows)]) => Ok(rows),
+        Ok([(_, table)]) => Ok(table),
         Err(_) if names.is_empty() => Err(ParseRosterError::NoHeader),
         Err(_) => Err(ParseRosterError::AmbiguousSheet(names)),
     }
 }
 
 /// Uses the delimiter that reveals the most known columns.
-fn split_text(text: &str) -> Result<Vec<Row>, ParseRosterError> {
+fn split_text(text: &str) -> Result<Table, ParseRosterError> {
     let scores = DELIMITERS.into_iter().filter_map(|delimiter| {
-        let header = Header::find(&read_csv(text, delimiter, MAX_HEADER_ROW_COUNT).ok()?)?;
+        let header = Header::find(&read_csv(text, delimiter, MAX_HEADER_ROW_COUNT).ok()?.rows)?;
         Some((delimiter, header.count_known_columns()))
     });
     let (delimiter, _) =
@@ -110,17 +185,38 @@ fn split_text(text: &str) -> Result<Vec<Row>, ParseRosterError> {
     read_csv(text, delimiter, usize::MAX)
 }
 
-fn parse_entry(row: &Row, header: &Header) -> Result<Entry, ParseRosterError> {
-    let mut entry = Entry { row: row.number, ..Entry::default() };
-    for (index, text) in row.cells.iter().cloned() {
-        match header.columns.get(&index) {
-            Some(Column::Name) => entry.name = text,
-            Some(Column::Site) => entry.site = Some(text),
-            Some(&Column::Channel { listen_only }) => {
+fn parse_entry(
+    Row { number: row, cells }: Row,
+    header: &Header,
+) -> Result<Entry, ParseRosterError> {
+    let mut entry = Entry { row, ..Entry::default() };
+    // The kind of the column that has already used the value of the current merged range.
+    let mut used_as = None;
+    let mut previous_text = String::new();
+    for Cell { column, text, mut defect, is_continuation } in cells {
+        used_as = used_as.filter(|_| is_continuation && text == previous_text);
+        previous_text.clone_from(&text);
+        let kind = match header.columns.get(&column) {
+            None if !is_continuation => return Err(ParseRosterError::MissingHeader { row, text }),
+            None | Some(Column::Ignored) => continue,
+            Some(kind) => *kind,
+        };
+        match used_as.replace(kind) {
+            Some(previous_kind) if previous_kind == kind => continue,
+            Some(_) => defect = Some(CellDefect::MergedAcrossKinds),
+            None => {}
+        }
+        if let Some(defect) = defect {
+            let column = rust_xlsxwriter::utility::column_number_to_name(column.min(16_383) as u16);
+            return Err(ParseRosterError::UnreadableCell { row, column, text, defect });
+        }
+        match kind {
+            Column::Name => entry.name = text,
+            Column::Site => entry.site = Some(text),
+            Column::Channel { listen_only } => {
                 entry.memberships.push(Membership { channel: text, listen_only })
             }
-            Some(Column::Ignored) => {}
-            None => return Err(ParseRosterError::MissingHeader { row: row.number, text }),
+            Column::Ignored => {}
         }
     }
     Ok(entry)

@@ -1,11 +1,12 @@
 //! Compares a roster with a snapshot, and derives the operations that make them agree.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use quayvox_routing::operation::{AddChannel, AddUser, UpdateUser};
 use quayvox_routing::{
-    EntityKind, MAX_CHANNELS_PER_USER, Operation, Snapshot, User, fold_name, normalize_name,
+    EntityKind, MAX_CHANNELS_PER_USER, MAX_OPERATION_COUNT, NameResolver, Operation, Snapshot,
+    User, fold_name, normalize_name,
 };
 use serde::{Deserialize, Serialize};
 
@@ -25,49 +26,94 @@ pub struct PlanOptions {
 pub struct Plan {
     pub preview: RosterPreview,
     pub(crate) operations: Vec<Operation>,
+    /// The first issue of each row.
+    invalid_rows: BTreeMap<usize, String>,
 }
 
 impl Plan {
+    pub fn get_operations(&self) -> &[Operation] {
+        &self.operations
+    }
+
     pub fn into_operations(self) -> Result<Vec<Operation>, InvalidRoster> {
         self.preview.check_issues().map(|()| self.operations)
     }
 }
 
 impl Roster {
+    /// An error from `authorize_operation` becomes an issue of the operation's row.
     pub fn plan_change(
         &self,
         snapshot: &Snapshot,
         options: PlanOptions,
-        mut needs_confirmation: impl FnMut(&Operation) -> bool,
+        authorize_operation: impl Fn(&Operation) -> Result<(), String>,
     ) -> Plan {
+        let resolver = NameResolver::new(snapshot);
+        let first_rows = self.entries.iter().rev().map(|entry| {
+            (fold_name(&resolver.resolve_name(EntityKind::User, &entry.name)), entry.row)
+        });
         let mut planner = Planner {
             roster: self,
             snapshot,
             options,
-            first_rows: self
-                .entries
-                .iter()
-                .rev()
-                .map(|entry| (fold_name(&entry.name), entry.row))
-                .collect(),
+            first_rows: first_rows.collect(),
+            resolver,
             new_channels: HashMap::new(),
             indexes: Default::default(),
             operations: Vec::new(),
+            invalid_rows: BTreeMap::new(),
             preview: RosterPreview {
                 version: snapshot.revision.version,
                 row_count: self.entries.len(),
                 ignored_columns: self.ignored_columns.clone(),
+                hidden_columns: self.hidden_columns.clone(),
+                hidden_row_count: self.hidden_row_count,
                 ..RosterPreview::default()
             },
         };
         for entry in &self.entries {
-            let Some(mut change) = planner.resolve_entry(entry) else { continue };
+            let Some(change) = planner.resolve_entry(entry) else { continue };
             let operations = derive_operations(&change, snapshot);
-            change.needs_confirmation = operations.iter().any(&mut needs_confirmation);
+            if let Err(message) = operations.iter().try_for_each(&authorize_operation) {
+                planner.report_issue::<()>(entry.row, message, None);
+                continue;
+            }
             planner.preview.changes.extend((!operations.is_empty()).then_some(change));
             planner.operations.extend(operations);
+            if planner.operations.len() > MAX_OPERATION_COUNT {
+                let message = format!(
+                    "the roster exceeds the limit of {MAX_OPERATION_COUNT} joins, leaves and moves in one change; split it before this row"
+                );
+                planner.report_issue::<()>(entry.row, message, None);
+                planner.preview.changes.clear();
+                // Omitting single rows does not correct this.
+                planner.invalid_rows.clear();
+                break;
+            }
         }
-        Plan { preview: planner.preview, operations: planner.operations }
+        let Planner { preview, operations, invalid_rows, .. } = planner;
+        Plan { preview, operations, invalid_rows }
+    }
+
+    /// Like [`Self::plan_change`], but omits the rows with an issue, and returns one line for each.
+    pub fn plan_valid_rows(
+        mut self,
+        snapshot: &Snapshot,
+        options: PlanOptions,
+        authorize_operation: impl Fn(&Operation) -> Result<(), String>,
+    ) -> (Plan, Vec<String>) {
+        let plan = self.plan_change(snapshot, options, &authorize_operation);
+        if plan.invalid_rows.is_empty() {
+            return (plan, Vec::new());
+        }
+        let omitted =
+            self.entries.extract_if(.., |entry| plan.invalid_rows.contains_key(&entry.row));
+        let lines = omitted
+            .map(|Entry { row, name, .. }| {
+                format!("row {row} ({name}): {}", plan.invalid_rows[&row])
+            })
+            .collect();
+        (self.plan_change(snapshot, options, authorize_operation), lines)
     }
 }
 
@@ -75,6 +121,8 @@ struct Planner<'a> {
     roster: &'a Roster,
     snapshot: &'a Snapshot,
     options: PlanOptions,
+    resolver: NameResolver<'a>,
+    invalid_rows: BTreeMap<usize, String>,
     /// Keyed by folded name, as is `new_channels`.
     first_rows: HashMap<String, usize>,
     new_channels: HashMap<String, String>,
@@ -96,12 +144,13 @@ impl Planner<'_> {
             );
         }
         let previous_issue_count = self.preview.issue_count;
-        let user = snapshot.find_user(&entry.name).map(Arc::as_ref);
-        let name = self.resolve_user(entry, user);
+        let name = self.resolver.resolve_name(EntityKind::User, &entry.name);
+        let user = snapshot.find_user(&name).map(Arc::as_ref);
+        let name = self.resolve_user(row, &name, user);
         let site = entry.site.as_deref().and_then(|name| {
             snapshot
                 .topology
-                .find_site(name)
+                .find_site(&self.resolver.resolve_name(EntityKind::Site, name))
                 .or_else(|| self.report_unknown_name(row, EntityKind::Site, name))
         });
         let home_site = user.and_then(|user| snapshot.topology.sites.get(&user.site?));
@@ -136,8 +185,7 @@ impl Planner<'_> {
         })
     }
 
-    fn resolve_user(&mut self, entry: &Entry, user: Option<&User>) -> Option<String> {
-        let &Entry { row, ref name, .. } = entry;
+    fn resolve_user(&mut self, row: usize, name: &str, user: Option<&User>) -> Option<String> {
         let first_row = self.first_rows[&fold_name(name)];
         match user {
             _ if name.is_empty() => self.report_issue(row, "the name is empty".into(), None),
@@ -155,6 +203,7 @@ impl Planner<'_> {
 
     /// A new channel belongs to `site`, that of its first member.
     fn resolve_channel(&mut self, row: usize, name: &str, site: Option<&str>) -> Option<String> {
+        let name = &self.resolver.resolve_name(EntityKind::Channel, name);
         if let Some(channel) = self.snapshot.find_channel(name) {
             return Some(channel.name.to_string());
         }
@@ -196,6 +245,7 @@ impl Planner<'_> {
         subject: Option<(EntityKind, &str)>,
     ) -> Option<T> {
         self.preview.issue_count += 1;
+        self.invalid_rows.entry(row).or_insert_with(|| message.clone());
         if self.preview.issues.len() < MAX_LISTED_ISSUE_COUNT {
             let suggestion = subject.and_then(|(kind, name)| self.suggest_name(kind, name));
             self.preview.issues.push(RowIssue { row, message, suggestion });

@@ -13,6 +13,12 @@ pub struct RosterPreview {
     pub row_count: usize,
     pub new_channels: Vec<String>,
     pub ignored_columns: Vec<String>,
+    /// The headers of hidden columns, which are ignored.
+    #[serde(default)]
+    pub hidden_columns: Vec<String>,
+    /// How many of the rows are hidden or filtered out. They apply like the others.
+    #[serde(default)]
+    pub hidden_row_count: usize,
     pub changes: Vec<UserChange>,
     /// A roster with any issue cannot be applied.
     pub issue_count: usize,
@@ -36,7 +42,7 @@ pub struct UserChange {
     pub site: Option<String>,
     pub before: Vec<Membership>,
     pub after: Vec<Membership>,
-    /// The user leaves a safety-critical channel that is in use.
+    /// The user stops speaking or hearing in a safety-critical channel that is in use.
     pub needs_confirmation: bool,
 }
 
@@ -60,6 +66,12 @@ impl RosterPreview {
             0 => Ok(()),
             issue_count => Err(InvalidRoster { issue_count, issues: self.issues.clone() }),
         }
+    }
+}
+
+impl fmt::Display for Membership {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}{}", self.channel, if self.listen_only { " (listen)" } else { "" })
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::cell::OnceCell;
 
-use quayvox_routing::fold_name;
+use quayvox_routing::transliterate_name;
 
 /// The names of one kind of entity, collected at the first search.
 #[derive(Default)]
@@ -17,7 +17,7 @@ struct Spelling {
 
 impl Spelling {
     fn new(name: &str) -> Self {
-        let text = fold_name(name).replace('æ', "ae").replace('ø', "oe").replace("a\u{30a}", "aa");
+        let text = transliterate_name(name);
         let mut words: Vec<_> = text.split([' ', ',']).filter(|word| !word.is_empty()).collect();
         words.sort_unstable_by_key(|word| (word.starts_with(char::is_numeric), *word));
         let text = words.join(" ");

@@ -1,25 +1,98 @@
-//! Reads a CSV or XLSX file as rows of non-empty text cells.
+//! Rows of non-empty text cells, and their CSV reader.
 
-use std::io::{self, Cursor, Read};
+use std::collections::BTreeSet;
 
-use calamine::{Data, Reader, SheetType, SheetVisible, Xlsx};
 use chardetng::{EncodingDetector, Iso2022JpDetection, Utf8Detection};
+use quayvox_routing::normalize_spacing;
 
 use crate::{MAX_ROW_COUNT, ParseRosterError};
 
-const MAX_UNCOMPRESSED_SIZE: usize = 128 << 20;
 const MAX_CELL_COUNT: usize = 4_000_000;
-const MAX_SHEET_COUNT: usize = 100;
 /// Longer than any name. A workbook can repeat one long string in every cell, so the rest is cut.
-const MAX_CELL_LENGTH: usize = 200;
+pub const MAX_CELL_LENGTH: usize = 200;
 /// A spreadsheet evaluates a CSV cell that starts with one of these.
 const FORMULA_PREFIXES: [char; 4] = ['=', '+', '-', '@'];
+
+/// Why a cell's text cannot be used as a name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CellDefect {
+    #[error("is a formula error; correct the formula")]
+    FormulaError,
+    #[error(
+        "is a formula with no stored result; open the file in a spreadsheet program, and save it"
+    )]
+    Uncalculated,
+    #[error("has a date or number format that is not read; enter the name as text")]
+    AmbiguousFormat,
+    #[error("is struck through; clear the cell, or remove the strikethrough")]
+    Strikethrough,
+    #[error("is merged across columns of different kinds; unmerge it, or remove the row")]
+    MergedAcrossKinds,
+}
+
+#[derive(Clone, PartialEq)]
+pub struct Cell {
+    pub column: usize,
+    /// Trimmed.
+    pub text: String,
+    pub defect: Option<CellDefect>,
+    /// The cell is merged with the one in the previous column.
+    pub is_continuation: bool,
+}
+
+impl Cell {
+    pub fn new(column: usize, text: &str, defect: Option<CellDefect>) -> Self {
+        let text = clip_text(text);
+        let defect = defect.or(is_formula_error(text).then_some(CellDefect::FormulaError));
+        Self { column, text: text.into(), defect, is_continuation: false }
+    }
+}
 
 pub struct Row {
     /// As a spreadsheet shows it, from 1.
     pub number: usize,
-    /// Column indices and trimmed text.
-    pub cells: Vec<(usize, String)>,
+    pub cells: Vec<Cell>,
+}
+
+#[derive(Default)]
+pub struct Table {
+    pub rows: Vec<Row>,
+    /// Row numbers.
+    pub hidden_rows: BTreeSet<usize>,
+    /// The row number and text of each cell in a hidden column. They are not in `rows`.
+    pub hidden_cells: Vec<(usize, String)>,
+    /// The first row with a quotation mark that encloses further rows.
+    pub unclosed_quote_row: Option<usize>,
+}
+
+impl Table {
+    pub fn remove_hidden_columns(&mut self, columns: &BTreeSet<usize>) {
+        for Row { number, cells } in &mut self.rows {
+            let hidden = cells.extract_if(.., |cell| columns.contains(&cell.column));
+            self.hidden_cells.extend(hidden.map(|cell| (*number, cell.text)));
+        }
+        self.rows.retain(|row| !row.cells.is_empty());
+    }
+}
+
+/// Trims `text`, and keeps at most `MAX_CELL_LENGTH` characters.
+pub fn clip_text(text: &str) -> &str {
+    let text = text.trim();
+    text.char_indices().nth(MAX_CELL_LENGTH).map_or(text, |(index, _)| &text[..index])
+}
+
+/// Recognizes error values as a CSV file holds them, in any language: `#N/A`, `#VÆRDI!`, `Err:502`,
+/// and the `###` of a narrow column.
+fn is_formula_error(text: &str) -> bool {
+    if let Some(code) = text.strip_prefix("Err:").or(text.strip_prefix("Fejl:")) {
+        return code.parse::<u16>().is_ok();
+    }
+    text.strip_prefix('#').is_some_and(|name| {
+        let is_error_name = name.starts_with(char::is_uppercase)
+            && !name.contains(char::is_lowercase)
+            && name.contains(['/', '!', '?']);
+        is_error_name || name.starts_with("##")
+    })
 }
 
 /// Returns whether `text` takes a leading apostrophe in a CSV file.
@@ -32,30 +105,35 @@ pub fn check_limit(count: usize, limit: usize, unit: &'static str) -> Result<(),
 }
 
 #[derive(Default)]
-struct TableBuilder {
+pub struct TableBuilder {
     rows: Vec<Row>,
     cell_count: usize,
 }
 
 impl TableBuilder {
-    fn add_cell(
-        &mut self,
-        number: usize,
-        column: usize,
-        text: &str,
-    ) -> Result<(), ParseRosterError> {
-        // Text that is pasted from a web page has no-break spaces.
-        let text = text.chars().take(MAX_CELL_LENGTH).collect::<String>().replace('\u{a0}', " ");
-        if !text.trim().is_empty() {
-            let cell = (column, text.trim().into());
+    pub fn add_cell(&mut self, row_number: usize, cell: Cell) -> Result<(), ParseRosterError> {
+        self.count_cells(1)?;
+        self.push_cell(row_number, cell)
+    }
+
+    pub fn count_cells(&mut self, count: usize) -> Result<(), ParseRosterError> {
+        self.cell_count += count;
+        check_limit(self.cell_count, MAX_CELL_COUNT, "cells")
+    }
+
+    /// Appends a cell that is already counted.
+    pub fn push_cell(&mut self, number: usize, cell: Cell) -> Result<(), ParseRosterError> {
+        if !normalize_spacing(&cell.text).is_empty() {
             match self.rows.last_mut().filter(|row| row.number == number) {
                 Some(row) => row.cells.push(cell),
                 None => self.rows.push(Row { number, cells: vec![cell] }),
             }
         }
-        self.cell_count += 1;
-        check_limit(self.rows.len(), MAX_ROW_COUNT, "rows")?;
-        check_limit(self.cell_count, MAX_CELL_COUNT, "cells")
+        check_limit(self.rows.len(), MAX_ROW_COUNT, "rows")
+    }
+
+    pub fn take_rows(&mut self) -> Vec<Row> {
+        std::mem::take(&mut self.rows)
     }
 }
 
@@ -72,62 +150,38 @@ pub fn read_csv(
     text: &str,
     delimiter: u8,
     max_row_count: usize,
-) -> Result<Vec<Row>, ParseRosterError> {
+) -> Result<Table, ParseRosterError> {
     let mut reader = csv::ReaderBuilder::new()
         .delimiter(delimiter)
         .has_headers(false)
         .flexible(true)
         .from_reader(text.as_bytes());
-    let (mut table, mut number) = (TableBuilder::default(), 0);
+    let (mut table, mut number, mut unclosed_quote_row) = (TableBuilder::default(), 0, None);
     let mut record = csv::StringRecord::new();
     while table.rows.len() < max_row_count && reader.read_record(&mut record)? {
         // The reader skips empty lines, and reports the position before them.
         let start = record.position().map_or(0, |position| position.byte() as usize);
         number += 1 + text.bytes().skip(start).take_while(|byte| *byte == b'\n').count();
+        let source = text.get(start..reader.position().byte() as usize).unwrap_or_default();
+        if encloses_rows(&record, source, delimiter) {
+            unclosed_quote_row.get_or_insert(number);
+        }
         for (column, cell) in record.iter().enumerate() {
             let unescaped = cell.strip_prefix('\'').filter(|rest| needs_formula_escape(rest));
-            table.add_cell(number, column, unescaped.unwrap_or(cell))?;
+            table.add_cell(number, Cell::new(column, unescaped.unwrap_or(cell), None))?;
         }
     }
-    Ok(table.rows)
+    Ok(Table { rows: table.rows, unclosed_quote_row, ..Table::default() })
 }
 
-/// Returns the name and the rows of each visible worksheet.
-pub fn read_workbook(bytes: &[u8]) -> Result<Vec<(String, Vec<Row>)>, ParseRosterError> {
-    let size = measure_uncompressed_size(bytes).map_err(calamine::XlsxError::Zip)?;
-    check_limit(size, MAX_UNCOMPRESSED_SIZE, "bytes when uncompressed")?;
-    let mut workbook = Xlsx::new(Cursor::new(bytes))?;
-    let mut sheets = workbook.sheets_metadata().to_vec();
-    sheets.retain(|sheet| {
-        sheet.typ == SheetType::WorkSheet && sheet.visible == SheetVisible::Visible
-    });
-    check_limit(sheets.len(), MAX_SHEET_COUNT, "sheets")?;
-    let (mut table, mut tables) = (TableBuilder::default(), Vec::new());
-    for sheet in sheets {
-        // A dense range would allocate every cell between two distant ones.
-        let mut cells = workbook.worksheet_cells_reader(&sheet.name)?;
-        while let Some(cell) = cells.next_cell()? {
-            let (row, column) = cell.get_position();
-            let text = match cell.get_value() {
-                calamine::DataRef::SharedString(text) => *text,
-                value => &Data::from(value.clone()).to_string(),
-            };
-            table.add_cell(row as usize + 1, column as usize, text)?;
-        }
-        tables.push((sheet.name, std::mem::take(&mut table.rows)));
-    }
-    Ok(tables)
-}
-
-/// Stops just past the limit. The sizes that an archive declares may be false.
-fn measure_uncompressed_size(bytes: &[u8]) -> zip::result::ZipResult<usize> {
-    let mut archive = zip::ZipArchive::new(Cursor::new(bytes))?;
-    let mut size = 0;
-    for index in 0..archive.len() {
-        size += io::copy(
-            &mut archive.by_index(index)?.take(MAX_UNCOMPRESSED_SIZE as u64 + 1 - size),
-            &mut io::sink(),
-        )?;
-    }
-    Ok(size as usize)
+/// Returns whether a field of several lines is not properly quoted in `source`, the text of
+/// `record`, or holds a line that reaches the field's own column, as a row would.
+fn encloses_rows(record: &csv::StringRecord, mut source: &str, delimiter: u8) -> bool {
+    record.iter().enumerate().filter(|(_, field)| field.contains('\n')).any(|(column, field)| {
+        let quoted = format!("\"{}\"", field.replace('"', "\"\""));
+        let Some((_, remainder)) = source.split_once(&quoted) else { return true };
+        source = remainder;
+        let is_row = |line: &str| line.matches(char::from(delimiter)).count() >= column.max(1);
+        field.lines().skip(1).any(is_row)
+    })
 }

@@ -31,7 +31,7 @@ fn create_port() -> Snapshot {
 }
 
 fn plan_file(snapshot: &Snapshot, file: impl AsRef<[u8]>, options: PlanOptions) -> Plan {
-    Roster::parse(file.as_ref(), None).unwrap().plan_change(snapshot, options, |_| false)
+    Roster::parse(file.as_ref(), None).unwrap().plan_change(snapshot, options, |_| Ok(()))
 }
 
 /// Each sheet is a name, and text with `;` between cells.
@@ -93,7 +93,7 @@ fn unknown_and_duplicate_names_get_a_row_and_a_suggestion() {
 
 #[test]
 fn an_ambiguous_or_oversized_file_is_refused_with_its_cause() {
-    let two_shifts = create_workbook(&[("Dag", "Navn\nAnna"), ("Nat", "Navn\nAnne")]);
+    let two_shifts = create_workbook(&[("Dag", "Navn;Kanal\nAnna"), ("Nat", "Navn;Kanal\nAnne")]);
     assert!(Roster::parse(&two_shifts, Some("nat")).is_ok());
     for (file, expected_text) in [
         (&b""[..], "no header row"),
@@ -178,7 +178,7 @@ proptest! {
         for format in [ExportFormat::Csv, ExportFormat::Xlsx] {
             let mut file = export_roster(&snapshot, format).unwrap();
             edits.iter().for_each(|(index, byte)| *index.get_mut(&mut file) = *byte);
-            let plan = Roster::parse(&file, None).map(|roster| roster.plan_change(&snapshot, CREATE_ALL, |_| false));
+            let plan = Roster::parse(&file, None).map(|roster| roster.plan_change(&snapshot, CREATE_ALL, |_| Ok(())));
             if let Ok(Ok(operations)) = plan.map(Plan::into_operations) {
                 let change = Change { operations };
                 prop_assert!(change.operations.is_empty() || snapshot.apply_change(&change).is_ok());
@@ -202,7 +202,7 @@ fn only_a_row_that_requests_another_change_conflicts_with_a_concurrent_one() {
         let file = format!("Navn;Kanal\nAnna Bæk;{channel}\nAnne Bæk;Sjak 2");
         let roster = Roster::parse(file.as_bytes(), None).unwrap();
         let current = apply_operations(&base, vec![concurrent]);
-        let mut plan = roster.plan_change(&current, PlanOptions::default(), |_| false);
+        let mut plan = roster.plan_change(&current, PlanOptions::default(), |_| Ok(()));
         let conflicts = plan.remove_concurrent_changes(&roster, &base, &current);
         assert_eq!(Vec::from_iter(conflicts.iter().map(|change| change.row)), conflicting_rows);
         assert_eq!(plan.into_operations().unwrap().len(), operation_count);

@@ -5,28 +5,34 @@
 //! a frame may reach a listener.
 
 mod delta;
+mod description;
 mod editor;
 mod entities;
 mod gate;
 mod ids;
 mod names;
 pub mod operation;
+mod operation_names;
 mod records;
 mod recovery;
 mod restore;
 mod snapshot;
+mod spelling;
 mod topology;
 mod view;
 
 pub use delta::{Applied, AppliedBatch, ApplyDeltaError, Delta};
+pub use description::{describe_operation, summarize_operations};
 pub use editor::{ApplyChangeError, MAX_CHANNELS_PER_USER, MAX_OPERATION_COUNT, OperationError};
 pub use entities::{Channel, ChannelSlice, Speaker, User};
 pub use gate::{Denial, Route, SpeakRight, Verdict, evaluate_gate};
 pub use ids::*;
 pub use names::{EntityKind, MAX_NAME_LENGTH, fold_name, normalize_name};
-pub use operation::{Change, Operation};
+pub use operation::{Change, Operation, PublicOperation};
+pub use operation_names::NameUse;
 pub use records::DecodeError;
 pub use recovery::{RecoveryData, RecoveryUpdate};
 pub use snapshot::{Affected, ChainHash, Snapshot};
+pub use spelling::{NameResolver, TextSearch, normalize_spacing, transliterate_name};
 pub use topology::{Node, Role, Site, Topology, compute_rendezvous_score};
 pub use view::{ApplyViewError, View, ViewUpdate};

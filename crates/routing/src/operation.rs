@@ -1,4 +1,5 @@
-//! Routing changes. The same types are the API's JSON, and the protobuf in the log and in deltas.
+//! Routing changes. An [`Operation`] is stored in the log and in deltas, and shown in the audit log.
+//! Clients can submit only a [`PublicOperation`].
 //! Operations refer to entities by name, so that one batch can create and use them.
 
 use serde::{Deserialize, Serialize};
@@ -25,7 +26,7 @@ impl From<Operation> for Change {
     }
 }
 
-macro_rules! define_operations {
+macro_rules! define_records {
     ($($(#[$attribute:meta])* $name:ident = $tag:tt $fields:tt)*) => {
         #[derive(Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema, prost::Oneof)]
         #[serde(tag = "op", rename_all = "snake_case")]
@@ -48,7 +49,27 @@ macro_rules! define_operations {
     };
 }
 
-define_operations! {
+macro_rules! define_operations {
+    (public { $($(#[$attribute:meta])* $name:ident = $tag:tt $fields:tt)* } internal { $($internal:tt)* }) => {
+        define_records!($($(#[$attribute])* $name = $tag $fields)* $($internal)*);
+
+        #[derive(Deserialize, ToSchema)]
+        #[serde(tag = "op", rename_all = "snake_case")]
+        pub enum PublicOperation {
+            $($name($name),)*
+        }
+
+        impl From<PublicOperation> for Operation {
+            fn from(operation: PublicOperation) -> Self {
+                match operation {
+                    $(PublicOperation::$name(fields) => Self::$name(fields),)*
+                }
+            }
+        }
+    };
+}
+
+define_operations! { public {
     AddSite = 1 {
         #[prost(string, tag = 1)] pub name: String,
     }
@@ -148,13 +169,24 @@ define_operations! {
     Unmute = 16 {
         #[prost(string, tag = 1)] pub user: String,
     }
+    RevokeHeadset = 18 {
+        #[prost(string, tag = 1)] pub user: String,
+        #[prost(uint32, tag = 2)] pub headset: u32,
+    }
+} internal {
+    /// Makes a certificate valid, so only its issuer adds one.
     AddHeadset = 17 {
         #[prost(string, tag = 1)] pub user: String,
         #[prost(uint32, tag = 2)] pub headset: u32,
     }
-    RevokeHeadset = 18 {
-        #[prost(string, tag = 1)] pub user: String,
-        #[prost(uint32, tag = 2)] pub headset: u32,
+}}
+
+impl PublicOperation {
+    /// For `#[serde(deserialize_with)]`: refuses internal operations.
+    pub fn deserialize_list<'de, D: serde::Deserializer<'de>>(
+        deserializer: D,
+    ) -> Result<Vec<Operation>, D::Error> {
+        Ok(Vec::<Self>::deserialize(deserializer)?.into_iter().map(Into::into).collect())
     }
 }
 
@@ -189,6 +221,11 @@ impl Operation {
 
     pub fn unmute_user(user: &str) -> Self {
         Unmute { user: user.into() }.into()
+    }
+
+    pub fn changes_topology(&self) -> bool {
+        use Operation::{AddNode, AddSite, RemoveNode, RemoveSite, UpdateNode};
+        matches!(self, AddSite(_) | RemoveSite(_) | AddNode(_) | UpdateNode(_) | RemoveNode(_))
     }
 
     /// Returns the name of the user that the operation creates or changes.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use jiff::Timestamp;
-use quayvox_routing::{Change, HeadsetId, Lineage, Operation, Version};
+use quayvox_routing::{Change, HeadsetId, Lineage, Operation, PublicOperation, Version};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -14,12 +14,14 @@ pub struct ChangeRequest {
     #[serde(default = "crate::generate_key")]
     pub key: String,
     /// Applied in order and atomically.
+    #[serde(deserialize_with = "PublicOperation::deserialize_list")]
+    #[schema(value_type = Vec<PublicOperation>)]
     pub operations: Vec<Operation>,
     /// The change is a conflict unless this is the current version.
     pub expected_version: Option<Version>,
     /// The change is a conflict if a user that it names has changed after this version.
     pub base_version: Option<Version>,
-    /// Allows taking users out of safety-critical channels that are in use.
+    /// Allows ending someone's speech or hearing in a safety-critical channel that is in use.
     #[serde(default)]
     pub confirmed: bool,
 }
@@ -53,6 +55,9 @@ pub struct RosterAcknowledgement {
     pub is_empty: bool,
     /// The users who keep a newer change instead of their row. Null in the answer to a retry.
     pub skipped_users: Option<BTreeSet<String>>,
+    /// How many of the applied rows are hidden or filtered out in the file.
+    #[serde(default)]
+    pub hidden_row_count: usize,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

@@ -1,7 +1,7 @@
 //! Changes that apply at a set time.
 
 use jiff::Timestamp;
-use quayvox_routing::{Operation, Version};
+use quayvox_routing::{Operation, PublicOperation, Version};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -16,6 +16,8 @@ pub struct ScheduleRequest {
     pub time_zone: Option<String>,
     /// At most 1,024 characters; default: a summary of the operations.
     pub description: Option<String>,
+    #[serde(deserialize_with = "PublicOperation::deserialize_list")]
+    #[schema(value_type = Vec<PublicOperation>)]
     pub operations: Vec<Operation>,
 }
 

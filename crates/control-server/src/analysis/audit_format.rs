@@ -3,9 +3,8 @@
 use data_encoding::HEXLOWER;
 use quayvox_api::types::AuditRecord;
 use quayvox_control as control;
-use quayvox_routing::Revision;
+use quayvox_routing::{Revision, describe_operation, summarize_operations};
 
-use super::summary::{describe_operation, summarize_operations};
 use super::to_timestamp;
 
 /// Keeps the operations that `is_match` accepts, and returns `None` if it rejects all.

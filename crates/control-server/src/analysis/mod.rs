@@ -4,7 +4,6 @@ pub mod audit_format;
 pub mod effect;
 pub mod explanation;
 pub mod safety;
-pub mod summary;
 pub mod undo;
 
 pub fn to_timestamp(unix_ms: i64) -> jiff::Timestamp {

@@ -1,65 +1,172 @@
-//! Finds operations that take a user out of a safety-critical channel that is in use.
+//! Finds what a change takes away from safety-critical channels that are in use. It compares the
+//! routes before and after, so the answer does not depend on the operations that made the change.
 
-use std::collections::HashMap;
+use std::collections::BTreeSet;
 
-use quayvox_routing::operation::{Leave, Move, RemoveChannel, RemoveUser};
-use quayvox_routing::{Channel, ChannelId, Operation};
+use quayvox_routing::{Change, Channel, ChannelId, Operation, Snapshot, UserId, fold_name};
 
 use crate::state::NodeState;
 
-pub struct SafetyCheck<'a> {
-    state: &'a NodeState,
-    is_protected: HashMap<ChannelId, bool>,
+const MAX_DESCRIBED_LOSS_COUNT: usize = 50;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Loss {
+    /// The channel is no longer safety-critical, so its members get no alarms.
+    Supervision,
+    Membership(UserId),
+    Speech(UserId),
+    Headset(UserId),
 }
 
-impl<'a> SafetyCheck<'a> {
-    pub fn new(state: &'a NodeState) -> Self {
-        Self { state, is_protected: HashMap::new() }
+/// The losses that need a dispatcher's confirmation.
+pub struct SafetyRisks<'a> {
+    state: &'a NodeState,
+    losses: BTreeSet<(ChannelId, Loss)>,
+}
+
+impl<'a> SafetyRisks<'a> {
+    pub fn from_snapshot(state: &'a NodeState, after: &Snapshot) -> Self {
+        Self { state, losses: collect_losses(state, &state.snapshot, after) }
     }
 
-    /// Returns why `operation` needs confirmation, if it does.
-    pub fn describe_risk(&mut self, operation: &Operation) -> Option<String> {
-        let snapshot = &self.state.snapshot;
-        let (subject, channel) = match operation {
-            Operation::Leave(Leave { user, channel })
-            | Operation::Move(Move { user, from: channel, .. }) => {
-                let channel =
-                    snapshot.find_channel(channel).filter(|channel| self.is_protected(channel))?;
-                let user =
-                    snapshot.find_user(user).filter(|user| channel.listeners.contains(&user.id))?;
-                (&*user.name, channel)
-            }
-            Operation::RemoveUser(RemoveUser { user }) => {
-                let user = snapshot.find_user(user)?;
-                (
-                    &*user.name,
-                    snapshot.iter_user_channels(user).find(|channel| self.is_protected(channel))?,
-                )
-            }
-            Operation::RemoveChannel(RemoveChannel { channel }) => (
-                "all members",
-                snapshot.find_channel(channel).filter(|channel| self.is_protected(channel))?,
-            ),
-            _ => return None,
-        };
-        let name = &channel.name;
-        Some(format!(
-            "this takes {subject} out of safety-critical channel {name:?}, which is in use"
-        ))
+    /// An invalid change has no risk, because it never applies.
+    pub fn from_operations(state: &'a NodeState, operations: &[Operation]) -> Self {
+        let applied = has_safety_critical_channel(&state.snapshot)
+            .then(|| state.snapshot.apply_change(&Change { operations: operations.into() }));
+        match applied {
+            Some(Ok(applied)) => Self::from_snapshot(state, &applied.snapshot),
+            _ => Self { state, losses: BTreeSet::new() },
+        }
     }
 
-    /// A channel is in use while two members are online, even in silence, or one talks on it.
-    fn is_protected(&mut self, channel: &Channel) -> bool {
-        let soft = &self.state.soft;
-        let is_in_use = || {
-            let members = || channel.listeners.iter().copied();
-            let mut sessions = members().flat_map(|user| soft.iter_sessions(user));
-            members()
-                .filter(|user| soft.iter_possible_sessions(*user).next().is_some())
-                .nth(1)
-                .is_some()
-                || sessions.any(|session| session.talk_channel == Some(channel.id))
-        };
-        channel.safety_critical && *self.is_protected.entry(channel.id).or_insert_with(is_in_use)
+    /// Returns the names that the affected users have before the change.
+    pub fn collect_user_names(&self) -> BTreeSet<&'a str> {
+        let users = self.losses.iter().filter_map(|(_, loss)| match loss {
+            Loss::Supervision => None,
+            Loss::Membership(id) | Loss::Speech(id) | Loss::Headset(id) => Some(id),
+        });
+        users.map(|id| &*self.state.snapshot.users[id].name).collect()
     }
+
+    /// Returns why the change needs confirmation, if it does.
+    pub fn describe_risks(&self) -> Option<String> {
+        let Snapshot { users, channels, .. } = &self.state.snapshot;
+        let losses: Vec<_> = self.losses.iter().take(MAX_DESCRIBED_LOSS_COUNT).collect();
+        let clauses = losses.chunk_by(|left, right| left.0 == right.0).map(|losses| {
+            let effects = losses.iter().map(|(_, loss)| match loss {
+                Loss::Supervision => "ends its alarms".into(),
+                Loss::Membership(id) => format!("takes {} out", users[id].name),
+                Loss::Speech(id) => format!("silences {}", users[id].name),
+                Loss::Headset(id) => format!("revokes the headset of {}", users[id].name),
+            });
+            let (name, effects) = (&channels[&losses[0].0].name, Vec::from_iter(effects));
+            format!("safety-critical channel {name:?} is in use, and this {}", effects.join(", "))
+        });
+        let text = clauses.reduce(|text, clause| text + "; " + &clause)?;
+        Some(match self.losses.len() - losses.len() {
+            0 => text,
+            omitted_count => format!("{text}; and {omitted_count} more"),
+        })
+    }
+
+    /// Splits `operations`, whose risks these are, into those that apply now and those that are
+    /// held back: each that causes a loss, or depends on one that does. The held-back operations
+    /// use the names that hold after the others.
+    pub fn split_operations(&self, operations: Vec<Operation>) -> (Vec<Operation>, Vec<Operation>) {
+        if self.losses.is_empty() {
+            return (operations, Vec::new());
+        }
+        let is_risk = |&(channel, loss): &(ChannelId, Loss)| {
+            let is_listed = |loss| self.losses.contains(&(channel, loss));
+            match loss {
+                Loss::Membership(id) | Loss::Speech(id) => {
+                    is_listed(Loss::Membership(id)) || is_listed(Loss::Speech(id))
+                }
+                _ => is_listed(loss),
+            }
+        };
+        let (mut snapshot, mut accepted) = (self.state.snapshot.clone(), Vec::new());
+        let mut held_back: Vec<Operation> = Vec::new();
+        for operation in operations {
+            let after = snapshot.apply_change(&operation.clone().into()).ok();
+            let after = after.map(|applied| applied.snapshot);
+            match after
+                .filter(|after| !collect_losses(self.state, &snapshot, after).iter().any(is_risk))
+            {
+                Some(after) => {
+                    snapshot = after;
+                    follow_rename(&operation, &mut held_back);
+                    accepted.push(operation);
+                }
+                None => held_back.push(operation),
+            }
+        }
+        (accepted, held_back)
+    }
+}
+
+pub fn has_safety_critical_channel(snapshot: &Snapshot) -> bool {
+    snapshot.channels.values().any(|channel| channel.safety_critical)
+}
+
+fn follow_rename(rename: &Operation, operations: &mut [Operation]) {
+    let Some((renamed_kind, Some(old_name), Some(new_name))) = rename.get_name_change() else {
+        return;
+    };
+    for operation in operations {
+        operation.visit_names_mut(|kind, _, name| {
+            if kind == renamed_kind && fold_name(name) == fold_name(old_name) {
+                *name = new_name.into();
+            }
+        });
+    }
+}
+
+/// Considers the channels that are safety-critical and in use in `state`.
+fn collect_losses(
+    state: &NodeState,
+    before: &Snapshot,
+    after: &Snapshot,
+) -> BTreeSet<(ChannelId, Loss)> {
+    let affected = after.diff(before);
+    let is_safety_critical = |snapshot: &Snapshot, id: &ChannelId| {
+        snapshot.channels.get(id).is_some_and(|channel| channel.safety_critical)
+    };
+    let unsupervised = affected
+        .channels
+        .iter()
+        .filter(|id| is_safety_critical(before, id) && !is_safety_critical(after, id));
+    let mut losses: BTreeSet<_> = unsupervised.map(|id| (*id, Loss::Supervision)).collect();
+    for user in affected.users.iter().filter_map(|id| before.users.get(id)) {
+        let loses_headset = state.soft.iter_possible_sessions(user.id).any(|session| {
+            before.is_enrolled(user.id, session.headset)
+                && !after.is_enrolled(user.id, session.headset)
+        });
+        for &id in user.channels.iter().filter(|id| is_safety_critical(&state.snapshot, id)) {
+            let can_speak = |snapshot: &Snapshot| {
+                snapshot.get_speak_right(user.id, id).is_some_and(|right| !right.muted)
+            };
+            if after.channels.get(&id).is_none_or(|channel| !channel.listeners.contains(&user.id)) {
+                losses.insert((id, Loss::Membership(user.id)));
+            } else if can_speak(before) && !can_speak(after) {
+                losses.insert((id, Loss::Speech(user.id)));
+            }
+            losses.extend(loses_headset.then_some((id, Loss::Headset(user.id))));
+        }
+    }
+    let mut channels: BTreeSet<_> = losses.iter().map(|(id, _)| *id).collect();
+    channels.retain(|id| {
+        is_safety_critical(&state.snapshot, id) && is_in_use(state, &state.snapshot.channels[id])
+    });
+    losses.retain(|(id, _)| channels.contains(id));
+    losses
+}
+
+/// A channel is in use while two members are online, even in silence, or one talks on it.
+fn is_in_use(state: &NodeState, channel: &Channel) -> bool {
+    let iter_members = || channel.listeners.iter().copied();
+    let is_online = |user: &UserId| state.soft.iter_possible_sessions(*user).next().is_some();
+    let mut sessions = iter_members().flat_map(|user| state.soft.iter_sessions(user));
+    iter_members().filter(is_online).nth(1).is_some()
+        || sessions.any(|session| session.talk_channel == Some(channel.id))
 }

@@ -3,12 +3,12 @@
 use axum::http::header::CONTENT_TYPE;
 use quayvox_api::types::*;
 use quayvox_control::State;
+use quayvox_routing::describe_operation;
 use tokio::task::block_in_place;
 
 use super::prelude::*;
 use super::{build_text_filter, to_timestamp};
 use crate::analysis::audit_format::{describe_record, write_csv};
-use crate::analysis::summary::describe_operation;
 
 const DEFAULT_LIMIT: usize = 100;
 const MAX_LIMIT: usize = 10_000;

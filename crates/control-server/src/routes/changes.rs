@@ -11,7 +11,7 @@ use tokio::task::block_in_place;
 use super::directory::require_user;
 use super::prelude::*;
 use crate::analysis::effect::EffectTracker;
-use crate::analysis::safety::SafetyCheck;
+use crate::analysis::safety::{SafetyRisks, has_safety_critical_channel};
 use crate::analysis::undo::find_undo_conflict;
 
 const MAX_WAIT_MS: u64 = 30_000;
@@ -44,21 +44,11 @@ pub async fn submit_change(
 ) -> HttpResult<Acknowledgement> {
     let ChangeRequest { key, operations, expected_version, base_version, confirmed } = request;
     caller.authorize_operations(&operations)?;
-    let describe_risk = |state: &NodeState| {
-        let mut check = SafetyCheck::new(state);
-        let mut risks = operations.iter().filter_map(|operation| check.describe_risk(operation));
-        let first_risk = risks.next().filter(|_| !state.has_key(&caller.actor, &key))?;
-        Some(match risks.count() {
-            0 => first_risk,
-            other_count => format!("{first_risk}, and {other_count} more operations do likewise"),
-        })
-    };
-    // The read confirms that no earlier attempt has applied, and that a majority is available.
-    if !confirmed
-        && describe_risk(&caller.get_state()).is_some()
-        && let Some(risk) = describe_risk(&*caller.read_state().await?)
-    {
-        return Err(HttpError::new(ErrorCode::ConfirmationRequired, risk));
+    // The check needs current routes, and must know whether an earlier attempt has applied.
+    let is_checked = !confirmed && has_safety_critical_channel(&caller.get_state().snapshot);
+    let state = caller.read_state_allowing_stale(!is_checked).await?;
+    if is_checked && !state.has_key(&caller.actor, &key) {
+        require_no_risk(&block_in_place(|| SafetyRisks::from_operations(&state, &operations)))?;
     }
     let command = ChangeCommand {
         expected_version: expected_version.map(|version| version.0),
@@ -69,6 +59,11 @@ pub async fn submit_change(
     };
     let Revision { lineage, version } = caller.submit_command(&key, command).await?;
     Ok(Acknowledgement { version, lineage, key })
+}
+
+pub fn require_no_risk(risks: &SafetyRisks) -> HttpResult<()> {
+    let message = risks.describe_risks();
+    message.map_or(Ok(()), |message| Err(HttpError::new(ErrorCode::ConfirmationRequired, message)))
 }
 
 /// Get the headsets that have not applied a change

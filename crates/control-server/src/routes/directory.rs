@@ -1,7 +1,7 @@
 //! Reads of users, channels and the whole snapshot.
 
 use quayvox_api::types::*;
-use quayvox_routing::{Channel, SiteId, Snapshot, User};
+use quayvox_routing::{Channel, EntityKind, NameResolver, SiteId, Snapshot, User};
 use tokio::task::block_in_place;
 
 use super::build_text_filter;
@@ -54,7 +54,8 @@ async fn list_channels(caller: Caller, Query(query): Query<ListQuery>) -> HttpRe
     responses((status = OK, body = ChannelDetails)))]
 async fn get_channel(caller: Caller, Query(query): Query<NameQuery>) -> JsonResult<ChannelDetails> {
     let state = caller.read_state_allowing_stale(query.stale).await?;
-    let channel = state.snapshot.find_channel(&query.name);
+    let name = NameResolver::new(&state.snapshot).resolve_name(EntityKind::Channel, &query.name);
+    let channel = state.snapshot.find_channel(&name);
     let channel = channel.ok_or_else(|| HttpError::not_found("channel", &query.name))?;
     Ok(Json(describe_channel(&state, channel)))
 }
@@ -84,10 +85,12 @@ fn build_filter(
 }
 
 pub fn require_site(snapshot: &Snapshot, name: &str) -> HttpResult<SiteId> {
+    let name = &NameResolver::new(snapshot).resolve_name(EntityKind::Site, name);
     Ok(snapshot.topology.find_site(name).ok_or_else(|| HttpError::not_found("site", name))?.id)
 }
 
 pub fn require_user<'a>(snapshot: &'a Snapshot, name: &str) -> HttpResult<&'a User> {
+    let name = &NameResolver::new(snapshot).resolve_name(EntityKind::User, name);
     Ok(snapshot.find_user(name).ok_or_else(|| HttpError::not_found("user", name))?)
 }
 

@@ -16,14 +16,14 @@ use std::sync::Arc;
 
 use axum::Router;
 use axum::extract::Request;
-use axum::http::{HeaderValue, Method, Uri, header};
+use axum::http::{HeaderValue, Method, StatusCode, Uri, header};
 use axum::middleware::Next;
 use axum::routing::get;
 use quayvox_api::types::{ApiError, ErrorCode};
-use quayvox_routing::fold_name;
+use quayvox_routing::TextSearch;
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
-use utoipa::openapi::{Content, Ref, ResponseBuilder};
+use utoipa::openapi::{Content, Ref, RefOr, ResponseBuilder};
 
 use self::prelude::*;
 use crate::analysis::to_timestamp;
@@ -83,6 +83,13 @@ fn add_shared_definitions(document: &mut utoipa::openapi::OpenApi) {
         .build();
     for item in document.paths.paths.values_mut() {
         for operation in item.get.iter_mut().chain(&mut item.post) {
+            for (status, response) in &mut operation.responses.responses {
+                if let (Ok(status), RefOr::T(response)) = (status.parse::<StatusCode>(), response)
+                    && response.description.is_empty()
+                {
+                    response.description = status.canonical_reason().unwrap_or_default().into();
+                }
+            }
             operation.responses.responses.insert("default".into(), error.clone().into());
         }
     }
@@ -130,10 +137,10 @@ async fn allow_other_origins(request: Request, next: Next) -> Response {
     }
 }
 
-/// Accepts each text that contains `search`, without regard to case.
+/// Accepts each text that contains `search`, in any letter case or spelling.
 fn build_text_filter(search: Option<&str>) -> impl Fn(&str) -> bool + use<> {
-    let search = search.map(fold_name);
-    move |text| search.as_ref().is_none_or(|search| fold_name(text).contains(search))
+    let search = search.map(TextSearch::new);
+    move |text| search.as_ref().is_none_or(|search| search.matches_text(text))
 }
 
 /// Returns the Unix time in milliseconds after `lifetime_s`.

@@ -20,7 +20,7 @@ use utoipa::IntoParams;
 use super::changes::submit_change;
 use super::prelude::*;
 use super::schedules::add_schedule;
-use crate::analysis::safety::SafetyCheck;
+use crate::analysis::safety::SafetyRisks;
 use crate::http::Body;
 use crate::previews::PreviewSnapshots;
 use crate::scheduler::ScheduledWork;
@@ -73,12 +73,7 @@ impl RosterQuery {
     }
 
     fn plan_change(&self, roster: &Roster, state: &NodeState) -> Plan {
-        let mut check = SafetyCheck::new(state);
-        block_in_place(|| {
-            roster.plan_change(&state.snapshot, self.get_options(), |operation| {
-                check.describe_risk(operation).is_some()
-            })
-        })
+        block_in_place(|| roster.plan_change(&state.snapshot, self.get_options(), |_| Ok(())))
     }
 
     /// Removes from `plan` the users who were reassigned after `base_version`, and returns those
@@ -128,8 +123,15 @@ async fn preview_roster(
     let roster = query.parse_roster(&file)?;
     let state = caller.read_state().await?;
     block_in_place(|| caller.server.previews.record_snapshot(&state.snapshot));
-    let plan = query.plan_change(&roster, &state);
-    Ok(block_in_place(|| Json(plan.preview).into_response()))
+    let mut plan = query.plan_change(&roster, &state);
+    Ok(block_in_place(|| {
+        let names =
+            SafetyRisks::from_operations(&state, plan.get_operations()).collect_user_names();
+        for change in &mut plan.preview.changes {
+            change.needs_confirmation = names.contains(change.user.as_str());
+        }
+        Json(plan.preview).into_response()
+    }))
 }
 
 /// Apply a roster atomically
@@ -155,9 +157,10 @@ async fn apply_roster(
         HEXLOWER.encode(&digest.as_ref()[..8]),
         query.sheet.as_deref().unwrap_or_default()
     );
+    let hidden_row_count = roster.get_hidden_row_count();
     let acknowledge = |Revision { lineage, version }, skipped_users| {
         let acknowledgement = Acknowledgement { version, lineage, key: key.clone() };
-        RosterAcknowledgement { acknowledgement, is_empty: false, skipped_users }
+        RosterAcknowledgement { acknowledgement, is_empty: false, skipped_users, hidden_row_count }
     };
     let find_earlier_result = |state: &NodeState| {
         let revision = state.get_key_result(&caller.actor, &key)?.clone().ok()?;

@@ -6,12 +6,13 @@ use quayvox_api::parse_time;
 use quayvox_api::types::*;
 use quayvox_control::{Command, ScheduledChange};
 use quayvox_routing::operation::{Leave, Move};
-use quayvox_routing::{Change, Operation, Snapshot, Version};
+use quayvox_routing::{
+    Change, Operation, Snapshot, Version, describe_operation, summarize_operations,
+};
 use tokio::task::block_in_place;
 
 use super::prelude::*;
 use super::to_timestamp;
-use crate::analysis::summary::{describe_operation, summarize_operations};
 use crate::scheduler::ScheduledWork;
 
 const MAX_DESCRIPTION_LENGTH: usize = 1024;

@@ -49,7 +49,7 @@ fn board_sends_a_snapshot_and_then_increments_until_the_token_is_revoked() {
     assert!(board.any(|message| {
         message.presence.iter().any(|row| (row.0, row.3) == (anna_id, Some(crane_id)))
     }));
-    cluster.run_line("mute Bo");
+    cluster.run_line("mute Bo --confirm");
     let increment = board.find(|message| message.version > snapshot.version).unwrap();
     let rows: Vec<_> = increment.users.iter().map(|row| (row.0, row.3 & 1)).collect();
     assert_eq!((rows, increment.channels.len()), (vec![(bo_id, 1)], 0));
@@ -81,7 +81,7 @@ fn change_is_not_in_effect_while_the_headsets_site_is_unreachable() {
     let (cluster, _headsets) = start_crane_crew(&[]);
     let relays = ["relay-0-0", "relay-0-1"];
     relays.iter().for_each(|name| cluster.signal_node(name, libc::SIGSTOP));
-    let version = cluster.run_line("mute Anna")["version"].clone();
+    let version = cluster.run_line("mute Anna --confirm")["version"].clone();
     let effect = cluster.wait_for_result(&format!("effect {version}"), |effect| {
         assert_eq!(effect["in_effect"], false);
         effect["unreachable_sites"] == json!(["site-0"])
@@ -122,6 +122,36 @@ fn leaving_a_safety_critical_channel_in_use_needs_confirmation() {
     // With one member left, the channel is no longer in use.
     cluster.run_line("leave Bo Crane");
     assert_eq!(get_channels(), [json!(["Yard"]), json!(["Yard"])]);
+}
+
+#[test]
+fn confirmation_depends_on_the_effect_of_a_change() {
+    let (cluster, _headsets) = start_crane_crew(&[]);
+    let rename = json!({"op": "update_user", "user": "Anna", "name": "Anne"});
+    let [leave, join] =
+        ["leave", "join"].map(|op| json!({"op": op, "user": "Anne", "channel": "Crane"}));
+    cluster.write_batch("departure.json", json!([rename, leave]));
+    cluster.write_batch("return.json", json!([rename, leave, join]));
+    std::fs::write(cluster.get_path("roster.csv"), "Navn;Kanal;Lytter\nAnna;;Crane").unwrap();
+    cluster.run_line("mute Bo --confirm");
+    let undo = format!("undo {}", cluster.run_line("unmute Bo")["version"]);
+    for (line, expected_text) in [
+        ("mute Anna", "silences Anna"),
+        ("join Anna Crane --listen-only", "silences Anna"),
+        ("roster apply roster.csv", "silences Anna"),
+        (&undo, "silences Bo"),
+        ("apply departure.json", "takes Anna out"),
+        ("user revoke Bo", "revokes the headset of Bo"),
+        ("channel update Crane --safety-critical false", "ends its alarms"),
+    ] {
+        cluster.expect_failure(line, 1, &format!("{expected_text}; pass --confirm"));
+    }
+    let preview = cluster.run_line("roster preview roster.csv");
+    assert_eq!(preview["changes"][0]["needs_confirmation"], true);
+
+    cluster.run_line("user credentials Bo --output spare.json");
+    let spare_headset = &cluster.run_line("user show Bo")["headsets"][1];
+    cluster.run_lines(&[&format!("user revoke Bo --headset {spare_headset}"), "apply return.json"]);
 }
 
 #[test]

@@ -98,12 +98,19 @@ pub async fn run_command(command: RosterCommand, context: &Context) -> anyhow::R
                 "confirmed": options.confirm,
             });
             let request = roster.build_request("apply", query)?;
-            let RosterAcknowledgement { acknowledgement, is_empty, skipped_users } =
-                context.get_client().fetch_json(request).await?;
+            let RosterAcknowledgement {
+                acknowledgement,
+                is_empty,
+                skipped_users,
+                hidden_row_count,
+            } = context.get_client().fetch_json(request).await?;
             if is_empty {
                 eprintln!(
                     "warning: the roster changes nothing; `roster preview` lists the columns that it ignores"
                 );
+            }
+            if hidden_row_count > 0 {
+                eprintln!("warning: {}", describe_hidden_rows(hidden_row_count));
             }
             for user in skipped_users.unwrap_or_default() {
                 eprintln!("warning: user {user:?} keeps a newer change instead of the roster's");
@@ -130,12 +137,17 @@ pub async fn run_command(command: RosterCommand, context: &Context) -> anyhow::R
 
 fn format_preview(preview: &RosterPreview) -> String {
     let mut text = format!("{} of {} users change", preview.changes.len(), preview.row_count);
-    for (label, names) in
-        [("new channels", &preview.new_channels), ("ignored columns", &preview.ignored_columns)]
-    {
+    for (label, names) in [
+        ("new channels", &preview.new_channels),
+        ("ignored columns", &preview.ignored_columns),
+        ("hidden columns, ignored", &preview.hidden_columns),
+    ] {
         if !names.is_empty() {
             text += &format!("\n{label}: {names:?}");
         }
+    }
+    if preview.hidden_row_count > 0 {
+        text += &format!("\n{}", describe_hidden_rows(preview.hidden_row_count));
     }
     if preview.changes.is_empty() {
         return text;
@@ -157,9 +169,11 @@ fn format_preview(preview: &RosterPreview) -> String {
         )
 }
 
+fn describe_hidden_rows(row_count: usize) -> String {
+    format!("the roster includes {row_count} hidden or filtered rows")
+}
+
 fn format_memberships(memberships: &[Membership]) -> String {
-    let names = memberships.iter().map(|Membership { channel, listen_only }| {
-        format!("{channel}{}", if *listen_only { " (listen)" } else { "" })
-    });
+    let names = memberships.iter().map(Membership::to_string);
     format_optional(names.reduce(|text, name| text + ", " + &name))
 }

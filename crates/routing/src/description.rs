@@ -1,6 +1,6 @@
-//! Operations as text, for the audit log.
+//! Operations as text, for messages and the audit log.
 
-use quayvox_routing::operation::*;
+use crate::operation::*;
 
 const SUMMARY_OPERATION_COUNT: usize = 3;
 

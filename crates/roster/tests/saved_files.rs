@@ -1,0 +1,126 @@
+//! Files as spreadsheet programs save them: each applies as its author sees it, or not at all.
+
+use quayvox_roster::*;
+use quayvox_routing::{Change, Lineage, MAX_OPERATION_COUNT, Operation, Snapshot};
+use rust_xlsxwriter::{ExcelDateTime, Format, Formula, Workbook, Worksheet, XlsxError};
+
+const USERS: [&str; 4] = ["Søren Ågård", "René Holm", "Anna Bæk", "Per Lund"];
+const CREATE_ALL: PlanOptions = PlanOptions { create_users: true, create_channels: true };
+
+fn create_port() -> Snapshot {
+    let channels = ["Sjak 2", "Kran 7", "07", "7", "Gammel", "Fælles"].map(Operation::add_channel);
+    let members = USERS
+        .map(|user| [Operation::add_user(user), Operation::join_channel(user, "Gammel", false)]);
+    let sites = ["site-0", "site-1"].map(Operation::add_site);
+    let change = sites.into_iter().chain(channels).chain(members.concat()).collect();
+    Snapshot::new(Lineage(1)).apply_change(&change).unwrap().snapshot
+}
+
+fn read_fixture(file_name: &str) -> Vec<u8> {
+    std::fs::read(format!("{}/tests/fixtures/{file_name}", env!("CARGO_MANIFEST_DIR"))).unwrap()
+}
+
+fn plan_file(snapshot: &Snapshot, file: &[u8]) -> Plan {
+    Roster::parse(file, None).unwrap().plan_change(snapshot, CREATE_ALL, |_| Ok(()))
+}
+
+/// Returns each user's channels.
+fn apply_file(file: &[u8]) -> Vec<String> {
+    let operations = plan_file(&create_port(), file).into_operations().unwrap();
+    let snapshot = create_port().apply_change(&Change { operations }).unwrap().snapshot;
+    let lists = snapshot.users.values().map(|user| {
+        Vec::from_iter(snapshot.iter_user_channels(user).map(|channel| &*channel.name)).join(",")
+    });
+    lists.collect()
+}
+
+/// `write_cell` fills B2, the channel of the only user.
+fn create_workbook(
+    write_cell: impl FnOnce(&mut Worksheet) -> Result<&mut Worksheet, XlsxError>,
+) -> Vec<u8> {
+    let mut workbook = Workbook::new();
+    let sheet = workbook.add_worksheet().write_row(0, 0, ["Navn", "Kanal", "Lytter"]).unwrap();
+    write_cell(sheet.write(1, 0, USERS[0]).unwrap()).unwrap();
+    workbook.save_to_buffer().unwrap()
+}
+
+#[test]
+fn saved_files_apply_as_shown() {
+    for (file_name, first_channel) in [
+        ("merged-cells.xlsx", "Sjak 2"),
+        ("hidden-column.xlsx", "Sjak 2"),
+        ("number-format.xlsx", "07"),
+        ("danish.xlsx", "07"),
+        ("danish.csv", "07"),
+    ] {
+        let expected =
+            [first_channel, first_channel, "Kran 7", "Kran 7"].map(|name| format!("{name},Fælles"));
+        assert_eq!(apply_file(&read_fixture(file_name)), expected, "{file_name}");
+    }
+}
+
+#[test]
+fn preview_reports_hidden_rows_and_columns() {
+    let counts = ["filtered-rows.xlsx", "hidden-column.xlsx"].map(|file_name| {
+        let preview = plan_file(&create_port(), &read_fixture(file_name)).preview;
+        (preview.row_count, preview.hidden_row_count, preview.hidden_columns.len())
+    });
+    assert_eq!(counts, [(4, 2, 0), (4, 0, 1)]);
+}
+
+#[test]
+fn unreadable_input_is_refused_with_its_row_and_cause() {
+    let (plain, struck) = (Format::new(), Format::new().set_font_strikethrough());
+    let date = ExcelDateTime::from_ymd(2027, 2, 1).unwrap();
+    let date_format = Format::new().set_num_format("d-m");
+    let create_csv = |rows: &str| format!("Navn;Kanal;Note\n{rows}\n").into_bytes();
+    for (file, expected_text) in [
+        (read_fixture("unclosed-quote.csv"), "row 2: a quotation mark"),
+        (create_csv("Per;7;\"40 fod\nAnna;7;\nBo;7;20\""), "row 2: a quotation mark"),
+        (read_fixture("plain.xls"), "(XLS)"),
+        (read_fixture("danish.ods"), "(ODS)"),
+        (b"Navn;Sjak\nPer Lund;7".into(), "no channel column"),
+        (b"Navn;Terminal;Sjak\nPer Lund;;7".into(), "no channel column"),
+        (create_workbook(|sheet| sheet.set_column_range_hidden(1, 2)), "no channel column"),
+        (create_csv("Per Lund;#N/A;"), "B2 (\"#N/A\") is a formula error"),
+        (create_csv("#VÆRDI!;7;"), "A2 (\"#VÆRDI!\") is a formula error"),
+        (
+            create_workbook(|sheet| sheet.write(1, 1, Formula::new("NA()").set_result("#N/A"))),
+            "B2 (\"#N/A\") is a formula error",
+        ),
+        (
+            create_workbook(|sheet| sheet.set_formula_result_default("").write_formula(1, 1, "C9")),
+            "no stored result",
+        ),
+        (create_workbook(|sheet| sheet.write_with_format(1, 1, &date, &date_format)), "as text"),
+        (create_workbook(|sheet| sheet.write(1, 1, 7.5)), "as text"),
+        (create_workbook(|sheet| sheet.write_with_format(1, 1, "7", &struck)), "struck through"),
+        (
+            create_workbook(|sheet| sheet.merge_range(1, 1, 1, 2, "7", &plain)),
+            "C2 (\"7\") is merged",
+        ),
+    ] {
+        let message = Roster::parse(&file, None).expect_err(expected_text).to_string();
+        assert!(message.contains(expected_text), "expected {expected_text:?} in {message:?}");
+    }
+}
+
+#[test]
+fn export_of_stored_names_that_differ_only_in_spacing_imports_unchanged() {
+    let change = Change::from_iter(["Per  Lund", "Per\u{a0}Lund"].map(Operation::add_user));
+    let snapshot = create_port().apply_change(&change).unwrap().snapshot;
+    for format in [ExportFormat::Csv, ExportFormat::Xlsx] {
+        let plan = plan_file(&snapshot, &export_roster(&snapshot, format).unwrap());
+        assert_eq!(plan.into_operations().unwrap(), []);
+    }
+}
+
+#[test]
+fn planning_stops_at_the_operation_limit() {
+    let channels = String::from_iter((0..19).map(|index| format!(";c{index}")));
+    let rows = String::from_iter((0..26_000).map(|index| format!("u{index}{channels}\n")));
+    let file = format!("Navn{}\n{rows}", ";Kanal".repeat(19));
+    let preview = plan_file(&create_port(), file.as_bytes()).preview;
+    assert_eq!((preview.issue_count, preview.issues[0].row), (1, MAX_OPERATION_COUNT / 20 + 1));
+    assert!(preview.issues[0].message.contains("limit of 500000"));
+}

@@ -1,0 +1,105 @@
+//! The names within an operation.
+
+use crate::EntityKind::{self, Channel, Node, Site, User};
+use crate::Operation;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NameUse {
+    /// The name of an existing entity.
+    Reference,
+    /// The name that an addition or a rename assigns.
+    Assignment,
+}
+
+/// `$borrow` is `&` or `&mut`.
+macro_rules! visit_names {
+    ($operation:expr, $visit:expr, $($borrow:tt)+) => {{
+        use Operation as O;
+        let (kind, subject, assigned, site, channels) = match $operation {
+            O::AddSite(add) => (Site, None, Some($($borrow)+ add.name), None, [None, None]),
+            O::RemoveSite(remove) => (Site, Some($($borrow)+ remove.site), None, None, [None, None]),
+            O::AddNode(add) => {
+                (Node, None, Some($($borrow)+ add.name), Some($($borrow)+ add.site), [None, None])
+            }
+            O::UpdateNode(UpdateNode { node, .. }) | O::RemoveNode(RemoveNode { node }) => {
+                (Node, Some(node), None, None, [None, None])
+            }
+            O::AddUser(AddUser { name, site, .. }) => {
+                (User, None, Some(name), site.into(), [None, None])
+            }
+            O::UpdateUser(UpdateUser { user, name, site, .. }) => {
+                (User, Some(user), name.into(), site.into(), [None, None])
+            }
+            O::AddChannel(AddChannel { name, site, .. }) => {
+                (Channel, None, Some(name), site.into(), [None, None])
+            }
+            O::UpdateChannel(UpdateChannel { channel, name, site, .. }) => {
+                (Channel, Some(channel), name.into(), site.into(), [None, None])
+            }
+            O::RemoveChannel(RemoveChannel { channel }) => {
+                (Channel, Some(channel), None, None, [None, None])
+            }
+            O::Join(Join { user, channel, .. }) | O::Leave(Leave { user, channel }) => {
+                (User, Some(user), None, None, [Some(channel), None])
+            }
+            O::Move(Move { user, from, to }) => (User, Some(user), None, None, [Some(from), Some(to)]),
+            O::RemoveUser(RemoveUser { user })
+            | O::Mute(Mute { user })
+            | O::Unmute(Unmute { user })
+            | O::AddHeadset(AddHeadset { user, .. })
+            | O::RevokeHeadset(RevokeHeadset { user, .. }) => {
+                (User, Some(user), None, None, [None, None])
+            }
+        };
+        let [first_channel, second_channel] = channels;
+        let references =
+            [(kind, subject), (Site, site), (Channel, first_channel), (Channel, second_channel)];
+        for (kind, name) in references {
+            if let Some(name) = name {
+                $visit(kind, NameUse::Reference, name);
+            }
+        }
+        if let Some(name) = assigned {
+            $visit(kind, NameUse::Assignment, name);
+        }
+    }};
+}
+
+impl Operation {
+    /// Visits the references, and then the assigned name.
+    pub fn visit_names<'a>(&'a self, mut visit: impl FnMut(EntityKind, NameUse, &'a String)) {
+        use crate::operation::*;
+        visit_names!(self, visit, &)
+    }
+
+    /// Visits the names in the order of [`Self::visit_names`].
+    pub fn visit_names_mut(&mut self, mut visit: impl FnMut(EntityKind, NameUse, &mut String)) {
+        use crate::operation::*;
+        visit_names!(self, visit, &mut)
+    }
+
+    /// Returns the name that the operation frees and the one that it assigns, if it adds, renames
+    /// or removes a user or channel.
+    pub fn get_name_change(&self) -> Option<(EntityKind, Option<&str>, Option<&str>)> {
+        Some(match self {
+            Self::AddUser(add) => (User, None, Some(&add.name)),
+            Self::UpdateUser(update) => (User, Some(&update.user), Some(update.name.as_ref()?)),
+            Self::RemoveUser(remove) => (User, Some(&remove.user), None),
+            Self::AddChannel(add) => (Channel, None, Some(&add.name)),
+            Self::UpdateChannel(update) => {
+                (Channel, Some(&update.channel), Some(update.name.as_ref()?))
+            }
+            Self::RemoveChannel(remove) => (Channel, Some(&remove.channel), None),
+            _ => return None,
+        })
+    }
+
+    /// Returns whether the operation holds a name of `kind` that folds to `folded_name`.
+    pub fn has_name(&self, kind: EntityKind, folded_name: &str) -> bool {
+        let mut has_name = false;
+        self.visit_names(|other_kind, _, name| {
+            has_name |= other_kind == kind && crate::fold_name(name) == folded_name;
+        });
+        has_name
+    }
+}

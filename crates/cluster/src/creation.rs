@@ -5,6 +5,7 @@ use std::path::Path;
 
 use anyhow::{Context, ensure};
 use quayvox_api::{ClusterFile, ClusterNode};
+use quayvox_node::disk::DiskOwner;
 use quayvox_node::pki::{CertificateAuthority, Subject};
 use quayvox_node::{Credentials, Disk};
 use quayvox_protocol::transport::Identity;
@@ -57,14 +58,15 @@ fn write_cluster(
             Role::Relay => Identity::Relay(node.id),
         };
         let tls = authority.issue_credentials(&Subject::new(identity))?;
-        Credentials::new(&node.name, node.site, snapshot.topology.clone(), tls)
-            .save(&path.join(NodeDirectory::CREDENTIALS))?;
+        let credentials = Credentials::new(&node.name, node.site, snapshot.topology.clone(), tls);
+        credentials.save(&path.join(NodeDirectory::CREDENTIALS))?;
         described.build_config().save(&path.join(NodeDirectory::CONFIG))?;
         if node.role == Role::Control {
             authority.save_private_key(&path.join(NodeDirectory::CA_KEY))?;
             let runtime_directory = tempfile::tempdir_in(&path)?;
+            let owner = DiskOwner::new(&credentials, quayvox_control::read_stored_topology)?;
             let (mut disk, _) =
-                Disk::open(&path.join(NodeDirectory::DATA), runtime_directory.path())?;
+                Disk::open(&path.join(NodeDirectory::DATA), runtime_directory.path(), &owner)?;
             disk.write(&genesis)?;
         }
         nodes.push(ClusterNode::new(node, &snapshot.topology));

@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use quayvox_api::{Client, ClusterFile};
-use quayvox_node::Disk;
+use quayvox_node::disk::DiskOwner;
+use quayvox_node::{Credentials, Disk};
 use quayvox_routing::Role;
 
 use crate::layout::write_cluster_file;
@@ -149,14 +150,16 @@ impl LocalCluster {
 fn check_control_disks(file: &ClusterFile, nodes_directory: &Path) -> anyhow::Result<()> {
     for node in file.nodes.iter().filter(|node| node.role == Role::Control) {
         let config = NodeDirectory::new(nodes_directory, &node.name, node.role).load_config()?;
-        let disk = Disk::open(&config.data_dir, &config.runtime_dir);
+        let credentials = Credentials::load(&config.credentials)?;
+        let owner = DiskOwner::new(&credentials, quayvox_control::read_stored_topology)?;
+        let disk = Disk::open(&config.data_dir, &config.runtime_dir, &owner);
         if !disk.is_ok_and(|(_, state)| state.entries.is_empty()) {
             return Ok(());
         }
     }
     bail!(
-        "the data_dir of every control node is empty. Name a new data directory, or run this for \
-         each control node:\n  quayvox control --config {}/NAME/{} --restore-disk BACKUP",
+        "the data_dir of every control node is empty or unreadable. Name a new data directory, or run \
+         this for each control node:\n  quayvox control --config {}/NAME/{} --restore-disk BACKUP",
         nodes_directory.display(),
         NodeDirectory::CONFIG
     )

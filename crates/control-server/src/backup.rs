@@ -5,7 +5,7 @@ use std::path::Path;
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use quayvox_control::{MAX_REQUEST_SIZE, State, create_genesis_from_backup};
-use quayvox_node::{Credentials, Disk, NodeConfig};
+use quayvox_node::{Credentials, NodeConfig};
 
 /// The bytes that a restore request needs besides the backup.
 const REQUEST_OVERHEAD: usize = 64 * 1024;
@@ -13,6 +13,11 @@ const REQUEST_OVERHEAD: usize = 64 * 1024;
 fn decode_backup(backup: &[u8]) -> anyhow::Result<State> {
     State::decode(backup)
         .context("the file is not a usable backup; `quayvox ctl backup` writes one")
+}
+
+/// Returns the Unix time, which exceeds the lineage of any earlier restore or forced recovery.
+pub fn get_min_lineage() -> u32 {
+    jiff::Timestamp::now().as_second().try_into().unwrap_or_default()
 }
 
 /// Validates `backup`. If it exceeds one log entry, its oldest audit records are dropped.
@@ -25,21 +30,22 @@ pub fn fit_into_request(backup: Bytes) -> anyhow::Result<Bytes> {
     Ok(state.encode().into())
 }
 
-/// Writes a backup to a stopped control node's empty `data_dir`, for a cluster that has lost every
-/// control disk. The node then starts as recovering.
+/// Writes a backup to a stopped control node's empty or damaged `data_dir`, for a cluster that has
+/// lost every control disk. The node then starts as recovering.
 pub fn restore_disk(config: &NodeConfig, backup_path: &Path) -> anyhow::Result<()> {
     let backup =
         std::fs::read(backup_path).with_context(|| format!("cannot read {backup_path:?}"))?;
     let state = decode_backup(&backup)?;
-    let (node, _) = crate::find_own_node(&Credentials::load(&config.credentials)?)?;
+    let credentials = Credentials::load(&config.credentials)?;
+    let (node, _) = crate::find_own_node(&credentials)?;
     ensure!(
         state.snapshot.topology.nodes.get(&node.id).is_some_and(|listed| listed.name == node.name),
         "the backup does not list control node {:?}; restore it on a node that existed then",
         node.name
     );
-    let (mut disk, contents) = Disk::open(&config.data_dir, &config.runtime_dir)?;
+    let (mut disk, contents) = crate::open_disk(config, &credentials)?;
     ensure!(
-        contents.entries.is_empty(),
+        contents.is_damaged || quayvox_control::read_stored_topology(&contents.entries).is_none(),
         "data_dir {:?} is not empty; use `quayvox ctl restore`",
         config.data_dir
     );

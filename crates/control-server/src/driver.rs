@@ -93,7 +93,9 @@ impl Driver {
             }
             Input::PublishAlert(alert) => self.control.publish_alert(alert),
             Input::SetArchiveStatus(status) => self.state.archive_status = status,
-            Input::ForceRecovery => self.control.force_recovery(now),
+            Input::ForceRecovery => {
+                self.control.force_recovery(now, crate::backup::get_min_lineage())
+            }
             Input::BeginShutdown => {
                 self.state.is_shutting_down = true;
                 self.control.transfer_leadership(now);

@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 use quayvox_control::{Config, Control, State};
-use quayvox_node::disk::DATABASE_FILE_NAME;
+use quayvox_node::disk::{DATABASE_FILE_NAME, DiskOwner};
 use quayvox_node::{Credentials, Disk};
 use quayvox_protocol::machine::{Persistent, Timed};
 use quayvox_protocol::storage::{DiskState, WriteBatch, WriteOperation};
@@ -39,7 +39,12 @@ fn open_data_directory(format_version: u32, file_name: &str) -> DiskState {
         flate2::read::GzDecoder::new(File::open(get_path(format_version, file_name)).unwrap());
     let mut database = File::create(directory.path().join(DATABASE_FILE_NAME)).unwrap();
     std::io::copy(&mut contents, &mut database).unwrap();
-    let open_disk = || Disk::open(directory.path(), &directory.path().join("run")).unwrap();
+    let read_topology = |entries: &_| {
+        quayvox_control::read_stored_topology(entries)
+            .or_else(|| quayvox_relay::read_stored_topology(entries))
+    };
+    let owner = DiskOwner::new(&load_credentials(format_version), read_topology).unwrap();
+    let open_disk = || Disk::open(directory.path(), &directory.path().join("run"), &owner).unwrap();
     let (mut disk, state) = open_disk();
 
     // A large value causes a compaction, which must keep each entry.

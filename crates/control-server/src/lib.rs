@@ -28,11 +28,13 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use quayvox_control::{Config, Control};
+use quayvox_node::disk::DiskOwner;
 use quayvox_node::monitoring::spawn_monitoring_server;
 use quayvox_node::pki::CertificateAuthority;
 use quayvox_node::process::{abort_on_panic, raise_file_limit, register_shutdown_flag};
 use quayvox_node::udp::bind_server_socket;
 use quayvox_node::{Clock, Credentials, Disk, EventLoop, NodeConfig, QuicTransport, Renewal};
+use quayvox_protocol::storage::DiskState;
 use quayvox_protocol::transport::Identity;
 use quayvox_routing::Node;
 use tokio::net::TcpListener;
@@ -65,7 +67,6 @@ struct Server {
 /// Runs a control node until SIGINT or SIGTERM. `api_hosts` are further names for its HTTPS
 /// certificate.
 pub fn run_control_node(config: &NodeConfig, api_hosts: Vec<String>) -> anyhow::Result<()> {
-    abort_on_panic();
     raise_file_limit()?;
     let shutdown_flag = register_shutdown_flag()?;
     let credentials = Credentials::load(&config.credentials)?;
@@ -75,7 +76,8 @@ pub fn run_control_node(config: &NodeConfig, api_hosts: Vec<String>) -> anyhow::
     let authority = Arc::new(CertificateAuthority::load(&credentials.tls.ca_certificate, ca_key)?);
 
     let clock = Clock::new();
-    let (mut disk, disk_state) = Disk::open(&config.data_dir, &config.runtime_dir)?;
+    let (mut disk, disk_state) = open_disk(config, &credentials)?;
+    abort_on_panic();
     // Every acknowledgement would wait for it.
     disk.disable_compaction();
     let is_disk_current = disk_state.is_current;
@@ -121,6 +123,11 @@ pub fn run_control_node(config: &NodeConfig, api_hosts: Vec<String>) -> anyhow::
     let result = runtime.block_on(api_task)?;
     runtime.shutdown_background();
     result
+}
+
+fn open_disk(config: &NodeConfig, credentials: &Credentials) -> anyhow::Result<(Disk, DiskState)> {
+    let owner = DiskOwner::new(credentials, quayvox_control::read_stored_topology)?;
+    Ok(Disk::open(&config.data_dir, &config.runtime_dir, &owner)?)
 }
 
 fn find_own_node(credentials: &Credentials) -> anyhow::Result<(Node, SocketAddr)> {

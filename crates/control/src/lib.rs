@@ -23,5 +23,5 @@ pub use config::Config;
 pub use node::{Control, Job, JobResult};
 pub use state::*;
 pub use status::*;
-pub use store::{create_genesis, create_genesis_from_backup};
+pub use store::{create_genesis, create_genesis_from_backup, read_stored_topology};
 pub use wire::PeerEnvelope;

@@ -15,6 +15,8 @@ use quayvox_routing::NodeId;
 use crate::wire::{Fragment, Heartbeat, PeerEnvelope, PeerMessage};
 
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
+/// Three heartbeat intervals. A peer that is silent for this long is told so.
+const SILENCE_NOTICE_DELAY: Duration = Duration::from_millis(600);
 const CONNECT_INTERVAL: Duration = Duration::from_millis(300);
 /// Larger messages are split, so that a checkpoint on a slow link does not look like silence.
 const FRAGMENT_SIZE: usize = 32 << 10;
@@ -208,12 +210,14 @@ impl Peers {
         }
     }
 
-    pub fn broadcast_heartbeat(&mut self, envelope: PeerEnvelope) {
-        let message = envelope.into_bytes();
+    pub fn broadcast_heartbeat(&mut self, now: LocalTime, mut envelope: PeerEnvelope) {
         for link in self.peers.values().filter_map(|peer| peer.link.as_ref()) {
+            if let Some(PeerMessage::Heartbeat(heartbeat)) = &mut envelope.message {
+                heartbeat.is_receiver_silent = now - link.last_received >= SILENCE_NOTICE_DELAY;
+            }
             self.commands.push_back(TransportCommand::Send {
                 connection: link.connection,
-                message: message.clone(),
+                message: envelope.clone().into_bytes(),
             });
         }
     }

@@ -1,5 +1,6 @@
 //! The two polls from which a recovering node derives a lower bound for its log.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use quayvox_routing::NodeId;
@@ -13,6 +14,20 @@ pub(crate) struct PollResult {
     pub best_voter: Option<NodeId>,
     /// A majority was recovering, so every copy of a committed entry may be gone.
     pub may_have_lost_commits: bool,
+    /// A majority of the disks is known to be empty or damaged.
+    pub has_lost_majority: bool,
+    /// The voters with no damage can elect a leader by themselves.
+    pub has_undamaged_majority: bool,
+    /// The result depends on the operator's confirmation.
+    pub is_forced: bool,
+}
+
+/// An operator's consent to lose acknowledged changes.
+#[derive(Default)]
+pub(crate) struct Confirmation {
+    /// The voters that the operator has declared lost.
+    pub excluded: BTreeSet<NodeId>,
+    pub min_lineage: u32,
 }
 
 pub(crate) enum PollProgress {
@@ -56,11 +71,17 @@ impl Poller {
         replies.flat_map(|reply| &reply.voters).map(|node| NodeId(*node)).collect()
     }
 
-    /// `excluded` are the voters that an operator has declared lost.
-    pub fn evaluate_replies(&mut self, local: NodeId, excluded: &BTreeSet<NodeId>) -> PollProgress {
+    pub fn evaluate_replies(
+        &mut self,
+        local: NodeId,
+        confirmation: Option<&Confirmation>,
+    ) -> PollProgress {
         let voters = self.collect_voters();
+        let is_included = |node: &&NodeId| {
+            confirmation.is_none_or(|confirmation| !confirmation.excluded.contains(node))
+        };
         let replies =
-            voters.difference(excluded).map(|node| Some((*node, self.replies.get(node)?)));
+            voters.iter().filter(is_included).map(|node| Some((*node, self.replies.get(node)?)));
         let Some(replies) =
             replies.collect::<Option<BTreeMap<_, _>>>().filter(|_| voters.contains(&local))
         else {
@@ -68,12 +89,23 @@ impl Poller {
         };
         let incarnations = replies.iter().map(|(node, reply)| (*node, reply.incarnation)).collect();
         let current_count = replies.values().filter(|reply| !reply.is_recovering).count();
-        let bound = replies.values().map(|reply| reply.position).max().unwrap_or_default();
+        let count_replies = |predicate: fn(&PollReply) -> bool| {
+            replies.values().filter(|reply| predicate(reply)).count()
+        };
+        let has_lost_majority = count_replies(|reply| reply.has_lost_data) * 2 > voters.len();
+        let is_forced =
+            confirmation.is_some() && (has_lost_majority || replies.len() < voters.len());
+        let usable = replies.iter().filter(|(_, reply)| is_forced || !reply.is_damaged);
+        let best =
+            usable.min_by_key(|(_, reply)| (Reverse(reply.position), reply.lost_segment_count));
         let result = PollResult {
             highest_term: replies.values().map(|reply| reply.term).max().unwrap_or(0),
-            bound,
-            best_voter: replies.keys().copied().find(|node| replies[node].position == bound),
+            bound: best.map(|(_, reply)| reply.position).unwrap_or_default(),
+            best_voter: best.map(|(node, _)| *node),
             may_have_lost_commits: (voters.len() - current_count) * 2 > voters.len(),
+            has_lost_majority,
+            has_undamaged_majority: count_replies(|reply| !reply.is_damaged) * 2 > voters.len(),
+            is_forced,
         };
         let is_confirmed = self.previous == incarnations;
         self.restart_polls();

@@ -1,7 +1,10 @@
 //! What a control node reports about itself.
 
 use quayvox_protocol::distribution::RelayToControl;
+use quayvox_protocol::storage::DiskHealth;
 use quayvox_routing::{ChainHash, NodeId, Revision, SiteId};
+
+use crate::Refusal;
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Status {
@@ -23,6 +26,11 @@ pub struct Status {
     pub peers: Vec<PeerStatus>,
     /// The last write's error, while the disk fails.
     pub disk_error: Option<String>,
+    pub disk_health: DiskHealth,
+    /// A majority of the disks is empty or damaged, so only a forced recovery continues.
+    pub needs_confirmation: bool,
+    /// Why the node serves no request, whether or not there is a leader.
+    pub refusal: Option<Refusal>,
 }
 
 impl Status {
@@ -44,6 +52,7 @@ pub struct PeerStatus {
     pub is_recovering: bool,
     /// The last one that the peer reported.
     pub revision: Option<Revision>,
+    pub disk_health: DiskHealth,
 }
 
 #[derive(Clone, Debug, PartialEq)]

@@ -1,11 +1,12 @@
 //! The Raft log and the applied state in memory, and their layout on disk.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use prost::Message;
-use quayvox_protocol::storage::{Entries, WriteBatch, WriteOperation};
-use quayvox_routing::{NodeId, Role, Snapshot};
+use quayvox_protocol::storage::{DiskState, Entries, WriteBatch, WriteOperation};
+use quayvox_routing::{NodeId, Role, Snapshot, Topology};
 use raft::eraftpb::{self, ConfState, Entry, HardState};
 use raft::{GetEntriesContext, RaftState, StorageError};
 
@@ -44,6 +45,12 @@ pub(crate) struct Metadata {
     pub rollback_epoch: u64,
     #[prost(message, optional, tag = 6)]
     pub fence: Option<Fence>,
+    /// The disk was empty or damaged, and the node has not been current since.
+    #[prost(bool, tag = 7)]
+    pub has_lost_data: bool,
+    /// Audit segments that the state lacks, until the node is current.
+    #[prost(uint32, tag = 8)]
+    pub lost_segment_count: u32,
 }
 
 /// Returns the first disk contents of each control node in `snapshot`. The disk is not current, so
@@ -61,17 +68,24 @@ pub fn create_genesis_from_backup(backup: State) -> WriteBatch {
 fn create_first_disk(state: State, term: u64) -> WriteBatch {
     let mut store = Store {
         applied: LogPosition { term, index: 1 },
+        base: LogPosition { term, index: 1 },
         voters: state.snapshot.topology.iter_nodes(Role::Control).map(|node| node.id).collect(),
         state,
         metadata: Metadata { term, commit: 1, ..Metadata::default() },
         ..Store::default()
     };
-    store.compact_log(store.capture_checkpoint().encode_for_disk());
+    store.rewrite_disk();
     WriteBatch {
         operations: store.take_operations(),
         is_current: false,
         is_failure_tolerated: false,
     }
+}
+
+/// Returns the topology in the checkpoint of a control node's disk, if that is intact.
+pub fn read_stored_topology(disk: &Entries) -> Option<Arc<Topology>> {
+    let checkpoint = Checkpoint::decode(disk.get(CHECKPOINT_KEY)?.clone()).ok()?;
+    Some(State::decode(&checkpoint.state).ok()?.snapshot.topology)
 }
 
 #[derive(Default)]
@@ -94,33 +108,76 @@ pub(crate) struct Store {
     written_segments: BTreeSet<u64>,
     operations: Vec<WriteOperation>,
     written_metadata: Metadata,
+    /// The store holds what precedes the first damaged record. The disk may hold later ones.
+    pub is_damaged: bool,
 }
 
 impl Store {
-    pub fn load(disk: &Entries) -> Result<Self, StoredDataError> {
-        let mut store = Self::default();
-        if let Some(bytes) = disk.get(METADATA_KEY) {
-            store.metadata = Metadata::decode(bytes.as_ref())?;
-            if !(1..=FORMAT_VERSION.into()).contains(&store.metadata.format_version) {
-                return Err(StoredDataError::FormatVersion(store.metadata.format_version as u8));
+    /// Fails only for a newer format. Of a damaged disk, it keeps the checkpoint, the intact audit
+    /// segments, and the log up to its first gap.
+    pub fn load(disk: &DiskState) -> Result<Self, StoredDataError> {
+        let mut store = Self { is_damaged: disk.is_damaged, ..Self::default() };
+        let parts = [Self::load_metadata, Self::load_checkpoint, Self::load_entries];
+        for load_part in parts {
+            match load_part(&mut store, &disk.entries) {
+                Ok(()) => {}
+                Err(error @ StoredDataError::FormatVersion(_)) => return Err(error),
+                Err(error) => {
+                    tracing::error!(%error, "ignoring part of the stored state");
+                    store.is_damaged = true;
+                }
             }
         }
-        if let Some(bytes) = disk.get(CHECKPOINT_KEY) {
-            store.read_checkpoint(bytes.clone(), disk)?;
-        }
-        for (_, bytes) in disk.range(build_entry_key(0)..build_entry_key(u64::MAX)) {
-            let record = EntryRecord::decode(bytes.clone())?;
-            if record.index != store.get_last_position().index + 1 {
-                return Err(StoredDataError::Corrupt("the log has a gap"));
-            }
-            store.appended_size += record.command.len();
-            store.entries.push_back(record.into());
-        }
-        if store.metadata.commit > store.get_last_position().index {
-            return Err(StoredDataError::Corrupt("the log ends before its commit index"));
-        }
+        let (last, metadata) = (store.get_last_position(), &mut store.metadata);
+        (metadata.term, metadata.commit) =
+            (metadata.term.max(last.term), metadata.commit.min(last.index));
+        store.is_damaged |= metadata.lost_segment_count > 0;
+        metadata.has_lost_data |= store.is_damaged || store.voters.is_empty();
         store.take_operations();
         Ok(store)
+    }
+
+    fn load_metadata(&mut self, disk: &Entries) -> Result<(), StoredDataError> {
+        let Some(bytes) = disk.get(METADATA_KEY) else { return Ok(()) };
+        self.metadata = Metadata::decode(bytes.as_ref())?;
+        if self.metadata.format_version > FORMAT_VERSION.into() {
+            return Err(StoredDataError::FormatVersion(self.metadata.format_version as u8));
+        }
+        Ok(())
+    }
+
+    fn load_checkpoint(&mut self, disk: &Entries) -> Result<(), StoredDataError> {
+        disk.get(CHECKPOINT_KEY).map_or(Ok(()), |bytes| self.read_checkpoint(bytes.clone(), disk))
+    }
+
+    fn load_entries(&mut self, disk: &Entries) -> Result<(), StoredDataError> {
+        for (_, bytes) in disk.range(build_entry_key(0)..build_entry_key(u64::MAX)) {
+            let (record, last) = (EntryRecord::decode(bytes.clone())?, self.get_last_position());
+            if record.index != last.index + 1
+                || record.previous_term.is_some_and(|term| term != last.term)
+            {
+                return Err(StoredDataError::Corrupt("the log has a gap"));
+            }
+            self.appended_size += record.command.len();
+            self.entries.push_back(record.into());
+        }
+        if self.metadata.commit > self.get_last_position().index {
+            return Err(StoredDataError::Corrupt("the log ends before its commit index"));
+        }
+        Ok(())
+    }
+
+    /// Makes the disk hold exactly the state and the log.
+    pub fn rewrite_disk(&mut self) {
+        self.clear_disk();
+        self.compact_log(self.capture_checkpoint().encode_for_disk());
+        let unapplied = self.entries.split_off(self.get_offset(self.applied.index + 1));
+        self.append_entries(unapplied.into());
+    }
+
+    fn clear_disk(&mut self) {
+        (self.is_damaged, self.written_segments) = Default::default();
+        self.operations.push(WriteOperation::DeleteRange(b"control/".into()..b"control0".into()));
     }
 
     pub fn get_last_position(&self) -> LogPosition {
@@ -154,7 +211,8 @@ impl Store {
             self.delete_entries(first_index, u64::MAX);
         }
         for entry in entries {
-            let value = EntryRecord::from(&entry).encode_to_vec().into();
+            let previous_term = Some(self.get_last_position().term);
+            let value = EntryRecord { previous_term, ..(&entry).into() }.encode_to_vec().into();
             self.operations.push(WriteOperation::Put { key: build_entry_key(entry.index), value });
             self.appended_size += entry.context.len();
             self.entries.push_back(entry);
@@ -165,6 +223,10 @@ impl Store {
     pub fn install_checkpoint(&mut self, bytes: Bytes) -> Result<(), StoredDataError> {
         self.read_checkpoint(bytes, &Entries::new())?;
         self.entries.clear();
+        self.metadata.lost_segment_count = 0;
+        if self.is_damaged {
+            self.clear_disk();
+        }
         self.delete_entries(0, u64::MAX);
         self.compact_log(self.capture_checkpoint().encode_for_disk());
         Ok(())
@@ -172,14 +234,17 @@ impl Store {
 
     fn read_checkpoint(&mut self, bytes: Bytes, disk: &Entries) -> Result<(), StoredDataError> {
         let checkpoint = Checkpoint::decode(bytes.clone())?;
-        let segments = checkpoint.segment_digests.iter().map(|digest| {
-            let bytes = disk.get(&build_segment_key(*digest));
-            let bytes = bytes.ok_or(StoredDataError::Corrupt("an audit segment is missing"))?;
-            Ok(AuditSegment::decode(bytes.as_ref())?)
-        });
-        let segments = segments.collect::<Result<_, StoredDataError>>()?;
+        let segments = Vec::from_iter(checkpoint.segment_digests.iter().filter_map(|digest| {
+            let segment = AuditSegment::decode(disk.get(&build_segment_key(*digest))?.as_ref());
+            segment.ok().filter(|segment| segment.digest == *digest && segment.is_intact())
+        }));
+        let lost_count = checkpoint.segment_digests.len() - segments.len();
+        self.written_segments.extend(segments.iter().map(|segment| segment.digest));
         self.state = State::decode_with_segments(&checkpoint.state, segments)?;
-        self.written_segments.extend(checkpoint.segment_digests);
+        if lost_count > 0 {
+            self.metadata.lost_segment_count = lost_count as u32;
+            self.state.record_audit_loss(&format!("{lost_count} segments"));
+        }
         (self.checkpoint_index, self.checkpoint_size) = (checkpoint.position.index, bytes.len());
         self.voters = checkpoint.voters.into_iter().map(NodeId).collect();
         self.verified_epoch = checkpoint.verified_epoch;
@@ -190,13 +255,14 @@ impl Store {
 
     /// Leaves an empty disk, except for the term and the epochs.
     pub fn discard_log(&mut self) {
-        let segments = std::mem::take(&mut self.written_segments);
-        let (metadata, operations) =
-            (Metadata { commit: 0, ..self.metadata.clone() }, std::mem::take(&mut self.operations));
-        *self = Self { metadata, operations, ..Self::default() };
-        self.delete_key(CHECKPOINT_KEY.to_vec());
-        segments.into_iter().for_each(|digest| self.delete_key(build_segment_key(digest)));
-        self.delete_entries(0, u64::MAX);
+        let metadata = Metadata {
+            commit: 0,
+            has_lost_data: true,
+            lost_segment_count: 0,
+            ..self.metadata.clone()
+        };
+        *self = Self { metadata, ..Self::default() };
+        self.clear_disk();
     }
 
     /// Takes constant time.

@@ -5,6 +5,7 @@ use bytes::Bytes;
 use prost::{Message, Oneof};
 use quayvox_protocol::access::WireRevision;
 use quayvox_protocol::distribution::{RejectionDigests, Update};
+use quayvox_protocol::storage::DiskHealth;
 use quayvox_protocol::trunk::envelope::{DecodeEnvelopeError, decode_envelope, encode_envelope};
 use raft::eraftpb::{self, EntryType, MessageType};
 
@@ -32,6 +33,9 @@ pub(crate) struct Fence {
     pub rollback_epoch: u64,
     #[prost(uint32, repeated, tag = 2)]
     pub excluded: Vec<u32>,
+    /// A lower bound for the lineage that follows the recovery.
+    #[prost(uint32, tag = 3)]
+    pub min_lineage: u32,
 }
 
 impl PeerEnvelope {
@@ -81,6 +85,11 @@ pub(crate) struct Heartbeat {
     pub leader_term: Option<u64>,
     #[prost(uint32, tag = 10)]
     pub requests_per_s: u32,
+    #[prost(enumeration = "DiskHealth", tag = 15)]
+    pub disk_health: i32,
+    /// The sender has lately received nothing from the receiver.
+    #[prost(bool, tag = 16)]
+    pub is_receiver_silent: bool,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -131,6 +140,14 @@ pub(crate) struct PollReply {
     pub is_recovering: bool,
     #[prost(bool, tag = 7)]
     pub is_leader: bool,
+    /// See `Metadata::has_lost_data`.
+    #[prost(bool, tag = 8)]
+    pub has_lost_data: bool,
+    /// `position` ends at a damaged record, and counts only in a forced recovery.
+    #[prost(bool, tag = 9)]
+    pub is_damaged: bool,
+    #[prost(uint32, tag = 10)]
+    pub lost_segment_count: u32,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -190,11 +207,14 @@ pub(crate) enum LogCommand {
     /// Rejections that only relays hold.
     #[prost(message, tag = 7)]
     AdoptRejections(RejectionDigests),
+    /// Ends a forced recovery. It carries a lower bound for the lineage.
+    #[prost(uint32, tag = 15)]
+    StartLineage(u32),
 }
 
 #[derive(Message)]
 struct LogPayload {
-    #[prost(oneof = "LogCommand", tags = "1, 2, 3, 4, 5, 6, 7")]
+    #[prost(oneof = "LogCommand", tags = "1, 2, 3, 4, 5, 6, 7, 15")]
     command: Option<LogCommand>,
 }
 
@@ -220,6 +240,9 @@ pub(crate) struct EntryRecord {
     pub command: Bytes,
     #[prost(bool, tag = 4)]
     pub changes_voters: bool,
+    /// Only on disk, from format 3. A damaged database can yield an entry that was overwritten.
+    #[prost(uint64, optional, tag = 5)]
+    pub previous_term: Option<u64>,
 }
 
 impl From<&eraftpb::Entry> for EntryRecord {
@@ -230,12 +253,13 @@ impl From<&eraftpb::Entry> for EntryRecord {
             index: entry.index,
             command: entry.context.clone(),
             changes_voters,
+            previous_term: None,
         }
     }
 }
 
 impl From<EntryRecord> for eraftpb::Entry {
-    fn from(EntryRecord { term, index, command, changes_voters }: EntryRecord) -> Self {
+    fn from(EntryRecord { term, index, command, changes_voters, .. }: EntryRecord) -> Self {
         let entry_type =
             if changes_voters { EntryType::EntryConfChange } else { EntryType::EntryNormal };
         Self { term, index, context: command, entry_type, ..Self::default() }

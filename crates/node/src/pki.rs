@@ -6,6 +6,7 @@
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
+use quayvox_protocol::storage::ClusterId;
 use quayvox_protocol::transport::Identity;
 use quayvox_routing::{HeadsetId, NodeId, UserId};
 use rcgen::{
@@ -19,6 +20,10 @@ use serde::{Deserialize, Serialize};
 use crate::files::{FileError, parse_file, write_private_file};
 
 const NAME_SUFFIX: &str = ".quayvox.internal";
+/// Followed by the cluster id, in hexadecimal.
+const AUTHORITY_NAME_PREFIX: &str = "Quayvox cluster ";
+/// The organizational unit of a CA whose cluster never had a data directory without a cluster id.
+const FORMAT_3_UNIT: &str = "format 3";
 const YEAR: Duration = Duration::from_hours(365 * 24);
 pub const NODE_CERTIFICATE_LIFETIME: Duration = YEAR;
 pub const HEADSET_CERTIFICATE_LIFETIME: Duration = NODE_CERTIFICATE_LIFETIME;
@@ -101,6 +106,29 @@ impl Subject {
     }
 }
 
+/// What a CA's certificate states.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct AuthoritySubject {
+    pub cluster: ClusterId,
+    pub predates_format_3: bool,
+}
+
+impl AuthoritySubject {
+    pub fn from_pem(certificate: &str) -> Result<Self, PkiError> {
+        let certificate = decode_certificate(certificate)?;
+        let (_, certificate) =
+            x509_parser::parse_x509_certificate(&certificate).map_err(PkiError::from_cause)?;
+        let subject = certificate.subject();
+        let cluster = subject.iter_common_name().find_map(|name| {
+            u64::from_str_radix(name.as_str().ok()?.strip_prefix(AUTHORITY_NAME_PREFIX)?, 16).ok()
+        });
+        let cluster = cluster.ok_or(PkiError::from_cause("ca_certificate names no cluster"))?;
+        let predates_format_3 =
+            subject.iter_organizational_unit().all(|unit| unit.as_str() != Ok(FORMAT_3_UNIT));
+        Ok(Self { cluster: ClusterId(cluster), predates_format_3 })
+    }
+}
+
 pub fn decode_private_key(pem: &str) -> Result<PrivateKeyDer<'static>, PkiError> {
     // The parser's own error may quote the key.
     PrivateKeyDer::from_pem_slice(pem.as_bytes())
@@ -163,9 +191,10 @@ pub struct CertificateAuthority {
 impl CertificateAuthority {
     pub fn generate() -> Result<Self, PkiError> {
         let key = generate_key()?;
-        let name = format!("Quayvox cluster {:016x}", rand::random::<u64>());
+        let name = format!("{AUTHORITY_NAME_PREFIX}{:016x}", rand::random::<u64>());
         let mut parameters =
             create_parameters(&name, Vec::new(), SystemTime::now() + AUTHORITY_LIFETIME)?;
+        parameters.distinguished_name.push(DnType::OrganizationalUnitName, FORMAT_3_UNIT);
         parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
         let certificate = parameters.self_signed(&key)?.pem();

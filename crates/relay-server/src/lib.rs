@@ -17,6 +17,7 @@ mod worker_thread;
 use std::sync::{Arc, mpsc};
 
 use anyhow::Context;
+use quayvox_node::disk::DiskOwner;
 use quayvox_node::monitoring::spawn_monitoring_server;
 use quayvox_node::process::{
     abort_on_panic, get_affinity, lower_thread_priority, pin_thread, register_shutdown_flag,
@@ -33,7 +34,6 @@ use crate::settings::Settings;
 
 /// Runs a relay until SIGINT or SIGTERM, then drains it and returns.
 pub fn run_relay(config: &NodeConfig) -> anyhow::Result<()> {
-    abort_on_panic();
     let shutdown_flag = register_shutdown_flag()?;
     let credentials = Credentials::load(&config.credentials)?;
     let settings = Settings::resolve(config, &credentials)?;
@@ -45,7 +45,9 @@ pub fn run_relay(config: &NodeConfig) -> anyhow::Result<()> {
     let clock = Clock::new();
     let transport = QuicTransport::new(&credentials.tls, clock.now())
         .with_context(|| format!("cannot use credentials {}", config.credentials.display()))?;
-    let (disk, disk_state) = Disk::open(&config.data_dir, &config.runtime_dir)?;
+    let owner = DiskOwner::new(&credentials, quayvox_relay::read_stored_topology)?;
+    let (disk, disk_state) = Disk::open(&config.data_dir, &config.runtime_dir, &owner)?;
+    abort_on_panic();
     let revision_log = config.relay.revision_log.as_deref().map(RevisionLog::open).transpose()?;
     let sockets = sockets::bind_socket_group(settings.listen, settings.relay.worker_count)?;
     let mut event_loop = EventLoop::new(clock, sockets.quic, transport, disk)?;

@@ -12,6 +12,7 @@ mod forwarder;
 mod rate_limit;
 mod relay;
 mod status;
+mod stored_topology;
 mod worker;
 
 pub use config::RelayConfig;
@@ -20,4 +21,5 @@ pub use counters::{Counter, Counters, DropReason};
 pub use forwarder::Forwarder;
 pub use relay::Relay;
 pub use status::{RelayEvent, RelayStatus, RevisionSource};
+pub use stored_topology::read_stored_topology;
 pub use worker::{WorkerCommand, WorkerEvent, WorkerMessage};

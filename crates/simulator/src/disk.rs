@@ -4,23 +4,18 @@ use std::time::Duration;
 
 use quayvox_harness::random::SeededRng;
 use quayvox_harness::scenario::DiskMode;
-use quayvox_protocol::storage::{DiskState, Entries, WriteBatch, WriteCounter, WriteError};
+use quayvox_protocol::storage::*;
 use rand::RngExt;
 
 const SYNC_LATENCY_US: std::ops::Range<u64> = 200..2_000;
-
-#[derive(Clone, Default)]
-struct Image {
-    entries: Entries,
-    counter: Option<WriteCounter>,
-}
+const CLUSTER: ClusterId = ClusterId(1);
 
 pub struct Disk {
     rng: SeededRng,
-    image: Image,
-    stale_copy: Image,
+    records: Entries,
+    stale_copy: Entries,
     runtime_record: Option<WriteCounter>,
-    epoch: u64,
+    manifest: Manifest,
     pending: Option<WriteBatch>,
     pub extra_latency: Duration,
     pub is_full: bool,
@@ -28,14 +23,15 @@ pub struct Disk {
 
 impl Disk {
     pub fn new(rng: SeededRng, genesis: Option<&WriteBatch>) -> Self {
-        let mut image = Image::default();
-        genesis.inspect(|batch| batch.apply_to(&mut image.entries));
+        let (mut records, manifest) = (Entries::new(), Manifest::new(CLUSTER));
+        let operations = genesis.iter().flat_map(|batch| &batch.operations);
+        let Ok(()) = write_records(&mut records, manifest, operations);
         Self {
             rng,
-            stale_copy: image.clone(),
-            image,
+            stale_copy: records.clone(),
+            records,
             runtime_record: None,
-            epoch: 0,
+            manifest,
             pending: None,
             extra_latency: Duration::ZERO,
             is_full: false,
@@ -43,21 +39,30 @@ impl Disk {
     }
 
     pub fn save_stale_copy(&mut self) {
-        self.stale_copy = self.image.clone();
+        self.stale_copy = self.records.clone();
     }
 
     pub fn open(&mut self, mode: DiskMode) -> DiskState {
         match mode {
             DiskMode::Intact | DiskMode::Rebooted => {}
-            DiskMode::Empty => self.image = Image::default(),
-            DiskMode::Stale => self.image = self.stale_copy.clone(),
+            DiskMode::Empty => self.records.clear(),
+            DiskMode::Stale => self.records = self.stale_copy.clone(),
         }
+        let VerifiedRecords { entries, manifest, has_damage } =
+            verify_records(CLUSTER, self.records.clone());
+        let manifest = manifest.filter(|_| !has_damage);
         let runtime_record = self.runtime_record.filter(|_| mode == DiskMode::Intact);
-        let is_current = WriteCounter::is_current(self.image.counter, runtime_record);
+        let is_current =
+            WriteCounter::is_current(manifest.as_ref().map(Manifest::get_counter), runtime_record);
+        self.manifest = manifest.unwrap_or(Manifest::new(CLUSTER));
         if !is_current {
-            (self.runtime_record, self.epoch) = (None, self.rng.random());
+            (self.runtime_record, self.manifest.write_epoch) = (None, self.rng.random());
         }
-        DiskState { entries: self.image.entries.clone(), is_current }
+        if has_damage {
+            (self.records, self.manifest.is_damaged) = (Entries::new(), true);
+            let Ok(()) = write_records(&mut self.records, self.manifest, &build_puts(&entries));
+        }
+        DiskState { entries, is_current, is_damaged: self.manifest.is_damaged }
     }
 
     /// Returns the time until `complete_write` is due.
@@ -87,11 +92,11 @@ impl Disk {
 
     fn sync_pending(&mut self, reaches_runtime_record: bool) {
         let Some(batch) = self.pending.take() else { return };
-        batch.apply_to(&mut self.image.entries);
-        let count = self.image.counter.map_or(0, |counter| counter.count) + 1;
-        self.image.counter = Some(WriteCounter { epoch: self.epoch, count });
+        self.manifest.write_count += 1;
+        self.manifest.is_damaged &= !batch.is_current;
+        let Ok(()) = write_records(&mut self.records, self.manifest, &batch.operations);
         if batch.is_current && reaches_runtime_record {
-            self.runtime_record = self.image.counter;
+            self.runtime_record = Some(self.manifest.get_counter());
         }
     }
 }

@@ -46,6 +46,7 @@ fn apply_batch(state: State, entries: VecDeque<Entry>) -> AppliedBatch {
             Ok(Some(LogCommand::AdoptRejections(rejections))) => {
                 state.results.adopt_rejections(rejections.digests)
             }
+            Ok(Some(LogCommand::StartLineage(min_lineage))) => state.start_lineage(min_lineage),
             Ok(command) => batch.node_command = command,
             Err(error) => stop_replica(error.into()),
         }
@@ -95,7 +96,10 @@ impl Control {
                 store.verified_epoch = store.verified_epoch.max(epoch)
             }
             Some(
-                LogCommand::Request(_) | LogCommand::Adopt(_) | LogCommand::AdoptRejections(_),
+                LogCommand::Request(_)
+                | LogCommand::Adopt(_)
+                | LogCommand::AdoptRejections(_)
+                | LogCommand::StartLineage(_),
             )
             | None => {}
         }

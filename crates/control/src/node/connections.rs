@@ -159,6 +159,8 @@ impl Control {
             leader_term: self.get_leader().map(|_| self.raft.raft.term),
             revision: snapshot.revision.into(),
             hash_prefix: snapshot.hash.get_prefix(),
+            disk_health: self.get_disk_health().into(),
+            is_receiver_silent: false,
         }))
     }
 
@@ -185,7 +187,7 @@ impl Control {
         self.relays.replenish_budget();
         if self.now >= self.announced.next_heartbeat_at {
             self.announced.next_heartbeat_at = self.now + HEARTBEAT_INTERVAL;
-            self.peers.broadcast_heartbeat(self.build_heartbeat());
+            self.peers.broadcast_heartbeat(self.now, self.build_heartbeat());
         }
     }
 

@@ -66,7 +66,9 @@ impl Control {
 
     pub(super) fn tick_raft(&mut self) {
         let (is_running, may_campaign) = (self.is_raft_running(), self.may_campaign());
-        if self.writes.is_synced() && self.raft.store().has_unwritten_commit() {
+        // Only another write shows that a slow disk has recovered.
+        let is_slow = self.writes.get_slow_since(self.now).is_some();
+        if self.writes.is_synced() && (is_slow || self.raft.store().has_unwritten_commit()) {
             self.writes.push_operations(self.raft.mut_store().take_operations());
         }
         let is_receiving = self

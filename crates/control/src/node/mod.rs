@@ -18,7 +18,7 @@ pub use jobs::{Job, JobResult};
 use quayvox_protocol::access::Alert;
 use quayvox_protocol::distribution::ControlToRelay;
 use quayvox_protocol::machine::{Persistent, Timed};
-use quayvox_protocol::storage::{DiskState, WriteBatch, WriteError};
+use quayvox_protocol::storage::{DiskHealth, DiskState, WriteBatch, WriteError};
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::NodeId;
 use raft::{RawNode, StateRole};
@@ -40,6 +40,7 @@ pub struct Control {
     rng: SmallRng,
     /// Identifies this run of the process.
     incarnation: u64,
+    has_found_damage: bool,
     raft: RawNode<Store>,
     /// How often recovery has replaced `raft`.
     raft_generation: u64,
@@ -59,20 +60,21 @@ pub struct Control {
 }
 
 impl Control {
-    /// `seed` must differ at each start. Fails if `disk` is corrupt or has an unknown format.
+    /// `seed` must differ at each start. Fails if `disk` has an unknown format.
     pub fn new(
         config: Config,
         disk: DiskState,
         seed: u64,
         now: LocalTime,
     ) -> Result<Self, StoredDataError> {
-        let store = Store::load(&disk.entries)?;
-        let is_current = disk.is_current && !store.voters.is_empty();
+        let store = Store::load(&disk)?;
+        let is_current = disk.is_current && !store.metadata.has_lost_data;
         let mut rng = SmallRng::seed_from_u64(seed);
         let mut control = Self {
             now,
             next_tick_at: now,
             incarnation: rng.random(),
+            has_found_damage: store.is_damaged,
             raft: consensus::create_raft_node(config.node, store)?,
             election_timer: Default::default(),
             raft_generation: 0,
@@ -111,6 +113,7 @@ impl Control {
                 is_reachable: heartbeat.is_some(),
                 is_recovering: heartbeat.is_some_and(|heartbeat| heartbeat.is_recovering),
                 revision: heartbeat.map(|heartbeat| heartbeat.revision.into()),
+                disk_health: heartbeat.unwrap_or_default().disk_health(),
             }
         });
         Status {
@@ -126,6 +129,26 @@ impl Control {
             requests_per_s: self.requests.rate_per_s,
             peers: peers.collect(),
             disk_error: self.writes.get_error().map(ToString::to_string),
+            disk_health: self.get_disk_health(),
+            needs_confirmation: self
+                .recovery
+                .as_ref()
+                .is_some_and(|recovery| recovery.needs_confirmation),
+            refusal: self.find_refusal(),
+        }
+    }
+
+    fn get_disk_health(&self) -> DiskHealth {
+        if self.writes.get_error().is_some() {
+            DiskHealth::Failing
+        } else if self.has_found_damage && self.is_recovering() {
+            DiskHealth::Damaged
+        } else if self.writes.get_slow_since(self.now).is_some() {
+            DiskHealth::Slow
+        } else if self.has_found_damage {
+            DiskHealth::Repaired
+        } else {
+            DiskHealth::Healthy
         }
     }
 

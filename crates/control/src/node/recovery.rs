@@ -1,7 +1,6 @@
 //! Recovery from a disk that may be old or empty: admission by a leader, or two polls of every
 //! voter. `docs/control.md` states the rules, and `tests/recovery_model` checks them.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use quayvox_protocol::time::LocalTime;
@@ -10,7 +9,7 @@ use raft::Progress;
 use rand::RngExt;
 
 use super::consensus::create_raft_node;
-use crate::poll::{PollProgress, PollResult, Poller};
+use crate::poll::{Confirmation, PollProgress, PollResult, Poller};
 use crate::wire::{Admission, Fence, Heartbeat, LogCommand, LogPosition, PeerMessage, PollReply};
 use crate::{Control, Event};
 
@@ -23,8 +22,9 @@ pub(super) struct Recovery {
     next_poll_at: LocalTime,
     /// The node runs no Raft until it has a lower bound, and is current once its log reaches it.
     bound: Option<LogPosition>,
-    /// The voters that an operator has declared lost.
-    excluded: BTreeSet<NodeId>,
+    confirmation: Option<Confirmation>,
+    /// The last polls found a majority of empty or damaged disks.
+    pub needs_confirmation: bool,
 }
 
 impl Recovery {
@@ -41,17 +41,20 @@ pub(super) struct AdmissionProgress {
 }
 
 impl Control {
-    /// Stops waiting for the voters and sites that are unreachable now. Acknowledged changes that
-    /// only they hold are lost. Call it on each reachable node until the group is ready.
-    pub fn force_recovery(&mut self, now: LocalTime) {
+    /// Stops waiting for the voters and sites that are unreachable now, and for lost data.
+    /// Acknowledged changes may be lost, so a new lineage starts, of at least `min_lineage`. Call it
+    /// on each reachable node until the group is ready.
+    pub fn force_recovery(&mut self, now: LocalTime, min_lineage: u32) {
         self.now = now;
         let awaited = self.collect_awaited_nodes();
         tracing::warn!(nodes = ?awaited, sites = ?self.collect_awaited_sites(), "forcing recovery");
         if let Some(recovery) = &mut self.recovery {
-            recovery.excluded.extend(awaited);
+            let confirmation = Confirmation { min_lineage, ..Confirmation::default() };
+            recovery.confirmation.get_or_insert(confirmation).excluded.extend(awaited);
         }
         if let Some(leadership) = &mut self.leadership {
             leadership.verification.forced_epoch = self.raft.store().metadata.rollback_epoch;
+            leadership.verification.forced_min_lineage = min_lineage;
         }
     }
 
@@ -93,6 +96,9 @@ impl Control {
             voters: store.collect_possible_voters(),
             is_recovering: self.is_recovering(),
             is_leader: self.is_leader(),
+            has_lost_data: store.metadata.has_lost_data,
+            is_damaged: store.is_damaged,
+            lost_segment_count: store.metadata.lost_segment_count,
         }
     }
 
@@ -115,7 +121,7 @@ impl Control {
         // A leader either admits this node, or loses its quorum and then answers as a follower.
         let Some(recovery) = self.recovery.as_mut().filter(|_| !reply.is_leader) else { return };
         recovery.poller.record_reply(node, reply);
-        match recovery.poller.evaluate_replies(self.config.node, &recovery.excluded) {
+        match recovery.poller.evaluate_replies(self.config.node, recovery.confirmation.as_ref()) {
             PollProgress::Waiting => {}
             PollProgress::NextPollStarted => self.tick_recovery(),
             PollProgress::Finished(result) => self.finish_polls(result),
@@ -125,21 +131,42 @@ impl Control {
     fn finish_polls(&mut self, result: PollResult) {
         let Some(recovery) = &mut self.recovery else { return };
         recovery.next_poll_at = self.now + REPOLL_INTERVAL;
+        recovery.needs_confirmation = result.has_lost_majority && !result.is_forced;
+        let store = self.raft.mut_store();
+        // A damaged node keeps its intact records until a leader's checkpoint replaces them.
+        let awaits_admission =
+            store.is_damaged && result.has_undamaged_majority && !result.is_forced;
+        if recovery.needs_confirmation || awaits_admission {
+            return;
+        }
+        if store.is_damaged {
+            let is_complete = store.metadata.lost_segment_count == 0 && !store.voters.is_empty();
+            if result.is_forced && (is_complete || result.best_voter == Some(self.config.node)) {
+                store.rewrite_disk();
+            } else {
+                store.discard_log();
+            }
+        }
         let previous_bound = recovery.bound.replace(result.bound);
-        let metadata = &mut self.raft.mut_store().metadata;
-        let is_forced = !recovery.excluded.is_empty();
-        if (result.may_have_lost_commits || is_forced) && previous_bound != Some(result.bound) {
+        let metadata = &mut store.metadata;
+        if (result.may_have_lost_commits || result.is_forced)
+            && previous_bound != Some(result.bound)
+        {
             metadata.rollback_epoch = metadata.rollback_epoch.max(result.highest_term) + 1;
-            if is_forced {
-                let excluded = recovery.excluded.iter().map(|node| node.0).collect();
-                metadata.fence = Some(Fence { rollback_epoch: metadata.rollback_epoch, excluded });
+            if let Some(confirmation) = recovery.confirmation.as_ref().filter(|_| result.is_forced)
+            {
+                metadata.fence = Some(Fence {
+                    rollback_epoch: metadata.rollback_epoch,
+                    excluded: confirmation.excluded.iter().map(|node| node.0).collect(),
+                    min_lineage: confirmation.min_lineage,
+                });
             }
         }
         if previous_bound.is_none() {
             (metadata.term, metadata.vote) = (result.highest_term + 1, self.config.node.0.into());
             self.restart_raft();
             self.election_timer.is_expedited = result.best_voter == Some(self.config.node);
-            self.peers.broadcast_heartbeat(self.build_heartbeat());
+            self.peers.broadcast_heartbeat(self.now, self.build_heartbeat());
         }
     }
 
@@ -162,6 +189,8 @@ impl Control {
     fn become_current(&mut self) {
         tracing::info!(node = %self.config.node, revision = %self.get_state().snapshot.revision, "recovered");
         self.recovery = None;
+        let metadata = &mut self.raft.mut_store().metadata;
+        (metadata.has_lost_data, metadata.lost_segment_count) = (false, 0);
         self.writes.push_operations(self.raft.mut_store().take_operations());
         self.events.push_back(Event::Recovered);
     }

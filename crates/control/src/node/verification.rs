@@ -19,6 +19,7 @@ const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
 pub(super) struct Verification {
     /// The rollback epoch for which an operator has stopped the wait for sites.
     pub forced_epoch: u64,
+    pub forced_min_lineage: u32,
     sites_reported_at: Option<LocalTime>,
     fetch_sent_at: Option<LocalTime>,
     rejection_fetches: BTreeMap<NodeId, RejectionFetch>,
@@ -56,6 +57,10 @@ impl Control {
             return;
         }
         let (epoch, revision) = (store.metadata.rollback_epoch, store.state.snapshot.revision);
+        let fence = store.metadata.fence.as_ref();
+        let fenced_min_lineage = fence
+            .filter(|fence| fence.rollback_epoch > store.verified_epoch)
+            .map(|fence| fence.min_lineage);
         let has_all_rejections = self.fetch_rejections();
         let has_all_sites = self.collect_awaited_sites().is_empty();
         let has_all_relays = self.partition_relays().1.is_empty();
@@ -77,9 +82,13 @@ impl Control {
             let reported_at = *verification.sites_reported_at.get_or_insert(now);
             let is_overdue = now - reported_at >= REPORT_GRACE_PERIOD;
             if (has_all_rejections && (has_all_relays || is_overdue)) || (is_forced && is_overdue) {
+                let min_lineage = fenced_min_lineage
+                    .max((!has_all_sites).then_some(verification.forced_min_lineage));
                 let digests = Vec::from_iter(std::mem::take(verification).rejections);
                 let adoption = LogCommand::AdoptRejections(RejectionDigests { digests });
-                self.propose_commands(vec![adoption, LogCommand::Verify(epoch)]);
+                let commands =
+                    [adoption].into_iter().chain(min_lineage.map(LogCommand::StartLineage));
+                self.propose_commands(commands.chain([LogCommand::Verify(epoch)]).collect());
             }
         }
     }

@@ -48,6 +48,10 @@ struct RecordList {
     records: Vec<AuditRecord>,
 }
 
+fn compute_digest(base_hash: &[u8], data: &[u8]) -> u64 {
+    digest_bytes(base_hash) ^ digest_bytes(data)
+}
+
 impl AuditSegment {
     /// `records` must be consecutive, and at least one.
     pub(super) fn new(mut records: Vec<AuditRecord>) -> Self {
@@ -67,8 +71,7 @@ impl AuditSegment {
         let data = encoder.write_all(&plain).and_then(|()| encoder.finish());
         let mut data = data.expect("a Vec grows as needed");
         data.shrink_to_fit();
-        let (plain_size, digest) =
-            (plain.len() as u32, digest_bytes(&base_hash) ^ digest_bytes(&data));
+        let (plain_size, digest) = (plain.len() as u32, compute_digest(&base_hash, &data));
         Self {
             base: base.into(),
             base_hash,
@@ -79,6 +82,11 @@ impl AuditSegment {
             digest,
             data,
         }
+    }
+
+    /// Format 2 stored segments with no checksum, and passed damaged ones on to peers and backups.
+    pub fn is_intact(&self) -> bool {
+        self.digest == compute_digest(&self.base_hash, &self.data)
     }
 
     pub fn get_base_revision(&self) -> Revision {

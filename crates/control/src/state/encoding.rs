@@ -12,7 +12,7 @@ use super::keys::{KeyColumns, KeyResult};
 use crate::*;
 
 const MAGIC: &[u8] = b"QUAYVOX-STATE";
-pub(crate) const FORMAT_VERSION: u8 = 2;
+pub(crate) const FORMAT_VERSION: u8 = 3;
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum StoredDataError {
@@ -122,7 +122,9 @@ impl State {
         mut segments: Vec<AuditSegment>,
     ) -> Result<Self, StoredDataError> {
         let record = StateRecord::decode(verify_container(bytes)?)?;
-        segments.extend(record.audit_segments);
+        let (intact, damaged): (Vec<_>, _) =
+            record.audit_segments.into_iter().partition(AuditSegment::is_intact);
+        segments.extend(intact);
         let mut state = Self {
             snapshot: Snapshot::decode(&record.snapshot)?,
             accounts: record
@@ -151,6 +153,10 @@ impl State {
         for base in record.audit_bases {
             let base = Snapshot::decode(&base)?;
             state.audit_bases.insert(base.revision, base);
+        }
+        for segment in damaged {
+            let (base, last) = (segment.get_base_revision(), segment.get_last_revision());
+            state.record_audit_loss(&format!("after {base}, up to {last}"));
         }
         for key in record.results {
             let result = key.rejection.map_or(Ok(Revision::new(key.lineage, key.version)), Err);

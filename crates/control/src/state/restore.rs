@@ -68,10 +68,34 @@ impl State {
         }
     }
 
+    fn build_recovery_request(&self) -> Request {
+        let time_ms = self.audit.last().map_or(0, |record| record.time_ms);
+        Request { actor: "recovery".into(), time_ms, ..Request::default() }
+    }
+
+    /// Keeps the routes and the version. Whoever holds a lost change then follows the new lineage,
+    /// and no other change gets the lost one's revision.
+    pub(crate) fn start_lineage(&mut self, min_lineage: u32) {
+        let (request, replaced) = (self.build_recovery_request(), self.snapshot.revision);
+        let lineage = Lineage(replaced.lineage.0.saturating_add(1).max(min_lineage));
+        let mut snapshot = self.snapshot.start_lineage(lineage);
+        self.snapshot.revision = snapshot.revision;
+        snapshot.recovery.replaced_revisions.insert(snapshot.revision, replaced);
+        snapshot.recovery.apply_update(Some(&self.build_recovery_update(&request, true)));
+        self.replace_snapshot(snapshot);
+        let summary = format!("continue {replaced} as lineage {lineage}, after a forced recovery");
+        self.log_administration(&request, summary);
+    }
+
+    pub(crate) fn record_audit_loss(&mut self, extent: &str) {
+        let summary = format!("drop damaged audit records: {extent}");
+        tracing::error!("{summary}");
+        self.log_administration(&self.build_recovery_request(), summary);
+    }
+
     /// Applies the part of a relay's `update` that is newer. Its actors and times are lost.
     pub(crate) fn adopt_update(&mut self, update: &Update) {
-        let time_ms = self.audit.last().map_or(0, |record| record.time_ms);
-        let request = Request { actor: "recovery".into(), time_ms, ..Request::default() };
+        let request = self.build_recovery_request();
         let base = self.snapshot.clone();
         let snapshot = update.snapshot.as_ref().and_then(|bytes| Snapshot::decode(bytes).ok());
         if let Some(snapshot) = snapshot.filter(|snapshot| snapshot.revision > base.revision) {

@@ -114,7 +114,7 @@ impl Cluster {
 
     /// Starts the node on `entries`, with no runtime record.
     pub fn replace_disk(&mut self, id: u32, entries: Entries) {
-        self.get_host(id).disk = DiskState { entries, is_current: false };
+        self.get_host(id).disk = DiskState { entries, ..DiskState::default() };
         self.start_node(id);
     }
 
@@ -127,7 +127,21 @@ impl Cluster {
     }
 
     pub fn reboot_node(&mut self, id: u32) {
-        self.replace_disk(id, self.copy_disk(id));
+        self.get_host(id).disk.is_current = false;
+        self.start_node(id);
+    }
+
+    /// Restarts the node without the record `key`, as the shell does if that fails its checksum.
+    pub fn damage_record(&mut self, id: u32, key: &[u8]) {
+        let disk = &mut self.get_host(id).disk;
+        disk.entries.remove(key);
+        disk.is_damaged = true;
+        self.reboot_node(id);
+    }
+
+    pub fn force_recovery(&mut self) {
+        let nodes = self.hosts.values_mut().filter_map(|host| host.control.as_mut());
+        nodes.for_each(|node| node.force_recovery(self.now, 0));
     }
 
     pub fn connect_relay(&mut self, relay: u32, control: u32) -> ConnectionId {
@@ -184,6 +198,7 @@ impl Cluster {
             Some((batch, _)) => {
                 batch.apply_to(&mut host.disk.entries);
                 host.disk.is_current |= batch.is_current;
+                host.disk.is_damaged &= !batch.is_current;
                 control.handle_write_result(self.now, Ok(()));
             }
             None => {}

@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Instant;
 
+use quayvox_protocol::storage::DiskState;
 use quayvox_routing::{Change, Operation};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -48,16 +49,18 @@ fn peer_messages_round_trip_and_corrupt_ones_decode_without_panic() {
 }
 
 #[test]
-fn disk_that_lacks_a_committed_entry_is_refused() {
+fn disk_that_lacks_a_committed_entry_is_damaged() {
     let mut cluster = Cluster::start(1, 1);
     cluster.add_user(1, "anna");
     cluster.advance_ms(100);
     let disk = cluster.copy_disk(1);
-    assert!(Store::load(&disk).is_ok());
+    let is_damaged =
+        |entries| Store::load(&DiskState { entries, ..DiskState::default() }).unwrap().is_damaged;
+    assert!(!is_damaged(disk.clone()));
     for key in disk.keys().filter(|key| !key.ends_with(b"metadata")) {
         let mut damaged = disk.clone();
         damaged.remove(key);
-        assert!(Store::load(&damaged).is_err(), "{key:?}");
+        assert!(is_damaged(damaged), "{key:?}");
     }
 }
 

@@ -1,6 +1,7 @@
 //! Tests of whole control groups. They are inside the crate to select messages by type.
 
 pub(crate) mod cluster;
+mod damage;
 mod distribution;
 mod formats;
 mod random_faults;

@@ -216,9 +216,7 @@ fn node_excluded_from_a_forced_recovery_discards_its_log() {
     cluster.replace_disk(follower, Entries::new());
     cluster.reboot_node(lagging);
     cluster.advance_ms(3000);
-    let now = cluster.now;
-    [follower, lagging].into_iter().for_each(|node| cluster.get_node(node).force_recovery(now));
-    cluster.hashes.clear();
+    cluster.force_recovery();
     cluster.wait_until_converged();
     cluster.add_user(lagging, "bo");
 

@@ -3,9 +3,12 @@
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
 
+use quayvox_protocol::storage::Manifest;
 use rand::RngExt;
 use rand::rngs::SmallRng;
-use redb::{BackendError, StorageBackend};
+use redb::{BackendError, Database, StorageBackend};
+
+use super::directory::DatabaseFiles;
 
 const SECTOR_SIZE: usize = 512;
 
@@ -19,6 +22,7 @@ pub struct State {
     pub capacity: Option<usize>,
     pub cached: Vec<u8>,
     durable: Vec<u8>,
+    manifest_copy: Option<Manifest>,
 }
 
 impl FaultyStorage {
@@ -78,6 +82,31 @@ impl StorageBackend for FaultyStorage {
 
     fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
         self.start_operation()?.cached[offset as usize..][..data.len()].copy_from_slice(data);
+        Ok(())
+    }
+}
+
+impl DatabaseFiles for FaultyStorage {
+    fn read_database(&self) -> io::Result<Option<Vec<u8>>> {
+        Ok(Some(self.lock_state().cached.clone()).filter(|file| !file.is_empty()))
+    }
+
+    fn open_database(&self) -> Result<Database, redb::Error> {
+        Ok(Database::builder()
+            .set_check_integrity_on_open(true)
+            .create_with_backend(self.clone())?)
+    }
+
+    fn set_database_aside(&self) -> io::Result<std::path::PathBuf> {
+        panic!("a power loss or a full disk was reported as damage")
+    }
+
+    fn read_manifest_copy(&self) -> Option<Manifest> {
+        self.lock_state().manifest_copy
+    }
+
+    fn write_manifest_copy(&self, manifest: Manifest) -> io::Result<()> {
+        self.lock_state().manifest_copy = Some(manifest);
         Ok(())
     }
 }

@@ -1,32 +1,37 @@
 //! A node's data directory: one redb database, and the runtime record that proves it current.
 
+mod contents;
+mod directory;
 #[cfg(test)]
 mod faulty_storage;
+mod image;
+mod owner;
 mod runtime_record;
 mod tables;
 #[cfg(test)]
 mod tests;
 mod writer;
 
-use std::fs::{DirBuilder, File};
+use std::fs::DirBuilder;
 use std::io;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
-use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
+use contents::{Contents, read_contents};
+pub use directory::count_damaged_files;
+use directory::{DataDirectory, DatabaseFiles};
+pub use owner::{DiskOwner, ReadTopology};
 use quayvox_protocol::storage::{
-    DiskState, Entries, WriteBatch, WriteCounter, WriteError, WriteOperation,
+    DiskState, Entries, Manifest, WriteBatch, WriteCounter, WriteError, WriteOperation, build_puts,
+    write_records,
 };
-use redb::{
-    CompactionMode, Database, ReadableDatabase, ReadableTable, TableDefinition, TableError,
-};
+use redb::{CompactionMode, Database};
 use runtime_record::RuntimeRecord;
-use tables::{apply_operations, read_entries};
+use tables::{Tables, reset_tables};
 pub(crate) use writer::DiskWriter;
 
-pub const FORMAT_VERSION: u64 = 2;
+pub const FORMAT_VERSION: u64 = 3;
 pub const DATABASE_FILE_NAME: &str = "state.redb";
-const METADATA: TableDefinition<&str, u64> = TableDefinition::new("metadata");
 /// State machines keep their state in memory, so only the B-tree's upper pages are read again.
 const CACHE_SIZE: usize = 4 << 20;
 /// In bytes. A batch with a larger value starts with a compaction.
@@ -39,74 +44,103 @@ pub enum OpenDiskError {
     #[error("data_dir {0} is in use by another process")]
     InUse(PathBuf),
     #[error(
-        "cannot read {DATABASE_FILE_NAME} in data_dir: {0}; if the file is corrupt, move it away, \
-         and the node recovers from its peers"
+        "cannot open {DATABASE_FILE_NAME} in data_dir: {0}; if the device is failing, start the \
+         node on an empty data_dir, and it recovers from its peers"
     )]
     Database(redb::Error),
     #[error("data_dir format version must be 1 to {FORMAT_VERSION}, got {0}; upgrade quayvox")]
     UnsupportedVersion(u64),
+    #[error(
+        "data_dir belongs to another cluster than this node's credentials, and was not changed; \
+         set data_dir to this node's own directory, or to an empty one"
+    )]
+    OtherCluster,
 }
 
-type OpenDatabase = Box<dyn Fn() -> Result<Database, redb::Error> + Send>;
-
 pub struct Disk {
-    open_database: OpenDatabase,
     /// `None` after a failed write: redb refuses all transactions until it is opened again.
     database: Option<Database>,
-    counter: WriteCounter,
+    /// Holds the directory's lock, so it is dropped after `database`.
+    files: Box<dyn DatabaseFiles>,
+    manifest: Manifest,
+    /// Migrated or salvaged entries, which replace all records in the next commit.
+    replacement: Option<Vec<WriteOperation>>,
     record: RuntimeRecord,
     is_compaction_enabled: bool,
 }
 
 impl Disk {
-    /// Creates missing directories, locks `data_directory` and reads all entries.
+    /// Creates missing directories, locks `data_directory`, and verifies and reads all entries. It
+    /// migrates an earlier format. It sets a damaged database aside, and keeps its intact records.
     pub fn open(
         data_directory: &Path,
         runtime_directory: &Path,
+        owner: &DiskOwner,
     ) -> Result<(Self, DiskState), OpenDiskError> {
-        let path = data_directory.to_path_buf();
-        let directory =
-            create_private_directory(&path).and_then(|()| File::open(&path)).map_err(|cause| {
-                OpenDiskError::Directory { field: "data_dir", path: path.clone(), cause }
-            })?;
-        directory.try_lock().map_err(|_| OpenDiskError::InUse(path.clone()))?;
-        Self::open_with(Box::new(move || open_file(&path, &directory)), runtime_directory)
+        Self::open_with(Box::new(DataDirectory::lock(data_directory)?), runtime_directory, owner)
     }
 
     fn open_with(
-        open_database: OpenDatabase,
+        files: Box<dyn DatabaseFiles>,
         runtime_directory: &Path,
+        owner: &DiskOwner,
     ) -> Result<(Self, DiskState), OpenDiskError> {
         let convert_error = |cause| OpenDiskError::Directory {
             field: "runtime_dir",
             path: runtime_directory.into(),
             cause,
         };
-        let record = RuntimeRecord::open(runtime_directory).map_err(convert_error)?;
-        let database = open_database().map_err(OpenDiskError::Database)?;
-        let (stored_counter, entries) =
-            match read_metadata(&database).map_err(OpenDiskError::Database)? {
-                None => (None, Entries::new()),
-                Some((1..=FORMAT_VERSION, counter)) => {
-                    (Some(counter), read_entries(&database).map_err(OpenDiskError::Database)?)
-                }
-                Some((version, _)) => return Err(OpenDiskError::UnsupportedVersion(version)),
-            };
-        let is_current = WriteCounter::is_current(stored_counter, record.read());
-        let counter = match stored_counter {
-            // The node may act on a batch that was synced just before a crash and never recorded.
-            Some(counter) if is_current => record.write(counter).map(|()| counter),
-            _ => record.delete().map(|()| WriteCounter { epoch: rand::random(), count: 0 }),
-        }
-        .map_err(convert_error)?;
-        let disk = Self {
-            open_database,
-            database: Some(database),
-            counter,
-            record,
+        let contents = read_contents(files.as_ref(), owner)?;
+        let mut disk = Self {
+            files,
+            database: None,
+            manifest: Manifest::new(owner.cluster),
+            replacement: None,
+            record: RuntimeRecord::open(runtime_directory).map_err(convert_error)?,
             is_compaction_enabled: true,
         };
-        Ok((disk, DiskState { entries, is_current }))
+        let mut is_current = false;
+        if let Contents::Intact { manifest, .. } = contents {
+            disk.manifest = manifest;
+            is_current = WriteCounter::is_current(Some(manifest.get_counter()), disk.record.read());
+        }
+        if is_current {
+            // The node may act on a batch that was synced just before a crash and never recorded.
+            disk.record.write(disk.manifest.get_counter()).map_err(convert_error)?;
+        } else {
+            disk.record.delete().map_err(convert_error)?;
+            disk.manifest.write_epoch = rand::random();
+        }
+        let entries = disk.adopt_contents(contents).map_err(OpenDiskError::Database)?;
+        let is_damaged = disk.manifest.is_damaged;
+        Ok((disk, DiskState { entries, is_current, is_damaged }))
+    }
+
+    fn adopt_contents(&mut self, contents: Contents) -> Result<Entries, redb::Error> {
+        let entries = match contents {
+            Contents::Intact { entries, needs_migration: false, .. } => {
+                self.database = ignore_full_disk(self.files.open_database())?;
+                return Ok(entries);
+            }
+            Contents::Intact { entries, .. } => entries,
+            Contents::Damaged { file, cause, entries } => {
+                let path = self.files.set_database_aside()?;
+                tracing::error!(
+                    "{DATABASE_FILE_NAME} is damaged, and was moved to {path:?}: {cause}"
+                );
+                // The mark comes first, in case the salvage ends the process.
+                self.manifest.is_damaged = true;
+                self.replace_entries(&Entries::new())?;
+                entries.unwrap_or_else(|| image::salvage_entries(self.manifest.get_cluster(), file))
+            }
+        };
+        self.replace_entries(&entries)?;
+        Ok(entries)
+    }
+
+    fn replace_entries(&mut self, entries: &Entries) -> Result<(), redb::Error> {
+        self.replacement = Some(build_puts(entries));
+        ignore_full_disk(self.commit_batch(&WriteBatch::default())).map(drop)
     }
 
     /// Compaction keeps the file near the size of its contents plus the largest value, but adds
@@ -118,10 +152,10 @@ impl Disk {
 
     /// Applies `batch` atomically, syncs it, and then updates the runtime record.
     pub fn write(&mut self, batch: &WriteBatch) -> Result<(), WriteError> {
-        self.counter.count += 1;
+        self.manifest.is_damaged &= !batch.is_current;
         let commit_result = self.commit_batch(batch);
         let record_result = match commit_result {
-            Ok(()) if batch.is_current => self.record.write(self.counter),
+            Ok(()) if batch.is_current => self.record.write(self.manifest.get_counter()),
             Err(_) if !batch.is_failure_tolerated => Ok(()),
             _ => self.record.delete(),
         };
@@ -130,23 +164,35 @@ impl Disk {
     }
 
     fn commit_batch(&mut self, batch: &WriteBatch) -> Result<(), redb::Error> {
-        let mut database = self.database.take().map_or_else(&self.open_database, Ok)?;
+        self.manifest.write_count += 1;
+        let mut database = self.database.take().map_or_else(|| self.files.open_database(), Ok)?;
         // redb prefers its smallest free block, even in a hole of the sparse file. A compaction
         // releases the free blocks, so the value occupies only as many pages as it needs.
         if self.is_compaction_enabled && has_large_value(batch) {
             database.compact(CompactionMode::Balanced)?;
         }
         let transaction = database.begin_write()?;
-        apply_operations(&transaction, &batch.operations)?;
-        {
-            let mut metadata = transaction.open_table(METADATA)?;
-            metadata.insert("format_version", FORMAT_VERSION)?;
-            metadata.insert("epoch", self.counter.epoch)?;
-            metadata.insert("count", self.counter.count)?;
+        if self.replacement.is_some() {
+            reset_tables(&transaction)?;
         }
+        let operations = self.replacement.iter().flatten().chain(&batch.operations);
+        write_records(&mut Tables::open(&transaction)?, self.manifest, operations)?;
         transaction.commit()?;
-        self.database = Some(database);
+        (self.database, self.replacement) = (Some(database), None);
+        // An old copy only detects less.
+        let _ = self.files.write_manifest_copy(self.manifest);
         Ok(())
+    }
+}
+
+/// A node starts on a full disk, and each of its writes tries again.
+fn ignore_full_disk<T>(result: Result<T, redb::Error>) -> Result<Option<T>, redb::Error> {
+    use io::ErrorKind::{QuotaExceeded, StorageFull};
+    match result {
+        Err(redb::Error::Io(error)) if matches!(error.kind(), StorageFull | QuotaExceeded) => {
+            Ok(None)
+        }
+        result => result.map(Some),
     }
 }
 
@@ -159,33 +205,4 @@ fn has_large_value(batch: &WriteBatch) -> bool {
 
 fn create_private_directory(path: &Path) -> io::Result<()> {
     DirBuilder::new().recursive(true).mode(0o700).create(path)
-}
-
-/// A new database gets its name only when complete, so a crash cannot leave an unreadable file.
-fn open_file(data_directory: &Path, directory: &File) -> Result<Database, redb::Error> {
-    let path = data_directory.join(DATABASE_FILE_NAME);
-    if !path.try_exists()? {
-        let temporary_path = path.with_extension("new");
-        File::create(&temporary_path)?;
-        drop(Database::create(&temporary_path)?);
-        std::fs::rename(&temporary_path, &path)?;
-        directory.sync_all()?;
-    }
-    // A process that died in mid-commit leaves pages that are readable but not yet durable.
-    let file = File::open(&path)?;
-    file.sync_data()?;
-    // After a failed sync, Linux keeps the pages that it could not write, and marks them clean.
-    posix_fadvise(&file, 0, 0, PosixFadviseAdvice::POSIX_FADV_DONTNEED).map_err(io::Error::from)?;
-    Ok(Database::builder().set_cache_size(CACHE_SIZE).create(path)?)
-}
-
-/// Returns the format version and write counter, or `None` if no batch was ever written.
-fn read_metadata(database: &Database) -> Result<Option<(u64, WriteCounter)>, redb::Error> {
-    let table = match database.begin_read()?.open_table(METADATA) {
-        Err(TableError::TableDoesNotExist(_)) => return Ok(None),
-        result => result?,
-    };
-    let read = |key| table.get(key).map(|value| value.map_or(0, |value| value.value()));
-    let counter = WriteCounter { epoch: read("epoch")?, count: read("count")? };
-    Ok(Some((read("format_version")?, counter)))
 }

@@ -1,7 +1,7 @@
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 
-use quayvox_protocol::storage::WriteOperation;
+use quayvox_protocol::storage::{ClusterId, WriteOperation};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use tempfile::{TempDir, tempdir};
@@ -33,9 +33,11 @@ fn draw_batch(random: &mut SmallRng) -> WriteBatch {
 }
 
 fn open_storage(storage: &FaultyStorage, runtime_directory: &TempDir) -> (Disk, DiskState) {
-    let storage = storage.clone();
-    let open_database = move || Ok(Database::builder().create_with_backend(storage.clone())?);
-    Disk::open_with(Box::new(open_database), runtime_directory.path()).unwrap()
+    Disk::open_with(Box::new(storage.clone()), runtime_directory.path(), &build_owner(1)).unwrap()
+}
+
+pub(super) fn build_owner(cluster: u64) -> DiskOwner {
+    DiskOwner { cluster: ClusterId(cluster), known_topology: None, read_topology: |_| None }
 }
 
 #[test]
@@ -136,7 +138,7 @@ impl Directories {
     }
 
     fn open_disk(&self) -> Result<(Disk, DiskState), OpenDiskError> {
-        Disk::open(self.data.path(), self.runtime.path())
+        Disk::open(self.data.path(), self.runtime.path(), &build_owner(1))
     }
 
     fn write_batch(&self, batch: &WriteBatch) {
@@ -199,10 +201,10 @@ fn refuses_newer_format_version() {
     let directories = Directories::with_one_batch();
     let database = Database::open(directories.data.path().join(DATABASE_FILE_NAME)).unwrap();
     let transaction = database.begin_write().unwrap();
-    transaction.open_table(METADATA).unwrap().insert("format_version", 3).unwrap();
+    transaction.open_table(tables::METADATA).unwrap().insert("format_version", 4).unwrap();
     transaction.commit().unwrap();
     drop(database);
-    assert!(matches!(directories.open_disk(), Err(OpenDiskError::UnsupportedVersion(3))));
+    assert!(matches!(directories.open_disk(), Err(OpenDiskError::UnsupportedVersion(4))));
 }
 
 #[test]

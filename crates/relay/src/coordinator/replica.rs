@@ -43,13 +43,11 @@ pub(super) struct Replica {
 
 impl Replica {
     pub fn new(now: LocalTime, disk: &DiskState) -> Self {
-        let (store, snapshot) = Store::load(&disk.entries).unwrap_or_else(|error| {
-            tracing::error!(%error, "ignoring the stored routes; a current node will supply them");
-            Default::default()
-        });
+        let (store, snapshot) = Store::load(disk);
+        let is_current = disk.is_current && !store.has_found_damage;
         let mut replica = Self { store, ..Self::default() };
         if let Some(snapshot) = snapshot {
-            replica.current_at = disk.is_current.then_some(snapshot.revision);
+            replica.current_at = is_current.then_some(snapshot.revision);
             replica.release_snapshot(now, snapshot, Affected::default(), RevisionSource::Disk);
         }
         replica

@@ -5,13 +5,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use prost::Message;
 use quayvox_protocol::distribution::RejectionDigests;
-use quayvox_protocol::storage::{Entries, WriteBatch, WriteError, WriteOperation};
+use quayvox_protocol::storage::{DiskState, Entries, WriteBatch, WriteError, WriteOperation};
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{ApplyDeltaError, DecodeError, Delta, Revision, Snapshot};
 
+use crate::stored_topology::SNAPSHOT_KEY;
+
 const FORMAT_VERSION: u8 = 1;
 const FORMAT_KEY: &[u8] = b"format";
-const SNAPSHOT_KEY: &[u8] = b"snapshot";
 const REJECTIONS_KEY: &[u8] = b"rejections";
 /// Followed by the delta's big-endian version.
 const DELTA_KEY_PREFIX: &[u8] = b"delta/";
@@ -30,12 +31,15 @@ pub(super) enum LoadError {
     Snapshot(#[from] DecodeError),
     #[error("stored entry is invalid: {0}")]
     Entry(#[from] prost::DecodeError),
+    #[error("the stored delta after {0} is missing")]
+    MissingDelta(Revision),
     #[error("stored delta does not apply: {0}")]
     Apply(#[from] ApplyDeltaError),
 }
 
 #[derive(Default)]
 pub(super) struct Store {
+    pub has_found_damage: bool,
     unwritten_deltas: Vec<Delta>,
     rejections: RejectionDigests,
     has_unwritten_rejections: bool,
@@ -50,22 +54,48 @@ pub(super) struct Store {
 }
 
 impl Store {
-    pub fn load(entries: &Entries) -> Result<(Self, Option<Snapshot>), LoadError> {
-        let Some(format) = entries.get(FORMAT_KEY) else { return Ok((Self::default(), None)) };
-        if **format != [FORMAT_VERSION] {
+    /// Of a damaged disk, it keeps the snapshot and the deltas up to the first missing one.
+    pub fn load(disk: &DiskState) -> (Self, Option<Snapshot>) {
+        let (mut store, mut snapshot) = (Self::default(), None);
+        let result = store.read_entries(&disk.entries, &mut snapshot);
+        if let Err(error) = &result {
+            tracing::error!(%error, "ignoring stored routes; a current node will supply them");
+        }
+        store.has_found_damage = disk.is_damaged || result.is_err();
+        (store.needs_snapshot, store.has_unwritten_rejections) =
+            (store.has_found_damage, store.has_found_damage);
+        (store, snapshot)
+    }
+
+    /// Leaves in `head` the last snapshot before any error.
+    fn read_entries(
+        &mut self,
+        entries: &Entries,
+        head: &mut Option<Snapshot>,
+    ) -> Result<(), LoadError> {
+        if let Some(format) = entries.get(FORMAT_KEY).filter(|format| ***format != [FORMAT_VERSION])
+        {
             return Err(LoadError::UnsupportedFormat(format.to_vec()));
         }
-        let encoded = entries.get(SNAPSHOT_KEY).cloned().unwrap_or_default();
-        let mut store = Self { snapshot_size: encoded.len(), ..Self::default() };
-        store.rejections =
+        let Some(encoded) = entries.get(SNAPSHOT_KEY) else { return Ok(()) };
+        self.snapshot_size = encoded.len();
+        let head = head.insert(Snapshot::decode(encoded)?);
+        self.rejections =
             RejectionDigests::decode(entries.get(REJECTIONS_KEY).cloned().unwrap_or_default())?;
-        let mut deltas = Vec::new();
-        for (_, encoded) in entries.range(DELTA_KEY_PREFIX.to_vec()..DELTA_KEY_END.to_vec()) {
-            store.delta_size += encoded.len();
-            deltas.push(Delta::decode(encoded.clone())?);
-        }
-        let snapshot = Snapshot::decode(&encoded)?.apply_deltas(&deltas)?.snapshot;
-        Ok((store, Some(snapshot)))
+        let mut deltas = Vec::<Delta>::new();
+        let mut stored = entries.range(DELTA_KEY_PREFIX.to_vec()..DELTA_KEY_END.to_vec());
+        let result = stored.try_for_each(|(_, encoded)| {
+            self.delta_size += encoded.len();
+            let delta = Delta::decode(encoded.clone())?;
+            let expected = deltas.last().map_or(head.revision, Delta::get_revision);
+            if delta.get_base_revision() != expected {
+                return Err(LoadError::MissingDelta(expected));
+            }
+            deltas.push(delta);
+            Ok(())
+        });
+        *head = head.apply_deltas(&deltas)?.snapshot;
+        result
     }
 
     pub fn append_delta(&mut self, delta: &Delta) {

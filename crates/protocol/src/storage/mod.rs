@@ -1,11 +1,18 @@
 //! A node's disk, as a state machine sees it: an ordered key-value map with atomic, synced writes.
 
+mod records;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
+pub use records::*;
 
 pub type Entries = BTreeMap<Vec<u8>, Bytes>;
+
+/// Drawn at random when a cluster is created. Its CA's certificate holds it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ClusterId(pub u64);
 
 /// What the shell read at start.
 #[derive(Clone, Debug, Default)]
@@ -13,12 +20,46 @@ pub struct DiskState {
     pub entries: Entries,
     /// False if the disk may have lost synced writes; see [`WriteCounter::is_current`].
     pub is_current: bool,
+    /// Any records may be missing from `entries`. It stays set, across restarts, until the node
+    /// writes a batch with `is_current`.
+    pub is_damaged: bool,
+}
+
+/// The condition of a node's disk, from best to worst.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    prost::Enumeration,
+    serde::Serialize,
+    serde::Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+#[repr(i32)]
+pub enum DiskHealth {
+    Healthy = 0,
+    /// This process found damaged data, and has replaced it.
+    Repaired = 1,
+    Slow = 2,
+    /// The node found damaged data, and has not caught up.
+    Damaged = 3,
+    /// The last write failed.
+    Failing = 4,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum WriteOperation {
     Put { key: Vec<u8>, value: Bytes },
     DeleteRange(Range<Vec<u8>>),
+}
+
+/// Returns the operations that store `entries`.
+pub fn build_puts(entries: &Entries) -> Vec<WriteOperation> {
+    entries.clone().into_iter().map(|(key, value)| WriteOperation::Put { key, value }).collect()
 }
 
 /// Applied in order, atomically, and synced before the result is reported.
@@ -55,7 +96,7 @@ impl WriteBatch {
 pub struct WriteError(pub String);
 
 /// Stored with each batch, and copied to the memory-backed runtime directory by a current node.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct WriteCounter {
     /// Drawn at random whenever the disk is opened and is not current, so that counts of two
     /// diverged copies are never compared.

@@ -56,6 +56,8 @@ impl Headset {
             RelayMessage::Attached(attached) => {
                 connections.handle_attached(now, connection, attached, outputs);
                 self.report_device_faults(connection);
+                self.emergencies.expedite_offers(now);
+                self.offer_alerts(now);
             }
             RelayMessage::Refused(refused) => {
                 // A relay that refuses a new connection may only be behind.

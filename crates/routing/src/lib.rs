@@ -4,6 +4,7 @@
 //! relays. A headset holds a [`View`], its slice of one snapshot. [`evaluate_gate`] decides whether
 //! a frame may reach a listener.
 
+mod alert_audience;
 mod delta;
 mod description;
 mod editor;

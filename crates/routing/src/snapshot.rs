@@ -135,20 +135,6 @@ impl Snapshot {
         evaluate_gate(self.revision, route, right, route.addresses_listener(listener, is_member))
     }
 
-    /// Returns whether `listener` gets the emergency alert that `sender` raises at `site`: the
-    /// site's dispatchers do, and the members of the sender's channels other than priority channels.
-    pub fn receives_alert(&self, listener: UserId, sender: UserId, site: SiteId) -> bool {
-        let (Some(listener), Some(sender)) = (self.users.get(&listener), self.users.get(&sender))
-        else {
-            return false;
-        };
-        let is_dispatcher = listener.dispatcher && listener.site.is_none_or(|home| home == site);
-        let is_crew = self
-            .iter_user_channels(sender)
-            .any(|channel| !channel.priority && channel.listeners.contains(&listener.id));
-        listener.id != sender.id && (is_dispatcher || is_crew)
-    }
-
     /// Skips the parts shared with `older`. Across lineages, everything differs.
     pub fn diff(&self, older: &Self) -> Affected {
         let is_same_lineage = self.revision.lineage == older.revision.lineage;

@@ -1,6 +1,7 @@
 //! Everything that keeps silence from being mistaken for "all clear".
 
 mod alarms;
+mod alert_table;
 mod devices;
 mod emergency;
 mod presence;
@@ -13,7 +14,7 @@ use quayvox_routing::View;
 
 use crate::Headset;
 pub(crate) use alarms::Alarms;
-pub(crate) use emergency::Emergencies;
+pub(crate) use alert_table::{Emergencies, StoredAlert};
 pub(crate) use presence::Presence;
 
 /// The link alarm sounds this long after the last confirmed round trip.

@@ -3,6 +3,7 @@
 
 use prost::Message;
 
+use crate::safety::StoredAlert;
 use crate::talk::SelectionRecord;
 
 const FORMAT_VERSION: u8 = 3;
@@ -16,6 +17,8 @@ pub(crate) struct StateRecord {
     pub(super) headset: u32,
     #[prost(message, optional, tag = 3)]
     pub talk_selection: Option<SelectionRecord>,
+    #[prost(message, repeated, tag = 7)]
+    pub alerts: Vec<StoredAlert>,
 }
 
 impl StateRecord {

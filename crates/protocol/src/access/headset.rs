@@ -2,7 +2,10 @@
 
 use bytes::Bytes;
 
-use super::{ACCESS_VERSION, DecodeMessageError, WireRevision, decode_envelope, encode_envelope};
+use super::{
+    ACCESS_VERSION, Alert, AlertId, DecodeMessageError, WireRevision, decode_envelope,
+    encode_envelope,
+};
 
 #[derive(Clone, PartialEq, prost::Oneof)]
 pub enum HeadsetMessage {
@@ -18,8 +21,7 @@ pub enum HeadsetMessage {
     #[prost(message, tag = "4")]
     Statistics(ListenerStatistics),
     /// The emergency button, with a random `AlertId::nonce`. Sent to both relays, and again each
-    /// second until an `Alert` reports it as acknowledged, so a relay need not store it durably.
-    /// The relay answers each with the current `Alert`, and delivers it to recipients who lack it.
+    /// second until an `Alert` reports it as acknowledged. The relay answers with the `Alert`.
     #[prost(uint64, tag = "5")]
     RaiseAlert(u64),
     /// Ignored unless the sender is a dispatcher.
@@ -28,11 +30,15 @@ pub enum HeadsetMessage {
     /// Sent to both relays at each change, and after `Attached` if there is a fault.
     #[prost(message, tag = "7")]
     DeviceFaults(DeviceFaults),
+    /// An alert that the headset holds. The relay adopts it if it is unknown, answers with its
+    /// current state, and sends each later change.
+    #[prost(message, tag = "15")]
+    OfferAlert(Alert),
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
 struct Envelope {
-    #[prost(oneof = "HeadsetMessage", tags = "1, 2, 3, 4, 5, 6, 7")]
+    #[prost(oneof = "HeadsetMessage", tags = "1, 2, 3, 4, 5, 6, 7, 15")]
     message: Option<HeadsetMessage>,
 }
 
@@ -63,15 +69,6 @@ pub struct Attach {
     /// The revision of the topology that the headset holds.
     #[prost(message, required, tag = "4")]
     pub topology: WireRevision,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, prost::Message, serde::Serialize)]
-pub struct AlertId {
-    /// The user who raised the alert.
-    #[prost(uint32, tag = "1")]
-    pub user: u32,
-    #[prost(uint64, tag = "2")]
-    pub nonce: u64,
 }
 
 /// The devices of a headset that are unplugged, stalled or muted.

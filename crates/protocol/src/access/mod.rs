@@ -4,6 +4,7 @@
 //! then create their `datagram::Link`, and the headset starts to ping. The relay treats the headset
 //! as a standby listener until a ping says otherwise.
 
+mod alert;
 mod headset;
 mod relay;
 
@@ -13,8 +14,12 @@ use quayvox_routing::Revision;
 
 pub use crate::trunk::envelope::DecodeEnvelopeError as DecodeMessageError;
 use crate::trunk::envelope::{decode_envelope, encode_envelope};
-pub use headset::{AlertId, Attach, DeviceFaults, HeadsetMessage, ListenerStatistics};
-pub use relay::{Alert, Attached, Reachability, RefusalReason, Refused, RelayMessage};
+pub use alert::{
+    Alert, AlertId, AlertProgress, HeldAlert, MAX_OPEN_ALERTS_PER_USER, OfferTimer,
+    STALE_ALERT_AGE_MS,
+};
+pub use headset::{Attach, DeviceFaults, HeadsetMessage, ListenerStatistics};
+pub use relay::{Attached, Reachability, RefusalReason, Refused, RelayMessage};
 
 /// The first byte of each message.
 pub const ACCESS_VERSION: u8 = 1;

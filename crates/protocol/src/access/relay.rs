@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use quayvox_routing::ViewUpdate;
 
-use super::{ACCESS_VERSION, AlertId, DecodeMessageError, decode_envelope, encode_envelope};
+use super::{ACCESS_VERSION, Alert, DecodeMessageError, decode_envelope, encode_envelope};
 
 #[derive(Clone, PartialEq, prost::Oneof)]
 pub enum RelayMessage {
@@ -97,18 +97,4 @@ pub struct Reachability {
     /// a user enters this list, even one who was never in `online_members`.
     #[prost(uint32, repeated, tag = "5")]
     pub faulty_members: Vec<u32>,
-}
-
-/// An emergency alert. It may arrive many times; an acknowledged alert never becomes active again.
-#[derive(Clone, PartialEq, Eq, prost::Message, serde::Serialize)]
-pub struct Alert {
-    #[prost(message, required, tag = "1")]
-    pub id: AlertId,
-    #[prost(string, tag = "2")]
-    pub user_name: String,
-    #[prost(uint32, tag = "3")]
-    pub site: u32,
-    /// The name of the dispatcher who acknowledged it.
-    #[prost(string, optional, tag = "4")]
-    pub acknowledged_by: Option<String>,
 }

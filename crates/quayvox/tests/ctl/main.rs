@@ -4,6 +4,7 @@
 mod support;
 
 mod access;
+mod exposure;
 mod fixture;
 mod http;
 #[cfg(feature = "sound")]

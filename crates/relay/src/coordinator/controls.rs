@@ -13,7 +13,6 @@ use quayvox_protocol::trunk::envelope::DecodeEnvelopeError;
 use quayvox_routing::{NodeId, Revision, Role, compute_rendezvous_score};
 
 use super::Coordinator;
-use super::alerts::AlertSource;
 use super::backoff::Backoff;
 use super::deferral::MAX_DEFERRAL;
 
@@ -151,7 +150,7 @@ impl Coordinator {
         if let Some(replaced) = control.connection.replace(connection) {
             self.outbox.close_connection(replaced.id);
         }
-        self.send_complete_report(id);
+        self.send_complete_report(now, id);
     }
 
     /// Returns whether this is one of the many relays that leave the control group to distributors.
@@ -251,7 +250,7 @@ impl Coordinator {
                 let rejections = self.replica.store.get_rejections().clone();
                 self.outbox.send_message(id, RelayToControl::Rejections(rejections).into_bytes());
             }
-            Ok(ControlToRelay::Alert(alert)) => self.merge_alert(now, alert, AlertSource::Local),
+            Ok(ControlToRelay::Alert(alert)) => self.merge_node_alert(now, None, alert),
             Err(DecodeEnvelopeError::UnknownKind) => {}
             Err(error) => tracing::error!(%error, "ignoring a control node's message"),
         }

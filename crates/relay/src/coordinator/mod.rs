@@ -1,5 +1,6 @@
 //! The part of a relay that handles reliable messages and the disk.
 
+mod alert_table;
 mod alerts;
 mod backoff;
 mod catch_up;
@@ -74,7 +75,7 @@ pub struct Coordinator {
     peers: peers::Peers,
     controls: controls::Controls,
     reports: reports::Reports,
-    alerts: alerts::Alerts,
+    alerts: alert_table::AlertTable,
     timers: timers::Timers,
     outbox: outbox::Outbox,
 }
@@ -106,7 +107,7 @@ impl Coordinator {
             peers: Default::default(),
             controls: Default::default(),
             reports: Default::default(),
-            alerts: Default::default(),
+            alerts: alert_table::AlertTable::load(now, &disk.entries),
             timers: Default::default(),
             outbox: outbox::Outbox::new(worker_count),
         };
@@ -170,7 +171,8 @@ impl Coordinator {
         self.renew_subscriptions(now);
         self.update_readiness(now);
         self.repeat_unapplied_views(now);
-        self.alerts.remove_expired(now);
+        self.alerts.run_maintenance(now, self.snapshot.as_ref().map(|snapshot| snapshot.revision));
+        self.send_pending_alerts(now);
         self.replica.store.retry_failed_write(now);
         let overdue: Vec<_> =
             self.close_deadlines.extract_if(.., |_, deadline| *deadline <= now).collect();
@@ -278,6 +280,9 @@ impl MessageEndpoint for Coordinator {
 
 impl Persistent for Coordinator {
     fn poll_write(&mut self) -> Option<WriteBatch> {
+        if let Some(alerts) = self.alerts.poll_write() {
+            self.replica.store.set_alerts(alerts);
+        }
         self.replica.poll_write()
     }
 

@@ -9,7 +9,6 @@ use quayvox_protocol::trunk::envelope::DecodeEnvelopeError;
 use quayvox_protocol::trunk::{Hello, TrunkMessage};
 use quayvox_routing::{NodeId, Role, compute_rendezvous_score};
 
-use super::alerts::AlertSource;
 use super::backoff::Backoff;
 use super::peers::{Peer, PeerConnection, Scope};
 use super::timers::Timer;
@@ -157,6 +156,7 @@ impl Coordinator {
         self.peers.by_connection.insert(connection, node);
         self.install_trunk(node);
         self.send_to_peer(node, TrunkMessage::NeedsPresence(is_needed));
+        self.send_all_alerts(now, node);
         self.observe_peer_revision(now, state);
     }
 
@@ -236,10 +236,7 @@ impl Coordinator {
             Ok(TrunkMessage::Presence(presence)) => self.apply_peer_presence(now, node, &presence),
             Ok(TrunkMessage::CatchUp(request)) => self.serve_catch_up(now, node, request),
             Ok(TrunkMessage::Update(update)) => self.apply_update(now, &update),
-            Ok(TrunkMessage::Alert(alert)) => {
-                let source = AlertSource::Peer(peer.scope.unwrap_or(Scope::Mesh));
-                self.merge_alert(now, alert, source);
-            }
+            Ok(TrunkMessage::Alert(alert)) => self.merge_node_alert(now, Some(node), alert),
             Ok(TrunkMessage::Hello(_)) | Err(DecodeEnvelopeError::UnknownKind) => {}
             Err(error) => tracing::error!(%node, %error, "ignoring a relay's message"),
         }

@@ -87,7 +87,7 @@ impl Coordinator {
         }
     }
 
-    pub(super) fn send_complete_report(&mut self, connection: ConnectionId) {
+    pub(super) fn send_complete_report(&mut self, now: LocalTime, connection: ConnectionId) {
         let sessions = self.sessions.by_connection.values().map(describe_session).collect();
         let messages = [
             self.build_status_message(),
@@ -95,7 +95,7 @@ impl Coordinator {
             RelayToControl::Sessions(SessionReports { is_complete: true, sessions }),
         ];
         for message in
-            messages.into_iter().chain(self.alerts.iter().cloned().map(RelayToControl::Alert))
+            messages.into_iter().chain(self.alerts.iter_alerts(now).map(RelayToControl::Alert))
         {
             self.outbox.send_message(connection, message.into_bytes());
         }

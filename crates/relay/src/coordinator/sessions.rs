@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use quayvox_protocol::access::{
-    Attach, Attached, DecodeMessageError, DeviceFaults, HeadsetMessage, ListenerStatistics,
-    RefusalReason, Refused, RelayMessage,
+    Alert, AlertId, Attach, Attached, DecodeMessageError, DeviceFaults, HeadsetMessage,
+    ListenerStatistics, RefusalReason, Refused, RelayMessage,
 };
 use quayvox_protocol::datagram::{Link, SessionAddress};
 use quayvox_protocol::time::LocalTime;
@@ -41,6 +41,8 @@ pub(super) struct Session {
     pub statistics: Option<ListenerStatistics>,
     pub device_faults: DeviceFaults,
     request_limiter: RateLimiter<20, 40>,
+    /// Limits the new emergency alerts.
+    pub alert_limiter: RateLimiter<1, 8>,
 }
 
 pub(super) struct Sessions {
@@ -162,6 +164,7 @@ impl Coordinator {
             statistics: None,
             device_faults: DeviceFaults::default(),
             request_limiter: RateLimiter::default(),
+            alert_limiter: RateLimiter::default(),
         };
         self.sessions.by_connection.insert(connection, session);
         let link = Link::new(&handshake.keys, SessionAddress::from_bits(attach.session));
@@ -179,7 +182,7 @@ impl Coordinator {
         );
         self.update_local_presence(now, user);
         self.synchronize_session(now, connection);
-        self.send_known_alerts(connection);
+        self.alerts.invalidate_deliveries();
         self.report_session(now, user, headset);
         Ok(())
     }
@@ -234,7 +237,7 @@ impl Coordinator {
         message: &[u8],
     ) {
         let Some(session) = self.sessions.by_connection.get_mut(&connection) else { return };
-        let (user, headset, site) = (session.user, session.headset, session.site);
+        let (user, headset) = (session.user, session.headset);
         match HeadsetMessage::decode(message) {
             Ok(HeadsetMessage::ViewApplied(revision)) => {
                 let state = SessionState { applied: Some(revision.into()), ..session.state };
@@ -249,16 +252,20 @@ impl Coordinator {
             }
             // A fault must not be dropped. The headset reports it again when it reattaches.
             Ok(HeadsetMessage::DeviceFaults(_)) => self.close_connection(now, connection),
+            Ok(HeadsetMessage::RaiseAlert(nonce)) => {
+                let alert = Alert { id: AlertId { user: user.0, nonce }, ..Alert::default() };
+                self.accept_offered_alert(now, connection, alert);
+            }
+            Ok(HeadsetMessage::OfferAlert(alert)) => {
+                self.accept_offered_alert(now, connection, alert)
+            }
+            Ok(HeadsetMessage::AcknowledgeAlert(id)) => self.acknowledge_alert_as(now, user, id),
             _ if !session.request_limiter.try_acquire(now) => {}
             Ok(HeadsetMessage::RequestView(())) => self.send_whole_view(now, connection),
             Ok(HeadsetMessage::Statistics(statistics)) => {
                 session.statistics = Some(statistics);
                 self.report_session(now, user, headset);
             }
-            Ok(HeadsetMessage::RaiseAlert(nonce)) => {
-                self.raise_alert(now, connection, (user, site), nonce)
-            }
-            Ok(HeadsetMessage::AcknowledgeAlert(id)) => self.acknowledge_alert_as(now, user, id),
             Ok(HeadsetMessage::Attach(_)) | Err(DecodeMessageError::UnknownKind) => {}
             Err(error) => {
                 tracing::warn!(%user, %error, "closing a headset's connection");

@@ -11,6 +11,8 @@ use quayvox_routing::{ApplyDeltaError, DecodeError, Delta, Revision, Snapshot};
 
 use crate::stored_topology::SNAPSHOT_KEY;
 
+use super::alert_table::ALERTS_KEY;
+
 const FORMAT_VERSION: u8 = 1;
 const FORMAT_KEY: &[u8] = b"format";
 const REJECTIONS_KEY: &[u8] = b"rejections";
@@ -43,6 +45,9 @@ pub(super) struct Store {
     unwritten_deltas: Vec<Delta>,
     rejections: RejectionDigests,
     has_unwritten_rejections: bool,
+    /// The encoded emergency alerts.
+    unwritten_alerts: Option<Vec<u8>>,
+    writing_alerts: Option<Vec<u8>>,
     needs_snapshot: bool,
     needs_write: bool,
     snapshot_size: usize,
@@ -120,6 +125,11 @@ impl Store {
         }
     }
 
+    pub fn set_alerts(&mut self, alerts: Vec<u8>) {
+        self.unwritten_alerts = Some(alerts);
+        self.request_write();
+    }
+
     pub fn request_snapshot_write(&mut self) {
         self.unwritten_deltas.clear();
         self.needs_snapshot = true;
@@ -171,6 +181,8 @@ impl Store {
         if std::mem::take(&mut self.has_unwritten_rejections) {
             operations.push(create_put(REJECTIONS_KEY, self.rejections.encode_to_vec()));
         }
+        self.writing_alerts = self.unwritten_alerts.take();
+        operations.extend(self.writing_alerts.clone().map(|alerts| create_put(ALERTS_KEY, alerts)));
         Some(WriteBatch { operations, is_current, is_failure_tolerated: true })
     }
 
@@ -183,6 +195,7 @@ impl Store {
         if let Err(error) = result {
             tracing::error!(%error, "routes continue to apply in memory; retrying in {RETRY_DELAY:?}");
             self.retry_at = Some(now + RETRY_DELAY);
+            self.unwritten_alerts = self.unwritten_alerts.take().or(self.writing_alerts.take());
             self.has_unwritten_rejections = true;
             self.request_snapshot_write();
         }

@@ -2,6 +2,7 @@
 
 mod alerts;
 mod failover;
+mod faulty_headset;
 mod forwarding;
 mod limits;
 mod overload;

@@ -1,0 +1,210 @@
+//! The emergency alerts that a headset holds. It offers each to its relays until they end it.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use quayvox_protocol::access::{
+    Alert, AlertId, AlertProgress, HeadsetMessage, HeldAlert, MAX_OPEN_ALERTS_PER_USER,
+    STALE_ALERT_AGE_MS,
+};
+use quayvox_protocol::time::LocalTime;
+use quayvox_routing::UserId;
+
+/// The interval doubles from this value. Early repeats expose a lost packet to the transport's loss
+/// detection sooner than its own timeout does.
+const MIN_OFFER_INTERVAL: Duration = Duration::from_millis(50);
+/// While the user's press or acknowledgement is unanswered.
+const MAX_URGENT_OFFER_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_OFFER_INTERVAL: Duration = Duration::from_secs(10);
+/// A press that follows another sooner is deferred, and shares its id with any further ones.
+const MIN_PRESS_INTERVAL: Duration = Duration::from_secs(2);
+const ENDED_HISTORY_LENGTH: usize = 1024;
+
+/// An alert that this user raised or acknowledged, until the audit log has closed it.
+#[derive(Clone, PartialEq, prost::Message)]
+pub(crate) struct StoredAlert {
+    #[prost(message, required, tag = "1")]
+    alert: Alert,
+    #[prost(bool, tag = "2")]
+    is_acknowledging: bool,
+}
+
+struct Entry {
+    alert: HeldAlert,
+    /// A relay has reported the alert since this engine started.
+    is_confirmed: bool,
+    /// This user has acknowledged the alert.
+    is_acknowledging: bool,
+    offer_at: LocalTime,
+    offer_interval: Duration,
+}
+
+impl Entry {
+    fn new(now: LocalTime, alert: Alert, offer_at: LocalTime) -> Self {
+        Self {
+            alert: HeldAlert::new(now, alert),
+            is_confirmed: false,
+            is_acknowledging: false,
+            offer_at,
+            offer_interval: MIN_OFFER_INTERVAL,
+        }
+    }
+
+    fn is_stored(&self, user: UserId) -> bool {
+        self.is_acknowledging || self.alert.id.user == user.0
+    }
+}
+
+pub(crate) struct Emergencies {
+    user: UserId,
+    entries: BTreeMap<AlertId, Entry>,
+    /// The own alert that has not been offered yet, so that no acknowledgement can precede a press.
+    deferred_id: Option<AlertId>,
+    next_press_at: LocalTime,
+    /// Newest first.
+    ended_ids: VecDeque<AlertId>,
+    next_offer_at: Option<LocalTime>,
+    has_unstored_change: bool,
+}
+
+impl Emergencies {
+    pub fn new(now: LocalTime, user: UserId, stored: &[StoredAlert]) -> Self {
+        let entries = stored.iter().cloned().map(|StoredAlert { mut alert, is_acknowledging }| {
+            // The time for which the headset was off is unknown.
+            alert.age_ms = alert.age_ms.max(STALE_ALERT_AGE_MS);
+            (alert.id, Entry { is_acknowledging, ..Entry::new(now, alert, now) })
+        });
+        Self {
+            user,
+            entries: entries.collect(),
+            deferred_id: None,
+            next_press_at: now,
+            ended_ids: VecDeque::new(),
+            next_offer_at: None,
+            has_unstored_change: false,
+        }
+    }
+
+    /// Returns the alerts to store, if they have changed.
+    pub fn poll_write(&mut self, now: LocalTime) -> Option<Vec<StoredAlert>> {
+        let entries = self.entries.values().filter(|entry| entry.is_stored(self.user));
+        let stored = entries.map(|entry| StoredAlert {
+            alert: entry.alert.build_message(now),
+            is_acknowledging: entry.is_acknowledging,
+        });
+        std::mem::take(&mut self.has_unstored_change).then(|| stored.collect())
+    }
+
+    /// Yields the alerts for which the siren sounds.
+    pub fn iter_open(&self) -> impl Iterator<Item = &HeldAlert> {
+        let entries = self.entries.values().filter(|entry| entry.is_confirmed);
+        entries.map(|entry| &entry.alert).filter(|alert| alert.is_open())
+    }
+
+    /// Returns one open alert of each sender.
+    pub fn collect_open_by_sender(&self, now: LocalTime) -> Vec<Alert> {
+        let mut alerts = Vec::from_iter(self.iter_open().map(|alert| alert.build_message(now)));
+        alerts.dedup_by_key(|alert| alert.id.user);
+        alerts
+    }
+
+    pub fn raise_alert(&mut self, now: LocalTime, nonce: u64) {
+        if self.deferred_id.is_none() {
+            let id = AlertId { user: self.user.0, nonce };
+            let offer_at = if self.count_own_open() == 0 { now } else { self.next_press_at };
+            self.entries.insert(id, Entry::new(now, Alert { id, ..Alert::default() }, offer_at));
+            (self.deferred_id, self.next_offer_at) = (Some(id), Some(now));
+            self.has_unstored_change = true;
+        }
+    }
+
+    /// Also acknowledges the sender's other open alerts, which the dispatcher has heard too.
+    pub fn acknowledge_alert(&mut self, now: LocalTime, id: AlertId) {
+        for entry in self.entries.values_mut() {
+            if entry.alert.id.user == id.user && entry.is_confirmed && entry.alert.is_open() {
+                entry.is_acknowledging = true;
+                (entry.offer_at, entry.offer_interval) = (now, MIN_OFFER_INTERVAL);
+                (self.next_offer_at, self.has_unstored_change) = (Some(now), true);
+            }
+        }
+    }
+
+    /// Offers each alert at once, because a relay has attached.
+    pub fn expedite_offers(&mut self, now: LocalTime) {
+        for (_, entry) in self.entries.iter_mut().filter(|(id, _)| Some(**id) != self.deferred_id) {
+            (entry.offer_at, self.next_offer_at) = (now, Some(now));
+        }
+    }
+
+    /// Returns whether the user must be told, because `alert` has started or ended.
+    pub fn merge_alert(&mut self, now: LocalTime, alert: &Alert) -> bool {
+        let id = alert.id;
+        if self.ended_ids.contains(&id) {
+            return false;
+        }
+        let create_entry = || Entry::new(now, alert.clone(), now + MAX_OFFER_INTERVAL);
+        let entry = self.entries.entry(id).or_insert_with(create_entry);
+        let was_open = entry.alert.is_open();
+        let was_confirmed = std::mem::replace(&mut entry.is_confirmed, true);
+        if was_open && !was_confirmed {
+            // The relay has added the name and the site.
+            entry.alert = HeldAlert::new(now, alert.clone());
+        }
+        let has_changed = entry.alert.merge_alert(now, alert.clone()) || !was_confirmed;
+        self.has_unstored_change |= has_changed && entry.is_stored(self.user);
+        let is_open = entry.alert.is_open();
+        let is_closed = entry.alert.get_progress() == AlertProgress::Closed;
+        if is_closed || !(is_open || entry.is_stored(self.user)) {
+            self.entries.remove(&id);
+            self.ended_ids.truncate(ENDED_HISTORY_LENGTH - 1);
+            self.ended_ids.push_front(id);
+        }
+        self.update_next_offer();
+        was_open && !(is_open && was_confirmed)
+    }
+
+    pub fn poll_timeout(&self) -> Option<LocalTime> {
+        self.next_offer_at
+    }
+
+    /// Passes each due offer to `broadcast_message`.
+    pub fn handle_timeout(
+        &mut self,
+        now: LocalTime,
+        mut broadcast_message: impl FnMut(HeadsetMessage),
+    ) {
+        if self.next_offer_at.is_none_or(|time| time > now) {
+            return;
+        }
+        let is_at_limit = self.count_own_open() > MAX_OPEN_ALERTS_PER_USER;
+        for (&id, entry) in self.entries.iter_mut().filter(|(_, entry)| entry.offer_at <= now) {
+            let is_urgent = entry.alert.is_open() && entry.is_stored(self.user);
+            entry.offer_at =
+                now + if is_urgent { entry.offer_interval } else { MAX_OFFER_INTERVAL };
+            entry.offer_interval = (entry.offer_interval * 2).min(MAX_URGENT_OFFER_INTERVAL);
+            if self.deferred_id == Some(id) {
+                if is_at_limit {
+                    continue;
+                }
+                (self.deferred_id, self.next_press_at) = (None, now + MIN_PRESS_INTERVAL);
+            }
+            broadcast_message(HeadsetMessage::OfferAlert(entry.alert.build_message(now)));
+            if id.user == self.user.0 && entry.alert.is_open() {
+                broadcast_message(HeadsetMessage::RaiseAlert(id.nonce));
+            }
+            if entry.is_acknowledging {
+                broadcast_message(HeadsetMessage::AcknowledgeAlert(id));
+            }
+        }
+        self.update_next_offer();
+    }
+
+    fn update_next_offer(&mut self) {
+        self.next_offer_at = self.entries.values().map(|entry| entry.offer_at).min();
+    }
+
+    fn count_own_open(&self) -> usize {
+        let alerts = self.entries.values().map(|entry| &entry.alert);
+        alerts.filter(|alert| alert.id.user == self.user.0 && alert.is_open()).count()
+    }
+}

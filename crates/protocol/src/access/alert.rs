@@ -1,0 +1,141 @@
+//! Emergency alerts as merged state. See `journal/emergency-alerts.md`.
+
+use std::time::Duration;
+
+use crate::time::LocalTime;
+
+/// A headset defers further presses, and a relay refuses them, until one is acknowledged.
+pub const MAX_OPEN_ALERTS_PER_USER: usize = 8;
+/// A relay asks the audit log about an unknown alert of this age, which may have been closed.
+pub const STALE_ALERT_AGE_MS: u64 = 2000;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, prost::Message, serde::Serialize)]
+pub struct AlertId {
+    /// The user who raised the alert.
+    #[prost(uint32, tag = "1")]
+    pub user: u32,
+    /// Drawn at random for each press.
+    #[prost(uint64, tag = "2")]
+    pub nonce: u64,
+}
+
+impl std::fmt::Display for AlertId {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(formatter, "{}-{:016x}", self.user, self.nonce)
+    }
+}
+
+/// An emergency alert. It may arrive many times; its holder keeps the greatest [`AlertProgress`].
+#[derive(Clone, PartialEq, Eq, prost::Message, serde::Serialize)]
+pub struct Alert {
+    #[prost(message, required, tag = "1")]
+    pub id: AlertId,
+    #[prost(string, tag = "2")]
+    pub user_name: String,
+    /// Where the headset was when a relay first received the alert.
+    #[prost(uint32, tag = "3")]
+    pub site: u32,
+    /// The name of the dispatcher who acknowledged it.
+    #[prost(string, optional, tag = "4")]
+    pub acknowledged_by: Option<String>,
+    /// The time since the press. It omits the time for which all of its holders were off.
+    #[prost(uint64, tag = "5")]
+    pub age_ms: u64,
+    /// The value of `age_ms` at the acknowledgement.
+    #[prost(uint64, tag = "6")]
+    pub response_time_ms: u64,
+    /// The audit log has the alert, with its acknowledgement if there is one.
+    #[prost(bool, tag = "7")]
+    pub is_logged: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum AlertProgress {
+    Open,
+    OpenAndLogged,
+    Acknowledged,
+    /// Acknowledged and logged: the audit log answers for the id, so other holders may delete it.
+    Closed,
+}
+
+impl Alert {
+    pub fn is_open(&self) -> bool {
+        self.acknowledged_by.is_none()
+    }
+
+    pub fn get_progress(&self) -> AlertProgress {
+        match (self.is_open(), self.is_logged) {
+            (true, false) => AlertProgress::Open,
+            (true, true) => AlertProgress::OpenAndLogged,
+            (false, false) => AlertProgress::Acknowledged,
+            (false, true) => AlertProgress::Closed,
+        }
+    }
+
+    pub fn into_acknowledged(self, dispatcher_name: &str) -> Self {
+        let acknowledged_by = Some(dispatcher_name.into());
+        Self { acknowledged_by, response_time_ms: self.age_ms, is_logged: false, ..self }
+    }
+}
+
+/// An alert whose age advances with the local clock.
+#[derive(Clone, Debug)]
+pub struct HeldAlert {
+    alert: Alert,
+    received_at: LocalTime,
+}
+
+impl std::ops::Deref for HeldAlert {
+    type Target = Alert;
+
+    fn deref(&self) -> &Alert {
+        &self.alert
+    }
+}
+
+impl HeldAlert {
+    pub fn new(now: LocalTime, alert: Alert) -> Self {
+        Self { alert, received_at: now }
+    }
+
+    pub fn build_message(&self, now: LocalTime) -> Alert {
+        let elapsed_ms = (now - self.received_at).as_millis() as u64;
+        Alert { age_ms: self.alert.age_ms.saturating_add(elapsed_ms), ..self.alert.clone() }
+    }
+
+    /// Returns whether `other` advanced the progress.
+    pub fn merge_alert(&mut self, now: LocalTime, other: Alert) -> bool {
+        let has_advanced = other.get_progress() > self.get_progress();
+        if has_advanced {
+            let age_ms = other.age_ms.max(self.build_message(now).age_ms);
+            *self = Self::new(now, Alert { age_ms, ..other });
+        }
+        has_advanced
+    }
+}
+
+/// Schedules a node's repeated offers of an alert, at intervals that double.
+#[derive(Clone, Copy, Debug)]
+pub struct OfferTimer {
+    due_at: LocalTime,
+    interval: Duration,
+}
+
+impl OfferTimer {
+    const MIN_INTERVAL: Duration = Duration::from_secs(1);
+    const MAX_INTERVAL: Duration = Duration::from_secs(16);
+
+    pub fn new(now: LocalTime) -> Self {
+        Self { due_at: now + Self::MIN_INTERVAL, interval: Self::MIN_INTERVAL }
+    }
+
+    /// Returns whether an offer is due, and then schedules the next.
+    pub fn take_due(&mut self, now: LocalTime) -> bool {
+        let is_due = self.due_at <= now;
+        if is_due {
+            self.due_at = now + self.interval;
+            self.interval = (self.interval * 2).min(Self::MAX_INTERVAL);
+        }
+        is_due
+    }
+}

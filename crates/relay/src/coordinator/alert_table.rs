@@ -1,0 +1,212 @@
+//! The emergency alerts that a relay holds, and who still has to be told about each.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use prost::Message;
+use quayvox_protocol::access::{
+    Alert, AlertId, AlertProgress, HeldAlert, MAX_OPEN_ALERTS_PER_USER, OfferTimer,
+    STALE_ALERT_AGE_MS,
+};
+use quayvox_protocol::storage::Entries;
+use quayvox_protocol::time::LocalTime;
+use quayvox_protocol::transport::ConnectionId;
+use quayvox_routing::{Revision, SiteId, Snapshot, UserId};
+
+pub(super) const ALERTS_KEY: &[u8] = b"alerts";
+/// A closed alert stays in memory this long, for headsets that were out of reach.
+const CLOSED_RETENTION: Duration = Duration::from_secs(600);
+/// How long a stale alert waits for the audit log's answer before it sounds.
+const LOG_ANSWER_TIMEOUT: Duration = Duration::from_millis(250);
+
+#[derive(Message)]
+struct StoredAlerts {
+    #[prost(message, repeated, tag = "1")]
+    alerts: Vec<Alert>,
+}
+
+/// Why an alert is sent to other nodes, in order of the number of recipients.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum OfferCause {
+    /// Another node raised or acknowledged it.
+    Forwarded,
+    /// An earlier offer may have been lost with a node.
+    Repeated,
+    /// A headset of this relay raised or acknowledged it.
+    Originated,
+}
+
+struct Entry {
+    alert: HeldAlert,
+    changed_at: LocalTime,
+    /// Set while the alert waits for the audit log's answer.
+    sounds_at: Option<LocalTime>,
+    pending_offer: Option<OfferCause>,
+    offer_timer: OfferTimer,
+    /// Everyone who may hold the alert. It only grows, so that a former crew's siren ends too.
+    recipients: BTreeSet<UserId>,
+    /// The connections that were sent the alert since it was raised or acknowledged.
+    notified_connections: BTreeSet<ConnectionId>,
+}
+
+#[derive(Default)]
+pub(super) struct AlertTable {
+    entries: BTreeMap<AlertId, Entry>,
+    /// The alerts that may have a pending offer, or a recipient who lacks them.
+    pending_ids: BTreeSet<AlertId>,
+    evaluated_revision: Option<Revision>,
+    has_unwritten_change: bool,
+}
+
+#[derive(Default)]
+pub(super) struct AlertOutput {
+    pub offers: Vec<(OfferCause, Alert)>,
+    pub deliveries: Vec<(ConnectionId, Alert)>,
+}
+
+impl AlertTable {
+    pub fn load(now: LocalTime, entries: &Entries) -> Self {
+        let stored = StoredAlerts::decode(entries.get(ALERTS_KEY).cloned().unwrap_or_default())
+            .inspect_err(|error| tracing::error!(%error, "ignoring the stored emergency alerts"));
+        let mut table = Self::default();
+        for alert in stored.unwrap_or_default().alerts {
+            table.insert_alert(now, alert, Some(now + LOG_ANSWER_TIMEOUT));
+        }
+        table
+    }
+
+    pub fn get_alert(&self, now: LocalTime, id: AlertId) -> Option<Alert> {
+        Some(self.entries.get(&id)?.alert.build_message(now))
+    }
+
+    pub fn iter_alerts(&self, now: LocalTime) -> impl Iterator<Item = Alert> {
+        self.entries.values().map(move |entry| entry.alert.build_message(now))
+    }
+
+    pub fn has_capacity(&self, user: u32) -> bool {
+        let ids = AlertId { user, nonce: 0 }..=AlertId { user, nonce: u64::MAX };
+        let open = self.entries.range(ids).filter(|(_, entry)| entry.alert.is_open());
+        open.count() < MAX_OPEN_ALERTS_PER_USER
+    }
+
+    /// Returns the held alert if it ends one that `alert`'s sender still has open.
+    pub fn merge_alert(
+        &mut self,
+        now: LocalTime,
+        alert: Alert,
+        cause: OfferCause,
+    ) -> Option<Alert> {
+        let (id, is_offer_open) = (alert.id, alert.is_open());
+        let was_open = self.entries.get(&id).map(|entry| entry.alert.is_open());
+        if was_open.is_none() {
+            let sounds_at = (alert.age_ms >= STALE_ALERT_AGE_MS).then(|| now + LOG_ANSWER_TIMEOUT);
+            self.insert_alert(now, alert.clone(), sounds_at);
+        }
+        let entry = self.entries.get_mut(&id)?;
+        if entry.alert.merge_alert(now, alert) || was_open.is_none() {
+            (entry.changed_at, self.has_unwritten_change) = (now, true);
+        }
+        if was_open != Some(entry.alert.is_open()) {
+            entry.pending_offer = entry.pending_offer.max(Some(cause));
+            entry.offer_timer = OfferTimer::new(now);
+            entry.notified_connections.clear();
+            self.pending_ids.insert(id);
+        }
+        (is_offer_open && !entry.alert.is_open()).then(|| entry.alert.build_message(now))
+    }
+
+    fn insert_alert(&mut self, now: LocalTime, alert: Alert, sounds_at: Option<LocalTime>) {
+        let entry = Entry {
+            recipients: [UserId(alert.id.user)].into(),
+            alert: HeldAlert::new(now, alert),
+            changed_at: now,
+            sounds_at,
+            pending_offer: None,
+            offer_timer: OfferTimer::new(now),
+            notified_connections: BTreeSet::new(),
+        };
+        self.entries.insert(entry.alert.id, entry);
+    }
+
+    /// Makes `user` a recipient, and returns the answer for `connection`.
+    pub fn add_holder(
+        &mut self,
+        now: LocalTime,
+        id: AlertId,
+        user: UserId,
+        connection: ConnectionId,
+    ) -> Option<Alert> {
+        let entry = self.entries.get_mut(&id)?;
+        entry.recipients.insert(user);
+        (entry.sounds_at.is_none() || !entry.alert.is_open()).then(|| {
+            entry.notified_connections.insert(connection);
+            entry.alert.build_message(now)
+        })
+    }
+
+    /// Call it when a headset attaches.
+    pub fn invalidate_deliveries(&mut self) {
+        self.evaluated_revision = None;
+    }
+
+    /// `revision` is that of the applied snapshot.
+    pub fn run_maintenance(&mut self, now: LocalTime, revision: Option<Revision>) {
+        let has_new_audience =
+            std::mem::replace(&mut self.evaluated_revision, revision) != revision;
+        self.entries.retain(|id, entry| {
+            let is_closed = entry.alert.get_progress() == AlertProgress::Closed;
+            if !is_closed && entry.offer_timer.take_due(now) {
+                entry.pending_offer = entry.pending_offer.max(Some(OfferCause::Repeated));
+            }
+            if has_new_audience || entry.pending_offer.is_some() || entry.sounds_at.is_some() {
+                self.pending_ids.insert(*id);
+            }
+            !is_closed || now - entry.changed_at < CLOSED_RETENTION
+        });
+    }
+
+    /// Returns the value for `ALERTS_KEY`, if it has changed.
+    pub fn poll_write(&mut self) -> Option<Vec<u8>> {
+        std::mem::take(&mut self.has_unwritten_change).then(|| {
+            let now = self.entries.values().map(|entry| entry.changed_at).max().unwrap_or_default();
+            let alerts =
+                self.iter_alerts(now).filter(|alert| alert.get_progress() != AlertProgress::Closed);
+            StoredAlerts { alerts: alerts.collect() }.encode_to_vec()
+        })
+    }
+
+    /// `get_connections` returns the connections of a user's headsets.
+    pub fn poll_output<C: Iterator<Item = ConnectionId>>(
+        &mut self,
+        now: LocalTime,
+        snapshot: &Snapshot,
+        attached_users: impl Iterator<Item = UserId>,
+        get_connections: impl Fn(UserId) -> C,
+    ) -> Option<AlertOutput> {
+        self.pending_ids.first()?;
+        let users = attached_users.filter_map(|user| snapshot.users.get(&user));
+        let dispatchers: Vec<_> = users.filter(|user| user.dispatcher).collect();
+        let mut output = AlertOutput::default();
+        for id in std::mem::take(&mut self.pending_ids) {
+            let Some(entry) = self.entries.get_mut(&id) else { continue };
+            let alert = entry.alert.build_message(now);
+            output.offers.extend(entry.pending_offer.take().map(|cause| (cause, alert.clone())));
+            if alert.is_open() && Some(now) < entry.sounds_at {
+                continue;
+            }
+            entry.sounds_at = None;
+            let (sender, site) = (UserId(id.user), SiteId(alert.site));
+            let alerted =
+                dispatchers.iter().filter(|user| snapshot.is_site_alerted(user.site, sender, site));
+            entry
+                .recipients
+                .extend(alerted.map(|user| user.id).chain(snapshot.collect_crew(sender)));
+            let connections =
+                entry.recipients.iter().flat_map(|user| get_connections(*user)).collect();
+            let notified = std::mem::replace(&mut entry.notified_connections, connections);
+            let lacking = entry.notified_connections.difference(&notified);
+            output.deliveries.extend(lacking.map(|connection| (*connection, alert.clone())));
+        }
+        Some(output)
+    }
+}

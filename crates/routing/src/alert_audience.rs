@@ -1,0 +1,40 @@
+//! Who gets an emergency alert.
+
+use crate::{Channel, SiteId, Snapshot, UserId};
+
+/// A larger channel is never a crew.
+const MAX_CREW_SIZE: usize = 64;
+
+impl Snapshot {
+    /// Returns the members of `sender`'s safety-critical channels or, if there are none, of the
+    /// smallest other channel. A channel on which a dispatcher speaks is the last choice, because
+    /// several crews share it. Priority channels never count. A user may appear more than once.
+    pub fn collect_crew(&self, sender: UserId) -> Vec<UserId> {
+        let is_dispatcher = |id: &UserId| *id != sender && self.users[id].dispatcher;
+        let compute_rank = |channel: &Channel| {
+            let has_dispatcher = channel.speakers.keys().any(is_dispatcher);
+            (!channel.safety_critical).then_some((has_dispatcher, channel.listeners.len()))
+        };
+        let channels =
+            self.users.get(&sender).into_iter().flat_map(|user| self.iter_user_channels(user));
+        let candidates: Vec<_> = channels
+            .filter(|channel| !channel.priority && channel.listeners.len() <= MAX_CREW_SIZE)
+            .map(|channel| (compute_rank(channel), channel))
+            .collect();
+        let best_rank = candidates.iter().map(|(rank, _)| *rank).min();
+        let crews = candidates.iter().filter(|(rank, _)| Some(*rank) == best_rank);
+        crews.flat_map(|(_, channel)| channel.listeners.iter().copied()).collect()
+    }
+
+    /// Returns whether a dispatcher whose home is `dispatcher_site` gets an alert that `sender`
+    /// raised at `alert_site`.
+    pub fn is_site_alerted(
+        &self,
+        dispatcher_site: Option<SiteId>,
+        sender: UserId,
+        alert_site: SiteId,
+    ) -> bool {
+        let home_site = self.users.get(&sender).and_then(|user| user.site);
+        dispatcher_site.is_none_or(|site| site == alert_site || Some(site) == home_site)
+    }
+}

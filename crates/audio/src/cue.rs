@@ -30,13 +30,15 @@ pub enum Cue {
     Emergency,
     EmergencyAcknowledged,
     MicrophoneLost,
+    MemberLeft,
+    NotHeard,
     EarpieceLost,
     TalkControlLost,
     NoTalkChannel,
 }
 
 impl Cue {
-    pub const ALL: [Self; 17] = [
+    pub const ALL: [Self; 19] = [
         Self::Moved,
         Self::Muted,
         Self::Unmuted,
@@ -51,6 +53,8 @@ impl Cue {
         Self::Emergency,
         Self::EmergencyAcknowledged,
         Self::MicrophoneLost,
+        Self::MemberLeft,
+        Self::NotHeard,
         Self::EarpieceLost,
         Self::TalkControlLost,
         Self::NoTalkChannel,
@@ -79,6 +83,8 @@ impl Cue {
             Self::EarpieceLost => (&[(494, 320), (0, 40), (740, 60), (0, 40), (740, 60)], 1),
             Self::TalkControlLost => (&[(740, 60), (0, 40), (494, 180), (0, 60)], 2),
             Self::NoTalkChannel => (&[(587, 200), (0, 90)], 2),
+            Self::MemberLeft => (&[(990, 70), (784, 110)], 1),
+            Self::NotHeard => (&[(620, 110), (0, 70)], 3),
             Self::Emergency => (&[(1400, 110), (1900, 110)], 4),
             Self::EmergencyAcknowledged => {
                 (&[(1400, 60), (0, 50), (1400, 60), (0, 50), (1900, 320)], 1)

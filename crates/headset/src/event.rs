@@ -69,7 +69,13 @@ pub enum Event {
     TopologyChanged(Arc<Topology>),
     /// Emitted each time that the cue sounds, so repeatedly for an alarm.
     Cue(Cue),
-    /// A member of a safety-critical channel became unreachable.
+    /// A member has left a safety-critical channel as planned, and no alarm is needed.
+    MemberLeft {
+        channel: ChannelId,
+        user: UserId,
+    },
+    /// Speech no longer passes to or from a member of a safety-critical channel.
+    /// `Headset::get_member_name` has the name.
     MemberDropped {
         channel: ChannelId,
         user: UserId,

@@ -55,6 +55,7 @@ impl Headset {
         match message {
             RelayMessage::Attached(attached) => {
                 connections.handle_attached(now, connection, attached, outputs);
+                self.link_monitor.record_attachment(attached.answers_probes);
                 self.report_device_faults(connection);
                 self.emergencies.expedite_offers(now);
                 self.offer_alerts(now);
@@ -78,6 +79,10 @@ impl Headset {
             },
             RelayMessage::View(update) => self.handle_view_update(now, connection, &update),
             RelayMessage::Alert(alert) => self.handle_alert(now, alert),
+            RelayMessage::ProbeReply(()) => {
+                self.link_monitor.record_probe_reply();
+                self.update_link_alarm(now);
+            }
             RelayMessage::Reachability(report) => {
                 self.presence.record_report(connection, report);
                 self.update_presence_alarms(now);
@@ -115,6 +120,7 @@ impl Headset {
             HeadsetMessage::ViewApplied(view.revision.into()),
             &mut self.outputs,
         );
+        self.supervision.apply_view(now, &view);
         self.update_link_alarm(now);
         self.update_presence_alarms(now);
     }

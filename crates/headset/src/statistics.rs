@@ -28,11 +28,11 @@ impl Headset {
         } else {
             self.next_statistics_at =
                 now + STATISTICS_INTERVAL - Duration::from_micros(SLOT_MICROS / 2);
-            self.send_statistics();
+            self.send_statistics(now);
         }
     }
 
-    fn send_statistics(&mut self) {
+    fn send_statistics(&mut self, now: LocalTime) {
         let current = self.outputs.counters;
         let previous = std::mem::replace(&mut self.reported_counters, current);
         let Some(primary) = self.connections.get_primary() else { return };
@@ -51,5 +51,8 @@ impl Headset {
             downlink_loss_percent: link.downlink_loss_percent,
         };
         send_message(primary.connection, HeadsetMessage::Statistics(statistics), &mut self.outputs);
+        if self.link_monitor.start_probe(now) {
+            send_message(primary.connection, HeadsetMessage::Probe(()), &mut self.outputs);
+        }
     }
 }

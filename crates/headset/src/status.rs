@@ -13,7 +13,7 @@ pub struct Status {
     pub is_fallback: bool,
     pub primary: Option<NodeId>,
     pub standby: Option<NodeId>,
-    /// A round trip was confirmed in the last second, and a view is applied.
+    /// The link can carry speech and messages, and a view is applied.
     pub is_link_up: bool,
     pub link: LinkQuality,
     pub applied: Option<Revision>,
@@ -26,6 +26,8 @@ pub struct Status {
     pub talkers: Vec<TalkerStatus>,
     /// The alarms whose condition holds, acknowledged or not.
     pub alarms: Vec<Cue>,
+    /// The members for whom `Cue::MemberDropped` sounds.
+    pub lost_members: Vec<(ChannelId, UserId)>,
     /// The emergency alerts that no dispatcher has acknowledged.
     pub alerts: Vec<Alert>,
 }

@@ -176,6 +176,8 @@ fn describe_cue(cue: Cue) -> &'static str {
         Cue::NoListeners => "No one is listening",
         Cue::MembersUnreachable => "Members of your channel are unreachable",
         Cue::MemberDropped => "A member of a safety-critical channel dropped out",
+        Cue::MemberLeft => "A member left a safety-critical channel",
+        Cue::NotHeard => "You are not heard: too many people are talking",
         Cue::LinkLost => "Link lost",
         Cue::LinkRestored => "Link restored",
         Cue::StuckButton => "The talk button is stuck",

@@ -24,9 +24,14 @@ impl Headset {
     }
 
     pub(crate) fn offer_alerts(&mut self, now: LocalTime) {
+        let mut has_sent = false;
         self.emergencies.handle_timeout(now, |message| {
+            has_sent = true;
             self.connections.broadcast_message(message, &mut self.outputs)
         });
+        if has_sent {
+            self.probe_messages(now);
+        }
         if let Some(alerts) = self.emergencies.poll_write(now) {
             self.store.edit_record(|record| record.alerts = alerts);
         }

@@ -4,39 +4,87 @@ mod alarms;
 mod alert_table;
 mod devices;
 mod emergency;
+mod link_monitor;
 mod presence;
+mod supervision;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use quayvox_audio::Cue;
+use quayvox_protocol::access::HeadsetMessage;
+use quayvox_protocol::datagram::{CaptureTime, Pong};
 use quayvox_protocol::time::LocalTime;
-use quayvox_routing::View;
+use quayvox_routing::{ChannelId, UserId, View};
 
-use crate::Headset;
+use crate::{Event, Headset, TalkMode};
 pub(crate) use alarms::Alarms;
 pub(crate) use alert_table::{Emergencies, StoredAlert};
+pub(crate) use link_monitor::LinkMonitor;
 pub(crate) use presence::Presence;
+use supervision::{LocalState, MemberChange};
+pub(crate) use supervision::{MemberRecord, Supervision};
 
 /// The link alarm sounds this long after the last confirmed round trip.
 const LINK_TIMEOUT: Duration = Duration::from_secs(1);
-/// The time allowed for the first attachment, which includes a handshake.
-const STARTUP_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl Headset {
     /// Stops the current alarms, other than emergency alerts, from repeating.
     pub fn acknowledge_alarms(&mut self) {
         self.alarms.acknowledge_all();
-        self.presence.acknowledge_dropped_members();
+        self.presence.dropped_members.clear();
+        self.supervision.acknowledge_alarms();
     }
 
-    /// Returns when the link counts as lost, unless a round trip is confirmed first.
+    /// Tells the members of safety-critical channels that this headset leaves as planned. Keep
+    /// driving the engine until `is_power_off_complete`, which takes at most 1 s.
+    pub fn start_power_off(&mut self, now: LocalTime) {
+        self.supervision.start_power_off(now);
+        self.connections.announce_change(now);
+        self.update_member_alarms(now);
+    }
+
+    pub fn is_power_off_complete(&self, now: LocalTime) -> bool {
+        self.supervision.is_power_off_complete(now)
+    }
+
+    /// Returns the name of a current or former member of a safety-critical channel.
+    pub fn get_member_name(&self, user: UserId) -> Option<Arc<str>> {
+        let mut channels = self.views.applied.iter().flat_map(|view| &view.channels);
+        let speaker = channels.find_map(|channel| channel.speakers.get(&user));
+        speaker.map(|speaker| &speaker.name).or(self.presence.names.get(&user)).cloned()
+    }
+
+    /// `sent_at` is the link clock's estimate for `pong`.
+    pub(crate) fn confirm_link(
+        &mut self,
+        now: LocalTime,
+        pong: &Pong,
+        sent_at: Option<CaptureTime>,
+    ) {
+        let ping_sent_at = LocalTime::from_micros(pong.ping_sent_at_micros);
+        if let Some(sent_at) = sent_at.filter(|_| self.views.applied.is_some()) {
+            self.link_monitor.record_pong(now, ping_sent_at, sent_at);
+            self.supervision.record_pong(ping_sent_at);
+        }
+    }
+
+    /// Sounds the link alarm unless the messages that were just sent can reach a relay.
+    pub(crate) fn probe_messages(&mut self, now: LocalTime) {
+        if self.link_monitor.start_probe(now) {
+            self.connections.broadcast_message(HeadsetMessage::Probe(()), &mut self.outputs);
+        }
+    }
+
+    /// Returns when the link counts as lost, unless it is confirmed first.
     pub(crate) fn get_link_deadline(&self) -> LocalTime {
-        let confirmed_at =
-            self.connections.get_last_pong_time().filter(|_| self.views.applied.is_some());
-        confirmed_at.map_or(self.started_at + STARTUP_TIMEOUT, |time| time + LINK_TIMEOUT)
+        self.link_monitor.get_deadline(LINK_TIMEOUT)
     }
 
     pub(crate) fn update_link_alarm(&mut self, now: LocalTime) {
+        if self.link_monitor.take_due_probe(now) {
+            self.connections.broadcast_message(HeadsetMessage::Probe(()), &mut self.outputs);
+        }
         let is_lost = now >= self.get_link_deadline();
         if self.alarms.set_active(now, Cue::LinkLost, is_lost, &mut self.outputs) {
             self.outputs.counters.link_alarm_count += u64::from(is_lost);
@@ -48,22 +96,75 @@ impl Headset {
         }
     }
 
+    pub(crate) fn get_local_state(&self, now: LocalTime) -> LocalState {
+        LocalState {
+            talk_channel: self
+                .talk
+                .get_channel()
+                .filter(|_| self.config.talk_mode != TalkMode::Off),
+            is_talking: self.is_talking(),
+            device_faults: self.device_faults,
+            is_link_up: self.link_monitor.carries_speech(now, LINK_TIMEOUT),
+        }
+    }
+
+    /// Adopts the primary's reports, after a new report, view or primary.
     pub(crate) fn update_presence_alarms(&mut self, now: LocalTime) {
         let Some(view) = &self.views.applied else { return };
         let channel = self
             .talk
             .get_channel()
             .filter(|channel| self.is_talking() && self.presence.has_listeners(*channel));
-        self.presence.update_alarms(
-            now,
-            view,
-            &self.connections,
-            &mut self.alarms,
-            &mut self.outputs,
-        );
+        let is_supervised = |channel| self.supervision.is_supervised(channel);
+        for (channel, user) in self.presence.adopt_reports(view, &self.connections, is_supervised) {
+            self.outputs.emit_event(Event::MemberDropped { channel, user });
+            self.alarms.raise_alarm(now, Cue::MemberDropped, &mut self.outputs);
+        }
+        self.presence.iter_reports().for_each(|report| self.supervision.apply_report(now, report));
+        let is_partitioned = self.presence.is_partitioned();
+        self.alarms.set_active(now, Cue::MembersUnreachable, is_partitioned, &mut self.outputs);
         if channel.is_some_and(|channel| !self.presence.has_listeners(channel)) {
             self.outputs.play_cue(Cue::NoListeners);
         }
+        self.update_member_alarms(now);
+    }
+
+    pub(crate) fn update_supervision(&mut self, now: LocalTime) {
+        if self.supervision.is_active() {
+            self.update_member_alarms(now);
+        }
+    }
+
+    fn update_member_alarms(&mut self, now: LocalTime) {
+        let local = self.get_local_state(now);
+        let (alarms, outputs) = (&mut self.alarms, &mut self.outputs);
+        let needs_ping = self.supervision.update_members(now, local, |channel, user, change| {
+            if change == MemberChange::Lost {
+                outputs.emit_event(Event::MemberDropped { channel, user });
+                alarms.raise_alarm(now, Cue::MemberDropped, outputs);
+            } else {
+                outputs.emit_event(Event::MemberLeft { channel, user });
+                outputs.play_cue(Cue::MemberLeft);
+            }
+        });
+        if needs_ping {
+            self.connections.announce_change(now);
+        }
+        let has_lost_members = self.iter_lost_members().next().is_some();
+        self.alarms.set_active(now, Cue::MemberDropped, has_lost_members, &mut self.outputs);
+        if let Some(mut members) =
+            self.supervision.find_changed_members(&self.store.get_record().supervised_members)
+        {
+            for member in &mut members {
+                member.name =
+                    self.get_member_name(UserId(member.user)).as_deref().unwrap_or_default().into();
+            }
+            self.store.edit_record(|record| record.supervised_members = members);
+        }
+    }
+
+    pub(crate) fn iter_lost_members(&self) -> impl Iterator<Item = (ChannelId, UserId)> {
+        self.supervision.iter_lost_members().chain(self.presence.dropped_members.iter().copied())
     }
 
     pub(crate) fn play_view_cues(&mut self, previous: &View, view: &View, ends_burst: bool) {

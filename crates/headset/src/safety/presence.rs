@@ -1,17 +1,17 @@
 //! Who can be reached on this headset's channels, according to its primary relay.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use quayvox_audio::Cue;
 use quayvox_protocol::access::Reachability;
-use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::ConnectionId;
 use quayvox_routing::{ChannelId, UserId, View};
 
-use super::Alarms;
-use crate::Event;
+use super::MemberRecord;
 use crate::connection::Connections;
-use crate::outputs::Outputs;
+
+/// Beyond this count, the names of users who are in none of the channels are discarded.
+const MAX_UNUSED_NAME_COUNT: usize = 1024;
 
 #[derive(Default)]
 pub(crate) struct Presence {
@@ -19,12 +19,29 @@ pub(crate) struct Presence {
     reports: BTreeMap<(ConnectionId, ChannelId), Reachability>,
     /// The primary's latest report for each channel of the view.
     current: BTreeMap<ChannelId, Reachability>,
-    /// Unacknowledged members of safety-critical channels who are unreachable or have a device fault.
-    dropped_members: BTreeSet<(ChannelId, UserId)>,
+    /// Unacknowledged members who are unreachable or have a device fault, in the safety-critical
+    /// channels that are too large for supervision.
+    pub dropped_members: BTreeSet<(ChannelId, UserId)>,
+    /// A view names only speakers.
+    pub names: BTreeMap<UserId, Arc<str>>,
 }
 
 impl Presence {
-    pub fn record_report(&mut self, connection: ConnectionId, report: Reachability) {
+    pub fn new(restored_members: &[MemberRecord]) -> Self {
+        let named = restored_members.iter().filter(|member| !member.name.is_empty());
+        let names = named.map(|member| (UserId(member.user), member.name.as_str().into()));
+        Self { names: names.collect(), ..Self::default() }
+    }
+
+    pub fn record_report(&mut self, connection: ConnectionId, mut report: Reachability) {
+        if self.names.len() > MAX_UNUSED_NAME_COUNT {
+            let is_member = |user: &UserId| {
+                self.reports.values().any(|report| report.members.binary_search(&user.0).is_ok())
+            };
+            self.names.retain(|user, _| is_member(user));
+        }
+        let names = std::mem::take(&mut report.names).into_iter();
+        self.names.extend(names.map(|(user, name)| (UserId(user), name.into())));
         self.reports.insert((connection, ChannelId(report.channel)), report);
     }
 
@@ -33,44 +50,43 @@ impl Presence {
         self.current.get(&channel).is_none_or(|report| report.has_listeners)
     }
 
-    pub fn acknowledge_dropped_members(&mut self) {
-        self.dropped_members.clear();
+    pub fn is_partitioned(&self) -> bool {
+        self.current.values().any(|report| report.is_partitioned)
     }
 
-    /// Adopts the primary's reports, and raises or clears the alarms that follow from them. A
-    /// member who is moved away counts as dropped too: the others can no longer hear that member.
-    pub fn update_alarms(
+    pub fn iter_reports(&self) -> impl Iterator<Item = &Reachability> {
+        self.current.values()
+    }
+
+    /// Adopts the primary's reports. Returns the members who have just dropped out of safety-critical
+    /// channels that do not satisfy `is_supervised`.
+    pub fn adopt_reports(
         &mut self,
-        now: LocalTime,
         view: &View,
         connections: &Connections,
-        alarms: &mut Alarms,
-        outputs: &mut Outputs,
-    ) {
+        is_supervised: impl Fn(ChannelId) -> bool,
+    ) -> Vec<(ChannelId, UserId)> {
         self.reports.retain(|(connection, _), _| connections.is_open(*connection));
         self.current.retain(|channel, _| view.get_channel(*channel).is_some());
-        let Some(primary) = connections.get_primary() else { return };
+        let primary = connections.get_primary().map(|primary| primary.connection);
+        let mut dropped = Vec::new();
         for channel in &view.channels {
-            let Some(report) = self.reports.get(&(primary.connection, channel.id)) else {
+            let Some(report) = primary.and_then(|primary| self.reports.get(&(primary, channel.id)))
+            else {
                 continue;
             };
             let previous = self.current.insert(channel.id, report.clone()).unwrap_or_default();
-            for user in iter_dropped_members(&previous, report) {
-                if channel.safety_critical
-                    && user != view.user.id
-                    && self.dropped_members.insert((channel.id, user))
-                {
-                    outputs.emit_event(Event::MemberDropped { channel: channel.id, user });
-                    alarms.raise_alarm(now, Cue::MemberDropped, outputs);
-                }
+            if channel.safety_critical && !is_supervised(channel.id) {
+                let users =
+                    iter_dropped_members(&previous, report).filter(|user| *user != view.user.id);
+                dropped.extend(users.map(|user| (channel.id, user)));
             }
         }
+        dropped.retain(|member| self.dropped_members.insert(*member));
         self.dropped_members.retain(|(channel, user)| {
             self.current.get(channel).is_some_and(|report| !report.online_members.contains(&user.0))
         });
-        alarms.set_active(now, Cue::MemberDropped, !self.dropped_members.is_empty(), outputs);
-        let is_partitioned = self.current.values().any(|report| report.is_partitioned);
-        alarms.set_active(now, Cue::MembersUnreachable, is_partitioned, outputs);
+        dropped
     }
 }
 

@@ -242,6 +242,7 @@ impl Headset {
             &mut self.connections,
         );
         self.outputs.counters.captured_frame_count += 1;
+        self.supervision.record_sent(captured_at, &stamp);
         if let Some(check) = &mut self.talk.radio_check {
             check.record_sent(&stamp);
         }

@@ -30,6 +30,9 @@ pub enum HeadsetMessage {
     /// Sent to both relays at each change, and after `Attached` if there is a fault.
     #[prost(message, tag = "7")]
     DeviceFaults(DeviceFaults),
+    /// Checks that reliable messages pass. The relay answers `ProbeReply`.
+    #[prost(message, tag = "14")]
+    Probe(()),
     /// An alert that the headset holds. The relay adopts it if it is unknown, answers with its
     /// current state, and sends each later change.
     #[prost(message, tag = "15")]
@@ -38,7 +41,7 @@ pub enum HeadsetMessage {
 
 #[derive(Clone, PartialEq, prost::Message)]
 struct Envelope {
-    #[prost(oneof = "HeadsetMessage", tags = "1, 2, 3, 4, 5, 6, 7, 15")]
+    #[prost(oneof = "HeadsetMessage", tags = "1, 2, 3, 4, 5, 6, 7, 14, 15")]
     message: Option<HeadsetMessage>,
 }
 

@@ -1,5 +1,7 @@
 //! Messages from a relay to a headset.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use quayvox_routing::ViewUpdate;
 
@@ -29,11 +31,13 @@ pub enum RelayMessage {
     Alert(Alert),
     #[prost(message, tag = "7")]
     Reachability(Reachability),
+    #[prost(message, tag = "15")]
+    ProbeReply(()),
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
 struct Envelope {
-    #[prost(oneof = "RelayMessage", tags = "1, 2, 3, 4, 5, 6, 7")]
+    #[prost(oneof = "RelayMessage", tags = "1, 2, 3, 4, 5, 6, 7, 15")]
     message: Option<RelayMessage>,
 }
 
@@ -58,6 +62,9 @@ pub struct Attached {
     /// it attaches to a third. It differs between sessions, so that their handshakes are paced.
     #[prost(uint32, tag = "2")]
     pub standby_delay_ms: u32,
+    /// The relay knows `HeadsetMessage::Probe`.
+    #[prost(bool, tag = "15")]
+    pub answers_probes: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, prost::Enumeration, serde::Serialize)]
@@ -90,11 +97,28 @@ pub struct Reachability {
     #[prost(bool, tag = "3")]
     pub is_partitioned: bool,
     /// On a safety-critical channel, the ids of the reachable members without `DeviceFaults`, in
-    /// ascending order; otherwise empty. The headset warns when a user leaves this list.
+    /// ascending order; otherwise empty.
     #[prost(uint32, repeated, tag = "4")]
     pub online_members: Vec<u32>,
-    /// Like `online_members`, for the reachable members with `DeviceFaults`. The headset warns when
-    /// a user enters this list, even one who was never in `online_members`.
+    /// Like `online_members`, for the reachable members with `DeviceFaults`.
     #[prost(uint32, repeated, tag = "5")]
     pub faulty_members: Vec<u32>,
+    /// Like `online_members`, for all members. It tells a planned departure from a failure.
+    #[prost(uint32, repeated, tag = "6")]
+    pub members: Vec<u32>,
+    /// The names of the present members who were not in the previous report on this connection.
+    #[prost(btree_map = "uint32, string", tag = "7")]
+    pub names: BTreeMap<u32, String>,
+}
+
+impl Reachability {
+    pub fn iter_present_members(&self) -> impl Iterator<Item = u32> {
+        self.online_members.iter().chain(&self.faulty_members).copied()
+    }
+
+    pub fn is_present(&self, user: u32) -> bool {
+        [&self.online_members, &self.faulty_members]
+            .iter()
+            .any(|ids| ids.binary_search(&user).is_ok())
+    }
 }

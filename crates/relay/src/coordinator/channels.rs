@@ -172,11 +172,15 @@ impl Coordinator {
         let online_members = list_members(&[Availability::Reachable]);
         let faulty_members = list_members(&[Availability::EarpieceLost, Availability::ListenOnly]);
 
+        let supervised = channel.filter(|_| is_safety_critical).into_iter();
+        let members =
+            Vec::from_iter(supervised.flat_map(|channel| &channel.listeners).map(|id| id.0));
+
         let tracked = self.channels.tracked.entry(id).or_default();
         for (connection, sent) in &mut tracked.listeners {
             let session = &self.sessions.by_connection[connection];
             destinations.worker_mask |= 1 << session.address.worker;
-            let reachability = Reachability {
+            let mut reachability = Reachability {
                 channel: id.0,
                 has_listeners: reachable_members.iter().any(|(member, availability)| {
                     *member != session.user && availability.can_hear()
@@ -184,9 +188,15 @@ impl Coordinator {
                 is_partitioned,
                 online_members: online_members.clone(),
                 faulty_members: faulty_members.clone(),
+                members: members.clone(),
+                names: BTreeMap::new(),
             };
             if sent.as_ref() != Some(&reachability) {
-                *sent = Some(reachability.clone());
+                let previous = sent.replace(reachability.clone()).unwrap_or_default();
+                reachability.names = (reachability.iter_present_members())
+                    .filter(|id| !previous.is_present(*id))
+                    .filter_map(|id| Some((id, snapshot.users.get(&UserId(id))?.name.to_string())))
+                    .collect();
                 self.outbox.send_message(
                     *connection,
                     RelayMessage::Reachability(reachability).into_bytes(),

@@ -40,6 +40,7 @@ pub(super) struct Session {
     pub sent_topology: Revision,
     pub statistics: Option<ListenerStatistics>,
     pub device_faults: DeviceFaults,
+    probe_limiter: RateLimiter<10, 20>,
     request_limiter: RateLimiter<20, 40>,
     /// Limits the new emergency alerts.
     pub alert_limiter: RateLimiter<1, 8>,
@@ -163,6 +164,7 @@ impl Coordinator {
             sent_topology: attach.topology.into(),
             statistics: None,
             device_faults: DeviceFaults::default(),
+            probe_limiter: RateLimiter::default(),
             request_limiter: RateLimiter::default(),
             alert_limiter: RateLimiter::default(),
         };
@@ -178,7 +180,11 @@ impl Coordinator {
             rank.saturating_sub(UNPACED_SESSION_COUNT) * STANDBY_INTERVAL_MS % MAX_STANDBY_DELAY_MS;
         self.send_to_headset(
             connection,
-            RelayMessage::Attached(Attached { session: address.to_bits(), standby_delay_ms }),
+            RelayMessage::Attached(Attached {
+                session: address.to_bits(),
+                answers_probes: true,
+                standby_delay_ms,
+            }),
         );
         self.update_local_presence(now, user);
         self.synchronize_session(now, connection);
@@ -260,6 +266,11 @@ impl Coordinator {
                 self.accept_offered_alert(now, connection, alert)
             }
             Ok(HeadsetMessage::AcknowledgeAlert(id)) => self.acknowledge_alert_as(now, user, id),
+            Ok(HeadsetMessage::Probe(())) => {
+                if session.probe_limiter.try_acquire(now) {
+                    self.send_to_headset(connection, RelayMessage::ProbeReply(()));
+                }
+            }
             _ if !session.request_limiter.try_acquire(now) => {}
             Ok(HeadsetMessage::RequestView(())) => self.send_whole_view(now, connection),
             Ok(HeadsetMessage::Statistics(statistics)) => {

@@ -1,0 +1,306 @@
+//! The members of one safety-critical channel: who is supervised, who is lost, and who has left.
+
+use std::time::Duration;
+
+use quayvox_protocol::access::Reachability;
+use quayvox_protocol::datagram::{
+    ECHO_TIMEOUT, EchoList, MAX_SUPERVISED_HEADSETS, MemberRole, SpeechLevel, Stamp, StreamId,
+    SupervisionRecord,
+};
+use quayvox_protocol::time::LocalTime;
+use quayvox_routing::{ChannelSlice, UserId};
+
+use super::MemberChange;
+use super::frame_window::SequenceSet;
+use super::member::{AlarmState, Member};
+
+/// The headset polls its relay while an echo is older than this.
+const POLL_AGE: Duration = Duration::from_millis(1200);
+/// One change may replace a speaker, whose successor is reported slightly later.
+const DEPARTURE_DELAY: Duration = Duration::from_millis(500);
+/// After a join or a failover, an outdated report may precede the current one by this long.
+const REPORT_CORRECTION_TIME: Duration = Duration::from_millis(500);
+/// A channel counts as in use for this long after its latest speech.
+const IN_USE_DURATION: Duration = Duration::from_secs(10);
+
+/// The planned end of a member's speech.
+struct Departure {
+    user: UserId,
+    at: LocalTime,
+    cuts_burst: bool,
+    /// The member was a speaker, and the crew needs another one.
+    needs_successor: bool,
+    is_sounding: bool,
+}
+
+/// This headset's part in a channel.
+#[derive(Clone, Copy)]
+pub(super) struct OwnState {
+    pub user: UserId,
+    pub role: MemberRole,
+    /// Until then, the link alarm explains a member's silence.
+    pub alarms_from: LocalTime,
+}
+
+impl OwnState {
+    fn supervises_member(self, member: &Member) -> bool {
+        member.user != self.user
+            && member.role != MemberRole::Departed
+            && [self.role, member.role].contains(&MemberRole::Speaker)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct SupervisedChannel {
+    pub members: Vec<Member>,
+    pub sent_frames: SequenceSet,
+    departures: Vec<Departure>,
+    /// The users whom the primary relay can reach.
+    present_users: Vec<UserId>,
+    /// `Reachability::members` of the latest report.
+    listed_users: Option<Vec<u32>>,
+    used_at: LocalTime,
+    is_over_limit: bool,
+}
+
+fn may_speak(channel: &ChannelSlice, user: UserId) -> bool {
+    channel.get_speak_right(user).is_some_and(|right| !right.muted)
+}
+
+impl SupervisedChannel {
+    pub fn is_supervised(&self) -> bool {
+        !self.is_over_limit
+    }
+
+    /// Second headsets are counted only by their records, which therefore continue over the limit.
+    pub fn sends_records(&self) -> bool {
+        self.present_users.len() <= MAX_SUPERVISED_HEADSETS
+    }
+
+    pub fn record_speech(&mut self, time: LocalTime, stamp: &Stamp) {
+        if stamp.level != SpeechLevel::SILENT {
+            self.used_at = time;
+        }
+    }
+
+    pub fn build_echoes(&self, now: LocalTime) -> EchoList {
+        let select = |is_online| {
+            self.members.iter().filter(move |member| member.is_online(now) == is_online)
+        };
+        select(true).chain(select(false)).filter_map(|member| member.build_echo(now)).collect()
+    }
+
+    /// Notes that the member at `index` leaves, or stops speaking, as planned.
+    fn add_departure(&mut self, now: LocalTime, index: usize, own: OwnState) {
+        let member = &self.members[index];
+        if own.supervises_member(member) && member.alarm != AlarmState::Acknowledged {
+            let (is_speaker, was_lost) =
+                (member.role == MemberRole::Speaker, member.alarm == AlarmState::Sounding);
+            self.departures.push(Departure {
+                user: member.user,
+                at: now,
+                cuts_burst: is_speaker && member.is_in_burst(now),
+                needs_successor: is_speaker && (was_lost || now - self.used_at < IN_USE_DURATION),
+                is_sounding: was_lost,
+            });
+        }
+    }
+
+    pub fn apply_view(&mut self, now: LocalTime, channel: &ChannelSlice, own: OwnState) {
+        for index in 0..self.members.len() {
+            let member = &self.members[index];
+            if member.role == MemberRole::Speaker && !may_speak(channel, member.user) {
+                self.add_departure(now, index, own);
+                self.members[index].role = MemberRole::Listener;
+            }
+        }
+    }
+
+    /// Removes the members who have left the channel, and expects a record of each new user.
+    pub fn apply_report(
+        &mut self,
+        now: LocalTime,
+        report: &Reachability,
+        channel: &ChannelSlice,
+        own: OwnState,
+    ) {
+        for index in (0..self.members.len()).rev() {
+            let Member { user, stream, confirmed_at, .. } = self.members[index];
+            let is_corrected = stream.is_none()
+                && now - confirmed_at < REPORT_CORRECTION_TIME
+                && !report.is_present(user.0);
+            if is_corrected || report.members.binary_search(&user.0).is_err() {
+                if !is_corrected && self.listed_users.is_some() {
+                    self.add_departure(now, index, own);
+                }
+                self.members.remove(index);
+            }
+        }
+        self.listed_users = Some(report.members.clone());
+        let present_users = report.iter_present_members().map(UserId).collect();
+        let previous_users = std::mem::replace(&mut self.present_users, present_users);
+        if !self.sends_records() {
+            return;
+        }
+        let was_sending = previous_users.len() <= MAX_SUPERVISED_HEADSETS;
+        for &user in &self.present_users {
+            let is_known =
+                |member: &Member| member.user == user && member.role != MemberRole::Departed;
+            if user != own.user
+                && !(was_sending && previous_users.contains(&user))
+                && !self.members.iter().any(is_known)
+            {
+                let role = if may_speak(channel, user) {
+                    MemberRole::Speaker
+                } else {
+                    MemberRole::Listener
+                };
+                self.members.push(Member::new(now, user, None, role));
+            }
+        }
+    }
+
+    /// Returns whether the sender is waiting for this headset's next record.
+    pub fn handle_record(
+        &mut self,
+        now: LocalTime,
+        record: &SupervisionRecord,
+        own: OwnState,
+        own_stream: StreamId,
+    ) -> bool {
+        let user = record.route.talker;
+        if self.listed_users.as_ref().is_some_and(|users| users.binary_search(&user.0).is_err()) {
+            return false;
+        }
+        let find_index = |tag: Option<u8>| {
+            let get_key =
+                |member: &Member| (member.user, member.stream.map(StreamId::get_device_tag));
+            self.members.iter().position(|member| get_key(member) == (user, tag))
+        };
+        let placeholder_index = find_index(None);
+        let index = find_index(Some(record.stream.get_device_tag())).or(placeholder_index);
+        let index = match index {
+            Some(index) if !self.members[index].is_new_record(now, record) => return false,
+            Some(index) => index,
+            None => {
+                self.members.push(Member::new(now, user, None, record.role));
+                self.members.len() - 1
+            }
+        };
+        let member = &self.members[index];
+        let was_speaker = member.role == MemberRole::Speaker;
+        let is_departure = match record.role {
+            MemberRole::Departed => true,
+            MemberRole::Listener => was_speaker,
+            // A user may choose another channel, but a restart must not do so unnoticed.
+            MemberRole::OtherChannelSelected => was_speaker && member.stream != Some(record.stream),
+            MemberRole::Speaker => false,
+        };
+        if is_departure && member.stream.is_some() {
+            self.add_departure(now, index, own);
+        }
+        let is_waiting = self.members[index].adopt_record(now, record, own_stream);
+        if let Some(placeholder_index) = placeholder_index.filter(|other| *other != index) {
+            self.members.remove(placeholder_index);
+        }
+        is_waiting
+    }
+
+    /// Starts and ends alarms, and calls `report_change` for each new alarm or planned departure.
+    pub fn update_alarms(
+        &mut self,
+        now: LocalTime,
+        own: OwnState,
+        mut report_change: impl FnMut(UserId, MemberChange),
+    ) {
+        self.update_limit(now);
+        for member in &mut self.members {
+            if !(own.supervises_member(member) && member.has_failed(now)) {
+                member.alarm = AlarmState::Inactive;
+            } else if member.alarm == AlarmState::Inactive && now >= own.alarms_from {
+                member.alarm = AlarmState::Sounding;
+                report_change(member.user, MemberChange::Lost);
+            }
+        }
+        self.members.retain(|member| {
+            let is_expected =
+                own.supervises_member(member) && member.alarm != AlarmState::Acknowledged;
+            is_expected
+                || member.has_recent_record(now)
+                || self.present_users.contains(&member.user)
+        });
+        self.departures.retain_mut(|departure| {
+            let elapsed = now - departure.at;
+            if elapsed < DEPARTURE_DELAY && !departure.cuts_burst {
+                return true;
+            }
+            let is_burst_cut = departure.cuts_burst && elapsed < IN_USE_DURATION;
+            // Only its own talker can finish a burst that was cut.
+            let has_successor = elapsed >= DEPARTURE_DELAY
+                && self.members.iter().any(|member| {
+                    (member.role, member.alarm) == (MemberRole::Speaker, AlarmState::Inactive)
+                        && member.user != own.user
+                        && (!is_burst_cut || member.user == departure.user)
+                });
+            let is_alarm = (is_burst_cut || departure.needs_successor) && !has_successor;
+            if !std::mem::replace(&mut departure.is_sounding, true) {
+                report_change(
+                    departure.user,
+                    if is_alarm { MemberChange::Lost } else { MemberChange::Left },
+                );
+            }
+            is_alarm
+        });
+    }
+
+    /// Over the limit, presence alarms take over. An alarm that already sounds for an absent user stays.
+    fn update_limit(&mut self, now: LocalTime) {
+        let online_count = 1 + self.members.iter().filter(|member| member.is_online(now)).count();
+        self.is_over_limit = online_count > MAX_SUPERVISED_HEADSETS || !self.sends_records();
+        if self.is_over_limit {
+            self.members.retain_mut(|member| {
+                if member.is_online(now) {
+                    member.confirmed_at = now;
+                }
+                member.is_online(now)
+                    || member.alarm == AlarmState::Sounding
+                        && !self.present_users.contains(&member.user)
+            });
+        }
+    }
+
+    pub fn acknowledge_alarms(&mut self) {
+        self.departures.retain(|departure| !departure.is_sounding);
+        for member in self.members.iter_mut().filter(|member| member.alarm == AlarmState::Sounding)
+        {
+            member.alarm = AlarmState::Acknowledged;
+        }
+    }
+
+    pub fn iter_lost_users(&self) -> impl Iterator<Item = UserId> {
+        let members = self.members.iter().filter(|member| member.alarm == AlarmState::Sounding);
+        let departures = self.departures.iter().filter(|departure| departure.is_sounding);
+        members.map(|member| member.user).chain(departures.map(|departure| departure.user))
+    }
+
+    /// Returns the oldest echo among the supervised members who have no alarm.
+    fn get_oldest_confirmation(&self, own: OwnState) -> Option<LocalTime> {
+        let is_awaited = |member: &&Member| {
+            member.alarm == AlarmState::Inactive && own.supervises_member(member)
+        };
+        self.members.iter().filter(is_awaited).map(|member| member.confirmed_at).min()
+    }
+
+    pub fn get_poll_time(&self, own: OwnState) -> Option<LocalTime> {
+        self.get_oldest_confirmation(own).map(|time| time + POLL_AGE)
+    }
+
+    /// Returns when `update_alarms` must next run. Each pong runs it too.
+    pub fn get_alarm_time(&self, own: OwnState) -> Option<LocalTime> {
+        let echo_deadline = self
+            .get_oldest_confirmation(own)
+            .map(|time| (time + ECHO_TIMEOUT).max(own.alarms_from));
+        let undecided = self.departures.iter().filter(|departure| !departure.is_sounding);
+        undecided.map(|departure| departure.at + DEPARTURE_DELAY).chain(echo_deadline).min()
+    }
+}

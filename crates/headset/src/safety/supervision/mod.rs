@@ -1,0 +1,312 @@
+//! Confirms the speech path to each other headset of each safety-critical channel.
+//!
+//! Each ping carries one record per channel, and each pong the other members' newest records. A
+//! member is lost when its echo of this headset's timestamp is too old, or withdrawn. See
+//! `journal/supervision.md`.
+
+mod channel;
+mod frame_window;
+mod member;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use quayvox_protocol::access::{DeviceFaults, Reachability};
+use quayvox_protocol::datagram::{
+    DatagramWriter, FIXED_SPEECH_DELAY, FrameAge, MemberRole, Stamp, StreamId, SupervisionRecord,
+};
+use quayvox_protocol::time::LocalTime;
+use quayvox_routing::{ChannelId, Route, UserId, Verdict, View};
+
+use channel::{OwnState, SupervisedChannel};
+use member::{AlarmState, Member};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// After the link returns, echoes need this long to be renewed.
+const RECOVERY_TIME: Duration = Duration::from_millis(1200);
+/// Each answered ping has put one more copy of the departure on the trunks.
+const POWER_OFF_PONG_COUNT: u32 = 3;
+const POWER_OFF_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum MemberChange {
+    Lost,
+    /// A planned departure that needs no alarm.
+    Left,
+}
+
+/// The state of this headset that supervision depends on.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct LocalState {
+    /// The channel of the current or next burst; `None` if nothing would be sent.
+    pub talk_channel: Option<ChannelId>,
+    pub is_talking: bool,
+    pub device_faults: DeviceFaults,
+    pub is_link_up: bool,
+}
+
+/// A headset that is still supervised after a restart.
+#[derive(Clone, PartialEq, prost::Message)]
+pub(crate) struct MemberRecord {
+    #[prost(uint32, tag = 1)]
+    channel: u32,
+    #[prost(uint32, tag = 2)]
+    pub user: u32,
+    #[prost(fixed32, optional, tag = 3)]
+    stream: Option<u32>,
+    #[prost(bool, tag = 4)]
+    is_speaker: bool,
+    #[prost(string, tag = 5)]
+    pub name: String,
+}
+
+struct PowerOff {
+    started_at: LocalTime,
+    pong_count: u32,
+}
+
+#[derive(Default)]
+pub(crate) struct Supervision {
+    stream: StreamId,
+    view: Option<Arc<View>>,
+    channels: BTreeMap<ChannelId, SupervisedChannel>,
+    /// The members of the previous run, until the first view.
+    restored_members: Vec<MemberRecord>,
+    local: LocalState,
+    alarms_from: LocalTime,
+    power_off: Option<PowerOff>,
+    /// How many channels' records the current ping has written, in earlier datagrams.
+    written_count: usize,
+    last_ping_at: LocalTime,
+    /// A member is waiting for this headset's next record.
+    is_ping_urgent: bool,
+    poll_at: Option<LocalTime>,
+    alarm_at: Option<LocalTime>,
+}
+
+impl Supervision {
+    pub fn new(stream: StreamId, restored_members: Vec<MemberRecord>) -> Self {
+        Self { stream, restored_members, ..Self::default() }
+    }
+
+    pub fn is_active(&self) -> bool {
+        !self.channels.is_empty()
+    }
+
+    pub fn is_supervised(&self, channel: ChannelId) -> bool {
+        self.channels.get(&channel).is_some_and(SupervisedChannel::is_supervised)
+    }
+
+    /// Returns a function that gives this headset's part in a channel of `view`.
+    fn bind_own_state<'a>(&self, view: &'a View) -> impl Fn(ChannelId) -> OwnState + use<'a> {
+        let (talk_channel, alarms_from) = (self.local.talk_channel, self.alarms_from);
+        move |channel| {
+            let role = match view.get_talk_route(channel).and(talk_channel) {
+                None => MemberRole::Listener,
+                Some(selected) if selected == channel => MemberRole::Speaker,
+                Some(_) => MemberRole::OtherChannelSelected,
+            };
+            OwnState { user: view.user.id, role, alarms_from }
+        }
+    }
+
+    pub fn apply_view(&mut self, now: LocalTime, view: &Arc<View>) {
+        let get_own_state = self.bind_own_state(view);
+        let mut previous = std::mem::take(&mut self.channels);
+        for slice in view.channels.iter().filter(|channel| channel.safety_critical) {
+            self.is_ping_urgent |= !previous.contains_key(&slice.id);
+            let mut channel = previous.remove(&slice.id).unwrap_or_default();
+            channel.apply_view(now, slice, get_own_state(slice.id));
+            for record in self.restored_members.iter().filter(|record| record.channel == slice.id.0)
+            {
+                let role =
+                    if record.is_speaker { MemberRole::Speaker } else { MemberRole::Listener };
+                channel.members.push(Member::new(
+                    now,
+                    UserId(record.user),
+                    record.stream.map(StreamId),
+                    role,
+                ));
+            }
+            self.channels.insert(slice.id, channel);
+        }
+        self.restored_members = Vec::new();
+        self.view = Some(view.clone());
+    }
+
+    /// Takes the primary relay's current report for one channel.
+    pub fn apply_report(&mut self, now: LocalTime, report: &Reachability) {
+        let id = ChannelId(report.channel);
+        let Some(view) = &self.view else { return };
+        let own = self.bind_own_state(view)(id);
+        if let (Some(channel), Some(slice)) = (self.channels.get_mut(&id), view.get_channel(id)) {
+            channel.apply_report(now, report, slice, own);
+        }
+    }
+
+    /// Ignores a speaker's record that fails the gate, so that both ends time out.
+    pub fn handle_record(&mut self, now: LocalTime, record: &SupervisionRecord) {
+        let Some(view) = &self.view else { return };
+        let own = self.bind_own_state(view)(record.route.channel);
+        let is_gated = record.role == MemberRole::Speaker && record.route.talker != own.user;
+        if let Some(channel) = self.channels.get_mut(&record.route.channel)
+            && (!is_gated || view.check_gate(&record.route) == Verdict::Pass)
+        {
+            self.is_ping_urgent |= channel.handle_record(now, record, own, self.stream);
+        }
+    }
+
+    pub fn record_sent(&mut self, captured_at: LocalTime, stamp: &Stamp) {
+        if let Some(channel) = self.channels.get_mut(&stamp.route.channel) {
+            channel.sent_frames.insert_mask(stamp.sequence, 1);
+            channel.record_speech(captured_at, stamp);
+        }
+    }
+
+    pub fn record_played(&mut self, played_at: LocalTime, stamp: &Stamp) {
+        let Some(channel) = self.channels.get_mut(&stamp.route.channel) else { return };
+        channel.record_speech(played_at, stamp);
+        let is_talker = |member: &&mut Member| member.stream == Some(stamp.stream);
+        if let Some(member) = channel.members.iter_mut().find(is_talker) {
+            member.record_played(played_at, stamp);
+        }
+    }
+
+    pub fn record_pong(&mut self, ping_sent_at: LocalTime) {
+        if let Some(power_off) = self.power_off.as_mut() {
+            power_off.pong_count += u32::from(ping_sent_at >= power_off.started_at);
+            self.is_ping_urgent |= power_off.pong_count < POWER_OFF_PONG_COUNT;
+        }
+    }
+
+    /// Writes the records that go with a ping. Returns false if the rest needs another datagram.
+    /// Call `record_ping` once the ping itself is written.
+    pub fn write_records(
+        &mut self,
+        now: LocalTime,
+        local: LocalState,
+        writer: &mut DatagramWriter<'_>,
+    ) -> bool {
+        let Some(view) = self.view.as_ref().filter(|_| self.is_active()) else { return true };
+        self.local = LocalState { is_link_up: self.local.is_link_up, ..local };
+        let get_own_state = self.bind_own_state(view);
+        for (&id, channel) in self.channels.iter().skip(self.written_count) {
+            let role = if self.power_off.is_some() {
+                MemberRole::Departed
+            } else {
+                get_own_state(id).role
+            };
+            let DeviceFaults { is_earpiece_lost, is_microphone_lost, .. } = local.device_faults;
+            let last_sequence = channel.sent_frames.get_newest();
+            let record = SupervisionRecord {
+                route: (view.get_talk_route(id)).unwrap_or(Route {
+                    talker: view.user.id,
+                    channel: id,
+                    ..Route::default()
+                }),
+                stream: self.stream,
+                timestamp_millis: SupervisionRecord::convert_to_timestamp(now),
+                age: FrameAge { micros: FIXED_SPEECH_DELAY.as_micros() as u32, error_micros: 0 },
+                role,
+                has_device_fault: is_earpiece_lost
+                    || is_microphone_lost && role == MemberRole::Speaker,
+                is_talking: local.is_talking && role != MemberRole::OtherChannelSelected,
+                last_sequence,
+                sent_mask: channel.sent_frames.get_mask(last_sequence) as u64,
+                echoes: channel.build_echoes(now),
+            };
+            if channel.sends_records() && !record.write_record(writer) {
+                return false;
+            }
+            self.written_count += 1;
+        }
+        true
+    }
+
+    pub fn record_ping(&mut self, now: LocalTime, writer: &mut DatagramWriter<'_>) {
+        if self.is_active() {
+            (self.written_count, self.last_ping_at) = (0, now);
+            writer.pad_to_speech_size();
+        }
+    }
+
+    /// Calls `report_change` for each new alarm or planned departure. Returns whether to ping now.
+    pub fn update_members(
+        &mut self,
+        now: LocalTime,
+        local: LocalState,
+        mut report_change: impl FnMut(ChannelId, UserId, MemberChange),
+    ) -> bool {
+        if !(std::mem::replace(&mut self.local, local).is_link_up && local.is_link_up) {
+            self.alarms_from = now + RECOVERY_TIME;
+        }
+        (self.poll_at, self.alarm_at) = (None, None);
+        if let Some(view) = self.view.as_ref().filter(|_| self.power_off.is_none()) {
+            let get_own_state = self.bind_own_state(view);
+            for (&id, channel) in &mut self.channels {
+                let own = get_own_state(id);
+                channel.update_alarms(now, own, |user, change| report_change(id, user, change));
+                self.poll_at = self.poll_at.into_iter().chain(channel.get_poll_time(own)).min();
+                self.alarm_at = self.alarm_at.into_iter().chain(channel.get_alarm_time(own)).min();
+            }
+        }
+        let is_ping_due = std::mem::take(&mut self.is_ping_urgent)
+            || self.get_next_poll_time().is_some_and(|time| time <= now);
+        if is_ping_due {
+            self.last_ping_at = now;
+        }
+        is_ping_due
+    }
+
+    fn get_next_poll_time(&self) -> Option<LocalTime> {
+        let poll_at = self.poll_at.filter(|_| self.local.is_link_up)?;
+        Some(poll_at.max(self.last_ping_at + POLL_INTERVAL))
+    }
+
+    pub fn poll_timeout(&self) -> Option<LocalTime> {
+        self.alarm_at.into_iter().chain(self.get_next_poll_time()).min()
+    }
+
+    pub fn acknowledge_alarms(&mut self) {
+        self.channels.values_mut().for_each(SupervisedChannel::acknowledge_alarms);
+    }
+
+    pub fn iter_lost_members(&self) -> impl Iterator<Item = (ChannelId, UserId)> {
+        let channels = self.channels.iter();
+        channels.flat_map(|(id, channel)| channel.iter_lost_users().map(|user| (*id, user)))
+    }
+
+    pub fn start_power_off(&mut self, now: LocalTime) {
+        self.power_off.get_or_insert(PowerOff { started_at: now, pong_count: 0 });
+    }
+
+    pub fn is_power_off_complete(&self, now: LocalTime) -> bool {
+        self.power_off.as_ref().is_some_and(|power_off| {
+            !self.is_active()
+                || power_off.pong_count >= POWER_OFF_PONG_COUNT
+                || now - power_off.started_at >= POWER_OFF_TIMEOUT
+        })
+    }
+
+    /// Returns the members to store, without their names, if they differ from `stored`. After an
+    /// orderly power-off, those are only the lost ones: the others may leave meanwhile.
+    pub fn find_changed_members(&self, stored: &[MemberRecord]) -> Option<Vec<MemberRecord>> {
+        self.view.as_ref()?;
+        let is_stored = |member: &&Member| match member.alarm {
+            AlarmState::Inactive => self.power_off.is_none() && member.role != MemberRole::Departed,
+            alarm => alarm == AlarmState::Sounding,
+        };
+        let records = self.channels.iter().flat_map(|(id, channel)| {
+            channel.members.iter().filter(is_stored).map(|member| MemberRecord {
+                channel: id.0,
+                user: member.user.0,
+                stream: member.stream.map(|stream| stream.0),
+                is_speaker: member.role != MemberRole::Listener,
+                name: String::new(),
+            })
+        });
+        let unnamed = stored.iter().map(|record| MemberRecord { name: String::new(), ..*record });
+        records.clone().ne(unnamed).then(|| records.collect())
+    }
+}

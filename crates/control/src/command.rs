@@ -4,7 +4,7 @@ use bytes::Bytes;
 use prost::{Enumeration, Message, Oneof};
 use quayvox_routing::{Change, Revision};
 
-use crate::{Account, EnrolmentToken, ScheduledChange, Session, Token};
+use crate::{Account, AlertRecords, EnrolmentToken, ScheduledChange, Session, Token};
 
 /// In bytes.
 pub const MAX_KEY_LENGTH: usize = 256;
@@ -36,7 +36,7 @@ pub struct Request {
     /// The actor's sign-in session. The request is forbidden if that is revoked when it applies.
     #[prost(string, optional, tag = 31)]
     pub session_id: Option<String>,
-    #[prost(oneof = "Command", tags = "10, 11, 12, 13, 14, 16, 17, 18, 19, 20, 21, 30")]
+    #[prost(oneof = "Command", tags = "10, 11, 12, 13, 14, 16, 17, 18, 19, 20, 21, 30, 40")]
     pub command: Option<Command>,
 }
 
@@ -87,6 +87,9 @@ pub enum Command {
     /// Records or revokes a sign-in session. A revocation is final.
     #[prost(message, tag = 30)]
     PutSession(Session),
+    /// Merges emergency alerts into the log.
+    #[prost(message, tag = 40)]
+    RecordAlerts(AlertRecords),
 }
 
 #[derive(Clone, PartialEq, Message)]

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use quayvox_routing::{Revision, Snapshot};
 
+use super::alert_log::AlertEvent;
 use super::digests::{compute_fingerprint, digest_key};
 use super::keys::KeyResult;
 use crate::*;
@@ -82,6 +83,17 @@ impl State {
             Command::Schedule(schedule) => self.add_schedule(request, schedule),
             Command::CancelScheduled(id) => self.cancel_schedule(request, id),
             Command::RunScheduled(run) => self.run_schedule(request, run),
+            Command::RecordAlerts(AlertRecords { records }) => {
+                for record in records {
+                    for AlertEvent { actor, time_ms, summary } in self.alerts.merge_record(record) {
+                        self.log_administration(
+                            &Request { actor, time_ms, ..Request::default() },
+                            summary,
+                        );
+                    }
+                }
+                Ok(())
+            }
             Command::Restore(restore) => self.restore_backup(request, restore),
         }
     }

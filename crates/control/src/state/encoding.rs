@@ -58,6 +58,8 @@ struct StateRecord {
     results: Vec<KeyRecord>,
     #[prost(uint32, repeated, tag = 10)]
     removed_nodes: Vec<u32>,
+    #[prost(message, repeated, tag = 40)]
+    alerts: Vec<AlertRecord>,
     #[prost(message, repeated, tag = 20)]
     audit_segments: Vec<AuditSegment>,
     #[prost(message, required, tag = 21)]
@@ -102,6 +104,7 @@ impl State {
             audit_bases: self.audit_bases.values().map(|base| base.encode().into()).collect(),
             administration_log: clone_records(&self.administration_log),
             results: Vec::new(),
+            alerts: self.alerts.iter_records().cloned().collect(),
             removed_nodes: self.removed_nodes.iter().map(|node| node.0).collect(),
         };
         let mut bytes = [MAGIC, &[FORMAT_VERSION]].concat();
@@ -147,6 +150,7 @@ impl State {
             audit: AuditLog::new(segments, record.audit_tail),
             results: record.keys.into(),
             administration_log: record.administration_log.into_iter().map(Arc::new).collect(),
+            alerts: record.alerts.iter().collect(),
             removed_nodes: record.removed_nodes.into_iter().map(NodeId).collect(),
             ..Self::default()
         };

@@ -1,6 +1,7 @@
 //! The replicated state.
 
 mod access;
+mod alert_log;
 mod apply;
 mod audit;
 mod audit_log;
@@ -27,6 +28,7 @@ use bytes::Bytes;
 use imbl::{OrdMap, OrdSet, Vector};
 use quayvox_routing::{NodeId, Revision, Snapshot, fold_name};
 
+pub use alert_log::{AlertLog, AlertRecord, AlertRecords};
 pub(crate) use apply::CommandResult;
 pub use audit::MAX_AUDIT_SIZE;
 pub use audit_log::AuditLog;
@@ -50,6 +52,7 @@ pub struct State {
     /// By id.
     pub sessions: OrdMap<String, Arc<Session>>,
     pub audit: AuditLog,
+    pub alerts: AlertLog,
     /// Oldest first.
     pub administration_log: Vector<Arc<AdministrationRecord>>,
     /// Their certificates are no longer accepted.

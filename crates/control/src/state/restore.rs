@@ -27,6 +27,8 @@ impl State {
             self.keep_running_headsets(&mut snapshot, restore.revives_removed_users);
         }
         restored.results = self.results.clone();
+        restored.alerts =
+            restored.alerts.iter_records().chain(self.alerts.iter_records()).collect();
         restored.removed_nodes = self.removed_nodes.clone();
         // A restore must not revive a revoked or used token, or repeat a schedule that has run.
         restored.tokens = self.tokens.clone();

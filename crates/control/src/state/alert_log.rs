@@ -1,0 +1,139 @@
+//! The committed record of emergency alerts.
+
+use std::sync::Arc;
+
+use imbl::{OrdMap, OrdSet, Vector};
+use prost::Message;
+use quayvox_protocol::access::{Alert, AlertId};
+
+/// Past it, the alert that was acknowledged first is dropped. An open alert is never dropped.
+const MAX_CLOSED_COUNT: usize = 100_000;
+/// A greater age comes from a faulty headset.
+const MAX_AGE_MS: u64 = 366 * 24 * 3600 * 1000;
+
+/// An alert with the wall time of its press, in place of an age.
+#[derive(Clone, PartialEq, Message)]
+pub struct AlertRecord {
+    #[prost(message, required, tag = 1)]
+    pub alert: Alert,
+    #[prost(int64, tag = 2)]
+    pub raised_at_ms: i64,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct AlertRecords {
+    #[prost(message, repeated, tag = 1)]
+    pub records: Vec<AlertRecord>,
+}
+
+impl AlertRecord {
+    pub fn new(time_ms: i64, alert: Alert) -> Self {
+        let age_ms = alert.age_ms.min(MAX_AGE_MS);
+        let response_time_ms = alert.response_time_ms.min(age_ms);
+        Self {
+            raised_at_ms: time_ms - age_ms as i64,
+            alert: Alert { age_ms: 0, response_time_ms, is_logged: false, ..alert },
+        }
+    }
+
+    pub fn build_message(&self, time_ms: i64) -> Alert {
+        Alert { age_ms: (time_ms - self.raised_at_ms).max(0) as u64, ..self.alert.clone() }
+    }
+
+    pub fn get_acknowledgement_time_ms(&self) -> Option<i64> {
+        (!self.alert.is_open()).then(|| self.raised_at_ms + self.alert.response_time_ms as i64)
+    }
+
+    /// Returns this record with the acknowledgement of `other`, whose time of the press may be late.
+    pub(crate) fn add_acknowledgement(&self, other: &Self) -> Self {
+        let time_ms = other.get_acknowledgement_time_ms().unwrap_or_default();
+        let alert = Alert {
+            acknowledged_by: other.alert.acknowledged_by.clone(),
+            response_time_ms: (time_ms - self.raised_at_ms).max(0) as u64,
+            is_logged: other.alert.is_logged,
+            ..self.alert.clone()
+        };
+        Self { alert, raised_at_ms: self.raised_at_ms }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct AlertLog {
+    records: OrdMap<AlertId, Arc<AlertRecord>>,
+    open_ids: OrdSet<AlertId>,
+    /// In the order in which their acknowledgements were committed.
+    closed_ids: Vector<AlertId>,
+}
+
+impl AlertLog {
+    pub fn get_record(&self, id: AlertId) -> Option<&AlertRecord> {
+        self.records.get(&id).map(Arc::as_ref)
+    }
+
+    /// Yields the closed alerts, oldest first, and then the open ones.
+    pub fn iter_records(&self) -> impl DoubleEndedIterator<Item = &AlertRecord> {
+        self.closed_ids.iter().chain(&self.open_ids).map(|id| &*self.records[id])
+    }
+
+    pub fn iter_open_records(&self) -> impl Iterator<Item = &AlertRecord> {
+        self.open_ids.iter().map(|id| &*self.records[id])
+    }
+
+    /// Yields the records that `older` lacks, or has in another state.
+    pub fn iter_changes<'a>(&'a self, older: &'a Self) -> impl Iterator<Item = &'a AlertRecord> {
+        use imbl::ordmap::DiffItem;
+        older.records.diff(&self.records).filter_map(|item| match item {
+            DiffItem::Add(_, record) | DiffItem::Update { new: (_, record), .. } => Some(&**record),
+            DiffItem::Remove(..) => None,
+        })
+    }
+
+    /// Returns the time and the audit text of each event in `record` that is new.
+    pub(crate) fn merge_record(&mut self, record: &AlertRecord) -> Vec<AlertEvent> {
+        let (id, mut events) = (record.alert.id, Vec::new());
+        let mut merged = match self.get_record(id) {
+            None => {
+                let (actor, time_ms) = (record.alert.user_name.clone(), record.raised_at_ms);
+                let summary = format!("{actor:?} raised emergency {id}");
+                events.push(AlertEvent { actor, time_ms, summary });
+                record.clone()
+            }
+            Some(known) if known.alert.is_open() && !record.alert.is_open() => {
+                known.add_acknowledgement(record)
+            }
+            Some(_) => return events,
+        };
+        merged.alert.is_logged = true;
+        match merged.alert.acknowledged_by.clone().zip(merged.get_acknowledgement_time_ms()) {
+            Some((actor, time_ms)) => {
+                let summary = format!("acknowledge emergency {id} of {:?}", merged.alert.user_name);
+                events.push(AlertEvent { actor, time_ms, summary });
+                self.open_ids.remove(&id);
+                self.closed_ids.push_back(id);
+            }
+            None => drop(self.open_ids.insert(id)),
+        }
+        self.records.insert(id, Arc::new(merged));
+        if self.closed_ids.len() > MAX_CLOSED_COUNT
+            && let Some(oldest) = self.closed_ids.pop_front()
+        {
+            self.records.remove(&oldest);
+        }
+        events
+    }
+}
+
+impl<'a> FromIterator<&'a AlertRecord> for AlertLog {
+    fn from_iter<I: IntoIterator<Item = &'a AlertRecord>>(records: I) -> Self {
+        let mut log = Self::default();
+        records.into_iter().for_each(|record| drop(log.merge_record(record)));
+        log
+    }
+}
+
+/// A press or an acknowledgement, as the audit log shows it.
+pub(crate) struct AlertEvent {
+    pub actor: String,
+    pub time_ms: i64,
+    pub summary: String,
+}

@@ -64,6 +64,10 @@ impl NodeState {
             "ready".into()
         } else if disk_error.is_some() {
             Refusal::DiskFailure.to_string()
+        } else if self.status.needs_confirmation {
+            "a majority of control disks is empty or damaged, so acknowledged changes may be lost; \
+             `quayvox ctl recover --confirm` continues from what remains"
+                .into()
         } else if *is_recovering {
             Refusal::Recovering.to_string()
         } else if !awaited_sites.is_empty() {

@@ -6,6 +6,7 @@ use quayvox_harness::random::SeededRng;
 use quayvox_harness::scenario::DiskMode;
 use quayvox_protocol::storage::*;
 use rand::RngExt;
+use rand::seq::IteratorRandom;
 
 const SYNC_LATENCY_US: std::ops::Range<u64> = 200..2_000;
 const CLUSTER: ClusterId = ClusterId(1);
@@ -47,11 +48,12 @@ impl Disk {
             DiskMode::Intact | DiskMode::Rebooted => {}
             DiskMode::Empty => self.records.clear(),
             DiskMode::Stale => self.records = self.stale_copy.clone(),
+            DiskMode::Corrupt => self.corrupt_record(),
         }
         let VerifiedRecords { entries, manifest, has_damage } =
             verify_records(CLUSTER, self.records.clone());
         let manifest = manifest.filter(|_| !has_damage);
-        let runtime_record = self.runtime_record.filter(|_| mode == DiskMode::Intact);
+        let runtime_record = self.runtime_record.filter(|_| matches!(mode, DiskMode::Intact | DiskMode::Corrupt));
         let is_current =
             WriteCounter::is_current(manifest.as_ref().map(Manifest::get_counter), runtime_record);
         self.manifest = manifest.unwrap_or(Manifest::new(CLUSTER));
@@ -63,6 +65,17 @@ impl Disk {
             let Ok(()) = write_records(&mut self.records, self.manifest, &build_puts(&entries));
         }
         DiskState { entries, is_current, is_damaged: self.manifest.is_damaged }
+    }
+
+    fn corrupt_record(&mut self) {
+        let Some(mut key) = self.records.keys().choose(&mut self.rng).cloned() else { return };
+        let mut record = self.records.remove(&key).unwrap_or_default().to_vec();
+        if self.rng.random_ratio(1, 4) {
+            record.truncate(self.rng.random_range(0..record.len()));
+        } else if let Some(byte) = key.iter_mut().chain(&mut record).choose(&mut self.rng) {
+            *byte ^= 1 << self.rng.random_range(0..8);
+        }
+        self.records.insert(key, record.into());
     }
 
     /// Returns the time until `complete_write` is due.

@@ -227,6 +227,8 @@ pub enum DiskMode {
     Empty,
     /// The copy that was taken when measured time began.
     Stale,
+    /// One random stored record has a flipped bit, or is truncated.
+    Corrupt,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

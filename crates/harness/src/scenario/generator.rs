@@ -9,6 +9,9 @@ use super::{
 };
 use crate::random::{SeededRng, create_rng};
 
+/// One small scenario in this many also damages a majority of the control disks.
+const DAMAGED_MAJORITY_PERIOD: u64 = 8;
+
 /// The `[random_faults]` table.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -112,6 +115,22 @@ pub fn generate_small_scenario(seed: u64) -> Scenario {
     // Explicit events can be printed, and deleted one by one to minimize a failure.
     scenario.events = scenario.expand_events();
     scenario.random_faults = None;
+    if seed % DAMAGED_MAJORITY_PERIOD == DAMAGED_MAJORITY_PERIOD - 1 {
+        // Changes then wait for an operator, so liveness is not promised.
+        scenario.liveness_s = 0.0;
+        let action = EventAction::KillControl {
+            count: scenario.cluster.control_nodes / 2 + 1,
+            for_s: Some(rng.random()),
+            disk: DiskMode::Corrupt,
+            first: ControlTarget::Leader,
+        };
+        let at_s = round_to_millis(rng.random_range(0.0..fault_phase_s));
+        scenario.events.push(Event { at_s, repeat_every_s: None, action });
+        // A stale disk cannot tell that it has lost data, so the majority would go unnoticed.
+        scenario.events.retain(|event| {
+            !matches!(event.action, EventAction::KillControl { disk: DiskMode::Stale, .. })
+        });
+    }
     scenario
 }
 
@@ -156,7 +175,7 @@ impl FaultGenerator<'_> {
         let count = if rng.random() { 1 } else { rng.random_range(1..=cluster.control_nodes) };
         let disk = choose_one(
             rng,
-            [DiskMode::Intact, DiskMode::Rebooted, DiskMode::Empty, DiskMode::Stale],
+            [DiskMode::Intact, DiskMode::Rebooted, DiskMode::Empty, DiskMode::Stale, DiskMode::Corrupt],
         );
         let users = UserEvent {
             count: rng.random_range(1..=2 + self.scenario.population.online_users / 50),
@@ -211,7 +230,7 @@ impl FaultGenerator<'_> {
 
     /// Keeps lost disks a minority: no protocol retains a change after each copy of it is erased.
     fn draw_control_kill(&mut self, count: usize, for_s: f64, mut disk: DiskMode) -> EventAction {
-        if matches!(disk, DiskMode::Empty | DiskMode::Stale) {
+        if matches!(disk, DiskMode::Empty | DiskMode::Stale | DiskMode::Corrupt) {
             if 2 * (self.lost_disk_count + count) < self.scenario.cluster.control_nodes {
                 self.lost_disk_count += count;
             } else {

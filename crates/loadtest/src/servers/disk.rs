@@ -1,8 +1,11 @@
-//! In-memory copies of directories.
+//! In-memory copies of directories, and damage to a database.
 
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
+use anyhow::Context;
+use quayvox_node::disk::{DATABASE_FILE_NAME, read_stored_records};
+use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 
 /// The relative path and the contents of each file.
@@ -43,4 +46,29 @@ impl DirectoryImage {
 pub fn iter_files(directory: &Path) -> impl Iterator<Item = PathBuf> {
     let entries = walkdir::WalkDir::new(directory).sort_by_file_name().into_iter().flatten();
     entries.filter(|entry| entry.file_type().is_file()).map(walkdir::DirEntry::into_path)
+}
+
+/// Flips a bit of a random record, or cuts the database file off within that record.
+pub fn corrupt_record(data_directory: &Path) -> anyhow::Result<()> {
+    /// The database stores at least this much of a record contiguously.
+    const MAX_PREFIX_SIZE: usize = 4000;
+    let path = data_directory.join(DATABASE_FILE_NAME);
+    if !path.try_exists()? {
+        return Ok(());
+    }
+    let mut file = fs::read(&path)?;
+    // The node may have been killed before it set earlier damage aside.
+    let records = read_stored_records(&file).unwrap_or_default();
+    let Some(record) = records.values().choose(&mut rand::rng()) else { return Ok(()) };
+    let prefix = &record[..record.len().min(MAX_PREFIX_SIZE)];
+    let (byte_index, mask) = (rand::random_range(0..prefix.len()), 1 << rand::random_range(0..8));
+    // Free pages hold further copies.
+    let starts = Vec::from_iter((0..file.len()).filter(|&start| file[start..].starts_with(prefix)));
+    let first_start = starts.first().context("the record is not in the database file")?;
+    if rand::random_ratio(1, 4) {
+        file.truncate(first_start + byte_index);
+    } else {
+        starts.iter().for_each(|start| file[start + byte_index] ^= mask);
+    }
+    Ok(fs::write(path, file)?)
 }

@@ -148,12 +148,13 @@ impl Server {
     fn restart_process(&mut self, disk: DiskMode) -> anyhow::Result<()> {
         self.process = None;
         let empty = DirectoryImage::default();
-        if disk != DiskMode::Intact {
+        if !matches!(disk, DiskMode::Intact | DiskMode::Corrupt) {
             empty.write_directory(&self.directory.path.join(NodeDirectory::RUNTIME))?;
         }
         match disk {
             DiskMode::Intact | DiskMode::Rebooted => {}
             DiskMode::Empty => empty.write_directory(&self.get_data_directory())?,
+            DiskMode::Corrupt => super::disk::corrupt_record(&self.get_data_directory())?,
             DiskMode::Stale => self.stale_disk.write_directory(&self.get_data_directory())?,
         }
         self.process = Some(self.directory.spawn_process(&self.program)?);

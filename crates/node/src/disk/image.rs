@@ -52,6 +52,11 @@ pub(super) fn read_image(file: &[u8]) -> Result<Image, redb::Error> {
     Ok(image)
 }
 
+/// Returns the records in the bytes of a database file, each with its checksum.
+pub fn read_stored_records(file: &[u8]) -> Result<Entries, redb::Error> {
+    Ok(read_image(file)?.records)
+}
+
 /// Returns the intact records on either side of the damaged pages of `file`.
 pub(super) fn salvage_entries(cluster: ClusterId, mut file: Vec<u8>) -> Entries {
     if let Some(flags) = file.get_mut(HEADER_FLAGS_OFFSET) {

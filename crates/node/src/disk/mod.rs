@@ -1,6 +1,8 @@
 //! A node's data directory: one redb database, and the runtime record that proves it current.
 
 mod contents;
+#[cfg(test)]
+mod damage_tests;
 mod directory;
 #[cfg(test)]
 mod faulty_storage;
@@ -20,6 +22,7 @@ use std::path::{Path, PathBuf};
 use contents::{Contents, read_contents};
 pub use directory::count_damaged_files;
 use directory::{DataDirectory, DatabaseFiles};
+pub use image::read_stored_records;
 pub use owner::{DiskOwner, ReadTopology};
 use quayvox_protocol::storage::{
     DiskState, Entries, Manifest, WriteBatch, WriteCounter, WriteError, WriteOperation, build_puts,

@@ -9,7 +9,7 @@ use tempfile::{TempDir, tempdir};
 use super::faulty_storage::FaultyStorage;
 use super::*;
 
-fn create_batch(key: u8, value: Vec<u8>) -> WriteBatch {
+pub(super) fn create_batch(key: u8, value: Vec<u8>) -> WriteBatch {
     let operation = WriteOperation::Put { key: vec![key], value: value.into() };
     WriteBatch { operations: vec![operation], is_current: true, is_failure_tolerated: false }
 }

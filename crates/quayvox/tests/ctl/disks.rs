@@ -1,0 +1,145 @@
+//! Real nodes on damaged, empty and foreign data directories.
+
+use std::fs;
+use std::path::PathBuf;
+
+use quayvox_node::disk::{DATABASE_FILE_NAME, count_damaged_files};
+use quayvox_routing::Role;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+
+use crate::fixture::*;
+
+const PAGE_SIZE: usize = 4096;
+const RECOVER: &str = "recover --node-credentials nodes/control-0/credentials.json";
+
+fn get_database_path(cluster: &DevCluster, name: &str) -> PathBuf {
+    cluster.get_node(name).data_dir.join(DATABASE_FILE_NAME)
+}
+
+fn edit_database(cluster: &DevCluster, name: &str, edit_file: impl FnOnce(&mut Vec<u8>)) {
+    let path = get_database_path(cluster, name);
+    let mut file = fs::read(&path).unwrap();
+    edit_file(&mut file);
+    fs::write(path, file).unwrap();
+}
+
+fn wait_until_converged(cluster: &DevCluster, version: &Value) {
+    cluster.wait_for_result("status", |status| {
+        let mut nodes = status["nodes"].as_array().unwrap().iter();
+        nodes.all(|node| node["applied_version"] == *version && node["health"] == "healthy")
+    });
+}
+
+fn wait_until_confirmation_is_needed(cluster: &DevCluster) {
+    cluster.wait_for_result(RECOVER, |statuses| {
+        let messages = (0..3).filter_map(|index| statuses[index]["status"]["message"].as_str());
+        messages.filter(|message| message.contains("recover --confirm")).count() == 3
+    });
+    cluster.expect_failure("user add Refused --timeout-ms 4500", 3, "refused");
+}
+
+fn check_random_damage(seed_count: u64) {
+    let mut cluster = DevCluster::start(&[]);
+    let names = [Role::Control, Role::Relay].map(|role| cluster.list_node_names(role)).concat();
+    let (mut expected_users, mut detected_count) = (Vec::new(), 0);
+    for seed in 0..seed_count {
+        let mut random = SmallRng::seed_from_u64(seed);
+        let name = &names[seed as usize % names.len()];
+        cluster.signal_node(name, [libc::SIGKILL, libc::SIGTERM][seed as usize % 2]);
+        cluster.wait_for_node_exit(name);
+        edit_database(&cluster, name, |file| {
+            let offsets = Vec::from_iter((0..file.len()).filter(|&offset| file[offset] != 0));
+            let offset = *offsets.choose(&mut random).unwrap();
+            match seed % 3 {
+                0 => file.truncate(offset),
+                1 => file[offset] ^= 1 << random.random_range(0..8),
+                _ => file[offset / PAGE_SIZE * PAGE_SIZE..][..PAGE_SIZE].fill(0),
+            }
+        });
+        cluster.restart_node(name);
+        let user = format!("user-{seed:04}");
+        wait_until_converged(&cluster, &cluster.run_line(&format!("user add {user}"))["version"]);
+        expected_users.push(user);
+        let damaged_path = get_database_path(&cluster, name).with_extension("redb.damaged-1");
+        detected_count += u64::from(fs::remove_file(damaged_path).is_ok());
+    }
+    println!("{detected_count} of {seed_count} databases were set aside");
+    assert!(detected_count >= seed_count / 3);
+    assert_eq!(collect_field(&cluster.run_line("user list"), "name"), expected_users);
+}
+
+#[test]
+fn nodes_recover_from_random_damage() {
+    check_random_damage(10);
+}
+
+#[test]
+#[ignore = "takes 20 minutes"]
+fn nodes_recover_from_much_random_damage() {
+    check_random_damage(1000);
+}
+
+#[test]
+fn flipped_name_is_never_served_and_a_damaged_majority_needs_confirmation() {
+    let mut cluster = DevCluster::start(&[]);
+    let names = cluster.list_node_names(Role::Control);
+    for (damaged_count, user) in [(1, "Annabelle"), (2, "Bartholomew")] {
+        wait_until_converged(&cluster, &cluster.run_line(&format!("user add {user}"))["version"]);
+        names.iter().for_each(|name| cluster.kill_node(name));
+        for name in &names[..damaged_count] {
+            edit_database(&cluster, name, |file| {
+                let find_user = |file: &[u8]| {
+                    file.windows(user.len()).position(|bytes| bytes == user.as_bytes())
+                };
+                while let Some(offset) = find_user(file) {
+                    file[offset] ^= 4;
+                }
+            });
+        }
+        for name in &names {
+            fs::remove_dir_all(&cluster.get_node(name).runtime_dir).unwrap();
+            cluster.restart_node(name);
+        }
+        if damaged_count > 1 {
+            wait_until_confirmation_is_needed(&cluster);
+            cluster.run_line(&format!("{RECOVER} --confirm"));
+        }
+        assert_eq!(cluster.wait_until_healthy()["lineage"] == 1, damaged_count == 1);
+        cluster.run_line(&format!("mute {user}"));
+        assert_eq!(count_damaged_files(&cluster.get_node(&names[0]).data_dir), damaged_count);
+    }
+}
+
+#[test]
+fn backup_restarts_a_cluster_whose_control_disks_are_all_truncated() {
+    let mut cluster = DevCluster::start(&[]);
+    cluster.run_lines(&["user add Anna", "backup --output port.backup"]);
+    wait_until_converged(&cluster, &cluster.run_line("user add Later")["version"]);
+    let names = cluster.list_node_names(Role::Control);
+    names.iter().for_each(|name| cluster.kill_node(name));
+    for name in &names {
+        edit_database(&cluster, name, |file| file.truncate(PAGE_SIZE));
+        let mut command = create_command(&[]);
+        command.args(&cluster.get_node(name).command[1..]).arg("--restore-disk");
+        expect_success(command.arg(cluster.get_path("port.backup")).output().unwrap());
+        cluster.restart_node(name);
+    }
+    wait_until_confirmation_is_needed(&cluster);
+    cluster.run_line(&format!("{RECOVER} --confirm"));
+    assert_eq!(collect_field(&cluster.run_line("user list"), "name"), ["Anna", "Later"]);
+}
+
+#[test]
+fn node_refuses_the_database_of_another_cluster() {
+    let [cluster, other] = [(); 2].map(|()| DevCluster::start(&["--control-nodes", "1"]));
+    for name in ["relay-0-0", "control-0"] {
+        [&cluster, &other].iter().for_each(|cluster| cluster.kill_node(name));
+        let foreign = fs::read(get_database_path(&other, name)).unwrap();
+        fs::write(get_database_path(&cluster, name), &foreign).unwrap();
+        let output = create_command(&[]).args(&cluster.get_node(name).command[1..]).output();
+        assert_failure(output.unwrap(), 1, "another cluster");
+        assert!(fs::read(get_database_path(&cluster, name)).unwrap() == foreign);
+    }
+}

@@ -53,7 +53,8 @@ impl Disk {
         let VerifiedRecords { entries, manifest, has_damage } =
             verify_records(CLUSTER, self.records.clone());
         let manifest = manifest.filter(|_| !has_damage);
-        let runtime_record = self.runtime_record.filter(|_| matches!(mode, DiskMode::Intact | DiskMode::Corrupt));
+        let runtime_record =
+            self.runtime_record.filter(|_| matches!(mode, DiskMode::Intact | DiskMode::Corrupt));
         let is_current =
             WriteCounter::is_current(manifest.as_ref().map(Manifest::get_counter), runtime_record);
         self.manifest = manifest.unwrap_or(Manifest::new(CLUSTER));

@@ -175,7 +175,13 @@ impl FaultGenerator<'_> {
         let count = if rng.random() { 1 } else { rng.random_range(1..=cluster.control_nodes) };
         let disk = choose_one(
             rng,
-            [DiskMode::Intact, DiskMode::Rebooted, DiskMode::Empty, DiskMode::Stale, DiskMode::Corrupt],
+            [
+                DiskMode::Intact,
+                DiskMode::Rebooted,
+                DiskMode::Empty,
+                DiskMode::Stale,
+                DiskMode::Corrupt,
+            ],
         );
         let users = UserEvent {
             count: rng.random_range(1..=2 + self.scenario.population.online_users / 50),

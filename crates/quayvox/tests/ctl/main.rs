@@ -4,6 +4,7 @@
 mod support;
 
 mod access;
+mod disks;
 mod exposure;
 mod fixture;
 mod http;

@@ -175,6 +175,7 @@ fn a_priority_talker_lowers_others_and_never_silences_them() {
         Operation::join_channel("user-1", "dispatch", true),
     ]);
     testbed.clients[2].harmonic = 2;
+    testbed.clients[2].engine.select_channel(quayvox_routing::ChannelId(3)).unwrap();
     testbed.press_talk(TALKER);
     testbed.advance_millis(1000);
     let normal_level = testbed.clients[LISTENER].measure_harmonic(1);

@@ -1,9 +1,10 @@
 //! Events and status with names in place of ids, as the screen shows them and JSON lines carry them.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use quayvox_headset::{BurstEndReason, Counters, Cue, DeviceFaults, Event, LinkQuality};
+use quayvox_headset::{BurstEndReason, Counters, Cue, DeviceFaults, Event, Headset, LinkQuality};
 use quayvox_protocol::access::RefusalReason;
 use quayvox_routing::{ChannelId, NodeId, SiteId, Topology, UserId, View};
 use serde::Serialize;
@@ -55,6 +56,11 @@ pub enum Notice {
     },
     Cue {
         cue: Cue,
+    },
+    /// A planned departure from a safety-critical channel.
+    MemberLeft {
+        user: Name,
+        channel: Name,
     },
     MemberDropped {
         user: Name,
@@ -125,6 +131,8 @@ pub struct ClientStatus {
     #[serde(flatten)]
     pub devices: DeviceFaults,
     pub alarms: Vec<Cue>,
+    /// The users for whom the `member_dropped` alarm sounds.
+    pub lost_members: BTreeSet<Name>,
     /// The users whose emergency alerts are not acknowledged.
     pub emergencies: Vec<String>,
     pub counters: Counters,
@@ -209,6 +217,10 @@ impl Directory {
             .unwrap_or_else(|| format!("user {id}").into())
     }
 
+    pub fn get_member_name(&self, id: UserId, engine: &Headset) -> Name {
+        engine.get_member_name(id).unwrap_or_else(|| self.get_user_name(id))
+    }
+
     pub fn get_channel_name(&self, id: ChannelId) -> Name {
         match self.views.iter().flatten().find_map(|view| view.get_channel(id)) {
             Some(channel) => channel.name.clone(),
@@ -217,7 +229,7 @@ impl Directory {
         }
     }
 
-    pub fn convert_event(&mut self, event: Event) -> Option<Notice> {
+    pub fn convert_event(&mut self, event: Event, engine: &Headset) -> Option<Notice> {
         Some(match event {
             Event::ViewApplied(view) => {
                 self.views = [Some(view.clone()), self.views[0].take()];
@@ -264,7 +276,11 @@ impl Directory {
             }
             Event::Cue(cue) => Notice::Cue { cue },
             Event::MemberDropped { channel, user } => Notice::MemberDropped {
-                user: self.get_user_name(user),
+                user: self.get_member_name(user, engine),
+                channel: self.get_channel_name(channel),
+            },
+            Event::MemberLeft { channel, user } => Notice::MemberLeft {
+                user: self.get_member_name(user, engine),
                 channel: self.get_channel_name(channel),
             },
             Event::Alert(alert) => match alert.acknowledged_by {

@@ -120,6 +120,11 @@ impl EngineLoop {
             device_delay_ms: convert_to_millis(self.get_device_delay()),
             output_dropout_count: self.sink.get_dropout_count(),
             devices: self.get_device_faults(),
+            lost_members: status
+                .lost_members
+                .iter()
+                .map(|(_, user)| self.directory.get_member_name(*user, &self.stack.engine))
+                .collect(),
             alarms: status.alarms,
             emergencies: status.alerts.into_iter().map(|alert| alert.user_name).collect(),
             counters: *self.stack.engine.get_counters(),

@@ -131,7 +131,14 @@ impl EngineLoop {
         {
             result = self.run_iteration();
         }
+        // An exit with an error is not planned, so the crew must get its alarm.
+        if result.is_ok() {
+            self.stack.engine.start_power_off(self.context.clock.now());
+        }
         self.stack.engine.set_talk_mode(self.context.clock.now(), TalkMode::Off);
+        while result.is_ok() && !self.stack.engine.is_power_off_complete(self.context.clock.now()) {
+            result = self.run_iteration();
+        }
         self.send_datagrams();
         self.stack.transport.close_all(self.context.clock.now());
         self.send_datagrams();
@@ -228,7 +235,7 @@ impl EngineLoop {
                 self.ready_deadline.get_or_insert(now + STANDBY_TIMEOUT);
                 self.select_pending_channel(now);
             }
-            if let Some(notice) = self.directory.convert_event(event) {
+            if let Some(notice) = self.directory.convert_event(event, &self.stack.engine) {
                 self.context.publish_notice(notice);
             }
         }

@@ -110,11 +110,13 @@ fn create_banners(status: &ClientStatus) -> Vec<Line<'_>> {
         (Some(name), _) => Line::from(format!("Speak to talk on {name}")).reversed(),
     };
     let emergencies = status.emergencies.iter().map(|user| format!("EMERGENCY: {user}"));
-    let alarms = status
-        .alarms
-        .iter()
-        .filter(|cue| **cue != Cue::Emergency)
-        .map(|cue| describe_cue(*cue).into());
+    let alarms = status.alarms.iter().filter(|cue| **cue != Cue::Emergency).map(|cue| match cue {
+        Cue::MemberDropped => format!(
+            "No speech to or from {}",
+            Vec::from_iter(status.lost_members.iter().cloned()).join(", ")
+        ),
+        _ => describe_cue(*cue).into(),
+    });
     [talk_state]
         .into_iter()
         .chain(emergencies.chain(alarms).map(|text| Line::from(text).white().on_red()))
@@ -193,7 +195,9 @@ fn describe_cue(cue: Cue) -> &'static str {
 
 fn describe_notice(notice: &Notice) -> Option<String> {
     Some(match notice {
-        Notice::Cue { cue: Cue::Emergency | Cue::EmergencyAcknowledged | Cue::MemberDropped } => {
+        Notice::Cue {
+            cue: Cue::Emergency | Cue::EmergencyAcknowledged | Cue::MemberDropped | Cue::MemberLeft,
+        } => {
             return None;
         }
         Notice::Cue { cue } => describe_cue(*cue).into(),
@@ -201,6 +205,7 @@ fn describe_notice(notice: &Notice) -> Option<String> {
         Notice::RelayChanged { relay } => format!("Using {relay}"),
         Notice::RelayUnavailable { relay, reason } => format!("{relay}: {reason}"),
         Notice::SiteChanged { site, .. } => format!("Using the relays of {site}"),
+        Notice::MemberLeft { user, channel } => format!("{user} left {channel}"),
         Notice::MemberDropped { user, channel } => format!("{user} dropped out of {channel}"),
         Notice::Emergency { user, site } => format!("Emergency: {user} at {site}"),
         Notice::EmergencyAcknowledged { user, dispatcher } => {

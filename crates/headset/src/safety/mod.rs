@@ -39,7 +39,7 @@ impl Headset {
     /// Tells the members of safety-critical channels that this headset leaves as planned. Keep
     /// driving the engine until `is_power_off_complete`, which takes at most 1 s.
     pub fn start_power_off(&mut self, now: LocalTime) {
-        self.supervision.start_power_off(now);
+        self.supervision.start_power_off(now, self.is_talking());
         self.connections.announce_change(now);
         self.update_member_alarms(now);
     }

@@ -83,6 +83,30 @@ impl SupervisedChannel {
         }
     }
 
+    /// A frame may precede the record that announces its talker as a speaker.
+    pub fn record_played(&mut self, played_at: LocalTime, stamp: &Stamp) {
+        self.record_speech(played_at, stamp);
+        let (user, stream) = (stamp.route.talker, Some(stamp.stream));
+        if let Some(index) = self.find_member(user, stream).or_else(|| self.find_member(user, None))
+        {
+            self.members[index].record_played(played_at, stamp);
+        } else if self.is_supervised() && self.is_listed(user) {
+            self.members.push(Member::new(played_at, user, stream, MemberRole::Speaker));
+        }
+    }
+
+    /// Returns the index of the headset that `stream` belongs to, in this run or another.
+    fn find_member(&self, user: UserId, stream: Option<StreamId>) -> Option<usize> {
+        let get_tag = |stream: Option<StreamId>| stream.map(StreamId::get_device_tag);
+        self.members
+            .iter()
+            .position(|member| (member.user, get_tag(member.stream)) == (user, get_tag(stream)))
+    }
+
+    fn is_listed(&self, user: UserId) -> bool {
+        self.listed_users.as_ref().is_none_or(|users| users.binary_search(&user.0).is_ok())
+    }
+
     pub fn build_echoes(&self, now: LocalTime) -> EchoList {
         let select = |is_online| {
             self.members.iter().filter(move |member| member.is_online(now) == is_online)
@@ -169,16 +193,11 @@ impl SupervisedChannel {
         own_stream: StreamId,
     ) -> bool {
         let user = record.route.talker;
-        if self.listed_users.as_ref().is_some_and(|users| users.binary_search(&user.0).is_err()) {
+        if !self.is_listed(user) {
             return false;
         }
-        let find_index = |tag: Option<u8>| {
-            let get_key =
-                |member: &Member| (member.user, member.stream.map(StreamId::get_device_tag));
-            self.members.iter().position(|member| get_key(member) == (user, tag))
-        };
-        let placeholder_index = find_index(None);
-        let index = find_index(Some(record.stream.get_device_tag())).or(placeholder_index);
+        let placeholder_index = self.find_member(user, None);
+        let index = self.find_member(user, Some(record.stream)).or(placeholder_index);
         let index = match index {
             Some(index) if !self.members[index].is_new_record(now, record) => return false,
             Some(index) => index,
@@ -187,7 +206,8 @@ impl SupervisedChannel {
                 self.members.len() - 1
             }
         };
-        let member = &self.members[index];
+        let member = &mut self.members[index];
+        member.is_burst_open |= record.role == MemberRole::Departed && record.is_talking;
         let was_speaker = member.role == MemberRole::Speaker;
         let is_departure = match record.role {
             MemberRole::Departed => true,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quayvox_protocol::datagram::get_sequence_distance;
+use quayvox_protocol::datagram::{SupervisionRecord, get_sequence_distance};
 use quayvox_protocol::time::LocalTime;
 
 /// Of a window of 64 frames.
@@ -54,9 +54,11 @@ impl FrameWindow {
         self.played.insert_mask(sequence, 1);
     }
 
-    /// Returns whether a frame after `sequence` was played.
-    pub fn has_played_after(&self, sequence: u32) -> bool {
-        self.played.mask != 0 && get_sequence_distance(self.played.newest, sequence) > 0
+    /// Returns whether a frame that was sent after `record` has been played.
+    pub fn has_played_after(&self, record: &SupervisionRecord) -> bool {
+        self.played.mask != 0
+            && (record.sent_mask == 0
+                || get_sequence_distance(self.played.newest, record.last_sequence) > 0)
     }
 
     /// Checks the window that ends at each newly reported frame.

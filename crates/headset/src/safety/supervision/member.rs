@@ -32,8 +32,10 @@ pub(super) struct Member {
     newest_record: Option<(u32, LocalTime)>,
     has_withdrawn: bool,
     frames: FrameWindow,
-    /// When the latest audible frame of an unfinished burst was played.
-    burst_played_at: Option<LocalTime>,
+    /// The latest burst is not known to have ended by the user's choice.
+    pub is_burst_open: bool,
+    /// When the latest frame that was not silent was played.
+    audible_at: LocalTime,
 }
 
 impl Member {
@@ -47,19 +49,21 @@ impl Member {
             newest_record: None,
             has_withdrawn: false,
             frames: FrameWindow::default(),
-            burst_played_at: None,
+            is_burst_open: false,
+            audible_at: LocalTime::default(),
         }
     }
 
-    /// Returns false for a repeated record, and for the departure of an earlier run of the headset.
+    /// Returns false for a repeated or outdated record, and for the departure of an earlier run of the headset.
     pub fn is_new_record(&self, now: LocalTime, record: &SupervisionRecord) -> bool {
         let is_departure = record.role == MemberRole::Departed;
         if self.stream != Some(record.stream) {
             return !(is_departure && self.is_online(now));
         }
+        let is_overtaken = record.role != self.role && self.frames.has_played_after(record);
         let is_later = |(timestamp, _)| record.timestamp_millis.wrapping_sub(timestamp) as i32 > 0;
         self.role != MemberRole::Departed
-            && (is_departure || self.newest_record.is_none_or(is_later))
+            && (is_departure || !is_overtaken && self.newest_record.is_none_or(is_later))
     }
 
     /// Returns whether the member is waiting for this headset's next record.
@@ -83,8 +87,8 @@ impl Member {
         self.has_withdrawn = record.has_device_fault || echo.is_some_and(|echo| echo.is_withdrawn);
         (self.stream, self.role) = (Some(record.stream), record.role);
         self.newest_record = Some((record.timestamp_millis, now));
-        if !record.is_talking && !self.frames.has_played_after(record.last_sequence) {
-            self.burst_played_at = None;
+        if !record.is_talking && !self.frames.has_played_after(record) {
+            self.is_burst_open = false;
         }
         let was_missing_speech = self.frames.is_missing_speech();
         self.frames.record_sent(now, record.last_sequence, record.sent_mask);
@@ -92,11 +96,16 @@ impl Member {
     }
 
     pub fn record_played(&mut self, played_at: LocalTime, stamp: &Stamp) {
+        if *self.stream.get_or_insert(stamp.stream) != stamp.stream {
+            return;
+        }
+        if self.role != MemberRole::Departed {
+            self.role = MemberRole::Speaker;
+        }
         self.frames.record_played(stamp.sequence);
-        if stamp.is_last {
-            self.burst_played_at = None;
-        } else if stamp.level != SpeechLevel::SILENT {
-            self.burst_played_at = Some(played_at);
+        self.is_burst_open = !stamp.is_last;
+        if stamp.level != SpeechLevel::SILENT {
+            self.audible_at = played_at;
         }
     }
 
@@ -118,7 +127,7 @@ impl Member {
     }
 
     pub fn is_in_burst(&self, now: LocalTime) -> bool {
-        self.burst_played_at.is_some_and(|played_at| now - played_at < ECHO_TIMEOUT)
+        self.is_burst_open && now - self.audible_at < ECHO_TIMEOUT
     }
 
     /// Returns whether speech is not known to pass in both directions.

@@ -64,6 +64,7 @@ pub(crate) struct MemberRecord {
 struct PowerOff {
     started_at: LocalTime,
     pong_count: u32,
+    was_talking: bool,
 }
 
 #[derive(Default)]
@@ -73,6 +74,8 @@ pub(crate) struct Supervision {
     channels: BTreeMap<ChannelId, SupervisedChannel>,
     /// The members of the previous run, until the first view.
     restored_members: Vec<MemberRecord>,
+    /// Of the latest frame on any channel.
+    last_sequence: u32,
     local: LocalState,
     alarms_from: LocalTime,
     power_off: Option<PowerOff>,
@@ -158,6 +161,7 @@ impl Supervision {
     }
 
     pub fn record_sent(&mut self, captured_at: LocalTime, stamp: &Stamp) {
+        self.last_sequence = stamp.sequence;
         if let Some(channel) = self.channels.get_mut(&stamp.route.channel) {
             channel.sent_frames.insert_mask(stamp.sequence, 1);
             channel.record_speech(captured_at, stamp);
@@ -165,11 +169,8 @@ impl Supervision {
     }
 
     pub fn record_played(&mut self, played_at: LocalTime, stamp: &Stamp) {
-        let Some(channel) = self.channels.get_mut(&stamp.route.channel) else { return };
-        channel.record_speech(played_at, stamp);
-        let is_talker = |member: &&mut Member| member.stream == Some(stamp.stream);
-        if let Some(member) = channel.members.iter_mut().find(is_talker) {
-            member.record_played(played_at, stamp);
+        if let Some(channel) = self.channels.get_mut(&stamp.route.channel) {
+            channel.record_played(played_at, stamp);
         }
     }
 
@@ -191,6 +192,8 @@ impl Supervision {
         let Some(view) = self.view.as_ref().filter(|_| self.is_active()) else { return true };
         self.local = LocalState { is_link_up: self.local.is_link_up, ..local };
         let get_own_state = self.bind_own_state(view);
+        let is_talking =
+            self.power_off.as_ref().map_or(local.is_talking, |power_off| power_off.was_talking);
         for (&id, channel) in self.channels.iter().skip(self.written_count) {
             let role = if self.power_off.is_some() {
                 MemberRole::Departed
@@ -211,7 +214,7 @@ impl Supervision {
                 role,
                 has_device_fault: is_earpiece_lost
                     || is_microphone_lost && role == MemberRole::Speaker,
-                is_talking: local.is_talking && role != MemberRole::OtherChannelSelected,
+                is_talking: is_talking && last_sequence == self.last_sequence,
                 last_sequence,
                 sent_mask: channel.sent_frames.get_mask(last_sequence) as u64,
                 echoes: channel.build_echoes(now),
@@ -277,8 +280,8 @@ impl Supervision {
         channels.flat_map(|(id, channel)| channel.iter_lost_users().map(|user| (*id, user)))
     }
 
-    pub fn start_power_off(&mut self, now: LocalTime) {
-        self.power_off.get_or_insert(PowerOff { started_at: now, pong_count: 0 });
+    pub fn start_power_off(&mut self, now: LocalTime, was_talking: bool) {
+        self.power_off.get_or_insert(PowerOff { started_at: now, pong_count: 0, was_talking });
     }
 
     pub fn is_power_off_complete(&self, now: LocalTime) -> bool {

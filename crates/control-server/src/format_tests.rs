@@ -7,6 +7,7 @@ use quayvox_control::{Config, Control, State};
 use quayvox_node::disk::{DATABASE_FILE_NAME, DiskOwner};
 use quayvox_node::{Credentials, Disk};
 use quayvox_protocol::machine::{Persistent, Timed};
+use quayvox_protocol::signing::{Signer, SimulatedKeyring};
 use quayvox_protocol::storage::{DiskState, WriteBatch, WriteOperation};
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::Identity;
@@ -94,6 +95,7 @@ fn opens_control_data_directory_of_each_format() {
         let config = Config::new(
             find_node_id(format_version, "control-0"),
             load_credentials(format_version).topology,
+            SimulatedKeyring::new(Signer::Authority),
         );
         let disk = open_data_directory(format_version, "control.redb.gz");
         let mut control = Control::new(config, disk, 1, LocalTime::MIN_START).unwrap();
@@ -112,7 +114,8 @@ fn opens_control_data_directory_of_each_format() {
 #[test]
 fn opens_relay_data_directory_of_each_format() {
     for format_version in FORMAT_VERSIONS {
-        let config = RelayConfig::new(find_node_id(format_version, "relay-0-0"));
+        let node = find_node_id(format_version, "relay-0-0");
+        let config = RelayConfig::new(node, SimulatedKeyring::new(Signer::Relay(node)));
         let relay = Relay::new(
             config,
             open_data_directory(format_version, "relay.redb.gz"),

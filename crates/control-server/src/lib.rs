@@ -33,7 +33,9 @@ use quayvox_node::monitoring::spawn_monitoring_server;
 use quayvox_node::pki::CertificateAuthority;
 use quayvox_node::process::{abort_on_panic, raise_file_limit, register_shutdown_flag};
 use quayvox_node::udp::bind_server_socket;
-use quayvox_node::{Clock, Credentials, Disk, EventLoop, NodeConfig, QuicTransport, Renewal};
+use quayvox_node::{
+    Clock, ClusterKeyring, Credentials, Disk, EventLoop, NodeConfig, QuicTransport, Renewal,
+};
 use quayvox_protocol::storage::DiskState;
 use quayvox_protocol::transport::Identity;
 use quayvox_routing::Node;
@@ -81,7 +83,8 @@ pub fn run_control_node(config: &NodeConfig, api_hosts: Vec<String>) -> anyhow::
     // Every acknowledgement would wait for it.
     disk.disable_compaction();
     let is_disk_current = disk_state.is_current;
-    let control_config = Config::new(node.id, credentials.topology.clone());
+    let keyring = Arc::new(ClusterKeyring::from_authority(&authority)?);
+    let control_config = Config::new(node.id, credentials.topology.clone(), keyring);
     let control = Control::new(control_config, disk_state, rand::random(), clock.now())
         .with_context(|| format!("cannot use data_dir {}", config.data_dir.display()))?;
     let socket = bind_server_socket(config.listen.unwrap_or(node.address))?;

@@ -3,6 +3,7 @@
 //! [`Control`] replicates a [`State`] with Raft, recovers from old and empty disks, sends routing
 //! deltas to relays, and collects their soft state.
 
+mod agreement;
 mod checkpoint;
 mod command;
 mod config;

@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, VecDeque};
 
 use imbl::Vector;
 use quayvox_protocol::distribution::*;
+use quayvox_protocol::signing::SignedSnapshot;
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::{ConnectionId, TransportCommand};
 use quayvox_protocol::trunk::envelope::DecodeEnvelopeError;
-use quayvox_routing::{NodeId, Revision, Snapshot};
+use quayvox_routing::{NodeId, Revision};
 
 /// Updates of at least this many bytes are paced, so that they cannot starve Raft's heartbeats.
 const MIN_BULK_SIZE: usize = 4 << 10;
@@ -174,7 +175,7 @@ impl Relays {
 
     /// Brings subscribers to `head`, those that have waited longest first. Subscribers at one
     /// revision share one encoded update.
-    pub fn distribute_snapshot(&mut self, head: &Snapshot) {
+    pub fn distribute_snapshot(&mut self, head: &SignedSnapshot) {
         let revision = Some(head.revision);
         if std::mem::replace(&mut self.counted_revision, revision) != revision {
             self.revision_count = (self.revision_count + 1).min(2 * IMMEDIATE_UPDATE_BURST);
@@ -186,6 +187,9 @@ impl Relays {
         }
         self.has_distributed_in_tick = true;
         let previous_head = std::mem::replace(&mut self.head_revision, revision);
+        let subscribers = self.links.values().filter(|link| link.is_subscribed);
+        let sent = subscribers.filter_map(|link| link.sent).chain(previous_head).min();
+        self.deltas.evict_sent(sent.unwrap_or_default());
         let mut links: Vec<_> = self
             .links
             .values_mut()
@@ -198,8 +202,10 @@ impl Relays {
             if !has_budget && link.sent != previous_head {
                 continue;
             }
-            let build_update =
-                || ControlToRelay::Update(self.deltas.build_update(link.sent, head)).into_bytes();
+            let build_update = || {
+                let update = self.deltas.build_update(link.sent, head, Some(head.get_signature()));
+                ControlToRelay::Update(update).into_bytes()
+            };
             let message = updates.entry(link.sent).or_insert_with(build_update).clone();
             if message.len() >= MIN_BULK_SIZE {
                 if !has_budget {

@@ -15,6 +15,8 @@ pub struct Status {
     pub is_recovering: bool,
     /// Relays may hold acknowledged changes that the control disks have lost.
     pub is_unverified: bool,
+    /// Another voter's routes differ at the same revision, and neither side has a majority.
+    pub has_disputed_routes: bool,
     /// The voters whose answer a recovering node needs, if no leader admits it.
     pub awaited_nodes: Vec<NodeId>,
     /// The sites from which the leader needs a relay's version before it accepts changes.

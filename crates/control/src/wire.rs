@@ -9,6 +9,7 @@ use quayvox_protocol::storage::DiskHealth;
 use quayvox_protocol::trunk::envelope::{DecodeEnvelopeError, decode_envelope, encode_envelope};
 use raft::eraftpb::{self, EntryType, MessageType};
 
+use crate::agreement::HashReport;
 use crate::{Refusal, Request};
 
 const PEER_PROTOCOL_VERSION: u8 = 2;
@@ -19,7 +20,7 @@ pub struct PeerEnvelope {
     /// The sender's `Metadata::rollback_epoch`. Votes carry it too, so a new leader knows it.
     #[prost(uint64, tag = 1)]
     pub(crate) rollback_epoch: u64,
-    #[prost(oneof = "PeerMessage", tags = "2, 3, 4, 5, 6, 7, 8, 9")]
+    #[prost(oneof = "PeerMessage", tags = "2, 3, 4, 5, 6, 7, 8, 9, 15")]
     pub(crate) message: Option<PeerMessage>,
     #[prost(message, optional, tag = 10)]
     pub(crate) fence: Option<Fence>,
@@ -67,6 +68,8 @@ pub(crate) enum PeerMessage {
     Admission(Admission),
     #[prost(message, tag = 9)]
     Fragment(Fragment),
+    #[prost(message, tag = 15)]
+    Hashes(HashReport),
 }
 
 #[derive(Clone, Copy, PartialEq, Message)]
@@ -78,8 +81,6 @@ pub(crate) struct Heartbeat {
     pub is_recovering: bool,
     #[prost(message, required, tag = 3)]
     pub revision: WireRevision,
-    #[prost(fixed64, tag = 4)]
-    pub hash_prefix: u64,
     /// The sender's term, if it knows that term's leader.
     #[prost(uint64, optional, tag = 5)]
     pub leader_term: Option<u64>,

@@ -4,6 +4,7 @@ pub mod access;
 pub mod datagram;
 pub mod distribution;
 pub mod machine;
+pub mod signing;
 pub mod storage;
 pub mod time;
 pub mod transport;

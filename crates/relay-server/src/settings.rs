@@ -1,11 +1,12 @@
 //! Combines a relay's configuration file and credentials, and validates the result.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use quayvox_node::config::Backend;
-use quayvox_node::{Credentials, NodeConfig};
+use quayvox_node::{ClusterKeyring, Credentials, NodeConfig};
 use quayvox_protocol::transport::Identity;
 use quayvox_relay::RelayConfig;
 use quayvox_routing::{Node, Role};
@@ -31,7 +32,9 @@ impl Settings {
         };
         let topology = &credentials.topology;
         let get_seed = |node: &Node| (node.id, node.address);
-        let mut relay = RelayConfig::new(node);
+        let keyring = ClusterKeyring::from_credentials(&credentials.tls)
+            .with_context(|| format!("cannot use credentials {}", config.credentials.display()))?;
+        let mut relay = RelayConfig::new(node, Arc::new(keyring));
         relay.seed_controls = topology.iter_nodes(Role::Control).map(get_seed).collect();
         relay.seed_relays = topology.iter_site_relays(credentials.site).map(get_seed).collect();
         relay.worker_count = config.relay.workers.unwrap_or(1);

@@ -5,6 +5,7 @@
 //! a frame may reach a listener.
 
 mod alert_audience;
+mod content;
 mod delta;
 mod description;
 mod editor;
@@ -20,8 +21,10 @@ mod restore;
 mod snapshot;
 mod spelling;
 mod topology;
+mod user_rights;
 mod view;
 
+pub use content::{ContentHash, HashedSnapshot};
 pub use delta::{Applied, AppliedBatch, ApplyDeltaError, Delta};
 pub use description::{describe_operation, summarize_operations};
 pub use editor::{ApplyChangeError, MAX_CHANNELS_PER_USER, MAX_OPERATION_COUNT, OperationError};
@@ -36,4 +39,5 @@ pub use recovery::{RecoveryData, RecoveryUpdate};
 pub use snapshot::{Affected, ChainHash, Snapshot};
 pub use spelling::{NameResolver, TextSearch, normalize_spacing, transliterate_name};
 pub use topology::{Node, Role, Site, Topology, compute_rendezvous_score};
+pub use user_rights::UserRights;
 pub use view::{ApplyViewError, View, ViewUpdate};

@@ -30,6 +30,11 @@ pub struct RecoveryUpdate {
 }
 
 impl RecoveryData {
+    /// Returns everything but the request digests, which change with each version.
+    pub(crate) fn clone_revocations(&self) -> Self {
+        Self { request_digests: Vector::new(), ..self.clone() }
+    }
+
     /// Returns each request digest with its revision, newest first. `head` is the snapshot's.
     pub fn iter_requests(&self, head: Revision) -> impl Iterator<Item = (Revision, u64)> {
         let revisions = std::iter::successors(Some(head), |revision| {

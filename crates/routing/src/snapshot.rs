@@ -152,7 +152,7 @@ impl Snapshot {
     }
 }
 
-fn collect_changed_keys<K: Ord + Copy, V: Clone + Eq>(
+pub(crate) fn collect_changed_keys<K: Ord + Copy, V: Clone + Eq>(
     older: &OrdMap<K, V>,
     newer: &OrdMap<K, V>,
     is_same_lineage: bool,

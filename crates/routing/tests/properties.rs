@@ -74,12 +74,15 @@ proptest! {
     #[test]
     fn replicas_and_views_follow_any_changes(changes in vec(vec(generate_operation(), 1..3), 60)) {
         let mut snapshot = create_snapshot();
+        let mut hashed = HashedSnapshot::new(snapshot.clone());
         for operations in changes {
             let Ok(applied) = snapshot.apply_change(&Change { operations }) else { continue };
             let replica = Snapshot::decode(&snapshot.encode()).unwrap();
             let replica = replica.apply_delta(&applied.delta).unwrap().snapshot;
             prop_assert_eq!(&replica, &applied.snapshot);
             prop_assert_eq!(&replica.diff(&snapshot), &applied.affected);
+            hashed = hashed.hash_successor(applied.snapshot.clone());
+            prop_assert_eq!(hashed.compute_content_hash(), HashedSnapshot::new(replica).compute_content_hash());
             check_views(&snapshot, &applied);
             snapshot = applied.snapshot;
         }

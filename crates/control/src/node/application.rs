@@ -4,16 +4,19 @@ use std::collections::VecDeque;
 
 use quayvox_protocol::distribution::DeltaLog;
 use quayvox_protocol::time::LocalTime;
-use quayvox_routing::{Delta, NodeId};
+use quayvox_routing::{Delta, HashedSnapshot, NodeId};
 use raft::eraftpb::Entry;
 
 use super::consensus::stop_replica;
+use crate::agreement::RevisionHash;
 use crate::wire::{LogCommand, LogPosition};
 use crate::{Control, State};
 
 #[derive(Default)]
 pub(super) struct Application {
     pub committed: VecDeque<Entry>,
+    /// The state's snapshot; `None` until a job has hashed it.
+    pub hashed: Option<HashedSnapshot>,
     is_applying: bool,
     is_compacting: bool,
     next_compaction_at: LocalTime,
@@ -22,6 +25,9 @@ pub(super) struct Application {
 #[derive(Default)]
 struct AppliedBatch {
     state: State,
+    hashed: HashedSnapshot,
+    /// One for each new revision.
+    hashes: Vec<RevisionHash>,
     position: LogPosition,
     keys: Vec<String>,
     /// `None` where the snapshot was replaced.
@@ -31,8 +37,8 @@ struct AppliedBatch {
     remaining: VecDeque<Entry>,
 }
 
-fn apply_batch(state: State, entries: VecDeque<Entry>) -> AppliedBatch {
-    let mut batch = AppliedBatch { state, remaining: entries, ..AppliedBatch::default() };
+fn apply_batch(state: State, hashed: HashedSnapshot, entries: VecDeque<Entry>) -> AppliedBatch {
+    let mut batch = AppliedBatch { state, hashed, remaining: entries, ..AppliedBatch::default() };
     while let Some(entry) = batch.remaining.pop_front_if(|_| batch.node_command.is_none()) {
         batch.position = LogPosition { term: entry.term, index: entry.index };
         let (base, state) = (batch.state.snapshot.revision, &mut batch.state);
@@ -53,9 +59,14 @@ fn apply_batch(state: State, entries: VecDeque<Entry>) -> AppliedBatch {
         if state.snapshot.revision != base {
             let delta = state.audit.last().map(|record| record.delta.clone());
             let step = (base, state.snapshot.revision);
-            batch.deltas.push(
-                delta.filter(|delta| (delta.get_base_revision(), delta.get_revision()) == step),
-            );
+            let delta =
+                delta.filter(|delta| (delta.get_base_revision(), delta.get_revision()) == step);
+            batch.hashed = match delta {
+                Some(_) => batch.hashed.hash_successor(state.snapshot.clone()),
+                None => HashedSnapshot::new(state.snapshot.clone()),
+            };
+            batch.hashes.push(RevisionHash::new(&batch.hashed));
+            batch.deltas.push(delta);
         }
     }
     batch
@@ -65,15 +76,21 @@ impl Control {
     /// Drops the work in progress, after the state or the Raft node was replaced.
     pub(super) fn reset_application(&mut self) {
         self.application = Application::default();
+        self.agreement.clear_local_hashes();
         self.jobs.cancel_all();
     }
 
     pub(super) fn advance_application(&mut self) {
-        if !self.application.is_applying && !self.application.committed.is_empty() {
-            self.application.is_applying = true;
-            let state = self.get_state().clone();
-            let entries = std::mem::take(&mut self.application.committed);
-            self.start_job(|| apply_batch(state, entries), Self::finish_batch);
+        match &self.application.hashed {
+            _ if self.application.is_applying => {}
+            None => self.start_hashing(),
+            Some(_) if self.application.committed.is_empty() => {}
+            Some(hashed) => {
+                let (state, hashed) = (self.get_state().clone(), hashed.clone());
+                let entries = std::mem::take(&mut self.application.committed);
+                self.application.is_applying = true;
+                self.start_job(|| apply_batch(state, hashed, entries), Self::finish_batch);
+            }
         }
         if !self.application.is_compacting
             && self.now >= self.application.next_compaction_at
@@ -83,7 +100,24 @@ impl Control {
         }
     }
 
+    fn start_hashing(&mut self) {
+        self.application.is_applying = true;
+        let snapshot = self.get_state().snapshot.clone();
+        self.start_job(
+            || HashedSnapshot::new(snapshot),
+            |control, hashed| {
+                control.agreement.add_candidate(hashed.clone(), vec![RevisionHash::new(&hashed)]);
+                (control.application.hashed, control.application.is_applying) =
+                    (Some(hashed), false);
+            },
+        );
+    }
+
     fn finish_batch(&mut self, mut batch: AppliedBatch) {
+        if !batch.hashes.is_empty() {
+            self.agreement.add_candidate(batch.hashed.clone(), batch.hashes);
+        }
+        self.application.hashed = Some(batch.hashed);
         batch.remaining.append(&mut self.application.committed);
         (self.application.committed, self.application.is_applying) = (batch.remaining, false);
         let store = self.raft.mut_store();

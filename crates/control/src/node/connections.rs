@@ -45,7 +45,9 @@ impl MessageEndpoint for Control {
                 if self.relays.has_connection(connection) =>
             {
                 match self.relays.receive_bytes(now, connection, &message) {
-                    Some((_, RelayToControl::Update(update))) => self.handle_relay_update(update),
+                    Some((relay, RelayToControl::Update(update))) => {
+                        self.handle_relay_update(relay, update)
+                    }
                     Some((relay, RelayToControl::Rejections(rejections))) => {
                         self.handle_relay_rejections(relay, rejections)
                     }
@@ -89,7 +91,6 @@ impl Control {
                     self.peers.send_envelope(connection, self.build_heartbeat());
                     self.handle_reconnection(node);
                 }
-                self.check_fork(node, heartbeat);
                 self.observe_follower(node, heartbeat);
                 self.consider_admission(node);
             }
@@ -101,12 +102,14 @@ impl Control {
             }
             Some(PeerMessage::PollReply(reply)) => self.handle_poll_reply(node, reply),
             Some(PeerMessage::Admission(admission)) => self.install_admission(admission),
+            Some(PeerMessage::Hashes(report)) => self.agreement.record_report(node, report),
             Some(PeerMessage::Fragment(_)) | None => {}
         }
     }
 
     /// Repeats whatever the previous connection to `node` may have lost.
     fn handle_reconnection(&mut self, node: NodeId) {
+        self.send_message(node, PeerMessage::Hashes(self.agreement.build_complete_report()));
         if let Some(leadership) = &mut self.leadership {
             leadership.admissions.remove(&node);
             self.raft.report_snapshot(node.0.into(), raft::SnapshotStatus::Failure);
@@ -158,7 +161,6 @@ impl Control {
             is_recovering: self.is_recovering(),
             leader_term: self.get_leader().map(|_| self.raft.raft.term),
             revision: snapshot.revision.into(),
-            hash_prefix: snapshot.hash.get_prefix(),
             disk_health: self.get_disk_health().into(),
             is_receiver_silent: false,
         }))
@@ -167,7 +169,10 @@ impl Control {
     /// A node that is not a voter gets no entries, so its state would grow old.
     fn is_serving_relays(&self) -> bool {
         let store = self.raft.store();
-        !self.is_recovering() && !store.is_unverified() && store.voters.contains(&self.config.node)
+        !self.is_recovering()
+            && !self.agreement.is_disputed()
+            && !store.is_unverified()
+            && store.voters.contains(&self.config.node)
     }
 
     fn build_relay_status(&self) -> ControlStatus {
@@ -216,7 +221,12 @@ impl Control {
         }
         let is_serving = self.is_serving_relays();
         let State { snapshot, results, .. } = &self.raft.store().state;
-        if is_serving {
+        // The routes before a new lineage may contradict those that relays hold at the same version.
+        let signed = self
+            .agreement
+            .get_signed()
+            .filter(|signed| signed.revision.lineage == snapshot.revision.lineage);
+        if let Some(snapshot) = signed.filter(|_| is_serving) {
             self.relays.distribute_snapshot(snapshot);
             self.relays.distribute_rejections(&results.rejection_digests);
             if self.announced.revision != snapshot.revision {

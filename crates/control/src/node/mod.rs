@@ -25,6 +25,7 @@ use raft::{RawNode, StateRole};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
+use crate::agreement::Agreement;
 use crate::peers::Peers;
 use crate::relays::Relays;
 use crate::store::Store;
@@ -47,6 +48,7 @@ pub struct Control {
     election_timer: election_timer::ElectionTimer,
     writes: WriteQueue<consensus::AfterSync>,
     application: application::Application,
+    agreement: Agreement,
     jobs: jobs::Jobs,
     /// `None` once the node is current.
     recovery: Option<recovery::Recovery>,
@@ -81,6 +83,7 @@ impl Control {
             writes: WriteQueue::new(),
             recovery: (!is_current).then(|| recovery::Recovery::new(rng.random())),
             application: Default::default(),
+            agreement: Agreement::new(config.node, config.keyring.clone(), &disk.entries),
             jobs: Default::default(),
             leadership: None,
             requests: requests::Requests::new(rng.random()),
@@ -123,6 +126,7 @@ impl Control {
             revision: self.get_state().snapshot.revision,
             is_recovering: self.is_recovering(),
             is_unverified: self.raft.store().is_unverified(),
+            has_disputed_routes: self.agreement.is_disputed(),
             awaited_nodes: self.collect_awaited_nodes(),
             awaited_sites: self.collect_awaited_sites(),
             voters: self.raft.store().voters.iter().copied().collect(),
@@ -133,7 +137,10 @@ impl Control {
             needs_confirmation: self
                 .recovery
                 .as_ref()
-                .is_some_and(|recovery| recovery.needs_confirmation),
+                .is_some_and(|recovery| recovery.needs_confirmation)
+                || self.leadership.as_ref().is_some_and(|leadership| {
+                    leadership.verification.needs_confirmation(self.get_state().snapshot.revision)
+                }),
             refusal: self.find_refusal(),
         }
     }
@@ -176,6 +183,8 @@ impl Control {
             Some(Refusal::DiskFailure)
         } else if self.is_recovering() {
             Some(Refusal::Recovering)
+        } else if self.agreement.is_disputed() {
+            Some(Refusal::NoMajority)
         } else {
             self.raft.store().is_unverified().then_some(Refusal::AwaitingRelays)
         }
@@ -192,6 +201,7 @@ impl Control {
             self.process_raft_output();
             self.advance_application();
             self.advance_recovery();
+            self.compare_hashes();
             self.advance_requests();
             self.advance_leadership();
             if !self.run_inline_job() && !self.raft.has_ready() {

@@ -9,8 +9,9 @@ use raft::Progress;
 use rand::RngExt;
 
 use super::consensus::create_raft_node;
+use crate::agreement::Comparison;
 use crate::poll::{Confirmation, PollProgress, PollResult, Poller};
-use crate::wire::{Admission, Fence, Heartbeat, LogCommand, LogPosition, PeerMessage, PollReply};
+use crate::wire::{Admission, Fence, LogCommand, LogPosition, PeerMessage, PollReply};
 use crate::{Control, Event};
 
 /// The pause between a finished pair of polls and the next, while there is no leader.
@@ -46,6 +47,10 @@ impl Control {
     /// on each reachable node until the group is ready.
     pub fn force_recovery(&mut self, now: LocalTime, min_lineage: u32) {
         self.now = now;
+        // With no majority for any node's routes, the operator accepts the leader's.
+        if self.agreement.is_disputed() && self.get_leader().is_some() && !self.is_leader() {
+            self.restart_recovery();
+        }
         let awaited = self.collect_awaited_nodes();
         tracing::warn!(nodes = ?awaited, sites = ?self.collect_awaited_sites(), "forcing recovery");
         if let Some(recovery) = &mut self.recovery {
@@ -201,7 +206,7 @@ impl Control {
             .peers
             .get_heartbeat(self.now, node)
             .and_then(|heartbeat| heartbeat.admission_nonce);
-        let nonce = nonce.filter(|_| self.can_propose());
+        let nonce = nonce.filter(|_| self.can_propose() && !self.agreement.is_disputed());
         let (Some(nonce), Some(leadership)) = (nonce, &mut self.leadership) else { return };
         if leadership.admissions.get(&node).is_none_or(|admission| admission.nonce != nonce) {
             let index = self.raft.raft.raft_log.last_index() + 1;
@@ -264,18 +269,27 @@ impl Control {
         true
     }
 
-    /// A safeguard: a follower whose routes differ from the leader's at one version recovers again.
-    pub(super) fn check_fork(&mut self, node: NodeId, heartbeat: Heartbeat) {
-        let snapshot = &self.get_state().snapshot;
-        if self.get_leader() == Some(node)
-            && snapshot.revision == heartbeat.revision.into()
-            && snapshot.hash.get_prefix() != heartbeat.hash_prefix
+    /// A node whose routes differ from a majority's recovers, even the leader.
+    pub(super) fn compare_hashes(&mut self) {
+        self.agreement.set_voting(!self.is_recovering());
+        if self.agreement.compare_hashes(self.now, &self.raft.store().voters)
+            == Comparison::Outvoted
         {
+            tracing::error!("this node's routes differ from a majority's at the same revision");
+            self.has_found_damage = true;
             self.restart_recovery();
+        }
+        if let Some(report) = self.agreement.poll_report() {
+            for node in Vec::from_iter(self.peers.iter_nodes()) {
+                self.send_message(node, PeerMessage::Hashes(report.clone()));
+            }
+        }
+        if let Some(operation) = self.agreement.poll_write(self.now) {
+            self.writes.push_operations(vec![operation]);
         }
     }
 
-    fn restart_recovery(&mut self) {
+    pub(super) fn restart_recovery(&mut self) {
         tracing::error!("this node's log may differ from the leader's; recovering from the leader");
         self.config.topology = self.get_topology().clone().into();
         self.raft.mut_store().discard_log();

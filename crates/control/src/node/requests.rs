@@ -1,11 +1,11 @@
 //! Requests at the node that received them: forwarding, retries and outcomes.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use prost::Message;
 use quayvox_protocol::time::LocalTime;
-use quayvox_routing::NodeId;
+use quayvox_routing::{NodeId, Revision};
 
 use crate::wire::{Forward, ForwardReply, PeerMessage};
 use crate::*;
@@ -32,6 +32,8 @@ pub(super) struct Requests {
     unsent: Vec<u64>,
     /// Refused by a node that lost leadership; repeated at the next tick.
     refused: Vec<u64>,
+    /// Committed at a revision that is not signed yet, so that no relay can have it.
+    unsigned: BTreeSet<(Revision, u64)>,
     /// Read barriers that wait for the state to reach their read index.
     reads: Vec<ForwardReply>,
     leader: Option<(NodeId, u64)>,
@@ -127,6 +129,12 @@ impl Control {
             }
         }
         self.finish_reads();
+        while let Some(&(revision, id)) = self.requests.unsigned.first()
+            && Some(revision) <= self.agreement.get_signed_revision()
+        {
+            self.requests.unsigned.pop_first();
+            self.finish_if_committed(id);
+        }
     }
 
     fn start_attempt(&mut self, id: u64, leader: NodeId, term: u64) {
@@ -152,10 +160,21 @@ impl Control {
     }
 
     fn finish_if_committed(&mut self, id: u64) {
-        let request = self.requests.pending.get(&id).and_then(|pending| pending.request.as_ref());
-        if let Some(result) = request.and_then(|request| self.get_state().find_result(request)) {
-            self.requests
-                .finish_request(id, result.map_or_else(Outcome::Rejected, Outcome::Acknowledged));
+        let Some(pending) = self.requests.pending.get_mut(&id) else { return };
+        match pending
+            .request
+            .as_ref()
+            .and_then(|request| self.raft.store().state.find_result(request))
+        {
+            Some(Ok(revision)) if Some(revision) > self.agreement.get_signed_revision() => {
+                // No refusal may follow, whatever the other attempts' results.
+                pending.open_attempt_count += 1;
+                self.requests.unsigned.insert((revision, id));
+            }
+            Some(result) => self
+                .requests
+                .finish_request(id, result.map_or_else(Outcome::Rejected, Outcome::Acknowledged)),
+            None => {}
         }
     }
 

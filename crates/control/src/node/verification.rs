@@ -4,9 +4,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use quayvox_protocol::distribution::{CatchUpRequest, ControlToRelay, RejectionDigests, Update};
+use quayvox_protocol::distribution::{
+    CatchUpRequest, ControlToRelay, RejectionDigests, Update, VerifyUpdateError,
+};
 use quayvox_protocol::time::LocalTime;
-use quayvox_routing::{Node, NodeId, Role, SiteId};
+use quayvox_routing::{Node, NodeId, Revision, Role, SiteId, Snapshot};
 
 use crate::Control;
 use crate::wire::LogCommand;
@@ -21,10 +23,28 @@ pub(super) struct Verification {
     pub forced_epoch: u64,
     pub forced_min_lineage: u32,
     sites_reported_at: Option<LocalTime>,
-    fetch_sent_at: Option<LocalTime>,
+    /// The open request for routes: when it was sent, its relay, and that relay's revision.
+    fetch: Option<(LocalTime, NodeId, Revision)>,
+    is_checking_update: bool,
+    /// Relays whose routes failed verification, with the revision that they reported.
+    refused: BTreeMap<NodeId, (Revision, VerifyUpdateError)>,
     rejection_fetches: BTreeMap<NodeId, RejectionFetch>,
     /// Those in the relays' answers that the state lacks.
     rejections: BTreeSet<u64>,
+}
+
+impl Verification {
+    /// Returns whether a relay is ahead of `revision` with routes that predate signatures. They may
+    /// be genuine, so only an operator can decide.
+    pub fn needs_confirmation(&self, revision: Revision) -> bool {
+        let mut refused = self.refused.values();
+        refused
+            .any(|(reported, error)| *reported > revision && *error == VerifyUpdateError::Unsigned)
+    }
+
+    fn is_refused(&self, relay: NodeId, revision: Option<Revision>) -> bool {
+        self.refused.get(&relay).is_some_and(|(refused, _)| Some(*refused) == revision)
+    }
 }
 
 enum RejectionFetch {
@@ -33,10 +53,16 @@ enum RejectionFetch {
 }
 
 impl Control {
-    /// Returns the relays that have reported, and those that have not.
+    /// Returns the relays that have reported a credible revision, and those that have not.
     fn partition_relays(&self) -> (Vec<&Node>, Vec<&Node>) {
-        let reported: BTreeSet<_> =
-            self.relays.iter_reports(self.now).map(|(relay, _)| relay).collect();
+        let verification = self.leadership.as_ref().map(|leadership| &leadership.verification);
+        let reports = self.relays.iter_reports(self.now).filter(|(relay, report)| {
+            let reported = report.revision.map(Into::into);
+            reported <= Some(self.get_state().snapshot.revision)
+                || !verification
+                    .is_some_and(|verification| verification.is_refused(*relay, reported))
+        });
+        let reported: BTreeSet<_> = reports.map(|(relay, _)| relay).collect();
         let relays = self.get_state().snapshot.topology.iter_nodes(Role::Relay);
         relays.partition(|relay| reported.contains(&relay.id))
     }
@@ -68,17 +94,25 @@ impl Control {
             .relays
             .iter_reports(now)
             .filter_map(|(relay, report)| Some((report.revision?.into(), relay)));
-        let newest = reports.filter(|(reported, _)| revision < *reported).max();
         let Some(leadership) = &mut self.leadership else { return };
         let verification = &mut leadership.verification;
+        if verification.is_checking_update {
+            return;
+        }
         let is_forced = verification.forced_epoch == epoch;
-        if let Some((_, relay)) = newest {
-            if verification.fetch_sent_at.is_none_or(|sent_at| now - sent_at >= FETCH_TIMEOUT) {
-                verification.fetch_sent_at = Some(now);
+        if is_forced {
+            verification.refused.retain(|_, (_, error)| *error != VerifyUpdateError::Unsigned);
+        }
+        let is_candidate = |(reported, relay): &(Revision, NodeId)| {
+            revision < *reported && !verification.is_refused(*relay, Some(*reported))
+        };
+        if let Some((reported, relay)) = reports.filter(is_candidate).max() {
+            if verification.fetch.is_none_or(|(sent_at, ..)| now - sent_at >= FETCH_TIMEOUT) {
+                verification.fetch = Some((now, relay, reported));
                 let request = CatchUpRequest { revision: Some(revision.into()) };
                 self.relays.send_message(relay, ControlToRelay::Fetch(request));
             }
-        } else if has_all_sites || is_forced {
+        } else if is_forced || (has_all_sites && !verification.needs_confirmation(revision)) {
             let reported_at = *verification.sites_reported_at.get_or_insert(now);
             let is_overdue = now - reported_at >= REPORT_GRACE_PERIOD;
             if (has_all_rejections && (has_all_relays || is_overdue)) || (is_forced && is_overdue) {
@@ -122,11 +156,44 @@ impl Control {
         }
     }
 
-    pub(super) fn handle_relay_update(&mut self, update: Update) {
-        let verification = self.leadership.as_mut().map(|leadership| &mut leadership.verification);
-        if verification.and_then(|verification| verification.fetch_sent_at.take()).is_some() {
-            tracing::warn!("a relay is ahead of every control disk; committing its routes");
-            self.propose_commands(vec![LogCommand::Adopt(update)]);
-        }
+    pub(super) fn handle_relay_update(&mut self, relay: NodeId, update: Update) {
+        let (store, Some(leadership)) = (self.raft.store(), &mut self.leadership) else { return };
+        let verification = &mut leadership.verification;
+        let fetch = verification.fetch.take_if(|(_, asked, _)| *asked == relay);
+        let (Some((.., reported)), Some(base)) = (fetch, self.application.hashed.clone()) else {
+            return;
+        };
+        verification.is_checking_update = true;
+        let accepts_unsigned = verification.forced_epoch == store.metadata.rollback_epoch;
+        let (keyring, position) = (self.config.keyring.clone(), store.applied);
+        let check_update = move || {
+            let deltas = match update.apply_verified(Some(&base), &*keyring) {
+                Ok(verified) => {
+                    verified.steps.map(|(deltas, _)| deltas.to_vec()).unwrap_or_default()
+                }
+                Err(VerifyUpdateError::Unsigned) if accepts_unsigned => match &update.snapshot {
+                    Some(encoded) => Snapshot::decode(encoded).map(|_| Vec::new())?,
+                    None => base.apply_deltas(&update.deltas).map(|_| update.deltas.clone())?,
+                },
+                Err(error) => return Err(error),
+            };
+            Ok(Update { deltas, ..update })
+        };
+        self.start_job(check_update, move |control, result| {
+            let Some(leadership) = &mut control.leadership else { return };
+            leadership.verification.is_checking_update = false;
+            match result {
+                // The next fetch starts from the newer state.
+                _ if control.raft.store().get_last_position() != position => {}
+                Ok(update) => {
+                    tracing::warn!(%relay, "a relay is ahead of every control disk; committing its routes");
+                    control.propose_commands(vec![LogCommand::Adopt(update)]);
+                }
+                Err(error) => {
+                    tracing::error!(%relay, %error, "refusing a relay's {reported}");
+                    leadership.verification.refused.insert(relay, (reported, error));
+                }
+            }
+        });
     }
 }

@@ -13,12 +13,14 @@ fn adopt_state(old: &State, new: &State) -> [State; 2] {
     let deltas = Vec::from_iter(deltas);
     let apply_delta = |snapshot: Snapshot, delta| snapshot.apply_delta(delta).unwrap().snapshot;
     let snapshot = Some(deltas.iter().fold(old.snapshot.clone(), apply_delta).encode().into());
-    [Update { snapshot: None, deltas }, Update { snapshot, deltas: Vec::new() }].map(|update| {
-        let mut state = old.clone();
-        state.adopt_update(&update);
-        assert_eq!(state.snapshot, new.snapshot);
-        State::decode(&state.encode()).unwrap()
-    })
+    [Update { deltas, ..Update::default() }, Update { snapshot, ..Update::default() }].map(
+        |update| {
+            let mut state = old.clone();
+            state.adopt_update(&update);
+            assert_eq!(state.snapshot, new.snapshot);
+            State::decode(&state.encode()).unwrap()
+        },
+    )
 }
 
 #[test]
@@ -123,6 +125,6 @@ fn restore_keeps_cancellations_and_the_keys_that_relays_hold() {
     let restore = Restore { backup: old.encode().into(), ..Default::default() };
     apply_command(&mut new, Command::Restore(restore)).unwrap();
     assert!(new.schedules.is_empty());
-    old.adopt_update(&Update { snapshot: Some(new.snapshot.encode().into()), deltas: Vec::new() });
+    old.adopt_update(&Update { snapshot: Some(new.snapshot.encode().into()), ..Update::default() });
     assert_eq!((old.apply_request(&mute), old.snapshot), (first_result, new.snapshot));
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use quayvox_protocol::machine::{MessageEndpoint, Persistent, Timed};
+use quayvox_protocol::signing::{Signer, SimulatedKeyring};
 use quayvox_protocol::storage::{DiskState, Entries, WriteBatch, WriteError};
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::*;
@@ -97,7 +98,11 @@ impl Cluster {
         let config = Config {
             compaction_entry_count: 20,
             min_compaction_interval: Duration::ZERO,
-            ..Config::new(NodeId(id), self.topology.clone())
+            ..Config::new(
+                NodeId(id),
+                self.topology.clone(),
+                SimulatedKeyring::new(Signer::Authority),
+            )
         };
         let control = Control::new(config, self.get_host(id).disk.clone(), self.next_id, self.now);
         self.get_host(id).control.insert(control.unwrap()).offload_jobs();

@@ -8,14 +8,14 @@ use quayvox_routing::{Change, Operation, Revision, Role, SiteId};
 use super::cluster::{Cluster, build_add_node, build_request};
 use crate::{Outcome, Refusal, Request};
 
-fn send_message(cluster: &mut Cluster, connection: ConnectionId, message: RelayToControl) {
+pub fn send_message(cluster: &mut Cluster, connection: ConnectionId, message: RelayToControl) {
     let (now, message) = (cluster.now, message.into_bytes());
     cluster.get_node(1).handle_transport(now, TransportEvent::Message { connection, message });
     cluster.advance_ms(100);
 }
 
 /// Omits status messages.
-fn take_messages(cluster: &mut Cluster) -> Vec<ControlToRelay> {
+pub fn take_messages(cluster: &mut Cluster) -> Vec<ControlToRelay> {
     let messages =
         cluster.relay_messages.drain(..).map(|bytes| ControlToRelay::decode(&bytes).unwrap());
     messages.filter(|message| !matches!(message, ControlToRelay::Status(_))).collect()
@@ -149,4 +149,79 @@ fn old_rejections_of_a_lagging_relay_or_disk_displace_no_newer_ones() {
     assert_eq!(take_messages(&mut cluster), vec![ControlToRelay::FetchRejections(()); 2]);
     cluster.add_user(1, "anna");
     assert!(matches!(cluster.execute_request(1, build_mute("new")), Outcome::Rejected(_)));
+}
+
+#[test]
+fn subscribers_get_large_deltas_and_the_one_that_follows() {
+    let mut cluster = Cluster::start(1, 1);
+    let request = CatchUpRequest { revision: Some(Revision::new(1, 1).into()) };
+    for relay in 2..12 {
+        let connection = cluster.connect_relay(relay, 1);
+        send_message(&mut cluster, connection, RelayToControl::Subscribe(request));
+    }
+    for key in ["first", "second"] {
+        let users: Change =
+            (0..9000).map(|index| Operation::add_user(&format!("{key}{index:0120}"))).collect();
+        assert!(users.encode().len() > 1 << 20);
+        cluster.submit_request(1, Request::new(key, &users));
+    }
+    cluster.add_user(1, "anna");
+    cluster.advance_ms(3000);
+    let delta_counts = take_messages(&mut cluster).into_iter().map(|message| match message {
+        ControlToRelay::Update(Update { snapshot: None, deltas, .. }) => deltas.len(),
+        _ => panic!("expected an update with deltas only"),
+    });
+    assert_eq!(delta_counts.sum::<usize>(), 10 * 3);
+}
+
+/// Returns a node that has lost the addition of "anna", and the update that a relay got for it.
+fn create_rolled_back_cluster() -> (Cluster, Update) {
+    let mut cluster = Cluster::start(1, 1);
+    cluster.commit_operation(1, build_add_node(2, Role::Relay));
+    let (old_disk, revision) = (cluster.copy_disk(1), Some(Revision::new(1, 2).into()));
+    let connection = cluster.connect_relay(2, 1);
+    send_message(&mut cluster, connection, RelayToControl::Subscribe(CatchUpRequest { revision }));
+    cluster.add_user(1, "anna");
+    let Some(ControlToRelay::Update(update)) = take_messages(&mut cluster).pop() else {
+        panic!("the subscriber got no update");
+    };
+    cluster.replace_disk(1, old_disk);
+    (cluster, update)
+}
+
+/// Acts for 4 s as a relay at version 3, which answers each fetch with `update`.
+fn offer_update(cluster: &mut Cluster, update: &Update) {
+    let connection = cluster.connect_relay(2, 1);
+    for _ in 0..40 {
+        let report =
+            RelayReport { revision: Some(Revision::new(1, 3).into()), ..Default::default() };
+        send_message(cluster, connection, RelayToControl::Status(report));
+        if take_messages(cluster).iter().any(|message| matches!(message, ControlToRelay::Fetch(_)))
+        {
+            send_message(cluster, connection, RelayToControl::Update(update.clone()));
+        }
+    }
+}
+
+#[test]
+fn unsigned_routes_are_adopted_on_confirmation_and_forged_ones_never() {
+    for is_forged in [false, true] {
+        let (mut cluster, mut update) = create_rolled_back_cluster();
+        cluster.advance_ms(3000);
+        if is_forged {
+            let snapshot = &cluster.get_node(1).get_state().snapshot;
+            update.deltas =
+                vec![snapshot.apply_change(&Operation::add_user("ANNA").into()).unwrap().delta];
+        } else {
+            update.signature = None;
+        }
+        offer_update(&mut cluster, &update);
+        assert!(!cluster.has_user(1, "anna") && !cluster.get_node(1).is_ready());
+        assert_eq!(cluster.get_node(1).get_status().needs_confirmation, !is_forged);
+        let now = cluster.now;
+        cluster.get_node(1).force_recovery(now, 0);
+        offer_update(&mut cluster, &update);
+        assert!(cluster.get_node(1).is_ready());
+        assert_eq!(cluster.has_user(1, "anna"), !is_forged);
+    }
 }

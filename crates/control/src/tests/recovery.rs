@@ -149,7 +149,7 @@ fn paused_leader_of_an_older_term_is_not_acknowledged() {
 fn entry_that_arrives_after_the_first_poll_is_kept() {
     let mut cluster = Cluster::start(5, 1);
     let [leader, first, second, late, wiped] = cluster.get_roles();
-    let id = cluster.submit_request(leader, build_request("anna"));
+    cluster.submit_request(leader, build_request("anna"));
     cluster.hold =
         Some(Box::new(move |_, to, message| to != wiped && has_type(message, MsgAppend)));
     cluster.advance_ms(10);
@@ -161,7 +161,7 @@ fn entry_that_arrives_after_the_first_poll_is_kept() {
 
     cluster.hold = Some(Box::new(move |from, to, _| from == leader && to != late));
     cluster.get_host(leader).is_paused = false;
-    assert!(matches!(cluster.wait_for_outcome(id), Outcome::Acknowledged(_)));
+    cluster.wait_until(|cluster| cluster.has_user(leader, "anna"));
     cluster.replace_disk(leader, Entries::new());
     [first, second].into_iter().for_each(|node| cluster.drop_messages(leader, node));
     cluster.hold = None;

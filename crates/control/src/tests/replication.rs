@@ -14,7 +14,10 @@ const SECOND_VERSION: Outcome = Outcome::Acknowledged(Revision::new(1, 2));
 fn retry_after_the_leader_dies_gets_the_first_result() {
     let mut cluster = Cluster::start(3, 1);
     let [leader, follower, _] = cluster.get_roles();
-    assert_eq!(cluster.execute_request(leader, build_request("anna")), SECOND_VERSION);
+    let id = cluster.submit_request(leader, build_request("anna"));
+    cluster.wait_until(|cluster| cluster.has_user(leader, "anna"));
+    cluster.hold = Some(Box::new(move |from, to, _| (from, to) == (leader, follower)));
+    assert_eq!(cluster.wait_for_outcome(id), SECOND_VERSION);
     cluster.crash_node(leader);
     cluster.drop_messages(leader, follower);
     assert!(!cluster.has_user(follower, "anna"));

@@ -4,9 +4,12 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use prost::Message;
-use quayvox_routing::{Delta, Revision, Snapshot};
+use quayvox_routing::{
+    AppliedBatch, ApplyDeltaError, DecodeError, Delta, HashedSnapshot, Revision, Snapshot,
+};
 
 use crate::access::WireRevision;
+use crate::signing::{Keyring, RevisionSignature, SignedSnapshot, VerifyRevisionError};
 
 /// Requests everything after `revision`.
 #[derive(Clone, Copy, PartialEq, Message)]
@@ -17,11 +20,57 @@ pub struct CatchUpRequest {
 
 #[derive(Clone, PartialEq, Message)]
 pub struct Update {
-    /// `Snapshot::encode`, applied before `deltas`.
+    /// `Snapshot::encode`. If it is present, `deltas` is empty.
     #[prost(bytes = "bytes", optional, tag = "1")]
     pub snapshot: Option<Bytes>,
     #[prost(message, repeated, tag = "2")]
     pub deltas: Vec<Delta>,
+    /// Covers the resulting revision. Absent from nodes that predate signatures.
+    #[prost(message, optional, boxed, tag = "3")]
+    pub signature: Option<Box<RevisionSignature>>,
+}
+
+pub struct VerifiedUpdate<'a> {
+    pub head: SignedSnapshot,
+    /// The deltas from the base to `head`, and their effect. `None` for a whole snapshot.
+    pub steps: Option<(&'a [Delta], AppliedBatch)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum VerifyUpdateError {
+    #[error("the update has no signature")]
+    Unsigned,
+    #[error("the update has deltas, but this node has no verified snapshot")]
+    NoBase,
+    #[error(transparent)]
+    Revision(#[from] VerifyRevisionError),
+    #[error(transparent)]
+    Snapshot(#[from] DecodeError),
+    #[error(transparent)]
+    Delta(#[from] ApplyDeltaError),
+}
+
+impl Update {
+    /// Applies the update to `base`, and checks the result against the control group's signature.
+    pub fn apply_verified(
+        &self,
+        base: Option<&HashedSnapshot>,
+        keyring: &dyn Keyring,
+    ) -> Result<VerifiedUpdate<'_>, VerifyUpdateError> {
+        let signature = self.signature.as_ref().ok_or(VerifyUpdateError::Unsigned)?;
+        let mut steps = None;
+        let head = signature.verify_snapshot::<VerifyUpdateError>(keyring, || {
+            if let Some(encoded) = &self.snapshot {
+                return Ok(HashedSnapshot::new(Snapshot::decode(encoded)?));
+            }
+            let base = base.ok_or(VerifyUpdateError::NoBase)?;
+            let is_stale = |delta: &&Delta| delta.get_base_revision() < base.revision;
+            let deltas = &self.deltas[self.deltas.iter().take_while(is_stale).count()..];
+            let (_, batch) = steps.insert((deltas, base.apply_deltas(deltas)?));
+            Ok(base.hash_successor(batch.snapshot.clone()))
+        })?;
+        Ok(VerifiedUpdate { head, steps })
+    }
 }
 
 /// The consecutive deltas that lead to the newest snapshot.
@@ -32,25 +81,46 @@ pub struct DeltaLog {
 }
 
 impl DeltaLog {
-    const MAX_SIZE: usize = 1 << 20;
+    /// A delta stays, whatever its own size, until this many bytes of newer ones follow it.
+    const RETAINED_SIZE: usize = 1 << 20;
+    /// The same for a delta that a subscriber has not been sent.
+    const UNSENT_RETAINED_SIZE: usize = 64 << 20;
 
     pub fn push(&mut self, delta: Delta) {
-        while self.size > Self::MAX_SIZE
-            && let Some(oldest) = self.deltas.pop_front()
-        {
-            self.size -= oldest.encoded_len();
-        }
         self.size += delta.encoded_len();
         self.deltas.push_back(delta);
+        self.evict_oldest(Self::UNSENT_RETAINED_SIZE, |_| true);
+    }
+
+    /// Evicts old deltas up to `sent_revision`, which every subscriber has been sent.
+    pub fn evict_sent(&mut self, sent_revision: Revision) {
+        self.evict_oldest(Self::RETAINED_SIZE, |delta| delta.get_revision() <= sent_revision);
+    }
+
+    fn evict_oldest(&mut self, retained_size: usize, is_evictable: impl Fn(&Delta) -> bool) {
+        while let Some(oldest) = self.deltas.pop_front_if(|oldest| {
+            self.size - oldest.encoded_len() > retained_size && is_evictable(oldest)
+        }) {
+            self.size -= oldest.encoded_len();
+        }
     }
 
     /// Returns the update from `base` to `head`: deltas if the log reaches back that far.
-    pub fn build_update(&self, base: Option<Revision>, head: &Snapshot) -> Update {
+    pub fn build_update(
+        &self,
+        base: Option<Revision>,
+        head: &Snapshot,
+        signature: Option<&RevisionSignature>,
+    ) -> Update {
+        let mut update =
+            Update { signature: signature.cloned().map(Box::new), ..Update::default() };
         match self.deltas.binary_search_by_key(&base, |delta| Some(delta.get_base_revision())) {
             Ok(index) => {
-                Update { snapshot: None, deltas: self.deltas.range(index..).cloned().collect() }
+                let is_included = |delta: &&Delta| delta.get_revision() <= head.revision;
+                update.deltas.extend(self.deltas.range(index..).take_while(is_included).cloned());
             }
-            Err(_) => Update { snapshot: Some(head.encode().into()), deltas: Vec::new() },
+            Err(_) => update.snapshot = Some(head.encode().into()),
         }
+        update
     }
 }

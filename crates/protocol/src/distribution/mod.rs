@@ -10,7 +10,7 @@ mod relay;
 
 use std::time::Duration;
 
-pub use catch_up::{CatchUpRequest, DeltaLog, Update};
+pub use catch_up::{CatchUpRequest, DeltaLog, Update, VerifiedUpdate, VerifyUpdateError};
 pub use control::{ControlStatus, ControlToRelay};
 pub use rejections::RejectionDigests;
 pub use relay::{RelayHealth, RelayReport, RelayToControl, SessionReport, SessionReports};

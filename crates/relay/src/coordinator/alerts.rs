@@ -95,7 +95,8 @@ impl Coordinator {
 
     /// Only the origin and each site's distributors send to all of their peers.
     fn offer_alert(&mut self, now: LocalTime, cause: OfferCause, alert: Alert) {
-        let is_flooding = cause == OfferCause::Originated || self.is_distributor(now);
+        let is_flooding =
+            cause == OfferCause::Originated || self.catch_up.is_distributor(now, &self.peers);
         if is_flooding || (cause == OfferCause::Repeated && !alert.is_logged) {
             self.send_to_controls(RelayToControl::Alert(alert.clone()));
         }

@@ -1,20 +1,19 @@
-//! Revisions between relays.
+//! Subscriptions between relays.
 //!
 //! A few *distributors* of each site get deltas from the control group, and the site's other relays
 //! subscribe to them. Any relay that lags behind a peer also subscribes to that peer.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use quayvox_protocol::distribution::{CatchUpRequest, DeltaLog, Update};
+use quayvox_protocol::distribution::CatchUpRequest;
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::trunk::TrunkMessage;
 use quayvox_routing::{NodeId, Revision};
 
-use super::Coordinator;
-use super::peers::{Peer, Scope};
-use super::timers::Timer;
-use crate::worker::TrunkState;
+use super::outbox::Outbox;
+use super::peers::{Peer, Peers, Scope};
+use super::replica::Replica;
 
 const DISTRIBUTOR_COUNT: usize = 2;
 /// A distributor is replaced once its trunk has been down this long.
@@ -22,7 +21,7 @@ const DISTRIBUTOR_TIMEOUT: Duration = Duration::from_millis(500);
 const SUBSCRIPTION_DURATION: Duration = Duration::from_secs(10);
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(8);
 /// A peer's newer revision normally arrives from the usual source within this time.
-const LAG_TOLERANCE: Duration = Duration::from_millis(50);
+pub(super) const LAG_TOLERANCE: Duration = Duration::from_millis(50);
 /// A relay that is slow, and not cut off, would otherwise get each delta from every peer.
 const MAX_SUBSCRIPTION_COUNT: usize = DISTRIBUTOR_COUNT + 1;
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(250);
@@ -34,175 +33,147 @@ struct Subscription {
 
 #[derive(Default)]
 pub(super) struct CatchUp {
-    log: DeltaLog,
+    local: NodeId,
     subscribers: BTreeMap<NodeId, Subscription>,
     /// When this relay last sent a request on its present connection to each peer.
     requested_at: BTreeMap<NodeId, LocalTime>,
+    /// Peers whose last update failed verification: they are faulty, or predate signatures.
+    refused_peers: BTreeSet<NodeId>,
     /// A peer's revision that this relay must reach by the catch-up timer's deadline.
     awaited_revision: Option<Revision>,
 }
 
 impl CatchUp {
+    pub fn new(local: NodeId) -> Self {
+        Self { local, ..Self::default() }
+    }
+
     pub fn remove_peer(&mut self, node: NodeId) {
         self.subscribers.remove(&node);
         self.requested_at.remove(&node);
-    }
-}
-
-impl Coordinator {
-    /// Takes an update from any source, and passes it to the subscribers.
-    pub(super) fn apply_update(&mut self, now: LocalTime, update: &Update) {
-        if update
-            .snapshot
-            .as_ref()
-            .is_some_and(|encoded| self.replica.receive_snapshot(now, encoded))
-        {
-            self.catch_up.log = DeltaLog::default();
-            self.release_deltas(now);
-        }
-        let deferred_count = self.replica.deferred.len();
-        for delta in self.replica.receive_deltas(&update.deltas) {
-            self.catch_up.log.push(delta);
-        }
-        if self.replica.deferred.len() > deferred_count {
-            self.schedule_release(now, deferred_count);
-        }
+        self.refused_peers.remove(&node);
     }
 
-    pub(super) fn serve_catch_up(&mut self, now: LocalTime, node: NodeId, request: CatchUpRequest) {
-        let sent_revision =
-            self.catch_up.subscribers.get(&node).and_then(|existing| existing.sent_revision);
+    /// Returns whether this changed the peer's state.
+    pub fn set_peer_refused(&mut self, node: NodeId, is_refused: bool) -> bool {
+        if is_refused { self.refused_peers.insert(node) } else { self.refused_peers.remove(&node) }
+    }
+
+    pub fn add_subscriber(&mut self, now: LocalTime, node: NodeId, request: CatchUpRequest) {
+        let sent_revision = self.subscribers.get(&node).and_then(|existing| existing.sent_revision);
         let sent_revision = sent_revision.max(request.revision.map(Into::into));
-        self.catch_up
-            .subscribers
-            .insert(node, Subscription { sent_revision, expires_at: now + SUBSCRIPTION_DURATION });
-        self.update_subscribers(now);
+        let expires_at = now + SUBSCRIPTION_DURATION;
+        self.subscribers.insert(node, Subscription { sent_revision, expires_at });
     }
 
-    /// Returns an empty update if this relay holds nothing newer than `base`.
-    pub(super) fn build_update(&self, base: Option<Revision>) -> Update {
-        let head = self.replica.head.as_ref().filter(|head| base < Some(head.revision));
-        head.map(|head| self.catch_up.log.build_update(base, head)).unwrap_or_default()
-    }
-
-    pub(super) fn update_subscribers(&mut self, now: LocalTime) {
-        let Some(head) = &self.replica.head else { return };
-        self.catch_up.subscribers.retain(|_, subscription| now < subscription.expires_at);
-        for (node, Subscription { sent_revision, .. }) in &mut self.catch_up.subscribers {
-            if *sent_revision < Some(head.revision)
-                && let Some(connection) =
-                    self.peers.by_node.get(node).and_then(|peer| peer.connection.as_ref())
-            {
-                let update =
-                    self.catch_up.log.build_update(sent_revision.replace(head.revision), head);
-                self.outbox.send_message(
-                    connection.handshake.connection,
-                    TrunkMessage::Update(update).into_bytes(),
-                );
-            }
-        }
-    }
-
-    pub(super) fn observe_peer_revision(&mut self, now: LocalTime, state: TrunkState) {
-        let Some(revision) = state.revision else { return };
-        self.observe_revision(now, revision, state.readiness.is_current);
-        if self.catch_up.awaited_revision.is_none() && Some(revision) > self.replica.get_revision()
-        {
-            self.catch_up.awaited_revision = Some(revision);
-            if self.readiness.is_current {
-                self.timers.schedule(Timer::CatchUp, now + LAG_TOLERANCE);
-            } else {
-                self.request_missing_revisions(now);
-            }
-        }
-    }
-
-    pub(super) fn observe_revision(
+    pub fn update_subscribers(
         &mut self,
         now: LocalTime,
-        revision: Revision,
-        is_node_current: bool,
+        replica: &Replica,
+        peers: &Peers,
+        outbox: &mut Outbox,
     ) {
-        self.replica.observe_revision(revision, is_node_current);
-        if !self.readiness.is_current && self.replica.is_current() {
-            self.update_readiness(now);
+        let Some(revision) = replica.get_verified_revision() else { return };
+        self.subscribers.retain(|_, subscription| now < subscription.expires_at);
+        for (node, Subscription { sent_revision, .. }) in &mut self.subscribers {
+            if *sent_revision < Some(revision) {
+                let update = replica.build_update(sent_revision.replace(revision));
+                peers.send_message(*node, TrunkMessage::Update(update), outbox);
+            }
         }
     }
 
-    /// Subscribes to one peer that is ahead: the one asked least recently, on this site if possible.
-    pub(super) fn request_missing_revisions(&mut self, now: LocalTime) {
-        let revision = self.replica.get_revision();
-        let may_use_remote = self.is_distributor(now);
-        let sources = self.peers.by_node.iter().filter(|(_, peer)| {
-            can_serve(peer)
-                && peer.state.revision > revision
+    /// Returns whether a wait for `peer_revision` has started. `revision` is this relay's.
+    pub fn await_revision(&mut self, peer_revision: Revision, revision: Option<Revision>) -> bool {
+        let is_started = self.awaited_revision.is_none() && Some(peer_revision) > revision;
+        if is_started {
+            self.awaited_revision = Some(peer_revision);
+        }
+        is_started
+    }
+
+    /// Subscribes to one peer that is ahead of `revision`: the one asked least recently, on this
+    /// site if possible. Returns the time for the next call.
+    pub fn request_missing_revisions(
+        &mut self,
+        now: LocalTime,
+        revision: Option<Revision>,
+        peers: &Peers,
+        outbox: &mut Outbox,
+    ) -> Option<LocalTime> {
+        let may_use_remote = self.is_distributor(now, peers);
+        let is_overdue = self.awaited_revision.take() > revision;
+        let sources = peers.by_node.iter().filter(|(node, peer)| {
+            peer.state.revision > revision
+                && self.can_serve(**node, peers)
                 && (may_use_remote || peer.scope != Some(Scope::Remote))
         });
-        let source = sources.min_by_key(|(node, peer)| {
-            (self.catch_up.requested_at.get(node), peer.scope == Some(Scope::Remote), **node)
+        let (&node, peer) = sources.min_by_key(|(node, peer)| {
+            (self.requested_at.get(node), peer.scope == Some(Scope::Remote), **node)
+        })?;
+        self.awaited_revision = peer.state.revision;
+        let subscriptions = self.requested_at.iter().filter(|(node, requested_at)| {
+            now - **requested_at < SUBSCRIPTION_DURATION && self.can_serve(**node, peers)
         });
-        let is_overdue = self.catch_up.awaited_revision.take() > revision;
-        let Some((&node, peer)) = source else { return };
-        self.catch_up.awaited_revision = peer.state.revision;
-        let subscription_count = self
-            .catch_up
-            .requested_at
-            .iter()
-            .filter(|(node, at)| {
-                now - **at < SUBSCRIPTION_DURATION
-                    && self.peers.by_node.get(node).is_some_and(can_serve)
-            })
-            .count();
-        if is_overdue && subscription_count < MAX_SUBSCRIPTION_COUNT {
-            self.subscribe_to_peer(now, node);
+        if is_overdue && subscriptions.count() < MAX_SUBSCRIPTION_COUNT {
+            peers.send_message(node, self.start_subscription(now, node, revision), outbox);
         }
-        self.timers.schedule(
-            Timer::CatchUp,
-            now + if is_overdue { REQUEST_TIMEOUT } else { LAG_TOLERANCE },
-        );
+        Some(now + if is_overdue { REQUEST_TIMEOUT } else { LAG_TOLERANCE })
     }
 
     /// Returns the first working relays of this site. This relay always counts as working.
-    fn iter_distributors(&self, now: LocalTime) -> impl Iterator<Item = NodeId> {
-        let ranking = self
-            .peers
+    fn iter_distributors<'a>(
+        &'a self,
+        now: LocalTime,
+        peers: &'a Peers,
+    ) -> impl Iterator<Item = NodeId> {
+        let ranking = peers
             .own_site
-            .map_or(std::slice::from_ref(&self.config.node), |site| self.peers.get_ranking(site));
+            .map_or(std::slice::from_ref(&self.local), |site| peers.get_ranking(site));
+        let is_up =
+            move |peer: &Peer| peer.state.is_up || now - peer.state_since < DISTRIBUTOR_TIMEOUT;
         let is_working = move |node: &NodeId| {
-            *node == self.config.node
-                || self.peers.by_node.get(node).is_some_and(|peer| {
-                    peer.state.is_up || now - peer.state_since < DISTRIBUTOR_TIMEOUT
-                })
+            *node == self.local
+                || (peers.by_node.get(node).is_some_and(is_up)
+                    && !self.refused_peers.contains(node))
         };
         ranking.iter().copied().filter(is_working).take(DISTRIBUTOR_COUNT)
     }
 
-    pub(super) fn is_distributor(&self, now: LocalTime) -> bool {
-        self.iter_distributors(now).any(|node| node == self.config.node)
+    pub fn is_distributor(&self, now: LocalTime, peers: &Peers) -> bool {
+        self.iter_distributors(now, peers).any(|node| node == self.local)
     }
 
-    pub(super) fn renew_subscriptions(&mut self, now: LocalTime) {
+    pub fn renew_subscriptions(
+        &mut self,
+        now: LocalTime,
+        revision: Option<Revision>,
+        peers: &Peers,
+        outbox: &mut Outbox,
+    ) {
         let is_due = |node: &NodeId| {
-            self.peers.by_node.get(node).is_some_and(can_serve)
-                && self
-                    .catch_up
-                    .requested_at
-                    .get(node)
-                    .is_none_or(|at| now - *at >= RENEWAL_INTERVAL)
+            self.can_serve(*node, peers)
+                && self.requested_at.get(node).is_none_or(|at| now - *at >= RENEWAL_INTERVAL)
         };
-        for node in self.iter_distributors(now).filter(is_due).collect::<Vec<_>>() {
-            self.subscribe_to_peer(now, node);
+        for node in self.iter_distributors(now, peers).filter(is_due).collect::<Vec<_>>() {
+            peers.send_message(node, self.start_subscription(now, node, revision), outbox);
         }
     }
 
-    fn subscribe_to_peer(&mut self, now: LocalTime, node: NodeId) {
-        self.catch_up.requested_at.insert(node, now);
-        let request = CatchUpRequest { revision: self.replica.get_revision().map(Into::into) };
-        self.send_to_peer(node, TrunkMessage::CatchUp(request));
+    fn start_subscription(
+        &mut self,
+        now: LocalTime,
+        node: NodeId,
+        revision: Option<Revision>,
+    ) -> TrunkMessage {
+        self.requested_at.insert(node, now);
+        TrunkMessage::CatchUp(CatchUpRequest { revision: revision.map(Into::into) })
     }
-}
 
-/// A relay with no topology has no trunks, and so cannot tell whether a peer is up.
-fn can_serve(peer: &Peer) -> bool {
-    peer.connection.is_some() && (peer.state.is_up || peer.scope.is_none())
+    /// A relay with no topology has no trunks, and so cannot tell whether a peer is up.
+    fn can_serve(&self, node: NodeId, peers: &Peers) -> bool {
+        let is_connected =
+            |peer: &Peer| peer.connection.is_some() && (peer.state.is_up || peer.scope.is_none());
+        peers.by_node.get(&node).is_some_and(is_connected) && !self.refused_peers.contains(&node)
+    }
 }

@@ -5,16 +5,16 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use quayvox_protocol::distribution::{
-    CatchUpRequest, ControlStatus, ControlToRelay, RelayToControl, STATUS_INTERVAL, STATUS_TIMEOUT,
+    CatchUpRequest, ControlToRelay, RelayToControl, STATUS_INTERVAL, STATUS_TIMEOUT,
 };
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::{ConnectionId, Identity, TransportCommand};
 use quayvox_protocol::trunk::envelope::DecodeEnvelopeError;
-use quayvox_routing::{NodeId, Revision, Role, compute_rendezvous_score};
+use quayvox_routing::{NodeId, Revision, Role, SiteId, Topology, compute_rendezvous_score};
 
-use super::Coordinator;
 use super::backoff::Backoff;
-use super::deferral::MAX_DEFERRAL;
+use super::outbox::Outbox;
+use super::revisions::MAX_DEFERRAL;
 
 /// A relay that is behind subscribes to one more node per this interval, so that it does not
 /// receive a whole snapshot from each.
@@ -32,8 +32,29 @@ const FALLBACK_DURATION: Duration = Duration::from_secs(5);
 const MEMBER_RECONNECT_TIMEOUT: Duration = Duration::from_secs(20);
 const MAX_SMALL_SITE_SIZE: usize = 4;
 
+/// What determines this relay's use of the control nodes.
+#[derive(Clone, Copy)]
+pub(super) struct RelayPosition {
+    pub node: NodeId,
+    pub site: Option<SiteId>,
+    /// The number of relays at `site`.
+    pub site_size: usize,
+    pub is_distributor: bool,
+    /// The newest verified revision.
+    pub revision: Option<Revision>,
+}
+
+impl RelayPosition {
+    /// Returns whether this is one of the many relays that leave the control group to distributors.
+    fn is_large_site_member(&self) -> bool {
+        self.site_size > MAX_SMALL_SITE_SIZE && !self.is_distributor
+    }
+}
+
 struct Control {
     address: SocketAddr,
+    /// `None` for a seed that the topology does not list.
+    site: Option<SiteId>,
     connection: Option<ControlConnection>,
     backoff: Backoff,
 }
@@ -80,39 +101,38 @@ impl Controls {
     pub fn expedite_reconnection(&mut self) {
         self.nodes.values_mut().for_each(|control| control.backoff.shorten_delay());
     }
-}
 
-impl Coordinator {
-    pub(super) fn update_control_addresses(&mut self) {
-        let addresses = match &self.snapshot {
-            Some(snapshot) => snapshot
-                .topology
-                .iter_nodes(Role::Control)
-                .map(|node| (node.id, node.address))
-                .collect(),
-            None => Vec::new(),
-        };
-        // An old disk may list only control nodes that have been replaced.
-        let seeds =
-            self.config.seed_controls.iter().copied().filter(|_| !self.replica.is_current());
-        let mut previous = std::mem::take(&mut self.controls.nodes);
-        for (node, address) in BTreeMap::from_iter(seeds.chain(addresses)) {
-            let control = previous.remove(&node).unwrap_or(Control {
-                address,
-                connection: None,
-                backoff: Backoff::default(),
-            });
-            self.controls.nodes.insert(node, Control { address, ..control });
+    /// Replaces the nodes by those of `topology` and `seeds`. The topology's address wins.
+    pub fn set_addresses(
+        &mut self,
+        topology: Option<&Topology>,
+        seeds: &[(NodeId, SocketAddr)],
+        outbox: &mut Outbox,
+    ) {
+        let listed = topology.into_iter().flat_map(|topology| topology.iter_nodes(Role::Control));
+        let listed = listed.map(|node| (node.id, (node.address, Some(node.site))));
+        let seeds = seeds.iter().map(|(node, address)| (*node, (*address, None)));
+        let mut previous = std::mem::take(&mut self.nodes);
+        for (node, (address, site)) in BTreeMap::from_iter(seeds.chain(listed)) {
+            let retained =
+                previous.remove(&node).map(|control| (control.connection, control.backoff));
+            let (connection, backoff) = retained.unwrap_or_default();
+            self.nodes.insert(node, Control { address, site, connection, backoff });
         }
         for connection in previous.into_values().filter_map(|control| control.connection) {
-            self.outbox.close_connection(connection.id);
+            outbox.close_connection(connection.id);
         }
     }
 
-    pub(super) fn maintain_controls(&mut self, now: LocalTime) {
+    pub fn connect_silent_nodes(
+        &mut self,
+        now: LocalTime,
+        position: RelayPosition,
+        outbox: &mut Outbox,
+    ) {
         let min_timeout =
-            if self.is_large_site_member(now) { MEMBER_RECONNECT_TIMEOUT } else { STATUS_TIMEOUT };
-        for (&node, control) in &mut self.controls.nodes {
+            if position.is_large_site_member() { MEMBER_RECONNECT_TIMEOUT } else { STATUS_TIMEOUT };
+        for (&node, control) in &mut self.nodes {
             let is_silent = control.connection.as_ref().is_none_or(|connection| {
                 now - connection.last_received > connection.timeout.max(min_timeout)
             });
@@ -121,21 +141,29 @@ impl Coordinator {
                     peer: Identity::Control(node),
                     address: control.address,
                 };
-                self.outbox.transport.push_back(command);
+                outbox.transport.push_back(command);
             }
         }
-        self.update_control_subscriptions(now);
-        self.send_periodic_status(now);
     }
 
-    pub(super) fn accept_control(&mut self, now: LocalTime, node: NodeId, id: ConnectionId) {
-        let control = self.controls.nodes.get_mut(&node).filter(|control| {
+    /// Returns false if it closed the connection, because the node is unknown or has a live one.
+    pub fn accept_connection(
+        &mut self,
+        now: LocalTime,
+        node: NodeId,
+        id: ConnectionId,
+        outbox: &mut Outbox,
+    ) -> bool {
+        let control = self.nodes.get_mut(&node).filter(|control| {
             control
                 .connection
                 .as_ref()
                 .is_none_or(|existing| now - existing.last_received > STALE_THRESHOLD)
         });
-        let Some(control) = control else { return self.outbox.close_connection(id) };
+        let Some(control) = control else {
+            outbox.close_connection(id);
+            return false;
+        };
         // The old connection may have been silent because a snapshot was crossing a slow link.
         let timeout =
             control.connection.as_ref().map_or(STATUS_TIMEOUT, |replaced| replaced.timeout * 2);
@@ -148,29 +176,22 @@ impl Coordinator {
             fallback_until: now,
         };
         if let Some(replaced) = control.connection.replace(connection) {
-            self.outbox.close_connection(replaced.id);
+            outbox.close_connection(replaced.id);
         }
-        self.send_complete_report(now, id);
-    }
-
-    /// Returns whether this is one of the many relays that leave the control group to distributors.
-    fn is_large_site_member(&self, now: LocalTime) -> bool {
-        let site_size = self.peers.own_site.map_or(0, |site| self.peers.get_ranking(site).len());
-        site_size > MAX_SMALL_SITE_SIZE && !self.is_distributor(now)
+        true
     }
 
     /// Returns the connections from which this relay normally takes deltas.
-    fn select_delta_sources(&self, now: LocalTime) -> Vec<ConnectionId> {
-        if !self.is_distributor(now) {
+    fn select_delta_sources(&self, now: LocalTime, position: RelayPosition) -> Vec<ConnectionId> {
+        if !position.is_distributor {
             return Vec::new();
         }
-        let get_site = |node| Some(self.snapshot.as_ref()?.topology.nodes.get(node)?.site);
-        let candidates = self.controls.nodes.iter().filter_map(|(node, control)| {
+        let candidates = self.nodes.iter().filter_map(|(node, control)| {
             let connection =
                 control.connection.as_ref().filter(|connection| connection.revision.is_some())?;
             let is_silent = now - connection.last_received > STATUS_TIMEOUT;
-            let score = compute_rendezvous_score(self.config.node.0.into(), *node);
-            Some((is_silent, get_site(node) != self.peers.own_site, score, connection.id))
+            let score = compute_rendezvous_score(position.node.0.into(), *node);
+            Some((is_silent, control.site != position.site, score, connection.id))
         });
         BTreeSet::from_iter(candidates)
             .into_iter()
@@ -179,23 +200,32 @@ impl Coordinator {
             .collect()
     }
 
-    fn update_control_subscriptions(&mut self, now: LocalTime) {
-        let revision = self.replica.get_revision();
-        let sources = self.select_delta_sources(now);
-        let newest =
-            self.controls.iter_connections_mut().filter_map(|connection| connection.revision).max();
-        if newest <= revision
-            || self.controls.lagging_since.is_none_or(|(_, held)| held != revision)
-        {
-            self.controls.lagging_since = (newest > revision).then_some((now, revision));
+    /// Makes the next `update_subscriptions` state this relay's revision again.
+    pub fn restart_subscriptions(&mut self, outbox: &mut Outbox) {
+        for connection in self.iter_connections_mut() {
+            if std::mem::take(&mut connection.is_subscribed) {
+                outbox.send_message(connection.id, RelayToControl::Unsubscribe(()).into_bytes());
+            }
+        }
+    }
+
+    pub fn update_subscriptions(
+        &mut self,
+        now: LocalTime,
+        position: RelayPosition,
+        outbox: &mut Outbox,
+    ) {
+        let (revision, sources) = (position.revision, self.select_delta_sources(now, position));
+        let newest = self.iter_connections_mut().filter_map(|connection| connection.revision).max();
+        if newest <= revision || self.lagging_since.is_none_or(|(_, held)| held != revision) {
+            self.lagging_since = (newest > revision).then_some((now, revision));
         }
         let stall_timeout =
-            if self.is_large_site_member(now) { MEMBER_STALL_TIMEOUT } else { STALL_TIMEOUT };
-        let is_stalled =
-            self.controls.lagging_since.is_some_and(|(since, _)| now - since >= stall_timeout);
+            if position.is_large_site_member() { MEMBER_STALL_TIMEOUT } else { STALL_TIMEOUT };
+        let is_stalled = self.lagging_since.is_some_and(|(since, _)| now - since >= stall_timeout);
 
-        let mut next_catch_up_at = self.controls.next_catch_up_at;
-        for connection in self.controls.iter_connections_mut() {
+        let mut next_catch_up_at = self.next_catch_up_at;
+        for connection in self.iter_connections_mut() {
             let is_behind = connection.revision > revision;
             if is_behind && is_stalled && now >= next_catch_up_at {
                 connection.fallback_until = now + FALLBACK_DURATION;
@@ -213,60 +243,33 @@ impl Coordinator {
             } else {
                 RelayToControl::Unsubscribe(())
             };
-            self.outbox.send_message(connection.id, message.into_bytes());
+            outbox.send_message(connection.id, message.into_bytes());
         }
-        self.controls.next_catch_up_at = next_catch_up_at;
+        self.next_catch_up_at = next_catch_up_at;
     }
 
-    pub(super) fn handle_control_message(
+    /// Decodes a message on connection `id`. `revision` is this relay's.
+    pub fn receive_bytes(
         &mut self,
         now: LocalTime,
         id: ConnectionId,
-        message: &[u8],
-    ) {
-        let Some(connection) =
-            self.controls.iter_connections_mut().find(|connection| connection.id == id)
-        else {
-            return;
-        };
+        bytes: &[u8],
+        revision: Option<Revision>,
+    ) -> Option<ControlToRelay> {
+        let connection = self.iter_connections_mut().find(|connection| connection.id == id)?;
         connection.last_received = now;
-        match ControlToRelay::decode(message) {
+        let message = ControlToRelay::decode(bytes);
+        match &message {
             Ok(ControlToRelay::Status(status)) => {
                 connection.revision = status.is_current.then(|| status.revision.into());
-                if connection.revision <= self.replica.get_revision() {
+                if connection.revision <= revision {
                     connection.timeout = STATUS_TIMEOUT;
                 }
-                self.observe_control_status(now, status);
             }
-            Ok(ControlToRelay::Update(update)) => self.apply_update(now, &update),
-            Ok(ControlToRelay::Fetch(request)) => {
-                let update = self.build_update(request.revision.map(Into::into));
-                self.outbox.send_message(id, RelayToControl::Update(update).into_bytes());
-            }
-            Ok(ControlToRelay::Rejections(rejections)) => {
-                self.replica.store.add_rejections(rejections)
-            }
-            Ok(ControlToRelay::FetchRejections(())) => {
-                let rejections = self.replica.store.get_rejections().clone();
-                self.outbox.send_message(id, RelayToControl::Rejections(rejections).into_bytes());
-            }
-            Ok(ControlToRelay::Alert(alert)) => self.merge_node_alert(now, None, alert),
-            Err(DecodeEnvelopeError::UnknownKind) => {}
+            Ok(_) | Err(DecodeEnvelopeError::UnknownKind) => {}
             Err(error) => tracing::error!(%error, "ignoring a control node's message"),
         }
-    }
-
-    fn observe_control_status(&mut self, now: LocalTime, status: ControlStatus) {
-        if status.is_current {
-            let revision = Revision::from(status.revision);
-            let head = self.replica.head.as_ref().filter(|head| head.revision == revision);
-            if head.is_some_and(|head| head.hash.get_prefix() != status.hash_prefix) {
-                self.replica.report_fork(revision);
-            } else {
-                self.observe_revision(now, revision, true);
-            }
-        }
-        self.update_control_subscriptions(now);
+        message.ok()
     }
 }
 
@@ -285,7 +288,7 @@ fn reconnects_at_once_only_if_the_closing_node_was_current() {
         let (mut controls, mut backoff) = (Controls::default(), Backoff::default());
         backoff.try_attempt(now);
         let address = ([192, 0, 2, 1], 7400).into();
-        controls.nodes.insert(node, Control { address, connection, backoff });
+        controls.nodes.insert(node, Control { address, site: None, connection, backoff });
         controls.remove_connection(id);
         let is_due = controls.nodes[&node].backoff.get_next_attempt_time() <= now;
         assert_eq!(is_due, revision.is_some());

@@ -6,7 +6,6 @@ mod backoff;
 mod catch_up;
 mod channels;
 mod controls;
-mod deferral;
 mod dialer;
 mod health;
 mod ingress;
@@ -17,6 +16,7 @@ mod peers;
 mod presence;
 mod replica;
 mod reports;
+mod revisions;
 mod sessions;
 mod store;
 mod timers;
@@ -90,7 +90,6 @@ impl Coordinator {
             "worker_count must be in {valid_counts:?}, got {worker_count}"
         );
         let mut coordinator = Self {
-            config,
             incarnation: seed,
             snapshot: None,
             topology_message: None,
@@ -99,8 +98,8 @@ impl Coordinator {
             handshakes: BTreeMap::new(),
             close_deadlines: BTreeMap::new(),
             lifecycle: Default::default(),
-            replica: replica::Replica::new(now, &disk),
-            catch_up: Default::default(),
+            replica: replica::Replica::new(now, &disk, config.keyring.clone()),
+            catch_up: catch_up::CatchUp::new(config.node),
             sessions: sessions::Sessions::new(worker_count),
             channels: Default::default(),
             presence: Default::default(),
@@ -110,6 +109,7 @@ impl Coordinator {
             alerts: alert_table::AlertTable::load(now, &disk.entries),
             timers: Default::default(),
             outbox: outbox::Outbox::new(worker_count),
+            config,
         };
         coordinator.update_control_addresses();
         coordinator.publish_revisions(now);
@@ -150,10 +150,10 @@ impl Coordinator {
         let states = self.sessions.by_connection.values().map(|session| session.state);
         RelayStatus {
             revision: self.snapshot.as_ref().map(|snapshot| snapshot.revision),
-            newest_known_revision: self.replica.newest_known_revision,
+            newest_known_revision: self.replica.get_newest_known_revision(),
             is_current: self.readiness.is_current,
             is_draining: self.is_draining,
-            has_detected_fork: self.replica.has_detected_fork,
+            has_detected_fork: self.replica.has_detected_fork(),
             is_disk_failing: self.replica.store.has_failed(),
             session_count: states.len(),
             primary_listener_count: states
@@ -246,7 +246,9 @@ impl MessageEndpoint for Coordinator {
     fn handle_transport(&mut self, now: LocalTime, event: TransportEvent) {
         match event {
             TransportEvent::Connected { connection, peer: Identity::Control(node), .. } => {
-                self.accept_control(now, node, connection);
+                if self.controls.accept_connection(now, node, connection, &mut self.outbox) {
+                    self.send_complete_report(now, connection);
+                }
             }
             TransportEvent::Connected { connection, peer, address, keys, is_initiator } => {
                 if let Identity::Relay(node) = peer {

@@ -235,7 +235,7 @@ impl Coordinator {
             }
             Ok(TrunkMessage::Presence(presence)) => self.apply_peer_presence(now, node, &presence),
             Ok(TrunkMessage::CatchUp(request)) => self.serve_catch_up(now, node, request),
-            Ok(TrunkMessage::Update(update)) => self.apply_update(now, &update),
+            Ok(TrunkMessage::Update(update)) => self.handle_peer_update(now, node, &update),
             Ok(TrunkMessage::Alert(alert)) => self.merge_node_alert(now, Some(node), alert),
             Ok(TrunkMessage::Hello(_)) | Err(DecodeEnvelopeError::UnknownKind) => {}
             Err(error) => tracing::error!(%node, %error, "ignoring a relay's message"),
@@ -243,11 +243,7 @@ impl Coordinator {
     }
 
     pub(super) fn send_to_peer(&mut self, node: NodeId, message: TrunkMessage) {
-        if let Some(connection) =
-            self.peers.by_node.get(&node).and_then(|peer| peer.connection.as_ref())
-        {
-            self.outbox.send_message(connection.handshake.connection, message.into_bytes());
-        }
+        self.peers.send_message(node, message, &mut self.outbox);
     }
 
     pub(super) fn send_to_peers(

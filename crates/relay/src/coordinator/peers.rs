@@ -10,12 +10,14 @@ use std::time::Duration;
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::ConnectionId;
 use quayvox_protocol::trunk::Hello;
+use quayvox_protocol::trunk::TrunkMessage;
 use quayvox_routing::{NodeId, SiteId, Topology};
 use rustc_hash::FxHashMap;
 
 use super::Handshake;
 use super::backoff::Backoff;
 use super::ingress::rank_ingresses;
+use super::outbox::Outbox;
 use crate::worker::{INGRESS_COUNT, IngressRank, TrunkState};
 
 /// A trunk that was down this long gets a new connection, because the peer may have restarted, and
@@ -97,6 +99,14 @@ pub(super) struct Peers {
 }
 
 impl Peers {
+    /// Drops `message` if `node` has no connection.
+    pub fn send_message(&self, node: NodeId, message: TrunkMessage, outbox: &mut Outbox) {
+        if let Some(connection) = self.by_node.get(&node).and_then(|peer| peer.connection.as_ref())
+        {
+            outbox.send_message(connection.handshake.connection, message.into_bytes());
+        }
+    }
+
     pub fn get_reconnect_threshold(&self) -> Duration {
         MIN_RECONNECT_THRESHOLD.max(RECONNECT_THRESHOLD_PER_PEER * self.by_node.len() as u32)
     }

@@ -1,64 +1,142 @@
-//! The relay's copy of the routes. A revision is received, released, written to disk, and then
+//! The relay's copy of the routes. A revision is verified, released, written to disk, and then
 //! applied.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use quayvox_protocol::distribution::{DeltaLog, Update, VerifiedUpdate, VerifyUpdateError};
+use quayvox_protocol::signing::{Keyring, RevisionSignature, SignedSnapshot};
 use quayvox_protocol::storage::{DiskState, WriteBatch, WriteError};
 use quayvox_protocol::time::LocalTime;
-use quayvox_routing::{Affected, AppliedBatch, ApplyDeltaError, Delta, Revision, Snapshot};
+use quayvox_routing::{AppliedBatch, ApplyDeltaError, Delta, Revision, Snapshot};
 
-use super::Coordinator;
 use super::store::Store;
-use super::timers::Timer;
-use crate::worker::Instruction;
-use crate::{RelayEvent, RevisionSource};
+use crate::RevisionSource;
 
 /// A slow or full disk delays a mute by no more than this.
 const WRITE_TIMEOUT: Duration = Duration::from_millis(25);
 
-struct ReceivedRevision {
-    batch: AppliedBatch,
-    source: RevisionSource,
+#[derive(Clone)]
+#[expect(clippy::large_enum_variant, reason = "nearly all values are the large variant")]
+pub(super) enum Routes {
+    Verified(SignedSnapshot),
+    /// Stored before revisions were signed, or contradicted by a control node. These routes carry
+    /// voice until verified ones of any version replace them, and no peer gets them.
+    Unverified(Snapshot),
+}
+
+impl Routes {
+    fn get_verified(&self) -> Option<&SignedSnapshot> {
+        match self {
+            Self::Verified(signed) => Some(signed),
+            Self::Unverified(_) => None,
+        }
+    }
+
+    pub fn get_signature(&self) -> Option<&RevisionSignature> {
+        self.get_verified().map(SignedSnapshot::get_signature)
+    }
+}
+
+impl std::ops::Deref for Routes {
+    type Target = Snapshot;
+
+    fn deref(&self) -> &Snapshot {
+        match self {
+            Self::Verified(signed) => signed,
+            Self::Unverified(snapshot) => snapshot,
+        }
+    }
+}
+
+/// What an accepted update did.
+pub(super) enum Reception {
+    Stale,
+    /// The deltas wait for [`Replica::release_deltas`].
+    Deferred,
+    /// A whole snapshot replaced the routes, and is released.
+    Replaced,
+}
+
+pub(super) struct ReleasedRevision {
+    pub batch: AppliedBatch,
+    pub source: RevisionSource,
+    is_verified: bool,
     apply_at: LocalTime,
 }
 
-#[derive(Default)]
 pub(super) struct Replica {
-    /// The newest received snapshot.
-    pub head: Option<Snapshot>,
+    keyring: Arc<dyn Keyring>,
+    /// The newest received routes.
+    head: Option<Routes>,
+    log: DeltaLog,
     /// The deltas from `released` to `head`.
-    pub deferred: Vec<(AppliedBatch, Vec<Delta>)>,
-    pub released_at: LocalTime,
-    released: Option<Snapshot>,
-    pub store: Store,
-    pub newest_known_revision: Revision,
-    pub has_detected_fork: bool,
-    unapplied: VecDeque<ReceivedRevision>,
+    deferred: Vec<(AppliedBatch, Vec<Delta>)>,
+    released: Option<Routes>,
+    released_at: LocalTime,
+    unapplied: VecDeque<ReleasedRevision>,
     applied_revision: Option<Revision>,
+    is_applied_verified: bool,
     /// The least revision that a current node has advertised since this process started.
     current_at: Option<Revision>,
+    newest_known_revision: Revision,
+    has_detected_fork: bool,
+    pub store: Store,
 }
 
 impl Replica {
-    pub fn new(now: LocalTime, disk: &DiskState) -> Self {
-        let (store, snapshot) = Store::load(disk);
+    pub fn new(now: LocalTime, disk: &DiskState, keyring: Arc<dyn Keyring>) -> Self {
+        let (store, routes) = Store::load(disk, &*keyring);
         let is_current = disk.is_current && !store.has_found_damage;
-        let mut replica = Self { store, ..Self::default() };
-        if let Some(snapshot) = snapshot {
-            replica.current_at = is_current.then_some(snapshot.revision);
-            replica.release_snapshot(now, snapshot, Affected::default(), RevisionSource::Disk);
+        let mut replica = Self {
+            keyring,
+            head: None,
+            log: DeltaLog::default(),
+            deferred: Vec::new(),
+            released: None,
+            released_at: LocalTime::default(),
+            unapplied: VecDeque::new(),
+            applied_revision: None,
+            is_applied_verified: false,
+            current_at: routes.as_ref().filter(|_| is_current).map(|routes| routes.revision),
+            newest_known_revision: Revision::default(),
+            has_detected_fork: false,
+            store,
+        };
+        if let Some(routes) = routes {
+            replica.replace_routes(now, routes, RevisionSource::Disk);
         }
         replica
+    }
+
+    pub fn get_head(&self) -> Option<&Snapshot> {
+        self.head.as_deref()
     }
 
     pub fn get_revision(&self) -> Option<Revision> {
         self.head.as_ref().map(|head| head.revision)
     }
 
+    /// Returns the revision from which this relay can take deltas, and which it can pass on.
+    pub fn get_verified_revision(&self) -> Option<Revision> {
+        Some(self.head.as_ref()?.get_verified()?.revision)
+    }
+
+    pub fn get_newest_known_revision(&self) -> Revision {
+        self.newest_known_revision
+    }
+
+    pub fn has_detected_fork(&self) -> bool {
+        self.has_detected_fork
+    }
+
     pub fn is_current(&self) -> bool {
         self.current_at.is_some() && self.current_at <= self.applied_revision
+    }
+
+    pub fn is_applied_verified(&self) -> bool {
+        self.is_applied_verified
     }
 
     /// Records the revision that another node holds.
@@ -73,58 +151,104 @@ impl Replica {
         }
     }
 
-    /// Returns those of `deltas` that advanced the head.
-    pub fn receive_deltas(&mut self, deltas: &[Delta]) -> Vec<Delta> {
-        let revision = self.get_revision();
-        let is_stale = |delta: &&Delta| Some(delta.get_base_revision()) < revision;
-        let deltas = &deltas[deltas.iter().take_while(is_stale).count()..];
-        let Some(last) = deltas.last() else { return Vec::new() };
-        self.observe_revision(last.get_revision(), false);
-        match self.head.as_ref().map(|head| head.apply_deltas(deltas)) {
-            Some(Ok(batch)) => {
-                self.head = Some(batch.snapshot.clone());
-                self.deferred.push((batch, deltas.to_vec()));
-                return deltas.to_vec();
-            }
-            // The deltas before the invalid one still apply.
-            Some(Err(_)) if deltas.len() > 1 => {
-                return deltas.chunks(1).flat_map(|delta| self.receive_deltas(delta)).collect();
-            }
-            None | Some(Err(ApplyDeltaError::Stale { .. } | ApplyDeltaError::Gap { .. })) => {}
-            Some(Err(ApplyDeltaError::Fork(revision))) => self.report_fork(revision),
-            Some(Err(error)) => tracing::error!(%error, "refusing a delta"),
+    /// Records the revision of a current control node, and its `ChainHash::get_prefix`.
+    pub fn observe_control_revision(&mut self, revision: Revision, hash_prefix: u64) {
+        let head = self.get_head().filter(|head| head.revision == revision);
+        if head.is_some_and(|head| head.hash.get_prefix() != hash_prefix) {
+            self.report_fork(revision);
+        } else {
+            self.observe_revision(revision, true);
         }
-        Vec::new()
+    }
+
+    /// Takes all of `update` or none of it.
+    pub fn receive_update(
+        &mut self,
+        now: LocalTime,
+        update: &Update,
+        is_sender_current: bool,
+    ) -> Result<Reception, VerifyUpdateError> {
+        let revision = update.signature.as_ref().ok_or(VerifyUpdateError::Unsigned)?.get_revision();
+        let is_stale = self.head.as_ref().is_some_and(|head| match head {
+            Routes::Verified(_) => revision <= head.revision,
+            Routes::Unverified(_) => revision < head.revision && !is_sender_current,
+        });
+        if is_stale {
+            return Ok(Reception::Stale);
+        }
+        let base = self.head.as_ref().and_then(Routes::get_verified).map(|signed| &**signed);
+        let result = update.apply_verified(base, &*self.keyring);
+        if let Err(VerifyUpdateError::Delta(error)) = &result {
+            self.observe_revision(revision, false);
+            if let ApplyDeltaError::Fork(revision) = error {
+                self.report_fork(*revision);
+            }
+        }
+        let VerifiedUpdate { head, steps } = result?;
+        self.has_detected_fork = false;
+        let Some((deltas, batch)) = steps else {
+            self.release_deltas(now);
+            self.store.request_snapshot_write();
+            self.replace_routes(now, Routes::Verified(head), RevisionSource::Snapshot);
+            return Ok(Reception::Replaced);
+        };
+        self.observe_revision(revision, false);
+        self.head = Some(Routes::Verified(head));
+        // Subscribers get each revision at its release, before it applies here.
+        self.log.evict_sent(self.applied_revision.unwrap_or_default());
+        deltas.iter().for_each(|delta| self.log.push(delta.clone()));
+        self.deferred.push((batch, deltas.to_vec()));
+        Ok(Reception::Deferred)
+    }
+
+    /// Called when a control node's deltas, applied to the head, do not give what it signed.
+    pub fn distrust_head(&mut self, now: LocalTime) {
+        self.release_deltas(now);
+        self.head = self.get_head().cloned().map(Routes::Unverified);
+    }
+
+    /// Returns an empty update if this relay holds nothing newer than `base`.
+    pub fn build_update(&self, base: Option<Revision>) -> Update {
+        let head = self.head.as_ref().filter(|head| base < Some(head.revision));
+        head.map(|head| self.log.build_update(base, head, head.get_signature())).unwrap_or_default()
+    }
+
+    pub fn get_last_deferred_batch(&self) -> Option<&AppliedBatch> {
+        self.deferred.last().map(|(batch, _)| batch)
+    }
+
+    pub fn get_release_time(&self) -> LocalTime {
+        self.released_at
     }
 
     pub fn release_deltas(&mut self, now: LocalTime) {
         self.released_at = now;
+        if !self.deferred.is_empty() {
+            self.released = self.head.clone();
+        }
         for (batch, deltas) in std::mem::take(&mut self.deferred) {
             deltas.iter().for_each(|delta| self.store.append_delta(delta));
             self.release_batch(now, batch, RevisionSource::Delta);
         }
     }
 
-    /// Returns whether the snapshot replaced the head.
-    pub fn receive_snapshot(&mut self, now: LocalTime, encoded: &[u8]) -> bool {
-        let snapshot = Snapshot::decode(encoded)
-            .inspect_err(|error| tracing::error!(%error, "refusing a snapshot"));
-        let Some(snapshot) =
-            snapshot.ok().filter(|snapshot| Some(snapshot.revision) > self.get_revision())
-        else {
-            return false;
-        };
-        let affected = self.head.as_ref().map(|head| snapshot.diff(head)).unwrap_or_default();
-        self.has_detected_fork &= self
-            .get_revision()
-            .is_some_and(|revision| revision.lineage == snapshot.revision.lineage);
-        self.release_deltas(now);
-        self.store.request_snapshot_write();
-        self.release_snapshot(now, snapshot, affected, RevisionSource::Snapshot);
-        true
+    /// Returns the next revision that is on disk, or whose write is overdue.
+    pub fn poll_applicable(&mut self, now: LocalTime) -> Option<ReleasedRevision> {
+        let released = self.unapplied.pop_front_if(|released| released.apply_at <= now)?;
+        let revision = Some(released.batch.snapshot.revision);
+        if self.is_current() {
+            // Verified routes may be older than the unverified ones that they replace.
+            self.current_at = self.current_at.min(revision);
+        }
+        (self.applied_revision, self.is_applied_verified) = (revision, released.is_verified);
+        Some(released)
     }
 
-    pub fn report_fork(&mut self, revision: Revision) {
+    pub fn get_next_apply_time(&self) -> Option<LocalTime> {
+        self.unapplied.front().map(|released| released.apply_at)
+    }
+
+    fn report_fork(&mut self, revision: Revision) {
         if !std::mem::replace(&mut self.has_detected_fork, true) {
             tracing::error!(
                 "refusing another history for {revision}; restore a backup to start a new lineage"
@@ -132,24 +256,24 @@ impl Replica {
         }
     }
 
-    fn release_snapshot(
-        &mut self,
-        now: LocalTime,
-        snapshot: Snapshot,
-        affected: Affected,
-        source: RevisionSource,
-    ) {
-        self.head = Some(snapshot.clone());
+    fn replace_routes(&mut self, now: LocalTime, routes: Routes, source: RevisionSource) {
+        let snapshot = Snapshot::clone(&routes);
+        let mut affected = self.get_head().map(|head| snapshot.diff(head)).unwrap_or_default();
+        if self.get_verified_revision().is_none() {
+            (affected.topology, self.newest_known_revision) = (true, snapshot.revision);
+        }
+        (self.head, self.released) = (Some(routes.clone()), Some(routes));
+        self.log = DeltaLog::default();
+        self.observe_revision(snapshot.revision, false);
         let batch = AppliedBatch { snapshot, affected, intermediate_revisions: Vec::new() };
         self.release_batch(now, batch, source);
     }
 
-    fn release_batch(&mut self, now: LocalTime, mut batch: AppliedBatch, source: RevisionSource) {
-        self.observe_revision(batch.snapshot.revision, false);
-        batch.affected.topology |= self.released.replace(batch.snapshot.clone()).is_none();
+    fn release_batch(&mut self, now: LocalTime, batch: AppliedBatch, source: RevisionSource) {
         let awaits_write = source != RevisionSource::Disk && !self.store.has_failed();
         let apply_at = if awaits_write { now + WRITE_TIMEOUT } else { now };
-        self.unapplied.push_back(ReceivedRevision { batch, source, apply_at });
+        let is_verified = self.get_verified_revision().is_some();
+        self.unapplied.push_back(ReleasedRevision { batch, source, is_verified, apply_at });
     }
 
     pub fn poll_write(&mut self) -> Option<WriteBatch> {
@@ -160,64 +284,12 @@ impl Replica {
 
     pub fn finish_write(&mut self, now: LocalTime, result: Result<(), WriteError>) {
         let written = self.store.finish_write(now, result);
-        for received in self
+        for released in self
             .unapplied
             .iter_mut()
-            .take_while(|received| Some(received.batch.snapshot.revision) <= written)
+            .take_while(|released| Some(released.batch.snapshot.revision) <= written)
         {
-            received.apply_at = now;
-        }
-    }
-}
-
-impl Coordinator {
-    /// Applies the revisions that are on disk, or whose write is overdue.
-    pub(super) fn publish_revisions(&mut self, now: LocalTime) {
-        let (mut connections, mut has_new_topology) = (BTreeSet::new(), false);
-        let (mut newest, mut channels) = (None, BTreeSet::new());
-        while let Some(received) =
-            self.replica.unapplied.pop_front_if(|received| received.apply_at <= now)
-        {
-            let AppliedBatch { snapshot, affected, intermediate_revisions } = received.batch;
-            connections
-                .extend(affected.users.iter().flat_map(|id| self.sessions.iter_connections(*id)));
-            connections
-                .extend(affected.slices.iter().flat_map(|id| self.channels.iter_listeners(*id)));
-            channels.extend(affected.channels.iter().copied());
-            has_new_topology |= affected.topology;
-            self.mark_affected_channels(&snapshot, &affected);
-            self.replica.applied_revision = Some(snapshot.revision);
-            newest = Some(snapshot.clone());
-            let is_current = self.replica.is_current();
-            self.outbox.events.push_back(RelayEvent::RevisionApplied {
-                snapshot,
-                intermediate_revisions,
-                source: received.source,
-                is_current,
-            });
-        }
-        if let Some(received) = self.replica.unapplied.front() {
-            self.timers.schedule(Timer::Publish, received.apply_at);
-        }
-        let Some(snapshot) = newest else { return };
-        let channels = Arc::new(channels);
-        self.outbox.instruct_all_workers(|| {
-            Instruction::SetSnapshot(Box::new(snapshot.clone()), channels.clone())
-        });
-        self.snapshot = Some(snapshot);
-
-        if has_new_topology {
-            self.topology_message = None;
-            self.update_peers_from_topology(now);
-            self.update_control_addresses();
-            self.maintain_peers(now);
-            self.synchronize_all_sessions(now);
-        }
-        for connection in connections {
-            self.synchronize_session(now, connection);
-        }
-        if has_new_topology || !self.readiness.is_current {
-            self.update_readiness(now);
+            released.apply_at = now;
         }
     }
 }

@@ -112,7 +112,7 @@ impl Coordinator {
         let status = self.get_status();
         RelayToControl::Status(RelayReport {
             revision: self.replica.get_revision().map(Into::into),
-            hash_prefix: self.replica.head.as_ref().map_or(0, |head| head.hash.get_prefix()),
+            hash_prefix: self.replica.get_head().map_or(0, |head| head.hash.get_prefix()),
             is_current: status.is_current,
             is_draining: status.is_draining,
             has_detected_fork: status.has_detected_fork,

@@ -203,7 +203,7 @@ impl Coordinator {
         let is_enrolled = |snapshot: &Snapshot| snapshot.is_enrolled(user, headset);
         match &self.snapshot {
             Some(snapshot) if is_enrolled(snapshot) => Ok(()),
-            _ if self.replica.head.as_ref().is_some_and(is_enrolled) => {
+            _ if self.replica.get_head().is_some_and(is_enrolled) => {
                 Err(RefusalReason::Unavailable)
             }
             Some(snapshot) if self.readiness.is_current && applied <= Some(snapshot.revision) => {

@@ -5,13 +5,16 @@ use std::time::Duration;
 use bytes::Bytes;
 use prost::Message;
 use quayvox_protocol::distribution::RejectionDigests;
+use quayvox_protocol::signing::{Keyring, RevisionSignature, VerifyRevisionError};
 use quayvox_protocol::storage::{DiskState, Entries, WriteBatch, WriteError, WriteOperation};
 use quayvox_protocol::time::LocalTime;
-use quayvox_routing::{ApplyDeltaError, DecodeError, Delta, Revision, Snapshot};
+use quayvox_routing::{ApplyDeltaError, DecodeError, Delta, HashedSnapshot, Revision, Snapshot};
 
 use crate::stored_topology::SNAPSHOT_KEY;
 
 use super::alert_table::ALERTS_KEY;
+
+use super::replica::Routes;
 
 const FORMAT_VERSION: u8 = 1;
 const FORMAT_KEY: &[u8] = b"format";
@@ -37,6 +40,15 @@ pub(super) enum LoadError {
     MissingDelta(Revision),
     #[error("stored delta does not apply: {0}")]
     Apply(#[from] ApplyDeltaError),
+    #[error(transparent)]
+    Signature(#[from] VerifyRevisionError),
+}
+
+/// One more protobuf field of the stored snapshot, and of the last delta of each batch.
+#[derive(Message)]
+struct SignatureTrailer {
+    #[prost(message, optional, tag = 100)]
+    signature: Option<RevisionSignature>,
 }
 
 #[derive(Default)]
@@ -59,24 +71,26 @@ pub(super) struct Store {
 }
 
 impl Store {
-    /// Of a damaged disk, it keeps the snapshot and the deltas up to the first missing one.
-    pub fn load(disk: &DiskState) -> (Self, Option<Snapshot>) {
-        let (mut store, mut snapshot) = (Self::default(), None);
-        let result = store.read_entries(&disk.entries, &mut snapshot);
+    /// Of a damaged disk, it keeps the snapshot and the deltas up to the last signature before
+    /// a missing one.
+    pub fn load(disk: &DiskState, keyring: &dyn Keyring) -> (Self, Option<Routes>) {
+        let (mut store, mut routes) = (Self::default(), None);
+        let result = store.read_entries(&disk.entries, keyring, &mut routes);
         if let Err(error) = &result {
             tracing::error!(%error, "ignoring stored routes; a current node will supply them");
         }
         store.has_found_damage = disk.is_damaged || result.is_err();
         (store.needs_snapshot, store.has_unwritten_rejections) =
             (store.has_found_damage, store.has_found_damage);
-        (store, snapshot)
+        (store, routes)
     }
 
-    /// Leaves in `head` the last snapshot before any error.
+    /// Leaves in `head` the routes that are usable despite any error.
     fn read_entries(
         &mut self,
         entries: &Entries,
-        head: &mut Option<Snapshot>,
+        keyring: &dyn Keyring,
+        head: &mut Option<Routes>,
     ) -> Result<(), LoadError> {
         if let Some(format) = entries.get(FORMAT_KEY).filter(|format| ***format != [FORMAT_VERSION])
         {
@@ -84,22 +98,34 @@ impl Store {
         }
         let Some(encoded) = entries.get(SNAPSHOT_KEY) else { return Ok(()) };
         self.snapshot_size = encoded.len();
-        let head = head.insert(Snapshot::decode(encoded)?);
-        self.rejections =
-            RejectionDigests::decode(entries.get(REJECTIONS_KEY).cloned().unwrap_or_default())?;
+        let base = Snapshot::decode(encoded)?;
+        // With the number of deltas that it covers.
+        let mut signature = SignatureTrailer::decode(&**encoded)?.signature.zip(Some(0));
         let mut deltas = Vec::<Delta>::new();
         let mut stored = entries.range(DELTA_KEY_PREFIX.to_vec()..DELTA_KEY_END.to_vec());
         let result = stored.try_for_each(|(_, encoded)| {
             self.delta_size += encoded.len();
             let delta = Delta::decode(encoded.clone())?;
-            let expected = deltas.last().map_or(head.revision, Delta::get_revision);
+            let expected = deltas.last().map_or(base.revision, Delta::get_revision);
             if delta.get_base_revision() != expected {
                 return Err(LoadError::MissingDelta(expected));
             }
             deltas.push(delta);
+            if let Some(newer) = SignatureTrailer::decode(&**encoded)?.signature {
+                signature = Some((newer, deltas.len()));
+            }
             Ok(())
         });
-        *head = head.apply_deltas(&deltas)?.snapshot;
+        *head = Some(match signature {
+            Some((signature, count)) => {
+                Routes::Verified(signature.verify_snapshot::<LoadError>(keyring, || {
+                    Ok(HashedSnapshot::new(base.apply_deltas(&deltas[..count])?.snapshot))
+                })?)
+            }
+            None => Routes::Unverified(base.apply_deltas(&deltas)?.snapshot),
+        });
+        self.rejections =
+            RejectionDigests::decode(entries.get(REJECTIONS_KEY).cloned().unwrap_or_default())?;
         result
     }
 
@@ -150,7 +176,7 @@ impl Store {
     }
 
     /// Returns the batch that brings the disk to `head`.
-    pub fn poll_write(&mut self, head: &Snapshot, is_current: bool) -> Option<WriteBatch> {
+    pub fn poll_write(&mut self, head: &Routes, is_current: bool) -> Option<WriteBatch> {
         if self.writing_revision.is_some()
             || self.has_failed()
             || !std::mem::take(&mut self.needs_write)
@@ -162,8 +188,10 @@ impl Store {
             key: key.to_vec(),
             value: Bytes::from(value),
         };
+        let trailer = SignatureTrailer { signature: head.get_signature().cloned() }.encode_to_vec();
         let mut operations = if std::mem::take(&mut self.needs_snapshot) {
-            let encoded = head.encode();
+            let mut encoded = head.encode();
+            encoded.extend(trailer);
             (self.snapshot_size, self.delta_size) = (encoded.len(), 0);
             vec![
                 create_put(FORMAT_KEY, vec![FORMAT_VERSION]),
@@ -174,7 +202,11 @@ impl Store {
             let operations = self.unwritten_deltas.drain(..).map(|delta| {
                 let key =
                     [DELTA_KEY_PREFIX, &delta.get_revision().version.0.to_be_bytes()].concat();
-                create_put(&key, delta.encode_to_vec())
+                let mut encoded = delta.encode_to_vec();
+                if delta.get_revision() == head.revision {
+                    encoded.extend(&trailer);
+                }
+                create_put(&key, encoded)
             });
             operations.collect()
         };

@@ -9,4 +9,5 @@ mod overload;
 mod presence;
 mod revisions;
 mod scale;
+mod signatures;
 mod support;

@@ -1,10 +1,9 @@
 use quayvox_protocol::access::RefusalReason;
-use quayvox_protocol::distribution::Update;
 use quayvox_protocol::storage::DiskState;
 use quayvox_relay::{RelayEvent, RevisionSource};
 use quayvox_routing::{Lineage, Operation};
 
-use crate::support::{Cluster, DiskMode};
+use crate::support::{Cluster, DiskMode, sign_update};
 
 fn start_crew() -> Cluster {
     Cluster::start(1, 2, &[("a", &[1, 2][..]); 3])
@@ -43,19 +42,20 @@ fn a_gap_in_deltas_is_filled_in_order_from_another_site() {
 }
 
 #[test]
-fn an_update_applies_from_its_first_new_delta_up_to_a_gap() {
+fn an_update_applies_from_its_first_new_delta_unless_it_has_a_gap() {
     let mut cluster = start_crew();
     let operations = ["user0", "user1", "user2"]
         .map(|user| [Operation::mute_user(user), Operation::unmute_user(user)]);
-    let mut deltas = Vec::new();
+    let mut steps = Vec::new();
     for operation in operations.into_iter().flatten() {
         let applied = cluster.snapshot.apply_change(&operation.into()).unwrap();
-        cluster.snapshot = applied.snapshot;
-        deltas.push(applied.delta);
+        cluster.snapshot = applied.snapshot.clone();
+        steps.push(applied);
     }
-    for (indexes, last_version) in [([0, 1, 3], 3), ([1, 2, 3], 5), ([3, 4, 5], 7)] {
-        let deltas = indexes.map(|index| deltas[index].clone()).into();
-        cluster.push_update(1, Update { snapshot: None, deltas });
+    for (indexes, last_version) in [([0, 1, 3], 1), ([0, 1, 2], 4), ([1, 2, 3], 5), ([3, 4, 5], 7)]
+    {
+        let deltas = indexes.map(|index| steps[index].delta.clone()).into();
+        cluster.push_update(1, sign_update(&steps[indexes[2]].snapshot, deltas));
         cluster.run_for_ms(5);
         let versions =
             list_applied_versions(&mut cluster, 1).into_iter().map(|(version, _)| version);

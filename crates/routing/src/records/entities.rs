@@ -8,7 +8,7 @@ use crate::*;
 #[derive(Clone, PartialEq, prost::Message)]
 pub(crate) struct UserRecord {
     #[prost(uint32, tag = 1)]
-    id: u32,
+    pub id: u32,
     #[prost(string, tag = 2)]
     name: String,
     #[prost(uint32, optional, tag = 3)]
@@ -24,7 +24,7 @@ pub(crate) struct UserRecord {
     #[prost(uint32, repeated, tag = 8)]
     channels: Vec<u32>,
     #[prost(uint64, tag = 9)]
-    changed_at: u64,
+    pub changed_at: u64,
     #[prost(message, optional, tag = 10)]
     ended_right_id: Option<RightIdRecord>,
 }
@@ -69,7 +69,7 @@ pub(crate) struct SliceRecord {
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
-struct SpeakerRecord {
+pub(crate) struct SpeakerRecord {
     #[prost(uint32, tag = 1)]
     user: u32,
     #[prost(string, tag = 2)]
@@ -117,6 +117,19 @@ impl From<&UserRecord> for User {
     }
 }
 
+impl SpeakerRecord {
+    pub fn new(channel: ChannelId, user: UserId, speaker: &Speaker) -> Self {
+        let Speaker { name, right_id, speak_since, muted } = speaker;
+        Self {
+            user: user.0,
+            name: name.to_string(),
+            speak_since: speak_since.0,
+            muted: *muted,
+            right_id: (*right_id != RightId::from_channel(channel)).then(|| (*right_id).into()),
+        }
+    }
+}
+
 fn get_speakers(slice: Option<&ChannelSlice>) -> OrdMap<UserId, Speaker> {
     slice.map(|slice| slice.speakers.clone()).unwrap_or_default()
 }
@@ -135,14 +148,7 @@ impl SliceRecord {
             match item {
                 DiffItem::Remove(user, _) => record.removed_speakers.push(user.0),
                 DiffItem::Add(user, speaker) | DiffItem::Update { new: (user, speaker), .. } => {
-                    record.speakers.push(SpeakerRecord {
-                        user: user.0,
-                        name: speaker.name.to_string(),
-                        speak_since: speaker.speak_since.0,
-                        muted: speaker.muted,
-                        right_id: (speaker.right_id != RightId::from_channel(slice.id))
-                            .then(|| speaker.right_id.into()),
-                    });
+                    record.speakers.push(SpeakerRecord::new(slice.id, *user, speaker));
                 }
             }
         }

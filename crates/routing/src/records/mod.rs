@@ -5,7 +5,7 @@ mod topology;
 
 use std::sync::Arc;
 
-pub(crate) use entities::{SliceRecord, UserRecord};
+pub(crate) use entities::{SliceRecord, SpeakerRecord, UserRecord};
 use prost::Message;
 use topology::TopologyRecord;
 
@@ -80,11 +80,30 @@ struct RestoreRecord {
 
 /// Listeners are derived from the users' channel lists.
 #[derive(Clone, PartialEq, prost::Message)]
-struct ChannelRecord {
+pub(crate) struct ChannelRecord {
     #[prost(message, required, tag = 1)]
     slice: SliceRecord,
     #[prost(uint32, optional, tag = 2)]
     site: Option<u32>,
+}
+
+impl ChannelRecord {
+    /// Omits each speaker other than `user`.
+    pub fn with_speaker(channel: &Channel, user: Option<UserId>) -> Self {
+        let speaker = user.and_then(|user| Some((user, channel.speakers.get(&user)?.clone())));
+        let slice = ChannelSlice {
+            speakers: speaker.into_iter().collect(),
+            ..ChannelSlice::clone(channel)
+        };
+        Self { slice: SliceRecord::new(&slice, None), site: channel.site.map(|site| site.0) }
+    }
+}
+
+impl From<&ChannelRecord> for Channel {
+    fn from(record: &ChannelRecord) -> Self {
+        let slice = Arc::new(record.slice.apply_to(None));
+        Self { slice, site: record.site.map(SiteId), listeners: Default::default() }
+    }
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
@@ -116,6 +135,16 @@ impl Change {
 }
 
 impl Snapshot {
+    /// Encodes the fields that the content hash does not cover separately.
+    pub(crate) fn encode_header(&self) -> Vec<u8> {
+        let (topology, users, channels, recovery) = Default::default();
+        Self { topology, users, channels, recovery, ..self.clone() }.encode()
+    }
+
+    pub(crate) fn encode_revocations(&self) -> Vec<u8> {
+        Self { recovery: self.recovery.clone_revocations(), ..Self::default() }.encode()
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         let channels = self.channels.values().map(|channel| ChannelRecord {
             slice: SliceRecord::new(channel, None),
@@ -165,9 +194,7 @@ impl Snapshot {
             },
             ..Self::default()
         };
-        for ChannelRecord { slice, site } in record.channels {
-            let slice = Arc::new(slice.apply_to(None));
-            let channel = Channel { slice, site: site.map(SiteId), listeners: Default::default() };
+        for channel in record.channels.iter().map(Channel::from) {
             snapshot.channel_ids.insert(fold_name(&channel.name).into(), channel.id);
             snapshot.channels.insert(channel.id, Arc::new(channel));
         }
@@ -180,6 +207,12 @@ impl Snapshot {
             }
             snapshot.user_ids.insert(fold_name(&user.name).into(), user.id);
             snapshot.users.insert(user.id, Arc::new(user));
+        }
+        // A repeated id would leave names and listeners that the content hash does not cover.
+        if (snapshot.users.len(), snapshot.channels.len())
+            != (record.users.len(), record.channels.len())
+        {
+            return Err(DecodeError::Invalid("two users or two channels have the same id".into()));
         }
         Ok(snapshot)
     }

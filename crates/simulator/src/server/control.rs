@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use quayvox_control::{Config, Control, Outcome, Request, RequestId};
 use quayvox_harness::scheduler::ChangeOutcome;
+use quayvox_protocol::signing::{Signer, SimulatedKeyring};
 use quayvox_routing::Snapshot;
 
 use super::*;
@@ -48,7 +49,11 @@ impl Program for ControlProgram {
     }
 
     fn start(environment: &Environment, disk: DiskState, seed: u64, now: LocalTime) -> Self {
-        let mut config = Config::new(environment.node, environment.topology.clone());
+        let mut config = Config::new(
+            environment.node,
+            environment.topology.clone(),
+            SimulatedKeyring::new(Signer::Authority),
+        );
         config.min_compaction_interval = std::time::Duration::ZERO;
         config.compaction_entry_count =
             COMPACTION_ENTRY_COUNTS[seed as usize % COMPACTION_ENTRY_COUNTS.len()];

@@ -1,5 +1,6 @@
 //! A relay's process.
 
+use quayvox_protocol::signing::{Signer, SimulatedKeyring};
 use quayvox_relay::{Relay, RelayConfig, RelayEvent};
 use quayvox_routing::{Node, Role};
 
@@ -17,7 +18,7 @@ impl Program for RelayProgram {
     fn start(environment: &Environment, disk: DiskState, seed: u64, now: LocalTime) -> Self {
         let Environment { node, topology, .. } = environment;
         let get_seed = |node: &Node| (node.id, node.address);
-        let mut config = RelayConfig::new(*node);
+        let mut config = RelayConfig::new(*node, SimulatedKeyring::new(Signer::Relay(*node)));
         config.seed_controls = topology.iter_nodes(Role::Control).map(get_seed).collect();
         config.seed_relays =
             topology.iter_site_relays(topology.nodes[node].site).map(get_seed).collect();

@@ -9,6 +9,7 @@ use std::time::Duration;
 use quayvox_control::{Config, Control, Outcome, Request, create_genesis};
 use quayvox_headset::{Cue, HeadsetConfig, StoredState, TalkMode};
 use quayvox_protocol::machine::Persistent;
+use quayvox_protocol::signing::{Signer, SimulatedKeyring};
 use quayvox_protocol::storage::DiskState;
 use quayvox_protocol::time::LocalTime;
 use quayvox_relay::{Relay, RelayConfig};
@@ -110,8 +111,13 @@ impl Testbed {
             lagging_relay: None,
             paused_relay: None,
             datagram_count: 0,
-            control: Control::new(Config::new(NodeId(1), snapshot.topology), disk, 1, START_TIME)
-                .unwrap(),
+            control: Control::new(
+                Config::new(NodeId(1), snapshot.topology, SimulatedKeyring::new(Signer::Authority)),
+                disk,
+                1,
+                START_TIME,
+            )
+            .unwrap(),
             network: Network::default(),
         };
         (0..2 * relays_per_site).for_each(|index| testbed.start_relay(index));
@@ -180,7 +186,8 @@ impl Testbed {
 
     /// Starts a relay with an empty disk.
     pub fn start_relay(&mut self, index: usize) {
-        let mut config = RelayConfig::new(NodeId(index as u32 + 2));
+        let node = NodeId(index as u32 + 2);
+        let mut config = RelayConfig::new(node, SimulatedKeyring::new(Signer::Relay(node)));
         config.seed_controls.push((NodeId(1), Host::Control.get_address()));
         let seed = self.now.as_micros() + index as u64;
         self.relays[index] = Some(Relay::new(config, DiskState::default(), seed, self.now));

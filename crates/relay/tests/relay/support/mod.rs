@@ -9,6 +9,7 @@ use std::time::Duration;
 use quayvox_protocol::access::{Attach, HeadsetMessage};
 use quayvox_protocol::datagram::{FrameId, Record, Stamp};
 use quayvox_protocol::distribution::{ControlStatus, ControlToRelay, Update};
+use quayvox_protocol::signing::{SignedSnapshot, Signer, SimulatedKeyring};
 use quayvox_protocol::storage::DiskState;
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::{Identity, TransportCommand};
@@ -106,7 +107,8 @@ impl Cluster {
     }
 
     pub fn restart_relay(&mut self, port: u16) {
-        let mut config = RelayConfig::new(NodeId(port.into()));
+        let node = NodeId(port.into());
+        let mut config = RelayConfig::new(node, SimulatedKeyring::new(Signer::Relay(node)));
         let topology = &self.snapshot.topology;
         let site_relays = topology.iter_site_relays(topology.nodes[&config.node].site);
         config.seed_relays = site_relays.map(|node| (node.id, node.address)).collect();
@@ -145,10 +147,7 @@ impl Cluster {
     }
 
     pub fn push_snapshot(&mut self, port: u16) {
-        self.push_update(
-            port,
-            Update { snapshot: Some(self.snapshot.encode().into()), deltas: Vec::new() },
-        );
+        self.push_update(port, sign_update(&self.snapshot, Vec::new()));
     }
 
     /// Commits `operation`, and sends its delta to the relays at `ports` only.
@@ -156,7 +155,7 @@ impl Cluster {
         let applied = self.snapshot.apply_change(&operation.into().into()).unwrap();
         self.snapshot = applied.snapshot;
         for port in ports {
-            self.push_update(*port, Update { snapshot: None, deltas: vec![applied.delta.clone()] });
+            self.push_update(*port, sign_update(&self.snapshot, vec![applied.delta.clone()]));
         }
     }
 
@@ -207,6 +206,17 @@ impl Cluster {
         };
         self.headsets.iter_mut().map(count_frames).collect()
     }
+}
+
+/// Returns the control group's update to `head`: `deltas`, or a snapshot if there are none.
+pub fn sign_update(head: &Snapshot, deltas: Vec<Delta>) -> Update {
+    sign_update_as(&SimulatedKeyring::new(Signer::Authority), head, deltas)
+}
+
+pub fn sign_update_as(keyring: &SimulatedKeyring, head: &Snapshot, deltas: Vec<Delta>) -> Update {
+    let signed = SignedSnapshot::sign(HashedSnapshot::new(head.clone()), keyring);
+    let snapshot = deltas.is_empty().then(|| head.encode().into());
+    Update { snapshot, deltas, signature: Some(signed.get_signature().clone().into()) }
 }
 
 fn build_snapshot(site_count: u16, relays_per_site: u16, users: &[(&str, &[u16])]) -> Snapshot {

@@ -1,0 +1,242 @@
+//! Passes revisions from the control nodes and peers to the replica, and from the replica to the
+//! forwarders and headsets.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use quayvox_protocol::distribution::{
+    CatchUpRequest, ControlToRelay, RelayToControl, Update, VerifyUpdateError,
+};
+use quayvox_protocol::signing::VerifyRevisionError;
+use quayvox_protocol::time::LocalTime;
+use quayvox_protocol::transport::ConnectionId;
+use quayvox_routing::{AppliedBatch, NodeId, UserId};
+
+use super::Coordinator;
+use super::catch_up::LAG_TOLERANCE;
+use super::controls::RelayPosition;
+use super::peers::Scope;
+use super::replica::Reception;
+use super::timers::Timer;
+use crate::RelayEvent;
+use crate::worker::{Instruction, TrunkState};
+
+/// The longest wait of deltas that concern only other sites. Each release costs a disk sync, a
+/// message to each subscriber and a new snapshot in each forwarder; see `journal/relay-scale.md`.
+/// Counted from the previous release, so a change after a quiet period never waits.
+pub(super) const MAX_DEFERRAL: Duration = Duration::from_millis(250);
+
+impl Coordinator {
+    pub(super) fn maintain_controls(&mut self, now: LocalTime) {
+        self.controls.connect_silent_nodes(now, self.get_position(now), &mut self.outbox);
+        self.send_periodic_status(now);
+    }
+
+    pub(super) fn renew_subscriptions(&mut self, now: LocalTime) {
+        let position = self.get_position(now);
+        self.controls.update_subscriptions(now, position, &mut self.outbox);
+        self.catch_up.renew_subscriptions(now, position.revision, &self.peers, &mut self.outbox);
+    }
+
+    fn get_position(&self, now: LocalTime) -> RelayPosition {
+        RelayPosition {
+            node: self.config.node,
+            site: self.peers.own_site,
+            site_size: self.peers.own_site.map_or(0, |site| self.peers.get_ranking(site).len()),
+            is_distributor: self.catch_up.is_distributor(now, &self.peers),
+            revision: self.replica.get_verified_revision(),
+        }
+    }
+
+    pub(super) fn update_control_addresses(&mut self) {
+        // Old or unverified routes may list only control nodes that no longer exist.
+        let needs_seeds = !self.replica.is_current() || !self.replica.is_applied_verified();
+        let seeds = if needs_seeds { &self.config.seed_controls[..] } else { &[] };
+        let topology = self.snapshot.as_ref().map(|snapshot| &*snapshot.topology);
+        self.controls.set_addresses(topology, seeds, &mut self.outbox);
+    }
+
+    pub(super) fn handle_control_message(
+        &mut self,
+        now: LocalTime,
+        id: ConnectionId,
+        message: &[u8],
+    ) {
+        let revision = self.replica.get_verified_revision();
+        let Some(message) = self.controls.receive_bytes(now, id, message, revision) else { return };
+        match message {
+            ControlToRelay::Status(status) => {
+                if status.is_current {
+                    self.replica
+                        .observe_control_revision(status.revision.into(), status.hash_prefix);
+                    self.finish_recovery(now);
+                }
+                self.controls.update_subscriptions(now, self.get_position(now), &mut self.outbox);
+            }
+            ControlToRelay::Update(update) => self.handle_control_update(now, &update),
+            ControlToRelay::Fetch(request) => {
+                let update = self.replica.build_update(request.revision.map(Into::into));
+                self.outbox.send_message(id, RelayToControl::Update(update).into_bytes());
+            }
+            ControlToRelay::Rejections(rejections) => self.replica.store.add_rejections(rejections),
+            ControlToRelay::FetchRejections(()) => {
+                let rejections = self.replica.store.get_rejections().clone();
+                self.outbox.send_message(id, RelayToControl::Rejections(rejections).into_bytes());
+            }
+            ControlToRelay::Alert(alert) => self.merge_node_alert(now, None, alert),
+        }
+    }
+
+    fn handle_control_update(&mut self, now: LocalTime, update: &Update) {
+        match self.replica.receive_update(now, update, true) {
+            Ok(reception) => self.schedule_release(now, reception),
+            Err(VerifyUpdateError::Revision(error @ VerifyRevisionError::Content(_)))
+                if update.snapshot.is_none() =>
+            {
+                tracing::error!(%error, "requesting a whole snapshot");
+                self.replica.distrust_head(now);
+                self.controls.restart_subscriptions(&mut self.outbox);
+                self.renew_subscriptions(now);
+            }
+            Err(error) => tracing::error!(%error, "refusing a control node's update"),
+        }
+    }
+
+    pub(super) fn handle_peer_update(&mut self, now: LocalTime, node: NodeId, update: &Update) {
+        let peer = self.peers.by_node.get(&node);
+        let is_peer_current = peer.is_some_and(|peer| peer.state.readiness.is_current);
+        let result = self.replica.receive_update(now, update, is_peer_current);
+        let has_changed = self.catch_up.set_peer_refused(node, result.is_err());
+        match result {
+            Ok(reception) => self.schedule_release(now, reception),
+            Err(error) if has_changed => {
+                tracing::warn!(%node, %error, "refusing a relay's update; using other sources");
+                self.renew_subscriptions(now);
+            }
+            Err(_) => {}
+        }
+    }
+
+    pub(super) fn serve_catch_up(&mut self, now: LocalTime, node: NodeId, request: CatchUpRequest) {
+        self.catch_up.add_subscriber(now, node, request);
+        self.catch_up.update_subscribers(now, &self.replica, &self.peers, &mut self.outbox);
+    }
+
+    pub(super) fn observe_peer_revision(&mut self, now: LocalTime, state: TrunkState) {
+        let Some(revision) = state.revision else { return };
+        self.replica.observe_revision(revision, state.readiness.is_current);
+        self.finish_recovery(now);
+        if self.catch_up.await_revision(revision, self.replica.get_verified_revision()) {
+            if self.readiness.is_current {
+                self.timers.schedule(Timer::CatchUp, now + LAG_TOLERANCE);
+            } else {
+                self.request_missing_revisions(now);
+            }
+        }
+    }
+
+    fn finish_recovery(&mut self, now: LocalTime) {
+        if !self.readiness.is_current && self.replica.is_current() {
+            self.update_readiness(now);
+        }
+    }
+
+    pub(super) fn request_missing_revisions(&mut self, now: LocalTime) {
+        let revision = self.replica.get_verified_revision();
+        if let Some(deadline) =
+            self.catch_up.request_missing_revisions(now, revision, &self.peers, &mut self.outbox)
+        {
+            self.timers.schedule(Timer::CatchUp, deadline);
+        }
+    }
+
+    fn schedule_release(&mut self, now: LocalTime, reception: Reception) {
+        let release_at = self.replica.get_release_time() + MAX_DEFERRAL;
+        let may_wait =
+            |batch| now < release_at && self.readiness.is_current && !self.concerns_site(batch);
+        match reception {
+            Reception::Stale => {}
+            Reception::Deferred if self.replica.get_last_deferred_batch().is_some_and(may_wait) => {
+                self.timers.schedule(Timer::Release, release_at)
+            }
+            Reception::Deferred | Reception::Replaced => self.release_deltas(now),
+        }
+    }
+
+    /// Called when a user's presence at this site changes, which a deferred delta may concern.
+    pub(super) fn expedite_release(&mut self, now: LocalTime) {
+        if self.replica.get_last_deferred_batch().is_some() {
+            self.timers.schedule(Timer::Release, now);
+        }
+    }
+
+    /// Passes the deferred deltas to the disk, the subscribers and then the forwarders.
+    pub(super) fn release_deltas(&mut self, now: LocalTime) {
+        self.timers.cancel(Timer::Release);
+        self.replica.release_deltas(now);
+        self.catch_up.update_subscribers(now, &self.replica, &self.peers, &mut self.outbox);
+        self.publish_revisions(now);
+    }
+
+    fn concerns_site(&self, AppliedBatch { snapshot, affected, .. }: &AppliedBatch) -> bool {
+        let is_tracked = |channel| self.channels.is_tracked(channel);
+        let concerns_user = |id: &UserId| {
+            self.compute_presence(*id, Scope::Remote).is_some()
+                || snapshot.users.get(id).is_some_and(|user| {
+                    user.site == self.peers.own_site
+                        || user.channels.iter().copied().any(is_tracked)
+                })
+        };
+        affected.topology
+            || affected.channels.iter().copied().any(is_tracked)
+            || affected.users.iter().any(concerns_user)
+    }
+
+    /// Applies the revisions that are on disk, or whose write is overdue.
+    pub(super) fn publish_revisions(&mut self, now: LocalTime) {
+        let (mut connections, mut has_new_topology) = (BTreeSet::new(), false);
+        let (mut newest, mut channels) = (None, BTreeSet::new());
+        while let Some(released) = self.replica.poll_applicable(now) {
+            let AppliedBatch { snapshot, affected, intermediate_revisions } = released.batch;
+            connections
+                .extend(affected.users.iter().flat_map(|id| self.sessions.iter_connections(*id)));
+            connections
+                .extend(affected.slices.iter().flat_map(|id| self.channels.iter_listeners(*id)));
+            channels.extend(affected.channels.iter().copied());
+            has_new_topology |= affected.topology;
+            self.mark_affected_channels(&snapshot, &affected);
+            newest = Some(snapshot.clone());
+            let is_current = self.replica.is_current();
+            self.outbox.events.push_back(RelayEvent::RevisionApplied {
+                snapshot,
+                intermediate_revisions,
+                source: released.source,
+                is_current,
+            });
+        }
+        if let Some(apply_at) = self.replica.get_next_apply_time() {
+            self.timers.schedule(Timer::Publish, apply_at);
+        }
+        let Some(snapshot) = newest else { return };
+        let channels = Arc::new(channels);
+        self.outbox.instruct_all_workers(|| {
+            Instruction::SetSnapshot(Box::new(snapshot.clone()), channels.clone())
+        });
+        self.snapshot = Some(snapshot);
+
+        if has_new_topology {
+            self.topology_message = None;
+            self.update_peers_from_topology(now);
+            self.update_control_addresses();
+            self.maintain_peers(now);
+            self.synchronize_all_sessions(now);
+        }
+        for connection in connections {
+            self.synchronize_session(now, connection);
+        }
+        if has_new_topology || !self.readiness.is_current {
+            self.update_readiness(now);
+        }
+    }
+}

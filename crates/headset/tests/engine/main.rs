@@ -7,5 +7,6 @@ mod races;
 mod relay_load;
 mod repair;
 mod safety;
+mod supervision;
 mod talk;
 mod testbed;

@@ -117,7 +117,11 @@ impl SupervisedChannel {
     /// Notes that the member at `index` leaves, or stops speaking, as planned.
     fn add_departure(&mut self, now: LocalTime, index: usize, own: OwnState) {
         let member = &self.members[index];
-        if own.supervises_member(member) && member.alarm != AlarmState::Acknowledged {
+        // A speaker's move arrives twice: in the view, and then in the report.
+        let is_repeated = member.role == MemberRole::Listener
+            && self.departures.iter().any(|departure| departure.user == member.user);
+        if own.supervises_member(member) && member.alarm != AlarmState::Acknowledged && !is_repeated
+        {
             let (is_speaker, was_lost) =
                 (member.role == MemberRole::Speaker, member.alarm == AlarmState::Sounding);
             self.departures.push(Departure {
@@ -276,8 +280,8 @@ impl SupervisedChannel {
     /// Over the limit, presence alarms take over. An alarm that already sounds for an absent user stays.
     fn update_limit(&mut self, now: LocalTime) {
         let online_count = 1 + self.members.iter().filter(|member| member.is_online(now)).count();
-        self.is_over_limit = online_count > MAX_SUPERVISED_HEADSETS || !self.sends_records();
-        if self.is_over_limit {
+        let is_over_limit = online_count > MAX_SUPERVISED_HEADSETS || !self.sends_records();
+        if std::mem::replace(&mut self.is_over_limit, is_over_limit) || is_over_limit {
             self.members.retain_mut(|member| {
                 if member.is_online(now) {
                     member.confirmed_at = now;

@@ -1,0 +1,296 @@
+//! Speech or an alarm: a signaller and a driver in the safety-critical channel `crane`.
+
+use quayvox_headset::{Cue, DeviceFaults};
+use quayvox_routing::operation::{AddChannel, RevokeHeadset};
+use quayvox_routing::{Operation, UserId};
+
+use crate::testbed::*;
+
+const SIGNALLER: usize = TALKER;
+const DRIVER: usize = LISTENER;
+const THIRD: usize = 2;
+
+/// The clients from `THIRD` on stay in `crew`. `offset_ms` varies the phase of the pings.
+fn start_lift(client_count: usize, offset_ms: u64) -> Testbed {
+    let mut testbed = Testbed::start(client_count);
+    testbed.use_reference_links();
+    testbed.apply_change([move_to_crane(SIGNALLER), move_to_crane(DRIVER)]);
+    testbed.advance_millis(1000 + offset_ms);
+    testbed.clear_events();
+    testbed
+}
+
+fn move_to_crane(index: usize) -> Operation {
+    Operation::move_user(&format!("user-{index}"), "crew", "crane")
+}
+
+/// Returns the names that the client's member alarm shows.
+fn list_lost_members(testbed: &Testbed, index: usize) -> Vec<String> {
+    let engine = &testbed.clients[index].engine;
+    let status = engine.get_status(testbed.now);
+    assert_eq!(status.alarms.contains(&Cue::MemberDropped), !status.lost_members.is_empty());
+    let get_name = |(_, user): &(_, UserId)| engine.get_member_name(*user).unwrap().to_string();
+    status.lost_members.iter().map(get_name).collect()
+}
+
+/// Returns how often the client sounded the member alarm, and the cue of a planned departure.
+fn count_member_cues(testbed: &Testbed, index: usize) -> [usize; 2] {
+    [Cue::MemberDropped, Cue::MemberLeft]
+        .map(|cue| testbed.clients[index].find_cue_times(cue).len())
+}
+
+fn power_off(testbed: &mut Testbed, index: usize) {
+    testbed.clients[index].engine.start_power_off(testbed.now);
+    testbed.clients[index].engine.release_talk(testbed.now);
+    while !testbed.clients[index].engine.is_power_off_complete(testbed.now) {
+        testbed.advance_millis(1);
+    }
+    testbed.set_link_state(index, LinkState::Down);
+}
+
+fn assert_both_warned(testbed: &Testbed) {
+    assert_eq!(list_lost_members(testbed, DRIVER), ["user-0"]);
+    assert_eq!(list_lost_members(testbed, SIGNALLER), ["user-1"]);
+}
+
+#[test]
+fn a_change_that_cuts_a_burst_sounds_the_alarm_although_another_speaker_remains() {
+    for operation in [
+        Operation::mute_user("user-0"),
+        Operation::join_channel("user-0", "crane", true),
+        Operation::move_user("user-0", "crane", "crew"),
+    ] {
+        let mut testbed = start_lift(3, 0);
+        testbed.apply_change([move_to_crane(THIRD)]);
+        testbed.press_talk(SIGNALLER);
+        testbed.advance_millis(1000);
+        testbed.apply_change([operation]);
+        assert_eq!(list_lost_members(&testbed, DRIVER), ["user-0"]);
+        testbed.advance_millis(5000);
+        assert_eq!(count_member_cues(&testbed, DRIVER), [2, 0]);
+    }
+}
+
+#[test]
+fn the_departure_of_the_last_other_speaker_sounds_the_alarm_only_in_a_channel_in_use() {
+    let departures: [fn(&mut Testbed); 4] = [
+        |testbed| power_off(testbed, SIGNALLER),
+        |testbed| testbed.apply_change([Operation::mute_user("user-0")]),
+        |testbed| testbed.apply_change([Operation::leave_channel("user-0", "crane")]),
+        |testbed| {
+            testbed.apply_change([RevokeHeadset { user: "user-0".into(), headset: 1 }.into()])
+        },
+    ];
+    for depart in departures {
+        for (pause_ms, expected) in [(2000, [2, 0]), (11_000, [0, 1])] {
+            let mut testbed = start_lift(2, 0);
+            testbed.send_burst(300);
+            testbed.advance_millis(pause_ms);
+            depart(&mut testbed);
+            testbed.advance_millis(5000);
+            assert_eq!(count_member_cues(&testbed, DRIVER), expected);
+        }
+    }
+}
+
+#[test]
+fn a_power_off_that_cuts_a_burst_sounds_the_alarm() {
+    let mut testbed = start_lift(3, 0);
+    testbed.apply_change([move_to_crane(THIRD)]);
+    testbed.press_talk(SIGNALLER);
+    testbed.advance_millis(1000);
+    power_off(&mut testbed, SIGNALLER);
+    testbed.advance_millis(1000);
+    assert_eq!(list_lost_members(&testbed, DRIVER), ["user-0"]);
+}
+
+#[test]
+fn a_relief_and_a_listeners_departure_give_one_cue_each() {
+    for offset_ms in (0..330).step_by(55) {
+        let mut testbed = start_lift(5, offset_ms);
+        testbed.apply_change(
+            ["user-3", "user-4"].map(|user| Operation::join_channel(user, "crane", true)),
+        );
+        testbed.press_talk(SIGNALLER);
+        testbed.advance_millis(1000);
+        power_off(&mut testbed, 3);
+        testbed.apply_change([Operation::leave_channel("user-4", "crane")]);
+        testbed.finish_burst(1000);
+        testbed
+            .apply_change([Operation::move_user("user-0", "crane", "crew"), move_to_crane(THIRD)]);
+        testbed.advance_millis(5000);
+        assert_eq!(count_member_cues(&testbed, DRIVER), [0, 3]);
+        assert_eq!(count_member_cues(&testbed, THIRD), [0, 0]);
+    }
+}
+
+#[test]
+fn a_second_headset_does_not_stand_in_for_the_first() {
+    let mut testbed = start_lift(2, 0);
+    testbed.add_second_headset(SIGNALLER);
+    testbed.set_link_state(SIGNALLER, LinkState::Down);
+    testbed.advance_millis(2000);
+    assert_eq!(list_lost_members(&testbed, DRIVER), ["user-0"]);
+    assert_eq!(testbed.get_alarms(2), []);
+}
+
+#[test]
+fn a_round_trip_of_600_ms_warns_both_ends_and_one_of_160_ms_does_not() {
+    for (delay_ms, expected) in
+        [(300.0, [vec![Cue::LinkLost], vec![Cue::MemberDropped]]), (80.0, [vec![], vec![]])]
+    {
+        let mut testbed = start_lift(2, 0);
+        testbed.clients[SIGNALLER].profile = create_clean_link(delay_ms);
+        for _ in 0..10 {
+            testbed.advance_millis(2000);
+            assert_eq!([SIGNALLER, DRIVER].map(|index| testbed.get_alarms(index)), expected);
+        }
+    }
+}
+
+#[test]
+fn speech_that_is_not_played_warns_both_ends_while_records_pass() {
+    for offset_ms in (0..330).step_by(30) {
+        let mut testbed = start_lift(2, offset_ms);
+        // Each frame expires before it could leave this earpiece.
+        testbed.clients[DRIVER].engine.set_device_delay(std::time::Duration::from_millis(400));
+        testbed.press_talk(SIGNALLER);
+        testbed.advance_millis(2000);
+        assert_eq!(testbed.clients[DRIVER].iter_played().count(), 0);
+        assert_both_warned(&testbed);
+    }
+}
+
+#[test]
+fn speech_that_is_two_thirds_lost_warns_both_ends_within_4_s() {
+    for offset_ms in (0..330).step_by(30) {
+        let mut testbed = start_lift(2, offset_ms);
+        testbed.press_talk(SIGNALLER);
+        for _ in 0..5 {
+            testbed.clients[DRIVER].downlink = LinkState::Down;
+            testbed.advance_millis(640);
+            testbed.clients[DRIVER].downlink = LinkState::Up;
+            testbed.advance_millis(160);
+        }
+        assert!(testbed.clients[DRIVER].iter_played().count() <= 200 / 3);
+        assert_both_warned(&testbed);
+    }
+}
+
+#[test]
+fn a_closed_gate_warns_both_ends() {
+    let mut testbed = start_lift(2, 0);
+    testbed.apply_change([Operation::mute_user("user-0")]);
+    testbed.clients[DRIVER].receives_messages = false;
+    testbed.apply_change([Operation::unmute_user("user-0")]);
+    testbed.advance_millis(1700);
+    assert_both_warned(&testbed);
+}
+
+#[test]
+fn a_joiner_is_warned_of_a_present_member_whose_records_never_arrive() {
+    let mut testbed = start_lift(3, 0);
+    testbed.clients[THIRD].receives_messages = false;
+    testbed.apply_change([move_to_crane(THIRD)]);
+    testbed.advance_millis(1700);
+    assert_eq!(list_lost_members(&testbed, DRIVER), ["user-2"]);
+}
+
+#[test]
+fn only_pairs_with_a_speaker_are_supervised_and_a_listener_is_named() {
+    let mut testbed = start_lift(4, 0);
+    // The fourth client has a speak right, and keeps `crew` selected.
+    testbed.apply_change([
+        Operation::join_channel("user-2", "crane", true),
+        Operation::join_channel("user-3", "crane", false),
+    ]);
+    let faults = DeviceFaults { is_microphone_lost: true, ..DeviceFaults::default() };
+    testbed.clients[THIRD].engine.set_device_faults(testbed.now, faults);
+    testbed.advance_millis(3000);
+    assert_eq!(count_member_cues(&testbed, DRIVER), [0, 0]);
+    testbed.set_link_state(THIRD, LinkState::Down);
+    testbed.advance_millis(2000);
+    assert_eq!(list_lost_members(&testbed, DRIVER), ["user-2"]);
+    assert_eq!(count_member_cues(&testbed, 3), [0, 0]);
+}
+
+#[test]
+fn a_restarted_headset_still_misses_a_lost_member_until_that_is_acknowledged() {
+    let mut testbed = start_lift(2, 0);
+    testbed.set_link_state(DRIVER, LinkState::Down);
+    testbed.set_link_state(SIGNALLER, LinkState::Down);
+    testbed.advance_millis(20_000);
+    for expected in [vec!["user-0"], vec![]] {
+        testbed.restart_client(DRIVER);
+        testbed.advance_millis(2000);
+        assert_eq!(list_lost_members(&testbed, DRIVER), expected);
+        testbed.clients[DRIVER].engine.acknowledge_alarms();
+        testbed.advance_millis(500);
+    }
+}
+
+#[test]
+fn a_restarted_headset_learns_of_a_power_off_that_it_missed() {
+    let mut testbed = start_lift(2, 0);
+    testbed.set_link_state(DRIVER, LinkState::Down);
+    power_off(&mut testbed, SIGNALLER);
+    testbed.advance_millis(20_000);
+    testbed.restart_client(DRIVER);
+    testbed.advance_millis(5000);
+    testbed.restart_client(SIGNALLER);
+    testbed.advance_millis(5000);
+    assert_eq!([SIGNALLER, DRIVER].map(|index| count_member_cues(&testbed, index)[0]), [0, 0]);
+}
+
+#[test]
+fn a_channel_at_or_over_the_headset_limit_alarms_only_for_a_lost_member() {
+    for (user_count, has_second_headset) in [(32, false), (32, true), (34, false)] {
+        let mut testbed = start_lift(user_count, 0);
+        testbed.apply_change((THIRD..user_count).map(move_to_crane));
+        if has_second_headset {
+            testbed.add_second_headset(THIRD);
+        }
+        testbed.advance_millis(4000);
+        assert!((0..user_count).all(|index| count_member_cues(&testbed, index) == [0, 0]));
+        testbed.set_link_state(SIGNALLER, LinkState::Down);
+        for _ in 0..3 {
+            testbed.advance_millis(2000);
+            assert!(
+                (DRIVER..user_count).all(|index| list_lost_members(&testbed, index) == ["user-0"])
+            );
+        }
+    }
+}
+
+#[test]
+fn records_of_100_channels_span_several_datagrams() {
+    let mut testbed = start_lift(2, 0);
+    testbed.apply_change((0..100).map(|index| format!("lift-{index}")).flat_map(|name| {
+        let joins = ["user-0", "user-1"].map(|user| Operation::join_channel(user, &name, false));
+        let channel = AddChannel { name, safety_critical: true, ..AddChannel::default() };
+        std::iter::once(channel.into()).chain(joins)
+    }));
+    let engine = &mut testbed.clients[SIGNALLER].engine;
+    engine.select_channel(engine.get_view().unwrap().channels[100].id).unwrap();
+    testbed.advance_millis(10_000);
+    assert_eq!([SIGNALLER, DRIVER].map(|index| count_member_cues(&testbed, index)), [[0, 0]; 2]);
+    testbed.set_link_state(SIGNALLER, LinkState::Down);
+    testbed.advance_millis(2000);
+    assert_eq!(list_lost_members(&testbed, DRIVER), ["user-0"; 2]);
+}
+
+#[test]
+fn the_link_alarm_sounds_while_pings_pass_and_messages_do_not() {
+    for (raises_emergency, deadline_ms) in [(true, 2000), (false, 12_000)] {
+        let mut testbed = Testbed::start(1);
+        testbed.clients[0].receives_messages = false;
+        if raises_emergency {
+            testbed.clients[0].engine.raise_emergency(testbed.now);
+        }
+        testbed.advance_millis(deadline_ms);
+        assert_eq!(testbed.get_alarms(0), [Cue::LinkLost]);
+        testbed.clients[0].receives_messages = true;
+        testbed.advance_millis(100);
+        assert_eq!(testbed.clients[0].find_cue_times(Cue::LinkRestored).len(), 1);
+    }
+}

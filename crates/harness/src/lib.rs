@@ -3,7 +3,7 @@
 //!
 //! 1. loads a [`Scenario`] with [`RunArgs::load_scenario`], builds its [`Population`], starts
 //!    `Population::nodes`, and submits [`Population::build_setup_changes`];
-//! 2. creates an [`Agent`], an engine and a [`network::WifiLink`] for each element of
+//! 2. creates an [`Agent`], an engine and a station of a [`network::WirelessNetwork`] for each of
 //!    [`RunArgs::build_agent_configs`], and waits until every engine is ready;
 //! 3. performs each [`Action`] of a [`ScenarioScheduler`], until `Action::Finish`;
 //! 4. completes the [`History`], and passes it to [`RunArgs::write_outputs`] or [`analyze`].

@@ -13,6 +13,12 @@ pub fn create_rng(seed: u64, purpose: &str, index: u64) -> SeededRng {
     SeededRng::seed_from_u64(mix(purpose.bytes().map(u64::from).fold(seed, mix), index))
 }
 
+/// Selects `percent` of any range of indexes, with little error and no fixed stride.
+pub(crate) fn is_in_share(seed: u64, purpose: &str, index: usize, percent: f64) -> bool {
+    let offset: f64 = create_rng(seed, purpose, 0).random();
+    (offset + index as f64 * std::f64::consts::GOLDEN_RATIO).fract() * 100.0 < percent
+}
+
 /// A log-normal distribution, given by its median and its 99th percentile.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct LogNormal {

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use quayvox_harness::network::{Endpoint, EndpointKind};
+use quayvox_harness::network::{
+    Endpoint, EndpointKind, NetworkConditions, WanQueues, WiredNetwork, WirelessNetwork,
+};
 use quayvox_harness::random::create_rng;
 use quayvox_harness::scenario::DiskMode;
 use quayvox_harness::scheduler::{ClusterStatus, HeadsetCommand, NodeCommand};
@@ -63,8 +65,15 @@ impl Cluster {
             server_count,
             headset_count,
         };
+        let conditions = Arc::new(NetworkConditions::new(scenario));
+        let wan_queues = WanQueues::new(scenario.cluster.sites);
         for site in 0..scenario.cluster.sites {
-            let network = Network::new(scenario, site, cluster.endpoints.clone());
+            let stations =
+                agents.iter().map(|agent| agent.station).filter(|station| station.site == site);
+            let wireless =
+                WirelessNetwork::new(cluster.now, conditions.clone(), scenario.seed, stations);
+            let wired = WiredNetwork::new(conditions.clone(), wan_queues.clone(), scenario.seed);
+            let network = Network::new(wired, wireless, cluster.endpoints.clone());
             let api_client =
                 ApiClient::new(cluster.get_api_client_id(site), scenario.cluster.control_nodes);
             let (controls, relays, headsets) = Default::default();
@@ -90,7 +99,7 @@ impl Cluster {
             let host = cluster.get_headset_id(agent.user_index);
             let headsets = &mut cluster.sites[agent.site].headsets;
             cluster.slots.push(Slot::Headset(headsets.len()));
-            headsets.push(HeadsetHost::new(host, *agent, &snapshot));
+            headsets.push(HeadsetHost::new(host, headsets.len(), *agent, &snapshot));
             let time = HarnessTime(rng.random_range(POWER_ON_US));
             cluster.schedule_event(time, host, HostEvent::Headset(HeadsetCommand::PowerOn.into()));
         }
@@ -115,7 +124,7 @@ impl Cluster {
 
     /// Returns a time step that about two WAN packets in a million would need less than.
     pub fn compute_time_step(&self) -> Duration {
-        let (conditions, site_count) = (&self.sites[0].network.conditions, self.sites.len());
+        let (conditions, site_count) = (&self.sites[0].network.wired.conditions, self.sites.len());
         let profiles = (0..site_count * site_count)
             .filter_map(|index| conditions.get_wan_profile(index / site_count, index % site_count));
         let delays = profiles.map(|profile| {

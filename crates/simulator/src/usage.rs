@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quayvox_harness::history::Traffic;
+use quayvox_harness::network::WirelessUsage;
 use quayvox_relay::Counters;
 use serde_json::{Map, Value, json};
 
@@ -11,18 +11,15 @@ use crate::site::Site;
 
 #[derive(Default)]
 pub struct Usage {
-    pub wifi: Traffic,
+    pub wireless: WirelessUsage,
     /// Added to the report.
     pub figures: Map<String, Value>,
 }
 
 impl Usage {
     pub fn measure(sites: &mut [Site], duration: Duration) -> Self {
-        let mut wifi = Traffic::default();
-        sites
-            .iter_mut()
-            .flat_map(|site| &mut site.headsets)
-            .for_each(|headset| wifi += headset.wifi.take_traffic());
+        let mut wireless = WirelessUsage::default();
+        sites.iter_mut().for_each(|site| wireless += site.network.wireless.take_usage());
         let relays: Vec<_> = sites.iter().flat_map(|site| &site.relays).collect();
         let controls: Vec<_> = sites.iter().flat_map(|site| &site.controls).collect();
         let processes = relays.iter().filter_map(|relay| relay.get_process());
@@ -35,7 +32,7 @@ impl Usage {
             ("relay_drops", counters.iter_drop_counts().collect()),
         ];
         Self {
-            wifi,
+            wireless,
             figures: figures.into_iter().map(|(key, value)| (key.into(), value)).collect(),
         }
     }

@@ -7,7 +7,9 @@ use quayvox_headset::{HeadsetConfig, RepairConfig};
 use quayvox_routing::{SiteId, Topology, UserId};
 use serde::{Deserialize, Serialize};
 
+use crate::network::StationSpec;
 use crate::population::{HEADSET_ID, Population};
+use crate::random::is_in_share;
 use crate::scenario::{PopulationConfig, Scenario};
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -15,6 +17,7 @@ pub struct AgentConfig {
     pub user_index: usize,
     pub user: UserId,
     pub site: usize,
+    pub station: StationSpec,
     pub seed: u64,
     pub population: PopulationConfig,
     pub repair: RepairConfig,
@@ -27,10 +30,18 @@ pub struct AgentConfig {
 impl AgentConfig {
     /// Returns the configuration of an agent that does not decode.
     pub fn new(scenario: &Scenario, population: &Population, user_index: usize) -> Self {
+        let (user, cellular) = (&population.users[user_index], scenario.network.cellular);
+        let cellular_percent = cellular.map_or(0.0, |config| config.headset_percent);
         Self {
             user_index,
-            user: population.users[user_index].id,
-            site: population.users[user_index].site,
+            user: user.id,
+            site: user.site,
+            station: StationSpec {
+                headset_index: user_index,
+                site: user.site,
+                access_point: user.access_point,
+                has_cellular: is_in_share(scenario.seed, "cellular", user_index, cellular_percent),
+            },
             seed: scenario.seed,
             population: scenario.population,
             repair: scenario.repair,

@@ -6,7 +6,8 @@ use super::statistics::{Distribution, PairCounts, compute_ratio};
 use super::totals::{Totals, get_timeline_step_s};
 use crate::history::{FaultTarget, HeadsetRecord, History};
 use crate::report::{
-    AudioCheck, EventReport, GroupReport, HarnessReport, OnTimePercent, Report, TimelineEntry,
+    AirtimePercent, AudioCheck, EventReport, GroupReport, HarnessReport, OnTimePercent, Report,
+    TimelineEntry,
 };
 use crate::time::{FRAME, HarnessTime};
 
@@ -18,7 +19,7 @@ const MIN_LISTENER_PAIR_COUNT: u64 = 1000;
 
 pub(super) fn build_report(index: &HistoryIndex, totals: Totals) -> Report {
     let history = index.history;
-    let (scenario, resources) = (&history.scenario, history.resources);
+    let (scenario, resources) = (&history.scenario, &history.resources);
     let [mut all_pairs, cross_site_pairs] = totals.by_relation;
     all_pairs += cross_site_pairs;
     let pair_count = all_pairs.total;
@@ -49,8 +50,13 @@ pub(super) fn build_report(index: &HistoryIndex, totals: Totals) -> Report {
         violations: totals.violations.get_counts(),
         violation_examples: totals.violations.get_examples(),
         changes: summarize_changes(index),
-        datagrams_per_pair: compute_ratio(resources.wifi.datagram_count, pair_count),
-        bytes_per_pair: compute_ratio(resources.wifi.byte_count, pair_count),
+        datagrams_per_pair: compute_ratio(resources.wireless.wifi.datagram_count, pair_count),
+        bytes_per_pair: compute_ratio(resources.wireless.wifi.byte_count, pair_count),
+        cellular_datagrams_per_pair: compute_ratio(
+            resources.wireless.cellular.datagram_count,
+            pair_count,
+        ),
+        airtime_percent: compute_airtime_percent(history),
         failover_count: count_in_measured_time(|headset| &headset.failovers),
         link_alarm_count: count_in_measured_time(|headset| &headset.link_alarms),
         roam_recovery_ms: totals.roam_recoveries.compute_quantiles(),
@@ -141,6 +147,14 @@ fn compute_on_time_percent(history: &History, totals: &Totals) -> OnTimePercent 
         first_frame: totals.first_frames.compute_percent(),
         last_frame: totals.last_frames.compute_percent(),
     }
+}
+
+fn compute_airtime_percent(history: &History) -> Option<AirtimePercent> {
+    let (airtimes_us, duration_s) =
+        (&history.resources.wireless.airtime_us, history.scenario.duration_s);
+    let percents = airtimes_us.iter().map(|&micros| (micros as f64 / 1e4 / duration_s).min(100.0));
+    let max = percents.clone().reduce(f64::max)?;
+    Some(AirtimePercent { mean: percents.sum::<f64>() / airtimes_us.len() as f64, max })
 }
 
 fn build_groups(index: &HistoryIndex, totals: &Totals) -> Vec<GroupReport> {

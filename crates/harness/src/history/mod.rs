@@ -18,6 +18,7 @@ pub use headset::{
 pub use merge::LoadRecord;
 
 pub use crate::network::Traffic;
+use crate::network::WirelessUsage;
 use crate::population::Population;
 use crate::scenario::Scenario;
 use crate::time::{HarnessTime, Interval};
@@ -193,10 +194,10 @@ pub struct UserState {
 }
 
 /// Totals over measured time.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Resources {
-    /// Both directions of every headset's link.
-    pub wifi: Traffic,
+    #[serde(flatten)]
+    pub wireless: WirelessUsage,
     /// The sum over all relays.
     pub relay_cpu_us: Option<u64>,
     /// The maximum over all relays.

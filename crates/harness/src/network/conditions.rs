@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::LinkProfile;
-use crate::scenario::{LinkKind, LinkOverride, PeerClass, Scenario};
+use crate::scenario::{AccessPointConfig, LinkKind, LinkOverride, PeerClass, Scenario};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum EndpointKind {
@@ -51,13 +51,14 @@ pub(crate) enum NetworkFault {
     Partition { site: usize, one_way: bool },
     PairPartition { sites: [usize; 2] },
     Split { site: usize },
+    Flood { site: usize, count: usize },
     Isolation { node_index: usize, from: PeerClass },
 }
 
 impl NetworkFault {
     fn blocks_packet(&self, source: Endpoint, destination: Endpoint) -> bool {
         match *self {
-            Self::Override { .. } => false,
+            Self::Override { .. } | Self::Flood { .. } => false,
             Self::Partition { site, one_way } => {
                 source.site != destination.site
                     && (source.site == site || (!one_way && destination.site == site))
@@ -83,7 +84,9 @@ impl NetworkFault {
 /// An immutable value; the scheduler issues a new one at each change.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NetworkConditions {
+    pub access_points: Option<AccessPointConfig>,
     wifi: Vec<LinkProfile>,
+    cellular: Vec<LinkProfile>,
     /// Indexed by source site, then destination site.
     wan: Vec<Vec<LinkProfile>>,
     faults: Vec<NetworkFault>,
@@ -97,31 +100,45 @@ impl NetworkConditions {
 
     /// Of two overrides of one key, the later one in `faults` applies.
     pub(crate) fn with_faults(scenario: &Scenario, faults: Vec<NetworkFault>) -> Self {
-        let build_profile = |kind, base, ends: [usize; 2]| {
-            LinkProfile::new(faults.iter().fold(base, |config, fault| match fault {
-                NetworkFault::Override { link, site, keys }
-                    if *link == kind && site.is_none_or(|site| ends.contains(&site)) =>
-                {
-                    keys.apply_to(config)
-                }
-                _ => config,
-            }))
+        let build_profile = |kind, ends: [usize; 2]| {
+            LinkProfile::new(faults.iter().fold(
+                scenario.network.get_link(kind),
+                |config, fault| match fault {
+                    NetworkFault::Override { link, site, keys }
+                        if *link == kind && site.is_none_or(|site| ends.contains(&site)) =>
+                    {
+                        keys.apply_to(config)
+                    }
+                    _ => config,
+                },
+            ))
         };
         let (network, site_count) = (scenario.network, scenario.cluster.sites);
         let build_wan_row = |source| {
             (0..site_count)
-                .map(|destination| build_profile(LinkKind::Wan, network.wan, [source, destination]))
+                .map(|destination| build_profile(LinkKind::Wan, [source, destination]))
                 .collect()
         };
-        let wifi = (0..site_count)
-            .map(|site| build_profile(LinkKind::Wifi, network.wifi, [site, site]))
-            .collect();
-        Self { wifi, wan: (0..site_count).map(build_wan_row).collect(), faults }
+        let [wifi, cellular] = [LinkKind::Wifi, LinkKind::Cellular]
+            .map(|kind| (0..site_count).map(|site| build_profile(kind, [site, site])).collect());
+        let wan = (0..site_count).map(build_wan_row).collect();
+        Self { access_points: network.access_points, wifi, cellular, wan, faults }
     }
 
     #[inline]
     pub fn get_wifi_profile(&self, site: usize) -> &LinkProfile {
         &self.wifi[site]
+    }
+
+    pub(super) fn get_cellular_profile(&self, site: usize) -> &LinkProfile {
+        &self.cellular[site]
+    }
+
+    /// `rank` is 0 for the site's fullest access point.
+    pub(super) fn is_flooded(&self, flooded_site: usize, rank: usize) -> bool {
+        self.faults.iter().any(|fault| {
+            matches!(*fault, NetworkFault::Flood { site, count } if site == flooded_site && rank < count)
+        })
     }
 
     /// Returns `None` within a site, where links are not impaired.

@@ -42,6 +42,23 @@ impl LinkProfile {
 #[derive(Clone, Debug, Default)]
 pub struct Arrivals([Option<HarnessTime>; 2]);
 
+impl Arrivals {
+    pub fn remove_duplicate(&mut self) {
+        self.0[1] = None;
+    }
+
+    /// Clones `packet` only if it arrives more than once.
+    pub fn pair_with_copies<T: Clone>(self, packet: T) -> impl Iterator<Item = (HarnessTime, T)> {
+        self.clone().zip(std::iter::repeat_n(packet, self.count()))
+    }
+}
+
+impl From<HarnessTime> for Arrivals {
+    fn from(time: HarnessTime) -> Self {
+        Self([Some(time), None])
+    }
+}
+
 impl Iterator for Arrivals {
     type Item = HarnessTime;
 
@@ -49,6 +66,12 @@ impl Iterator for Arrivals {
     fn next(&mut self) -> Option<HarnessTime> {
         self.0[0].take().or_else(|| self.0[1].take())
     }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Direction {
+    Uplink,
+    Downlink,
 }
 
 /// The state of the two-state Markov process of a bursty link.
@@ -83,6 +106,10 @@ impl Link {
         byte_count: usize,
     ) -> Arrivals {
         self.traffic += Traffic { datagram_count: 1, byte_count: byte_count as u64 };
+        self.draw_arrivals(now, profile)
+    }
+
+    pub(super) fn draw_arrivals(&mut self, now: HarnessTime, profile: &LinkProfile) -> Arrivals {
         if now < self.dead_until || self.draw_loss(now, &profile.config) {
             return Arrivals::default();
         }
@@ -104,7 +131,7 @@ impl Link {
         HarnessTime(now.0.saturating_add((delay_ms * 1e3) as u64))
     }
 
-    fn draw_loss(&mut self, now: HarnessTime, config: &LinkConfig) -> bool {
+    pub(super) fn draw_loss(&mut self, now: HarnessTime, config: &LinkConfig) -> bool {
         let parameters @ (loss_percent, burst_ms) = (config.loss_percent, config.loss_burst_ms);
         if burst_ms == 0.0 || loss_percent == 0.0 || loss_percent == 100.0 {
             self.outage = None;

@@ -12,7 +12,7 @@ pub use setup::ResolveIdsError;
 
 use crate::network::{Endpoint, EndpointKind};
 use crate::random::{SeededRng, create_rng};
-use crate::scenario::{ChannelGroup, NodeRole, Scenario, apportion_by_zipf};
+use crate::scenario::{AccessPointConfig, ChannelGroup, NodeRole, Scenario, apportion_by_zipf};
 
 /// The id of each online user's only headset.
 pub const HEADSET_ID: HeadsetId = HeadsetId(1);
@@ -43,6 +43,9 @@ pub struct UserSpec {
     pub id: UserId,
     pub name: String,
     pub site: usize,
+    /// Among the site's access points, of which 0 is the fullest.
+    #[serde(default)]
+    pub access_point: usize,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -80,11 +83,19 @@ impl Population {
             nodes: build_nodes(scenario),
             users: (1..)
                 .zip(user_sites)
-                .map(|(id, site)| UserSpec { id: UserId(id), name: format!("user-{id}"), site })
+                .map(|(id, site)| UserSpec {
+                    id: UserId(id),
+                    name: format!("user-{id}"),
+                    site,
+                    access_point: 0,
+                })
                 .collect(),
             online_count: config.online_users,
             channels: Vec::new(),
         };
+        if let Some(config) = scenario.network.access_points {
+            population.assign_access_points(config);
+        }
         for (index, group) in scenario.channel_groups.iter().enumerate() {
             population.add_group(
                 index,
@@ -101,6 +112,25 @@ impl Population {
             NodeRole::Relay => EndpointKind::Relay { node_index },
         };
         Endpoint { site: self.nodes[node_index].site, kind }
+    }
+
+    /// Returns the indexes of each access point's users.
+    pub fn iter_access_points(&self) -> impl Iterator<Item = std::ops::Range<usize>> {
+        let get_key = |user: &UserSpec| (user.site, user.access_point);
+        let cells = self.users[..self.online_count]
+            .chunk_by(move |user, next| get_key(user) == get_key(next));
+        cells.scan(0, |end, users| Some(std::mem::replace(end, *end + users.len())..*end))
+    }
+
+    fn assign_access_points(&mut self, config: AccessPointConfig) {
+        for users in
+            self.users[..self.online_count].chunk_by_mut(|user, next| user.site == next.site)
+        {
+            let count = (users.len() as f64 / config.headsets_per_access_point).ceil() as usize;
+            let sizes = apportion_by_zipf(users.len(), count, config.size_skew, 1);
+            let ranks = (0..).zip(sizes).flat_map(|(rank, size)| std::iter::repeat_n(rank, size));
+            users.iter_mut().zip(ranks).for_each(|(user, rank)| user.access_point = rank);
+        }
     }
 
     fn add_group(&mut self, group_index: usize, group: &ChannelGroup, rng: &mut SeededRng) {

@@ -36,6 +36,8 @@ pub struct Report {
     pub changes: ChangeReport,
     pub datagrams_per_pair: Option<f64>,
     pub bytes_per_pair: Option<f64>,
+    pub cellular_datagrams_per_pair: Option<f64>,
+    pub airtime_percent: Option<AirtimePercent>,
     pub failover_count: usize,
     pub link_alarm_count: usize,
     pub roam_recovery_ms: Option<Quantiles>,
@@ -72,6 +74,13 @@ pub struct Quantiles {
     pub p50: f64,
     pub p95: f64,
     pub p99: f64,
+    pub max: f64,
+}
+
+/// Over access points.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct AirtimePercent {
+    pub mean: f64,
     pub max: f64,
 }
 

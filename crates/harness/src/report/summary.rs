@@ -106,6 +106,22 @@ impl Report {
                 ),
             ),
             (
+                "Cellular per pair",
+                format_figures(
+                    2,
+                    &[(
+                        self.cellular_datagrams_per_pair.filter(|&count| count > 0.0),
+                        " datagrams",
+                    )],
+                ),
+            ),
+            (
+                "Airtime",
+                self.airtime_percent.map_or_else(String::new, |airtime| {
+                    format!("{:.1}% mean, {:.1}% max", airtime.mean, airtime.max)
+                }),
+            ),
+            (
                 "Relays",
                 format_figures(
                     2,

@@ -4,7 +4,7 @@ pub use quayvox_routing::Role as NodeRole;
 use serde::{Deserialize, Serialize};
 use toml::Table;
 
-use super::LinkConfig;
+use super::{LinkKind, LinkOverride};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(try_from = "EventTable", into = "EventTable")]
@@ -84,6 +84,13 @@ pub enum EventAction {
         for_s: f64,
         #[serde(flatten)]
         keys: LinkOverride,
+    },
+    /// The site's `count` fullest access points also send 5,000 datagrams of 200 bytes a second.
+    FloodAccessPoints {
+        site: usize,
+        #[serde(default = "get_default_count")]
+        count: usize,
+        for_s: f64,
     },
     KillRelay {
         site: usize,
@@ -209,13 +216,6 @@ pub struct UserEvent {
     pub for_s: f64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum LinkKind {
-    Wifi,
-    Wan,
-}
-
 /// The data directory at a restart. The runtime directory survives only with `Intact`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -246,30 +246,4 @@ pub enum PeerClass {
     Control,
     Relays,
     Headsets,
-}
-
-/// The link keys that a `set_network` event replaces.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct LinkOverride {
-    pub loss_percent: Option<f64>,
-    pub loss_burst_ms: Option<f64>,
-    pub delay_median_ms: Option<f64>,
-    pub delay_p99_ms: Option<f64>,
-    pub late_percent: Option<f64>,
-    pub late_extra_ms: Option<[f64; 2]>,
-    pub duplicate_percent: Option<f64>,
-}
-
-impl LinkOverride {
-    pub fn apply_to(&self, base: LinkConfig) -> LinkConfig {
-        LinkConfig {
-            loss_percent: self.loss_percent.unwrap_or(base.loss_percent),
-            loss_burst_ms: self.loss_burst_ms.unwrap_or(base.loss_burst_ms),
-            delay_median_ms: self.delay_median_ms.unwrap_or(base.delay_median_ms),
-            delay_p99_ms: self.delay_p99_ms.unwrap_or(base.delay_p99_ms),
-            late_percent: self.late_percent.unwrap_or(base.late_percent),
-            late_extra_ms: self.late_extra_ms.unwrap_or(base.late_extra_ms),
-            duplicate_percent: self.duplicate_percent.unwrap_or(base.duplicate_percent),
-        }
-    }
 }

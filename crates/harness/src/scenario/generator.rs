@@ -65,6 +65,7 @@ pub fn generate_small_scenario(seed: u64) -> Scenario {
         late_percent: 1.0,
         late_extra_ms: [20.0, choose_one(rng, [60.0, 500.0])],
         duplicate_percent: choose_one(rng, [0.1, 5.0]),
+        ..LinkConfig::default()
     };
     let routing_changes = [
         EventAction::MoveUsers {
@@ -100,7 +101,7 @@ pub fn generate_small_scenario(seed: u64) -> Scenario {
             mix_tick_ms: choose_one(rng, [2.5, 5.0, 10.0]),
         },
         channel_groups: vec![build_group("team", 2, 1.5), build_group("dispatch", 1, 0.5)],
-        network: NetworkConfig { wifi, wan },
+        network: NetworkConfig { wifi, wan, ..NetworkConfig::default() },
         repair: Default::default(),
         random_faults: Some(RandomFaults {
             mean_gap_s: choose_one(rng, [0.3, 0.7, 1.5]),

@@ -2,6 +2,7 @@
 
 mod event;
 mod generator;
+mod network;
 mod overrides;
 mod shares;
 #[cfg(test)]
@@ -11,11 +12,12 @@ mod validation;
 use quayvox_headset::RepairConfig;
 use serde::{Deserialize, Serialize};
 
-pub use event::{
-    ControlTarget, DiskMode, Event, EventAction, LinkKind, LinkOverride, NodeRole, PeerClass,
-    UserEvent,
-};
+pub use event::{ControlTarget, DiskMode, Event, EventAction, NodeRole, PeerClass, UserEvent};
 pub use generator::{RandomFaults, generate_small_scenario};
+pub use network::{
+    AccessCategory, AccessPointConfig, CellularConfig, LinkConfig, LinkKind, LinkOverride,
+    NetworkConfig,
+};
 pub(crate) use shares::apportion_by_zipf;
 
 #[derive(Debug, thiserror::Error)]
@@ -117,28 +119,6 @@ pub struct ChannelGroup {
 
 fn get_default_max_overlap() -> usize {
     3
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct NetworkConfig {
-    pub wifi: LinkConfig,
-    pub wan: LinkConfig,
-}
-
-/// The impairments of one direction of a link.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct LinkConfig {
-    pub loss_percent: f64,
-    /// The mean length of an outage; 0 means independent loss.
-    pub loss_burst_ms: f64,
-    pub delay_median_ms: f64,
-    /// 0 means a constant delay.
-    pub delay_p99_ms: f64,
-    pub late_percent: f64,
-    pub late_extra_ms: [f64; 2],
-    pub duplicate_percent: f64,
 }
 
 impl Scenario {

@@ -6,7 +6,8 @@ use std::ops::RangeInclusive;
 use quayvox_protocol::datagram::MAX_CLOCK_DRIFT_PPM;
 
 use super::{
-    ChannelGroup, Event, EventAction, LinkConfig, LinkKind, NodeRole, Scenario, ScenarioError,
+    AccessPointConfig, ChannelGroup, Event, EventAction, LinkConfig, LinkKind, NodeRole, Scenario,
+    ScenarioError,
 };
 
 const MAX_SECONDS: f64 = 7.0 * 86_400.0;
@@ -52,7 +53,31 @@ impl Section {
         self.check_range(key, value, 0.0..=MAX_SECONDS)
     }
 
-    fn check_link(&self, link: LinkConfig) -> Validation {
+    fn check_access_points(&self, config: AccessPointConfig) -> Validation {
+        let mean_size = config.headsets_per_access_point;
+        self.check_range("headsets_per_access_point", mean_size, 1.0..=MAX_USERS as f64)?;
+        self.check_range("size_skew", config.size_skew, 0.0..=MAX_SKEW)?;
+        self.check_range("mcs[0]", config.mcs[0], 0..=7)?;
+        self.check_range("mcs[1]", config.mcs[1], config.mcs[0]..=7)?;
+        self.check_range("frame_error_percent", config.frame_error_percent, 0.0..=100.0)?;
+        self.check_range("bulk_upload_percent", config.bulk_upload_percent, 0.0..=100.0)?;
+        self.check_range("weak_headset_percent", config.weak_headset_percent, 0.0..=100.0)?;
+        self.check_range("hidden_groups", config.hidden_groups, 1..=64)?;
+        self.check_range(
+            "power_save_timeout_ms",
+            config.power_save_timeout_ms,
+            0.0..=MAX_MILLISECONDS,
+        )?;
+        self.check_range("dtim_period", config.dtim_period, 1..=255)
+    }
+
+    fn check_link(&self, kind: LinkKind, link: LinkConfig) -> Validation {
+        if link.capacity_mbit_s != 0.0 {
+            let (key, value) = ("capacity_mbit_s", link.capacity_mbit_s);
+            self.require(kind == LinkKind::Wan, key, "0 except on the WAN", value)?;
+            self.check_range(key, value, 0.001..=1e6)?;
+        }
+        self.check_range("queue_ms", link.queue_ms, 0.0..=MAX_MILLISECONDS)?;
         let [late_minimum, late_maximum] = link.late_extra_ms;
         self.check_range("loss_percent", link.loss_percent, 0.0..=100.0)?;
         self.check_range("late_percent", link.late_percent, 0.0..=100.0)?;
@@ -83,8 +108,16 @@ impl Scenario {
         root.check_range("cluster.relays_per_site", self.cluster.relays_per_site, 1..=1000)?;
         root.check_range("cluster.control_nodes", self.cluster.control_nodes, 1..=9)?;
         self.validate_population()?;
-        Section("network.wifi.".into()).check_link(self.network.wifi)?;
-        Section("network.wan.".into()).check_link(self.network.wan)?;
+        Section("network.wifi.".into()).check_link(LinkKind::Wifi, self.network.wifi)?;
+        Section("network.wan.".into()).check_link(LinkKind::Wan, self.network.wan)?;
+        if let Some(config) = self.network.access_points {
+            Section("network.access_points.".into()).check_access_points(config)?;
+        }
+        if let Some(config) = self.network.cellular {
+            let section = Section("network.cellular.".into());
+            section.check_range("headset_percent", config.headset_percent, 0.0..=100.0)?;
+            section.check_link(LinkKind::Cellular, config.link)?;
+        }
         root.check_range("the number of channel_groups", self.channel_groups.len(), 1..=64)?;
         for (index, group) in self.channel_groups.iter().enumerate() {
             self.validate_group(index, group)?;
@@ -171,10 +204,17 @@ impl Scenario {
                 (None, Some(users.for_s))
             }
             SetNetwork { link, site, for_s, keys } => {
-                let base =
-                    if link == LinkKind::Wifi { self.network.wifi } else { self.network.wan };
+                let is_present = link != LinkKind::Cellular || self.network.cellular.is_some();
+                section.require(
+                    is_present,
+                    "link",
+                    "wifi or wan without [network.cellular]",
+                    link,
+                )?;
+                let base = self.network.get_link(link);
                 // A median above the inherited delay_p99_ms gives a constant delay.
-                section.check_link(keys.apply_to(LinkConfig { delay_p99_ms: 0.0, ..base }))?;
+                section
+                    .check_link(link, keys.apply_to(LinkConfig { delay_p99_ms: 0.0, ..base }))?;
                 (site, Some(for_s))
             }
             KillRelay { site, for_s, .. } | DrainRelay { site, for_s } => (Some(site), for_s),
@@ -194,6 +234,7 @@ impl Scenario {
                 (Some(site), Some(for_s))
             }
             PauseRelay { site, for_s }
+            | FloodAccessPoints { site, for_s, .. }
             | SplitSite { site, for_s }
             | PartitionSite { site, for_s, .. }
             | IsolateRelay { site, for_s, .. } => (Some(site), Some(for_s)),

@@ -44,7 +44,7 @@ pub enum HeadsetCommand {
     PowerOff,
     /// The executor creates a new engine, at `Agent::get_local_time`.
     PowerOn,
-    /// The executor calls `WifiLink::start_roam`, and gives the headset a new source address.
+    /// The executor calls `WirelessNetwork::start_roam`, and gives the headset a new source address.
     Roam { until: HarnessTime },
 }
 

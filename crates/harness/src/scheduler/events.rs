@@ -86,6 +86,9 @@ impl ScenarioScheduler {
             PartitionSites { site, other_site, for_s } => {
                 plan_network(NetworkFault::PairPartition { sites: [site, other_site] }, for_s)
             }
+            FloodAccessPoints { site, count, for_s } => {
+                plan_network(NetworkFault::Flood { site, count }, for_s)
+            }
             SplitSite { site, for_s } => plan_network(NetworkFault::Split { site }, for_s),
             SlowRelay { site, for_s, pause_ms, period_ms } => {
                 let [pause, period] =
@@ -171,7 +174,9 @@ impl ScenarioScheduler {
                     NetworkFault::PairPartition { sites } => {
                         sites.map(|site| FaultTarget::Site { site }).into()
                     }
-                    NetworkFault::Split { site } => vec![FaultTarget::Site { site }],
+                    NetworkFault::Split { site } | NetworkFault::Flood { site, .. } => {
+                        vec![FaultTarget::Site { site }]
+                    }
                     _ => vec![FaultTarget::Links],
                 };
                 let records = targets.into_iter().map(|target| FaultRecord { interval, target });

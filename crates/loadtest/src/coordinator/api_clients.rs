@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use quayvox_api::types::ChangeRequest;
 use quayvox_api::{Client, ClientConfig, RequestError};
-use quayvox_harness::network::{Endpoint, EndpointKind, NetworkConditions};
+use quayvox_harness::network::{Endpoint, EndpointKind, NetworkConditions, WanQueues};
 use quayvox_harness::scheduler::{self, ChangeOutcome};
 use quayvox_harness::{Population, Scenario};
 use quayvox_routing::{Revision, Topology};
@@ -34,6 +34,7 @@ impl ApiClients {
         scenario: &Scenario,
         population: &Population,
         topology: &Topology,
+        wan_queues: &WanQueues,
         clock: &HarnessClock,
     ) -> anyhow::Result<Self> {
         let create_client = |addresses| Client::new(ClientConfig { addresses, ..config.clone() });
@@ -52,6 +53,7 @@ impl ApiClients {
                     server: population.get_node_endpoint(node_index),
                     server_address,
                     conditions: conditions.subscribe(),
+                    wan_queues: wan_queues.clone(),
                     clock: clock.clone(),
                     seed: scenario.seed,
                 };

@@ -123,6 +123,7 @@ fn configure_workers(
         let request = Request::Configure {
             nodes: nodes.to_vec(),
             conditions: conditions.clone(),
+            wan_queues: workers.wan_queues.clone(),
             seed: scenario.seed,
             tunnel_layout: create_layout(worker_index).map(Arc::new),
         };

@@ -18,7 +18,7 @@ use quayvox_api::Client;
 use quayvox_cluster::write_cluster_file;
 use quayvox_harness::history::FinalState;
 use quayvox_harness::population::ChannelSpec;
-use quayvox_harness::scenario::{EventAction, LinkConfig, LinkKind};
+use quayvox_harness::scenario::{Event, EventAction, LinkConfig, LinkKind};
 use quayvox_harness::{History, Population, RunArgs, Scenario, ScenarioScheduler};
 
 use self::api_clients::ApiClients;
@@ -72,10 +72,10 @@ pub async fn coordinate_run(
     scenario: &Scenario,
     options: &LoadtestOptions,
 ) -> anyhow::Result<History> {
-    check_scenario(scenario, options.cluster.is_some())?;
+    check_scenario(scenario, options)?;
     let clock = HarnessClock::new();
     let mut population = Population::new(scenario);
-    let mut workers = WorkerGroup::connect(options, &clock).await?;
+    let mut workers = WorkerGroup::connect(options, &clock, scenario.cluster.sites).await?;
     let cluster_file = match &options.cluster {
         Some(path) => deployment::adopt_cluster(path, scenario, &mut population, &workers).await?,
         None => deployment::start_cluster(scenario, &population, &mut workers).await?,
@@ -85,20 +85,33 @@ pub async fn coordinate_run(
     let config = cluster_file.to_client_config();
     let client = Client::new(config.clone())?;
     let topology = create_population(&client, &mut population).await?;
-    let core_count = count_cores() * workers.get_worker_count();
+    let mut core_count = count_cores() * workers.get_worker_count();
+    let has_access_points = scenario.network.access_points.is_some();
+    if has_access_points {
+        // The headsets of one access point share a thread.
+        core_count = core_count.min(population.iter_access_points().count());
+    }
     let decode_percent = compute_decode_percent(&population, core_count);
     let agents = options.run.build_agent_configs(scenario, &population, decode_percent)?;
     let headsets = enrol_headsets(&client, &population, agents).await?;
 
     eprintln!("Connecting {} headsets", headsets.len());
     let placement = Placement::new(&population, workers.get_worker_count());
-    let user_workers = placement.assign_users(&population, &topology);
+    let mut user_workers = placement.assign_users(&population, &topology);
+    if has_access_points {
+        for users in population.iter_access_points() {
+            let worker_index = user_workers[users.start];
+            user_workers[users].fill(worker_index);
+        }
+    }
     workers.distribute_items(headsets, &user_workers, |headsets| Request::StartHeadsets {
         topology: topology.clone(),
         headsets,
     });
     wait_until_connected(&mut workers, population.online_count).await?;
-    let clients = ApiClients::connect(&config, scenario, &population, &topology, &clock).await?;
+    let clients =
+        ApiClients::connect(&config, scenario, &population, &topology, &workers.wan_queues, &clock)
+            .await?;
     if let Some(path) = &options.write_cluster {
         write_cluster_file(&cluster_file, path)?;
     }
@@ -122,8 +135,16 @@ pub async fn coordinate_run(
 }
 
 /// Refuses what this run cannot inject.
-fn check_scenario(scenario: &Scenario, is_cluster_external: bool) -> anyhow::Result<()> {
+fn check_scenario(scenario: &Scenario, options: &LoadtestOptions) -> anyhow::Result<()> {
     use EventAction::*;
+    let is_cluster_external = options.cluster.is_some();
+    let limits_wan = |event: &Event| matches!(event.action, SetNetwork { keys, .. } if keys.capacity_mbit_s.is_some());
+    let has_wan_queue =
+        scenario.network.wan.capacity_mbit_s > 0.0 || scenario.events.iter().any(limits_wan);
+    ensure!(
+        !has_wan_queue || options.worker_count.is_none_or(|count| count.get() == 1),
+        "capacity_mbit_s needs a run on one machine, because workers cannot share a queue"
+    );
     ensure!(
         !is_cluster_external || scenario.network.wan == LinkConfig::default(),
         "--cluster cannot impair the links between existing servers; remove [network.wan]"
@@ -137,7 +158,8 @@ fn check_scenario(scenario: &Scenario, is_cluster_external: bool) -> anyhow::Res
                 | MuteUsers(_)
                 | RestartHeadsets(_)
                 | RoamHeadsets(_)
-                | SetNetwork { link: LinkKind::Wifi, .. }
+                | FloodAccessPoints { .. }
+                | SetNetwork { link: LinkKind::Wifi | LinkKind::Cellular, .. }
         );
         ensure!(
             needs_no_server || !is_cluster_external,

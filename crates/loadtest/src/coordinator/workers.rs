@@ -3,6 +3,7 @@
 use std::net::Ipv4Addr;
 
 use anyhow::{Context, bail};
+use quayvox_harness::network::WanQueues;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 use super::LoadtestOptions;
@@ -19,6 +20,8 @@ enum WorkerLink {
 pub struct WorkerGroup {
     links: Vec<WorkerLink>,
     responses: UnboundedReceiver<(usize, Response)>,
+    /// A local worker shares them with the coordinator.
+    pub wan_queues: WanQueues,
     /// The latest status of each worker.
     pub statuses: Vec<PoolStatus>,
     /// One message for each server that ended by itself.
@@ -26,7 +29,11 @@ pub struct WorkerGroup {
 }
 
 impl WorkerGroup {
-    pub async fn connect(options: &LoadtestOptions, clock: &HarnessClock) -> anyhow::Result<Self> {
+    pub async fn connect(
+        options: &LoadtestOptions,
+        clock: &HarnessClock,
+        site_count: usize,
+    ) -> anyhow::Result<Self> {
         let (sender, responses) = unbounded_channel();
         let create_sender = |worker_index| ResponseSender { worker_index, sender: sender.clone() };
         let mut links = Vec::new();
@@ -44,7 +51,13 @@ impl WorkerGroup {
             links.push(WorkerLink::Local(worker));
         }
         let statuses = vec![PoolStatus::default(); links.len()];
-        Ok(Self { links, responses, statuses, node_exits: Vec::new() })
+        Ok(Self {
+            links,
+            responses,
+            wan_queues: WanQueues::new(site_count),
+            statuses,
+            node_exits: Vec::new(),
+        })
     }
 
     pub fn get_worker_count(&self) -> usize {

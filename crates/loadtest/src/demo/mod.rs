@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use quayvox_api::types::ChangeRequest;
 use quayvox_api::{Client, ClusterFile};
-use quayvox_harness::network::NetworkConditions;
+use quayvox_harness::network::{NetworkConditions, WanQueues};
 use quayvox_harness::{AgentConfig, Population, Scenario};
 use quayvox_routing::operation::RevokeHeadset;
 use quayvox_routing::{Change, Snapshot};
@@ -58,6 +58,7 @@ impl DemoCrews {
             clock: HarnessClock::new(),
             addresses: Arc::new(AddressTable::new(nodes)),
             conditions: Arc::new(NetworkConditions::new(&scenario)),
+            wan_queues: WanQueues::new(scenario.cluster.sites),
             seed: scenario.seed,
             tunnel_layout: None,
         };

@@ -23,7 +23,7 @@ const STATUS_INTERVAL: Duration = Duration::from_millis(250);
 const MIX_TICK_SLACK: Duration = Duration::from_millis(30);
 /// After a longer lag, all due timers run once at the present time, as on a stalled device. Replaying
 /// them would send NACKs and probes for a period that has passed. See `journal/host-stall.md`.
-const MAX_TIMER_LAG: Duration = Duration::from_millis(100);
+pub const MAX_TIMER_LAG: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy)]
 pub enum DeviceCommand {
@@ -39,6 +39,8 @@ pub enum Input {
     Boot,
     /// Ends a roam, on a new socket.
     Rebind,
+    /// Only runs the timers that are due.
+    Timer,
     Command(DeviceCommand),
     Datagram {
         source: SocketAddr,
@@ -150,7 +152,7 @@ impl Device {
                     self.handle_command(HeadsetCommand::StartBurst { channel, start, frame_count });
                 }
             }
-            (_, None) => {}
+            (Input::Timer, _) | (_, None) => {}
         }
         self.drain_stack(radio);
         self.publish_status();

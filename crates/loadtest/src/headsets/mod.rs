@@ -4,6 +4,7 @@ mod device;
 mod radio;
 mod shard;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32};
@@ -18,6 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use self::device::Device;
 use self::shard::{Shard, ShardCommand};
+use crate::expected_load::IDLE_HEADSET_WEIGHT;
 use crate::network::Tunnel;
 use crate::threads::CommandThread;
 use crate::worker::{Environment, RunEvent, WorkerRecord};
@@ -26,6 +28,8 @@ use crate::worker::{Environment, RunEvent, WorkerRecord};
 const DESCRIPTORS_PER_NODE: usize = 3;
 /// Descriptors that a process needs besides those of its headsets and nodes.
 const RESERVED_DESCRIPTOR_COUNT: usize = 512;
+/// A decoded pair costs as much CPU time as this many others.
+const DECODED_PAIR_WEIGHT: f64 = 7.0;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct HeadsetSpec {
@@ -35,6 +39,14 @@ pub struct HeadsetSpec {
     pub tls: TlsCredentials,
     /// The frames that the headset is expected to play.
     pub pairs_per_s: f64,
+}
+
+impl HeadsetSpec {
+    /// Returns the number of pairs per second that cost as much CPU time as this headset.
+    pub fn compute_weight(&self) -> f64 {
+        let pair_weight = if self.agent.is_decoding { DECODED_PAIR_WEIGHT } else { 1.0 };
+        IDLE_HEADSET_WEIGHT + pair_weight * self.pairs_per_s
+    }
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -55,8 +67,8 @@ struct DeviceStatus {
 
 pub struct HeadsetPool {
     threads: Vec<CommandThread<ShardCommand>>,
-    /// From a user index to an index into `statuses`; devices go to the threads round-robin.
-    device_indexes: FxHashMap<usize, usize>,
+    /// From a user index to the indexes of a thread and of one of its devices.
+    device_indexes: FxHashMap<usize, (usize, usize)>,
     statuses: Vec<Arc<DeviceStatus>>,
 }
 
@@ -65,7 +77,7 @@ impl HeadsetPool {
     pub fn start(
         environment: &Environment,
         topology: &Arc<Topology>,
-        mut specs: Vec<HeadsetSpec>,
+        specs: Vec<HeadsetSpec>,
         thread_cpus: Vec<Vec<usize>>,
     ) -> anyhow::Result<Self> {
         let descriptor_limit = raise_file_limit()?;
@@ -85,14 +97,14 @@ impl HeadsetPool {
         };
         let thread_count = thread_cpus.len();
         let mut device_lists: Vec<Vec<Device>> = (0..thread_count).map(|_| Vec::new()).collect();
-        // Decoding and busy headsets cost several times more, so each thread gets an equal share.
-        specs.sort_by_key(|spec| (spec.agent.is_decoding, spec.pairs_per_s as u64));
-        for (index, spec) in specs.into_iter().enumerate() {
-            let status = Arc::<DeviceStatus>::default();
-            pool.device_indexes.insert(spec.agent.user_index, index);
+        let has_access_points = environment.conditions.access_points.is_some();
+        let thread_indexes = assign_threads(&specs, thread_count, has_access_points);
+        for (spec, thread_index) in specs.into_iter().zip(thread_indexes) {
+            let (status, devices) =
+                (Arc::<DeviceStatus>::default(), &mut device_lists[thread_index]);
+            pool.device_indexes.insert(spec.agent.user_index, (thread_index, devices.len()));
             pool.statuses.push(status.clone());
-            let device = Device::new(index / thread_count, spec, topology.clone(), status);
-            device_lists[index % thread_count].push(device);
+            devices.push(Device::new(devices.len(), spec, topology.clone(), status));
         }
         for (thread_index, (devices, cpus)) in device_lists.into_iter().zip(thread_cpus).enumerate()
         {
@@ -110,9 +122,8 @@ impl HeadsetPool {
     }
 
     pub fn send_command(&self, user_index: usize, command: DeviceCommand) {
-        let (index, thread_count) = (self.device_indexes[&user_index], self.threads.len());
-        self.threads[index % thread_count]
-            .send_command(ShardCommand::Device { index: index / thread_count, command });
+        let (thread_index, index) = self.device_indexes[&user_index];
+        self.threads[thread_index].send_command(ShardCommand::Device { index, command });
     }
 
     pub fn send_event(&self, event: &RunEvent) {
@@ -134,4 +145,32 @@ impl HeadsetPool {
     pub fn finish_run(self) -> WorkerRecord {
         self.threads.into_iter().map(CommandThread::finish_run).sum()
     }
+}
+
+/// Returns each headset's thread index. Headsets, or else whole access points, go to the thread with
+/// the least weight, the heaviest first.
+fn assign_threads(
+    specs: &[HeadsetSpec],
+    thread_count: usize,
+    has_access_points: bool,
+) -> Vec<usize> {
+    let mut units = BTreeMap::<_, (f64, Vec<usize>)>::new();
+    for (index, spec) in specs.iter().enumerate() {
+        let station = spec.agent.station;
+        let key = (station.site, if has_access_points { station.access_point } else { index });
+        let (weight, indexes) = units.entry(key).or_default();
+        *weight += spec.compute_weight();
+        indexes.push(index);
+    }
+    let mut units = Vec::from_iter(units.into_values());
+    units.sort_by(|(weight, _), (other, _)| other.total_cmp(weight));
+    let (mut thread_indexes, mut weights) = (vec![0; specs.len()], vec![0.0; thread_count]);
+    for (weight, indexes) in units {
+        let lightest = (0..thread_count)
+            .min_by_key(|&index| weights[index] as u64)
+            .expect("thread_count is not zero");
+        weights[lightest] += weight;
+        indexes.into_iter().for_each(|index| thread_indexes[index] = lightest);
+    }
+    thread_indexes
 }

@@ -3,50 +3,64 @@
 //! An engine sees each relay's advertised address, but its datagrams go straight to the relay's own
 //! socket. So the WAN, partitions and isolations are applied here too, in place of the proxy.
 
+use std::collections::VecDeque;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
-use quayvox_harness::history::Traffic;
-use quayvox_harness::network::{Endpoint, EndpointKind, WifiLink};
+use quayvox_harness::network::{
+    Direction, Endpoint, EndpointKind, Interface, WiredNetwork, WirelessDatagram, WirelessNetwork,
+};
 use quayvox_harness::{AgentConfig, HarnessTime, TimerQueue};
 
-use crate::network::{AddressTable, NodeAddresses, WiredPaths};
+use crate::network::{AddressTable, NodeAddresses};
 use crate::worker::Environment;
 
-pub struct Uplink {
+#[derive(Clone)]
+pub struct Datagram {
     pub device_index: usize,
-    pub destination: SocketAddr,
+    pub relay_address: SocketAddr,
     pub payload: Box<[u8]>,
+}
+
+/// A datagram that waits to enter a shared queue, which takes its inputs in time order.
+enum Transit {
+    ToAccessPoint(WirelessDatagram<Datagram>),
+    ToWan(Datagram),
 }
 
 pub struct Radio {
     pub local_ip: IpAddr,
-    pub paths: WiredPaths,
+    pub wired: WiredNetwork,
+    pub wireless: WirelessNetwork<Datagram>,
     /// Datagrams that wait for their link delay to pass.
-    pub uplinks: TimerQueue<Uplink>,
+    pub uplinks: TimerQueue<Datagram>,
+    downlinks: VecDeque<(HarnessTime, Datagram)>,
+    transits: TimerQueue<Transit>,
     addresses: Arc<AddressTable>,
     /// Indexed by device.
-    links: Vec<(Endpoint, WifiLink)>,
+    endpoints: Vec<Endpoint>,
 }
 
 impl Radio {
     pub fn new<'a>(
         environment: &Environment,
-        agents: impl Iterator<Item = &'a AgentConfig>,
+        agents: impl Iterator<Item = &'a AgentConfig> + Clone,
     ) -> Self {
-        let create_link = |agent: &AgentConfig| {
-            let endpoint = Endpoint {
-                site: agent.site,
-                kind: EndpointKind::Headset { user_index: agent.user_index },
-            };
-            (endpoint, WifiLink::new(environment.seed, agent.user_index))
+        let Environment { clock, addresses, conditions, seed, .. } = environment;
+        let stations = agents.clone().map(|agent| agent.station);
+        let get_endpoint = |agent: &AgentConfig| Endpoint {
+            site: agent.site,
+            kind: EndpointKind::Headset { user_index: agent.user_index },
         };
         Self {
-            local_ip: environment.addresses.get_client_ip(),
-            paths: WiredPaths::new(environment.conditions.clone(), environment.seed),
+            local_ip: addresses.get_client_ip(),
+            wired: environment.create_wired_network(),
+            wireless: WirelessNetwork::new(clock.get_time(), conditions.clone(), *seed, stations),
             uplinks: TimerQueue::new(),
-            addresses: environment.addresses.clone(),
-            links: agents.map(create_link).collect(),
+            downlinks: VecDeque::new(),
+            transits: TimerQueue::new(),
+            addresses: addresses.clone(),
+            endpoints: agents.map(get_endpoint).collect(),
         }
     }
 
@@ -54,50 +68,90 @@ impl Radio {
         &mut self,
         device_index: usize,
         sent_at: HarnessTime,
-        destination: SocketAddr,
+        relay_address: SocketAddr,
         payload: &[u8],
     ) {
-        let relay = self.find_relay(device_index, destination);
-        let (headset, link) = &mut self.links[device_index];
-        let profile = self.paths.conditions.get_wifi_profile(headset.site);
-        let length = payload.len();
-        for time in link.uplink.transmit_packet(sent_at, profile, length) {
-            for arrival in self.paths.transmit_packet(time, *headset, relay.endpoint, length) {
-                let (destination, payload) = (relay.bound, payload.into());
-                self.uplinks.push(arrival, Uplink { device_index, destination, payload });
-            }
-        }
+        let datagram = Datagram { device_index, relay_address, payload: payload.into() };
+        self.send_wireless(sent_at, Direction::Uplink, datagram);
     }
 
-    /// Calls `deliver_datagram` with each arrival time, and the source that the engine expects.
     pub fn impair_downlink(
         &mut self,
         device_index: usize,
         sent_at: HarnessTime,
         source: SocketAddr,
-        length: usize,
-        mut deliver_datagram: impl FnMut(HarnessTime, SocketAddr),
+        payload: &[u8],
     ) {
-        let relay = self.find_relay(device_index, source);
-        let (headset, link) = &mut self.links[device_index];
-        for time in self.paths.transmit_packet(sent_at, relay.endpoint, *headset, length) {
-            let profile = self.paths.conditions.get_wifi_profile(headset.site);
-            for arrival in link.downlink.transmit_packet(time, profile, length) {
-                deliver_datagram(arrival, relay.advertised);
-            }
+        let (relay, headset) =
+            (self.find_relay(device_index, source), self.endpoints[device_index]);
+        for time in self.wired.transmit_packet(sent_at, relay.endpoint, headset, payload.len()) {
+            let datagram =
+                Datagram { device_index, relay_address: relay.advertised, payload: payload.into() };
+            self.send_wireless(time, Direction::Downlink, datagram);
         }
     }
 
-    /// Returns the traffic of all links since the previous call.
-    pub fn take_traffic(&mut self) -> Traffic {
-        let mut total = Traffic::default();
-        self.links.iter_mut().for_each(|(_, link)| total += link.take_traffic());
-        total
+    /// Advances until a datagram has crossed a downlink, or else to `until`. Returns the datagram with
+    /// its arrival time, which may be after `until`.
+    pub fn poll_downlink(&mut self, until: HarnessTime) -> Option<(HarnessTime, Datagram)> {
+        while self.downlinks.is_empty() {
+            let step_end = self.transits.peek_deadline().map_or(until, |time| time.min(until));
+            if !self.try_forward_arrival(step_end) {
+                match self.transits.pop_due(until)? {
+                    (time, Transit::ToAccessPoint(datagram)) => {
+                        self.wireless.send_datagram(time, datagram)
+                    }
+                    (time, Transit::ToWan(datagram)) => self.send_wired(time, datagram),
+                }
+            }
+        }
+        self.downlinks.pop_front()
+    }
+
+    fn send_wireless(&mut self, time: HarnessTime, direction: Direction, datagram: Datagram) {
+        let datagram = WirelessDatagram {
+            station_index: datagram.device_index,
+            interface: Interface::Wifi,
+            direction,
+            byte_count: datagram.payload.len(),
+            payload: datagram,
+        };
+        if self.wireless.has_access_points() {
+            return self.transits.push(time, Transit::ToAccessPoint(datagram));
+        }
+        self.wireless.send_datagram(time, datagram);
+        while self.try_forward_arrival(time) {}
+    }
+
+    fn try_forward_arrival(&mut self, until: HarnessTime) -> bool {
+        let Some((time, arrival)) = self.wireless.poll_arrival(until) else { return false };
+        let datagram @ Datagram { device_index, relay_address, .. } = arrival.payload;
+        if arrival.direction == Direction::Downlink {
+            self.downlinks.push_back((time, datagram));
+        } else if self.find_relay(device_index, relay_address).endpoint.site
+            == self.endpoints[device_index].site
+        {
+            self.send_wired(time, datagram);
+        } else {
+            self.transits.push(time, Transit::ToWan(datagram));
+        }
+        true
+    }
+
+    fn send_wired(&mut self, time: HarnessTime, datagram: Datagram) {
+        let relay = self.find_relay(datagram.device_index, datagram.relay_address);
+        let (headset, byte_count) = (self.endpoints[datagram.device_index], datagram.payload.len());
+        let arrivals = self.wired.transmit_packet(time, headset, relay.endpoint, byte_count);
+        for (time, datagram) in
+            arrivals.pair_with_copies(Datagram { relay_address: relay.bound, ..datagram })
+        {
+            self.uplinks.push(time, datagram);
+        }
     }
 
     /// A relay that joined an existing cluster during the run counts as one of the headset's site.
     fn find_relay(&self, device_index: usize, address: SocketAddr) -> NodeAddresses {
-        let endpoint = self.links[device_index].0;
+        let endpoint = self.endpoints[device_index];
         let unknown = NodeAddresses { endpoint, advertised: address, bound: address };
         self.addresses.find_index(address).map_or(unknown, |index| self.addresses.nodes[index])
     }

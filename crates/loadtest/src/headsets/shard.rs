@@ -8,8 +8,8 @@ use quayvox_harness::scheduler::HeadsetCommand;
 use quayvox_harness::{HarnessTime, TimerQueue};
 use quayvox_node::udp::bind_client_socket;
 
-use super::device::{Device, DeviceCommand, Input};
-use super::radio::{Radio, Uplink};
+use super::device::{Device, DeviceCommand, Input, MAX_TIMER_LAG};
+use super::radio::{Datagram, Radio};
 use crate::clock::HarnessClock;
 use crate::network::{SocketPoller, Tunnel};
 use crate::worker::{Environment, RunEvent, WorkerRecord};
@@ -81,6 +81,7 @@ impl Shard {
                     self.send_uplinks();
                     self.receive_downlinks()?;
                     self.run_devices(now)?;
+                    self.send_uplinks();
                     std::thread::sleep((now + POLL_INTERVAL) - self.clock.get_time());
                 }
             }
@@ -96,6 +97,7 @@ impl Shard {
                 self.inputs.push(now, (index, Input::Boot))
             }
             DeviceCommand::Scheduled(HeadsetCommand::Roam { until }) => {
+                self.radio.wireless.start_roam(index, until);
                 self.inputs.push(until, (index, Input::Rebind))
             }
             _ => {}
@@ -104,9 +106,12 @@ impl Shard {
 
     fn handle_event(&mut self, event: RunEvent) {
         match event {
-            RunEvent::SetNetwork(conditions) => self.radio.paths.conditions = conditions,
+            RunEvent::SetNetwork(conditions) => {
+                self.radio.wireless.set_conditions(self.clock.get_time(), conditions.clone());
+                self.radio.wired.conditions = conditions;
+            }
             RunEvent::BeginMeasurement | RunEvent::EndMeasurement => {
-                self.record.load.wifi = self.radio.take_traffic();
+                self.record.load.wireless = self.radio.wireless.take_usage();
                 self.record.load.timers = std::mem::take(&mut self.timers);
             }
         }
@@ -114,10 +119,7 @@ impl Shard {
 
     fn receive_downlinks(&mut self) -> std::io::Result<()> {
         let mut impair_datagram = |index, sent_at, source, payload: &[u8]| {
-            self.radio.impair_downlink(index, sent_at, source, payload.len(), |arrival, source| {
-                let input = Input::Datagram { source, payload: payload.into() };
-                self.inputs.push(arrival, (index, input));
-            });
+            self.radio.impair_downlink(index, sent_at, source, payload);
         };
         if let Some(tunnel) = &mut self.tunnel {
             tunnel.exchange_packets(&mut impair_datagram)?;
@@ -125,8 +127,26 @@ impl Shard {
         self.poller.receive_datagrams(impair_datagram)
     }
 
+    fn poll_input(&mut self, now: HarnessTime) -> Option<(HarnessTime, (usize, Input))> {
+        while let Some((time, datagram)) =
+            self.radio.poll_downlink(self.inputs.peek_deadline().map_or(now, |time| time.min(now)))
+        {
+            let Datagram { device_index, relay_address: source, payload } = datagram;
+            self.inputs.push(time, (device_index, Input::Datagram { source, payload }));
+        }
+        self.inputs.pop_due(now)
+    }
+
     fn run_devices(&mut self, now: HarnessTime) -> anyhow::Result<()> {
-        while let Some((time, (index, input))) = self.inputs.pop_due(now) {
+        if self.radio.wireless.has_access_points() {
+            // In index order, timers would reach the medium late, all at `now`, and collide.
+            for (index, &deadline) in self.deadlines.iter().enumerate() {
+                if (now - MAX_TIMER_LAG..=now).contains(&deadline) {
+                    self.inputs.push(deadline, (index, Input::Timer));
+                }
+            }
+        }
+        while let Some((time, (index, input))) = self.poll_input(now) {
             if matches!(input, Input::Boot | Input::Rebind) {
                 let socket = bind_client_socket((self.radio.local_ip, 0).into())?;
                 self.poller.insert_socket(index, socket.into())?;
@@ -158,7 +178,7 @@ impl Shard {
             let now = self.clock.get_time();
             let Some((deadline, uplink)) = self.radio.uplinks.pop_due(now) else { return now };
             self.timers.record_timer(deadline, now);
-            let Uplink { device_index, destination, payload } = uplink;
+            let Datagram { device_index, relay_address: destination, payload } = uplink;
             let is_tunneled = self.tunnel.as_mut().is_some_and(|tunnel| {
                 tunnel.try_send_uplink(now, device_index, destination, &payload)
             });

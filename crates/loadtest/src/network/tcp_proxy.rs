@@ -1,24 +1,26 @@
 //! Carries HTTPS between one site's API client and one control node.
 
+use std::collections::VecDeque;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
 use quayvox_harness::HarnessTime;
-use quayvox_harness::network::{Endpoint, NetworkConditions};
+use quayvox_harness::network::{Endpoint, NetworkConditions, WanQueues, WiredNetwork};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, watch};
 use tokio::time::sleep;
 
-use super::WiredPaths;
 use crate::clock::HarnessClock;
 
 /// Linux's least retransmission timeout.
 const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 const SEGMENT_SIZE: usize = 1460;
+/// Linux's initial congestion window. It keeps a large request from filling a WAN queue.
+const WINDOW_SEGMENT_COUNT: usize = 10;
 
 /// Delays each segment like a packet. A lost segment is sent again after a timeout, and holds back
 /// the segments that follow it.
@@ -28,6 +30,7 @@ pub struct TcpProxy {
     pub server: Endpoint,
     pub server_address: SocketAddr,
     pub conditions: watch::Receiver<Arc<NetworkConditions>>,
+    pub wan_queues: WanQueues,
     pub clock: HarnessClock,
     pub seed: u64,
 }
@@ -76,8 +79,15 @@ impl TcpProxy {
             Ok(())
         };
         let write_segments = async {
-            let mut paths = WiredPaths::new(self.conditions.borrow().clone(), self.seed);
-            while let Some((mut sent_at, segment)) = segments.recv().await {
+            let mut paths = WiredNetwork::new(
+                self.conditions.borrow().clone(),
+                self.wan_queues.clone(),
+                self.seed,
+            );
+            // The arrival times of the latest `WINDOW_SEGMENT_COUNT` segments.
+            let mut window = VecDeque::from([HarnessTime(0); WINDOW_SEGMENT_COUNT]);
+            while let Some((read_at, segment)) = segments.recv().await {
+                let mut sent_at = window.pop_front().map_or(read_at, |time| time.max(read_at));
                 let arrival = loop {
                     paths.conditions = self.conditions.borrow().clone();
                     match paths.transmit_packet(sent_at, source, destination, segment.len()).min() {
@@ -86,6 +96,7 @@ impl TcpProxy {
                     }
                     self.sleep_until(sent_at).await;
                 };
+                window.push_back(arrival);
                 self.sleep_until(arrival).await;
                 writer.write_all(&segment).await?;
             }

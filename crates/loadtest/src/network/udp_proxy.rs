@@ -11,11 +11,12 @@ use std::sync::mpsc::{Receiver, TryRecvError};
 use std::time::Duration;
 
 use quayvox_harness::history::{TimerStats, Traffic};
+use quayvox_harness::network::WiredNetwork;
 use quayvox_harness::{HarnessTime, TimerQueue};
 use quayvox_node::udp::bind_server_socket;
 use rustc_hash::FxHashMap;
 
-use super::{AddressTable, NodeAddresses, SocketPoller, WiredPaths};
+use super::{AddressTable, NodeAddresses, SocketPoller};
 use crate::clock::HarnessClock;
 use crate::threads::{CommandThread, count_cores};
 use crate::worker::{Environment, RunEvent, WorkerRecord};
@@ -61,7 +62,7 @@ impl UdpProxy {
             let forwarder = Forwarder {
                 clock: environment.clock.clone(),
                 addresses: environment.addresses.clone(),
-                paths: WiredPaths::new(environment.conditions.clone(), environment.seed),
+                paths: environment.create_wired_network(),
                 sockets: sockets.clone(),
                 clients: Vec::new(),
                 delayed: TimerQueue::new(),
@@ -99,7 +100,7 @@ struct Datagram {
 struct Forwarder {
     clock: HarnessClock,
     addresses: Arc<AddressTable>,
-    paths: WiredPaths,
+    paths: WiredNetwork,
     sockets: Vec<Arc<UdpSocket>>,
     /// Indexed after the nodes. `advertised` is the node that the client sends to.
     clients: Vec<NodeAddresses>,

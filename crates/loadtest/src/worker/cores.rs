@@ -3,11 +3,9 @@
 //! Left to the kernel, threads that wake thousands of times a second queue on some cores while
 //! others are idle, and evict each other's caches. See `journal/load-generator.md`.
 
-use crate::expected_load::IDLE_HEADSET_WEIGHT;
 use crate::headsets::HeadsetSpec;
 
 // Each weight is the number of pairs per second that cost a headset thread as much CPU time.
-const DECODED_PAIR_WEIGHT: f64 = 7.0;
 const RELAYED_PAIR_WEIGHT: f64 = 0.8;
 const SERVER_WEIGHT: f64 = 1400.0;
 const PROXY_WEIGHT_PER_SERVER: f64 = 600.0;
@@ -42,8 +40,7 @@ impl MachineLoad {
     pub fn new(headsets: &[HeadsetSpec], server_count: usize) -> Self {
         let mut load = Self { headset_count: headsets.len(), server_count, ..Self::default() };
         for headset in headsets {
-            let pair_weight = if headset.agent.is_decoding { DECODED_PAIR_WEIGHT } else { 1.0 };
-            load.headset_weight += IDLE_HEADSET_WEIGHT + pair_weight * headset.pairs_per_s;
+            load.headset_weight += headset.compute_weight();
             load.pairs_per_s += headset.pairs_per_s;
         }
         load

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use quayvox_harness::HarnessTime;
 use quayvox_harness::history::{LoadRecord, RelayRevision};
-use quayvox_harness::network::NetworkConditions;
+use quayvox_harness::network::{NetworkConditions, WanQueues};
 use quayvox_harness::scheduler::{HeadsetCommand, NodeCommand};
 use quayvox_routing::Topology;
 use serde::{Deserialize, Serialize};
@@ -30,6 +30,7 @@ pub enum Request {
     Configure {
         nodes: Vec<NodeAddresses>,
         conditions: Arc<NetworkConditions>,
+        wan_queues: WanQueues,
         seed: u64,
         tunnel_layout: Option<Arc<TunnelLayout>>,
     },
@@ -105,7 +106,7 @@ impl std::iter::Sum for WorkerRecord {
         let mut total = Self::default();
         for record in records {
             total.load.headsets.extend(record.load.headsets);
-            total.load.wifi += record.load.wifi;
+            total.load.wireless += record.load.wireless;
             total.load.timers += record.load.timers;
             total.load.errors.extend(record.load.errors);
             total.load.clock_error = total.load.clock_error.max(record.load.clock_error);

@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 pub use messages::{Request, Response, ResponseSender, RunEvent, WorkerRecord};
 use quayvox_cluster::ports::{DEFAULT_PORT_RANGE, PortAllocator};
-use quayvox_harness::network::NetworkConditions;
+use quayvox_harness::network::{NetworkConditions, WanQueues, WiredNetwork};
 use quayvox_node::process::get_affinity;
 use quayvox_routing::Role;
 use tempfile::TempDir;
@@ -70,9 +70,16 @@ pub struct Environment {
     pub addresses: Arc<AddressTable>,
     /// The conditions before any event.
     pub conditions: Arc<NetworkConditions>,
+    pub wan_queues: WanQueues,
     pub seed: u64,
     /// `None` unless the run starts servers on several workers.
     pub tunnel_layout: Option<Arc<TunnelLayout>>,
+}
+
+impl Environment {
+    pub fn create_wired_network(&self) -> WiredNetwork {
+        WiredNetwork::new(self.conditions.clone(), self.wan_queues.clone(), self.seed)
+    }
 }
 
 /// Dropping it stops the worker, and waits until its servers are gone.
@@ -180,11 +187,12 @@ impl Worker {
                 self.responses
                     .send_response(Response::Addresses(addresses.collect::<Result<_, _>>()?));
             }
-            Request::Configure { nodes, conditions, seed, tunnel_layout } => {
+            Request::Configure { nodes, conditions, wan_queues, seed, tunnel_layout } => {
                 self.environment = Some(Environment {
                     clock: self.clock.clone(),
                     addresses: Arc::new(AddressTable::new(nodes)),
                     conditions,
+                    wan_queues,
                     seed,
                     tunnel_layout,
                 });

@@ -6,7 +6,7 @@ use crate::tone::get_carrier_index;
 #[test]
 fn reports_flawless_run() {
     let mut history = build_flawless_history();
-    history.resources.wifi = Traffic { datagram_count: 1500, byte_count: 90_000 };
+    history.resources.wireless.wifi = Traffic { datagram_count: 1500, byte_count: 90_000 };
     let report = analyze(&history);
     assert!(report.is_success(), "{}", report.format_summary());
     assert_eq!((report.pair_count, report.achieved_talkers), (1000, 1.0));

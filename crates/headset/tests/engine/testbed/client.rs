@@ -36,6 +36,7 @@ pub fn create_lossy_link(
         late_percent: 1.0,
         late_extra_ms: [20.0, 60.0],
         duplicate_percent: 0.1,
+        ..LinkConfig::default()
     })
 }
 

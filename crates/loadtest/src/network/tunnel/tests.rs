@@ -2,7 +2,7 @@ use std::net::{Ipv4Addr, UdpSocket};
 use std::time::{Duration, Instant};
 
 use quayvox_cluster::ports::{DEFAULT_PORT_RANGE, PortAllocator};
-use quayvox_harness::network::NetworkConditions;
+use quayvox_harness::network::{NetworkConditions, WanQueues};
 use quayvox_harness::{Population, Scenario};
 
 use super::*;
@@ -31,6 +31,7 @@ impl Testbed {
                 bound,
             }])),
             conditions: Arc::new(NetworkConditions::new(&scenario)),
+            wan_queues: WanQueues::new(scenario.cluster.sites),
             seed: 0,
             tunnel_layout: None,
         };

@@ -1,0 +1,191 @@
+//! Checks the 802.11 model against ns-3 3.37: its recorded figures, and live with `--ignored`.
+
+mod ns3;
+mod traffic;
+
+use std::sync::Arc;
+
+use ns3::Ns3Cell;
+use quayvox_harness::network::Direction::{self, Downlink, Uplink};
+use quayvox_harness::network::{
+    Interface, NetworkConditions, StationSpec, WirelessDatagram, WirelessNetwork,
+};
+use quayvox_harness::{HarnessTime, Scenario};
+use traffic::{Datagram, Medium, Workload};
+
+type Model = WirelessNetwork<usize>;
+
+/// Access point keys, headsets, and the uplink loss of ns-3, in percent.
+const SIGNATURES: [(&str, usize, f64); 5] = [
+    ("hidden_groups=4", 24, 3.8),
+    ("hidden_groups=4", 40, 9.8),
+    ("hidden_groups=4", 64, 21.3),
+    ("hidden_groups=2", 40, 5.0),
+    ("weak_headset_percent=100", 8, 5.2),
+];
+/// Access point keys, dispatch talkers, and the headsets that ns-3 carries at 99% on time.
+const CAPACITIES: [(&str, f64, usize); 7] = [
+    ("", 0.0, 96),
+    ("", 1.33, 36),
+    ("access_category=video", 1.33, 36),
+    ("access_category=best_effort", 1.33, 24),
+    ("mcs=[1,1]", 1.33, 26),
+    ("mcs=[7,7]", 1.33, 44),
+    ("bulk_upload_percent=100", 1.33, 24),
+];
+
+fn create_conditions(keys: &str) -> Arc<NetworkConditions> {
+    let mut overrides =
+        Vec::from_iter(keys.split_whitespace().map(|key| format!("network.access_points.{key}")));
+    overrides.push("network.wifi={}".into());
+    let text = include_str!("../../../../scenarios/cell-crews.toml");
+    Arc::new(NetworkConditions::new(&Scenario::parse(text, &overrides).unwrap()))
+}
+
+fn create_model(keys: &str, headset_count: usize) -> Model {
+    let create_station = |headset_index| StationSpec {
+        headset_index,
+        site: 0,
+        access_point: 0,
+        has_cellular: false,
+    };
+    Model::new(HarnessTime(0), create_conditions(keys), 1, (0..headset_count).map(create_station))
+}
+
+fn spawn_ns3(keys: &str, headset_count: usize) -> Ns3Cell {
+    Ns3Cell::spawn(create_conditions(keys).access_points.unwrap(), headset_count)
+}
+
+impl Medium for Model {
+    fn send_datagram(&mut self, now: u64, payload: usize, datagram: Datagram) {
+        let Datagram { station: station_index, direction, byte_count } = datagram;
+        let interface = Interface::Wifi;
+        Model::send_datagram(
+            self,
+            HarnessTime(now),
+            WirelessDatagram { station_index, interface, direction, byte_count, payload },
+        );
+    }
+
+    fn poll_delivery(&mut self, until: u64) -> Option<(u64, usize)> {
+        self.poll_arrival(HarnessTime(until)).map(|(time, datagram)| (time.0, datagram.payload))
+    }
+}
+
+/// Returns the even headset count nearest to `initial_count` at which the on-time share crosses 99%.
+fn find_capacity<M: Medium>(
+    initial_count: usize,
+    dispatch_talkers: f64,
+    create_medium: impl Fn(usize) -> M,
+) -> usize {
+    let is_on_time = |&headset_count: &usize| {
+        let workload = Workload { headset_count, dispatch_talkers, duration_s: 10 };
+        workload.run_on(&mut create_medium(headset_count)).on_time_percent >= 99.0
+    };
+    let higher = (initial_count..).step_by(2).take_while(is_on_time).last();
+    higher.or_else(|| (2..=initial_count - 2).rev().step_by(2).find(is_on_time)).unwrap_or(0)
+}
+
+/// Prints each (name, model's figure, ns-3's figure), and returns those that differ by more than `tolerance`.
+fn find_mismatches(
+    rows: impl IntoIterator<Item = (String, f64, f64)>,
+    tolerance: f64,
+) -> Vec<(String, f64, f64)> {
+    let rows = rows.into_iter().inspect(|(name, actual, expected)| {
+        println!("{name}: model {actual:.1}, ns-3 {expected:.1}")
+    });
+    rows.filter(|(_, actual, expected)| (actual / expected - 1.0).abs() > tolerance).collect()
+}
+
+fn measure_uplink_loss(medium: &mut impl Medium, headset_count: usize, duration_s: u64) -> f64 {
+    Workload { headset_count, dispatch_talkers: 0.0, duration_s }.run_on(medium).uplink_loss_percent
+}
+
+#[test]
+fn loses_as_much_uplink_as_recorded_ns3_signatures() {
+    let rows = SIGNATURES.map(|(keys, count, expected)| {
+        (
+            format!("{keys} with {count}"),
+            measure_uplink_loss(&mut create_model(keys, count), count, 200),
+            expected,
+        )
+    });
+    assert_eq!(find_mismatches(rows, 0.25), []);
+}
+
+#[test]
+#[ignore = "needs libns3-dev, and takes minutes"]
+fn loses_as_much_uplink_as_ns3_in_hidden_groups() {
+    let rows = SIGNATURES.iter().filter(|(keys, ..)| keys.starts_with("hidden")).map(
+        |&(keys, count, _)| {
+            let actual = measure_uplink_loss(&mut create_model(keys, count), count, 30);
+            (
+                format!("{keys} with {count}"),
+                actual,
+                measure_uplink_loss(&mut spawn_ns3(keys, count), count, 30),
+            )
+        },
+    );
+    assert_eq!(find_mismatches(rows, 0.25), []);
+}
+
+fn compare_capacities(get_expected: impl Fn(&str, f64, usize) -> usize) {
+    let rows = CAPACITIES.into_iter().map(|(keys, talkers, recorded_count)| {
+        let actual = find_capacity(recorded_count, talkers, |count| create_model(keys, count));
+        let expected = get_expected(keys, talkers, recorded_count);
+        (format!("{talkers} dispatch talkers {keys}"), actual as f64, expected as f64)
+    });
+    assert_eq!(find_mismatches(rows, 0.1), []);
+}
+
+#[test]
+fn carries_as_many_headsets_as_recorded_for_ns3() {
+    compare_capacities(|_, _, recorded_count| recorded_count);
+}
+
+#[test]
+#[ignore = "needs libns3-dev, and takes minutes"]
+fn carries_as_many_headsets_as_ns3() {
+    compare_capacities(|keys, talkers, count| {
+        find_capacity(count, talkers, |count| spawn_ns3(keys, count))
+    });
+}
+
+/// Sends datagrams of one station at the given times, and returns their delivery times.
+fn deliver_datagrams(model: &mut Model, sends: &[(u64, Direction)]) -> Vec<u64> {
+    let mut times = Vec::new();
+    for &(now, direction) in sends {
+        times.extend(std::iter::from_fn(|| Some(model.poll_delivery(now)?.0)));
+        Medium::send_datagram(model, now, 0, Datagram { station: 0, direction, byte_count: 112 });
+    }
+    times.extend(std::iter::from_fn(|| Some(model.poll_delivery(10_000_000)?.0)));
+    times
+}
+
+#[test]
+fn counts_frame_acknowledgement_and_cf_end_as_airtime() {
+    let mut model = create_model("frame_error_percent=0", 1);
+    assert_eq!(deliver_datagrams(&mut model, &[(0, Uplink)]), [34 + 100]);
+    assert_eq!(model.take_usage().airtime_us, [100 + 16 + 28 + 16 + 52]);
+}
+
+#[test]
+fn aggregates_queued_frames_of_one_station() {
+    for (keys, expected_count) in
+        [("frame_error_percent=0", 4), ("frame_error_percent=0 ampdu=true", 1)]
+    {
+        let mut times = deliver_datagrams(&mut create_model(keys, 1), &[(0, Downlink); 4]);
+        assert_eq!(times.len(), 4);
+        times.dedup();
+        assert_eq!(times.len(), expected_count);
+    }
+}
+
+#[test]
+fn holds_downlink_of_dozing_headset_until_beacon_or_uplink() {
+    let mut model = create_model("power_save_timeout_ms=100 frame_error_percent=0", 1);
+    let sends = [(10, Downlink), (300, Downlink), (420, Downlink), (500, Uplink)];
+    let times =
+        deliver_datagrams(&mut model, &sends.map(|(millis, direction)| (millis * 1000, direction)));
+    assert_eq!(Vec::from_iter(times.iter().map(|time| time / 1000)), [206, 300, 502, 502]);
+}

@@ -110,6 +110,9 @@ impl Headset {
     fn apply_view(&mut self, now: LocalTime, view: Arc<View>) {
         let previous = self.views.applied.replace(view.clone());
         self.listener.apply_view(&view, &mut self.outputs);
+        self.uplink.view = Some(view.clone());
+        self.connections
+            .set_supervised(now, view.channels.iter().any(|channel| channel.safety_critical));
         self.outputs.emit_event(Event::ViewApplied(view.clone()));
         let was_talking = self.is_talking();
         self.apply_view_to_talk(previous.as_deref(), &view);

@@ -33,10 +33,14 @@ impl Headset {
     }
 
     fn send_statistics(&mut self, now: LocalTime) {
+        let Some(connection) = self.connections.get_primary().map(|primary| primary.connection)
+        else {
+            return;
+        };
         let current = self.outputs.counters;
         let previous = std::mem::replace(&mut self.reported_counters, current);
-        let Some(primary) = self.connections.get_primary() else { return };
-        let link = self.connections.estimator.get_quality();
+        let link = self.connections.get_link_quality();
+        let [contended_percent, congested_percent] = self.connections.take_congestion_percents();
         let played_frame_count = current.played_frame_count - previous.played_frame_count;
         let total_delay_micros = current.total_delay_micros - previous.total_delay_micros;
         let statistics = ListenerStatistics {
@@ -49,10 +53,15 @@ impl Headset {
             round_trip_micros: link.round_trip.unwrap_or_default().as_micros() as u32,
             uplink_loss_percent: link.uplink_loss_percent,
             downlink_loss_percent: link.downlink_loss_percent,
+            missed_frame_count: Some(
+                (current.missed_frame_count - previous.missed_frame_count) as u32,
+            ),
+            contended_percent,
+            congested_percent,
         };
-        send_message(primary.connection, HeadsetMessage::Statistics(statistics), &mut self.outputs);
+        send_message(connection, HeadsetMessage::Statistics(statistics), &mut self.outputs);
         if self.link_monitor.start_probe(now) {
-            send_message(primary.connection, HeadsetMessage::Probe(()), &mut self.outputs);
+            send_message(connection, HeadsetMessage::Probe(()), &mut self.outputs);
         }
     }
 }

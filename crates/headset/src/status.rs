@@ -7,6 +7,8 @@ use quayvox_protocol::access::Alert;
 use quayvox_routing::{ChannelId, NodeId, Revision, SiteId, UserId};
 use serde::Serialize;
 
+use crate::CongestionLevel;
+
 #[derive(Clone, Debug, Serialize)]
 pub struct Status {
     pub site: SiteId,
@@ -39,6 +41,8 @@ pub struct LinkQuality {
     /// Datagram loss before repair.
     pub uplink_loss_percent: f32,
     pub downlink_loss_percent: f32,
+    /// How full the access point is. Its drops are not in the loss figures.
+    pub congestion: CongestionLevel,
 }
 
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -62,6 +66,8 @@ pub struct Counters {
     /// Played after the deadline; included in `played_frame_count`.
     pub overdue_frame_count: u64,
     pub concealed_frame_count: u64,
+    /// Routed to this headset, and not played.
+    pub missed_frame_count: u64,
     /// The sum of the played frames' mouth-to-ear delays.
     pub total_delay_micros: u64,
     pub sent_nack_count: u64,

@@ -26,7 +26,10 @@ impl FrameCounts {
     fn from_statistics(statistics: &ListenerStatistics) -> Self {
         let played = u64::from(statistics.played_frame_count);
         Self {
-            expected: played + u64::from(statistics.concealed_frame_count),
+            expected: played
+                + u64::from(
+                    statistics.missed_frame_count.unwrap_or(statistics.concealed_frame_count),
+                ),
             on_time: played.saturating_sub(statistics.overdue_frame_count.into()),
         }
     }

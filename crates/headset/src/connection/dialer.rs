@@ -1,7 +1,7 @@
 //! Opens connections and attaches. A silent session stays open meanwhile, because its link may
 //! come back sooner than a handshake completes.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -14,10 +14,11 @@ use quayvox_protocol::transport::{
 use quayvox_routing::{NodeId, Revision, SiteId};
 use rand::RngExt;
 
-use super::heartbeat::{Heartbeat, PING_INTERVAL};
-use super::{Connections, Session, send_message};
+use super::path::{PING_INTERVAL, Path};
+use super::{Connections, RelaySession, send_message};
 use crate::Event;
 use crate::outputs::Outputs;
+use crate::repair::CongestionLevel;
 
 const SESSION_COUNT: usize = 2;
 const MAX_ATTEMPT_COUNT: usize = 8;
@@ -31,7 +32,7 @@ const RECONNECT_DELAY: Duration = Duration::from_millis(700);
 const URGENT_RECONNECT_DELAY: Duration = Duration::from_millis(300);
 /// A completed handshake shows that the link is back. A silent session then has this long to answer
 /// before it is replaced.
-const REPLACEMENT_DELAY: Duration = Duration::from_millis(30);
+const REPLACEMENT_DELAY: Duration = Duration::from_millis(80);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// Replaces `RETRY_DELAY` while no session is live, after a timeout or the end of a session.
 const URGENT_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -77,6 +78,7 @@ pub(super) struct Dialer {
     /// A relay that is draining, and until when it is not dialled while the site has another.
     draining_relay: Option<(NodeId, LocalTime)>,
     next_local_index: u32,
+    was_live: bool,
     /// Set by the first refusal, if the headset has never had a primary.
     enrolment_deadline: Option<LocalTime>,
 }
@@ -101,7 +103,10 @@ enum Availability {
 impl Connections {
     fn get_availability(&self, now: LocalTime, node: NodeId) -> Availability {
         if let Some(session) = self.find_session(node) {
-            return match (session.is_silent(now) || session.is_draining, session.is_live(now)) {
+            return match (
+                session.path.is_silent(now) || session.is_draining,
+                session.path.is_live(now),
+            ) {
                 (true, _) => Availability::Unavailable,
                 (false, true) => Availability::Live,
                 (false, false) => Availability::Pending,
@@ -117,12 +122,12 @@ impl Connections {
     }
 
     fn has_live_session(&self, now: LocalTime) -> bool {
-        self.sessions.iter().any(|session| session.is_live(now))
+        self.sessions.iter().any(|session| session.path.is_live(now))
     }
 
     fn count_live_sessions(&self, now: LocalTime, site: SiteId) -> usize {
         let sessions = self.sessions.iter().filter(|session| session.site == site);
-        sessions.filter(|session| session.is_live(now) && !session.is_draining).count()
+        sessions.filter(|session| session.path.is_live(now) && !session.is_draining).count()
     }
 
     /// Returns whether the first relay in rendezvous order is about to become live.
@@ -134,7 +139,11 @@ impl Connections {
     /// Starts the connections that are missing, and returns when to call it again.
     pub(super) fn start_connections(&mut self, now: LocalTime, outputs: &mut Outputs) -> LocalTime {
         self.send_due_attaches(now, outputs);
-        self.dialer.retry_times.retain(|_, time| *time > now);
+        // A relay that refused a moment ago may have restarted, and is nearer than another site.
+        let is_live = self.has_live_session(now);
+        let has_lost_last_session =
+            std::mem::replace(&mut self.dialer.was_live, is_live) && !is_live;
+        self.dialer.retry_times.retain(|_, time| *time > now && !has_lost_last_session);
         let handshakes =
             self.dialer.attempts.iter().filter_map(|attempt| attempt.handshake.as_ref());
         if let Some(expired) = handshakes.into_iter().find(|handshake| handshake.expires_at <= now)
@@ -153,7 +162,7 @@ impl Connections {
         let live_count = self.count_live_sessions(now, self.sites.site);
         let is_complete = live_count >= self.sites.ranked_relays.len().clamp(1, SESSION_COUNT);
         if !is_complete {
-            if !self.defers_standby_replacement(now) {
+            if !self.defers_standby_replacement(now) && !self.defers_handshakes(now) {
                 self.replace_missing_relays(now, outputs);
             }
             self.postpone_rebalance(now);
@@ -174,16 +183,25 @@ impl Connections {
     /// Returns whether a relay has failed, another one serves the headset, and it is too early to
     /// load a third, which has just taken over other headsets.
     fn defers_standby_replacement(&self, now: LocalTime) -> bool {
-        let is_serving = |session: &Session| {
+        let is_serving = |session: &RelaySession| {
             session.can_serve_site(now, self.sites.site) && !session.is_isolated
         };
-        let has_just_failed = |session: &Session| {
-            session.is_silent(now)
-                && session.heartbeat.get_unanswered_duration(now) < session.standby_delay
+        let has_just_failed = |session: &RelaySession| {
+            session.path.is_silent(now)
+                && session.path.get_unanswered_duration(now) < session.standby_delay
         };
         self.sites.ranked_relays.len() > SESSION_COUNT
             && self.sessions.iter().any(is_serving)
             && self.sessions.iter().any(has_just_failed)
+    }
+
+    /// Returns whether a queue, which handshakes would lengthen, explains the sessions' silence.
+    fn defers_handshakes(&self, now: LocalTime) -> bool {
+        let timeout = ATTEMPT_DELAY + Duration::from_micros(self.ping_phase_micros) * 2;
+        let is_queued = |session: &RelaySession| {
+            session.path.is_silent(now) && session.path.get_unanswered_duration(now) < timeout
+        };
+        self.get_plan().level >= CongestionLevel::Congested && self.sessions.iter().any(is_queued)
     }
 
     fn replace_missing_relays(&mut self, now: LocalTime, outputs: &mut Outputs) {
@@ -203,9 +221,9 @@ impl Connections {
         let is_urgent = self.count_live_sessions(now, self.sites.site) == 0;
         let min_delay = if is_urgent { URGENT_RECONNECT_DELAY } else { RECONNECT_DELAY };
         // On a slow link, one lost ping leaves a session unanswered for several round trips.
-        let reconnect_delay = min_delay.max(self.estimator.get_round_trip().p50 * 6);
+        let reconnect_delay = min_delay.max(self.get_plan().round_trip.p50 * 6);
         for index in 0..self.sessions.len() {
-            if self.sessions[index].heartbeat.get_unanswered_duration(now) > reconnect_delay {
+            if self.sessions[index].path.get_unanswered_duration(now) > reconnect_delay {
                 self.connect_relay(now, self.sessions[index].node, false, outputs);
             }
         }
@@ -238,7 +256,7 @@ impl Connections {
         let Some(relay) = self.sites.topology.nodes.get(&node) else { return false };
         let is_draining =
             self.dialer.draining_relay.is_some_and(|(other, until)| other == node && now < until);
-        let is_alternative = |session: &Session| session.can_serve_site(now, relay.site);
+        let is_alternative = |session: &RelaySession| session.can_serve_site(now, relay.site);
         if is_draining && self.sessions.iter().any(is_alternative) {
             return false;
         }
@@ -280,7 +298,9 @@ impl Connections {
                 || attempt.site == self.sites.site
                 || self.count_live_sessions(now, self.sites.site) == 0;
             let is_needed = is_site_needed
-                && self.find_session(attempt.node).is_none_or(|session| session.is_silent(now));
+                && self
+                    .find_session(attempt.node)
+                    .is_none_or(|session| session.path.is_silent(now));
             if is_needed {
                 send_message(*connection, HeadsetMessage::Attach(attach), outputs);
             } else {
@@ -315,7 +335,10 @@ impl Connections {
             site: self.sites.site.0,
             topology: self.sites.topology.revision.into(),
         };
-        let delay = self.find_session(attempt.node).map_or(Duration::ZERO, |_| REPLACEMENT_DELAY);
+        let is_outage =
+            |session: &RelaySession| session.path.is_silent(now) && !session.path.has_failed();
+        let delay = REPLACEMENT_DELAY * self.sessions.iter().any(is_outage).into();
+        self.record_link_activity(now);
         let pending_attach = Some((now + delay, attach));
         let expires_at = now + CONNECT_TIMEOUT;
         attempt.handshake =
@@ -353,21 +376,23 @@ impl Connections {
         for replaced in self.sessions.extract_if(.., |session| session.node == node) {
             outputs.commands.push_back(TransportCommand::Close { connection: replaced.connection });
         }
-        self.sessions.push(Session {
+        self.sessions.push(RelaySession {
             node,
             site,
             address: handshake.address,
             connection,
             local_index: handshake.local_index,
             link: Link::new(&handshake.keys, SessionAddress::from_bits(attached.session)),
-            outbox: VecDeque::new(),
+            path: Path::default(),
             is_draining: false,
             is_isolated: false,
+            expects_slow_pings: false,
             attached_at: now,
             standby_delay: Duration::from_millis(attached.standby_delay_ms.into()),
-            heartbeat: Heartbeat::new(now),
+            warning: Default::default(),
+            overloaded_until: LocalTime::default(),
             closes_at: None,
-            reported_counts: Default::default(),
+            routed_frame_count: 0,
         });
         self.next_timeout = now;
     }

@@ -9,7 +9,7 @@ use quayvox_protocol::transport::TransportCommand;
 use quayvox_routing::NodeId;
 use rand::RngExt;
 
-use super::{Connections, Session};
+use super::{Connections, RelaySession};
 use crate::Event;
 use crate::outputs::Outputs;
 
@@ -19,29 +19,44 @@ const REBALANCE_DELAY: Range<Duration> = Duration::from_secs(10)..Duration::from
 const CLOSE_DELAY: Duration = Duration::from_millis(500);
 
 impl Connections {
-    /// Returns the reasons to avoid `session`, the gravest first. A lesser value is better.
-    fn get_penalty(&self, session: &Session) -> (bool, bool, bool) {
-        (session.site != self.sites.site, session.is_draining, session.is_isolated)
+    /// Returns the reasons to avoid `session`, the most severe first. A lesser value is better.
+    fn get_penalty(&self, session: &RelaySession) -> [bool; 4] {
+        [
+            session.site != self.sites.site,
+            session.is_draining,
+            session.is_isolated,
+            session.is_slow(),
+        ]
     }
 
     /// Returns the best live session, other than the one with `excluded`.
-    fn find_best_session(&self, now: LocalTime, excluded: Option<NodeId>) -> Option<&Session> {
+    fn find_best_session(&self, now: LocalTime, excluded: Option<NodeId>) -> Option<&RelaySession> {
         let candidates = self.sessions.iter().filter(|session| Some(session.node) != excluded);
         candidates
-            .filter(|session| session.is_live(now))
+            .filter(|session| session.path.is_live(now))
             .min_by_key(|session| (self.get_penalty(session), self.sites.get_rank(session.node)))
     }
 
     /// Returns whether `candidate`, which is live, takes over the role of `current`.
-    fn should_replace(&self, now: LocalTime, current: &Session, candidate: &Session) -> bool {
-        let silent_duration = current.heartbeat.get_unanswered_duration(now);
-        let get_order = |session: &Session| {
+    fn should_replace(
+        &self,
+        now: LocalTime,
+        current: &RelaySession,
+        candidate: &RelaySession,
+    ) -> bool {
+        let silent_duration = current.path.get_unanswered_duration(now);
+        let get_order = |session: &RelaySession| {
             let rank = self.is_rebalancing(now).then(|| self.sites.get_rank(session.node));
             (self.get_penalty(session), rank)
         };
-        current.heartbeat.has_failed()
-            || (current.is_silent(now) && now - candidate.attached_at < silent_duration)
-            || (candidate.heartbeat.is_synchronized() && get_order(candidate) < get_order(current))
+        // The survivor of two relays reports isolation before the other one is known to be dead.
+        let is_confirmed =
+            current.is_draining || candidate.path.pong_at >= current.path.datagram_at;
+        current.path.has_failed()
+            || (current.path.is_silent(now) && now - candidate.attached_at < silent_duration)
+            || (candidate.path.is_synchronized()
+                && is_confirmed
+                && get_order(candidate) < get_order(current))
     }
 
     /// Returns the session for a role that `current` holds.
@@ -50,7 +65,7 @@ impl Connections {
         now: LocalTime,
         current: Option<NodeId>,
         excluded: Option<NodeId>,
-    ) -> Option<&Session> {
+    ) -> Option<&RelaySession> {
         let current =
             current.filter(|_| current != excluded).and_then(|node| self.find_session(node));
         self.find_best_session(now, excluded)
@@ -73,7 +88,7 @@ impl Connections {
         }
         let standby = self
             .select_session(now, self.standby, Some(node))
-            .filter(|standby| standby.site == site && !standby.heartbeat.has_failed())
+            .filter(|standby| standby.site == site && !standby.path.has_failed())
             .filter(|standby| !standby.is_draining || primary.is_draining)
             .map(|standby| standby.node);
         if (Some(node), standby) != (self.primary, self.standby) {
@@ -82,9 +97,15 @@ impl Connections {
         if self.primary != Some(node) {
             outputs.emit_event(Event::PrimaryChanged { previous: self.primary, current: node });
         }
+        let had_standby = self.standby.is_some();
         (self.primary, self.standby) = (Some(node), standby);
+        for session in &mut self.sessions {
+            let is_alone = session.node == node && standby.is_none();
+            session.path.is_last_of_site =
+                is_alone && (had_standby || session.path.is_last_of_site);
+        }
         if self.sites.set_serving_site(site, outputs) {
-            self.estimator.round_trips = Default::default();
+            self.link.estimator.round_trips = Default::default();
         }
 
         let mut roles = self.sites.ranked_relays.iter().zip([self.primary, self.standby]);
@@ -105,14 +126,14 @@ impl Connections {
         self.sessions.retain_mut(|session| {
             // A failed relay may only be paused, so its session is kept until it is replaced.
             let is_unused = !roles.contains(&Some(session.node))
-                && if session.is_silent(now) {
+                && if session.path.is_silent(now) {
                     self.standby.is_some()
                 } else {
-                    self.primary.is_some() && session.heartbeat.is_synchronized()
+                    self.primary.is_some() && session.path.is_synchronized()
                 };
             session.closes_at = is_unused.then(|| session.closes_at.unwrap_or(now + CLOSE_DELAY));
             let closes = session.closes_at.is_some_and(|time| time <= now)
-                || session.heartbeat.get_unanswered_duration(now) > SESSION_TIMEOUT;
+                || session.path.get_unanswered_duration(now) > SESSION_TIMEOUT;
             if closes {
                 outputs
                     .commands

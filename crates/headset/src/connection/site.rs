@@ -7,7 +7,7 @@ use quayvox_audio::Cue;
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{NodeId, SiteId, Topology};
 
-use super::{Connections, Session};
+use super::{Connections, RelaySession};
 use crate::outputs::Outputs;
 use crate::{Event, HeadsetConfig};
 
@@ -157,6 +157,6 @@ impl Connections {
     }
 }
 
-fn get_round_trip(session: &Session) -> Option<Duration> {
-    session.link.clock.get_best_round_trip().filter(|_| session.heartbeat.is_synchronized())
+fn get_round_trip(session: &RelaySession) -> Option<Duration> {
+    session.link.clock.get_best_round_trip().filter(|_| session.path.is_synchronized())
 }

@@ -5,11 +5,11 @@ use std::time::Duration;
 use quayvox_audio::{
     AudioTime, Block, Bus, CuePlayer, PlayedFrame, convert_samples_to_duration, measure_peak,
 };
-use quayvox_protocol::datagram::Stamp;
+use quayvox_protocol::datagram::{Deadline, Stamp};
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{SiteId, View};
 
-use super::{Listener, get_deadline, report_silence};
+use super::{Listener, report_silence};
 use crate::Event;
 use crate::outputs::Outputs;
 
@@ -67,8 +67,9 @@ impl Listener {
                 }
                 let counters = &mut outputs.counters;
                 counters.played_frame_count += 1;
-                counters.overdue_frame_count +=
-                    u64::from(delay > get_deadline(&frame.tag, local_site));
+                counters.overdue_frame_count += u64::from(
+                    delay > Deadline::from_sites(frame.tag.site, local_site).get_duration(),
+                );
                 counters.total_delay_micros += delay.as_micros() as u64;
                 on_played(frame.tag, played_at, delay, outputs);
             };
@@ -76,6 +77,7 @@ impl Listener {
             let gate = |stamp: &Stamp| is_mixed && talker.gate.is_open(view, &stamp.route);
             let counters = talker.playout.render(block, talker.delay, samples, gate, record_frame);
             outputs.counters.concealed_frame_count += u64::from(counters.concealed_frame_count);
+            outputs.counters.missed_frame_count += u64::from(counters.expired_frame_count);
             if talker.playout.get_playing_tag().is_none() {
                 report_silence(talker, outputs);
             } else if talker.gate.bus == Bus::Normal {

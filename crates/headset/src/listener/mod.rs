@@ -1,9 +1,10 @@
 //! The receiving half of the engine: one jitter buffer per talker, loss repair and the mixer.
 
+mod arrivals;
 mod gate;
+mod missed_frames;
 mod mix;
 mod nack;
-mod path;
 mod talker;
 
 use std::collections::BTreeMap;
@@ -11,21 +12,20 @@ use std::time::Duration;
 
 use quayvox_audio::{Bus, CodecMode, Mixer};
 use quayvox_protocol::datagram::{
-    CaptureTime, FRAME_DURATION, Frame, FrameId, MAX_FRAME_AGE, Stamp,
+    CaptureTime, Deadline, FRAME_DURATION, Frame, FrameId, MAX_FRAME_AGE, Stamp,
 };
 use quayvox_protocol::time::LocalTime;
-use quayvox_routing::{SiteId, UserId, Verdict, View};
+use quayvox_routing::{UserId, Verdict, View};
 
-use crate::connection::{Connections, Outgoing};
+use crate::connection::Connections;
 use crate::outputs::Outputs;
 use crate::{Event, HeadsetConfig, TalkerStatus};
+use arrivals::{ArrivalEstimator, Budget};
 use gate::select_bus;
+use missed_frames::MissedFrameCounter;
 pub use mix::MAX_MIXED_TALKERS;
-use path::{Budget, PathEstimator};
 use talker::Talker;
 
-const ON_SITE_DEADLINE: Duration = Duration::from_millis(60);
-const CROSS_SITE_DEADLINE: Duration = Duration::from_millis(150);
 /// The bound on the clock error is far above the usual error, so the margin for it is capped.
 const ON_SITE_CLOCK_MARGIN: Duration = Duration::from_millis(2);
 const CROSS_SITE_CLOCK_MARGIN: Duration = Duration::from_millis(4);
@@ -55,6 +55,7 @@ pub(crate) struct Listener {
     /// The time of the engine's latest input, before which no later block can be output.
     pub input_at: LocalTime,
     pub output_level: f32,
+    pub missed_frames: MissedFrameCounter,
 }
 
 /// A user and a device tag, so that two headsets of one user are both heard.
@@ -62,14 +63,6 @@ type TalkerKey = (UserId, u8);
 
 fn get_talker_key(stamp: &Stamp) -> TalkerKey {
     (stamp.route.talker, stamp.stream.get_device_tag())
-}
-
-fn get_deadline(stamp: &Stamp, local_site: Option<SiteId>) -> Duration {
-    if stamp.site.is_some() && stamp.site == local_site {
-        ON_SITE_DEADLINE
-    } else {
-        CROSS_SITE_DEADLINE
-    }
 }
 
 fn report_silence(talker: &mut Talker, outputs: &mut Outputs) {
@@ -90,6 +83,7 @@ impl Listener {
             rendered_until: now,
             input_at: now,
             output_level: 0.0,
+            missed_frames: MissedFrameCounter::default(),
         }
     }
 
@@ -102,31 +96,38 @@ impl Listener {
         connections: &Connections,
     ) {
         let stamp = frame.stamp;
-        let budget =
-            self.compute_budget(get_deadline(&stamp, connections.get_local_site()), capture);
-        let Some(talker) = self.activate_talker(now, stamp, capture, view) else { return };
+        let budget = self.compute_budget(
+            Deadline::from_sites(stamp.site, connections.get_local_site()),
+            capture,
+        );
+        let Some(talker) = self.activate_talker(now, stamp, capture, budget, view) else { return };
         if talker.stamp.stream != stamp.stream {
             // Otherwise the frame may belong to a stream that preceded the current one.
             if capture.get_earliest() <= talker.received_at {
                 return;
             }
-            let replacement = Talker::new(now, stamp, capture, talker.path.clone());
+            let replacement = Talker::new(now, stamp, capture, talker.arrivals.clone());
             talker.played_delay = std::mem::replace(talker, replacement).played_delay;
         }
         let is_routed = talker.gate.is_open(view, &stamp.route);
-        talker.insert_frame(now, (frame, capture), budget, &connections.estimator, is_routed);
+        if talker.insert_frame(now, (frame, capture), budget, connections.get_plan(), is_routed) {
+            self.missed_frames.record_received_frame();
+        }
     }
 
     /// Returns the time that the on-site deadline leaves for the network and the jitter buffer.
     pub fn get_network_budget(&self) -> Duration {
-        let fixed_delay =
-            FRAME_DURATION + CodecMode::default().get_pipeline_delay() + self.device_delay;
-        ON_SITE_DEADLINE.saturating_sub(fixed_delay).max(MIN_NETWORK_BUDGET)
+        let fixed_delay = FRAME_DURATION
+            + CodecMode::default().get_pipeline_delay()
+            + self.device_delay
+            + self.block_duration / 2
+            + ON_SITE_CLOCK_MARGIN;
+        Deadline::OnSite.get_duration().saturating_sub(fixed_delay).max(MIN_NETWORK_BUDGET)
     }
 
-    fn compute_budget(&self, deadline: Duration, capture: CaptureTime) -> Budget {
+    fn compute_budget(&self, deadline: Deadline, capture: CaptureTime) -> Budget {
         let clock_error = Duration::from_micros(capture.error_micros.into());
-        let max_clock_margin = if deadline == ON_SITE_DEADLINE {
+        let max_clock_margin = if deadline == Deadline::OnSite {
             ON_SITE_CLOCK_MARGIN
         } else {
             CROSS_SITE_CLOCK_MARGIN
@@ -137,7 +138,8 @@ impl Listener {
         let subtract_margin =
             |delay: Duration, margin| delay.saturating_sub(self.device_delay + margin);
         Budget {
-            deadline: subtract_margin(deadline, clock_margin).max(min_delay),
+            kind: deadline,
+            deadline: subtract_margin(deadline.get_duration(), clock_margin).max(min_delay),
             max_delay: subtract_margin(MAX_FRAME_AGE, clock_error + AGE_MARGIN),
             lead_time,
         }
@@ -148,6 +150,7 @@ impl Listener {
         now: LocalTime,
         stamp: Stamp,
         capture: CaptureTime,
+        budget: Budget,
         view: Option<&View>,
     ) -> Option<&mut Talker> {
         let key = get_talker_key(&stamp);
@@ -161,19 +164,19 @@ impl Listener {
         {
             return None;
         }
-        // The latest path from the talker's site shows the link's present state best.
-        let paths = self.active.iter().chain(self.idle.values().map(Box::as_ref));
-        let path = paths
-            .filter(|talker| talker.stamp.site == stamp.site && talker.path.has_history())
+        // The latest stream from the talker's site shows the link's present state best.
+        let talkers = self.active.iter().chain(self.idle.values().map(Box::as_ref));
+        let arrivals = talkers
+            .filter(|talker| talker.stamp.site == stamp.site && talker.arrivals.has_history())
             .max_by_key(|talker| talker.received_at)
-            .filter(|talker| !talker.path.is_outdated(now - capture.estimate))
-            .map_or_else(PathEstimator::default, |talker| talker.path.clone());
+            .filter(|talker| !talker.arrivals.is_outdated(now - capture.estimate, budget))
+            .map_or_else(ArrivalEstimator::default, |talker| talker.arrivals.clone());
         self.active.push(match self.idle.remove(&key) {
             Some(mut talker) => {
-                talker.path = path;
+                talker.arrivals = arrivals;
                 *talker
             }
-            None => Talker::new(now, stamp, capture, path),
+            None => Talker::new(now, stamp, capture, arrivals),
         });
         self.active.last_mut()
     }
@@ -217,7 +220,6 @@ impl Listener {
     pub fn handle_timeout(
         &mut self,
         now: LocalTime,
-        sends_nacks: bool,
         connections: &mut Connections,
         outputs: &mut Outputs,
     ) {
@@ -225,15 +227,15 @@ impl Listener {
             if talker.nacks.poll_timeout().is_none_or(|time| time > now) {
                 continue;
             }
-            connections.check_primary(now);
             let id = talker.stamp.get_id();
-            talker.nacks.handle_timeout(now, talker.nack_schedule, |sequence, prefers_standby| {
-                if sends_nacks {
-                    connections
-                        .enqueue(prefers_standby, Outgoing::Nack(FrameId { sequence, ..id }));
-                    outputs.counters.sent_nack_count += 1;
-                }
-            });
+            let send_nack = |sequence, recipient| {
+                let is_sent =
+                    connections.try_enqueue_nack(now, recipient, FrameId { sequence, ..id });
+                outputs.counters.sent_nack_count += u64::from(is_sent);
+            };
+            if talker.nacks.handle_timeout(now, talker.nack_schedule, send_nack) {
+                connections.check_primary(now);
+            }
         }
         for mut talker in
             self.active.extract_if(.., |talker| talker.received_at + IDLE_TIMEOUT <= now)

@@ -5,45 +5,11 @@ use std::time::Duration;
 use quayvox_protocol::datagram::{FRAME_DURATION, Stamp, get_sequence_distance};
 use quayvox_protocol::time::LocalTime;
 
-use super::path::{NACK_ROUND_COUNT, NackSchedule};
+use crate::connection::Recipient;
+use crate::repair::NackSchedule;
 
 /// 300 ms of frames: no older frame is cached, and a longer silence is a stalled talker.
 const MAX_MISSING_RUN: u32 = 15;
-/// After this many consecutive missing frames, each further frame gets one NACK.
-const FULL_RATE_MISSING_RUN: u32 = 5;
-/// NACKs after the first `NACK_ROUND_COUNT` follow at the frame rate, up to this total.
-const MAX_NACK_COUNT: u32 = 8;
-/// From this round on, a NACK for an isolated loss goes to both relays.
-const FIRST_DUAL_ROUND: u32 = 2;
-/// This many consecutive frames that arrive after their first NACK indicate a queue, not loss.
-const QUEUED_FRAME_COUNT: usize = 3;
-
-/// A leaky bucket that received frames drain. While frames are delayed and repair does not help, it
-/// allows one NACK per four frames.
-#[derive(Debug, Default)]
-struct NackLimiter {
-    level: u32,
-}
-
-impl NackLimiter {
-    const NACK_COST: u32 = 4;
-    const CAPACITY: u32 = 64 * Self::NACK_COST;
-
-    fn try_acquire(&mut self) -> bool {
-        let is_allowed = self.level + Self::NACK_COST <= Self::CAPACITY;
-        self.level += Self::NACK_COST * u32::from(is_allowed);
-        is_allowed
-    }
-
-    fn record_frame(&mut self, was_overdue: bool, is_timely_repair: bool) {
-        let refund = match (was_overdue, is_timely_repair) {
-            (_, true) => 4 * Self::NACK_COST,
-            (false, _) => Self::NACK_COST * 3 / 4,
-            (true, _) => Self::NACK_COST / 4,
-        };
-        self.level = self.level.saturating_sub(refund);
-    }
-}
 
 #[derive(Clone, Copy, Debug)]
 struct MissingFrame {
@@ -70,22 +36,12 @@ pub(super) struct NackTracker {
     missing: Vec<MissingFrame>,
     /// The first frame whose timer has yet to fire.
     expected: Option<MissingFrame>,
-    limiter: NackLimiter,
-    /// The ages at arrival of the latest frames that advanced `highest_sequence`.
-    arrival_ages: [Duration; QUEUED_FRAME_COUNT],
+    /// How long the talker holds the expected frame before it sends it.
+    send_delay: Duration,
 }
 
 impl NackTracker {
-    pub fn record_frame(
-        &mut self,
-        now: LocalTime,
-        stamp: &Stamp,
-        captured_at: LocalTime,
-        schedule: NackSchedule,
-        is_timely_repair: bool,
-    ) {
-        let was_overdue = self.expected.is_some_and(|frame| frame.sequence != stamp.sequence);
-        self.limiter.record_frame(was_overdue, is_timely_repair);
+    pub fn record_frame(&mut self, stamp: &Stamp, captured_at: LocalTime, schedule: NackSchedule) {
         self.missing.retain(|frame| frame.sequence != stamp.sequence);
         let get_advance = |base| get_sequence_distance(stamp.sequence, base);
         let advance = self.highest_sequence.map_or(i32::MAX, get_advance);
@@ -93,8 +49,7 @@ impl NackTracker {
             return;
         }
         self.highest_sequence = Some(stamp.sequence);
-        self.arrival_ages.rotate_right(1);
-        self.arrival_ages[0] = if is_timely_repair { Duration::ZERO } else { now - captured_at };
+        self.send_delay = stamp.get_next_send_delay();
         let first_age = self.compute_first_age(schedule);
         let untracked_count =
             self.expected.map_or(advance - 1, |frame| get_advance(frame.sequence));
@@ -112,13 +67,8 @@ impl NackTracker {
         }
     }
 
-    /// Postpones the first NACK while frames wait in a queue, which NACKs would only lengthen. The
-    /// quantiles behind `schedule` adapt too slowly for that. See `journal/host-stall.md`.
     fn compute_first_age(&self, schedule: NackSchedule) -> Duration {
-        match self.arrival_ages.into_iter().min() {
-            Some(min_age) if min_age > schedule.first_age => min_age + schedule.interval,
-            _ => schedule.first_age,
-        }
+        schedule.first_age.max(FRAME_DURATION + self.send_delay + schedule.interval)
     }
 
     /// Stops the timers after `last_sequence`, unless a later burst has started.
@@ -139,14 +89,15 @@ impl NackTracker {
         self.missing.iter().chain(&self.expected).map(|frame| frame.due_at).min()
     }
 
-    /// Calls `send_nack(sequence, prefers_standby)` for each NACK that is due.
+    /// Calls `send_nack` with the sequence of each NACK that is due. Returns whether two frames in a
+    /// row are missing.
     pub fn handle_timeout(
         &mut self,
         now: LocalTime,
         schedule: NackSchedule,
-        mut send_nack: impl FnMut(u32, bool),
-    ) {
-        let Some(highest_sequence) = self.highest_sequence else { return };
+        mut send_nack: impl FnMut(u32, Recipient),
+    ) -> bool {
+        let Some(highest_sequence) = self.highest_sequence else { return false };
         let first_age = self.compute_first_age(schedule);
         let get_run_length = |frame: &MissingFrame| {
             get_sequence_distance(frame.sequence, highest_sequence).max(0) as u32
@@ -156,40 +107,31 @@ impl NackTracker {
                 .then(|| frame.create_successor(first_age));
             self.missing.push(frame);
         }
-        // NACKs that share a datagram count once. The index is `prefers_standby`.
-        let mut permits = [None; 2];
+        let mut is_interrupted = false;
         self.missing.retain_mut(|frame| {
-            // A slow retry is sent early if it can share a datagram.
-            let advance = if frame.nack_count >= NACK_ROUND_COUNT {
-                FRAME_DURATION / 2
-            } else {
-                Duration::ZERO
-            };
-            if frame.due_at > now + advance {
+            if frame.due_at > now {
                 return true;
             }
+            // After all rounds for one frame have failed, more than one for the next would too.
+            let is_isolated = get_run_length(frame) <= 1;
+            is_interrupted |= !is_isolated;
             let expires_at = frame.captured_at + schedule.last_age;
-            if now > expires_at {
+            if now > expires_at || frame.nack_count >= schedule.round_count {
                 return false;
             }
-            let is_dual = (FIRST_DUAL_ROUND..NACK_ROUND_COUNT).contains(&frame.nack_count)
-                && get_run_length(frame) <= 1;
-            for index in 0..=u32::from(is_dual) {
-                let prefers_standby = (frame.nack_count + index) % 2 == 1;
-                if *permits[usize::from(prefers_standby)]
-                    .get_or_insert_with(|| self.limiter.try_acquire())
-                {
-                    send_nack(frame.sequence, prefers_standby);
-                }
+            // The standby is first, so that a fault of the primary is repaired like a loss.
+            let is_dual = is_isolated && frame.nack_count >= schedule.first_dual_round;
+            for index in 1..=1 + u32::from(is_dual) {
+                send_nack(frame.sequence, Recipient::from_index(frame.nack_count + index));
             }
             frame.nack_count += 1;
-            if get_run_length(frame) > FULL_RATE_MISSING_RUN {
-                frame.nack_count = frame.nack_count.max(NACK_ROUND_COUNT);
-            }
-            let is_slow = frame.nack_count >= NACK_ROUND_COUNT;
-            frame.due_at = now
-                + if is_slow { schedule.interval.max(FRAME_DURATION) } else { schedule.interval };
-            frame.nack_count < MAX_NACK_COUNT && frame.due_at <= expires_at
+            frame.due_at = match self.expected {
+                // It shares the datagram of the next frame's NACK.
+                Some(expected) if !is_isolated => expected.due_at,
+                _ => now + schedule.interval,
+            };
+            frame.due_at <= expires_at
         });
+        is_interrupted
     }
 }

@@ -1,15 +1,15 @@
-//! What a listener holds for one talker's stream: jitter buffer, path statistics and NACK timers.
+//! What a listener holds for one talker's stream: jitter buffer, arrival statistics and NACK timers.
 
 use std::time::Duration;
 
-use quayvox_audio::{AudioTime, CodecMode, DelayTarget, InsertOutcome, Payload, Playout};
-use quayvox_protocol::datagram::{CaptureTime, Delivery, Frame, Stamp};
+use quayvox_audio::{AudioTime, Bus, CodecMode, DelayTarget, InsertOutcome, Payload, Playout};
+use quayvox_protocol::datagram::{CaptureTime, Delivery, FRAME_DURATION, Frame, Stamp};
 use quayvox_protocol::time::LocalTime;
 
+use super::arrivals::{ArrivalEstimator, Budget};
 use super::gate::Gate;
 use super::nack::NackTracker;
-use super::path::{Budget, NackSchedule, PathEstimator};
-use crate::connection::LinkEstimator;
+use crate::repair::{NackSchedule, RepairPlan};
 
 /// The share of each new estimate, as a divisor, that moves the mapping of the talker's clock.
 const CLOCK_SMOOTHING_DIVISOR: i64 = 8;
@@ -26,7 +26,7 @@ pub(super) struct Talker {
     pub received_at: LocalTime,
     pub playout: Playout<Stamp>,
     pub gate: Gate,
-    pub path: PathEstimator,
+    pub arrivals: ArrivalEstimator,
     pub nacks: NackTracker,
     pub delay: DelayTarget,
     pub nack_schedule: NackSchedule,
@@ -35,13 +35,18 @@ pub(super) struct Talker {
 }
 
 impl Talker {
-    pub fn new(now: LocalTime, stamp: Stamp, capture: CaptureTime, path: PathEstimator) -> Self {
+    pub fn new(
+        now: LocalTime,
+        stamp: Stamp,
+        capture: CaptureTime,
+        arrivals: ArrivalEstimator,
+    ) -> Self {
         Self {
             stamp,
             captured_at: capture.estimate,
             received_at: now,
             playout: Playout::new(CodecMode::default(), None),
-            path,
+            arrivals,
             gate: Gate::default(),
             nacks: NackTracker::default(),
             delay: DelayTarget::default(),
@@ -50,15 +55,16 @@ impl Talker {
         }
     }
 
-    /// Queues `frame`. Loss is repaired only if `is_routed`; the gate decides at playout.
+    /// Queues `frame`. Loss is repaired only if `is_routed`; the gate decides at playout. Returns
+    /// whether the frame was new, and not yet overtaken.
     pub fn insert_frame(
         &mut self,
         now: LocalTime,
         (frame, capture): (&Frame<'_>, CaptureTime),
         budget: Budget,
-        link: &LinkEstimator,
+        plan: &RepairPlan,
         is_routed: bool,
-    ) {
+    ) -> bool {
         let stamp = frame.stamp;
         let captured_at = self.smooth_capture_time(&stamp, capture.estimate).min(now);
         let age = now - captured_at;
@@ -73,31 +79,33 @@ impl Talker {
             payload: Payload::from_bytes(frame.payload).unwrap_or(Payload::EMPTY),
         });
         let is_first_copy = matches!(outcome, InsertOutcome::Queued | InsertOutcome::Late);
-        let is_late = age + budget.lead_time > budget.deadline;
         // A paused relay's backlog, which the standby has already delivered, is not jitter.
         if is_first_copy || age < self.delay.limit {
-            self.path.record_copy(age, frame.delivery, frame.is_recovered);
+            self.arrivals.record_copy(age, frame.delivery, frame.is_recovered, budget);
         }
         if !is_first_copy {
-            return;
+            return false;
         }
-        let is_repair =
-            frame.is_recovered || matches!(frame.delivery, Delivery::Redundant | Delivery::Repair);
-        self.path.record_lateness(is_late, is_repair);
+        if !frame.is_recovered && !matches!(frame.delivery, Delivery::Redundant | Delivery::Repair)
+        {
+            self.arrivals.record_first_copy(now, age, budget);
+        }
+        let is_batched = plan.policy.frames_per_datagram > 1 && self.gate.bus == Bus::Normal
+            || stamp.get_next_send_delay() >= FRAME_DURATION;
+        self.arrivals.record_batching(is_batched);
         let previous_limit = self.delay.limit;
-        (self.delay, self.nack_schedule) = self.path.compute_timing(budget, link);
+        (self.delay, self.nack_schedule) = self.arrivals.compute_timing(budget, plan);
         // The limit varies with each relay's clock error, and must not drop under a queued first frame.
         if is_starting {
             self.delay.limit = self.delay.limit.max(previous_limit);
         }
         if is_routed {
-            let is_timely_repair =
-                frame.delivery == Delivery::Repair && age + budget.lead_time <= self.delay.limit;
-            self.nacks.record_frame(now, &stamp, captured_at, self.nack_schedule, is_timely_repair);
+            self.nacks.record_frame(&stamp, captured_at, self.nack_schedule);
         }
         if outcome == InsertOutcome::Queued {
             (self.stamp, self.captured_at, self.received_at) = (stamp, captured_at, now);
         }
+        outcome == InsertOutcome::Queued
     }
 
     fn smooth_capture_time(&self, stamp: &Stamp, estimate: LocalTime) -> LocalTime {

@@ -9,7 +9,6 @@ mod presence;
 mod supervision;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use quayvox_audio::Cue;
 use quayvox_protocol::access::HeadsetMessage;
@@ -24,9 +23,6 @@ pub(crate) use link_monitor::LinkMonitor;
 pub(crate) use presence::Presence;
 use supervision::{LocalState, MemberChange};
 pub(crate) use supervision::{MemberRecord, Supervision};
-
-/// The link alarm sounds this long after the last confirmed round trip.
-const LINK_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Headset {
     /// Stops the current alarms, other than emergency alerts, from repeating.
@@ -78,7 +74,7 @@ impl Headset {
 
     /// Returns when the link counts as lost, unless it is confirmed first.
     pub(crate) fn get_link_deadline(&self) -> LocalTime {
-        self.link_monitor.get_deadline(LINK_TIMEOUT)
+        self.link_monitor.get_deadline(self.connections.get_link_timeout())
     }
 
     pub(crate) fn update_link_alarm(&mut self, now: LocalTime) {
@@ -104,7 +100,7 @@ impl Headset {
                 .filter(|_| self.config.talk_mode != TalkMode::Off),
             is_talking: self.is_talking(),
             device_faults: self.device_faults,
-            is_link_up: self.link_monitor.carries_speech(now, LINK_TIMEOUT),
+            is_link_up: self.link_monitor.carries_speech(now, self.connections.get_link_timeout()),
         }
     }
 

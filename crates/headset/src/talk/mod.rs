@@ -233,7 +233,6 @@ impl Headset {
 
     fn send_frame(&mut self, captured_at: LocalTime, payload: Payload, is_last: bool) {
         let Some(burst) = &self.talk.burst else { return };
-        self.uplink.doubles_copies = self.needs_copies();
         let stamp = self.uplink.send_frame(
             burst.route,
             captured_at,

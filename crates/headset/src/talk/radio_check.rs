@@ -62,7 +62,7 @@ impl Headset {
                 sent_frame_count: check.sent_frame_count,
                 returned_frame_count: check.returned_frame_count,
                 delay: check.total_delay.checked_div(check.returned_frame_count),
-                link: self.connections.estimator.get_quality(),
+                link: self.connections.get_link_quality(),
             }));
             self.talk.radio_check = None;
         } else if check.step_count == TALK_STEP_COUNT

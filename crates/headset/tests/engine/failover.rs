@@ -32,7 +32,9 @@ fn a_dead_relay_is_replaced_before_the_next_one_fails() {
         testbed.kill_relay(testbed.get_primary_index(LISTENER));
     }
     testbed.finish_burst(2000);
-    assert_eq!(testbed.count_missed_frames(ON_SITE_DEADLINE), 0);
+    // A clean link has one uplink copy, so each crash costs the frames until its detection.
+    let missed_count = testbed.count_missed_frames(ON_SITE_DEADLINE);
+    assert!(missed_count <= 3 * 2, "missed {missed_count} frames");
 }
 
 /// Returns a site of 1,050 headsets and three relays, 700 ms after the crash of relay 0.

@@ -65,13 +65,13 @@ fn a_link_with_a_240_ms_round_trip_carries_speech() {
 
 #[test]
 fn a_talkers_pings_share_datagrams_with_speech_on_a_clean_link() {
-    for (relay_count, expected_count) in [(1, 530), (2, 1030)] {
+    for (relay_count, expected_count) in [(1, 530), (2, 545)] {
         let mut testbed = Testbed::start_with_relays(1, relay_count);
         testbed.press_talk(TALKER);
         testbed.advance_millis(5000);
         testbed.datagram_count = 0;
         testbed.advance_millis(10_000);
-        // One copy of each frame for each relay, and three pongs a second.
+        // One copy of each frame, three pongs a second, and the pings of the standby.
         assert!(testbed.datagram_count.abs_diff(expected_count) <= 3, "{}", testbed.datagram_count);
     }
 }

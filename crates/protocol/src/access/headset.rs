@@ -106,4 +106,13 @@ pub struct ListenerStatistics {
     pub uplink_loss_percent: f32,
     #[prost(float, tag = "7")]
     pub downlink_loss_percent: f32,
+    /// Frames that were routed to the headset and not played. If absent, `concealed_frame_count`.
+    #[prost(uint32, optional, tag = "8")]
+    pub missed_frame_count: Option<u32>,
+    /// The share of the time in which the headset's cell had a queue or collisions.
+    #[prost(float, tag = "9")]
+    pub contended_percent: f32,
+    /// The share of the time in which that queue made frames late.
+    #[prost(float, tag = "10")]
+    pub congested_percent: f32,
 }

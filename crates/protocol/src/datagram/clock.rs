@@ -230,6 +230,11 @@ impl LinkClock {
         Some(LocalTime::from_micros(time.0.wrapping_sub(offset as u64)))
     }
 
+    /// Returns how much longer than the link's minimum a datagram took that arrived at `now`.
+    pub fn estimate_excess_delay(&self, now: LocalTime, sent_at: PeerTime) -> Option<Duration> {
+        Some(now - (self.convert_to_local(now, sent_at)? + self.get_best_round_trip()? / 2))
+    }
+
     /// Returns when a frame that arrived at `now` was captured, time spent in queues and socket
     /// buffers included. Returns `None` before the first sample; the caller drops the frame.
     #[inline]

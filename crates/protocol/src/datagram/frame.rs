@@ -65,6 +65,13 @@ pub struct Stamp {
 }
 
 impl Stamp {
+    /// Returns how long after its last sample the talker expects to send the next frame.
+    #[inline]
+    pub fn get_next_send_delay(&self) -> Duration {
+        let next_due = Duration::from_micros(self.next_due_micros.into()).min(MAX_FRAME_AGE);
+        next_due.saturating_sub(FRAME_DURATION * 2)
+    }
+
     #[inline]
     pub fn get_id(&self) -> FrameId {
         FrameId { talker: self.route.talker, stream: self.stream, sequence: self.sequence }

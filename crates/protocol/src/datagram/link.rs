@@ -5,7 +5,9 @@ use ring::hmac;
 
 use super::header::HEADER_SIZE;
 use super::replay::ReplayWindow;
-use super::{DatagramError, Header, LinkClock, PeerTime, Record, Records, SessionAddress};
+use super::{
+    DatagramError, Header, LinkClock, PeerTime, Record, Records, RelayWarning, SessionAddress,
+};
 use crate::machine::MAX_DATAGRAM_SIZE;
 use crate::time::LocalTime;
 use crate::transport::VoiceKeys;
@@ -62,6 +64,15 @@ pub struct Opened<'a> {
     pub is_newest: bool,
     pub sent_at: PeerTime,
     pub records: Records<'a>,
+}
+
+impl Opened<'_> {
+    pub fn get_warning(&self) -> RelayWarning {
+        match self.records.clone().next() {
+            Some(Ok(Record::Warning(warning))) => warning,
+            _ => RelayWarning::default(),
+        }
+    }
 }
 
 /// Create exactly one per connection: a second one with the same keys would reuse nonces.

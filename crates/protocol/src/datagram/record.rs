@@ -3,7 +3,7 @@
 
 use bytes::{Buf, BufMut};
 
-use super::{ClockEcho, DatagramError, Frame, FrameId, MAX_PAYLOAD_SIZE, Ping, Pong};
+use super::{ClockEcho, DatagramError, Frame, FrameId, MAX_PAYLOAD_SIZE, Ping, Pong, RelayWarning};
 
 const FRAME_KIND: u8 = 1;
 const NACK_KIND: u8 = 2;
@@ -16,12 +16,13 @@ const OVERLOADED_KIND: u8 = 8;
 const SUPERVISION_KIND: u8 = 9;
 const PADDING_KIND: u8 = 10;
 const NOT_FORWARDED_KIND: u8 = 11;
+const WARNING_KIND: u8 = 12;
 /// Kinds from this one up belong to the trunk protocol.
 pub const MIN_EXTENSION_KIND: u8 = 128;
 
 const PREFIX_SIZE: usize = 2;
 /// The greatest encoded size of a ping, which is the largest fixed record.
-const MAX_FIXED_BODY_SIZE: usize = 38;
+const MAX_FIXED_BODY_SIZE: usize = 41;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Record<'a> {
@@ -43,6 +44,7 @@ pub enum Record<'a> {
     /// In each datagram of a relay that is shedding load. It would drop NACKs, so the headset
     /// briefly sends it none, and probes it slowly.
     Overloaded,
+    Warning(RelayWarning),
     /// With a ping or a pong, or on a trunk. Pass the body to `SupervisionRecord::parse`.
     Supervision(&'a [u8]),
     /// This many zero bytes.
@@ -67,6 +69,7 @@ impl<'a> Record<'a> {
             Self::End(_) => (END_KIND, MAX_FIXED_BODY_SIZE),
             Self::Clock(_) => (CLOCK_KIND, MAX_FIXED_BODY_SIZE),
             Self::Ping(_) => (PING_KIND, MAX_FIXED_BODY_SIZE),
+            Self::Warning(_) => (WARNING_KIND, 1),
             Self::LinkLost => (LINK_LOST_KIND, 0),
             Self::Overloaded => (OVERLOADED_KIND, 0),
             Self::Supervision(body) => (SUPERVISION_KIND, body.len()),
@@ -85,6 +88,7 @@ impl<'a> Record<'a> {
                 output.put_u64(echo.received_at_micros);
             }
             Self::Ping(ping) => ping.encode(&mut output),
+            Self::Warning(warning) => warning.encode(&mut output),
             Self::LinkLost | Self::Overloaded => {}
             Self::Pong(pong) => pong.encode(&mut output),
             Self::Supervision(body) | Self::Extension { body, .. } => output.put_slice(body),
@@ -109,6 +113,7 @@ impl<'a> Record<'a> {
             }),
             PING_KIND => Self::Ping(Ping::decode(&mut body)?),
             PONG_KIND => Self::Pong(Pong::decode(&mut body)?),
+            WARNING_KIND => Self::Warning(RelayWarning::decode(&mut body)?),
             LINK_LOST_KIND => Self::LinkLost,
             OVERLOADED_KIND => Self::Overloaded,
             SUPERVISION_KIND => Self::Supervision(body),

@@ -6,6 +6,7 @@ use std::io::Read;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use quayvox_protocol::datagram::Deadline;
 use quayvox_protocol::machine::MAX_DATAGRAM_SIZE;
 use quayvox_protocol::time::LocalTime;
 
@@ -13,7 +14,7 @@ use super::Forwarder;
 use crate::DropReason;
 
 /// A frame that waits longer misses even the deadline between sites.
-const MAX_DELAY: Duration = Duration::from_millis(100);
+const MAX_DELAY: Duration = Deadline::CrossSite.get_max_transit();
 const MAX_BYTE_COUNT: usize = 4 << 20;
 /// The overload lasts while datagrams wait this long.
 const OVERLOAD_DELAY: Duration = Duration::from_millis(3);
@@ -21,7 +22,7 @@ const OVERLOAD_DELAY: Duration = Duration::from_millis(3);
 const BATCH_SIZE: usize = 64;
 
 /// The size of a datagram with a ping and a clock echo. One with a frame of speech is longer.
-const MAX_SIGNALLING_SIZE: usize = 94;
+const MAX_SIGNALLING_SIZE: usize = 97;
 
 struct DeferredDatagram {
     arrived_at: LocalTime,

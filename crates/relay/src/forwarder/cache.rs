@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use quayvox_protocol::access::SESSION_TIMEOUT;
 use quayvox_protocol::datagram::{FRAME_DURATION, FrameId, Stamp, StreamId, get_sequence_distance};
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{ChannelId, NodeId, Revision, Route, Snapshot, UserId, Verdict};
@@ -49,6 +50,7 @@ struct Stream {
     /// The route of the last inserted frame, and the revision at which it passed the gate.
     passed: (Route, Revision),
     last_insert: LocalTime,
+    highest_sequence: u32,
     /// The final sequence of the latest burst that has ended.
     end_sequence: Option<u32>,
 }
@@ -59,6 +61,8 @@ pub(super) struct FrameCache {
     streams: Slab<Stream>,
     /// Indexed like `streams`, which stays small enough for the processor's cache.
     slots: Vec<[Option<CachedFrame>; SLOT_COUNT]>,
+    /// The highest sequence and last insertion of each stream that was evicted within a burst.
+    interrupted_streams: FxHashMap<(UserId, StreamId), (u32, LocalTime)>,
 }
 
 impl FrameCache {
@@ -168,7 +172,15 @@ impl FrameCache {
         let passed = (frame.stamp.route, passed_at);
         let stream_index = *self.indices.entry((talker, stream)).or_insert_with(|| {
             let sequences = [0; SLOT_COUNT];
-            let stream = Stream { sequences, passed, last_insert: now, end_sequence: None };
+            let highest_sequence = (self.interrupted_streams.remove(&(talker, stream)))
+                .map_or(sequence.wrapping_sub(1), |(sequence, _)| sequence);
+            let stream = Stream {
+                sequences,
+                passed,
+                last_insert: now,
+                highest_sequence,
+                end_sequence: None,
+            };
             let index = self.streams.insert(stream);
             self.slots.resize_with(self.slots.len().max(index + 1), Default::default);
             index as u32
@@ -192,6 +204,18 @@ impl FrameCache {
         Ok(handle)
     }
 
+    /// Returns by how many frames the inserted frame with `handle` and `stamp` extends its burst:
+    /// more than 1 after a gap, and 0 if it fills one.
+    pub fn advance_burst(&mut self, handle: FrameHandle, stamp: &Stamp) -> u32 {
+        let highest_sequence = &mut self.streams[handle.stream_index as usize].highest_sequence;
+        let advance = get_sequence_distance(stamp.sequence, *highest_sequence).max(0) as u32;
+        *highest_sequence = highest_sequence.wrapping_add(advance);
+        advance.min(match stamp.burst_index {
+            u8::MAX => SESSION_TIMEOUT.div_duration_f32(FRAME_DURATION) as u32,
+            burst_index => u32::from(burst_index) + 1,
+        })
+    }
+
     pub fn mark_burst_end(&mut self, id: FrameId) {
         if let Some(handle) = self.find_handle(id) {
             self.streams[handle.stream_index as usize].end_sequence = Some(id.sequence);
@@ -206,10 +230,15 @@ impl FrameCache {
     }
 
     pub fn evict_idle_streams(&mut self, now: LocalTime) {
-        self.indices.retain(|_, index| {
+        self.interrupted_streams.retain(|_, (_, last_insert)| now - *last_insert < SESSION_TIMEOUT);
+        self.indices.retain(|key, index| {
             let is_idle = now - self.streams[*index as usize].last_insert > STREAM_TIMEOUT;
             if is_idle {
-                self.streams.remove(*index as usize);
+                let stream = self.streams.remove(*index as usize);
+                if stream.end_sequence != Some(stream.highest_sequence) {
+                    let position = (stream.highest_sequence, stream.last_insert);
+                    self.interrupted_streams.insert(*key, position);
+                }
                 self.slots[*index as usize].fill_with(|| None);
             }
             !is_idle

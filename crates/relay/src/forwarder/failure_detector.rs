@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use quayvox_protocol::time::LocalTime;
 
-pub(super) const MESH_FAST_INTERVAL: Duration = Duration::from_millis(20);
+/// With one uplink copy, the gap at a crash lasts until this detection.
+pub(super) const MESH_FAST_INTERVAL: Duration = Duration::from_millis(10);
 /// The second ingress already carries each frame, so no gap waits for this detection.
 pub(super) const REMOTE_FAST_INTERVAL: Duration = Duration::from_millis(100);
 /// The silence that counts as a failure, in fast intervals.

@@ -1,11 +1,12 @@
 //! The path of a received frame: gate, cache, listeners, other forwarders and trunks.
 
-use quayvox_protocol::datagram::{Delivery, SupervisionRecord};
+use quayvox_protocol::datagram::{Deadline, Delivery, SupervisionRecord};
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{ChannelId, Verdict};
 
 use super::Forwarder;
 use super::cache::FrameHandle;
+use super::hold::FrameTiming;
 use super::scheduler::TrafficClass;
 use super::session::{Listener, Pending};
 use crate::DropReason;
@@ -117,10 +118,24 @@ impl Forwarder {
         };
         let class = TrafficClass::from_fan_out(indices.len(), is_priority);
         let has_capacity = self.scheduler.has_capacity_for_copies(now);
+        let deadline = Deadline::from_sites(frame.stamp.site, self.site);
+        let timing = FrameTiming::new(now, frame, deadline, is_priority);
+        let routed_frame_count = self.cache.advance_burst(handle, &frame.stamp);
 
         for &index in indices {
             let listener = &mut self.table.listeners[index as usize];
             if !route.addresses_listener(listener.user, true) {
+                // A talker's standby requests the next frame if the primary fails to pass it on.
+                if let Some(partner) = listener.partner.filter(|_| !listener.is_primary)
+                    && let Some(session) = &mut self.table.sessions[index as usize]
+                {
+                    self.partners.check_failure(now, partner);
+                    self.nack_timers.expect_successor(
+                        (index, session),
+                        &frame.stamp,
+                        frame.capture,
+                    );
+                }
                 continue;
             }
             if let Some(limiter) = listener.talker_limiter.as_mut().filter(|_| !is_priority)
@@ -130,6 +145,8 @@ impl Forwarder {
                 continue;
             }
             let delivery = if listener.is_primary {
+                listener.routed_frame_count =
+                    listener.routed_frame_count.wrapping_add(routed_frame_count);
                 Delivery::First
             } else if listener
                 .partner
@@ -146,18 +163,14 @@ impl Forwarder {
                 required_count
             };
             for copy_index in 0..copy_count {
-                let (class, delivery) = if copy_index < required_count {
-                    (class, delivery)
+                let listener = (index, &mut *listener);
+                self.counters.count_error(if copy_index < required_count {
+                    let record = Pending::Frame(handle, delivery);
+                    self.scheduler.push_frame(now, class, listener, record, &timing)
                 } else {
-                    (TrafficClass::Copy, Delivery::Second)
-                };
-                let record = Pending::Frame(handle, delivery);
-                self.counters.count_error(self.scheduler.push_record(
-                    now,
-                    class,
-                    (index, listener),
-                    record,
-                ));
+                    let record = Pending::Frame(handle, Delivery::Second);
+                    self.scheduler.push_record(now, TrafficClass::Copy, listener, record)
+                });
             }
         }
     }

@@ -8,13 +8,15 @@ use quayvox_protocol::time::LocalTime;
 use quayvox_routing::NodeId;
 
 use super::Forwarder;
+use super::failure_detector::MESH_FAST_INTERVAL;
+use super::stall_monitor::StallMonitor;
 use crate::Counter;
 use crate::worker::{Observation, TRUNK_WORKER, Transfer, TrunkState};
 
 const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
 const TALK_TIMEOUT: Duration = Duration::from_millis(150);
 /// A timer this late means that this process did not run, so its peers' silence proves nothing.
-const STALL_THRESHOLD: Duration = Duration::from_millis(20);
+const STALL_THRESHOLD: Duration = MESH_FAST_INTERVAL;
 const MIN_HEADSET_SILENCE: Duration = Duration::from_millis(30);
 /// The headsets count as lost after this many expected datagrams fail to arrive.
 const MISSED_DATAGRAM_COUNT: u32 = 16;
@@ -27,6 +29,7 @@ pub(super) struct Liveness {
     pub last_headset_datagram: LocalTime,
     pub has_lost_headsets: bool,
     pub has_lost_mesh: bool,
+    pub stalls: StallMonitor,
     /// A frame from another site has arrived since the last sweep.
     pub is_ingress: bool,
     /// `None` while no headset is reachable, and on forwarders that send no heartbeats.
@@ -59,6 +62,7 @@ impl Forwarder {
         let Some(deadline) = deadlines.into_iter().flatten().min().filter(|at| *at <= now) else {
             return;
         };
+        self.liveness.stalls.record_timer_lateness(now, now - deadline);
         if now - deadline > STALL_THRESHOLD {
             self.liveness.last_headset_datagram = now;
             self.trunks
@@ -131,14 +135,18 @@ impl Forwarder {
 
     /// Returns a lower bound on the datagrams per second that the headsets send.
     fn sweep_sessions(&mut self, now: LocalTime) -> u32 {
-        let mut datagram_rate = 0;
-        for session in self.table.activities.iter_mut().flatten() {
+        let (mut reachable_count, mut frame_rate) = (0u32, 0);
+        for (session, listener) in self.table.activities.iter_mut().zip(&self.table.listeners) {
+            let Some(session) = session else { continue };
             let previous_state = session.state;
             let silence = now - session.last_heard;
-            session.state.is_reachable &= silence < PRESENCE_TIMEOUT;
+            session.state.is_reachable &=
+                silence < PRESENCE_TIMEOUT * (1 + u32::from(listener.has_slow_pings));
             session.state.talk_channel.take_if(|_| now - session.last_frame_at > TALK_TIMEOUT);
-            datagram_rate += u32::from(session.state.is_reachable)
-                + FRAMES_PER_SECOND * u32::from(session.state.talk_channel.is_some());
+            reachable_count += u32::from(session.state.is_reachable);
+            if listener.is_primary && session.state.talk_channel.is_some() {
+                frame_rate += FRAMES_PER_SECOND / (1 + 2 * u32::from(listener.has_slow_pings));
+            }
             if silence > SESSION_TIMEOUT {
                 self.observations.push_back(Observation::SessionExpired(session.connection));
             } else if session.state != previous_state {
@@ -146,7 +154,7 @@ impl Forwarder {
                     .push_back(Observation::SessionChanged(session.connection, session.state));
             }
         }
-        datagram_rate
+        (reachable_count * 3).div_ceil(4) + frame_rate
     }
 
     pub(super) fn report_trunk_changes(&mut self, now: LocalTime, index: usize) {

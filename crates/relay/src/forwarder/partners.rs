@@ -45,6 +45,10 @@ impl Partners {
         false
     }
 
+    pub fn has_failed(&self, index: PartnerIndex) -> bool {
+        self.partners[usize::from(index.0)].has_failed
+    }
+
     /// Returns whether the partner has failed, and keeps it monitored.
     #[inline]
     pub fn check_failure(&mut self, now: LocalTime, index: PartnerIndex) -> bool {

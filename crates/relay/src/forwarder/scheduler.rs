@@ -1,5 +1,6 @@
-//! Decides which session's datagram is built next.
+//! Decides when each session's datagram leaves, and which is built next.
 //!
+//! A frame first waits for the listener's other frames, as long as its `HoldPlanner` allows.
 //! The classes take turns, but a crew's frames do not wait for a large fan-out unless that is late.
 //! Under overload, priority channels go first. Additional copies get only idle time.
 
@@ -8,11 +9,15 @@ use std::time::Duration;
 
 use quayvox_protocol::time::LocalTime;
 
+use super::hold::FrameTiming;
 use super::session::{Listener, Pending};
+use super::session_timers::SessionTimers;
 use crate::DropReason;
 
 const MAX_SMALL_FAN_OUT: usize = 24;
 const MAX_PENDING_RECORD_COUNT: usize = 48;
+/// About as many frames as one datagram holds.
+const MAX_HELD_RECORD_COUNT: usize = 8;
 /// A session that waited this long for its turn indicates overload.
 const OVERLOAD_QUEUE_DELAY: Duration = Duration::from_millis(20);
 const OVERLOAD_HOLD_TIME: Duration = Duration::from_millis(10);
@@ -21,7 +26,7 @@ const MAX_YIELD_DELAY: Duration = Duration::from_millis(2);
 /// No further copy is queued while an earlier one has waited this long.
 const MAX_COPY_QUEUE_DELAY: Duration = Duration::from_millis(5);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum TrafficClass {
     /// Pongs, NACKs and end markers.
     Signalling,
@@ -70,9 +75,68 @@ pub(super) struct Scheduler {
     non_empty_mask: u8,
     last_class_index: u32,
     overloaded_until: LocalTime,
+    hold_timers: SessionTimers,
+    keep_alive_timers: SessionTimers,
 }
 
 impl Scheduler {
+    /// Like `push_record`, for a frame that may wait to share its datagram.
+    #[inline]
+    pub fn push_frame(
+        &mut self,
+        now: LocalTime,
+        class: TrafficClass,
+        (index, listener): (u32, &mut Listener),
+        record: Pending,
+        timing: &FrameTiming,
+    ) -> Result<(), DropReason> {
+        let held_until = listener.hold.map(|(until, _)| until);
+        match listener.hold_planner.plan_hold(now, timing, held_until) {
+            Some(until) if listener.pending.len() < MAX_HELD_RECORD_COUNT => {
+                listener.pending.push(record);
+                let class = listener.hold.map_or(class, |(_, held_class)| held_class.min(class));
+                listener.hold = Some((until, class));
+                self.hold_timers.set_deadline(index, Some(until));
+                Ok(())
+            }
+            _ => self.push_record(now, class, (index, listener), record),
+        }
+    }
+
+    /// Records that a datagram with all of the session's records is being built.
+    #[inline]
+    pub fn record_departure(&mut self, now: LocalTime, index: u32, listener: &mut Listener) {
+        if listener.hold.take().is_some() {
+            self.hold_timers.set_deadline(index, None);
+        }
+        if listener.keep_alive_millis > 0 {
+            let due_at = now + Duration::from_millis(listener.keep_alive_millis.into());
+            self.keep_alive_timers.set_deadline(index, Some(due_at));
+        }
+    }
+
+    pub fn get_next_deadline(&self) -> Option<LocalTime> {
+        let timers = [&self.hold_timers, &self.keep_alive_timers];
+        timers.into_iter().filter_map(SessionTimers::get_next_deadline).min()
+    }
+
+    /// Queues the sessions whose hold has ended, or whose keep-alive is due.
+    pub fn handle_timeout(&mut self, now: LocalTime, listeners: &mut [Listener]) {
+        while let Some(index) = self.hold_timers.pop_due(now) {
+            let listener = &mut listeners[index as usize];
+            if let Some((_, class)) = listener.hold {
+                self.push_session(now, class, (index, listener));
+            }
+        }
+        while let Some(index) = self.keep_alive_timers.pop_due(now) {
+            let listener = &mut listeners[index as usize];
+            if listener.keep_alive_millis > 0 {
+                listener.pending.push(Pending::KeepAlive);
+                self.push_session(now, TrafficClass::Repair, (index, listener));
+            }
+        }
+    }
+
     #[inline]
     pub fn push_record(
         &mut self,

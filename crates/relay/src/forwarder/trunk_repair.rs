@@ -2,13 +2,11 @@
 
 use std::time::Duration;
 
-use quayvox_protocol::datagram::{FrameId, Stamp};
+use quayvox_protocol::datagram::{Deadline, FrameId, Stamp};
 
 use super::Forwarder;
 use crate::DropReason;
 
-/// A repair that reaches the ingress at a greater age misses the deadline between sites.
-const MAX_REPAIR_AGE: Duration = Duration::from_millis(135);
 const MAX_PENDING_NACK_COUNT: usize = 1024;
 
 impl Forwarder {
@@ -20,9 +18,10 @@ impl Forwarder {
         stamp: &Stamp,
         repair_age: Duration,
     ) {
-        for id in
-            self.cache.iter_missing_predecessors(*stamp, MAX_REPAIR_AGE.saturating_sub(repair_age))
-        {
+        for id in self.cache.iter_missing_predecessors(
+            *stamp,
+            Deadline::CrossSite.get_max_arrival_age().saturating_sub(repair_age),
+        ) {
             let nacks = &mut self.trunks.trunks[trunk_index].pending_nacks;
             if nacks.len() >= MAX_PENDING_NACK_COUNT {
                 return;

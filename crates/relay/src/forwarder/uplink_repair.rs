@@ -1,25 +1,23 @@
 //! Timers that ask a talker again for an overdue frame.
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
 use std::time::Duration;
 
 use quayvox_protocol::datagram::{
-    CaptureTime, FRAME_DURATION, FrameId, MAX_FRAME_AGE, RepairPolicy, Stamp, get_sequence_distance,
+    CaptureTime, Deadline, FRAME_DURATION, FrameId, MAX_FRAME_AGE, RepairPolicy, Stamp,
+    get_sequence_distance,
 };
 use quayvox_protocol::time::LocalTime;
 
 use super::Forwarder;
 use super::scheduler::TrafficClass;
 use super::session::{Pending, Session};
+use super::session_timers::SessionTimers;
 
 const MAX_NACK_COUNT: u8 = 5;
 const MIN_NACK_INTERVAL_MICROS: u32 = 1000;
 /// After this many consecutive missing frames the link is down or the talker has stalled, and NACKs
 /// do not help.
 const MAX_MISSING_FRAME_COUNT: u8 = 8;
-/// An older frame cannot be repaired and cross the WAN before the deadline.
-const MAX_OUTAGE_REPAIR_AGE: Duration = Duration::from_millis(115);
 
 /// The frame after the newest one of a talker.
 #[derive(Clone, Copy)]
@@ -28,9 +26,6 @@ pub(super) struct ExpectedFrame {
     due_at: LocalTime,
     nack_count: u8,
     missing_frame_count: u8,
-    /// An earlier frame arrived a whole period after its last NACK. The link delays frames instead of
-    /// losing them, so each gets only one NACK. See `journal/host-stall.md`.
-    is_queued: bool,
 }
 
 impl ExpectedFrame {
@@ -47,16 +42,11 @@ impl ExpectedFrame {
 }
 
 #[derive(Default)]
-pub(super) struct NackTimers {
-    /// Deadlines with session indices. An entry is stale once it differs from `deadlines`.
-    queue: BinaryHeap<Reverse<(LocalTime, u32)>>,
-    /// By session index; kept apart so that discarding a stale entry touches no session.
-    deadlines: Vec<Option<LocalTime>>,
-}
+pub(super) struct NackTimers(SessionTimers);
 
 impl NackTimers {
     pub fn get_next_deadline(&self) -> Option<LocalTime> {
-        self.queue.peek().map(|Reverse((deadline, _))| *deadline)
+        self.0.get_next_deadline()
     }
 
     /// Starts to wait for the frame after `stamp`, unless a later frame has arrived.
@@ -66,11 +56,10 @@ impl NackTimers {
         stamp: &Stamp,
         capture: CaptureTime,
     ) {
-        if let Some(expected) = &mut session.expected_frame
+        if let Some(expected) = &session.expected_frame
             && expected.id.stream == stamp.stream
-            && let distance @ 1.. = get_sequence_distance(expected.id.sequence, stamp.sequence)
+            && get_sequence_distance(expected.id.sequence, stamp.sequence) > 0
         {
-            expected.is_queued |= (2..=expected.missing_frame_count.into()).contains(&distance);
             return;
         }
         let expected = session.expected_frame.insert(ExpectedFrame {
@@ -79,25 +68,10 @@ impl NackTimers {
                 + Duration::from_micros(stamp.next_due_micros.into()).min(MAX_FRAME_AGE),
             nack_count: 0,
             missing_frame_count: 0,
-            is_queued: false,
         });
-        self.cancel_timer(index);
-        if !stamp.is_last && session.policy.nack_count > 0 {
-            self.start_timer(index, expected, &session.policy);
-        }
-    }
-
-    fn start_timer(&mut self, index: u32, expected: &ExpectedFrame, policy: &RepairPolicy) {
-        let nack_at = expected.compute_nack_time(policy);
-        self.deadlines.resize(self.deadlines.len().max(index as usize + 1), None);
-        self.deadlines[index as usize] = Some(nack_at);
-        self.queue.push(Reverse((nack_at, index)));
-    }
-
-    fn cancel_timer(&mut self, index: u32) {
-        if let Some(deadline) = self.deadlines.get_mut(index as usize) {
-            *deadline = None;
-        }
+        let policy = &session.policy;
+        let is_awaited = !stamp.is_last && policy.nack_count > 0;
+        self.0.set_deadline(index, is_awaited.then(|| expected.compute_nack_time(policy)));
     }
 
     /// Stops waiting for a frame that follows `end`, the final frame of a burst.
@@ -106,7 +80,7 @@ impl NackTimers {
             && get_sequence_distance(expected.id.sequence, end.sequence)
                 == 1 + i32::from(expected.missing_frame_count)
         {
-            self.cancel_timer(index);
+            self.0.set_deadline(index, None);
         }
     }
 }
@@ -127,9 +101,10 @@ impl Forwarder {
         {
             return;
         }
-        for id in
-            self.cache.iter_missing_predecessors(*stamp, MAX_OUTAGE_REPAIR_AGE.saturating_sub(age))
-        {
+        for id in self.cache.iter_missing_predecessors(
+            *stamp,
+            Deadline::CrossSite.get_max_transit().saturating_sub(age),
+        ) {
             let listener = (index, &mut self.table.listeners[index as usize]);
             let result = self.scheduler.push_record(
                 now,
@@ -141,20 +116,11 @@ impl Forwarder {
         }
     }
 
-    /// Fires the timers that are due, and discards stale ones so that they cause no wake-up.
-    pub(super) fn process_nack_timers(&mut self, due_by: LocalTime) {
-        while let Some(&Reverse((deadline, index))) = self.nack_timers.queue.peek() {
-            let is_live = self.nack_timers.deadlines[index as usize] == Some(deadline);
-            if is_live && deadline > due_by {
-                break;
-            }
-            self.nack_timers.queue.pop();
-            if is_live {
-                self.nack_timers.cancel_timer(index);
-                // Under overload the talker's next frame restarts the timer.
-                if !self.scheduler.is_overloaded(due_by) {
-                    self.request_overdue_frame(due_by, index);
-                }
+    pub(super) fn process_nack_timers(&mut self, now: LocalTime) {
+        while let Some(index) = self.nack_timers.0.pop_due(now) {
+            // Under overload the talker's next frame restarts the timer.
+            if !self.scheduler.is_overloaded(now) {
+                self.request_overdue_frame(now, index);
             }
         }
     }
@@ -174,7 +140,11 @@ impl Forwarder {
             );
         }
         let record = Pending::Nack(expected.id);
-        if !listener.pending.contains(&record) {
+        // A single copy that a healthy primary lacks was lost on the radio, and that relay repairs it.
+        let is_responsible = listener.is_primary
+            || !session.policy.has_single_copy
+            || listener.partner.is_none_or(|partner| self.partners.check_failure(now, partner));
+        if is_responsible && !listener.pending.contains(&record) {
             let class = TrafficClass::Signalling;
             self.counters.count_error(self.scheduler.push_record(
                 now,
@@ -184,8 +154,9 @@ impl Forwarder {
             ));
         }
         expected.nack_count += 1;
+        // After all NACKs for one frame have failed, more than one for the next would too.
         if expected.nack_count >= session.policy.nack_count.min(MAX_NACK_COUNT)
-            || expected.is_queued
+            || expected.follows_outage()
         {
             expected.id.sequence = expected.id.sequence.wrapping_add(1);
             expected.due_at += FRAME_DURATION;
@@ -193,7 +164,9 @@ impl Forwarder {
             expected.missing_frame_count += 1;
         }
         if expected.missing_frame_count < MAX_MISSING_FRAME_COUNT {
-            self.nack_timers.start_timer(index, expected, &session.policy);
+            self.nack_timers
+                .0
+                .set_deadline(index, Some(expected.compute_nack_time(&session.policy)));
         }
     }
 }

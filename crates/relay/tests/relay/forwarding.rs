@@ -153,8 +153,11 @@ fn uplink_nacks_stop_at_the_end_of_a_burst_and_for_a_stalled_talker() {
     cluster.run_for_ms(500);
     let distances =
         Vec::from_iter(cluster.headsets[0].nacks.iter().map(|id| id.sequence - sequence));
-    // Two NACKs from each of two relays, for each of eight frames.
-    assert_eq!(distances, Vec::from_iter((1..=8).flat_map(|distance| [distance; 4])));
+    // Two NACKs from each of two relays for the first frame, then one for each of seven more.
+    assert_eq!(
+        distances,
+        Vec::from_iter([1].into_iter().chain(1..=8).flat_map(|distance| [distance; 2]))
+    );
 }
 
 #[test]

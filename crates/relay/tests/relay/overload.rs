@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use quayvox_protocol::datagram::{Delivery, Record, Stamp};
+use quayvox_protocol::datagram::{Deadline, Delivery, Record, Stamp};
 use quayvox_protocol::machine::{DatagramEndpoint, MAX_DATAGRAM_SIZE, Timed};
 use quayvox_relay::DropReason;
 use quayvox_routing::operation::UpdateChannel;
@@ -114,7 +114,7 @@ fn overload_drops_a_nack_without_deferring_it() {
 fn deferred_input_expires() {
     let mut cluster = start_priority_cluster();
     receive_frame_under_overload(&mut cluster, 0);
-    cluster.now += Duration::from_millis(100);
+    cluster.now += Deadline::CrossSite.get_max_transit();
     cluster.run_for_ms(5);
     assert_eq!(cluster.take_frame_counts(), [0; 4]);
     assert_eq!(cluster.get_drop_count(2, DropReason::Overloaded), 1);

@@ -7,7 +7,8 @@ use std::time::Duration;
 const RESOLUTION_MICROS: u64 = 20;
 
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Quantiles {
+pub struct Quantiles {
+    pub p10: Duration,
     pub p50: Duration,
     pub p90: Duration,
     pub p98: Duration,
@@ -16,7 +17,7 @@ pub(crate) struct Quantiles {
 /// A ring of `N` samples. The quantiles are recomputed after each `N / 8` samples. That many
 /// consecutive outliers on one side are a step in the delay, and replace the earlier samples.
 #[derive(Clone, Debug)]
-pub(crate) struct QuantileWindow<const N: usize> {
+pub struct QuantileWindow<const N: usize> {
     samples: [u16; N],
     sample_count: u64,
     quantiles: Quantiles,
@@ -45,11 +46,11 @@ impl<const N: usize> QuantileWindow<N> {
             let mut samples = self.samples;
             let sorted = &mut samples[..self.sample_count.min(N as u64) as usize];
             sorted.sort_unstable();
-            let [p50, p90, p98] = [50, 90, 98].map(|percent| {
+            let [p10, p50, p90, p98] = [10, 50, 90, 98].map(|percent| {
                 let units = sorted[(sorted.len() - 1) * percent / 100];
                 Duration::from_micros(u64::from(units) * RESOLUTION_MICROS)
             });
-            self.quantiles = Quantiles { p50, p90, p98 };
+            self.quantiles = Quantiles { p10, p50, p90, p98 };
         }
     }
 

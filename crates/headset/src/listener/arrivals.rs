@@ -1,0 +1,241 @@
+//! The arrival statistics of one talker, and the playout delay derived from them. An *age* runs
+//! from the capture of a frame's first sample. See `journal/jitter-buffer.md`.
+
+use std::time::Duration;
+
+use quayvox_audio::DelayTarget;
+use quayvox_protocol::datagram::estimator::{QuantileWindow, Quantiles};
+use quayvox_protocol::datagram::{Deadline, Delivery, FRAME_DURATION, RepairPolicy};
+use quayvox_protocol::time::LocalTime;
+
+use crate::repair::{NackSchedule, RepairPlan};
+
+const MIN_SAMPLE_COUNT: u64 = 16;
+const OVERDUE_FACTOR: f32 = 0.75;
+const LATE_BATCH_LIMIT: Duration = Duration::from_millis(60);
+const MIN_SPREAD: Duration = Duration::from_millis(1);
+/// Keeps the schedule clear of `Budget::max_delay`, which varies from frame to frame.
+const EXPIRY_MARGIN: Duration = Duration::from_millis(10);
+/// A stream counts as lossy for this many frames after an earlier hop repaired a frame.
+const LOSSY_FRAME_COUNT: u16 = 250;
+/// The delay passes the deadline once this many of that many latest arrivals were late: after a
+/// step in the delay, or on a link whose jitter exceeds the deadline.
+const EXTENSION_THRESHOLDS: [(u32, u32); 2] = [(4, 4), (20, 100)];
+/// The delay returns to the deadline after this many timely arrivals in a row.
+const RESTORATION_COUNT: u32 = 25;
+
+/// The constraints on the delay from capture until the sample leaves the mixer.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Budget {
+    pub kind: Deadline,
+    /// The duration of `kind`, less the device delay and the clock error.
+    pub deadline: Duration,
+    /// 300 ms, less the same and a margin. No frame ever plays later.
+    pub max_delay: Duration,
+    /// How long before its play time a frame must arrive: the pipeline delay plus half a block.
+    pub lead_time: Duration,
+}
+
+impl Budget {
+    fn is_late(&self, age: Duration) -> bool {
+        age + self.lead_time > self.deadline
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct ArrivalEstimator {
+    kind: Option<Deadline>,
+    /// Ages at arrival, less `FRAME_DURATION`.
+    transits: QuantileWindow<128>,
+    remaining_lossy_frames: u16,
+    /// Not 0 while the talker or the relay sends several frames in a datagram.
+    remaining_batched_frames: u8,
+    last_arrival_at: LocalTime,
+    /// Bit `n` is set if the `n`th latest arrival was late. Frames that arrive together count once,
+    /// so the backlog of a stall never extends the delay.
+    late_bitmap: u128,
+    /// The greatest age since the latest run of `RESTORATION_COUNT` timely arrivals; it decays.
+    peak_age: Duration,
+    /// The delay is past the deadline, because too many frames arrive late.
+    is_extended: bool,
+}
+
+impl ArrivalEstimator {
+    /// Records each copy of a frame. Only a copy that no hop repaired measures the path's delay.
+    pub fn record_copy(
+        &mut self,
+        age: Duration,
+        delivery: Delivery,
+        is_recovered: bool,
+        budget: Budget,
+    ) {
+        // A fallback to another site, or the return from one, changes the whole path.
+        if self.kind != Some(budget.kind) {
+            *self = Self { kind: Some(budget.kind), ..Self::default() };
+        }
+        if is_recovered {
+            self.remaining_lossy_frames = LOSSY_FRAME_COUNT;
+        } else if matches!(delivery, Delivery::First | Delivery::Takeover) {
+            self.remaining_lossy_frames = self.remaining_lossy_frames.saturating_sub(1);
+            // One backlog would raise the quantiles, and postpone NACKs past their last useful time.
+            if self.is_extended || !budget.is_late(age) {
+                self.transits.record_sample(age.saturating_sub(FRAME_DURATION));
+            }
+        }
+    }
+
+    /// Records the first copy of a frame, unless a hop repaired it.
+    pub fn record_first_copy(&mut self, now: LocalTime, age: Duration, budget: Budget) {
+        if now - self.last_arrival_at < FRAME_DURATION / 2 {
+            return;
+        }
+        self.last_arrival_at = now;
+        let is_late = budget.is_late(age);
+        self.late_bitmap = self.late_bitmap << 1 | u128::from(is_late);
+        // One stall raises the peak by at most three frames.
+        self.peak_age = age
+            .min(self.peak_age.max(budget.deadline) + FRAME_DURATION * 3)
+            .max(self.peak_age.saturating_sub(FRAME_DURATION / 100));
+        let is_reached = |(late_count, arrival_count): (u32, u32)| {
+            (self.late_bitmap & ((1 << arrival_count) - 1)).count_ones() >= late_count
+        };
+        if is_late {
+            self.is_extended |= EXTENSION_THRESHOLDS.into_iter().any(is_reached);
+        } else if self.late_bitmap.trailing_zeros() >= RESTORATION_COUNT {
+            (self.is_extended, self.peak_age) = (false, age);
+        }
+    }
+
+    pub fn record_batching(&mut self, is_batched: bool) {
+        self.remaining_batched_frames = if is_batched {
+            2 * RepairPolicy::MAX_FRAMES_PER_DATAGRAM
+        } else {
+            self.remaining_batched_frames.saturating_sub(1)
+        };
+    }
+
+    /// Returns whether a burst that starts at `age` shows that the recorded delays have ended.
+    pub fn is_outdated(&self, age: Duration, budget: Budget) -> bool {
+        self.is_extended && !budget.is_late(age)
+    }
+
+    pub fn has_history(&self) -> bool {
+        self.transits.get_quantiles(MIN_SAMPLE_COUNT).is_some()
+    }
+
+    pub fn compute_timing(&self, budget: Budget, plan: &RepairPlan) -> (DelayTarget, NackSchedule) {
+        let round_trip = plan.round_trip;
+        let transits = self.transits.get_quantiles(1).unwrap_or(round_trip);
+        let median_age = FRAME_DURATION + transits.p50;
+        let Quantiles { p50, p90, .. } = if self.has_history() { transits } else { round_trip };
+        let spread = (p90 - p50).max(MIN_SPREAD);
+
+        let max_limit = budget.max_delay.saturating_sub(EXPIRY_MARGIN);
+        // One frame later, a redundant copy replaces a repair.
+        let extended_delay = self.peak_age + round_trip.p90.min(FRAME_DURATION) + budget.lead_time;
+        let limit = budget.deadline.max(extended_delay * self.is_extended.into()).min(max_limit);
+        let max_age = limit.saturating_sub(budget.lead_time);
+        let nacks = plan.schedule_nacks(
+            median_age + spread.min(round_trip.p90).mul_f32(OVERDUE_FACTOR),
+            max_age,
+        );
+        if self.is_extended {
+            return (DelayTarget { target: limit, limit }, nacks);
+        }
+        if self.remaining_batched_frames > 0 && budget.kind == Deadline::OnSite {
+            // Late speech is better than none, so a batch that misses the deadline still plays.
+            let late_limit = limit + LATE_BATCH_LIMIT;
+            return (DelayTarget { target: limit, limit: late_limit.min(max_limit) }, nacks);
+        }
+
+        let held_age = match budget.kind {
+            Deadline::OnSite => FRAME_DURATION + plan.get_hold(),
+            Deadline::CrossSite => FRAME_DURATION * 2 + transits.p10,
+        };
+        // A lossy path leaves time for a repair on each leg, so that speech does not stall mid-word.
+        let is_lossy = plan.is_lossy || self.remaining_lossy_frames > 0;
+        let repair_duration =
+            if is_lossy { round_trip.p90 * 3 + FRAME_DURATION } else { round_trip.p50 };
+        let target = held_age.max(median_age + spread * 2) + repair_duration + budget.lead_time;
+        // The clock error grows with the path's jitter, so spare time widens the margin for it.
+        let clock_margin = spread.min(max_age.saturating_sub(nacks.first_age + FRAME_DURATION));
+        (DelayTarget { target: target.min(limit - clock_margin), limit }, nacks)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::RepairConfig;
+    use crate::repair::RepairController;
+
+    const BUDGET: Budget = Budget {
+        kind: Deadline::OnSite,
+        deadline: Duration::from_millis(53),
+        max_delay: Duration::from_millis(290),
+        lead_time: Duration::from_millis(9),
+    };
+
+    #[derive(Default)]
+    struct Stream {
+        arrivals: ArrivalEstimator,
+        frame_count: u32,
+    }
+
+    impl Stream {
+        fn record_arrivals(&mut self, ages_millis: impl IntoIterator<Item = u64>) {
+            for age in ages_millis.into_iter().map(Duration::from_millis) {
+                self.frame_count += 1;
+                let now = LocalTime::MIN_START + FRAME_DURATION * self.frame_count + age;
+                self.arrivals.record_copy(age, Delivery::First, false, BUDGET);
+                self.arrivals.record_first_copy(now, age, BUDGET);
+            }
+        }
+
+        fn record_stall(&mut self) {
+            self.record_arrivals((40..=280).rev().step_by(20));
+        }
+
+        fn compute_timing(&self) -> (DelayTarget, NackSchedule) {
+            let controller = RepairController::new(RepairConfig::default());
+            self.arrivals.compute_timing(BUDGET, controller.get_plan())
+        }
+    }
+
+    #[test]
+    fn a_stalls_backlog_does_not_postpone_later_nacks() {
+        let mut stream = Stream::default();
+        stream.record_arrivals([24; 100]);
+        let expected_age = stream.compute_timing().1.first_age;
+        for _ in 0..2 {
+            stream.record_stall();
+            stream.record_arrivals([24; 20]);
+            assert_eq!(stream.compute_timing().1.first_age, expected_age);
+        }
+    }
+
+    #[test]
+    fn two_stalls_do_not_extend_the_delay() {
+        for timely_count in 1..100 {
+            let mut stream = Stream::default();
+            stream.record_stall();
+            stream.record_arrivals(vec![24; timely_count]);
+            stream.record_stall();
+            for _ in 0..100 {
+                assert!(!stream.arrivals.is_extended, "{timely_count} frames between the stalls");
+                stream.record_arrivals([24]);
+            }
+        }
+    }
+
+    #[test]
+    fn a_step_in_the_delay_extends_the_limit_by_the_fourth_frame() {
+        for age_millis in [54, 84, 250] {
+            let mut stream = Stream::default();
+            stream.record_arrivals([24; 100]);
+            stream.record_arrivals([age_millis; 4]);
+            let min_limit = Duration::from_millis(age_millis) + BUDGET.lead_time;
+            assert!(stream.compute_timing().0.limit > min_limit, "{age_millis} ms");
+        }
+    }
+}

@@ -1,0 +1,158 @@
+//! Estimates the round trip, loss and queueing delay of one shared medium, such as a headset's
+//! Wi-Fi link or the line between two sites. The samples of all paths that cross it are pooled.
+
+mod quantiles;
+
+use std::time::Duration;
+
+pub use quantiles::{QuantileWindow, Quantiles};
+
+use crate::datagram::FRAME_DURATION;
+use crate::time::LocalTime;
+
+/// Older datagrams lose weight with this time constant, in datagrams.
+const LOSS_WINDOW: f32 = 500.0;
+/// Jitter delays single datagrams, and a queue delays this many in a row.
+const QUEUE_SAMPLE_COUNT: usize = 4;
+/// Covers the interval between two reports of one path.
+const QUEUE_DROP_WINDOW: Duration = Duration::from_millis(1500);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct DatagramCounts {
+    pub lost: u32,
+    pub expected: u32,
+}
+
+/// Turns the wrapping totals of one direction of one path into increments.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct LossCounter {
+    previous: DatagramCounts,
+    /// The datagrams that were newly missing at the previous report.
+    unconfirmed_count: u32,
+}
+
+impl LossCounter {
+    /// A missing datagram may only be reordered, so it is lost once two reports lack it.
+    pub fn record_totals(&mut self, received_count: u32, expected_count: u32) -> DatagramCounts {
+        let totals = DatagramCounts {
+            lost: expected_count.wrapping_sub(received_count),
+            expected: expected_count,
+        };
+        let previous = std::mem::replace(&mut self.previous, totals);
+        let increase = totals.lost.wrapping_sub(previous.lost) as i32;
+        let lost = std::mem::replace(&mut self.unconfirmed_count, increase.max(0) as u32);
+        DatagramCounts {
+            lost: lost.saturating_add_signed(increase.min(0)),
+            expected: expected_count.wrapping_sub(previous.expected),
+        }
+    }
+
+    /// Disregards the datagrams that are missing so far, because the link did not lose them.
+    pub fn discard_unconfirmed(&mut self) {
+        self.unconfirmed_count = 0;
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct LossEstimator {
+    lost_count: f32,
+    sample_count: f32,
+}
+
+impl LossEstimator {
+    pub fn record_counts(&mut self, counts: DatagramCounts) {
+        let expected = counts.expected as f32;
+        let decay = LOSS_WINDOW / (LOSS_WINDOW + expected);
+        self.lost_count = self.lost_count * decay + counts.lost as f32;
+        self.sample_count = self.sample_count * decay + expected;
+    }
+
+    /// Returns the lost share, in `0.0..=1.0`.
+    pub fn get_ratio(&self) -> f32 {
+        (self.lost_count / self.sample_count.max(1.0)).min(1.0)
+    }
+
+    pub fn get_sample_count(&self) -> f32 {
+        self.sample_count
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct LinkEstimator {
+    pub round_trips: QuantileWindow<32>,
+    pub outbound_loss: LossEstimator,
+    pub inbound_loss: LossEstimator,
+    /// The latest inbound delays above the minimum, the newest first.
+    excess_delays: [Duration; QUEUE_SAMPLE_COUNT],
+    sampled_at: LocalTime,
+    last_queue_at: LocalTime,
+}
+
+impl LinkEstimator {
+    /// Records the result of `LinkClock::estimate_excess_delay` for one inbound datagram.
+    pub fn record_excess_delay(&mut self, now: LocalTime, delay: Duration) {
+        // Datagrams that arrive together, as the backlog of a stall does, are one sample.
+        if now - self.sampled_at >= FRAME_DURATION / 4 {
+            self.sampled_at = now;
+            self.excess_delays.rotate_right(1);
+        }
+        self.excess_delays[0] = delay;
+        if delay.min(self.excess_delays[1]) > FRAME_DURATION {
+            self.last_queue_at = now;
+        }
+    }
+
+    /// Returns whether the datagrams that a report at `now` shows as missing may have been dropped
+    /// by a queue. They are then not link loss.
+    pub fn has_recent_queue(&self, now: LocalTime) -> bool {
+        now - self.last_queue_at <= QUEUE_DROP_WINDOW
+    }
+
+    /// Returns the delay above the minimum that all of the latest inbound datagrams had.
+    pub fn get_queueing_delay(&self) -> Duration {
+        self.excess_delays.into_iter().fold(Duration::MAX, Ord::min)
+    }
+
+    pub fn get_latest_excess_delay(&self) -> Duration {
+        self.excess_delays[0]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NOW: LocalTime = LocalTime::MIN_START;
+
+    fn create_estimator(delays_millis: &[u64]) -> LinkEstimator {
+        let mut link = LinkEstimator::default();
+        for (index, millis) in (0..).zip(delays_millis) {
+            link.record_excess_delay(NOW + FRAME_DURATION * index, Duration::from_millis(*millis));
+        }
+        link
+    }
+
+    #[test]
+    fn jitter_is_not_queueing() {
+        let queueing_millis = [[40, 1, 60, 35], [30, 31, 33, 36]]
+            .map(|delays| create_estimator(&delays).get_queueing_delay().as_millis());
+        assert_eq!(queueing_millis, [1, 30]);
+    }
+
+    #[test]
+    fn the_backlog_of_a_stall_is_not_queueing() {
+        let mut link = LinkEstimator::default();
+        for millis in (40..400).rev().step_by(20) {
+            link.record_excess_delay(NOW, Duration::from_millis(millis));
+        }
+        assert!(link.get_queueing_delay().is_zero() && !link.has_recent_queue(NOW));
+    }
+
+    #[test]
+    fn a_reordered_datagram_is_not_lost() {
+        let mut counter = LossCounter::default();
+        let lost_counts = [(9, 10), (20, 20), (28, 30), (38, 40), (48, 50)]
+            .map(|(received, expected)| counter.record_totals(received, expected).lost);
+        assert_eq!(lost_counts, [0, 0, 0, 2, 0]);
+    }
+}

@@ -1,0 +1,145 @@
+//! Plans how long a frame waits to share a datagram with the listener's other frames. A datagram
+//! costs about the same airtime whatever its size. See `docs/loss-repair.md`.
+
+use std::time::Duration;
+
+use quayvox_protocol::datagram::{Deadline, FRAME_DURATION, RepairPolicy, StreamId};
+use quayvox_protocol::time::LocalTime;
+use smallvec::SmallVec;
+
+use crate::worker::StoredFrame;
+
+/// A frame usually reaches the relay within this time after it is due.
+const ARRIVAL_MARGIN: Duration = Duration::from_millis(2);
+
+/// The times of one frame, which are the same for each listener.
+#[derive(Clone, Copy)]
+pub(super) struct FrameTiming {
+    stream: StreamId,
+    deadline: Deadline,
+    is_priority: bool,
+    /// The capture of the last sample.
+    ended_at: LocalTime,
+    /// When the frame was due at this relay.
+    due_at: LocalTime,
+    /// `None` for the last frame of a burst.
+    next_due_at: Option<LocalTime>,
+}
+
+impl FrameTiming {
+    pub fn new(now: LocalTime, frame: &StoredFrame, deadline: Deadline, is_priority: bool) -> Self {
+        let (stamp, ended_at) = (&frame.stamp, frame.capture.estimate + FRAME_DURATION);
+        let due_at = if deadline == Deadline::OnSite { ended_at } else { now };
+        let next_due_at =
+            (!stamp.is_last).then(|| due_at + FRAME_DURATION + stamp.get_next_send_delay());
+        Self { stream: stamp.stream, deadline, is_priority, ended_at, due_at, next_due_at }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct HoldPlanner {
+    frames_per_datagram: u8,
+    hold_millis: u8,
+    /// When the next frame of each stream that the listener hears is due, in ascending order.
+    due_times: SmallVec<[(LocalTime, StreamId); 2]>,
+}
+
+impl HoldPlanner {
+    pub fn adopt_policy(&mut self, policy: &RepairPolicy) {
+        self.frames_per_datagram =
+            policy.frames_per_datagram.min(RepairPolicy::MAX_FRAMES_PER_DATAGRAM);
+        self.hold_millis = policy.hold_millis;
+    }
+
+    /// Returns until when to hold `frame`, or `None` to send it at once. `held_until` is the
+    /// result for the frames that already wait.
+    #[inline]
+    pub fn plan_hold(
+        &mut self,
+        now: LocalTime,
+        frame: &FrameTiming,
+        held_until: Option<LocalTime>,
+    ) -> Option<LocalTime> {
+        let batch_delay = FRAME_DURATION * self.frames_per_datagram.checked_sub(1)?.into();
+        self.record_frame(now, frame);
+        let is_batched = !batch_delay.is_zero() && !frame.is_priority;
+        let max_hold = match frame.deadline {
+            _ if is_batched => batch_delay + ARRIVAL_MARGIN * 2,
+            Deadline::OnSite => Duration::from_millis(self.hold_millis.into()),
+            Deadline::CrossSite => FRAME_DURATION,
+        };
+        // Between sites, half of the transit remains for the listener's repair.
+        let limit = (frame.due_at + max_hold)
+            .min(frame.ended_at + Deadline::CrossSite.get_max_transit() / 2);
+        let limit = held_until.map_or(limit, |time| time.min(limit));
+        let is_worthwhile = now < limit
+            && self.due_times.first()?.0 + ARRIVAL_MARGIN <= limit
+            && (is_batched
+                || frame.deadline == Deadline::CrossSite
+                || !self.precedes_longest_pause(frame));
+        is_worthwhile.then_some(limit)
+    }
+
+    fn record_frame(&mut self, now: LocalTime, frame: &FrameTiming) {
+        self.due_times.retain(|(due_at, stream)| {
+            *stream != frame.stream && now < *due_at + ARRIVAL_MARGIN * 2
+        });
+        if let Some(next_due_at) = frame.next_due_at {
+            let index = self.due_times.partition_point(|(due_at, _)| *due_at < next_due_at);
+            self.due_times.insert(index, (next_due_at, frame.stream));
+        }
+    }
+
+    /// A datagram that leaves before the longest pause between streams delays its frames least.
+    fn precedes_longest_pause(&self, frame: &FrameTiming) -> bool {
+        let pause = self.due_times[0].0 - frame.due_at;
+        self.due_times.windows(2).all(|pair| pair[1].0 - pair[0].0 + ARRIVAL_MARGIN < pause)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns whether each on-site stream's frame is held, for streams with `phases_millis`.
+    fn plan_period(frames_per_datagram: u8, phases_millis: &[u64]) -> Vec<bool> {
+        let mut planner =
+            HoldPlanner { frames_per_datagram, hold_millis: 18, ..Default::default() };
+        let mut held_until = None;
+        let mut plan_frame = |period: u32, phase_millis: u64| {
+            let now = LocalTime::MIN_START
+                + FRAME_DURATION * period
+                + Duration::from_millis(phase_millis);
+            let frame = FrameTiming {
+                stream: StreamId(phase_millis as u32),
+                deadline: Deadline::OnSite,
+                is_priority: false,
+                ended_at: now,
+                due_at: now,
+                next_due_at: Some(now + FRAME_DURATION),
+            };
+            held_until = planner.plan_hold(now, &frame, held_until);
+            held_until.is_some()
+        };
+        let periods = (0..3).map(|period| {
+            phases_millis.iter().map(|phase| plan_frame(period, *phase)).collect::<Vec<_>>()
+        });
+        periods.collect::<Vec<_>>().remove(2)
+    }
+
+    #[test]
+    fn a_single_stream_waits_only_for_a_batch() {
+        assert_eq!([1, 2].map(|count| plan_period(count, &[0])[0]), [false, true]);
+    }
+
+    #[test]
+    fn two_streams_share_a_datagram_across_the_shorter_pause() {
+        assert_eq!(plan_period(1, &[0, 5]), [true, false]);
+        assert_eq!(plan_period(1, &[0, 15]), [false, true]);
+    }
+
+    #[test]
+    fn a_policy_with_no_frames_per_datagram_holds_nothing() {
+        assert_eq!(plan_period(0, &[0, 5]), [false, false]);
+    }
+}

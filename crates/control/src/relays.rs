@@ -1,6 +1,7 @@
 //! Connections from relays, and the distribution of committed deltas and rejections to them.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use imbl::Vector;
 use quayvox_protocol::distribution::*;
@@ -19,6 +20,8 @@ const BULK_SIZE_PER_TICK: usize = 768 << 10;
 /// `journal/relay-scale.md`.
 const IMMEDIATE_UPDATES_PER_TICK: u32 = 2;
 const IMMEDIATE_UPDATE_BURST: u32 = 10;
+/// Closing a connection discards its unsent messages.
+const REMOVAL_CLOSE_DELAY: Duration = Duration::from_secs(2);
 
 struct RelayLink {
     connection: ConnectionId,
@@ -36,6 +39,8 @@ struct RelayLink {
 pub(crate) struct Relays {
     links: BTreeMap<NodeId, RelayLink>,
     connections: BTreeMap<ConnectionId, NodeId>,
+    /// When to close each connection of a removed relay.
+    removed_connections: VecDeque<(LocalTime, ConnectionId)>,
     pub deltas: DeltaLog,
     /// `None` if a subscriber may be behind.
     distributed_revision: Option<Revision>,
@@ -63,6 +68,20 @@ impl Relays {
         self.connections.insert(connection, relay);
         let message = ControlToRelay::Status(status).into_bytes();
         self.commands.push_back(TransportCommand::Send { connection, message });
+    }
+
+    pub fn report_removal(&mut self, now: LocalTime, connection: ConnectionId, revision: Revision) {
+        let message = ControlToRelay::Removed(revision.into()).into_bytes();
+        self.commands.push_back(TransportCommand::Send { connection, message });
+        self.removed_connections.push_back((now + REMOVAL_CLOSE_DELAY, connection));
+    }
+
+    pub fn close_removed_connections(&mut self, now: LocalTime) {
+        while let Some((_, connection)) =
+            self.removed_connections.pop_front_if(|(time, _)| *time <= now)
+        {
+            self.commands.push_back(TransportCommand::Close { connection });
+        }
     }
 
     pub fn has_connection(&self, connection: ConnectionId) -> bool {

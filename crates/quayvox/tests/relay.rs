@@ -96,6 +96,19 @@ fn drains_on_sigterm_and_is_ready_only_while_current() {
 }
 
 #[test]
+fn a_removed_relay_is_not_ready_even_after_a_restart() {
+    let cluster = DevCluster::start(&["--control-nodes", "1"]);
+    let config = load_config(&cluster, RELAY);
+    support::expect_success(cluster.run_ctl(&["node", "remove", RELAY]));
+    wait_until("the relay stops serving", || fetch_page(&config, "/readyz").starts_with("removed"));
+    cluster.kill_node(RELAY);
+    let command = &cluster.get_node(RELAY).command;
+    let _relay =
+        support::ChildGuard::spawn(std::process::Command::new(&command[0]).args(&command[1..]));
+    wait_until("the relay stays removed", || fetch_page(&config, "/readyz").starts_with("removed"));
+}
+
+#[test]
 fn nodes_renew_certificates_that_expire_soon() {
     let mut cluster = start_cluster();
     let ca_key = load_config(&cluster, CONTROL).control.ca_key.unwrap();

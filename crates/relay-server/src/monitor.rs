@@ -78,6 +78,7 @@ impl Monitor for RelayMonitor {
 
     fn check_readiness(&self) -> Result<(), String> {
         match self.collect_report()?.coordinator.status {
+            RelayStatus { is_removed: true, .. } => Err("removed from the cluster".into()),
             RelayStatus { is_draining: true, .. } => Err("draining".into()),
             RelayStatus { is_current: false, .. } => {
                 Err("recovering: no current control node or relay has answered yet".into())

@@ -41,6 +41,9 @@ pub struct RelayStatus {
     pub newest_known_revision: Revision,
     pub is_current: bool,
     pub is_draining: bool,
+    /// A control node has reported that the relay is no longer in the topology.
+    #[serde(default)]
+    pub is_removed: bool,
     /// True once a peer has offered another history for a revision that this relay holds.
     pub has_detected_fork: bool,
     /// A write has failed, and waits for its retry.

@@ -39,6 +39,9 @@ impl MessageEndpoint for Control {
                 Identity::Relay(node) if !self.is_removed(node) => {
                     self.relays.add_connection(node, connection, self.build_relay_status());
                 }
+                Identity::Relay(_) => {
+                    self.relays.report_removal(now, connection, self.get_state().snapshot.revision)
+                }
                 _ => self.peers.close_connection(connection),
             },
             TransportEvent::Message { connection, message }
@@ -190,6 +193,7 @@ impl Control {
         removed.into_iter().for_each(|node| self.peers.remove_peer(node));
         self.peers.connect_silent_peers(self.now);
         self.relays.replenish_budget();
+        self.relays.close_removed_connections(self.now);
         if self.now >= self.announced.next_heartbeat_at {
             self.announced.next_heartbeat_at = self.now + HEARTBEAT_INTERVAL;
             self.peers.broadcast_heartbeat(self.now, self.build_heartbeat());
@@ -204,7 +208,7 @@ impl Control {
         let removed = self.relays.iter_connections().filter(|(_, relay)| self.is_removed(*relay));
         for (connection, _) in removed.collect::<Vec<_>>() {
             self.remove_connection(connection);
-            self.relays.commands.push_back(TransportCommand::Close { connection });
+            self.relays.report_removal(self.now, connection, self.get_state().snapshot.revision);
         }
     }
 

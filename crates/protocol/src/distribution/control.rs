@@ -27,11 +27,14 @@ pub enum ControlToRelay {
     /// Like `Fetch`, but asks for the stored rejections.
     #[prost(message, tag = "6")]
     FetchRejections(()),
+    /// The relay is removed from the topology as of this revision, and must stop serving.
+    #[prost(message, tag = "14")]
+    Removed(WireRevision),
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
 struct Envelope {
-    #[prost(oneof = "ControlToRelay", tags = "1, 2, 3, 4, 5, 6")]
+    #[prost(oneof = "ControlToRelay", tags = "1, 2, 3, 4, 5, 6, 14")]
     message: Option<ControlToRelay>,
 }
 

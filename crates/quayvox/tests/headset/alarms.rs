@@ -134,6 +134,37 @@ fn losing_a_site_warns_that_its_members_are_unreachable() {
     );
 }
 
+#[test]
+fn headsets_leave_removed_relays_that_keep_running() {
+    let (cluster, [anna, ben, carl]) = start_crew(2, ["anna", "ben", "carl"]);
+    let running = HeadsetProcess::start(&ben, "none", "--site site-0");
+    let _talker = HeadsetProcess::start_with_tone(&anna, 400, "--site site-1 --talk open");
+    run_ctl(&cluster, "node remove relay-0-0 --confirm");
+    run_ctl(&cluster, "node remove relay-0-1 --confirm");
+    for mut listener in [running, HeadsetProcess::start(&carl, "none", "--site site-0")] {
+        listener.wait_for_event(json!({"event": "site_changed", "site": "site-1"}));
+        listener.wait_for_tone(400, 1.0);
+    }
+}
+
+#[test]
+fn a_listeners_power_off_gives_a_cue_and_a_talkers_mute_the_alarm() {
+    let (cluster, []) = start_crew(1, []);
+    run_ctl(&cluster, "channel add crane --safety-critical");
+    let [anna, sam, finn] = ["anna", "sam", "finn"].map(|user| cluster.add_member(user, "crane"));
+    run_ctl(&cluster, "join finn crane --listen-only");
+    let [mut foreman, mut driver] =
+        [finn, anna].map(|path| HeadsetProcess::start(&path, "none", ""));
+    let _signaller = HeadsetProcess::start_with_tone(&sam, 400, "--talk open");
+    driver.wait_for_tone(400, 1.0);
+    driver.record_audio(1000);
+    foreman.child.stop_with_signal(libc::SIGTERM);
+    driver.wait_for_event(json!({"event": "member_left", "user": "finn", "channel": "crane"}));
+    run_ctl(&cluster, "mute sam --confirm");
+    driver.wait_for_event(json!({"event": "member_dropped", "user": "sam", "channel": "crane"}));
+    assert_eq!(driver.get_status()["lost_members"], json!(["sam"]));
+}
+
 fn kill_relays(cluster: &DevCluster, headset: &mut HeadsetProcess) -> [String; 2] {
     let status = headset.get_status();
     let names = ["primary", "standby"].map(|role| status[role].as_str().unwrap().to_owned());

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use quayvox_protocol::access::RelayMessage;
+use quayvox_protocol::access::{RefusalReason, RelayMessage};
 use quayvox_protocol::time::LocalTime;
+use quayvox_routing::Revision;
 
 use super::Coordinator;
 use super::peers::{Peer, Scope};
@@ -20,6 +21,8 @@ const MAX_DRAIN_DURATION: Duration = Duration::from_secs(9);
 pub(super) struct Lifecycle {
     joined_at: Option<LocalTime>,
     is_stopping: bool,
+    /// The revision at which a control node has reported this relay as removed.
+    pub removed_at: Option<Revision>,
     /// `None` again once `RelayEvent::Drained` is emitted.
     drain_started_at: Option<LocalTime>,
 }
@@ -44,10 +47,18 @@ impl Coordinator {
             now - *self.lifecycle.joined_at.get_or_insert(now) >= MESH_PRESENCE_TIMEOUT
                 || mesh.all(|peer| peer.has_presence)
         };
-        let is_draining = self.lifecycle.is_stopping || own_node.is_some_and(|node| node.draining);
+        let is_removed = self.lifecycle.removed_at.is_some();
+        let is_draining =
+            self.lifecycle.is_stopping || is_removed || own_node.is_some_and(|node| node.draining);
         if !std::mem::replace(&mut self.is_draining, is_draining) && is_draining {
             for connection in self.sessions.collect_connections() {
                 self.send_to_headset(connection, RelayMessage::Drain(()));
+            }
+        }
+        if is_removed {
+            // Its peers have dropped its trunks, so it cannot forward while its headsets leave.
+            for connection in self.sessions.collect_connections() {
+                self.refuse_headset(now, connection, RefusalReason::Draining);
             }
         }
 

@@ -153,6 +153,7 @@ impl Coordinator {
             newest_known_revision: self.replica.get_newest_known_revision(),
             is_current: self.readiness.is_current,
             is_draining: self.is_draining,
+            is_removed: self.lifecycle.removed_at.is_some(),
             has_detected_fork: self.replica.has_detected_fork(),
             is_disk_failing: self.replica.store.has_failed(),
             session_count: states.len(),

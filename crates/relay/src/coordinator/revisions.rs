@@ -68,11 +68,23 @@ impl Coordinator {
         match message {
             ControlToRelay::Status(status) => {
                 if status.is_current {
+                    // A restore from backup may bring a removed relay back.
+                    self.lifecycle
+                        .removed_at
+                        .take_if(|revision| *revision < status.revision.into());
                     self.replica
                         .observe_control_revision(status.revision.into(), status.hash_prefix);
                     self.finish_recovery(now);
                 }
                 self.controls.update_subscriptions(now, self.get_position(now), &mut self.outbox);
+            }
+            ControlToRelay::Removed(revision) => {
+                if self.lifecycle.removed_at.replace(revision.into()).is_none() {
+                    tracing::error!(
+                        "this relay was removed from the cluster, and serves no headsets"
+                    );
+                }
+                self.update_readiness(now);
             }
             ControlToRelay::Update(update) => self.handle_control_update(now, &update),
             ControlToRelay::Fetch(request) => {

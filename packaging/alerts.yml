@@ -2,6 +2,33 @@
 groups:
   - name: quayvox
     rules:
+      - alert: QuayvoxSpeechInterrupted
+        expr: max by (kind, subject) (quayvox_problem{kind=~"site_unreachable|headsets_unreachable|sites_disconnected|trunk_down"})
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "Speech does not pass at {{ $labels.subject }} ({{ $labels.kind }}). Run `quayvox ctl status`."
+      - alert: QuayvoxSiteWithoutRedundancy
+        expr: max by (subject) (quayvox_problem{kind="no_redundancy"})
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.subject }} has no standby relay. Start, undrain or add one."
+      - alert: QuayvoxNodeUnreachable
+        expr: max by (subject) (quayvox_problem{kind="node_unreachable"})
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "A control node does not reach {{ $labels.subject }}. Check its process and its network."
+      # Each kind that has no rule of its own, with the metric's severity.
+      - alert: QuayvoxProblem
+        expr: |
+          max by (kind, subject, severity) (quayvox_problem{
+            kind!~"site_unreachable|headsets_unreachable|sites_disconnected|trunk_down|no_redundancy",
+            kind!~"node_unreachable|node_recovering|disk_failing|late_speech"})
+        for: 1m
+        annotations:
+          summary: "{{ $labels.subject }} has the problem {{ $labels.kind }}. Run `quayvox ctl status`."
       - alert: QuayvoxNodeDown
         expr: up{job="quayvox"} == 0
         for: 1m

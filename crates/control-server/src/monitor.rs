@@ -90,6 +90,12 @@ fn collect_gauges(state: &NodeState) -> Vec<Metric> {
     ];
     let mut metrics =
         Vec::from(gauges.map(|(name, help, value)| Metric::new_gauge(name, help, value)));
+    metrics.extend(cluster.problems.iter().map(|problem| {
+        Metric::new_gauge("problem", "1 for each problem that `ctl status` lists", 1.0)
+            .with_label("kind", problem.kind)
+            .with_label("severity", problem.severity)
+            .with_label("subject", &problem.subject)
+    }));
     metrics.extend(cluster.nodes.iter().map(|node| {
         Metric::new_gauge(
             "node_healthy",

@@ -1,5 +1,9 @@
 //! Everything that a control node knows at one instant, and its summary as a status.
 
+mod problems;
+#[cfg(test)]
+mod tests;
+
 use std::sync::Arc;
 
 use quayvox_api::types::{Alert, ClusterStatus, Health, NodeHealth, NodeLoad, NodeStatus};
@@ -7,6 +11,7 @@ use quayvox_control::{Refusal, State, Status};
 use quayvox_node::quic::Statistics;
 use quayvox_routing::{Node, NodeId, Revision, Role, SiteId, Topology, UserId};
 
+use self::problems::{collect_problems, is_node_degraded};
 use crate::audit_archive::{ArchiveStatus, OVERDUE_MESSAGE};
 use crate::snapshot_cache::SnapshotCache;
 use crate::soft_state::SoftState;
@@ -35,7 +40,7 @@ impl std::ops::Deref for NodeState {
 }
 
 impl NodeState {
-    fn get_topology(&self) -> &Topology {
+    pub fn get_topology(&self) -> &Topology {
         let topology = &self.snapshot.topology;
         if topology.nodes.is_empty() { &self.seed_topology } else { topology }
     }
@@ -101,6 +106,8 @@ impl NodeState {
 
     pub fn build_status(&self) -> ClusterStatus {
         let Revision { lineage, version } = self.snapshot.revision;
+        let nodes = self.get_topology().nodes.values().map(|node| self.describe_node(node));
+        let nodes: Vec<_> = nodes.collect();
         ClusterStatus {
             node: self.get_node_name(self.status.node),
             leader: self.status.leader.map(|leader| self.get_node_name(leader)),
@@ -111,12 +118,8 @@ impl NodeState {
             user_count: self.snapshot.users.len(),
             online_user_count: self.soft.collect_presence().len(),
             channel_count: self.snapshot.channels.len(),
-            nodes: self
-                .get_topology()
-                .nodes
-                .values()
-                .map(|node| self.describe_node(node))
-                .collect(),
+            problems: collect_problems(self, &nodes),
+            nodes,
         }
     }
 
@@ -153,6 +156,7 @@ impl NodeState {
                 _ if report.is_some_and(|report| report.has_detected_fork) => NodeHealth::Forked,
                 Some(true) => NodeHealth::Recovering,
                 Some(false) if is_draining && node.role == Role::Relay => NodeHealth::Draining,
+                Some(false) if is_node_degraded(self, node.id) => NodeHealth::Degraded,
                 Some(false) => NodeHealth::Healthy,
             },
             leader: self.status.leader == Some(node.id),

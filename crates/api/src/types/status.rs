@@ -22,13 +22,15 @@ pub enum NodeHealth {
     /// Its disk may be old, and it has not caught up.
     Recovering,
     Draining,
+    /// It answers, but has a slow, damaged or failing disk, or lacks a trunk to a running relay.
+    Degraded,
     /// The relay was offered a history that differs from its own.
     Forked,
     Unreachable,
 }
 
 impl NodeHealth {
-    /// Returns whether the node is reachable and current.
+    /// Returns whether the node is reachable, current and not degraded.
     pub fn is_operational(self) -> bool {
         matches!(self, Self::Healthy | Self::Draining)
     }
@@ -62,6 +64,91 @@ pub struct NodeStatus {
     pub load: Option<NodeLoad>,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Severity {
+    /// Speech or data is being lost.
+    Critical,
+    Warning,
+}
+
+/// In the order in which problems of one severity are listed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ProblemKind {
+    /// No relay of the site is reachable.
+    SiteUnreachable,
+    /// Most of the site's headsets went silent together, and have not returned.
+    HeadsetsUnreachable,
+    /// No relay of the site has a trunk to another site.
+    SitesDisconnected,
+    /// One relay has no trunk to another site, or to a relay of its own.
+    TrunkDown,
+    DiskFailing,
+    DiskDamaged,
+    Forked,
+    /// The answering node refuses changes.
+    ChangesRefused,
+    LateSpeech,
+    NodeUnreachable,
+    NodeRecovering,
+    DiskSlow,
+    /// Until the node restarts.
+    DiskRepaired,
+    /// Most of one relay's headsets went silent, while another relay of its site has headsets.
+    RelayLostHeadsets,
+    /// The site has fewer than two reachable relays that are not draining.
+    NoRedundancy,
+    NoHeadsets,
+    /// A kind that this client does not know.
+    #[serde(other)]
+    Other,
+}
+
+impl ProblemKind {
+    fn get_severity(self) -> Severity {
+        match self {
+            Self::SiteUnreachable
+            | Self::HeadsetsUnreachable
+            | Self::SitesDisconnected
+            | Self::TrunkDown
+            | Self::DiskFailing
+            | Self::DiskDamaged
+            | Self::Forked => Severity::Critical,
+            _ => Severity::Warning,
+        }
+    }
+}
+
+impl std::fmt::Display for Severity {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
+impl std::fmt::Display for ProblemKind {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
+/// Something that needs an operator. `kind` and `subject` identify it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Problem {
+    pub kind: ProblemKind,
+    pub severity: Severity,
+    /// The name of a site or node, or `cluster`.
+    pub subject: String,
+    /// Whole sentences, which name the subject.
+    pub message: String,
+}
+
+impl Problem {
+    pub fn new(kind: ProblemKind, subject: &str, message: String) -> Self {
+        Self { kind, severity: kind.get_severity(), subject: subject.into(), message }
+    }
+}
+
 /// The cluster as one control node sees it. It needs no majority.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct ClusterStatus {
@@ -78,6 +165,9 @@ pub struct ClusterStatus {
     pub online_user_count: usize,
     pub channel_count: usize,
     pub nodes: Vec<NodeStatus>,
+    /// The critical ones first; empty if speech passes everywhere, with redundancy.
+    #[serde(default)]
+    pub problems: Vec<Problem>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, utoipa::IntoParams)]

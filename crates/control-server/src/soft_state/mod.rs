@@ -13,7 +13,9 @@ use imbl::OrdMap;
 use jiff::Timestamp;
 use quayvox_api::types::PresenceRow;
 use quayvox_protocol::access::DeviceFaults;
-use quayvox_protocol::distribution::{RelayReport, RelayToControl, STATUS_TIMEOUT, SessionReport};
+use quayvox_protocol::distribution::{
+    RelayHealth, RelayReport, RelayToControl, STATUS_TIMEOUT, SessionReport,
+};
 use quayvox_routing::{
     ChannelId, HeadsetId, NodeId, Revision, Role, SiteId, Snapshot, Topology, UserId, View,
 };
@@ -42,6 +44,7 @@ pub struct Session {
 pub struct SoftState {
     /// The last report of each reachable relay, and when it arrived.
     relays: OrdMap<NodeId, (RelayReport, Instant)>,
+    relay_health: OrdMap<NodeId, Arc<RelayHealth>>,
     /// An unreachable relay's sessions stay, as the last known location of its headsets.
     sessions: OrdMap<(UserId, HeadsetId, NodeId), Session>,
     topology_revision: Revision,
@@ -60,6 +63,7 @@ impl SoftState {
     ) {
         match message {
             RelayToControl::Status(report) => drop(self.relays.insert(relay, (report, now))),
+            RelayToControl::Health(health) => drop(self.relay_health.insert(relay, health.into())),
             RelayToControl::Sessions(reports) => {
                 if reports.is_complete {
                     self.remove_sessions(|session| session.relay == relay);
@@ -149,6 +153,11 @@ impl SoftState {
     /// Returns `None` for an unreachable relay.
     pub fn get_relay_report(&self, relay: NodeId) -> Option<&RelayReport> {
         Some(&self.relays.get(&relay)?.0)
+    }
+
+    /// Returns `None` for an unreachable relay.
+    pub fn get_relay_health(&self, relay: NodeId) -> Option<&RelayHealth> {
+        self.get_relay_report(relay).and(self.relay_health.get(&relay).map(Arc::as_ref))
     }
 
     /// Returns the sites that have relays, none of them reachable.

@@ -87,9 +87,13 @@ pub fn format_status(status: &ClusterStatus) -> String {
     let ClusterStatus {
         node, version, lineage, user_count, online_user_count, channel_count, ..
     } = status;
+    let problems = status.problems.iter().map(|problem| {
+        format!("{}: {}\n", problem.severity.to_string().to_uppercase(), problem.message)
+    });
     let mut text = format!(
         "version {version} of lineage {lineage}, as {node} sees it: {user_count} users, \
-         {online_user_count} online, {channel_count} channels\n\n{table}"
+         {online_user_count} online, {channel_count} channels\n{}\n{table}",
+        String::from_iter(problems)
     );
     if !status.has_majority {
         text += &format!("\n\nChanges are refused: {}", status.message);

@@ -1,0 +1,189 @@
+//! The one list of problems that `ctl status`, the console and the metrics show.
+
+use std::collections::BTreeSet;
+
+use quayvox_api::types::{NodeHealth, NodeStatus, Problem, ProblemKind as Kind};
+use quayvox_protocol::distribution::RelayHealth;
+use quayvox_protocol::storage::DiskHealth;
+use quayvox_routing::{NodeId, Role, SiteId};
+
+use super::NodeState;
+
+/// In the whole cluster. One silent headset says nothing about the network.
+const MIN_LOST_HEADSET_COUNT: u32 = 2;
+
+/// Returns the critical problems first.
+pub fn collect_problems(state: &NodeState, nodes: &[NodeStatus]) -> Vec<Problem> {
+    let mut problems = Vec::new();
+    let health = state.get_health();
+    if !health.ready {
+        let name = state.get_node_name(state.status.node);
+        let message = format!("{name} refuses changes: {}.", health.message);
+        problems.push(Problem::new(Kind::ChangesRefused, &name, message));
+    }
+    for node in nodes {
+        check_node(state, node, &mut problems);
+    }
+    let sites = state.get_topology().sites.keys();
+    let sites: Vec<_> = sites.filter_map(|site| SiteRelays::new(state, *site, nodes)).collect();
+    let lost_count: u32 = sites.iter().map(SiteRelays::count_lost_headsets).sum();
+    for site in &sites {
+        site.check_relays(&mut problems);
+        site.check_trunks(&mut problems);
+        if lost_count >= MIN_LOST_HEADSET_COUNT {
+            site.check_headsets(&mut problems);
+        }
+    }
+    // This remains of a headset outage once the relays have restarted.
+    let has_sessions = nodes.iter().flat_map(|node| &node.load).any(|load| load.headset_count > 0);
+    if !has_sessions && state.snapshot.users.values().any(|user| !user.headsets.is_empty()) {
+        let message = "Headsets are enrolled, but none is connected to a reachable relay.";
+        problems.push(Problem::new(Kind::NoHeadsets, "cluster", message.into()));
+    }
+    problems.sort_by_key(|problem| (problem.severity, problem.kind));
+    problems
+}
+
+/// Returns whether a reachable node has a slow, damaged or failing disk, or lacks a trunk to a running relay.
+pub fn is_node_degraded(state: &NodeState, node: NodeId) -> bool {
+    get_disk_health(state, node) >= DiskHealth::Slow
+        || !list_unreachable_peers(state, node).is_empty()
+}
+
+fn get_disk_health(state: &NodeState, node: NodeId) -> DiskHealth {
+    let peer = state.status.peers.iter().find(|peer| peer.node == node);
+    match (peer, state.soft.get_relay_health(node)) {
+        _ if node == state.status.node => state.status.disk_health,
+        (Some(peer), _) => peer.disk_health,
+        (_, Some(health)) if health.is_disk_failing => DiskHealth::Failing,
+        _ => DiskHealth::Healthy,
+    }
+}
+
+/// Returns the names of the sites, and of its own site's relays, that `relay` has no trunk to.
+/// Those that this control node does not reach either are a problem of their own.
+fn list_unreachable_peers(state: &NodeState, relay: NodeId) -> BTreeSet<String> {
+    let Some(health) = state.soft.get_relay_health(relay) else { return BTreeSet::new() };
+    let is_reachable = |relay: &NodeId| state.soft.get_relay_report(*relay).is_some();
+    let sites = health.unreachable_sites.iter().copied().map(SiteId).filter(|site| {
+        state.get_topology().iter_site_relays(*site).any(|relay| is_reachable(&relay.id))
+    });
+    let relays = health.unreachable_site_relays.iter().copied().map(NodeId).filter(is_reachable);
+    let site_names = sites.map(|site| state.get_site_name(site));
+    site_names.chain(relays.map(|relay| state.get_node_name(relay))).collect()
+}
+
+fn check_node(state: &NodeState, node: &NodeStatus, problems: &mut Vec<Problem>) {
+    let NodeStatus { name, site, .. } = node;
+    let mut add_problem = |kind, predicate: &str| {
+        problems.push(Problem::new(kind, name, format!("{name} at {site} {predicate}.")));
+    };
+    match node.health {
+        NodeHealth::Unreachable => add_problem(Kind::NodeUnreachable, "is unreachable"),
+        NodeHealth::Recovering => add_problem(Kind::NodeRecovering, "has not caught up yet"),
+        NodeHealth::Forked => add_problem(Kind::Forked, "was offered two histories of the routes"),
+        NodeHealth::Healthy | NodeHealth::Draining | NodeHealth::Degraded => {}
+    }
+    match get_disk_health(state, node.id) {
+        DiskHealth::Healthy => {}
+        DiskHealth::Repaired => {
+            add_problem(Kind::DiskRepaired, "has replaced damaged data; check its disk")
+        }
+        DiskHealth::Slow => add_problem(Kind::DiskSlow, "has a slow disk"),
+        DiskHealth::Damaged => add_problem(Kind::DiskDamaged, "found damaged data on its disk"),
+        DiskHealth::Failing => {
+            let error = state.status.disk_error.as_ref().filter(|_| node.id == state.status.node);
+            let cause = error.map(|error| format!(" ({error})")).unwrap_or_default();
+            add_problem(Kind::DiskFailing, &format!("cannot write its disk{cause}"));
+        }
+    }
+    if node.id == state.status.node && state.status.has_disputed_routes {
+        add_problem(Kind::Forked, "and another control node hold different routes for one version");
+    }
+}
+
+struct SiteRelays<'a> {
+    state: &'a NodeState,
+    name: String,
+    reachable: Vec<&'a NodeStatus>,
+}
+
+impl<'a> SiteRelays<'a> {
+    /// Returns `None` for a site that has no relay.
+    fn new(state: &'a NodeState, id: SiteId, nodes: &'a [NodeStatus]) -> Option<Self> {
+        let name = state.get_site_name(id);
+        let mut relays =
+            nodes.iter().filter(|node| node.role == Role::Relay && node.site == name).peekable();
+        relays.peek()?;
+        let reachable = relays.filter(|node| node.health != NodeHealth::Unreachable).collect();
+        Some(Self { state, name, reachable })
+    }
+
+    /// Omits draining relays, which are expected to lose their headsets.
+    fn iter_health(&self) -> impl Iterator<Item = (&NodeStatus, &RelayHealth)> {
+        let serving = self.reachable.iter().filter(|node| node.health != NodeHealth::Draining);
+        serving.filter_map(|node| Some((*node, self.state.soft.get_relay_health(node.id)?)))
+    }
+
+    fn count_lost_headsets(&self) -> u32 {
+        self.iter_health().map(|(_, health)| health.lost_headset_count).max().unwrap_or(0)
+    }
+
+    fn check_relays(&self, problems: &mut Vec<Problem>) {
+        let name = &self.name;
+        let serving = self.reachable.iter().filter(|node| node.health != NodeHealth::Draining);
+        if self.reachable.is_empty() {
+            let message = format!(
+                "No relay of {name} is reachable. People there may have no speech, and their \
+                 presence and emergencies may be missing here."
+            );
+            problems.push(Problem::new(Kind::SiteUnreachable, name, message));
+        } else if serving.count() < 2 {
+            let message =
+                format!("{name} has no standby relay: one more failure interrupts speech.");
+            problems.push(Problem::new(Kind::NoRedundancy, name, message));
+        }
+    }
+
+    fn check_headsets(&self, problems: &mut Vec<Problem>) {
+        let (isolated, others): (Vec<_>, Vec<_>) =
+            self.iter_health().partition(|(_, health)| health.lost_headset_count > 0);
+        if others.iter().any(|(_, health)| health.has_reachable_headsets) {
+            problems.extend(isolated.iter().map(|(NodeStatus { name, site, .. }, _)| {
+                let message = format!(
+                    "Most headsets of {name} at {site} no longer reach it. Another relay has headsets."
+                );
+                Problem::new(Kind::RelayLostHeadsets, name, message)
+            }));
+        } else if !isolated.is_empty() {
+            let (name, lost_count) = (&self.name, self.count_lost_headsets());
+            let message = format!(
+                "Headsets do not reach the relays of {name}: {lost_count} went silent together. \
+                 Check its Wi-Fi and firewall."
+            );
+            problems.push(Problem::new(Kind::HeadsetsUnreachable, name, message));
+        }
+    }
+
+    fn check_trunks(&self, problems: &mut Vec<Problem>) {
+        let join_names = |names: &BTreeSet<String>| Vec::from_iter(names.clone()).join(", ");
+        let peers = self.reachable.iter().map(|node| list_unreachable_peers(self.state, node.id));
+        let peers: Vec<_> = peers.collect();
+        let common = peers.iter().cloned().reduce(|left, right| &left & &right).unwrap_or_default();
+        if !common.is_empty() {
+            let message = format!(
+                "No trunk carries speech from {} to {}. Check the line between the sites.",
+                self.name,
+                join_names(&common)
+            );
+            problems.push(Problem::new(Kind::SitesDisconnected, &self.name, message));
+        }
+        for (NodeStatus { name, site, .. }, peers) in self.reachable.iter().zip(&peers) {
+            if *peers != common {
+                let peers = join_names(&(peers - &common));
+                let message = format!("{name} at {site} has no trunk to {peers}.");
+                problems.push(Problem::new(Kind::TrunkDown, name, message));
+            }
+        }
+    }
+}

@@ -1,0 +1,81 @@
+use std::time::Instant;
+
+use jiff::Timestamp;
+use quayvox_api::types::{NodeHealth, ProblemKind as Kind};
+use quayvox_protocol::distribution::{RelayHealth, RelayReport, RelayToControl};
+use quayvox_routing::operation::AddNode;
+use quayvox_routing::{Lineage, NodeId, Operation, Snapshot};
+
+use super::NodeState;
+
+/// Relays 1 and 2 are at North, and 3 and 4 at South. All are healthy.
+fn create_state() -> NodeState {
+    let relays = ["North", "North", "South", "South"].into_iter().zip(1..).map(|(site, index)| {
+        let (name, address) = (format!("relay-{index}"), format!("192.0.2.{index}:7400"));
+        AddNode { name, site: site.into(), address, ..AddNode::default() }.into()
+    });
+    let change = ["North", "South"].map(Operation::add_site).into_iter().chain(relays).collect();
+    let mut state = NodeState { accepts_requests: true, ..NodeState::default() };
+    state.replicated.snapshot = Snapshot::new(Lineage(1)).apply_change(&change).unwrap().snapshot;
+    for relay in 1..=4 {
+        let report = RelayReport { is_current: true, ..RelayReport::default() };
+        send_message(&mut state, relay, RelayToControl::Status(report));
+        send_health(&mut state, relay, |health| health.has_reachable_headsets = true);
+    }
+    assert_problems(&state, &[]);
+    state
+}
+
+fn send_message(state: &mut NodeState, relay: u32, message: RelayToControl) {
+    let snapshot = &state.replicated.snapshot;
+    state.soft.handle_message(Instant::now(), Timestamp::now(), NodeId(relay), message, snapshot);
+}
+
+fn send_health(state: &mut NodeState, relay: u32, set_fields: impl Fn(&mut RelayHealth)) {
+    let mut health = RelayHealth::default();
+    set_fields(&mut health);
+    send_message(state, relay, RelayToControl::Health(health));
+}
+
+#[track_caller]
+fn assert_problems(state: &NodeState, expected: &[(Kind, &str)]) {
+    let problems = state.build_status().problems;
+    let actual: Vec<_> = problems.iter().map(|problem| (problem.kind, &*problem.subject)).collect();
+    assert_eq!(actual, expected);
+}
+
+#[test]
+fn unreachable_relays_remove_redundancy_and_then_the_site() {
+    let mut state = create_state();
+    state.soft.mark_unreachable(NodeId(1));
+    // The trunk to a stopped relay is not a second problem.
+    send_health(&mut state, 2, |health| health.unreachable_site_relays = vec![1]);
+    assert_problems(&state, &[(Kind::NodeUnreachable, "relay-1"), (Kind::NoRedundancy, "North")]);
+    state.soft.mark_unreachable(NodeId(2));
+    assert_eq!(state.build_status().problems[0].kind, Kind::SiteUnreachable);
+}
+
+#[test]
+fn lost_headsets_are_critical_once_no_relay_of_the_site_has_any() {
+    let mut state = create_state();
+    send_health(&mut state, 1, |health| health.lost_headset_count = 1);
+    assert_problems(&state, &[]);
+    send_health(&mut state, 1, |health| health.lost_headset_count = 40);
+    assert_problems(&state, &[(Kind::RelayLostHeadsets, "relay-1")]);
+    send_health(&mut state, 2, |health| health.lost_headset_count = 40);
+    assert_problems(&state, &[(Kind::HeadsetsUnreachable, "North")]);
+}
+
+#[test]
+fn missing_trunks_and_failing_disks_degrade_a_relay() {
+    let mut state = create_state();
+    let south = state.snapshot.topology.nodes[&NodeId(3)].site.0;
+    send_health(&mut state, 1, |health| health.unreachable_sites = vec![south]);
+    assert_problems(&state, &[(Kind::TrunkDown, "relay-1")]);
+    send_health(&mut state, 2, |health| health.unreachable_sites = vec![south]);
+    send_health(&mut state, 3, |health| health.is_disk_failing = true);
+    assert_problems(&state, &[(Kind::SitesDisconnected, "North"), (Kind::DiskFailing, "relay-3")]);
+    let nodes = state.build_status().nodes;
+    let degraded = nodes.iter().map(|node| node.health == NodeHealth::Degraded);
+    assert_eq!(Vec::from_iter(degraded), [true, true, true, false]);
+}

@@ -1,0 +1,76 @@
+# promtool test rules packaging/alerts_test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 15s
+tests:
+  - name: blocked headsets and trunks are critical, once for all control nodes
+    interval: 15s
+    input_series:
+      - series: quayvox_problem{instance="a",kind="headsets_unreachable",severity="critical",subject="North"}
+        values: 1x8 stale
+      - series: quayvox_problem{instance="b",kind="headsets_unreachable",severity="critical",subject="North"}
+        values: 1x8 stale
+      - series: quayvox_problem{instance="a",kind="sites_disconnected",severity="critical",subject="South"}
+        values: 1x8 stale
+      # A relay's restart.
+      - series: quayvox_problem{instance="a",kind="trunk_down",severity="critical",subject="north-1"}
+        values: _ _ _ 1 1 stale
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: QuayvoxSpeechInterrupted
+        exp_alerts:
+          - exp_labels: { severity: critical, kind: headsets_unreachable, subject: North }
+            exp_annotations: { summary: "Speech does not pass at North (headsets_unreachable). Run `quayvox ctl status`." }
+          - exp_labels: { severity: critical, kind: sites_disconnected, subject: South }
+            exp_annotations: { summary: "Speech does not pass at South (sites_disconnected). Run `quayvox ctl status`." }
+      - { eval_time: 2m, alertname: QuayvoxProblem, exp_alerts: [] }
+      - { eval_time: 3m, alertname: QuayvoxSpeechInterrupted, exp_alerts: [] }
+
+  - name: unreachable relays alert although Prometheus reaches them
+    interval: 15s
+    input_series:
+      - series: up{job="quayvox",instance="north-1"}
+        values: 1x30
+      - series: quayvox_problem{instance="a",kind="site_unreachable",severity="critical",subject="South"}
+        values: 1x30
+      - series: quayvox_problem{instance="a",kind="node_unreachable",severity="warning",subject="north-1"}
+        values: 1x30
+      - series: quayvox_problem{instance="a",kind="no_redundancy",severity="warning",subject="North"}
+        values: 1x30
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: QuayvoxSpeechInterrupted
+        exp_alerts:
+          - exp_labels: { severity: critical, kind: site_unreachable, subject: South }
+            exp_annotations: { summary: "Speech does not pass at South (site_unreachable). Run `quayvox ctl status`." }
+      - eval_time: 1m
+        alertname: QuayvoxNodeUnreachable
+        exp_alerts:
+          - exp_labels: { severity: warning, subject: north-1 }
+            exp_annotations: { summary: A control node does not reach north-1. Check its process and its network. }
+      - { eval_time: 1m, alertname: QuayvoxSiteWithoutRedundancy, exp_alerts: [] }
+      - eval_time: 2m
+        alertname: QuayvoxSiteWithoutRedundancy
+        exp_alerts:
+          - exp_labels: { severity: warning, subject: North }
+            exp_annotations: { summary: "North has no standby relay. Start, undrain or add one." }
+
+  - name: failing and damaged disks are critical
+    interval: 15s
+    input_series:
+      - series: quayvox_relay_disk_failing{instance="north-1"}
+        values: 1x8
+      - series: quayvox_control_disk_failing{instance="a"}
+        values: 0x8
+      - series: quayvox_problem{instance="a",kind="disk_damaged",severity="critical",subject="control-2"}
+        values: 1x8
+    alert_rule_test:
+      - eval_time: 15s
+        alertname: QuayvoxDiskFailing
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: north-1 }
+            exp_annotations: { summary: north-1 cannot write to its data_dir. Free space or replace the disk. }
+      - eval_time: 1m
+        alertname: QuayvoxProblem
+        exp_alerts:
+          - exp_labels: { severity: critical, kind: disk_damaged, subject: control-2 }
+            exp_annotations: { summary: "control-2 has the problem disk_damaged. Run `quayvox ctl status`." }

@@ -4,6 +4,7 @@
 //! deltas to relays, and collects their soft state.
 
 mod agreement;
+mod alerts;
 mod checkpoint;
 mod command;
 mod config;
@@ -19,6 +20,7 @@ mod tests;
 mod wire;
 mod write_queue;
 
+pub use alerts::{AlertRecorder, UnloggedAlerts};
 pub use command::*;
 pub use config::Config;
 pub use node::{Control, Job, JobResult};

@@ -190,6 +190,10 @@ impl Control {
         }
     }
 
+    pub(crate) fn send_alert(&mut self, relay: NodeId, alert: Alert) {
+        self.relays.send_message(relay, ControlToRelay::Alert(alert));
+    }
+
     /// Sends `alert` to each connected relay. It needs no majority.
     pub fn publish_alert(&mut self, alert: Alert) {
         self.relays.broadcast_message(ControlToRelay::Alert(alert));

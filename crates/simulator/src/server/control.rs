@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use quayvox_control::{Config, Control, Outcome, Request, RequestId};
+use quayvox_control::{AlertRecorder, Config, Control, Outcome, Request, RequestId};
 use quayvox_harness::scheduler::ChangeOutcome;
 use quayvox_protocol::signing::{Signer, SimulatedKeyring};
 use quayvox_routing::Snapshot;
@@ -21,6 +21,7 @@ pub fn create_genesis(snapshot: &Snapshot) -> WriteBatch {
 
 pub struct ControlProgram {
     control: Control,
+    alerts: AlertRecorder,
     /// The client and call id of each pending request.
     callers: BTreeMap<RequestId, (std::net::SocketAddr, u64)>,
     wall_clock_offset_us: i64,
@@ -30,6 +31,10 @@ pub struct ControlProgram {
 impl ControlProgram {
     pub fn get_leader_term(&self) -> Option<u64> {
         self.control.is_leader().then(|| self.control.get_status().term)
+    }
+
+    fn get_wall_time_ms(&self, now: HarnessTime) -> i64 {
+        START_UNIX_MS + (now.0 as i64 + self.wall_clock_offset_us) / 1000
     }
 
     pub fn is_ready(&self) -> bool {
@@ -58,7 +63,13 @@ impl Program for ControlProgram {
         config.compaction_entry_count =
             COMPACTION_ENTRY_COUNTS[seed as usize % COMPACTION_ENTRY_COUNTS.len()];
         let control = Control::new(config, disk, seed, now).expect("a node reads what it wrote");
-        Self { control, callers: BTreeMap::new(), wall_clock_offset_us: 0, is_terminating: false }
+        Self {
+            control,
+            alerts: AlertRecorder::new(seed),
+            callers: BTreeMap::new(),
+            wall_clock_offset_us: 0,
+            is_terminating: false,
+        }
     }
 
     fn get_machine(&mut self) -> &mut Control {
@@ -73,7 +84,7 @@ impl Program for ControlProgram {
             }
             ApiPacket::Request { call_id, request } => {
                 let mut request = Request::new(&request.idempotency_key, &request.change);
-                request.time_ms = START_UNIX_MS + (now.0 as i64 + self.wall_clock_offset_us) / 1000;
+                request.time_ms = self.get_wall_time_ms(now);
                 let id = self.control.submit(shell.clock.to_local(now), request);
                 self.callers.insert(id, (packet.source, call_id));
             }
@@ -93,10 +104,18 @@ impl Program for ControlProgram {
         environment: &mut Environment,
     ) -> bool {
         self.wall_clock_offset_us = environment.wall_clock_offset_us;
+        let time_ms = self.get_wall_time_ms(now);
         while let Some(event) = self.control.poll_event() {
             tracing::debug!(time_us = now.0, node = %environment.node, ?event);
+            if let quayvox_control::Event::RelayMessage { relay, message } = &event {
+                self.alerts.handle_relay_message(&mut self.control, time_ms, *relay, message);
+            }
         }
+        self.alerts.synchronize(&mut self.control, shell.clock.to_local(now), time_ms);
         while let Some(response) = self.control.poll_response() {
+            if self.alerts.handle_response(response.id) {
+                continue;
+            }
             let (client, call_id) =
                 self.callers.remove(&response.id).expect("a request has one response");
             tracing::debug!(time_us = now.0, node = %environment.node, call_id, ?response.outcome);

@@ -1,0 +1,186 @@
+//! Commits the emergency alerts that relays offer, and answers them from the log.
+
+use imbl::OrdMap;
+use quayvox_protocol::access::{Alert, AlertId, OfferTimer};
+use quayvox_protocol::distribution::RelayToControl;
+use quayvox_protocol::time::LocalTime;
+use quayvox_routing::NodeId;
+
+use crate::{AlertLog, AlertRecord, AlertRecords, Command, Control, Request, RequestId};
+
+/// The alerts that a node knows in a later state than its log has. Cloned in constant time.
+#[derive(Clone, Default)]
+pub struct UnloggedAlerts {
+    /// Each is on a relay's disk.
+    offered: OrdMap<AlertId, AlertRecord>,
+    /// Acknowledgements through this node's API, which a crash would lose.
+    unconfirmed: OrdMap<AlertId, AlertRecord>,
+}
+
+impl UnloggedAlerts {
+    /// Ignores an acknowledgement that neither the log nor a relay has.
+    pub fn find_record<'a>(&'a self, log: &'a AlertLog, id: AlertId) -> Option<&'a AlertRecord> {
+        let records = log.get_record(id).into_iter().chain(self.offered.get(&id));
+        records.max_by_key(|record| record.alert.get_progress())
+    }
+
+    /// Returns the open alerts, and those that were acknowledged after `since_ms`; oldest first.
+    pub fn collect_records<'a>(&'a self, log: &'a AlertLog, since_ms: i64) -> Vec<&'a AlertRecord> {
+        let is_recent = |record: &&AlertRecord| {
+            record.get_acknowledgement_time_ms().is_none_or(|time_ms| time_ms > since_ms)
+        };
+        // A late offer can commit an old acknowledgement after a recent one.
+        const MAX_SKIPPED_COUNT: usize = 64;
+        let mut skipped_count = 0;
+        let logged = log.iter_records().rev().take_while(|record| {
+            skipped_count += usize::from(!is_recent(record));
+            skipped_count <= MAX_SKIPPED_COUNT
+        });
+        let candidates = logged.chain(self.offered.values());
+        let merged = candidates.filter_map(|record| self.find_record(log, record.alert.id));
+        let mut records: Vec<_> = merged.filter(is_recent).collect();
+        records.sort_by_key(|record| (record.raised_at_ms, record.alert.id));
+        records.dedup();
+        records
+    }
+
+    fn iter_records(&self) -> impl Iterator<Item = &AlertRecord> {
+        self.offered.values().chain(self.unconfirmed.values())
+    }
+}
+
+/// The shell passes it each relay message and response, and calls `synchronize` after any input.
+/// Each `time_ms` is the Unix time.
+pub struct AlertRecorder {
+    unlogged: UnloggedAlerts,
+    /// The log at the previous `synchronize`.
+    known_log: AlertLog,
+    /// Runs while any alert is unlogged.
+    offer_timer: Option<OfferTimer>,
+    needs_commit: bool,
+    pending_request: Option<RequestId>,
+    next_key: u64,
+}
+
+impl AlertRecorder {
+    /// `seed` must differ at each start.
+    pub fn new(seed: u64) -> Self {
+        Self {
+            unlogged: UnloggedAlerts::default(),
+            known_log: AlertLog::default(),
+            offer_timer: None,
+            needs_commit: false,
+            pending_request: None,
+            next_key: seed,
+        }
+    }
+
+    pub fn get_unlogged(&self) -> &UnloggedAlerts {
+        &self.unlogged
+    }
+
+    pub fn handle_relay_message(
+        &mut self,
+        control: &mut Control,
+        time_ms: i64,
+        relay: NodeId,
+        message: &RelayToControl,
+    ) {
+        let log = &control.get_state().alerts;
+        let answers: Vec<_> = match message {
+            RelayToControl::Alert(alert) => Vec::from_iter(self.merge_offer(log, time_ms, alert)),
+            // The relay has just connected.
+            RelayToControl::Sessions(reports) if reports.is_complete => {
+                let records = log.iter_open_records().chain(self.unlogged.iter_records());
+                records.map(|record| record.build_message(time_ms)).collect()
+            }
+            _ => return,
+        };
+        answers.into_iter().for_each(|alert| control.send_alert(relay, alert));
+    }
+
+    /// Returns this node's state of the alert, if it is later than `offer`.
+    fn merge_offer(&mut self, log: &AlertLog, time_ms: i64, offer: &Alert) -> Option<Alert> {
+        let offered = AlertRecord::new(time_ms, offer.clone());
+        let record = match self.unlogged.find_record(log, offer.id) {
+            None => offered,
+            Some(known) if known.alert.is_open() && !offer.is_open() => {
+                known.add_acknowledgement(&offered)
+            }
+            Some(known) => {
+                let is_later = known.alert.get_progress() > offer.get_progress();
+                return is_later.then(|| known.build_message(time_ms));
+            }
+        };
+        self.unlogged.offered.insert(offer.id, record);
+        self.needs_commit = true;
+        None
+    }
+
+    /// Has no effect unless the alert is open. It needs no majority.
+    pub fn acknowledge_alert(
+        &mut self,
+        control: &mut Control,
+        time_ms: i64,
+        id: AlertId,
+        name: &str,
+    ) {
+        let known = self.unlogged.find_record(&control.get_state().alerts, id);
+        let Some(known) = known.filter(|record| record.alert.is_open()) else { return };
+        let alert = known.build_message(time_ms).into_acknowledged(name);
+        self.unlogged.unconfirmed.insert(id, AlertRecord::new(time_ms, alert.clone()));
+        self.needs_commit = true;
+        control.publish_alert(alert);
+    }
+
+    /// Returns whether `id` is a request of this recorder.
+    pub fn handle_response(&mut self, id: RequestId) -> bool {
+        self.pending_request.take_if(|pending| *pending == id).is_some()
+    }
+
+    pub fn synchronize(&mut self, control: &mut Control, now: LocalTime, time_ms: i64) {
+        self.publish_log_changes(control, time_ms);
+        if self.unlogged.iter_records().next().is_none() {
+            self.offer_timer = None;
+            return;
+        }
+        // A follower waits for the timer, because the leader has normally had the same offer.
+        let is_due = self.offer_timer.get_or_insert(OfferTimer::new(now)).take_due(now);
+        if is_due {
+            for record in self.unlogged.iter_records() {
+                control.publish_alert(record.build_message(time_ms));
+            }
+        }
+        if !control.is_ready() {
+            self.needs_commit = true;
+        } else if self.pending_request.is_none()
+            && (is_due || (self.needs_commit && control.is_leader()))
+        {
+            self.needs_commit = false;
+            self.next_key = self.next_key.wrapping_add(1);
+            let records = self.unlogged.iter_records().cloned().collect();
+            let command = Command::RecordAlerts(AlertRecords { records });
+            let request = Request::new(format!("alerts-{:016x}", self.next_key), command);
+            self.pending_request = Some(control.submit(now, Request { time_ms, ..request }));
+        }
+    }
+
+    fn publish_log_changes(&mut self, control: &mut Control, time_ms: i64) {
+        let log = control.get_state().alerts.clone();
+        let previous = std::mem::replace(&mut self.known_log, log.clone());
+        for record in log.iter_changes(&previous) {
+            let id = record.alert.id;
+            for records in [&mut self.unlogged.offered, &mut self.unlogged.unconfirmed] {
+                if records
+                    .get(&id)
+                    .is_some_and(|held| held.alert.get_progress() < record.alert.get_progress())
+                {
+                    records.remove(&id);
+                }
+            }
+            if control.is_leader() {
+                control.publish_alert(record.build_message(time_ms));
+            }
+        }
+    }
+}

@@ -17,10 +17,10 @@ use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
+use quayvox_protocol::confinement::get_confined_panic_count;
 use tokio::task::JoinHandle;
 
 use crate::logging::get_lost_record_count;
-use crate::panics::get_confined_panic_count;
 
 /// A further connection closes the oldest, so that leaked ones cannot use up the descriptors.
 const MAX_CONNECTION_COUNT: usize = 64;

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use quayvox_node::process::pin_thread;
 use quayvox_node::{Clock, Waker};
+use quayvox_protocol::confinement::LoopConfinement;
 use quayvox_protocol::time::LocalTime;
 
 use crate::load::{LoadMonitor, SharedLoad};
@@ -41,6 +42,7 @@ pub(crate) fn spawn_threads(
             threads: threads.clone(),
             load: load.clone(),
             load_monitor: (index == 0).then(|| LoadMonitor::new(clock.now())),
+            confinement: LoopConfinement::default(),
             moderation: Moderation::new(batch_interval),
         };
         let cpu = cpus.get(index).copied();
@@ -82,6 +84,7 @@ struct WorkerThread {
     load: Arc<SharedLoad>,
     load_monitor: Option<LoadMonitor>,
     moderation: Moderation,
+    confinement: LoopConfinement,
 }
 
 impl WorkerThread {
@@ -106,8 +109,12 @@ impl WorkerThread {
         loop {
             self.workers.extend(self.transferred_workers.try_iter());
             let mut round = Round::default();
-            self.workers.iter_mut().try_for_each(|worker| worker.receive_input(&mut round))?;
-            self.workers.iter_mut().for_each(|worker| worker.send_output(&mut round));
+            let result = self.confinement.run_iteration(|| -> io::Result<()> {
+                self.workers.iter_mut().try_for_each(|worker| worker.receive_input(&mut round))?;
+                self.workers.iter_mut().for_each(|worker| worker.send_output(&mut round));
+                Ok(())
+            });
+            round.has_backlog |= result.transpose()?.is_none();
             arrival_count += round.arrival_count;
 
             let start_time = std::mem::replace(&mut now, self.clock.now());

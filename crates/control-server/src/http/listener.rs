@@ -4,12 +4,18 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::extract::Request;
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
 use axum::{Extension, Router};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
 use hyper_util::server::graceful::{GracefulShutdown, Watcher};
 use hyper_util::service::TowerToHyperService;
+use quayvox_api::types::ErrorCode;
 use quayvox_node::pki::Subject;
+use quayvox_node::process::raise_file_limit;
+use quayvox_protocol::confinement::confine_panic;
 use quayvox_protocol::transport::Identity;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
@@ -17,6 +23,7 @@ use tokio::time::{Instant, interval_at, sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tower_layer::Layer;
 
+use super::HttpError;
 use super::tls::TlsSource;
 
 const MAX_CONNECTION_COUNT: usize = 4096;
@@ -43,8 +50,11 @@ pub async fn serve_connections(
     let mut acceptor = tls.build_acceptor()?;
     let period = CERTIFICATE_RENEWAL_INTERVAL;
     let mut renewal_timer = interval_at(Instant::now() + period, period);
-    let permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
+    // The other half of the descriptors stays available for the disk and for monitoring.
+    let max_connection_count = MAX_CONNECTION_COUNT.min(raise_file_limit()? as usize / 2);
+    let permits = Arc::new(Semaphore::new(max_connection_count));
     let connections = GracefulShutdown::new();
+    let router = router.layer(axum::middleware::from_fn(confine_handler_panic));
     let mut shutdown = std::pin::pin!(shutdown);
     loop {
         tokio::select! {
@@ -61,7 +71,7 @@ pub async fn serve_connections(
                         drop(permit);
                     });
                 }
-                (Ok(_), Err(_)) => tracing::debug!(MAX_CONNECTION_COUNT, "API connection refused"),
+                (Ok(_), Err(_)) => tracing::debug!(max_connection_count, "API connection refused"),
                 (Err(error), _) => {
                     tracing::warn!(%error, "cannot accept an API connection");
                     sleep(ACCEPT_RETRY_DELAY).await;
@@ -72,6 +82,19 @@ pub async fn serve_connections(
     drop(listener);
     connections.shutdown().await;
     Ok(())
+}
+
+/// Handlers read immutable copies of the state, so a panic in one damages nothing.
+async fn confine_handler_panic(request: Request, next: Next) -> Response {
+    let mut response = std::pin::pin!(next.run(request));
+    let build_error = || {
+        let message = "the request caused an internal error; see the control node's log";
+        HttpError::new(ErrorCode::Unknown, message).into_response().into()
+    };
+    std::future::poll_fn(|context| {
+        confine_panic(|| response.as_mut().poll(context)).unwrap_or_else(build_error)
+    })
+    .await
 }
 
 async fn serve_connection(

@@ -27,7 +27,9 @@ impl HandshakeThread {
             crate::process::set_idle_priority();
             for (handle, mut connection, event) in request_receiver {
                 // After a panic the handshake is incomplete, and times out.
-                crate::panics::confine_panic(|| connection.quic.handle_event(event));
+                quayvox_protocol::confinement::confine_panic(|| {
+                    connection.quic.handle_event(event)
+                });
                 // The transport may have been dropped.
                 let _ = result_sender.send((handle, connection));
             }

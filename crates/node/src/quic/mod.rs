@@ -22,6 +22,7 @@ use bytes::{Bytes, BytesMut};
 use congestion::CongestionControl;
 use connection::{Connection, Context};
 use handshake_thread::HandshakeThread;
+use quayvox_protocol::confinement::confine_panic;
 use quayvox_protocol::machine::{
     DatagramEndpoint, MAX_DATAGRAM_SIZE, MessageEndpoint, Timed, Transmit,
 };
@@ -35,7 +36,6 @@ use rustc_hash::FxHashMap;
 pub use statistics::Statistics;
 
 use crate::Clock;
-use crate::panics::confine_panic;
 use crate::pki::{PkiError, TlsCredentials, format_identity};
 
 /// The wire protocol versions that this build supports, the preferred one first.

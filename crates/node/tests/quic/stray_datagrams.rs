@@ -44,6 +44,7 @@ impl MessageEndpoint for PanickingMachine {
 
 #[test]
 fn a_panic_on_a_headsets_message_costs_only_its_connection() {
+    quayvox_protocol::confinement::enable_confinement();
     let mut link = Link::with_connected_client(HEADSET);
     let (mut machine, mut buffer) = (PanickingMachine::default(), [0; MAX_DATAGRAM_SIZE]);
     link.client.send_message(link.now, vec![1]);

@@ -14,7 +14,7 @@ pub use cluster_file::{ClusterFile, ClusterFileError, ClusterNode};
 pub use enrolment_token::{EnrolmentToken, ParseEnrolmentTokenError, compute_ca_fingerprint};
 pub use futures_util::StreamExt;
 pub use jiff;
-pub use time::{ParseTimeError, parse_time};
+pub use time::{ParseTimeError, parse_end_time, parse_time, parse_time_zone};
 
 /// The DNS name in every control node's HTTPS certificate. Clients verify this name instead of the
 /// address, so that they work through proxies and address changes.

@@ -1,8 +1,9 @@
 //! Times as people type them.
 
-use jiff::Timestamp;
 use jiff::civil::DateTime;
 use jiff::tz::{AmbiguousOffset, Offset, TimeZone};
+use jiff::{SignedDuration, Timestamp};
+use serde::Deserialize;
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ParseTimeError {
@@ -19,7 +20,7 @@ pub enum ParseTimeError {
 /// Parses a time with a UTC offset, or a local time in `time_zone` (default: the system's).
 pub fn parse_time(text: &str, time_zone: Option<&str>) -> Result<Timestamp, ParseTimeError> {
     let zone = match time_zone {
-        Some(name) => TimeZone::get(name).map_err(|_| ParseTimeError::UnknownZone(name.into()))?,
+        Some(name) => parse_time_zone(name)?,
         None => TimeZone::system(),
     };
     let text = text.trim();
@@ -39,6 +40,33 @@ pub fn parse_time(text: &str, time_zone: Option<&str>) -> Result<Timestamp, Pars
     }
 }
 
+pub fn parse_time_zone(name: &str) -> Result<TimeZone, ParseTimeError> {
+    TimeZone::get(name).map_err(|_| ParseTimeError::UnknownZone(name.into()))
+}
+
+/// Returns the last instant of the day, hour, minute or second that `text` names.
+pub fn parse_end_time(text: &str) -> Result<Timestamp, ParseTimeError> {
+    let start = parse_time(text, None)?;
+    let Some((_, time)) = text.trim().split_once(['T', 't', ' ']) else {
+        return parse_end_time(&format!("{} 23:59", text.trim()));
+    };
+    let time = time.split(['+', '-', '[']).next().unwrap_or_default();
+    let precision_s = match time.matches(char::is_numeric).count() {
+        2 => 3600,
+        4 => 60,
+        6 => 1,
+        _ => return Ok(start),
+    };
+    Ok(start.checked_add(SignedDuration::new(precision_s, -1)).unwrap_or(start))
+}
+
+pub(crate) fn deserialize_end_time<'de, D: serde::Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<Timestamp>, D::Error> {
+    let text = Option::<String>::deserialize(deserializer)?;
+    text.map(|text| parse_end_time(&text).map_err(serde::de::Error::custom)).transpose()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -51,6 +79,18 @@ mod tests {
     fn uses_the_offset_of_the_given_date() {
         assert_eq!(parse_danish_time("2027-03-27 06:00").unwrap(), "2027-03-27T05:00:00Z");
         assert_eq!(parse_danish_time(" 2027-03-28T06:00 ").unwrap(), "2027-03-28T04:00:00Z");
+    }
+
+    #[test]
+    fn end_time_includes_its_whole_last_unit() {
+        for (text, expected) in [
+            ("2027-01-08 16:11+01:00", "2027-01-08T15:11:59.999999999Z"),
+            ("2027-01-08T16:11:08Z", "2027-01-08T16:11:08.999999999Z"),
+            ("2027-01-08T16:11:08.5Z", "2027-01-08T16:11:08.5Z"),
+            ("2027-01-08", "2027-01-08 23:59:59.999999999"),
+        ] {
+            assert_eq!(parse_end_time(text).unwrap(), parse_time(expected, None).unwrap());
+        }
     }
 
     #[test]

@@ -124,7 +124,10 @@ fn write_segment(directory: &Path, segment: &AuditSegment) -> anyhow::Result<()>
         return Ok(());
     }
     let records = segment.decode_records();
-    let csv = write_csv(records.iter().filter_map(|record| describe_record(record, |_| true)))?;
+    let csv = write_csv(
+        records.iter().filter_map(|record| describe_record(record, usize::MAX, |_| true)),
+        None,
+    )?;
     let mut encoder = GzEncoder::new(Vec::new(), Compression::default());
     encoder.write_all(&csv)?;
     std::fs::create_dir_all(directory)?;

@@ -14,7 +14,7 @@ use quayvox_protocol::transport::Identity;
 use quayvox_relay::{Relay, RelayConfig};
 use quayvox_routing::{NodeId, Operation, Revision, Version};
 
-use crate::scheduler::ScheduledWork;
+use crate::scheduled_work::ScheduledWork;
 use crate::secrets::verify_password;
 
 const FORMAT_VERSIONS: [u32; 2] = [1, 2];
@@ -72,7 +72,7 @@ fn assert_contents(format_version: u32, state: &State) {
     assert_eq!(state.get_key_result("token:admin", "fixture-mute"), Some(&Ok(LAST_REVISION)));
     let password_hash = &state.find_account("mette").unwrap().password_hash;
     assert!(verify_password("fixture password", Some(password_hash)));
-    let payload = &state.schedules.values().next().unwrap().payload;
+    let payload = &state.schedules.records.values().next().unwrap().payload;
     let expected = [Operation::unmute_user(USER_NAME)];
     assert!(
         matches!(serde_json::from_slice(payload), Ok(ScheduledWork::Operations(operations)) if operations == expected)

@@ -7,7 +7,7 @@ use std::time::Duration;
 use arc_swap::ArcSwap;
 use jiff::Timestamp;
 use quayvox_api::types::{ApiError, ErrorCode};
-use quayvox_control::{Outcome, Refusal, RejectionKind, Request};
+use quayvox_control::{MAX_REQUEST_SIZE, Outcome, Refusal, RejectionKind, Request};
 use quayvox_node::Waker;
 use quayvox_protocol::access::Alert;
 use quayvox_routing::Revision;
@@ -62,6 +62,11 @@ impl ControlHandle {
         self.state.load_full()
     }
 
+    /// Returns the time by which rights expire and schedules run.
+    pub fn get_time(&self) -> Timestamp {
+        Timestamp::now()
+    }
+
     pub fn send_input(&self, input: Input) {
         // After the driver has stopped, the dropped reply channel yields an unknown outcome.
         let _ = self.inputs.send(input);
@@ -85,11 +90,17 @@ impl ControlHandle {
 
     /// Sets the request's time. `Ok` means acknowledged, and included in `get_state`.
     pub async fn submit_request(&self, request: Request) -> HttpResult<Revision> {
+        let size = prost::Message::encoded_len(&request);
+        if size > MAX_REQUEST_SIZE {
+            let message =
+                format!("a change has at most {MAX_REQUEST_SIZE} bytes, got {size}; split it");
+            return Err(HttpError::new(ErrorCode::TooLarge, message));
+        }
         if !self.get_state().archive_status.allows_request(&request) {
             self.outcome_counts.refused.fetch_add(1, Ordering::Relaxed);
             return Err(HttpError::new(ErrorCode::Refused, OVERDUE_MESSAGE));
         }
-        let request = Box::new(Request { time_ms: Timestamp::now().as_millisecond(), ..request });
+        let request = Box::new(Request { time_ms: self.get_time().as_millisecond(), ..request });
         let outcome = self.request_outcome(|reply| Input::Submit(request, reply)).await;
         let count = match outcome {
             Outcome::Acknowledged(_) => &self.outcome_counts.acknowledged,

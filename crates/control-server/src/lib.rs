@@ -14,6 +14,7 @@ mod job_pool;
 mod monitor;
 mod previews;
 mod routes;
+mod scheduled_work;
 mod scheduler;
 mod secrets;
 mod snapshot_cache;
@@ -63,6 +64,7 @@ struct Server {
     secret: ClusterSecret,
     board: board::Board,
     previews: previews::PreviewSnapshots,
+    name_changes: analysis::name_history::NameChangeCache,
     sign_in_limiter: SignInLimiter,
 }
 
@@ -113,6 +115,7 @@ pub fn run_control_node(config: &NodeConfig, api_hosts: Vec<String>) -> anyhow::
         authority,
         board: board::Board::default(),
         previews: previews::PreviewSnapshots::default(),
+        name_changes: Default::default(),
         sign_in_limiter: SignInLimiter::default(),
     });
     if let Some(address) = config.monitoring_listen {

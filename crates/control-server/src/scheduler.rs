@@ -4,80 +4,99 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use jiff::Timestamp;
+use quayvox_api::types::ErrorCode;
 use quayvox_control::{
-    ChangeCommand, Command, ConflictRule, Request, ScheduledChange, ScheduledRun,
+    ChangeCommand, Command, ConflictRule, Request, ScheduledChange, ScheduledRun, SiteLimit,
 };
-use quayvox_routing::{Change, Operation};
-use serde::{Deserialize, Serialize};
+use quayvox_routing::Change;
 
 use crate::Server;
 use crate::analysis::safety::SafetyRisks;
+use crate::scheduled_work::{NameIds, RunReport, ScheduledWork, encode_json};
 use crate::state::NodeState;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
-
-/// A schedule's payload. It is stored as JSON, so variants may be added, but not changed.
-#[derive(Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum ScheduledWork {
-    Operations(Vec<Operation>),
-    Roster(quayvox_roster::Roster, quayvox_roster::PlanOptions),
-}
+const RETRY_DELAY_AFTER_REFUSAL: Duration = Duration::from_secs(1);
+const MAX_SKIPPED_LINE_COUNT: usize = 1000;
 
 pub async fn run_due_schedules(server: Arc<Server>) {
     loop {
         tokio::time::sleep(POLL_INTERVAL).await;
         let state = server.control.get_state();
-        let due = state.iter_due_schedules(Timestamp::now().as_millisecond());
-        let Some(schedule) = due.min_by_key(|schedule| schedule.due_at_ms) else { continue };
-        if !state.status.is_leader() {
+        if !state.status.is_leader() || find_next_due(&server, &state).is_none() {
             continue;
         }
-        let Ok(current_state) = server.control.read_state().await else { continue };
-        let run = tokio::task::block_in_place(|| prepare_run(&current_state, schedule));
-        let request = Request::new(quayvox_api::generate_key(), Command::RunScheduled(run));
-        match server.control.submit_request(request).await {
-            Ok(revision) => tracing::info!(id = schedule.id, %revision, "ran a scheduled change"),
-            Err(error) => tracing::debug!(id = schedule.id, error = error.0.message, "will retry"),
+        let Ok(state) = server.control.read_state().await else { continue };
+        let Some(schedule) = find_next_due(&server, &state) else { continue };
+        let id = schedule.id.clone();
+        let build_failure =
+            |error| ScheduledRun { id: id.clone(), error: Some(error), ..Default::default() };
+        let submit_run = |run| {
+            server.control.submit_request(Request::new(
+                quayvox_api::generate_key(),
+                Command::RunScheduled(run),
+            ))
+        };
+        let run = tokio::task::block_in_place(|| prepare_run(&state, schedule));
+        let result =
+            match submit_run(run.unwrap_or_else(|error| build_failure(error.to_string()))).await {
+                Err(error) if error.0.code == ErrorCode::TooLarge => {
+                    submit_run(build_failure(error.0.message)).await
+                }
+                result => result,
+            };
+        match result {
+            Ok(revision) => tracing::info!(id, %revision, "ran a scheduled change"),
+            Err(error) if error.0.code == ErrorCode::Refused => {
+                tracing::warn!(id, error = error.0.message, "a scheduled change is delayed");
+                tokio::time::sleep(RETRY_DELAY_AFTER_REFUSAL).await;
+            }
+            Err(error) => tracing::debug!(id, error = error.0.message, "will retry"),
         }
     }
 }
 
-fn derive_operations(
-    state: &NodeState,
-    schedule: &ScheduledChange,
-) -> Result<(Vec<Operation>, ConflictRule), String> {
-    match serde_json::from_slice(&schedule.payload).map_err(|error| error.to_string())? {
-        ScheduledWork::Operations(operations) => Ok((operations, ConflictRule::AnyChange)),
+fn find_next_due<'a>(server: &Server, state: &'a NodeState) -> Option<&'a Arc<ScheduledChange>> {
+    let due = state.schedules.iter_due(server.control.get_time().as_millisecond());
+    due.filter(|schedule| !schedule.is_suspended(&state.principals))
+        .min_by_key(|schedule| schedule.due_at_ms)
+}
+
+fn prepare_run(state: &NodeState, schedule: &ScheduledChange) -> anyhow::Result<ScheduledRun> {
+    let snapshot = &state.snapshot;
+    let (work, mut skipped) = ScheduledWork::load(schedule, snapshot)?;
+    let (operations, conflict_rule) = match work {
+        ScheduledWork::Operations(operations) => (operations, ConflictRule::AnyChange),
         ScheduledWork::Roster(roster, options) => {
-            let plan = roster.plan_change(&state.snapshot, options, |_| Ok(()));
-            let operations = plan.into_operations().map_err(|error| error.to_string())?;
+            let limit = SiteLimit { actor: &schedule.actor, sites: &schedule.sites };
+            let (plan, omitted_rows) = roster.plan_valid_rows(snapshot, options, |operation| {
+                limit.check_operation(snapshot, operation).map_err(|error| error.message)
+            });
+            skipped.extend(omitted_rows);
             // A move that commits while the run is in flight counts as made just after it.
-            Ok((operations, ConflictRule::SkipSuperseded))
+            (plan.into_operations()?, ConflictRule::SkipSuperseded)
         }
-    }
-}
-
-fn prepare_run(state: &NodeState, schedule: &ScheduledChange) -> ScheduledRun {
-    let mut run = ScheduledRun { id: schedule.id.clone(), ..ScheduledRun::default() };
-    let (operations, conflict_rule) = match derive_operations(state, schedule) {
-        Ok(derived) => derived,
-        Err(error) => return ScheduledRun { error: Some(error), ..run },
     };
+    if skipped.len() > MAX_SKIPPED_LINE_COUNT {
+        let omitted_count = skipped.drain(MAX_SKIPPED_LINE_COUNT..).count();
+        skipped.push(format!("and {omitted_count} more"));
+    }
     let (operations, held_back) =
         SafetyRisks::from_operations(state, &operations).split_operations(operations);
+    let change = Change { operations };
+    let mut report = RunReport { skipped, ..RunReport::default() };
+    let mut run = ScheduledRun { id: schedule.id.clone(), ..ScheduledRun::default() };
     if !held_back.is_empty() {
+        let after = snapshot.apply_change(&change).map(|applied| applied.snapshot);
+        report.held_back_ids =
+            NameIds::from_operations(after.as_ref().unwrap_or(snapshot), &held_back);
+        report.held_back_ids.retain_existing(snapshot);
         run.held_back = Some(Change { operations: held_back }.encode().into());
     }
-    if !operations.is_empty() {
-        let base_version = Some(state.snapshot.revision.version.0);
-        let conflict_rule = conflict_rule.into();
-        run.change = Some(ChangeCommand {
-            base_version,
-            conflict_rule,
-            ..ChangeCommand::new(&Change { operations })
-        });
-    }
-    run
+    run.change = (!change.operations.is_empty()).then(|| ChangeCommand {
+        base_version: Some(snapshot.revision.version.0),
+        conflict_rule: conflict_rule.into(),
+        ..ChangeCommand::new(&change)
+    });
+    Ok(ScheduledRun { report: encode_json(&report), ..run })
 }

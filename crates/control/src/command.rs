@@ -2,9 +2,10 @@
 
 use bytes::Bytes;
 use prost::{Enumeration, Message, Oneof};
+use quayvox_protocol::access::WireRevision;
 use quayvox_routing::{Change, Revision};
 
-use crate::{Account, AlertRecords, EnrolmentToken, ScheduledChange, Session, Token};
+use crate::{Account, AlertRecords, EnrolmentToken, Origin, ScheduledChange, SignInSession, Token};
 
 /// In bytes.
 pub const MAX_KEY_LENGTH: usize = 256;
@@ -30,13 +31,19 @@ pub struct Request {
     pub credential: Option<Credential>,
     /// An entry replays under the rules of the build that wrote it. Under version 0, a revocation
     /// takes no routing version, and a restore revives revoked headsets. Below version 2, speak
-    /// rights get no ids.
+    /// rights get no ids, and what an actor issued has no origin and outlives the actor's rights.
     #[prost(uint32, tag = 7)]
     pub rules_version: u32,
     /// The actor's sign-in session. The request is forbidden if that is revoked when it applies.
     #[prost(string, optional, tag = 31)]
     pub session_id: Option<String>,
-    #[prost(oneof = "Command", tags = "10, 11, 12, 13, 14, 16, 17, 18, 19, 20, 21, 30, 40")]
+    /// See [`SignInSession::start_revision`].
+    #[prost(message, optional, tag = 32)]
+    pub session_start: Option<WireRevision>,
+    #[prost(
+        oneof = "Command",
+        tags = "10, 11, 12, 13, 14, 16, 17, 18, 19, 20, 21, 30, 50, 51, 52, 53, 54, 55, 56, 57, 40"
+    )]
     pub command: Option<Command>,
 }
 
@@ -54,6 +61,15 @@ impl Request {
     pub fn new(key: impl Into<String>, command: impl Into<Command>) -> Self {
         Self { key: key.into(), command: Some(command.into()), rules_version: 2, ..Self::default() }
     }
+
+    pub(crate) fn has_format_3_rules(&self) -> bool {
+        self.rules_version >= 2
+    }
+
+    pub(crate) fn build_origin(&self) -> Option<Origin> {
+        self.has_format_3_rules()
+            .then(|| Origin { actor: self.actor.clone(), time_ms: self.time_ms })
+    }
 }
 
 #[derive(Clone, PartialEq, Oneof)]
@@ -64,8 +80,9 @@ pub enum Command {
     /// An empty `password_hash` keeps the old one.
     #[prost(message, tag = 11)]
     PutAccount(Account),
+    /// Only in the logs of formats 1 and 2.
     #[prost(string, tag = 12)]
-    RemoveAccount(String),
+    RemoveAccountByName(String),
     #[prost(message, tag = 13)]
     AddToken(Token),
     /// Revokes the API token with this name.
@@ -77,7 +94,7 @@ pub enum Command {
     RedeemEnrolmentToken(Redemption),
     #[prost(message, tag = 18)]
     Schedule(ScheduledChange),
-    /// Removes the pending or finished scheduled change with this id.
+    /// Removes the scheduled change with this id, unless it has applied.
     #[prost(string, tag = 19)]
     CancelScheduled(String),
     #[prost(message, tag = 20)]
@@ -86,10 +103,70 @@ pub enum Command {
     Restore(Restore),
     /// Records or revokes a sign-in session. A revocation is final.
     #[prost(message, tag = 30)]
-    PutSession(Session),
+    PutSession(SignInSession),
+    /// A conflict if the name is in use.
+    #[prost(message, tag = 50)]
+    CreateAccount(Account),
+    #[prost(message, tag = 51)]
+    UpdateAccount(AccountUpdate),
+    #[prost(message, tag = 52)]
+    RemoveAccount(AccountTarget),
+    #[prost(message, tag = 53)]
+    RevokeSessions(SessionRevocation),
+    /// Revokes the unused enrolment token whose hash has this prefix.
+    #[prost(bytes = "bytes", tag = 54)]
+    RevokeEnrolmentToken(Bytes),
+    /// Removes the finished scheduled change with this id.
+    #[prost(string, tag = 55)]
+    DismissScheduled(String),
+    /// Makes the actor the author of the pending scheduled change with this id.
+    #[prost(string, tag = 56)]
+    KeepScheduled(String),
+    /// Adds this summary to the administration log.
+    #[prost(string, tag = 57)]
+    LogAdministration(String),
     /// Merges emergency alerts into the log.
     #[prost(message, tag = 40)]
     RecordAlerts(AlertRecords),
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct AccountTarget {
+    #[prost(string, tag = 1)]
+    pub name: String,
+    /// A conflict unless this is [`Account::version`].
+    #[prost(uint64, optional, tag = 2)]
+    pub base_version: Option<u64>,
+}
+
+/// Absent fields keep their values.
+#[derive(Clone, PartialEq, Message)]
+pub struct AccountUpdate {
+    #[prost(message, required, tag = 1)]
+    pub target: AccountTarget,
+    #[prost(enumeration = "crate::AccessRole", optional, tag = 2)]
+    pub role: Option<i32>,
+    #[prost(message, optional, tag = 3)]
+    pub sites: Option<SiteList>,
+    #[prost(string, optional, tag = 4)]
+    pub password_hash: Option<String>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct SiteList {
+    /// Empty means all.
+    #[prost(uint32, repeated, tag = 1)]
+    pub ids: Vec<u32>,
+}
+
+/// Also ends the sessions of `account` that have no record, which an admin cannot see.
+#[derive(Clone, PartialEq, Message)]
+pub struct SessionRevocation {
+    #[prost(string, tag = 1)]
+    pub account: String,
+    /// `None` means every session of `account`.
+    #[prost(string, optional, tag = 2)]
+    pub id: Option<String>,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -100,7 +177,7 @@ pub struct ChangeCommand {
     /// A conflict unless this is the current version.
     #[prost(uint64, optional, tag = 2)]
     pub expected_version: Option<u64>,
-    /// A conflict if a user that `change` names has changed after this version.
+    /// A conflict if a user that `change` names, or a channel that it edits, has changed after this version.
     #[prost(uint64, optional, tag = 3)]
     pub base_version: Option<u64>,
     #[prost(enumeration = "ConflictRule", tag = 10)]
@@ -109,6 +186,15 @@ pub struct ChangeCommand {
     /// operations, or none, so this identifies it instead.
     #[prost(string, optional, tag = 11)]
     pub intent: Option<String>,
+    /// `change` before its names were resolved, if that differs. It identifies a retry.
+    #[prost(bytes = "bytes", optional, tag = 12)]
+    pub unresolved_change: Option<Bytes>,
+    /// Also revokes this user's unused enrolment tokens. `change` may then be empty.
+    #[prost(uint32, optional, tag = 13)]
+    pub revoked_user: Option<u32>,
+    /// The id of the scheduled change whose held-back operations this applies.
+    #[prost(string, optional, tag = 14)]
+    pub confirmed_schedule: Option<String>,
 }
 
 /// Which changes to a named user, after `base_version`, are conflicts.
@@ -164,6 +250,9 @@ pub struct ScheduledRun {
     /// Why no change could be derived from the payload.
     #[prost(string, optional, tag = 4)]
     pub error: Option<String>,
+    /// Becomes [`crate::ScheduleResult::report`].
+    #[prost(bytes = "bytes", tag = 5)]
+    pub report: Bytes,
 }
 
 /// Replaces users, channels, access and the audit log with a backup's, in a new lineage. The

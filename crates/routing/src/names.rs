@@ -10,7 +10,7 @@ use crate::OperationError;
 /// In characters.
 pub const MAX_NAME_LENGTH: usize = 128;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum EntityKind {
     Site,
     Node,

@@ -30,6 +30,18 @@ impl std::str::FromStr for AccessRole {
     }
 }
 
+/// Who created something, and when. Both are null if a release that did not record them did.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default)]
+pub struct Origin {
+    /// An account's name, or `token:NAME`.
+    pub creator: Option<String>,
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub created_at: Option<Timestamp>,
+    /// The creator's account or token no longer exists.
+    pub creator_removed: bool,
+}
+
 /// An account or an API token.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Principal {
@@ -39,6 +51,11 @@ pub struct Principal {
     pub sites: Vec<String>,
     #[schema(value_type = Option<String>, format = DateTime)]
     pub expires_at: Option<Timestamp>,
+    /// For an account: pass it as `base_version` when updating or removing it.
+    #[serde(default)]
+    pub version: u64,
+    #[serde(flatten)]
+    pub origin: Origin,
 }
 
 #[derive(Clone, Serialize, Deserialize, ToSchema)]
@@ -95,11 +112,48 @@ pub struct TokenRequest {
     pub lifetime_s: Option<u64>,
 }
 
-/// Removes the account or token called `name`.
+/// Revokes the token called `name`.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct RemovalRequest {
     #[serde(default = "crate::generate_key")]
     pub key: String,
     pub name: String,
+}
+
+/// Absent fields keep their values. A new password ends the account's sessions.
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct AccountUpdateRequest {
+    #[serde(default = "crate::generate_key")]
+    pub key: String,
+    pub name: String,
+    pub role: Option<AccessRole>,
+    /// Empty means all.
+    pub sites: Option<Vec<String>>,
+    /// 8 to 1,024 characters.
+    pub password: Option<String>,
+    /// A conflict unless this is the account's `version`.
+    pub base_version: Option<u64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct AccountRemovalRequest {
+    #[serde(default = "crate::generate_key")]
+    pub key: String,
+    pub name: String,
+    /// A conflict unless this is the account's `version`.
+    pub base_version: Option<u64>,
+}
+
+/// Exactly one of `id` and `account` must be set.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SessionRevocationRequest {
+    #[serde(default = "crate::generate_key")]
+    pub key: String,
+    pub id: Option<String>,
+    /// Ends all sessions of this account.
+    pub account: Option<String>,
 }

@@ -19,7 +19,8 @@ pub struct ChangeRequest {
     pub operations: Vec<Operation>,
     /// The change is a conflict unless this is the current version.
     pub expected_version: Option<Version>,
-    /// The change is a conflict if a user that it names has changed after this version.
+    /// The change is a conflict if a user that it names, or a channel that it edits, has changed
+    /// after this version.
     pub base_version: Option<Version>,
     /// Allows ending someone's speech or hearing in a safety-critical channel that is in use.
     #[serde(default)]
@@ -69,6 +70,14 @@ pub struct UndoRequest {
     pub confirmed: bool,
 }
 
+/// What an undo would do.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct UndoPreview {
+    pub users: BTreeSet<String>,
+    /// One line for each operation.
+    pub descriptions: Vec<String>,
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[serde(default, deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
@@ -105,9 +114,12 @@ pub struct AuditQuery {
     pub before: Option<Version>,
     #[param(value_type = Option<String>, format = DateTime)]
     pub since: Option<Timestamp>,
+    /// Includes the whole second, or the whole minute if it has no seconds.
+    #[serde(deserialize_with = "crate::time::deserialize_end_time")]
     #[param(value_type = Option<String>, format = DateTime)]
     pub until: Option<Timestamp>,
-    /// Text in the actor or in an operation, in any letter case. Other operations are omitted.
+    /// Text in the actor or in an operation, in any letter case or spelling. A match also finds the
+    /// other names of its user or channel. Other operations are omitted.
     pub search: Option<String>,
     /// Only changes with this idempotency key.
     pub key: Option<String>,
@@ -116,6 +128,8 @@ pub struct AuditQuery {
     pub newest_first: bool,
     /// Truncates each record's `operations`.
     pub max_operation_count: Option<usize>,
+    /// For the CSV export: an IANA zone. The file then has local times and semicolons.
+    pub time_zone: Option<String>,
     /// Reads this node's state, which may be old, without asking a majority.
     pub stale: bool,
 }
@@ -131,11 +145,18 @@ pub struct AuditRecord {
     pub actor: String,
     #[schema(value_type = String, format = DateTime)]
     pub time: Timestamp,
+    /// The true time was lost with the control nodes' disks; it is after `time`.
+    #[serde(default)]
+    pub time_unknown: bool,
     /// The operations in one line of text.
     pub summary: String,
     pub undoable: bool,
+    /// Includes the operations that a search or a limit omits.
     pub operation_count: usize,
     pub operations: Vec<Operation>,
+    /// One line for each of `operations`.
+    #[serde(default)]
+    pub descriptions: Vec<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -151,5 +172,8 @@ pub struct AdministrationRecord {
     pub actor: String,
     #[schema(value_type = String, format = DateTime)]
     pub time: Timestamp,
+    /// The true time was lost with the control nodes' disks; it is after `time`.
+    #[serde(default)]
+    pub time_unknown: bool,
     pub summary: String,
 }

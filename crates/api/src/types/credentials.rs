@@ -17,7 +17,7 @@ pub struct CredentialsRequest {
     pub users: Vec<String>,
 }
 
-/// Revokes all headsets of `user`. The other fields are those of a change.
+/// Revokes all headsets and unused enrolment tokens of `user`. The other fields are those of a change.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct RevocationRequest {
@@ -73,6 +73,27 @@ pub struct IssuedEnrolmentToken {
     pub token: String,
     #[schema(value_type = String, format = DateTime)]
     pub expires_at: Timestamp,
+}
+
+/// An enrolment token that can still be redeemed.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct PendingEnrolment {
+    pub id: String,
+    pub user: Option<String>,
+    pub node: Option<String>,
+    #[schema(value_type = String, format = DateTime)]
+    pub expires_at: Timestamp,
+    #[serde(flatten)]
+    pub origin: super::Origin,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct EnrolledHeadset {
+    pub user: String,
+    pub headset: HeadsetId,
+    /// The creator issued the headset's credentials or its enrolment token.
+    #[serde(flatten)]
+    pub origin: super::Origin,
 }
 
 /// Repeating a request with the same public key is safe.

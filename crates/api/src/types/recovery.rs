@@ -14,6 +14,9 @@ pub struct RestoreQuery {
     /// Gives users who were removed after the backup their headsets back.
     #[serde(default)]
     pub revive_removed_users: bool,
+    /// Allows ending someone's speech or hearing in a safety-critical channel that is in use.
+    #[serde(default)]
+    pub confirmed: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

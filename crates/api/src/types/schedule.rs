@@ -25,7 +25,9 @@ pub struct ScheduleRequest {
 #[serde(rename_all = "snake_case")]
 pub enum ScheduleState {
     Pending,
-    /// Everything but `held_back` was applied.
+    /// Its author has lost the rights that it needs. It runs only if someone keeps it.
+    Suspended,
+    /// Everything but `held_back` and `skipped` was applied.
     Applied,
     /// Nothing was applied.
     Failed,
@@ -40,10 +42,13 @@ pub struct Schedule {
     pub actor: String,
     pub state: ScheduleState,
     pub version: Option<Version>,
-    /// Moves out of safety-critical channels that were in use. Submit them as a confirmed change.
+    /// The operations that needed confirmation, and would still alter something.
     pub held_back: Vec<Operation>,
-    /// One line for each of `held_back` whose user is still in the safety-critical channel.
+    /// One line for each of `held_back`.
     pub held_back_descriptions: Vec<String>,
+    /// One line for each row or operation that could no longer apply, with the cause.
+    #[serde(default)]
+    pub skipped: Vec<String>,
     pub error: Option<String>,
 }
 
@@ -53,4 +58,37 @@ pub struct CancelRequest {
     #[serde(default = "crate::generate_key")]
     pub key: String,
     pub id: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ConfirmScheduleRequest {
+    #[serde(default = "crate::generate_key")]
+    pub key: String,
+    pub id: String,
+    /// A conflict if a membership that a held-back move names has changed after this version.
+    pub base_version: Option<Version>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, utoipa::IntoParams)]
+#[serde(default, deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct ScheduleListQuery {
+    /// Reads this node's state, which may be old, without asking a majority.
+    pub stale: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, utoipa::IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct ScheduleQuery {
+    pub id: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ScheduleDetails {
+    #[serde(flatten)]
+    pub schedule: Schedule,
+    /// One line for each row or operation; after the run, for each operation that applied.
+    pub contents: Vec<String>,
 }

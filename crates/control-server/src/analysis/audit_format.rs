@@ -1,6 +1,7 @@
 //! Audit records in the API's form, and as CSV.
 
 use data_encoding::HEXLOWER;
+use jiff::tz::TimeZone;
 use quayvox_api::types::AuditRecord;
 use quayvox_control as control;
 use quayvox_routing::{Revision, describe_operation, summarize_operations};
@@ -10,6 +11,7 @@ use super::to_timestamp;
 /// Keeps the operations that `is_match` accepts, and returns `None` if it rejects all.
 pub fn describe_record(
     record: &control::AuditRecord,
+    max_operation_count: usize,
     is_match: impl FnMut(&quayvox_routing::Operation) -> bool,
 ) -> Option<AuditRecord> {
     let mut operations = record.delta.decode_change().ok()?.operations;
@@ -23,27 +25,46 @@ pub fn describe_record(
         key: record.key.clone(),
         actor: record.actor.clone(),
         time: to_timestamp(record.time_ms),
+        time_unknown: record.is_recovered(),
         summary: match operation_count {
             0 => "end a credential or a schedule; see the administration log".into(),
             _ => summarize_operations(&operations),
         },
         undoable: record.inverse.is_some(),
         operation_count,
-        operations,
+        descriptions: operations.iter().take(max_operation_count).map(describe_operation).collect(),
+        operations: operations.iter().take(max_operation_count).cloned().collect(),
     })
 }
 
-pub fn write_csv(records: impl Iterator<Item = AuditRecord>) -> csv::Result<Vec<u8>> {
+/// With a `zone`, the file is for a spreadsheet, like a roster: it has semicolons and local times.
+/// Without one, it has commas and UTC.
+pub fn write_csv(
+    records: impl Iterator<Item = AuditRecord>,
+    zone: Option<TimeZone>,
+) -> csv::Result<Vec<u8>> {
+    let delimiter = if zone.is_some() { b';' } else { b',' };
     // The byte order mark makes spreadsheets read UTF-8.
-    let mut writer = csv::Writer::from_writer(Vec::from("\u{feff}"));
-    writer.write_record(["time", "lineage", "version", "actor", "operation"])?;
-    for AuditRecord { time, lineage, version, mut actor, operations, .. } in records {
+    let mut writer =
+        csv::WriterBuilder::new().delimiter(delimiter).from_writer(Vec::from("\u{feff}"));
+    let header = ["time", "lineage", "version", "actor", "operation"];
+    writer.write_record(header.into_iter().chain(zone.as_ref().map(|_| "utc_offset")))?;
+    for AuditRecord { time, time_unknown, lineage, version, mut actor, descriptions, .. } in records
+    {
         // An operation's text starts with a verb, but a name could start a formula.
         if actor.trim_start().starts_with(['=', '+', '-', '@']) {
             actor.insert(0, '\'');
         }
-        for operation in &operations {
-            writer.serialize((time, lineage, version, &actor, describe_operation(operation)))?;
+        let format_local_time =
+            |format| Some(time.to_zoned(zone.clone()?).strftime(format).to_string());
+        let offset = format_local_time("UTC%:z");
+        let time = match time_unknown {
+            true => "unknown".into(),
+            false => format_local_time("%F %T").unwrap_or_else(|| time.to_string()),
+        };
+        let fields = [time, lineage.to_string(), version.to_string(), actor];
+        for description in &descriptions {
+            writer.write_record(fields.iter().chain([description]).chain(&offset))?;
         }
     }
     Ok(writer.into_inner().map_err(csv::IntoInnerError::into_error)?)

@@ -1,8 +1,10 @@
 //! Answers derived from a node's state, with no I/O.
 
+pub mod audit_filter;
 pub mod audit_format;
 pub mod effect;
 pub mod explanation;
+pub mod name_history;
 pub mod safety;
 pub mod undo;
 

@@ -6,14 +6,16 @@ use std::sync::Arc;
 use axum::extract::FromRequestParts;
 use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
-use jiff::Timestamp;
 use quayvox_api::types::ErrorCode;
-use quayvox_control::{AccessRole, Account, Command, Credential, Request, State, Token};
-use quayvox_routing::{Operation, Revision, SiteId};
+use quayvox_control::{
+    AccessRole, Account, Command, Credential, Request, SignInSession, SiteLimit, State,
+    TOKEN_ACTOR_PREFIX, Token,
+};
+use quayvox_routing::{Operation, Revision, SiteId, Snapshot};
 
 use super::extract::Authenticated;
-use super::session::{get_session_id, verify_session_token};
-use super::{HttpError, HttpResult};
+use super::session::verify_session_token;
+use super::{HttpError, HttpResult, Peer};
 use crate::Server;
 use crate::state::NodeState;
 
@@ -23,6 +25,8 @@ pub struct Caller {
     pub actor: String,
     /// The caller's name, role, sites and expiry.
     pub permissions: Arc<Token>,
+    /// `None` for an API token.
+    pub session: Option<SignInSession>,
     credential: Credential,
     bearer_token: String,
 }
@@ -38,30 +42,31 @@ pub fn get_bearer_token(parts: &Parts) -> HttpResult<&str> {
     }
 }
 
-/// Returns the actor's name, permissions and credential for an API token or a session token.
-pub fn authenticate_token(
-    server: &Server,
-    state: &State,
-    text: &str,
-) -> HttpResult<(String, Arc<Token>, Credential)> {
-    let now = Timestamp::now();
+/// Accepts an API token or a session token.
+pub fn authenticate_token(server: &Arc<Server>, state: &State, text: &str) -> HttpResult<Caller> {
+    let (server, now, bearer_token) = (server.clone(), server.control.get_time(), text.into());
     if let Some(token) = state.find_token(text, now.as_millisecond()) {
-        return Ok((
-            format!("token:{}", token.name),
-            token.clone(),
-            Credential::Token(Token::clone(token).into()),
-        ));
+        let (actor, permissions) = (format!("{TOKEN_ACTOR_PREFIX}{}", token.name), token.clone());
+        let credential = Credential::Token(Token::clone(token).into());
+        return Ok(Caller { server, actor, permissions, session: None, credential, bearer_token });
     }
-    let session = verify_session_token(&server.secret, state, text, now).ok_or_else(|| {
-        let message = "the token is unknown, expired or revoked; sign in, or ask for a new token";
-        HttpError::new(ErrorCode::Unauthenticated, message)
-    })?;
-    let account = state.find_account(&session.name).expect("a valid session has an account");
-    Ok((
-        session.name.clone(),
-        Arc::new(session),
-        Credential::Account(Account::clone(account).into()),
-    ))
+    let session = verify_session_token(&server.secret, state, text, now)
+        .map_err(|error| HttpError::new(ErrorCode::Unauthenticated, error))?;
+    let account = state.find_account(&session.account).expect("a valid session has an account");
+    let Account { name, role, sites, .. } = Account::clone(account);
+    let (actor, expires_at_ms) = (name.clone(), Some(session.expires_at_ms));
+    let permissions = Arc::new(Token { name, role, sites, expires_at_ms, ..Token::default() });
+    let credential = Credential::Account(Account::clone(account).into());
+    Ok(Caller { server, actor, permissions, session: Some(session), credential, bearer_token })
+}
+
+/// Lists `session` in the replicated state, and returns whether that was decided.
+pub async fn record_session(server: Arc<Server>, session: SignInSession) -> bool {
+    let key = format!("session {} {}", session.id, server.control.get_state().snapshot.revision);
+    let (actor, command) = (session.account.clone(), Command::PutSession(session));
+    let result =
+        server.control.submit_request(Request { actor, ..Request::new(key, command) }).await;
+    result.err().is_none_or(|error| error.0.committed)
 }
 
 impl FromRequestParts<Arc<Server>> for Caller {
@@ -71,17 +76,22 @@ impl FromRequestParts<Arc<Server>> for Caller {
         let bearer_token = get_bearer_token(parts)?.to_owned();
         // A recovering node's disk may hold revoked tokens, and a follower may lack a new one.
         let state = server.control.get_state();
-        let (actor, permissions, credential) =
-            match authenticate_token(server, &state, &bearer_token) {
-                Ok(authenticated) if !state.status.may_be_rolled_back() => authenticated,
-                _ => authenticate_token(
-                    server,
-                    &*server.control.read_state_anonymously().await?,
-                    &bearer_token,
-                )?,
-            };
+        let mut caller = match authenticate_token(server, &state, &bearer_token) {
+            Ok(caller) if !state.status.may_be_rolled_back() => caller,
+            _ => authenticate_token(
+                server,
+                &*server.control.read_state_anonymously().await?,
+                &bearer_token,
+            )?,
+        };
+        if let (Some(session), Some(peer)) = (&mut caller.session, parts.extensions.get::<Peer>()) {
+            session.address = peer.address.to_string();
+            if state.accepts_requests && !state.sessions.records.contains_key(&session.id) {
+                tokio::spawn(record_session(server.clone(), session.clone()));
+            }
+        }
         parts.extensions.insert(Authenticated);
-        Ok(Self { server: server.clone(), actor, permissions, credential, bearer_token })
+        Ok(caller)
     }
 }
 
@@ -91,21 +101,19 @@ impl Caller {
         self.server.control.get_state()
     }
 
-    /// A linearizable read. It fails if the caller's token was revoked before it.
+    /// A linearizable read. It fails if the caller's rights were revoked or changed before it.
     pub async fn read_state(&self) -> HttpResult<Arc<NodeState>> {
         let state = self.server.control.read_state().await?;
         self.check_token(&state)?;
+        if !state.principals.is_current(&self.credential) {
+            let message = format!("the rights of {:?} have just changed; try again", self.actor);
+            return Err(HttpError::new(ErrorCode::Forbidden, message));
+        }
         Ok(state)
     }
 
     pub async fn read_state_allowing_stale(&self, is_allowed: bool) -> HttpResult<Arc<NodeState>> {
         if is_allowed { Ok(self.get_state()) } else { self.read_state().await }
-    }
-
-    /// Returns `None` for an API token.
-    pub fn get_session_id(&self) -> Option<String> {
-        matches!(self.credential, Credential::Account(_))
-            .then(|| get_session_id(&self.bearer_token))
     }
 
     pub fn check_token(&self, state: &State) -> HttpResult<()> {
@@ -120,9 +128,17 @@ impl Caller {
     ) -> HttpResult<Revision> {
         let (actor, sites) = (self.actor.clone(), self.permissions.sites.clone());
         let credential = Some(self.credential.clone());
-        let session_id = self.get_session_id();
-        let request =
-            Request { actor, sites, credential, session_id, ..Request::new(key, command) };
+        let session_id = self.session.as_ref().map(|session| session.id.clone());
+        let session_start =
+            self.session.as_ref().map(|session| session.start_revision.unwrap_or_default());
+        let request = Request {
+            actor,
+            sites,
+            credential,
+            session_id,
+            session_start,
+            ..Request::new(key, command)
+        };
         self.server.control.submit_request(request).await
     }
 
@@ -143,14 +159,28 @@ impl Caller {
 
     /// Only an admin may change sites and nodes.
     pub fn authorize_operations(&self, operations: &[Operation]) -> HttpResult<()> {
-        use Operation::{AddNode, AddSite, RemoveNode, RemoveSite, UpdateNode};
-        let changes_topology = operations.iter().any(|operation| {
-            matches!(
-                operation,
-                AddSite(_) | RemoveSite(_) | AddNode(_) | UpdateNode(_) | RemoveNode(_)
-            )
-        });
+        let changes_topology = operations.iter().any(Operation::changes_topology);
         self.require_role(if changes_topology { AccessRole::Admin } else { AccessRole::Dispatcher })
+    }
+
+    pub fn get_site_limit(&self) -> SiteLimit<'_> {
+        SiteLimit { actor: &self.actor, sites: &self.permissions.sites }
+    }
+
+    /// For operations that the state machine does not check now: a schedule's, and a retry's, which
+    /// gets the stored result.
+    pub fn authorize_sites(&self, snapshot: &Snapshot, operations: &[Operation]) -> HttpResult<()> {
+        let limit = self.get_site_limit();
+        let result =
+            operations.iter().try_for_each(|operation| limit.check_operation(snapshot, operation));
+        result.map_err(|rejection| HttpError::new(ErrorCode::Forbidden, rejection))
+    }
+
+    /// Like [`Self::authorize_sites`], for any change to the user called `name`.
+    pub fn authorize_user(&self, snapshot: &Snapshot, name: &str) -> HttpResult<()> {
+        let update =
+            quayvox_routing::operation::UpdateUser { user: name.into(), ..Default::default() };
+        self.authorize_sites(snapshot, &[update.into()])
     }
 
     pub fn may_change_site(&self, site: SiteId) -> bool {

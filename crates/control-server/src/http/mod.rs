@@ -8,10 +8,10 @@ mod session;
 mod sign_in_limiter;
 mod tls;
 
-pub use caller::{Admin, Caller, Dispatcher, authenticate_token, get_bearer_token};
+pub use caller::{Admin, Caller, Dispatcher, authenticate_token, get_bearer_token, record_session};
 pub use error::{HttpError, HttpResult};
 pub use extract::{Body, Json, Path, Query};
 pub use listener::{Peer, serve_connections};
-pub use session::{get_session_id, issue_session_token, verify_session_token};
+pub use session::{SESSION_LIFETIME_MS, get_session_id, issue_session_token, verify_session_token};
 pub use sign_in_limiter::SignInLimiter;
 pub use tls::TlsSource;

@@ -4,8 +4,11 @@ use std::ops::RangeInclusive;
 
 use data_encoding::HEXLOWER;
 use quayvox_api::types::*;
-use quayvox_control::{self as control, Account, Command, Token, hash_token};
-use quayvox_routing::SiteId;
+use quayvox_control::{
+    self as control, Account, AccountTarget, AccountUpdate, Command, RECOVERY_ACTOR, SiteList,
+    TOKEN_ACTOR_PREFIX, Token, hash_token,
+};
+use quayvox_routing::{SiteId, fold_name, normalize_spacing};
 use tokio::task::block_in_place;
 
 use super::directory::require_site;
@@ -25,6 +28,8 @@ const ROLES: [(AccessRole, control::AccessRole); 3] = [
 pub fn build_router() -> ApiRouter {
     ApiRouter::new()
         .routes(routes!(list_accounts, put_account))
+        .routes(routes!(create_account))
+        .routes(routes!(update_account))
         .routes(routes!(remove_account))
         .routes(routes!(list_tokens, add_token))
         .routes(routes!(revoke_token))
@@ -43,34 +48,56 @@ async fn put_account(
     caller: Admin,
     Json(request): Json<AccountRequest>,
 ) -> JsonResult<Vec<Principal>> {
-    let AccountRequest { key, name, role, sites, password } = request;
-    let length = password.as_ref().map(|password| password.chars().count());
-    if let Some(length) = length.filter(|length| !PASSWORD_LENGTHS.contains(length)) {
-        let message = format!("password must have {PASSWORD_LENGTHS:?} characters, got {length}");
-        return Err(HttpError::invalid(message));
-    }
-    let (role, sites) = resolve_permissions(&caller, role, &sites).await?;
-    let password_hash = password.map(|password| {
-        block_in_place(|| hash_password(&password, caller.derive_bytes("password salt", &key)))
-    });
-    let account = Account {
-        name: name.trim().into(),
-        role,
-        sites,
-        password_hash: password_hash.unwrap_or_default(),
-    };
-    caller.submit_command(&key, Command::PutAccount(account)).await?;
+    let account = build_account(&caller, &request).await?;
+    caller.submit_command(&request.key, Command::PutAccount(account)).await?;
     Ok(describe_accounts(&caller.get_state()))
 }
 
-/// Remove an account, and end its sessions; returns the remaining accounts
-#[utoipa::path(post, path = "/v1/accounts/remove", request_body = RemovalRequest,
+/// Create an account, unless its name is in use; returns all accounts
+#[utoipa::path(post, path = "/v1/accounts/create", request_body = AccountRequest,
+    responses((status = OK, body = Vec<Principal>)))]
+async fn create_account(
+    caller: Admin,
+    Json(request): Json<AccountRequest>,
+) -> JsonResult<Vec<Principal>> {
+    let account = build_account(&caller, &request).await?;
+    caller.submit_command(&request.key, Command::CreateAccount(account)).await?;
+    Ok(describe_accounts(&caller.get_state()))
+}
+
+/// Change only the given fields of an account; returns all accounts
+#[utoipa::path(post, path = "/v1/accounts/update", request_body = AccountUpdateRequest,
+    responses((status = OK, body = Vec<Principal>)))]
+async fn update_account(
+    caller: Admin,
+    Json(request): Json<AccountUpdateRequest>,
+) -> JsonResult<Vec<Principal>> {
+    let AccountUpdateRequest { key, name, role, sites, password, base_version } = request;
+    let state = caller.read_state().await?;
+    let site_ids = sites.map(|names| resolve_sites(&state, &names)).transpose()?;
+    let update = AccountUpdate {
+        target: AccountTarget { name: resolve_account_name(&state, &name), base_version },
+        role: role.map(|role| ROLES[role as usize].1.into()),
+        sites: site_ids.map(|ids| SiteList { ids }),
+        password_hash: hash_new_password(&caller, &key, password.as_deref())?,
+    };
+    caller.submit_command(&key, Command::UpdateAccount(update)).await?;
+    Ok(describe_accounts(&caller.get_state()))
+}
+
+/// Remove an account; returns the remaining accounts
+///
+/// Its sessions and unused enrolment tokens end, and its scheduled changes are suspended.
+#[utoipa::path(post, path = "/v1/accounts/remove", request_body = AccountRemovalRequest,
     responses((status = OK, body = Vec<Principal>)))]
 async fn remove_account(
     caller: Admin,
-    Json(request): Json<RemovalRequest>,
+    Json(AccountRemovalRequest { key, name, base_version }): Json<AccountRemovalRequest>,
 ) -> JsonResult<Vec<Principal>> {
-    caller.submit_command(&request.key, Command::RemoveAccount(request.name)).await?;
+    let name = resolve_account_name(&caller.get_state(), &name);
+    caller
+        .submit_command(&key, Command::RemoveAccount(AccountTarget { name, base_version }))
+        .await?;
     Ok(describe_accounts(&caller.get_state()))
 }
 
@@ -87,16 +114,25 @@ async fn add_token(caller: Admin, Json(request): Json<TokenRequest>) -> JsonResu
     let TokenRequest { key, name, role, sites, lifetime_s } = request;
     let (role, sites) = resolve_permissions(&caller, role, &sites).await?;
     let expires_at_ms = lifetime_s
-        .map(|lifetime_s| compute_expiry(lifetime_s, MAX_TOKEN_LIFETIME_S))
+        .map(|lifetime_s| compute_expiry(&caller.server, lifetime_s, MAX_TOKEN_LIFETIME_S))
         .transpose()?;
     let secret = caller.derive_bytes::<24>(&format!("API token {role} {sites:?} {name}"), &key);
     let token = format!("{API_TOKEN_PREFIX}{}", HEXLOWER.encode(&secret));
-    let record =
-        Token { hash: hash_token(&token), name: name.trim().into(), role, sites, expires_at_ms };
+    let record = Token {
+        hash: hash_token(&token),
+        name: normalize_spacing(&name).into(),
+        role,
+        sites,
+        expires_at_ms,
+        origin: None,
+    };
     caller.submit_command(&key, Command::AddToken(record)).await?;
     let state = caller.get_state();
-    let stored =
-        state.tokens.get(&hash_token(&token)).ok_or_else(|| HttpError::reused_key(&key))?;
+    let stored = state
+        .principals
+        .tokens
+        .get(&hash_token(&token))
+        .ok_or_else(|| HttpError::reused_key(&key))?;
     Ok(Json(IssuedToken { token, principal: describe_token(&state, stored) }))
 }
 
@@ -111,6 +147,48 @@ async fn revoke_token(
     Ok(describe_tokens(&caller.get_state()))
 }
 
+async fn build_account(caller: &Caller, request: &AccountRequest) -> HttpResult<Account> {
+    let password_hash = hash_new_password(caller, &request.key, request.password.as_deref())?;
+    let (role, sites) = resolve_permissions(caller, request.role, &request.sites).await?;
+    let state = caller.get_state();
+    let name = resolve_account_name(&state, &request.name);
+    if name.starts_with(TOKEN_ACTOR_PREFIX) && state.find_account(&name).is_none() {
+        let message = format!("name must not start with {TOKEN_ACTOR_PREFIX:?}, got {name:?}");
+        return Err(HttpError::invalid(message));
+    }
+    let password_hash = password_hash.unwrap_or_default();
+    Ok(Account { name, role, sites, password_hash, ..Account::default() })
+}
+
+/// Returns `name` with normalized spacing, or as an existing account spaces it.
+pub fn resolve_account_name(state: &NodeState, name: &str) -> String {
+    if state.find_account(name).is_some() {
+        return name.trim().into();
+    }
+    let name = normalize_spacing(name);
+    let folded_name = fold_name(&name);
+    let mut stored_names = state.principals.accounts.values().map(|account| &account.name);
+    let irregular = stored_names.find(|stored| {
+        let normalized = normalize_spacing(stored);
+        normalized != **stored && fold_name(&normalized) == folded_name
+    });
+    irregular.cloned().unwrap_or(name.into())
+}
+
+fn hash_new_password(
+    caller: &Caller,
+    key: &str,
+    password: Option<&str>,
+) -> HttpResult<Option<String>> {
+    let Some(password) = password else { return Ok(None) };
+    let length = password.chars().count();
+    if !PASSWORD_LENGTHS.contains(&length) {
+        let message = format!("password must have {PASSWORD_LENGTHS:?} characters, got {length}");
+        return Err(HttpError::invalid(message));
+    }
+    Ok(Some(block_in_place(|| hash_password(password, caller.derive_bytes("password salt", key)))))
+}
+
 /// Returns the stored forms of `role` and `sites`.
 async fn resolve_permissions(
     caller: &Caller,
@@ -121,36 +199,54 @@ async fn resolve_permissions(
         return Err(HttpError::invalid(format!("sites limit only a dispatcher, got role {role}")));
     }
     let state = caller.read_state().await?;
-    let sites = sites.iter().map(|name| Ok(require_site(&state.snapshot, name)?.0));
-    Ok((ROLES[role as usize].1.into(), sites.collect::<HttpResult<_>>()?))
+    Ok((ROLES[role as usize].1.into(), resolve_sites(&state, sites)?))
 }
 
-fn describe_principal(
-    state: &NodeState,
-    name: &str,
-    role: control::AccessRole,
-    sites: &[u32],
-) -> Principal {
-    let sites = sites.iter().map(|id| state.get_site_name(SiteId(*id))).collect();
-    Principal { name: name.into(), role: ROLES[role as usize].0, sites, expires_at: None }
+fn resolve_sites(state: &NodeState, names: &[String]) -> HttpResult<Vec<u32>> {
+    names.iter().map(|name| Ok(require_site(&state.snapshot, name)?.0)).collect()
+}
+
+pub fn describe_origin(state: &NodeState, origin: Option<&control::Origin>) -> Origin {
+    origin.map_or_else(Origin::default, |control::Origin { actor, time_ms }| Origin {
+        creator: Some(actor.clone()),
+        created_at: Some(to_timestamp(*time_ms)),
+        creator_removed: actor != RECOVERY_ACTOR && state.principals.find_rights(actor).is_none(),
+    })
 }
 
 pub fn describe_account(state: &NodeState, account: &Account) -> Principal {
-    describe_principal(state, &account.name, account.role(), &account.sites)
+    let Account { name, role, sites, origin, version, .. } = account.clone();
+    Principal {
+        version,
+        ..describe_token(state, &Token { name, role, sites, origin, ..Token::default() })
+    }
 }
 
 pub fn describe_token(state: &NodeState, token: &Token) -> Principal {
-    let expires_at = token.expires_at_ms.map(to_timestamp);
-    Principal { expires_at, ..describe_principal(state, &token.name, token.role(), &token.sites) }
+    Principal {
+        name: token.name.clone(),
+        role: ROLES[token.role() as usize].0,
+        sites: token.sites.iter().map(|id| state.get_site_name(SiteId(*id))).collect(),
+        expires_at: token.expires_at_ms.map(to_timestamp),
+        version: 0,
+        origin: describe_origin(state, token.origin.as_ref()),
+    }
 }
 
 fn describe_accounts(state: &NodeState) -> Json<Vec<Principal>> {
-    Json(state.accounts.values().map(|account| describe_account(state, account)).collect())
+    Json(
+        state
+            .principals
+            .accounts
+            .values()
+            .map(|account| describe_account(state, account))
+            .collect(),
+    )
 }
 
 fn describe_tokens(state: &NodeState) -> Json<Vec<Principal>> {
     let mut tokens: Vec<_> =
-        state.tokens.values().map(|token| describe_token(state, token)).collect();
+        state.principals.tokens.values().map(|token| describe_token(state, token)).collect();
     tokens.sort_by(|left, right| left.name.cmp(&right.name));
     Json(tokens)
 }

@@ -1,13 +1,13 @@
 //! Search and export of the audit log.
 
 use axum::http::header::CONTENT_TYPE;
+use quayvox_api::parse_time_zone;
 use quayvox_api::types::*;
-use quayvox_control::State;
-use quayvox_routing::describe_operation;
 use tokio::task::block_in_place;
 
 use super::prelude::*;
 use super::{build_text_filter, to_timestamp};
+use crate::analysis::audit_filter::AuditFilter;
 use crate::analysis::audit_format::{describe_record, write_csv};
 
 const DEFAULT_LIMIT: usize = 100;
@@ -29,14 +29,12 @@ async fn search_changes(caller: Caller, Query(query): Query<AuditQuery>) -> Http
     let limit = get_limit(&query)?;
     let state = caller.read_state_allowing_stale(query.stale).await?;
     Ok(block_in_place(|| {
-        let mut matches = iter_matching_changes(&state, &query);
+        let mut matches = iter_matching_changes(&caller, &state, &query);
         let (mut records, mut operation_count) = (Vec::new(), 0);
         while records.len() < limit
             && operation_count < MAX_PAGE_OPERATION_COUNT
-            && let Some(mut record) = matches.next()
+            && let Some(record) = matches.next()
         {
-            record.operations.truncate(query.max_operation_count.unwrap_or(usize::MAX));
-            record.operations.shrink_to_fit();
             operation_count += record.operations.len();
             records.push(record);
         }
@@ -61,6 +59,7 @@ async fn search_administration_log(
     let records = records.take(limit).map(|record| AdministrationRecord {
         actor: record.actor.clone(),
         time: to_timestamp(record.time_ms),
+        time_unknown: record.is_time_unknown,
         summary: record.summary.clone(),
     });
     Ok(Json(records.collect()))
@@ -71,7 +70,10 @@ async fn search_administration_log(
     responses((status = OK, content_type = "text/csv", body = String)))]
 async fn export_audit(caller: Caller, Query(query): Query<AuditQuery>) -> HttpResult<Response> {
     let state = caller.read_state_allowing_stale(query.stale).await?;
-    let csv = block_in_place(|| write_csv(iter_matching_changes(&state, &query)));
+    let zone =
+        query.time_zone.as_deref().map(parse_time_zone).transpose().map_err(HttpError::invalid)?;
+    let query = AuditQuery { max_operation_count: None, ..query };
+    let csv = block_in_place(|| write_csv(iter_matching_changes(&caller, &state, &query), zone));
     let csv = csv.expect("writing to a Vec cannot fail");
     Ok(([(CONTENT_TYPE, "text/csv; charset=utf-8")], csv).into_response())
 }
@@ -88,8 +90,15 @@ fn is_in_period(query: &AuditQuery, time_ms: i64) -> bool {
     query.since.is_none_or(|since| since <= time) && query.until.is_none_or(|until| time <= until)
 }
 
-fn iter_matching_changes(state: &State, query: &AuditQuery) -> impl Iterator<Item = AuditRecord> {
+fn iter_matching_changes(
+    caller: &Caller,
+    state: &NodeState,
+    query: &AuditQuery,
+) -> impl Iterator<Item = AuditRecord> {
     let has_text = build_text_filter(query.search.as_deref());
+    let filter = query.search.as_deref().map(|text| {
+        AuditFilter::from_search(text, &caller.server.name_changes.collect_histories(&state.audit))
+    });
     let records = state.audit.iter_selected(|segment| {
         query.after.is_none_or(|after| segment.get_last_revision().version > after)
             && query.before.is_none_or(|before| segment.get_base_revision().version < before)
@@ -105,10 +114,10 @@ fn iter_matching_changes(state: &State, query: &AuditQuery) -> impl Iterator<Ite
     });
     let next_record = move || if query.newest_first { records.next_back() } else { records.next() };
     std::iter::from_fn(next_record).filter_map(move |record| {
-        let is_actor_match = has_text(&record.actor);
-        describe_record(&record, |operation| {
-            is_actor_match || has_text(&describe_operation(operation))
-        })
-        .filter(|record| is_actor_match || !record.operations.is_empty())
+        let max_operation_count = query.max_operation_count.unwrap_or(usize::MAX);
+        match filter.as_ref().filter(|_| !has_text(&record.actor)) {
+            Some(filter) => filter.describe_matches(state, &record, max_operation_count),
+            None => describe_record(&record, max_operation_count, |_| true),
+        }
     })
 }

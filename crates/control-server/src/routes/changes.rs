@@ -5,7 +5,9 @@ use std::time::Duration;
 use quayvox_api::types::*;
 use quayvox_control::{ChangeCommand, ConflictRule, State};
 use quayvox_routing::operation::RevokeHeadset;
-use quayvox_routing::{Change, Operation, Revision, Version};
+use quayvox_routing::{
+    Change, NameResolver, Operation, Revision, User, Version, describe_operation,
+};
 use tokio::task::block_in_place;
 
 use super::directory::require_user;
@@ -15,12 +17,14 @@ use crate::analysis::safety::{SafetyRisks, has_safety_critical_channel};
 use crate::analysis::undo::find_undo_conflict;
 
 const MAX_WAIT_MS: u64 = 30_000;
+/// A larger change is prepared without blocking other requests.
+const MAX_INLINE_OPERATION_COUNT: usize = 100;
 
 pub fn build_router() -> ApiRouter {
     ApiRouter::new()
         .routes(routes!(post_change))
         .routes(routes!(get_effect))
-        .routes(routes!(undo_change))
+        .routes(routes!(preview_undo, undo_change))
         .routes(routes!(revoke_headsets))
 }
 
@@ -31,34 +35,53 @@ async fn post_change(
     caller: Dispatcher,
     Json(request): Json<ChangeRequest>,
 ) -> JsonResult<Acknowledgement> {
-    submit_change(&caller, request, ConflictRule::AnyChange, None).await.map(Json)
+    submit_change(&caller, request, ChangeCommand::default()).await.map(Json)
 }
 
-/// Checks `request` for moves that need confirmation, and submits it. For `intent`, see
-/// [`ChangeCommand::intent`].
+/// Resolves the names in `request`, checks whether it needs confirmation, and submits it.
+/// `template` supplies the fields of the command that `request` lacks.
 pub async fn submit_change(
     caller: &Dispatcher,
     request: ChangeRequest,
-    conflict_rule: ConflictRule,
-    intent: Option<String>,
+    template: ChangeCommand,
 ) -> HttpResult<Acknowledgement> {
     let ChangeRequest { key, operations, expected_version, base_version, confirmed } = request;
     caller.authorize_operations(&operations)?;
     // The check needs current routes, and must know whether an earlier attempt has applied.
     let is_checked = !confirmed && has_safety_critical_channel(&caller.get_state().snapshot);
     let state = caller.read_state_allowing_stale(!is_checked).await?;
-    if is_checked && !state.has_key(&caller.actor, &key) {
-        require_no_risk(&block_in_place(|| SafetyRisks::from_operations(&state, &operations)))?;
-    }
-    let command = ChangeCommand {
-        expected_version: expected_version.map(|version| version.0),
-        base_version: base_version.map(|version| version.0),
-        conflict_rule: conflict_rule.into(),
-        intent,
-        ..ChangeCommand::new(&Change { operations })
+    let is_large = operations.len() > MAX_INLINE_OPERATION_COUNT;
+    let build_command = || {
+        let mut change = Change { operations };
+        let unresolved_change = change.encode();
+        let resolver = NameResolver::new(&state.snapshot);
+        change.operations.iter_mut().for_each(|operation| resolver.resolve_operation(operation));
+        match state.get_key_result(&caller.actor, &key) {
+            Some(Ok(revision)) => authorize_retry(caller, &state, revision.version)?,
+            None if is_checked => {
+                require_no_risk(&SafetyRisks::from_operations(&state, &change.operations))?
+            }
+            _ => {}
+        }
+        let change = change.encode();
+        HttpResult::Ok(ChangeCommand {
+            unresolved_change: (unresolved_change != change).then(|| unresolved_change.into()),
+            change: change.into(),
+            expected_version: expected_version.map(|version| version.0),
+            base_version: base_version.map(|version| version.0),
+            ..template
+        })
     };
+    let command = if is_large { block_in_place(build_command) } else { build_command() }?;
     let Revision { lineage, version } = caller.submit_command(&key, command).await?;
     Ok(Acknowledgement { version, lineage, key })
+}
+
+/// Fails if the caller may no longer make the change that an earlier attempt made as `version`.
+pub fn authorize_retry(caller: &Caller, state: &State, version: Version) -> HttpResult<()> {
+    let change =
+        state.find_audit_record(version).and_then(|record| record.delta.decode_change().ok());
+    caller.authorize_sites(&state.snapshot, &change.unwrap_or_default().operations)
 }
 
 pub fn require_no_risk(risks: &SafetyRisks) -> HttpResult<()> {
@@ -88,6 +111,17 @@ async fn get_effect(
     Ok(Json(tracker.build_effect(&caller.get_state())))
 }
 
+/// Get what reverting a change would do
+#[utoipa::path(get, path = "/v1/changes/{version}/undo", params(("version" = u64, Path)),
+    responses((status = OK, body = UndoPreview)))]
+async fn preview_undo(caller: Caller, Path(version): Path<Version>) -> JsonResult<UndoPreview> {
+    let operations = derive_inverse(&*caller.read_state().await?, version)?;
+    Ok(Json(UndoPreview {
+        users: operations.iter().filter_map(Operation::get_user_name).map(String::from).collect(),
+        descriptions: operations.iter().map(describe_operation).collect(),
+    }))
+}
+
 /// Revert a change
 ///
 /// It is a conflict if a membership or setting that the change altered has changed again.
@@ -105,7 +139,10 @@ async fn undo_change(
     let request =
         ChangeRequest { key, operations, expected_version: None, base_version, confirmed };
     let intent = Some(format!("undo {version}"));
-    submit_change(&caller, request, ConflictRule::SameMembership, intent).await.map(Json)
+    let conflict_rule = ConflictRule::SameMembership.into();
+    submit_change(&caller, request, ChangeCommand { conflict_rule, intent, ..Default::default() })
+        .await
+        .map(Json)
 }
 
 fn derive_inverse(state: &NodeState, version: Version) -> HttpResult<Vec<Operation>> {
@@ -113,7 +150,7 @@ fn derive_inverse(state: &NodeState, version: Version) -> HttpResult<Vec<Operati
         state.find_audit_record(version).ok_or_else(|| reject_unknown_version(state, version))?;
     let inverse = record.inverse.as_ref().ok_or_else(|| {
         HttpError::invalid(format!(
-            "version {version} cannot be undone: it altered nothing, or a site, node or headset"
+            "version {version} cannot be undone: it altered nothing, or made a permanent change to a site, node or headset"
         ))
     })?;
     let operations = Change::decode(inverse).map_err(HttpError::invalid)?.operations;
@@ -125,7 +162,7 @@ fn derive_inverse(state: &NodeState, version: Version) -> HttpResult<Vec<Operati
     Ok(operations)
 }
 
-/// Revoke all headsets of a user
+/// Revoke all headsets and unused enrolment tokens of a user; this is permanent
 #[utoipa::path(post, path = "/v1/revocations", request_body = RevocationRequest,
     responses((status = OK, body = Acknowledgement)))]
 async fn revoke_headsets(
@@ -135,20 +172,25 @@ async fn revoke_headsets(
     let RevocationRequest { key, user, expected_version, base_version, confirmed } = request;
     let state = caller.read_state().await?;
     let is_retry = state.has_key(&caller.actor, &key);
-    let operations = if is_retry { Vec::new() } else { derive_revocations(&state, &user)? };
+    let subject = (!is_retry).then(|| require_user(&state.snapshot, &user)).transpose()?;
+    let operations = subject.map(|user| derive_revocations(&state, user)).transpose()?;
+    let (operations, revoked_user) =
+        (operations.unwrap_or_default(), subject.map(|user| user.id.0));
     let request = ChangeRequest { key, operations, expected_version, base_version, confirmed };
     let intent = Some(format!("revoke {user}"));
-    submit_change(&caller, request, ConflictRule::AnyChange, intent).await.map(Json)
+    submit_change(&caller, request, ChangeCommand { intent, revoked_user, ..Default::default() })
+        .await
+        .map(Json)
 }
 
-fn derive_revocations(state: &State, user: &str) -> HttpResult<Vec<Operation>> {
-    let headsets = &require_user(&state.snapshot, user)?.headsets;
-    if headsets.is_empty() {
-        return Err(HttpError::invalid(format!("user {user:?} has no headset to revoke")));
+fn derive_revocations(state: &State, user: &User) -> HttpResult<Vec<Operation>> {
+    let mut unused_tokens = state.enrolments.tokens.values().filter(|token| !token.is_redeemed);
+    if user.headsets.is_empty() && !unused_tokens.any(|token| token.user == Some(user.id.0)) {
+        return Err(HttpError::invalid(format!("user {:?} has no headset to revoke", user.name)));
     }
+    let headsets = user.headsets.iter();
     Ok(headsets
-        .iter()
-        .map(|id| RevokeHeadset { user: user.into(), headset: id.0 }.into())
+        .map(|id| RevokeHeadset { user: user.name.to_string(), headset: id.0 }.into())
         .collect())
 }
 

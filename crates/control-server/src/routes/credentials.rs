@@ -10,7 +10,10 @@ use quayvox_control::{self as control, Command, Redemption, Request, hash_token}
 use quayvox_node::pki::Subject;
 use quayvox_protocol::transport::Identity;
 use quayvox_routing::operation::AddHeadset;
-use quayvox_routing::{Change, HeadsetId, NodeId, Role, Snapshot, User, UserId, Version};
+use quayvox_routing::{
+    Change, EntityKind, HeadsetId, NameResolver, NodeId, Role, Snapshot, User, UserId, Version,
+    summarize_operations,
+};
 use tokio::task::block_in_place;
 
 use super::directory::require_user;
@@ -52,15 +55,20 @@ async fn issue_credentials(
     }
     let first_id = u32::from_be_bytes(caller.derive_bytes("headset id", &key));
     let state = caller.read_state().await?;
+    let resolver = NameResolver::new(&state.snapshot);
+    let is_retry = state.has_key(&caller.actor, &key);
     let (mut operations, mut enrolled_ids) = (Vec::new(), HashMap::new());
     for (index, name) in (0..).zip(users) {
+        let name = resolver.resolve_name(EntityKind::User, &name).into_owned();
         let user = state.snapshot.find_user(&name).cloned().unwrap_or_default();
         let enrolled = enrolled_ids.entry(user.id).or_insert_with(|| user.headsets.clone());
         let headset = choose_headset_id(first_id.wrapping_add(index << 8), enrolled);
         enrolled.push(headset);
         operations.push(AddHeadset { user: name, headset: headset.0 });
     }
-    let revision = caller.submit_command(&key, &Change::from_iter(operations.clone())).await?;
+    let change = Change::from_iter(operations.clone());
+    let revision = caller.submit_command(&key, &change).await?;
+    caller.authorize_sites(&state.snapshot, &change.operations)?;
     let (server, state) = (&caller.server, caller.get_state());
     let issue_headset = |operation: &AddHeadset| {
         let user = require_user(&state.snapshot, &operation.user)?;
@@ -72,6 +80,14 @@ async fn issue_credentials(
     };
     let headsets =
         block_in_place(|| operations.iter().map(issue_headset).collect::<HttpResult<_>>())?;
+    if is_retry {
+        let operations = summarize_operations(&change.operations);
+        let summary =
+            format!("issue the credentials of version {} again: {operations}", revision.version);
+        caller
+            .submit_command(&quayvox_api::generate_key(), Command::LogAdministration(summary))
+            .await?;
+    }
     Ok(build_response(server, &state.snapshot, revision.version, headsets))
 }
 
@@ -85,7 +101,11 @@ async fn create_enrolment_token(
     let state = caller.read_state().await?;
     let topology = &state.snapshot.topology;
     let (user, node) = match (&request.user, &request.node) {
-        (Some(user), None) => (Some(require_user(&state.snapshot, user)?.id.0), None),
+        (Some(name), None) => {
+            let user = require_user(&state.snapshot, name)?;
+            caller.authorize_user(&state.snapshot, &user.name)?;
+            (Some(user.id.0), None)
+        }
         (None, Some(name)) => {
             caller.require_role(control::AccessRole::Admin)?;
             let node =
@@ -95,7 +115,7 @@ async fn create_enrolment_token(
         _ => return Err(HttpError::invalid("exactly one of user and node must be set")),
     };
     let lifetime_s = request.lifetime_s.unwrap_or(DEFAULT_TOKEN_LIFETIME_S);
-    let expires_at_ms = compute_expiry(lifetime_s, MAX_TOKEN_LIFETIME_S)?;
+    let expires_at_ms = compute_expiry(&caller.server, lifetime_s, MAX_TOKEN_LIFETIME_S)?;
     let token = EnrolmentToken {
         secret: caller.derive_bytes(&format!("enrolment token {user:?} {node:?}"), &request.key),
         ca_fingerprint: compute_ca_fingerprint(caller.server.authority.get_certificate()),
@@ -107,10 +127,10 @@ async fn create_enrolment_token(
         user,
         node,
         expires_at_ms,
-        is_redeemed: false,
+        ..Default::default()
     };
     caller.submit_command(&request.key, Command::AddEnrolmentToken(record)).await?;
-    let stored = caller.get_state().enrolment_tokens.get(&hash).cloned();
+    let stored = caller.get_state().enrolments.tokens.get(&hash).cloned();
     let stored = stored.ok_or_else(|| HttpError::reused_key(&request.key))?;
     Ok(Json(IssuedEnrolmentToken {
         token: token.to_string(),
@@ -187,11 +207,11 @@ async fn redeem_token<T>(
 ) -> HttpResult<(T, String)> {
     let hash = hash_secret(&request.token.parse().map_err(HttpError::invalid)?);
     let state = server.control.read_state_anonymously().await?;
-    let token = state.enrolment_tokens.get(&hash);
+    let token = state.enrolments.tokens.get(&hash);
     let (identity, subject) =
         token.and_then(|token| find_subject(&state.snapshot, token)).ok_or_else(|| {
             let message =
-                format!("the enrolment token belongs to no {subject_kind}; ask for a new one");
+                format!("the enrolment token was revoked, or belongs to no {subject_kind}; ask for a new one");
             HttpError::new(ErrorCode::Forbidden, message)
         })?;
     // Signed first, so that a malformed request does not use up the token.

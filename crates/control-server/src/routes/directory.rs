@@ -75,7 +75,7 @@ async fn get_snapshot(caller: Caller) -> HttpResult<Vec<u8>> {
     Ok(block_in_place(|| state.snapshot.encode()))
 }
 
-fn build_filter(
+pub fn build_filter(
     snapshot: &Snapshot,
     query: &ListQuery,
 ) -> HttpResult<impl Fn(&str, Option<SiteId>) -> bool + use<>> {

@@ -2,12 +2,13 @@
 
 use jiff::Timestamp;
 use quayvox_api::types::{ExplainQuery, Explanation};
-use quayvox_routing::{Operation, Snapshot, User, fold_name};
+use quayvox_routing::{Operation, Snapshot, User};
 use tokio::task::block_in_place;
 
 use super::prelude::*;
-use crate::analysis::audit_format::describe_record;
+use crate::analysis::audit_filter::AuditFilter;
 use crate::analysis::explanation::{RouteExplanation, explain_route};
+use crate::analysis::name_history::find_user_history;
 
 const LISTED_CHANGE_COUNT: usize = 5;
 
@@ -23,38 +24,86 @@ async fn get_explanation(
     Query(query): Query<ExplainQuery>,
 ) -> JsonResult<Explanation> {
     let state = caller.read_state().await?;
-    block_in_place(|| build_explanation(&state, &query)).map(Json)
+    block_in_place(|| build_explanation(&caller.server, &state, &query)).map(Json)
 }
 
-fn build_explanation(state: &NodeState, query: &ExplainQuery) -> HttpResult<Explanation> {
+fn build_explanation(
+    server: &crate::Server,
+    state: &NodeState,
+    query: &ExplainQuery,
+) -> HttpResult<Explanation> {
     let snapshot = match query.at {
-        Some(time) => find_snapshot_at(state, time)?,
+        Some(time) => find_snapshot_at(state, time, server.control.get_time())?,
         None => state.snapshot.clone(),
     };
     let version = snapshot.revision.version;
-    let require_user = |name: &str| {
-        let error = || HttpError::not_found(&format!("at version {version}, user"), name);
-        snapshot.find_user(name).ok_or_else(error)
+    let histories = server.name_changes.collect_histories(&state.audit);
+    let find_history = |name: &str| {
+        find_user_history(&histories, &snapshot, name)
+            .ok_or_else(|| HttpError::not_found("user", name))
     };
-    let users = [require_user(&query.talker)?, require_user(&query.listener)?];
-    let RouteExplanation { channels, mut reasons } = explain_route(&snapshot, users[0], users[1]);
-    match query.at {
-        Some(_) => reasons.push("Whether their headsets were online then is not recorded.".into()),
-        None => reasons.extend(users.iter().filter_map(|user| describe_link(state, user))),
+    let subjects = [find_history(&query.talker)?, find_history(&query.listener)?];
+    let users = subjects
+        .each_ref()
+        .map(|subject| snapshot.find_user(subject.get_name_at(snapshot.revision)?));
+    let RouteExplanation { channels, mut reasons } = match users {
+        [Some(talker), Some(listener)] => explain_route(&snapshot, talker, listener),
+        _ => {
+            let ExplainQuery { talker, listener, .. } = query;
+            let conclusion = format!("At version {version}, {talker} is not routed to {listener}.");
+            RouteExplanation { channels: Vec::new(), reasons: vec![conclusion] }
+        }
+    };
+    for ((name, subject), user) in
+        [&query.talker, &query.listener].into_iter().zip(&subjects).zip(users)
+    {
+        reasons.extend(
+            match (user, subject.removed_at.filter(|revision| *revision <= snapshot.revision)) {
+                (Some(user), _)
+                    if subject.aliases.len() == 1 || snapshot.find_user(name) == Some(user) =>
+                {
+                    None
+                }
+                (Some(user), _) => {
+                    Some(format!("At version {version}, {name} is named {}.", user.name))
+                }
+                (None, Some(revision)) => {
+                    Some(format!("{name} was removed at version {}.", revision.version))
+                }
+                (None, None) => Some(format!("{name} was added later.")),
+            },
+        );
     }
-    let names = users.map(|user| fold_name(&user.name));
-    let names_either_user = |operation: &Operation| {
-        operation.get_user_name().is_some_and(|name| names.contains(&fold_name(name)))
-    };
+    let filter = AuditFilter::from_histories(&subjects);
     let records =
-        state.audit.iter().rev().filter(|record| record.get_revision() <= snapshot.revision);
-    let changes = records.filter_map(|record| describe_record(&record, names_either_user));
-    let changes = changes.take(LISTED_CHANGE_COUNT).collect();
+        state.audit.iter_selected(|segment| segment.get_base_revision() < snapshot.revision);
+    let records = records.rev().filter(|record| record.get_revision() <= snapshot.revision);
+    let changes = records.filter_map(|record| filter.describe_matches(state, &record, usize::MAX));
+    let changes: Vec<_> = changes.take(LISTED_CHANGE_COUNT).collect();
+    for change in changes.iter().filter(|_| channels.is_empty()) {
+        reasons.extend(change.operations.iter().filter_map(|operation| {
+            let Operation::RemoveChannel(removal) = operation else { return None };
+            let (actor, version) = (&change.actor, change.version);
+            Some(format!(
+                "Channel {} was removed by {actor} at version {version}.",
+                removal.channel
+            ))
+        }));
+    }
+    match query.at {
+        Some(_) if state.find_audit_record(version).is_some_and(|record| record.is_recovered()) => {
+            reasons.push("The times of the recovered changes are unknown, so an earlier version may have held then.".into());
+        }
+        Some(_) => reasons.push("Whether their headsets were online then is not recorded.".into()),
+        None => {
+            reasons.extend(users.iter().flatten().filter_map(|user| describe_link(state, user)))
+        }
+    }
     Ok(Explanation { version, routed: !channels.is_empty(), channels, reasons, changes })
 }
 
-fn find_snapshot_at(state: &NodeState, time: Timestamp) -> HttpResult<Snapshot> {
-    if time > Timestamp::now() + std::time::Duration::from_mins(1) {
+fn find_snapshot_at(state: &NodeState, time: Timestamp, now: Timestamp) -> HttpResult<Snapshot> {
+    if time > now + std::time::Duration::from_mins(1) {
         return Err(HttpError::invalid(format!("at must not be in the future, got {time}")));
     }
     let record = state.audit.iter().rev().find(|record| record.time_ms <= time.as_millisecond());

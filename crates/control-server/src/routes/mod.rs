@@ -5,6 +5,7 @@ mod audit;
 mod changes;
 mod credentials;
 mod directory;
+mod enrolments;
 mod explain;
 mod live;
 mod recovery;
@@ -57,6 +58,7 @@ pub(crate) fn build_router(server: Arc<crate::Server>) -> Router {
         .merge(changes::build_router())
         .merge(credentials::build_router())
         .merge(directory::build_router())
+        .merge(enrolments::build_router())
         .merge(explain::build_router())
         .merge(live::build_router())
         .merge(recovery::build_router())
@@ -144,10 +146,10 @@ fn build_text_filter(search: Option<&str>) -> impl Fn(&str) -> bool + use<> {
 }
 
 /// Returns the Unix time in milliseconds after `lifetime_s`.
-fn compute_expiry(lifetime_s: u64, max_lifetime_s: u64) -> HttpResult<i64> {
+fn compute_expiry(server: &crate::Server, lifetime_s: u64, max_lifetime_s: u64) -> HttpResult<i64> {
     if !(1..=max_lifetime_s).contains(&lifetime_s) {
         let message = format!("lifetime_s must be in 1..={max_lifetime_s}, got {lifetime_s}");
         return Err(HttpError::invalid(message));
     }
-    Ok(jiff::Timestamp::now().as_millisecond() + lifetime_s as i64 * 1000)
+    Ok(server.control.get_time().as_millisecond() + lifetime_s as i64 * 1000)
 }

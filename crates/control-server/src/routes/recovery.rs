@@ -5,7 +5,6 @@ use std::sync::Arc;
 use axum::Extension;
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
-use jiff::Timestamp;
 use quayvox_api::generate_key;
 use quayvox_api::types::*;
 use quayvox_control::{self as control, Command, Restore};
@@ -14,9 +13,11 @@ use quayvox_routing::Revision;
 use tokio::task::block_in_place;
 
 use super::access::API_TOKEN_PREFIX;
+use super::changes::require_no_risk;
 use super::compute_expiry;
 use super::prelude::*;
 use crate::Server;
+use crate::analysis::safety::SafetyRisks;
 use crate::handle::Input;
 use crate::http::{Body, Peer, authenticate_token, get_bearer_token};
 
@@ -45,13 +46,20 @@ async fn get_backup(caller: Admin) -> HttpResult<Vec<u8>> {
     responses((status = OK, body = Acknowledgement)))]
 async fn restore_backup(
     caller: Admin,
-    Query(RestoreQuery { key, revive_removed_users }): Query<RestoreQuery>,
+    Query(RestoreQuery { key, revive_removed_users, confirmed }): Query<RestoreQuery>,
     request: axum::extract::Request,
 ) -> JsonResult<Acknowledgement> {
     let Body(backup) = Body::read_with_limit(request, MAX_BACKUP_SIZE).await?;
     let backup = block_in_place(|| crate::backup::fit_into_request(backup))
         .map_err(|error| HttpError::invalid(format!("{error:#}")))?;
-    let min_lineage = Timestamp::now().as_second().try_into().unwrap_or_default();
+    let state = caller.read_state().await?;
+    if !confirmed && !state.has_key(&caller.actor, &key) {
+        require_no_risk(&block_in_place(|| {
+            let routes = control::State::decode(&backup).map_err(HttpError::invalid)?.snapshot;
+            HttpResult::Ok(SafetyRisks::from_snapshot(&state, &routes))
+        })?)?;
+    }
+    let min_lineage = caller.server.control.get_time().as_second().try_into().unwrap_or_default();
     let command = Command::Restore(Restore {
         backup,
         min_lineage,
@@ -73,7 +81,8 @@ impl FromRequestParts<Arc<Server>> for Operator {
         let identity = parts.extensions.get::<Peer>().and_then(|peer| peer.identity);
         let caller =
             get_bearer_token(parts).and_then(|token| authenticate_token(server, &state, token));
-        let is_admin = caller.is_ok_and(|(_, token, _)| token.role() == control::AccessRole::Admin);
+        let is_admin =
+            caller.is_ok_and(|caller| caller.permissions.role() == control::AccessRole::Admin);
         if is_admin || matches!(identity, Some(Identity::Control(_))) {
             return Ok(Self);
         }
@@ -116,9 +125,17 @@ async fn issue_recovery_token(
         name: format!("recovery-{key}"),
         role: control::AccessRole::Admin.into(),
         sites: Vec::new(),
-        expires_at_ms: Some(compute_expiry(RECOVERY_TOKEN_LIFETIME_S, RECOVERY_TOKEN_LIFETIME_S)?),
+        origin: None,
+        expires_at_ms: Some(compute_expiry(
+            &server,
+            RECOVERY_TOKEN_LIFETIME_S,
+            RECOVERY_TOKEN_LIFETIME_S,
+        )?),
     };
     let request = control::Request::new(key, Command::AddToken(token));
-    server.control.submit_request(control::Request { actor: "recovery".into(), ..request }).await?;
+    server
+        .control
+        .submit_request(control::Request { actor: control::RECOVERY_ACTOR.into(), ..request })
+        .await?;
     Ok(Json(text))
 }

@@ -8,7 +8,7 @@ use quayvox_api::types::{
     Acknowledgement, ChangeRequest, ErrorCode, RosterAcknowledgement, Schedule,
 };
 use quayvox_api::{generate_key, parse_time};
-use quayvox_control::ConflictRule;
+use quayvox_control::{ChangeCommand, ConflictRule};
 use quayvox_roster::{
     ExportFormat, ParseRosterError, Plan, PlanOptions, Roster, RosterPreview, UserChange,
 };
@@ -17,13 +17,13 @@ use serde::Deserialize;
 use tokio::task::block_in_place;
 use utoipa::IntoParams;
 
-use super::changes::submit_change;
+use super::changes::{authorize_retry, submit_change};
 use super::prelude::*;
 use super::schedules::add_schedule;
 use crate::analysis::safety::SafetyRisks;
 use crate::http::Body;
 use crate::previews::PreviewSnapshots;
-use crate::scheduler::ScheduledWork;
+use crate::scheduled_work::ScheduledWork;
 
 const MAX_LISTED_CONFLICT_COUNT: usize = 10;
 
@@ -58,6 +58,8 @@ struct RosterQuery {
     at: Option<String>,
     /// For `schedule`: the IANA zone of a local time; default: the control node's.
     time_zone: Option<String>,
+    /// For `schedule`: shown in the description.
+    file_name: Option<String>,
 }
 
 impl RosterQuery {
@@ -72,8 +74,16 @@ impl RosterQuery {
         })
     }
 
-    fn plan_change(&self, roster: &Roster, state: &NodeState) -> Plan {
-        block_in_place(|| roster.plan_change(&state.snapshot, self.get_options(), |_| Ok(())))
+    fn plan_change(&self, caller: &Caller, roster: &Roster, state: &NodeState) -> Plan {
+        let authorize_operation = |operation: &Operation| {
+            caller
+                .get_site_limit()
+                .check_operation(&state.snapshot, operation)
+                .map_err(|error| error.message)
+        };
+        block_in_place(|| {
+            roster.plan_change(&state.snapshot, self.get_options(), authorize_operation)
+        })
     }
 
     /// Removes from `plan` the users who were reassigned after `base_version`, and returns those
@@ -123,7 +133,7 @@ async fn preview_roster(
     let roster = query.parse_roster(&file)?;
     let state = caller.read_state().await?;
     block_in_place(|| caller.server.previews.record_snapshot(&state.snapshot));
-    let mut plan = query.plan_change(&roster, &state);
+    let mut plan = query.plan_change(&caller, &roster, &state);
     Ok(block_in_place(|| {
         let names =
             SafetyRisks::from_operations(&state, plan.get_operations()).collect_user_names();
@@ -169,10 +179,11 @@ async fn apply_roster(
 
     let state = caller.read_state().await?;
     if let Some(acknowledgement) = find_earlier_result(&state) {
+        authorize_retry(&caller, &state, acknowledgement.0.acknowledgement.version)?;
         return Ok(acknowledgement);
     }
     let revision = state.snapshot.revision;
-    let mut plan = query.plan_change(&roster, &state);
+    let mut plan = query.plan_change(&caller, &roster, &state);
     plan.preview.check_issues().map_err(HttpError::invalid)?;
     let conflicts = block_in_place(|| {
         query.remove_conflicts(&mut plan, &roster, &state, &caller.server.previews)
@@ -194,7 +205,8 @@ async fn apply_roster(
         Some(_) if !query.skip_conflicts => ConflictRule::SameMembership,
         _ => ConflictRule::SkipSuperseded,
     };
-    match submit_change(&caller, request, conflict_rule, None).await {
+    let template = ChangeCommand { conflict_rule: conflict_rule.into(), ..Default::default() };
+    match submit_change(&caller, request, template).await {
         Ok(Acknowledgement { version, lineage, .. }) => {
             skipped_users.extend(list_omitted_users(&caller.get_state(), version, &operations));
             Ok(Json(acknowledge(Revision { lineage, version }, Some(skipped_users))))
@@ -225,20 +237,17 @@ async fn schedule_roster(
     let at = parse_time(at, query.time_zone.as_deref()).map_err(HttpError::invalid)?;
     let roster = query.parse_roster(&file)?;
     let (state, key) = (caller.read_state().await?, query.key.clone().unwrap_or_else(generate_key));
-    let preview = query.plan_change(&roster, &state).preview;
+    let preview = query.plan_change(&caller, &roster, &state).preview;
     if !state.has_key(&caller.actor, &key) {
         preview.check_issues().map_err(HttpError::invalid)?;
     }
-    let description = format!("roster of {} users", preview.row_count);
-    add_schedule(
-        &caller,
-        &key,
-        at,
-        description,
-        &ScheduledWork::Roster(roster, query.get_options()),
-    )
-    .await
-    .map(Json)
+    let prefix = query.file_name.as_ref().map(|name| format!("{name}: ")).unwrap_or_default();
+    let mut description = format!("{prefix}roster of {} users", preview.row_count);
+    if preview.hidden_row_count > 0 {
+        description += &format!(", {} of them in hidden rows", preview.hidden_row_count);
+    }
+    let work = ScheduledWork::Roster(roster, query.get_options());
+    add_schedule(&caller, &key, at, description, work).await.map(Json)
 }
 
 #[derive(Default, Deserialize, IntoParams)]

@@ -4,27 +4,62 @@ use data_encoding::HEXLOWER;
 use jiff::Timestamp;
 use quayvox_api::parse_time;
 use quayvox_api::types::*;
-use quayvox_control::{Command, ScheduledChange};
-use quayvox_routing::operation::{Leave, Move};
-use quayvox_routing::{
-    Change, Operation, Snapshot, Version, describe_operation, summarize_operations,
+use quayvox_control::{
+    ChangeCommand, Command, ConflictRule, ScheduledChange, describe_change_error,
 };
+use quayvox_routing::{Change, NameResolver, Version, describe_operation, summarize_operations};
 use tokio::task::block_in_place;
 
+use super::changes::submit_change;
 use super::prelude::*;
 use super::to_timestamp;
-use crate::scheduler::ScheduledWork;
+use crate::scheduled_work::{RunReport, ScheduledWork, list_outstanding_operations};
 
 const MAX_DESCRIPTION_LENGTH: usize = 1024;
 
 pub fn build_router() -> ApiRouter {
-    ApiRouter::new().routes(routes!(list_schedules, post_schedule)).routes(routes!(cancel_schedule))
+    ApiRouter::new()
+        .routes(routes!(list_schedules, post_schedule))
+        .routes(routes!(get_schedule))
+        .routes(routes!(cancel_schedule))
+        .routes(routes!(dismiss_schedule))
+        .routes(routes!(keep_schedule))
+        .routes(routes!(confirm_schedule))
 }
 
 /// List pending and recently finished scheduled changes, in time order
-#[utoipa::path(get, path = "/v1/schedules", responses((status = OK, body = Vec<Schedule>)))]
-async fn list_schedules(caller: Caller) -> JsonResult<Vec<Schedule>> {
-    Ok(describe_schedules(&*caller.read_state().await?))
+#[utoipa::path(get, path = "/v1/schedules", params(ScheduleListQuery),
+    responses((status = OK, body = Vec<Schedule>)))]
+async fn list_schedules(
+    caller: Caller,
+    Query(query): Query<ScheduleListQuery>,
+) -> JsonResult<Vec<Schedule>> {
+    Ok(describe_schedules(&*caller.read_state_allowing_stale(query.stale).await?))
+}
+
+/// Get a scheduled change with its contents
+#[utoipa::path(get, path = "/v1/schedule", params(ScheduleQuery),
+    responses((status = OK, body = ScheduleDetails)))]
+async fn get_schedule(
+    caller: Caller,
+    Query(query): Query<ScheduleQuery>,
+) -> JsonResult<ScheduleDetails> {
+    let state = caller.read_state().await?;
+    let stored = require_schedule(&state, &query.id)?;
+    block_in_place(|| {
+        let mut schedule = describe_schedule(&state, stored);
+        let work = if stored.result.is_none() {
+            let (work, skipped) =
+                ScheduledWork::load(stored, &state.snapshot).map_err(HttpError::invalid)?;
+            schedule.skipped = skipped;
+            work
+        } else {
+            let record = schedule.version.and_then(|version| state.find_audit_record(version));
+            let change = record.and_then(|record| record.delta.decode_change().ok());
+            ScheduledWork::Operations(change.unwrap_or_default().operations)
+        };
+        Ok(Json(ScheduleDetails { schedule, contents: work.describe_contents() }))
+    })
 }
 
 /// Schedule a change
@@ -37,22 +72,27 @@ async fn post_schedule(
     let ScheduleRequest { key, at, time_zone, description, operations } = request;
     caller.authorize_operations(&operations)?;
     let at = parse_time(&at, time_zone.as_deref()).map_err(HttpError::invalid)?;
-    let length = description.as_ref().map_or(0, |description| description.chars().count());
-    if length > MAX_DESCRIPTION_LENGTH {
-        let message = format!(
-            "description must have at most {MAX_DESCRIPTION_LENGTH} characters, got {length}"
-        );
-        return Err(HttpError::invalid(message));
-    }
-    let (state, change) = (caller.read_state().await?, Change { operations });
-    // A change that depends on an earlier schedule cannot be validated yet.
-    let has_predecessor = state.iter_due_schedules(at.as_millisecond()).next().is_some();
-    if !has_predecessor && !state.has_key(&caller.actor, &key) {
-        block_in_place(|| state.snapshot.apply_change(&change)).map_err(HttpError::invalid)?;
-    }
-    let description = description.unwrap_or_else(|| summarize_operations(&change.operations));
-    let work = ScheduledWork::Operations(change.operations);
-    add_schedule(&caller, &key, at, description, &work).await.map(Json)
+    let state = caller.read_state().await?;
+    block_in_place(|| {
+        let mut change = Change { operations: operations.clone() };
+        let resolver = NameResolver::new(&state.snapshot);
+        change.operations.iter_mut().for_each(|operation| resolver.resolve_operation(operation));
+        caller.authorize_sites(&state.snapshot, &change.operations)?;
+        // A change that depends on an earlier schedule cannot be validated yet.
+        let has_predecessor = state.schedules.iter_due(at.as_millisecond()).next().is_some();
+        match state.snapshot.apply_change(&change) {
+            Err(error) if !has_predecessor && !state.has_key(&caller.actor, &key) => {
+                Err(HttpError::invalid(describe_change_error(&change, error)))
+            }
+            _ => Ok(()),
+        }
+    })?;
+    let summarize =
+        || summarize_operations(&operations).chars().take(MAX_DESCRIPTION_LENGTH).collect();
+    let description = description.unwrap_or_else(summarize);
+    add_schedule(&caller, &key, at, description, ScheduledWork::Operations(operations))
+        .await
+        .map(Json)
 }
 
 pub async fn add_schedule(
@@ -60,9 +100,17 @@ pub async fn add_schedule(
     key: &str,
     at: Timestamp,
     description: String,
-    work: &ScheduledWork,
+    work: ScheduledWork,
 ) -> HttpResult<Schedule> {
-    if at <= Timestamp::now() && !caller.read_state().await?.has_key(&caller.actor, key) {
+    let length = description.chars().count();
+    if length > MAX_DESCRIPTION_LENGTH {
+        let message = format!(
+            "description must have at most {MAX_DESCRIPTION_LENGTH} characters, got {length}"
+        );
+        return Err(HttpError::invalid(message));
+    }
+    let state = caller.read_state().await?;
+    if at <= caller.server.control.get_time() && !state.has_key(&caller.actor, key) {
         return Err(HttpError::invalid(format!("at must be in the future, got {at}")));
     }
     let id = HEXLOWER.encode(&caller.derive_bytes::<5>("schedule id", key));
@@ -70,17 +118,17 @@ pub async fn add_schedule(
         id: id.clone(),
         due_at_ms: at.as_millisecond(),
         description,
-        payload: serde_json::to_vec(work).map_err(HttpError::invalid)?.into(),
-        ..ScheduledChange::default()
+        ..block_in_place(|| work.into_schedule(&state.snapshot))
     };
     caller.submit_command(key, Command::Schedule(schedule)).await?;
     let state = caller.get_state();
-    let stored =
-        state.schedules.get(&id).map(|schedule| describe_schedule(&state.snapshot, schedule));
-    stored.ok_or_else(|| HttpError::reused_key(key))
+    let stored = state.schedules.records.get(&id).ok_or_else(|| HttpError::reused_key(key))?;
+    Ok(describe_schedule(&state, stored))
 }
 
-/// Cancel a pending scheduled change, or dismiss a finished one; returns the remaining ones
+/// Cancel a scheduled change; returns the remaining ones
+///
+/// It is a conflict if the change has applied.
 #[utoipa::path(post, path = "/v1/schedules/cancel", request_body = CancelRequest,
     responses((status = OK, body = Vec<Schedule>)))]
 async fn cancel_schedule(
@@ -91,48 +139,91 @@ async fn cancel_schedule(
     Ok(describe_schedules(&caller.get_state()))
 }
 
-fn describe_schedules(state: &NodeState) -> Json<Vec<Schedule>> {
-    let mut schedules: Vec<_> = state
+/// Remove a finished scheduled change from the list; returns the remaining ones
+#[utoipa::path(post, path = "/v1/schedules/dismiss", request_body = CancelRequest,
+    responses((status = OK, body = Vec<Schedule>)))]
+async fn dismiss_schedule(
+    caller: Dispatcher,
+    Json(request): Json<CancelRequest>,
+) -> JsonResult<Vec<Schedule>> {
+    caller.submit_command(&request.key, Command::DismissScheduled(request.id)).await?;
+    Ok(describe_schedules(&caller.get_state()))
+}
+
+/// Let a suspended change run in the caller's name, at once if it is due; returns all schedules
+#[utoipa::path(post, path = "/v1/schedules/keep", request_body = CancelRequest,
+    responses((status = OK, body = Vec<Schedule>)))]
+async fn keep_schedule(
+    caller: Dispatcher,
+    Json(request): Json<CancelRequest>,
+) -> JsonResult<Vec<Schedule>> {
+    caller.submit_command(&request.key, Command::KeepScheduled(request.id)).await?;
+    Ok(describe_schedules(&caller.get_state()))
+}
+
+/// Apply the operations that a scheduled change still holds back
+#[utoipa::path(post, path = "/v1/schedules/confirm", request_body = ConfirmScheduleRequest,
+    responses((status = OK, body = Acknowledgement)))]
+async fn confirm_schedule(
+    caller: Dispatcher,
+    Json(ConfirmScheduleRequest { key, id, base_version }): Json<ConfirmScheduleRequest>,
+) -> JsonResult<Acknowledgement> {
+    let (state, mut operations) = (caller.read_state().await?, Vec::new());
+    if !state.has_key(&caller.actor, &key) {
+        let schedule = require_schedule(&state, &id)?;
+        operations = block_in_place(|| list_outstanding_operations(schedule, &state.snapshot));
+        if operations.is_empty() {
+            let message =
+                format!("scheduled change {:?} has no held-back moves", schedule.description);
+            return Err(HttpError::invalid(message));
+        }
+    }
+    let base_version = base_version.or(Some(state.snapshot.revision.version));
+    let request =
+        ChangeRequest { key, operations, expected_version: None, base_version, confirmed: true };
+    let template = ChangeCommand {
+        conflict_rule: ConflictRule::SameMembership.into(),
+        intent: Some(format!("confirm {id}")),
+        confirmed_schedule: Some(id),
+        ..ChangeCommand::default()
+    };
+    submit_change(&caller, request, template).await.map(Json)
+}
+
+fn require_schedule<'a>(state: &'a NodeState, id: &str) -> HttpResult<&'a ScheduledChange> {
+    Ok(state
         .schedules
-        .values()
-        .map(|schedule| describe_schedule(&state.snapshot, schedule))
-        .collect();
+        .records
+        .get(id)
+        .ok_or_else(|| HttpError::not_found("scheduled change", id))?)
+}
+
+fn describe_schedules(state: &NodeState) -> Json<Vec<Schedule>> {
+    let schedules =
+        state.schedules.records.values().map(|schedule| describe_schedule(state, schedule));
+    let mut schedules: Vec<_> = block_in_place(|| schedules.collect());
     schedules.sort_by_key(|schedule| schedule.at);
     Json(schedules)
 }
 
-/// A held-back move is settled once its user has left the channel, by whichever change.
-fn is_outstanding(snapshot: &Snapshot, operation: &Operation) -> bool {
-    let (Operation::Leave(Leave { user, channel })
-    | Operation::Move(Move { user, from: channel, .. })) = operation
-    else {
-        return true;
-    };
-    let membership = snapshot.find_user(user).zip(snapshot.find_channel(channel));
-    membership.is_some_and(|(user, channel)| user.channels.contains(&channel.id))
-}
-
-fn describe_schedule(snapshot: &Snapshot, schedule: &ScheduledChange) -> Schedule {
+fn describe_schedule(state: &NodeState, schedule: &ScheduledChange) -> Schedule {
     let result = schedule.result.as_ref();
-    let held_back = result.and_then(|result| Change::decode(result.held_back.as_ref()?).ok());
-    let held_back = held_back.unwrap_or_default().operations;
+    let held_back = list_outstanding_operations(schedule, &state.snapshot);
     Schedule {
         id: schedule.id.clone(),
         at: to_timestamp(schedule.due_at_ms),
         description: schedule.description.clone(),
         actor: schedule.actor.clone(),
         state: match result {
+            None if schedule.is_suspended(&state.principals) => ScheduleState::Suspended,
             None => ScheduleState::Pending,
             Some(result) if result.error.is_some() => ScheduleState::Failed,
             Some(_) => ScheduleState::Applied,
         },
         version: result.and_then(|result| result.version).map(Version),
-        held_back_descriptions: held_back
-            .iter()
-            .filter(|operation| is_outstanding(snapshot, operation))
-            .map(describe_operation)
-            .collect(),
+        held_back_descriptions: held_back.iter().map(describe_operation).collect(),
         held_back,
+        skipped: RunReport::load(schedule).skipped,
         error: result.and_then(|result| result.error.clone()),
     }
 }

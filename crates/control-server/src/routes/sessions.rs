@@ -1,17 +1,18 @@
-//! Sign-in, sign-out, and the revocation of single sessions.
+//! Sign-in, sign-out, and the revocation of sessions.
+
+use std::time::Duration;
 
 use axum::Extension;
-use jiff::Timestamp;
 use quayvox_api::generate_key;
 use quayvox_api::types::*;
-use quayvox_control::{self as control, Command, Request};
+use quayvox_control::{Command, SessionRevocation, SignInSession};
 
-use super::access::{describe_account, describe_token};
+use super::access::{describe_account, describe_token, resolve_account_name};
 use super::prelude::*;
-use super::{compute_expiry, to_timestamp};
-use crate::http::{Peer, get_session_id, issue_session_token};
+use super::to_timestamp;
+use crate::http::{Peer, SESSION_LIFETIME_MS, get_session_id, issue_session_token, record_session};
 
-const SESSION_LIFETIME_S: u64 = 16 * 3600;
+const RECORD_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 pub fn build_router() -> ApiRouter {
     ApiRouter::new()
@@ -40,7 +41,7 @@ async fn sign_in(
         Err(_) if !local_state.status.may_be_rolled_back() => (local_state, false),
         result => (result?, true),
     };
-    let account = state.find_account(&request.name);
+    let account = state.find_account(&resolve_account_name(&state, &request.name));
     let password_hash = account.map(|account| account.password_hash.as_str());
     let check =
         server.sign_in_limiter.check_password(peer.address, &request.password, password_hash);
@@ -48,18 +49,26 @@ async fn sign_in(
         tracing::warn!(address = %peer.address, "sign-in failed");
         return Err(HttpError::new(ErrorCode::Unauthenticated, "the name or password is wrong"));
     };
-    let expires_at_ms = compute_expiry(SESSION_LIFETIME_S, SESSION_LIFETIME_S)?;
-    let token = issue_session_token(&server.secret, account, expires_at_ms);
-    let record = Command::PutSession(control::Session {
-        id: get_session_id(&token),
+    let expires_at_ms = server.control.get_time().as_millisecond() + SESSION_LIFETIME_MS;
+    let mut session = SignInSession {
         account: account.name.clone(),
         expires_at_ms,
         address: peer.address.to_string(),
-        is_revoked: false,
-    });
-    let request = Request { actor: account.name.clone(), ..Request::new(generate_key(), record) };
-    if !has_majority || server.control.submit_request(request).await.is_err() {
-        tracing::warn!(account = account.name, address = %peer.address, "session is not listed");
+        start_revision: Some(state.snapshot.revision.into()),
+        ..SignInSession::default()
+    };
+    let token = issue_session_token(&server.secret, account, &session);
+    session.id = get_session_id(&token);
+    if !has_majority || !record_session(server.0.clone(), session.clone()).await {
+        tracing::warn!(account = account.name, address = %peer.address, "session is not listed yet");
+        tokio::spawn(async move {
+            while server.control.get_time().as_millisecond() < expires_at_ms
+                && !(server.control.get_state().accepts_requests
+                    && record_session(server.0.clone(), session.clone()).await)
+            {
+                tokio::time::sleep(RECORD_RETRY_INTERVAL).await;
+            }
+        });
     }
     let expires_at = Some(to_timestamp(expires_at_ms));
     let principal = Principal { expires_at, ..describe_account(&state, account) };
@@ -68,63 +77,68 @@ async fn sign_in(
 
 /// Sign out: revoke the caller's session on every control node
 #[utoipa::path(post, path = "/v1/session/end", responses((status = OK, body = Session)))]
-async fn sign_out(caller: Caller, Extension(peer): Extension<Peer>) -> JsonResult<Session> {
-    let id = caller.get_session_id().ok_or_else(|| {
+async fn sign_out(caller: Caller) -> JsonResult<Session> {
+    let session = caller.session.clone().ok_or_else(|| {
         HttpError::invalid("the token is an API token, not a session; an admin can revoke it")
     })?;
-    let session = control::Session {
-        id,
-        account: caller.actor.clone(),
-        expires_at_ms: caller.permissions.expires_at_ms(),
-        address: peer.address.to_string(),
-        is_revoked: true,
-    };
+    let session = SignInSession { is_revoked: true, ..session };
     caller.submit_command(&generate_key(), Command::PutSession(session.clone())).await?;
     Ok(Json(describe_session(&session)))
 }
 
-/// List sessions, except those that started without a majority
+/// List sessions
 #[utoipa::path(get, path = "/v1/sessions", responses((status = OK, body = Vec<Session>)))]
 async fn list_sessions(caller: Admin) -> JsonResult<Vec<Session>> {
     Ok(describe_valid_sessions(&caller, &*caller.read_state().await?))
 }
 
-/// Revoke one session; returns the remaining sessions
-#[utoipa::path(post, path = "/v1/sessions/revoke", request_body = CancelRequest,
+/// Revoke one session, or all of an account; returns the remaining sessions
+///
+/// Either also ends the account's sessions that started without a majority, and are not listed yet.
+#[utoipa::path(post, path = "/v1/sessions/revoke", request_body = SessionRevocationRequest,
     responses((status = OK, body = Vec<Session>)))]
 async fn revoke_session(
     caller: Admin,
-    Json(CancelRequest { key, id }): Json<CancelRequest>,
+    Json(SessionRevocationRequest { key, id, account }): Json<SessionRevocationRequest>,
 ) -> JsonResult<Vec<Session>> {
     let state = caller.read_state().await?;
-    let session = state.sessions.get(&id).ok_or_else(|| HttpError::not_found("session", &id))?;
-    let session = control::Session { is_revoked: true, ..control::Session::clone(session) };
-    caller.submit_command(&key, Command::PutSession(session)).await?;
+    let account = match (&id, account) {
+        (Some(id), None) => {
+            let session = state.sessions.records.get(id);
+            session.ok_or_else(|| HttpError::not_found("session", id))?.account.clone()
+        }
+        (None, Some(name)) => {
+            let account = state.find_account(&resolve_account_name(&state, &name));
+            account.ok_or_else(|| HttpError::not_found("account", &name))?.name.clone()
+        }
+        _ => return Err(HttpError::invalid("exactly one of id and account must be set")),
+    };
+    caller.submit_command(&key, Command::RevokeSessions(SessionRevocation { account, id })).await?;
     Ok(describe_valid_sessions(&caller, &caller.get_state()))
 }
 
 fn describe_valid_sessions(caller: &Caller, state: &NodeState) -> Json<Vec<Session>> {
     // The id depends on the password hash, so a new password invalidates the record too.
-    let is_valid = |session: &control::Session| {
-        let token = state.find_account(&session.account).map(|account| {
-            issue_session_token(&caller.server.secret, account, session.expires_at_ms)
-        });
+    let is_valid = |session: &SignInSession| {
+        let token = state
+            .find_account(&session.account)
+            .map(|account| issue_session_token(&caller.server.secret, account, session));
         token.is_some_and(|token| get_session_id(&token) == session.id)
             && !session.is_revoked
-            && Timestamp::now().as_millisecond() < session.expires_at_ms
+            && caller.server.control.get_time().as_millisecond() < session.expires_at_ms
     };
-    let valid = state.sessions.values().filter(|session| is_valid(session));
+    let valid = state.sessions.records.values().filter(|session| is_valid(session));
     let mut sessions: Vec<_> = valid.map(|session| describe_session(session)).collect();
     sessions.sort_by_key(|session| session.started_at);
     Json(sessions)
 }
 
-fn describe_session(session: &control::Session) -> Session {
+fn describe_session(session: &SignInSession) -> Session {
     Session {
         id: session.id.clone(),
         account: session.account.clone(),
         address: session.address.clone(),
-        started_at: to_timestamp(session.expires_at_ms - SESSION_LIFETIME_S as i64 * 1000),
+        started_at: to_timestamp(session.expires_at_ms - SESSION_LIFETIME_MS),
         expires_at: to_timestamp(session.expires_at_ms),
     }
 }

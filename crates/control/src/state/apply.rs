@@ -2,14 +2,21 @@
 
 use std::sync::Arc;
 
-use quayvox_routing::{Revision, Snapshot};
+use bytes::Bytes;
+use quayvox_routing::operation::AddHeadset;
+use quayvox_routing::{Applied, Change, Revision, Snapshot, UserId};
 
 use super::alert_log::AlertEvent;
+use super::changes::prepare_change;
 use super::digests::{compute_fingerprint, digest_key};
+use super::inverse::build_inverse;
 use super::keys::KeyResult;
+use super::revocations::build_recovery_update;
+use super::validation::{reject_as_invalid, reject_as_missing};
 use crate::*;
 
 pub(crate) type CommandResult = Result<Revision, Rejection>;
+type EditResult = Result<(), Rejection>;
 
 impl State {
     pub(crate) fn new(snapshot: &Snapshot, admin_token: &str) -> Self {
@@ -21,13 +28,14 @@ impl State {
             role: AccessRole::Admin.into(),
             ..Token::default()
         };
-        state.tokens.insert(token.hash.clone(), Arc::new(token));
+        state.principals.tokens.insert(token.hash.clone(), Arc::new(token));
         state
     }
 
     pub fn apply_request(&mut self, request: &Request) -> CommandResult {
         self.find_result(request).unwrap_or_else(|| {
-            let result = self.execute_command(request).map(|()| self.snapshot.revision);
+            let result = self.run_atomically(|state| state.execute_command(request));
+            let result = result.map(|()| self.snapshot.revision);
             let stored =
                 KeyResult { fingerprint: compute_fingerprint(request), result: result.clone() };
             self.results.insert(digest_key(&request.actor, &request.key), stored);
@@ -54,62 +62,208 @@ impl State {
         Some(stored.result.clone())
     }
 
-    /// Each command validates before it mutates, so a rejected one changes nothing.
-    fn execute_command(&mut self, request: &Request) -> Result<(), Rejection> {
-        let is_authentic = request.credential.as_ref().is_none_or(|credential| match credential {
-            Credential::Token(token) => {
-                self.tokens.get(&token.hash).is_some_and(|stored| **stored == **token)
-            }
-            Credential::Account(account) => {
-                self.find_account(&account.name).is_some_and(|stored| **stored == **account)
-            }
-        });
-        if !is_authentic || request.session_id.iter().any(|id| self.is_session_revoked(id)) {
-            let message = format!("the credential of {:?} was revoked or changed", request.actor);
+    /// Restores the state if `edit` fails.
+    fn run_atomically(&mut self, edit: impl FnOnce(&mut Self) -> EditResult) -> EditResult {
+        let before = self.clone();
+        edit(self).inspect_err(|_| *self = before)
+    }
+
+    fn execute_command(&mut self, request: &Request) -> EditResult {
+        let Request { actor, credential, session_id, session_start, .. } = request;
+        // An entry from format 2 has no `session_start`, and so is subject to no cutoff.
+        let session_start = session_start.map_or(Revision::new(u32::MAX, u64::MAX), Revision::from);
+        if credential.iter().any(|credential| !self.principals.is_current(credential))
+            || session_id.iter().any(|id| self.sessions.has_ended(id, actor, session_start))
+        {
+            let message = format!("the credential of {actor:?} was revoked or changed");
             return Err(RejectionKind::Forbidden.with_message(message));
         }
         let Some(command) = &request.command else {
-            return Err(RejectionKind::Invalid.with_message("the request has no known command"));
+            return Err(reject_as_invalid("the request has no known command"));
         };
-        match command {
-            Command::Change(command) => self.execute_change(request, command),
-            Command::PutAccount(account) => self.put_account(request, account),
-            Command::RemoveAccount(name) => self.remove_account(request, name),
-            Command::PutSession(session) => self.put_session(request, session),
-            Command::AddToken(token) => self.add_token(request, token),
-            Command::RevokeToken(name) => self.revoke_token(request, name),
-            Command::AddEnrolmentToken(token) => self.add_enrolment_token(request, token),
-            Command::RedeemEnrolmentToken(redemption) => self.redeem_token(request, redemption),
-            Command::Schedule(schedule) => self.add_schedule(request, schedule),
-            Command::CancelScheduled(id) => self.cancel_schedule(request, id),
-            Command::RunScheduled(run) => self.run_schedule(request, run),
-            Command::RecordAlerts(AlertRecords { records }) => {
-                for record in records {
-                    for AlertEvent { actor, time_ms, summary } in self.alerts.merge_record(record) {
-                        self.log_administration(
-                            &Request { actor, time_ms, ..Request::default() },
-                            summary,
-                        );
-                    }
-                }
-                Ok(())
+        let Revision { lineage, version } = self.snapshot.revision;
+        let (next_version, previous_principals) = (version.0 + 1, self.principals.clone());
+        let Self { snapshot, principals, sessions, enrolments, schedules, .. } = self;
+        let mut is_revocation = false;
+        let summary = match command {
+            Command::Change(command) => return self.execute_change(request, command),
+            Command::RedeemEnrolmentToken(redemption) => {
+                return self.redeem_token(request, redemption);
             }
-            Command::Restore(restore) => self.restore_backup(request, restore),
+            Command::RunScheduled(run) => return self.run_schedule(request, run),
+            Command::Restore(restore) => return self.restore_backup(request, restore),
+            Command::RecordAlerts(AlertRecords { records }) => {
+                let events = records.iter().flat_map(|record| self.alerts.merge_record(record));
+                for AlertEvent { actor, time_ms, summary } in events {
+                    let request = Request { actor, time_ms, ..Request::default() };
+                    self.administration_log.append_record(&request, summary);
+                }
+                return Ok(());
+            }
+            Command::PutAccount(account) => {
+                principals.put_account(request, account.clone(), next_version)?
+            }
+            Command::CreateAccount(account) => {
+                principals.create_account(request, account, next_version)?
+            }
+            Command::UpdateAccount(update) => {
+                principals.update_account(request, update, next_version)?
+            }
+            Command::RemoveAccount(target) => principals.remove_account(target)?,
+            Command::RemoveAccountByName(name) => principals
+                .remove_account(&AccountTarget { name: name.clone(), base_version: None })?,
+            Command::AddToken(token) => principals.add_token(request, token)?,
+            Command::RevokeToken(name) => principals.revoke_token(name)?,
+            Command::PutSession(session) => {
+                is_revocation = sessions.put_session(session, request.time_ms)?;
+                if !is_revocation {
+                    return Ok(());
+                }
+                format!("end session {} of {:?}", session.id, session.account)
+            }
+            Command::RevokeSessions(SessionRevocation { account, id }) => {
+                is_revocation = true;
+                sessions.revoke_sessions(
+                    Some(account),
+                    Revision::new(lineage.0, next_version),
+                    |session| id.as_ref().is_none_or(|id| *id == session.id),
+                );
+                let subject =
+                    id.as_ref().map_or("all sessions".into(), |id| format!("session {id}"));
+                format!("end {subject} of {account:?}")
+            }
+            Command::AddEnrolmentToken(token) => enrolments.add_token(request, token, snapshot)?,
+            Command::RevokeEnrolmentToken(hash_prefix) => {
+                is_revocation = true;
+                enrolments.revoke_token(request, hash_prefix, principals, snapshot)?
+            }
+            Command::Schedule(schedule) => schedules.add_schedule(request, schedule)?,
+            Command::CancelScheduled(id) => {
+                is_revocation = schedules.find_pending(id).is_some();
+                schedules.cancel_schedule(request, id)?
+            }
+            Command::DismissScheduled(id) => schedules.dismiss_schedule(request, id)?,
+            Command::KeepScheduled(id) => schedules.keep_schedule(request, id, principals)?,
+            Command::LogAdministration(summary) => summary.clone(),
+        };
+        if *principals != previous_principals && previous_principals.check_edit(principals)? {
+            is_revocation = true;
+            if request.has_format_3_rules() {
+                schedules.suspend_unauthorized(principals);
+                enrolments.revoke_tokens(|token| !token.is_authorized(principals, snapshot));
+            }
+        }
+        self.administration_log.append_record(request, summary);
+        if is_revocation {
+            self.publish_revocation(request);
+        }
+        Ok(())
+    }
+
+    fn execute_change(&mut self, request: &Request, command: &ChangeCommand) -> EditResult {
+        let mut is_revocation = matches!(request.command, Some(Command::RunScheduled(_)));
+        if let Some(user) = command.revoked_user.and_then(|id| self.snapshot.users.get(&UserId(id)))
+        {
+            SiteLimit::from(request).check_site("user", &user.name, user.site)?;
+            is_revocation =
+                self.enrolments.revoke_tokens(|token| token.user == Some(user.id.0)) > 0;
+            if is_revocation {
+                let summary = format!("revoke the enrolment tokens for user {:?}", user.name);
+                self.administration_log.append_record(request, summary);
+            }
+        }
+        if let Some(id) = &command.confirmed_schedule {
+            self.schedules.clear_held_back(id);
+        }
+        let recovery = build_recovery_update(self, request, is_revocation);
+        let applied = prepare_change(self, request, command, recovery)?;
+        if let Some(mut origin) = request.build_origin() {
+            if let Some(Command::RedeemEnrolmentToken(redemption)) = &request.command
+                && let Some(token_origin) = &self.enrolments.tokens[&redemption.hash].origin
+            {
+                origin.actor = token_origin.actor.clone();
+            }
+            self.enrolments.record_headsets(&origin, &self.snapshot, &applied)?;
+        }
+        self.install_change(request, applied);
+        Ok(())
+    }
+
+    fn redeem_token(&mut self, request: &Request, redemption: &Redemption) -> EditResult {
+        let Self { snapshot, principals, enrolments, .. } = self;
+        let token =
+            enrolments.check_redemption(&redemption.hash, request.time_ms, principals, snapshot)?;
+        enrolments.mark_redeemed(&redemption.hash);
+        let Some(id) = token.user else {
+            self.publish_revocation(request);
+            return Ok(());
+        };
+        let user = snapshot.users[&UserId(id)].name.to_string();
+        let change = Change::from_iter([AddHeadset { user, headset: redemption.headset }]);
+        self.execute_change(request, &ChangeCommand::new(&change))
+    }
+
+    fn run_schedule(&mut self, request: &Request, run: &ScheduledRun) -> EditResult {
+        let ScheduledRun { id, change, held_back, error, report } = run.clone();
+        let schedule =
+            self.schedules.find_pending(&id).filter(|schedule| !schedule.has_lost_rights);
+        let schedule =
+            schedule.cloned().ok_or_else(|| reject_as_missing("pending scheduled change", &id))?;
+        let mut result =
+            ScheduleResult { time_ms: request.time_ms, version: None, held_back, error, report };
+        // The change's delta lists the schedules that remain pending.
+        self.schedules.records.remove(&id);
+        if let Some(change) = change {
+            let (actor, sites) = (schedule.actor.clone(), schedule.sites.clone());
+            let request = Request { actor, sites, ..request.clone() };
+            match self.execute_change(&request, &change) {
+                Ok(()) => result.version = Some(self.snapshot.revision.version.0),
+                Err(rejection) if rejection.kind() == RejectionKind::Conflict => {
+                    return Err(rejection);
+                }
+                Err(rejection) => {
+                    (result.error, result.held_back) = (Some(rejection.message), None)
+                }
+            }
+        }
+        if result.version.is_none() {
+            self.publish_revocation(request);
+        }
+        self.schedules.records.insert(id.clone(), schedule);
+        self.schedules.finish_schedule(&id, result);
+        Ok(())
+    }
+
+    /// Adds a version with no operations, after `request` has removed or changed a credential.
+    fn publish_revocation(&mut self, request: &Request) {
+        if request.rules_version > 0 {
+            let recovery = build_recovery_update(self, request, true);
+            self.install_change(request, self.snapshot.apply_empty_change(recovery));
         }
     }
-}
 
-pub(super) fn reject_as_invalid(error: impl ToString) -> Rejection {
-    RejectionKind::Invalid.with_message(error)
-}
-
-pub(super) fn reject_as_missing(kind: &str, name: &str) -> Rejection {
-    RejectionKind::NotFound.with_message(format!("{kind} {name:?} does not exist"))
-}
-
-pub(super) fn check_limit(kind: &str, count: usize, max_count: usize) -> Result<(), Rejection> {
-    if count >= max_count {
-        return Err(reject_as_invalid(format!("the limit of {max_count} {kind} is reached")));
+    pub(super) fn install_change(&mut self, request: &Request, applied: Applied) {
+        let before = &self.snapshot;
+        let inverse = build_inverse(before, &applied).map(|inverse| inverse.encode().into());
+        if applied.affected.topology {
+            let nodes = before.topology.nodes.keys().copied();
+            self.removed_nodes
+                .extend(nodes.filter(|id| !applied.snapshot.topology.nodes.contains_key(id)));
+        }
+        self.snapshot = applied.snapshot;
+        self.audit.push_record(AuditRecord {
+            delta: applied.delta,
+            hash: Bytes::copy_from_slice(&self.snapshot.hash.0),
+            key: request.key.clone(),
+            actor: request.actor.clone(),
+            time_ms: request.time_ms,
+            inverse,
+        });
     }
-    Ok(())
+
+    /// Installs a snapshot that no audit record leads to.
+    pub(super) fn replace_snapshot(&mut self, snapshot: Snapshot) {
+        self.audit.bases.insert(snapshot.revision, snapshot.clone());
+        self.snapshot = snapshot;
+    }
 }

@@ -2,12 +2,14 @@
 
 use std::sync::Arc;
 
-use imbl::Vector;
+use imbl::{OrdMap, Vector};
 use prost::Message;
-use quayvox_routing::Revision;
+use quayvox_routing::{Revision, Snapshot};
 
 use crate::{AuditRecord, AuditSegment};
 
+/// In bytes before compression. The oldest records leave the state past it.
+pub const MAX_AUDIT_SIZE: usize = 64 << 20;
 /// The encoded bytes of the records that form one segment.
 const SEGMENT_SIZE: usize = 64 << 10;
 
@@ -18,6 +20,8 @@ pub struct AuditLog {
     segments_size: usize,
     pub(super) tail: Vector<Arc<AuditRecord>>,
     tail_size: usize,
+    /// The snapshot at the start of each consecutive run of records.
+    pub(super) bases: OrdMap<Revision, Snapshot>,
 }
 
 impl AuditLog {
@@ -27,6 +31,7 @@ impl AuditLog {
             segments: segments.into_iter().map(Arc::new).collect(),
             tail_size: tail.iter().map(Message::encoded_len).sum(),
             tail: tail.into_iter().map(Arc::new).collect(),
+            bases: OrdMap::new(),
         }
     }
 
@@ -83,6 +88,35 @@ impl AuditLog {
         while self.tail_size >= 2 * SEGMENT_SIZE + self.tail[0].encoded_len() {
             self.seal_segment();
         }
+        self.trim_segments(MAX_AUDIT_SIZE);
+    }
+
+    /// Replays the records up to `revision`, so its time is linear in the log's length.
+    pub(super) fn rebuild_revision(&self, revision: Revision) -> Option<Snapshot> {
+        let mut snapshot = self.bases.get_prev(&revision)?.1.clone();
+        let base = snapshot.revision;
+        let mut records = self.iter_from(base).filter(|record| record.get_revision() > base);
+        while snapshot.revision != revision {
+            snapshot = snapshot.apply_delta(&records.next()?.delta).ok()?.snapshot;
+        }
+        Some(snapshot)
+    }
+
+    /// Drops the oldest segments until none is left, or the log has at most `max_size` bytes.
+    pub(super) fn trim_segments(&mut self, max_size: usize) {
+        while self.get_size() > max_size
+            && let Some(oldest) = self.pop_segment()
+        {
+            let base = self.bases.remove(&oldest.get_base_revision());
+            let advanced = base.and_then(|base| {
+                oldest.decode_records().iter().try_fold(base, |snapshot, record| {
+                    Some(snapshot.apply_delta(&record.delta).ok()?.snapshot)
+                })
+            });
+            // Earlier bases belong to runs that have ended.
+            self.bases = self.bases.split(&oldest.get_base_revision()).1;
+            self.bases.extend(advanced.map(|snapshot| (snapshot.revision, snapshot)));
+        }
     }
 
     fn seal_segment(&mut self) {
@@ -103,7 +137,7 @@ impl AuditLog {
         self.segments.push_back(Arc::new(segment));
     }
 
-    pub(super) fn pop_segment(&mut self) -> Option<Arc<AuditSegment>> {
+    fn pop_segment(&mut self) -> Option<Arc<AuditSegment>> {
         self.segments.pop_front().inspect(|oldest| self.segments_size -= oldest.plain_size as usize)
     }
 }

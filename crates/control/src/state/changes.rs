@@ -1,83 +1,120 @@
-//! Routing changes: preconditions, site limits and the audit record.
+//! Validates a routing change: its preconditions and the actor's site limit.
 
-use bytes::Bytes;
-use quayvox_routing::{Applied, Change, Role, SiteId, Snapshot};
+use quayvox_routing::{
+    Applied, ApplyChangeError, Change, EntityKind, NameUse, Operation, RecoveryUpdate, Role,
+    SiteId, Snapshot, describe_operation,
+};
 
-use super::apply::reject_as_invalid;
-use super::inverse::build_inverse;
-use super::merge::merge_change;
+use super::merge::{check_channel_edits, merge_change};
+use super::validation::reject_as_invalid;
 use crate::*;
 
-impl State {
-    pub(super) fn execute_change(
-        &mut self,
-        request: &Request,
-        command: &ChangeCommand,
-    ) -> Result<(), Rejection> {
-        let before = &self.snapshot;
-        let change = Change::decode(&command.change).map_err(reject_as_invalid)?;
-        let change = resolve_conflicts(before, command, change)?;
-        let ends_schedule = matches!(request.command, Some(Command::RunScheduled(_)));
-        let recovery = Some(self.build_recovery_update(request, ends_schedule));
-        let applied = before
-            .apply_requested_change(&change, recovery, request.rules_version >= 2)
-            .map_err(reject_as_invalid)?;
-        check_sites(request, before, &applied)?;
-        check_control_nodes(before, &applied.snapshot)?;
-        self.install_change(request, applied);
-        Ok(())
-    }
+/// In characters.
+const MAX_DESCRIPTION_LENGTH: usize = 500;
 
-    pub(super) fn install_change(&mut self, request: &Request, applied: Applied) {
-        let before = &self.snapshot;
-        let inverse = build_inverse(before, &applied).map(|inverse| inverse.encode().into());
-        if applied.affected.topology {
-            let nodes = before.topology.nodes.keys().copied();
-            self.removed_nodes
-                .extend(nodes.filter(|id| !applied.snapshot.topology.nodes.contains_key(id)));
-        }
-        self.snapshot = applied.snapshot;
-        self.append_audit_record(AuditRecord {
-            delta: applied.delta,
-            hash: Bytes::copy_from_slice(&self.snapshot.hash.0),
-            key: request.key.clone(),
-            actor: request.actor.clone(),
-            time_ms: request.time_ms,
-            inverse,
-        });
-    }
-}
-
-fn resolve_conflicts(
-    snapshot: &Snapshot,
+/// Returns the next version, without installing it.
+pub(super) fn prepare_change(
+    state: &State,
+    request: &Request,
     command: &ChangeCommand,
-    change: Change,
-) -> Result<Change, Rejection> {
-    let current = snapshot.revision.version.0;
+    recovery: RecoveryUpdate,
+) -> Result<Applied, Rejection> {
+    let before = &state.snapshot;
+    let mut change = Change::decode(&command.change).map_err(reject_as_invalid)?;
+    let current = before.revision.version.0;
     if let Some(expected) = command.expected_version.filter(|expected| *expected != current) {
         let message =
             format!("expected_version is {expected}, but the current version is {current}");
         return Err(RejectionKind::Conflict.with_message(message));
     }
-    match command.base_version.filter(|base| *base < current) {
-        Some(base) => merge_change(snapshot, change, base, command.conflict_rule()),
-        None => Ok(change),
+    if let Some(base) = command.base_version.filter(|base| *base < current) {
+        change = merge_change(state, change, base, command.conflict_rule())?;
+        if request.has_format_3_rules() {
+            check_channel_edits(state, &change, base)?;
+        }
+    }
+    if change.operations.is_empty() && command.revoked_user.is_some() {
+        return Ok(before.apply_empty_change(recovery));
+    }
+    let applied = before
+        .apply_requested_change(&change, Some(recovery), request.has_format_3_rules())
+        .map_err(|error| reject_as_invalid(describe_change_error(&change, error)))?;
+    check_sites(request, before, &applied)?;
+    check_control_nodes(before, &applied.snapshot)?;
+    Ok(applied)
+}
+
+/// Names the failed operation by what it does, and by its position if `change` has several.
+pub fn describe_change_error(change: &Change, error: ApplyChangeError) -> String {
+    let ApplyChangeError::Operation { index, error } = error else { return error.to_string() };
+    let description = describe_operation(&change.operations[index]);
+    let printable = description.chars().filter(|character| !character.is_control());
+    let description: String = printable.take(MAX_DESCRIPTION_LENGTH).collect();
+    match change.operations.len() {
+        1 => format!("cannot {description}: {error}"),
+        count => format!("cannot {description} (step {} of {count}): {error}", index + 1),
     }
 }
 
-/// An entity with no site belongs to all sites, so only an actor with no site limit may change it.
-pub(super) fn check_site(
-    request: &Request,
-    kind: &str,
-    name: &str,
-    site: Option<SiteId>,
-) -> Result<(), Rejection> {
-    if request.sites.is_empty() || site.is_some_and(|site| request.sites.contains(&site.0)) {
-        return Ok(());
+/// The sites that an actor may change.
+#[derive(Clone, Copy)]
+pub struct SiteLimit<'a> {
+    pub actor: &'a str,
+    /// Site ids; empty means all.
+    pub sites: &'a [u32],
+}
+
+impl<'a> From<&'a Request> for SiteLimit<'a> {
+    fn from(request: &'a Request) -> Self {
+        Self { actor: &request.actor, sites: &request.sites }
     }
-    let message =
-        format!("{kind} {name:?} is outside the sites that {:?} may change", request.actor);
-    Err(RejectionKind::Forbidden.with_message(message))
+}
+
+impl SiteLimit<'_> {
+    /// An entity with no site belongs to all sites, so only an actor with no limit may change it.
+    pub fn check_site(self, kind: &str, name: &str, site: Option<SiteId>) -> Result<(), Rejection> {
+        if self.sites.is_empty() || site.is_some_and(|site| self.sites.contains(&site.0)) {
+            return Ok(());
+        }
+        let message =
+            format!("{kind} {name:?} is outside the sites that {:?} may change", self.actor);
+        Err(RejectionKind::Forbidden.with_message(message))
+    }
+
+    /// Checks an operation that does not apply now, as in a preview, a schedule or a retry, by the
+    /// entities of `snapshot` that it names.
+    pub fn check_operation(
+        self,
+        snapshot: &Snapshot,
+        operation: &Operation,
+    ) -> Result<(), Rejection> {
+        let mut result = match operation {
+            _ if self.sites.is_empty() => return Ok(()),
+            Operation::AddUser(add) if add.site.is_none() => {
+                self.check_site("user", &add.name, None)
+            }
+            Operation::AddChannel(add) if add.site.is_none() => {
+                self.check_site("channel", &add.name, None)
+            }
+            _ => Ok(()),
+        };
+        operation.visit_names(|kind, name_use, name| {
+            let site = match kind {
+                _ if name_use == NameUse::Assignment => None,
+                EntityKind::User => snapshot.find_user(name).map(|user| user.site),
+                EntityKind::Channel => snapshot
+                    .find_channel(name)
+                    .map(|channel| channel.site)
+                    .filter(|site| site.is_some() || operation.get_user_name().is_none()),
+                EntityKind::Site => Some(snapshot.topology.find_site(name).map(|site| site.id)),
+                EntityKind::Node => Some(None),
+            };
+            if let (Ok(()), Some(site)) = (&result, site) {
+                result = self.check_site(&kind.to_string(), name, site);
+            }
+        });
+        result
+    }
 }
 
 /// Checks the change's effect instead of its operations, which can rename what they refer to.
@@ -93,7 +130,7 @@ fn check_sites(request: &Request, before: &Snapshot, applied: &Applied) -> Resul
     let sides = [before, &applied.snapshot];
     for id in &applied.affected.users {
         for user in sides.iter().filter_map(|side| side.users.get(id)) {
-            check_site(request, "user", &user.name, user.site)?;
+            SiteLimit::from(request).check_site("user", &user.name, user.site)?;
         }
     }
     for id in &applied.affected.channels {
@@ -104,7 +141,7 @@ fn check_sites(request: &Request, before: &Snapshot, applied: &Applied) -> Resul
         // A permitted user may join and leave a channel that has no site.
         for (name, site, ..) in old.iter().chain(&new) {
             if site.is_some() || old != new {
-                check_site(request, "channel", name, *site)?;
+                SiteLimit::from(request).check_site("channel", name, *site)?;
             }
         }
     }

@@ -18,10 +18,15 @@ pub(super) fn compute_fingerprint(request: &Request) -> u32 {
         Command::Change(ChangeCommand { intent: Some(intent), .. }) => {
             return digest_bytes(intent.as_bytes()) as u32;
         }
-        Command::Change(change) => (change.expected_version, change.base_version) = (None, None),
+        Command::Change(change) => {
+            (change.expected_version, change.base_version) = (None, None);
+            change.change = change.unresolved_change.take().unwrap_or(change.change.clone());
+        }
         Command::AddToken(token) => token.expires_at_ms = None,
         Command::AddEnrolmentToken(token) => token.expires_at_ms = 0,
-        Command::Schedule(schedule) => schedule.due_at_ms = 0,
+        Command::Schedule(schedule) => {
+            (schedule.due_at_ms, schedule.name_ids, schedule.needs_admin) = Default::default()
+        }
         Command::Restore(restore) => restore.min_lineage = 0,
         _ => {}
     }

@@ -1,11 +1,13 @@
 //! The stored form of the state, for checkpoints and backups: a header, protobuf, and its SHA-256.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use imbl::Vector;
+use imbl::{OrdMap, Vector};
 use prost::Message;
-use quayvox_routing::{DecodeError, NodeId, Revision, Snapshot, fold_name};
+use quayvox_protocol::access::WireRevision;
+use quayvox_routing::{DecodeError, HeadsetId, NodeId, Revision, Snapshot, UserId, fold_name};
 use ring::digest::{SHA256, SHA256_OUTPUT_LEN, digest};
 
 use super::keys::{KeyColumns, KeyResult};
@@ -42,7 +44,7 @@ struct StateRecord {
     #[prost(message, repeated, tag = 3)]
     tokens: Vec<Token>,
     #[prost(message, repeated, tag = 11)]
-    sessions: Vec<Session>,
+    sessions: Vec<SignInSession>,
     #[prost(message, repeated, tag = 4)]
     enrolment_tokens: Vec<EnrolmentToken>,
     #[prost(message, repeated, tag = 5)]
@@ -64,6 +66,12 @@ struct StateRecord {
     audit_segments: Vec<AuditSegment>,
     #[prost(message, required, tag = 21)]
     keys: KeyColumns,
+    #[prost(message, repeated, tag = 50)]
+    headsets: Vec<HeadsetRecord>,
+    #[prost(uint64, tag = 51)]
+    enrolment_revocation_count: u64,
+    #[prost(btree_map = "string, message", tag = 52)]
+    session_cutoffs: BTreeMap<String, WireRevision>,
 }
 
 #[derive(Message)]
@@ -84,6 +92,10 @@ fn clone_records<'a, T: Clone + 'a>(records: impl IntoIterator<Item = &'a Arc<T>
     records.into_iter().map(|record| T::clone(record)).collect()
 }
 
+fn index_records<K: Ord + Clone, T>(records: Vec<T>, get_key: fn(&T) -> K) -> OrdMap<K, Arc<T>> {
+    records.into_iter().map(|record| (get_key(&record), Arc::new(record))).collect()
+}
+
 impl State {
     /// Returns a backup.
     pub fn encode(&self) -> Vec<u8> {
@@ -93,16 +105,24 @@ impl State {
     pub(crate) fn encode_with_segments(&self, segments: &Vector<Arc<AuditSegment>>) -> Vec<u8> {
         let record = StateRecord {
             snapshot: self.snapshot.encode().into(),
-            accounts: clone_records(self.accounts.values()),
-            tokens: clone_records(self.tokens.values()),
-            sessions: clone_records(self.sessions.values()),
-            enrolment_tokens: clone_records(self.enrolment_tokens.values()),
-            schedules: clone_records(self.schedules.values()),
+            accounts: clone_records(self.principals.accounts.values()),
+            tokens: clone_records(self.principals.tokens.values()),
+            sessions: clone_records(self.sessions.records.values()),
+            session_cutoffs: self
+                .sessions
+                .cutoffs
+                .iter()
+                .map(|(name, revision)| (name.clone(), (*revision).into()))
+                .collect(),
+            enrolment_tokens: clone_records(self.enrolments.tokens.values()),
+            headsets: clone_records(self.enrolments.headsets.values()),
+            enrolment_revocation_count: self.enrolments.revocation_count,
+            schedules: clone_records(self.schedules.records.values()),
             audit_tail: clone_records(&self.audit.tail),
             audit_segments: Vec::new(),
             keys: (&self.results).into(),
-            audit_bases: self.audit_bases.values().map(|base| base.encode().into()).collect(),
-            administration_log: clone_records(&self.administration_log),
+            audit_bases: self.audit.bases.values().map(|base| base.encode().into()).collect(),
+            administration_log: clone_records(self.administration_log.iter()),
             results: Vec::new(),
             alerts: self.alerts.iter_records().cloned().collect(),
             removed_nodes: self.removed_nodes.iter().map(|node| node.0).collect(),
@@ -130,33 +150,33 @@ impl State {
         segments.extend(intact);
         let mut state = Self {
             snapshot: Snapshot::decode(&record.snapshot)?,
-            accounts: record
-                .accounts
-                .into_iter()
-                .map(|account| (fold_name(&account.name), account))
-                .collect(),
-            tokens: record.tokens.into_iter().map(|token| (token.hash.clone(), token)).collect(),
-            sessions: record.sessions.into_iter().map(|item| (item.id.clone(), item)).collect(),
-            enrolment_tokens: record
-                .enrolment_tokens
-                .into_iter()
-                .map(|token| (token.hash.clone(), token))
-                .collect(),
-            schedules: record
-                .schedules
-                .into_iter()
-                .map(|schedule| (schedule.id.clone(), schedule))
-                .collect(),
+            principals: Principals {
+                accounts: index_records(record.accounts, |account| fold_name(&account.name)),
+                tokens: index_records(record.tokens, |token| token.hash.clone()),
+            },
+            sessions: SignInSessions {
+                records: index_records(record.sessions, |session| session.id.clone()),
+                cutoffs: record.session_cutoffs.into_iter().collect(),
+            },
+            enrolments: Enrolments {
+                tokens: index_records(record.enrolment_tokens, |token| token.hash.clone()),
+                headsets: index_records(record.headsets, |record| {
+                    (UserId(record.user), HeadsetId(record.headset))
+                }),
+                revocation_count: record.enrolment_revocation_count,
+            },
+            schedules: Schedules {
+                records: index_records(record.schedules, |schedule| schedule.id.clone()),
+            },
             audit: AuditLog::new(segments, record.audit_tail),
             results: record.keys.into(),
-            administration_log: record.administration_log.into_iter().map(Arc::new).collect(),
+            administration_log: AdministrationLog::new(record.administration_log),
             alerts: record.alerts.iter().collect(),
             removed_nodes: record.removed_nodes.into_iter().map(NodeId).collect(),
-            ..Self::default()
         };
         for base in record.audit_bases {
             let base = Snapshot::decode(&base)?;
-            state.audit_bases.insert(base.revision, base);
+            state.audit.bases.insert(base.revision, base);
         }
         for segment in damaged {
             let (base, last) = (segment.get_base_revision(), segment.get_last_revision());

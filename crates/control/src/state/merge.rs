@@ -3,18 +3,26 @@
 //! A roster names thousands of users, so under a stream of moves one of them has always changed
 //! by the time that it commits.
 
+use std::collections::BTreeMap;
+
 use quayvox_routing::operation::{Join, Leave, Move};
-use quayvox_routing::{Change, Operation, Snapshot, User};
+use quayvox_routing::{
+    Change, EntityKind, Operation, Snapshot, User, Version, fold_name, summarize_operations,
+};
 
-use crate::{ConflictRule, Rejection, RejectionKind};
+use crate::{AuditRecord, ConflictRule, Rejection, RejectionKind, State};
 
-/// Returns the operations of `change` that `rule` lets apply to `snapshot`.
+/// The number of recent changes that are searched for an edit of a channel.
+const MAX_SEARCHED_RECORD_COUNT: usize = 10_000;
+
+/// Returns the operations of `change` that `rule` lets apply to `state`.
 pub(super) fn merge_change(
-    snapshot: &Snapshot,
+    state: &State,
     mut change: Change,
     base_version: u64,
     rule: ConflictRule,
 ) -> Result<Change, Rejection> {
+    let snapshot = &state.snapshot;
     let (mut conflicting_user, mut skipped_user) = (None, None);
     change.operations.retain(|operation| {
         let user = operation.get_user_name().and_then(|name| snapshot.find_user(name));
@@ -32,12 +40,89 @@ pub(super) fn merge_change(
         true
     });
     match conflicting_user.or(skipped_user.filter(|_| change.operations.is_empty())) {
-        Some(user) => Err(RejectionKind::Conflict.with_message(format!(
-            "user {:?} was changed at version {}, after base_version {base_version}; review that change first",
-            user.name, user.changed_at
-        ))),
+        Some(user) => {
+            let record = state.find_audit_record(user.changed_at);
+            Err(describe_conflict(EntityKind::User, &user.name, user.changed_at, record.as_deref()))
+        }
         None => Ok(change),
     }
+}
+
+/// Fails if `change` updates a channel whose settings have changed after `base_version`, or removes
+/// one whose settings or members have.
+pub(super) fn check_channel_edits(
+    state: &State,
+    change: &Change,
+    base_version: u64,
+) -> Result<(), Rejection> {
+    let edits = change.operations.iter().filter_map(|operation| match operation {
+        Operation::UpdateChannel(update) => Some((&update.channel, false)),
+        Operation::RemoveChannel(removal) => Some((&removal.channel, true)),
+        _ => None,
+    });
+    let edits = BTreeMap::from_iter(edits.filter_map(|(name, is_removal)| {
+        Some((fold_name(name), (state.snapshot.find_channel(name)?, is_removal)))
+    }));
+    let mut unsearched_version = state.snapshot.revision.version.0;
+    let record_count = unsearched_version.saturating_sub(base_version) as usize;
+    let record_count =
+        if edits.is_empty() { 0 } else { record_count.min(MAX_SEARCHED_RECORD_COUNT) };
+    for record in state.audit.iter().rev().take(record_count) {
+        let version = record.get_revision().version;
+        if version.0 != unsearched_version {
+            break;
+        }
+        unsearched_version -= 1;
+        let mut conflicting = None;
+        for operation in record.delta.decode_change().unwrap_or_default().operations {
+            operation.visit_names(|kind, _, name| {
+                if kind == EntityKind::Channel
+                    && let Some(&(channel, is_removal)) = edits.get(&fold_name(name))
+                    && (is_removal || operation.get_user_name().is_none())
+                {
+                    conflicting = Some(channel);
+                }
+            });
+        }
+        if let Some(channel) = conflicting {
+            return Err(describe_conflict(
+                EntityKind::Channel,
+                &channel.name,
+                version,
+                Some(&record),
+            ));
+        }
+    }
+    // For the versions that were not searched, any change to the channel's slice counts.
+    let mut channels = edits.values().map(|(channel, _)| channel);
+    match channels.find(|channel| channel.changed_at.0.min(unsearched_version) > base_version) {
+        Some(channel) => {
+            Err(describe_conflict(EntityKind::Channel, &channel.name, channel.changed_at, None))
+        }
+        None => Ok(()),
+    }
+}
+
+fn describe_conflict(
+    kind: EntityKind,
+    name: &str,
+    version: Version,
+    record: Option<&AuditRecord>,
+) -> Rejection {
+    let (mut author, mut action) = (String::new(), String::new());
+    if let Some(record) = record {
+        let mut operations = record.delta.decode_change().unwrap_or_default().operations;
+        let folded_name = fold_name(name);
+        operations.retain(|operation| {
+            matches!(operation, Operation::RemoveChannel(_))
+                || operation.has_name(kind, &folded_name)
+        });
+        author = format!(" by {}", record.actor);
+        action = format!(" ({})", summarize_operations(&operations));
+    }
+    RejectionKind::Conflict.with_message(format!(
+        "{kind} {name:?} was changed{author} at version {version}{action}; review that change first"
+    ))
 }
 
 /// How a newer change to a user relates to an operation on that user.
@@ -92,8 +177,9 @@ mod tests {
         ] {
             use ConflictRule::*;
             let snapshot = base.apply_change(&concurrent.into()).unwrap().snapshot;
+            let state = State { snapshot, ..State::default() };
             let counts = [AnyChange, SameMembership, SkipSuperseded].map(|rule| {
-                let merged = merge_change(&snapshot, roster.clone(), base.revision.version.0, rule);
+                let merged = merge_change(&state, roster.clone(), base.revision.version.0, rule);
                 merged.ok().map(|change| change.operations.len())
             });
             assert_eq!(counts, expected_counts);

@@ -1,80 +1,97 @@
-//! The replicated state.
+//! The replicated state. Each field's type owns its rules; `apply` passes commands between them.
 
-mod access;
+mod administration_log;
 mod alert_log;
 mod apply;
-mod audit;
 mod audit_log;
 mod audit_segment;
 mod changes;
 mod digests;
 mod encoding;
+mod enrolments;
 mod inverse;
 mod keys;
 mod merge;
+mod principals;
 mod records;
 mod restore;
 mod revocations;
+#[cfg(test)]
+mod rights_tests;
 #[cfg(test)]
 mod rollback_tests;
 mod schedules;
 mod sessions;
 #[cfg(test)]
 mod tests;
+mod validation;
 
 use std::sync::Arc;
 
-use bytes::Bytes;
-use imbl::{OrdMap, OrdSet, Vector};
-use quayvox_routing::{NodeId, Revision, Snapshot, fold_name};
+use imbl::OrdSet;
+use quayvox_routing::{NodeId, Revision, Snapshot, Version};
 
+pub use administration_log::AdministrationLog;
 pub use alert_log::{AlertLog, AlertRecord, AlertRecords};
 pub(crate) use apply::CommandResult;
-pub use audit::MAX_AUDIT_SIZE;
-pub use audit_log::AuditLog;
+pub use audit_log::{AuditLog, MAX_AUDIT_SIZE};
 pub use audit_segment::AuditSegment;
+pub use changes::{SiteLimit, describe_change_error};
 pub(crate) use encoding::FORMAT_VERSION;
 pub use encoding::StoredDataError;
+pub use enrolments::Enrolments;
+pub use principals::{Principals, TOKEN_ACTOR_PREFIX};
 pub use records::*;
+pub use schedules::Schedules;
+pub use sessions::SignInSessions;
 
 /// Immutable for its readers, and cloned in constant time.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct State {
     pub snapshot: Snapshot,
-    /// By folded name.
-    pub accounts: OrdMap<String, Arc<Account>>,
-    /// By hash.
-    pub tokens: OrdMap<Bytes, Arc<Token>>,
-    /// By hash.
-    pub enrolment_tokens: OrdMap<Bytes, Arc<EnrolmentToken>>,
-    /// By id.
-    pub schedules: OrdMap<String, Arc<ScheduledChange>>,
-    /// By id.
-    pub sessions: OrdMap<String, Arc<Session>>,
+    pub principals: Principals,
+    pub sessions: SignInSessions,
+    pub enrolments: Enrolments,
+    pub schedules: Schedules,
     pub audit: AuditLog,
     pub alerts: AlertLog,
-    /// Oldest first.
-    pub administration_log: Vector<Arc<AdministrationRecord>>,
+    pub administration_log: AdministrationLog,
     /// Their certificates are no longer accepted.
     pub removed_nodes: OrdSet<NodeId>,
-    /// The snapshot at the start of each consecutive run of audit records.
-    audit_bases: OrdMap<Revision, Snapshot>,
     pub(crate) results: keys::KeyResults,
 }
 
 impl State {
     pub fn find_account(&self, name: &str) -> Option<&Arc<Account>> {
-        self.accounts.get(&fold_name(name))
+        self.principals.find_account(name)
     }
 
     /// Returns the token `text`, unless it has expired at `time_ms`.
     pub fn find_token(&self, text: &str, time_ms: i64) -> Option<&Arc<Token>> {
-        let token = self.tokens.get(&hash_token(text))?;
+        let token = self.principals.tokens.get(&hash_token(text))?;
         token.expires_at_ms.is_none_or(|expiry| time_ms < expiry).then_some(token)
     }
 
-    pub fn iter_due_schedules(&self, time_ms: i64) -> impl Iterator<Item = &Arc<ScheduledChange>> {
-        let pending = self.schedules.values().filter(|schedule| schedule.result.is_none());
-        pending.filter(move |schedule| schedule.due_at_ms <= time_ms)
+    /// Searches the current lineage.
+    pub fn find_audit_record(&self, version: Version) -> Option<Arc<AuditRecord>> {
+        let revision = Revision { version, ..self.snapshot.revision };
+        self.audit.iter_from(revision).next().filter(|record| record.get_revision() == revision)
+    }
+
+    /// Returns the current lineage's snapshot at `version`, if the audit log reaches back that far.
+    pub fn rebuild_snapshot(&self, version: Version) -> Option<Snapshot> {
+        self.rebuild_revision(Revision { version, ..self.snapshot.revision })
+    }
+
+    pub fn rebuild_revision(&self, revision: Revision) -> Option<Snapshot> {
+        if revision >= self.snapshot.revision {
+            return (revision == self.snapshot.revision).then(|| self.snapshot.clone());
+        }
+        self.audit.rebuild_revision(revision)
+    }
+
+    /// Drops old audit records until at most `max_size` bytes, or only the newest, are left.
+    pub fn trim_audit(&mut self, max_size: usize) {
+        self.audit.trim_segments(max_size);
     }
 }

@@ -2,7 +2,11 @@
 
 use bytes::Bytes;
 use prost::{Enumeration, Message};
+use quayvox_protocol::access::WireRevision;
 use quayvox_routing::{Delta, Revision};
+
+/// The actor of what a node adopts from a relay.
+pub const RECOVERY_ACTOR: &str = "recovery";
 
 /// Returns the SHA-256 hash under which the token `text` is stored.
 pub fn hash_token(text: &str) -> Bytes {
@@ -17,6 +21,25 @@ pub enum AccessRole {
     Admin = 2,
 }
 
+/// Who created a record, and when. Records from formats 1 and 2 have none.
+#[derive(Clone, PartialEq, Message)]
+pub struct Origin {
+    #[prost(string, tag = 1)]
+    pub actor: String,
+    #[prost(int64, tag = 2)]
+    pub time_ms: i64,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct HeadsetRecord {
+    #[prost(uint32, tag = 1)]
+    pub user: u32,
+    #[prost(uint32, tag = 2)]
+    pub headset: u32,
+    #[prost(message, required, tag = 3)]
+    pub origin: Origin,
+}
+
 #[derive(Clone, PartialEq, Message)]
 pub struct Account {
     #[prost(string, tag = 1)]
@@ -28,11 +51,15 @@ pub struct Account {
     pub sites: Vec<u32>,
     #[prost(string, tag = 4)]
     pub password_hash: String,
+    #[prost(message, optional, tag = 5)]
+    pub origin: Option<Origin>,
+    /// The routing version at the account's last change.
+    #[prost(uint64, tag = 6)]
+    pub version: u64,
 }
 
-/// A sign-in session.
 #[derive(Clone, PartialEq, Message)]
-pub struct Session {
+pub struct SignInSession {
     #[prost(string, tag = 1)]
     pub id: String,
     #[prost(string, tag = 2)]
@@ -44,6 +71,9 @@ pub struct Session {
     pub address: String,
     #[prost(bool, tag = 5)]
     pub is_revoked: bool,
+    /// The revision of the node that issued the token, which the token also holds.
+    #[prost(message, optional, tag = 6)]
+    pub start_revision: Option<WireRevision>,
 }
 
 /// An API token.
@@ -62,6 +92,8 @@ pub struct Token {
     pub sites: Vec<u32>,
     #[prost(int64, optional, tag = 5)]
     pub expires_at_ms: Option<i64>,
+    #[prost(message, optional, tag = 6)]
+    pub origin: Option<Origin>,
 }
 
 /// Exactly one of `user` and `node` is set.
@@ -78,6 +110,8 @@ pub struct EnrolmentToken {
     /// A redeemed token stays until it expires, so that a retry can find its subject.
     #[prost(bool, tag = 5)]
     pub is_redeemed: bool,
+    #[prost(message, optional, tag = 6)]
+    pub origin: Option<Origin>,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -100,6 +134,15 @@ pub struct ScheduledChange {
     /// `None` while pending.
     #[prost(message, optional, tag = 7)]
     pub result: Option<ScheduleResult>,
+    /// The change edits sites or nodes.
+    #[prost(bool, tag = 8)]
+    pub needs_admin: bool,
+    /// `actor` lost the rights that the change needs. It stays set if they return.
+    #[prost(bool, tag = 9)]
+    pub has_lost_rights: bool,
+    /// Opaque to the state machine: the ids that the names in `payload` had at its submission.
+    #[prost(bytes = "bytes", tag = 10)]
+    pub name_ids: Bytes,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -114,6 +157,9 @@ pub struct ScheduleResult {
     pub held_back: Option<Bytes>,
     #[prost(string, optional, tag = 4)]
     pub error: Option<String>,
+    /// Opaque to the state machine: the server's details of the run.
+    #[prost(bytes = "bytes", tag = 5)]
+    pub report: Bytes,
 }
 
 /// One routing change.
@@ -137,6 +183,11 @@ pub struct AuditRecord {
 }
 
 impl AuditRecord {
+    /// Returns whether the change came back from a relay, so that `time_ms` is only a lower bound.
+    pub fn is_recovered(&self) -> bool {
+        self.key.is_empty() && self.actor == RECOVERY_ACTOR
+    }
+
     pub fn get_revision(&self) -> Revision {
         self.delta.get_revision()
     }
@@ -151,4 +202,7 @@ pub struct AdministrationRecord {
     pub time_ms: i64,
     #[prost(string, tag = 3)]
     pub summary: String,
+    /// `time_ms` is only a lower bound.
+    #[prost(bool, tag = 4)]
+    pub is_time_unknown: bool,
 }

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use quayvox_protocol::distribution::Update;
 use quayvox_routing::{Lineage, Revision, Snapshot};
 
-use super::apply::reject_as_invalid;
+use super::revocations::{adopt_revocations, build_recovery_update, retain_records};
+use super::validation::reject_as_invalid;
 use crate::*;
 
 impl State {
@@ -31,25 +32,39 @@ impl State {
             restored.alerts.iter_records().chain(self.alerts.iter_records()).collect();
         restored.removed_nodes = self.removed_nodes.clone();
         // A restore must not revive a revoked or used token, or repeat a schedule that has run.
-        restored.tokens = self.tokens.clone();
-        restored.sessions.extend(self.sessions.clone());
-        restored.enrolment_tokens.clear();
-        if !self.accounts.is_empty() {
-            restored.accounts = self.accounts.clone();
+        restored.principals.tokens = self.principals.tokens.clone();
+        restored.sessions.records.extend(self.sessions.records.clone());
+        restored.sessions.cutoffs.extend(self.sessions.cutoffs.clone());
+        restored.enrolments.tokens.clear();
+        restored.enrolments.headsets.extend(self.enrolments.headsets.clone());
+        restored.enrolments.revocation_count =
+            self.enrolments.revocation_count + u64::from(request.has_format_3_rules());
+        if !self.principals.accounts.is_empty() {
+            restored.principals.accounts = self.principals.accounts.clone();
         }
-        for schedule in restored.clone().iter_due_schedules(request.time_ms) {
-            restored.schedules.remove(&schedule.id);
+        // A cluster with no users is a new one, in which nobody has cancelled or removed anything.
+        let is_new_cluster = self.snapshot.users.is_empty();
+        if request.has_format_3_rules() && !is_new_cluster {
+            restored.principals = self.principals.clone();
         }
-        // A cluster with no users is a new one, in which nobody has cancelled a schedule.
-        if request.rules_version > 0 && !self.snapshot.users.is_empty() {
-            restored.schedules = restored.schedules.intersection(self.schedules.clone());
+        retain_records(&mut restored.schedules.records, |schedule| {
+            let is_due = schedule.result.is_none() && schedule.due_at_ms <= request.time_ms;
+            let is_cancelled =
+                !is_new_cluster && !self.schedules.records.contains_key(&schedule.id);
+            !(is_due || (is_cancelled && request.rules_version > 0))
+        });
+        for (id, running) in self.schedules.records.iter().filter(|_| request.has_format_3_rules())
+        {
+            if let Some(schedule) = restored.schedules.records.get_mut(id) {
+                *schedule = running.clone();
+            }
         }
         restored.snapshot.revision = snapshot.revision;
         snapshot.recovery = self.snapshot.recovery.clone();
         snapshot.recovery.replaced_revisions.insert(snapshot.revision, self.snapshot.revision);
-        snapshot.recovery.apply_update(Some(&restored.build_recovery_update(request, true)));
+        snapshot.recovery.apply_update(Some(&build_recovery_update(&restored, request, true)));
         restored.replace_snapshot(snapshot);
-        restored.log_administration(request, summary);
+        restored.administration_log.append_record(request, summary);
         *self = restored;
         Ok(())
     }
@@ -72,7 +87,7 @@ impl State {
 
     fn build_recovery_request(&self) -> Request {
         let time_ms = self.audit.last().map_or(0, |record| record.time_ms);
-        Request { actor: "recovery".into(), time_ms, ..Request::default() }
+        Request { actor: RECOVERY_ACTOR.into(), time_ms, rules_version: 2, ..Request::default() }
     }
 
     /// Keeps the routes and the version. Whoever holds a lost change then follows the new lineage,
@@ -83,16 +98,16 @@ impl State {
         let mut snapshot = self.snapshot.start_lineage(lineage);
         self.snapshot.revision = snapshot.revision;
         snapshot.recovery.replaced_revisions.insert(snapshot.revision, replaced);
-        snapshot.recovery.apply_update(Some(&self.build_recovery_update(&request, true)));
+        snapshot.recovery.apply_update(Some(&build_recovery_update(self, &request, true)));
         self.replace_snapshot(snapshot);
         let summary = format!("continue {replaced} as lineage {lineage}, after a forced recovery");
-        self.log_administration(&request, summary);
+        self.administration_log.append_record(&request, summary);
     }
 
     pub(crate) fn record_audit_loss(&mut self, extent: &str) {
         let summary = format!("drop damaged audit records: {extent}");
         tracing::error!("{summary}");
-        self.log_administration(&self.build_recovery_request(), summary);
+        self.administration_log.append_record(&self.build_recovery_request(), summary);
     }
 
     /// Applies the part of a relay's `update` that is newer. Its actors and times are lost.
@@ -110,8 +125,8 @@ impl State {
         }
         if self.snapshot.revision != base.revision {
             self.adopt_keys(base.revision);
-            self.adopt_revocations(&base);
-            self.log_administration(
+            adopt_revocations(self, &base);
+            self.administration_log.append_record(
                 &request,
                 format!("adopt {} from a relay, after {}", self.snapshot.revision, base.revision),
             );

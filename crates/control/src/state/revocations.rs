@@ -2,7 +2,8 @@
 //!
 //! Each revocation takes a version, whose delta lists the digests of the credentials that remain.
 //! A state that adopts a newer list from a relay drops every credential that the list omits. A
-//! pending schedule counts as a credential, because it acts for its author.
+//! pending schedule counts as a credential, because it acts for its author. The end of a session
+//! lists nothing: its version's request digest identifies the session.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -16,6 +17,11 @@ use quayvox_routing::{RecoveryUpdate, Snapshot, UserId};
 use super::digests::{digest_bytes, digest_request};
 use crate::*;
 
+/// Set in the request digest of a version that ends a session.
+const SESSION_END_BITS: u64 = 0xffff;
+/// The request digest of a version that ends all sessions of an account.
+const ALL_SESSIONS_DIGEST: u64 = u64::MAX;
+
 #[derive(Message)]
 struct CredentialList {
     /// Distinguishes two lists with the same digests.
@@ -23,9 +29,11 @@ struct CredentialList {
     revision: WireRevision,
     #[prost(fixed64, repeated, tag = 2)]
     digests: Vec<u64>,
-    /// A session is valid without a record, so these are listed instead of the valid ones.
+    /// Only in lists from format 2, whose log entries must replay to the same bytes.
     #[prost(message, repeated, tag = 3)]
-    revoked_sessions: Vec<Session>,
+    revoked_sessions: Vec<SignInSession>,
+    #[prost(uint64, tag = 4)]
+    enrolment_revocation_count: u64,
 }
 
 trait Revocable {
@@ -70,66 +78,96 @@ pub(super) fn retain_records<K: Ord + Clone, V>(
         std::mem::take(records).into_iter().filter(|(_, value)| is_retained(value)).collect();
 }
 
-impl State {
-    pub(super) fn build_recovery_update(
-        &self,
-        request: &Request,
-        is_revocation: bool,
-    ) -> RecoveryUpdate {
-        let credential_list = is_revocation.then(|| self.encode_credential_list());
-        let request_digest = match &request.command {
-            Some(Command::RedeemEnrolmentToken(redemption)) => digest_bytes(&redemption.hash),
-            _ => digest_request(request),
-        };
-        RecoveryUpdate { request_digest, credential_list }
-    }
+fn digest_session(id: &str) -> u64 {
+    digest_bytes(id.as_bytes()) | SESSION_END_BITS
+}
 
-    fn encode_credential_list(&self) -> Bytes {
-        let digests = iter_digests(&self.accounts)
-            .chain(iter_digests(&self.tokens))
-            .chain(iter_digests(&self.schedules))
-            .chain(iter_digests(&self.enrolment_tokens));
-        let revision = self.snapshot.revision.into();
-        let revoked = self.sessions.values().filter(|session| session.is_revoked);
-        let revoked_sessions = revoked.map(|session| Session::clone(session)).collect();
-        CredentialList { revision, digests: digests.collect(), revoked_sessions }
-            .encode_to_vec()
-            .into()
-    }
-
-    /// Adds a version with no operations, after `request` has removed or changed a credential.
-    pub(super) fn publish_revocation(&mut self, request: &Request) {
-        if request.rules_version == 0 {
-            return;
+/// Returns what relays store with the version of `request`.
+pub(super) fn build_recovery_update(
+    state: &State,
+    request: &Request,
+    is_revocation: bool,
+) -> RecoveryUpdate {
+    let lists_sessions = || !decode_list(&state.snapshot).revoked_sessions.is_empty();
+    let (request_digest, needs_list) = match &request.command {
+        Some(Command::RedeemEnrolmentToken(redemption)) => {
+            (digest_bytes(&redemption.hash), is_revocation)
         }
-        let applied = self.snapshot.apply_empty_change(self.build_recovery_update(request, true));
-        self.install_change(request, applied);
+        Some(Command::PutSession(session)) if request.has_format_3_rules() => {
+            (digest_session(&session.id), lists_sessions())
+        }
+        Some(Command::RevokeSessions(SessionRevocation { id, .. })) => {
+            (id.as_deref().map_or(ALL_SESSIONS_DIGEST, digest_session), lists_sessions())
+        }
+        _ => (digest_request(request), is_revocation),
+    };
+    RecoveryUpdate {
+        request_digest,
+        credential_list: needs_list.then(|| encode_list(state, request)),
+    }
+}
+
+fn encode_list(state: &State, request: &Request) -> Bytes {
+    let digests = iter_digests(&state.principals.accounts)
+        .chain(iter_digests(&state.principals.tokens))
+        .chain(iter_digests(&state.schedules.records))
+        .chain(iter_digests(&state.enrolments.tokens));
+    let sessions = state.sessions.records.values();
+    let revoked = sessions.filter(|session| session.is_revoked && !request.has_format_3_rules());
+    let list = CredentialList {
+        revision: state.snapshot.revision.into(),
+        digests: digests.collect(),
+        revoked_sessions: revoked.map(|session| SignInSession::clone(session)).collect(),
+        enrolment_revocation_count: state.enrolments.revocation_count,
+    };
+    list.encode_to_vec().into()
+}
+
+fn decode_list(snapshot: &Snapshot) -> CredentialList {
+    CredentialList::decode(snapshot.recovery.credential_list.as_ref()).unwrap_or_default()
+}
+
+/// Drops what was revoked, changed or used after `base`, the snapshot before an adoption.
+pub(super) fn adopt_revocations(state: &mut State, base: &Snapshot) {
+    let State { snapshot, principals, sessions, enrolments, schedules, .. } = state;
+    let iter_requests = || snapshot.recovery.iter_requests(snapshot.revision);
+    let request_digests = BTreeSet::from_iter(iter_requests().map(|(_, digest)| digest));
+    let has_all_requests = iter_requests().any(|(revision, _)| revision == base.revision);
+    retain_records(&mut enrolments.tokens, |token| {
+        let is_unchanged = |id| base.users.get(&id) == snapshot.users.get(&id);
+        let is_known = has_all_requests || token.user.map(UserId).is_none_or(is_unchanged);
+        token.is_redeemed || (is_known && !request_digests.contains(&digest_bytes(&token.hash)))
+    });
+
+    let session_ends = Vec::from_iter(iter_requests().filter(|(revision, digest)| {
+        *revision > base.revision && digest & SESSION_END_BITS == SESSION_END_BITS
+    }));
+    if !has_all_requests || session_ends.iter().any(|(_, digest)| *digest == ALL_SESSIONS_DIGEST) {
+        sessions
+            .revoke_sessions(None, snapshot.revision, |session| session.start_revision.is_some());
+    }
+    if let Some((newest, _)) = session_ends.first() {
+        let has_ended =
+            |session: &SignInSession| request_digests.contains(&digest_session(&session.id));
+        sessions.revoke_sessions(None, *newest, has_ended);
     }
 
-    /// Drops what was revoked, changed or used after `base`, the snapshot before an adoption.
-    pub(super) fn adopt_revocations(&mut self, base: &Snapshot) {
-        let iter_requests = || self.snapshot.recovery.iter_requests(self.snapshot.revision);
-        let request_digests = BTreeSet::from_iter(iter_requests().map(|(_, digest)| digest));
-        let has_all_requests = iter_requests().any(|(revision, _)| revision == base.revision);
-        retain_records(&mut self.enrolment_tokens, |token| {
-            let is_unchanged = |id| base.users.get(&id) == self.snapshot.users.get(&id);
-            let is_known = has_all_requests || token.user.map(UserId).is_none_or(is_unchanged);
-            token.is_redeemed || (is_known && !request_digests.contains(&digest_bytes(&token.hash)))
-        });
-        let list = &self.snapshot.recovery.credential_list;
-        if *list == base.recovery.credential_list {
-            return;
-        }
-        let list = CredentialList::decode(list.as_ref()).unwrap_or_default();
-        self.sessions
-            .extend(list.revoked_sessions.into_iter().map(|session| (session.id.clone(), session)));
-        let digests = BTreeSet::from_iter(list.digests);
-        let is_valid = |record: &dyn Revocable| {
-            record.compute_digest().is_none_or(|digest| digests.contains(&digest))
-        };
-        retain_records(&mut self.accounts, |record| is_valid(record));
-        retain_records(&mut self.tokens, |record| is_valid(record));
-        retain_records(&mut self.schedules, |record| is_valid(record));
-        retain_records(&mut self.enrolment_tokens, |record| is_valid(record));
+    if snapshot.recovery.credential_list == base.recovery.credential_list {
+        return;
     }
+    let list = decode_list(snapshot);
+    let revoked_sessions = list.revoked_sessions.into_iter();
+    sessions.records.extend(revoked_sessions.map(|session| (session.id.clone(), session)));
+    if list.enrolment_revocation_count != enrolments.revocation_count {
+        enrolments.revoke_tokens(|token| token.user.is_some());
+        enrolments.revocation_count = list.enrolment_revocation_count;
+    }
+    let digests = BTreeSet::from_iter(list.digests);
+    let is_valid = |record: &dyn Revocable| {
+        record.compute_digest().is_none_or(|digest| digests.contains(&digest))
+    };
+    retain_records(&mut principals.accounts, |record| is_valid(record));
+    retain_records(&mut principals.tokens, |record| is_valid(record));
+    retain_records(&mut schedules.records, |record| is_valid(record));
+    retain_records(&mut enrolments.tokens, |record| is_valid(record));
 }

@@ -8,7 +8,7 @@ use super::tests::{apply_command, build_command, create_state};
 use crate::*;
 
 /// Returns `old` after it has adopted `new` from a relay's deltas, and from a relay's snapshot.
-fn adopt_state(old: &State, new: &State) -> [State; 2] {
+pub(super) fn adopt_state(old: &State, new: &State) -> [State; 2] {
     let deltas = new.audit.iter().skip(old.audit.iter().count()).map(|record| record.delta.clone());
     let deltas = Vec::from_iter(deltas);
     let apply_delta = |snapshot: Snapshot, delta| snapshot.apply_delta(delta).unwrap().snapshot;
@@ -51,7 +51,7 @@ fn each_kind_of_revocation_survives_a_rollback() {
             user,
             node,
             expires_at_ms,
-            is_redeemed: false,
+            ..Default::default()
         })
     };
     let build_redemption =
@@ -60,9 +60,14 @@ fn each_kind_of_revocation_survives_a_rollback() {
         Command::RunScheduled(ScheduledRun { id: "night".into(), change, ..Default::default() })
     };
     let count_credentials = |state: &State| {
-        let unredeemed = state.enrolment_tokens.values().filter(|token| !token.is_redeemed);
-        let pending_count = state.iter_due_schedules(i64::MAX).count();
-        [state.tokens.len(), state.accounts.len(), pending_count, unredeemed.count()]
+        let unredeemed = state.enrolments.tokens.values().filter(|token| !token.is_redeemed);
+        let pending_count = state.schedules.iter_due(i64::MAX).count();
+        [
+            state.principals.tokens.len(),
+            state.principals.accounts.len(),
+            pending_count,
+            unredeemed.count(),
+        ]
     };
     let mut old = create_state();
     for command in [
@@ -77,11 +82,13 @@ fn each_kind_of_revocation_survives_a_rollback() {
     for (command, expected_counts) in [
         (build_command(Operation::mute_user("anna")).into(), [2, 1, 1, 2]),
         (Command::RevokeToken("t".into()), [1, 1, 1, 2]),
-        (Command::RemoveAccount("dora".into()), [2, 0, 1, 2]),
+        (Command::RemoveAccountByName("dora".into()), [2, 0, 1, 2]),
         (build_account("dora", "new"), [2, 0, 1, 2]),
         (Command::CancelScheduled("night".into()), [2, 1, 0, 2]),
         (build_run(None), [2, 1, 0, 2]),
         (build_run(Some(build_command(Operation::mute_user("bo")))), [2, 1, 0, 2]),
+        (Command::RevokeEnrolmentToken(hash_token("user")), [2, 1, 1, 1]),
+        (ChangeCommand { revoked_user: Some(1), ..Default::default() }.into(), [2, 1, 1, 1]),
         (build_redemption("user"), [2, 1, 1, 1]),
         (build_redemption("node"), [2, 1, 1, 1]),
     ] {
@@ -124,7 +131,7 @@ fn restore_keeps_cancellations_and_the_keys_that_relays_hold() {
     apply_command(&mut new, Command::CancelScheduled("night".into())).unwrap();
     let restore = Restore { backup: old.encode().into(), ..Default::default() };
     apply_command(&mut new, Command::Restore(restore)).unwrap();
-    assert!(new.schedules.is_empty());
+    assert!(new.schedules.records.is_empty());
     old.adopt_update(&Update { snapshot: Some(new.snapshot.encode().into()), ..Update::default() });
     assert_eq!((old.apply_request(&mute), old.snapshot), (first_result, new.snapshot));
 }

@@ -3,111 +3,175 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use imbl::OrdMap;
 
-use super::apply::{check_limit, reject_as_missing};
+use super::principals::covers_sites;
+use super::validation::{check_limit, reject_as_missing};
 use crate::*;
 
 const MAX_PENDING_COUNT: usize = 1000;
-const MAX_PAYLOAD_SIZE: usize = 128 << 20;
+const MAX_TOTAL_SIZE: usize = 128 << 20;
 const MAX_FINISHED_COUNT: usize = 200;
 
-impl State {
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Schedules {
+    /// By id.
+    pub records: OrdMap<String, Arc<ScheduledChange>>,
+}
+
+impl ScheduledChange {
+    /// A suspended change does not run until someone with the rights keeps it.
+    pub fn is_suspended(&self, principals: &Principals) -> bool {
+        let role = if self.needs_admin { AccessRole::Admin } else { AccessRole::Dispatcher };
+        self.result.is_none()
+            && (self.has_lost_rights || !principals.has_rights(&self.actor, role, &self.sites))
+    }
+}
+
+/// Each method that takes a request returns a summary for the administration log.
+impl Schedules {
+    /// Includes suspended changes.
+    pub fn iter_due(&self, time_ms: i64) -> impl Iterator<Item = &Arc<ScheduledChange>> {
+        let pending = self.records.values().filter(|schedule| schedule.result.is_none());
+        pending.filter(move |schedule| schedule.due_at_ms <= time_ms)
+    }
+
     pub(super) fn add_schedule(
         &mut self,
         request: &Request,
         schedule: &ScheduledChange,
-    ) -> Result<(), Rejection> {
-        if self.schedules.contains_key(&schedule.id) {
+    ) -> Result<String, Rejection> {
+        if self.records.contains_key(&schedule.id) {
             let message = format!("scheduled change {:?} already exists", schedule.id);
             return Err(RejectionKind::Conflict.with_message(message));
         }
-        let pending_count = self.iter_due_schedules(i64::MAX).count();
-        check_limit("pending scheduled changes", pending_count, MAX_PENDING_COUNT)?;
-        let size: usize = self.schedules.values().map(|schedule| schedule.payload.len()).sum();
-        check_limit("bytes of scheduled changes", size + schedule.payload.len(), MAX_PAYLOAD_SIZE)?;
-        self.log_administration(request, format!("schedule {:?}", schedule.description));
+        check_limit(
+            "pending scheduled changes",
+            self.iter_due(i64::MAX).count(),
+            MAX_PENDING_COUNT,
+        )?;
+        let schedules = self.records.values().map(Arc::as_ref).chain([schedule]);
+        let size = schedules.map(|schedule| schedule.payload.len() + schedule.name_ids.len()).sum();
+        check_limit("bytes of scheduled changes", size, MAX_TOTAL_SIZE)?;
         let (actor, sites) = (request.actor.clone(), request.sites.clone());
-        let schedule = ScheduledChange { actor, sites, result: None, ..schedule.clone() };
-        self.schedules.insert(schedule.id.clone(), Arc::new(schedule));
-        Ok(())
+        let record = ScheduledChange { actor, sites, result: None, ..schedule.clone() };
+        self.records.insert(schedule.id.clone(), Arc::new(record));
+        Ok(format!("schedule {:?}", schedule.description))
     }
 
-    fn get_schedule(&self, id: &str) -> Result<Arc<ScheduledChange>, Rejection> {
-        self.schedules.get(id).cloned().ok_or_else(|| reject_as_missing("scheduled change", id))
+    pub(super) fn find_pending(&self, id: &str) -> Option<&Arc<ScheduledChange>> {
+        self.records.get(id).filter(|schedule| schedule.result.is_none())
     }
 
-    pub(super) fn cancel_schedule(&mut self, request: &Request, id: &str) -> Result<(), Rejection> {
-        let schedule = self.get_schedule(id)?;
-        let is_within_sites = !schedule.sites.is_empty()
-            && schedule.sites.iter().all(|site| request.sites.contains(site));
-        if !request.sites.is_empty() && !is_within_sites {
-            let message = format!(
-                "scheduled change {id:?} covers sites that {:?} may not change",
-                request.actor
-            );
-            return Err(RejectionKind::Forbidden.with_message(message));
+    /// Returns the change `id`, if the actor of `request` is its author or may change its sites.
+    fn authorize_edit(
+        &self,
+        request: &Request,
+        id: &str,
+    ) -> Result<Arc<ScheduledChange>, Rejection> {
+        let schedule =
+            self.records.get(id).ok_or_else(|| reject_as_missing("scheduled change", id))?;
+        let is_author = request.has_format_3_rules() && request.actor == schedule.actor;
+        if !is_author && !covers_sites(&request.sites, &schedule.sites) {
+            return Err(RejectionKind::Forbidden.with_message(format!(
+                "scheduled change {:?} covers sites that {:?} may not change",
+                schedule.description, request.actor
+            )));
         }
-        self.schedules.remove(id);
-        let verb = if schedule.result.is_none() { "cancel" } else { "dismiss" };
-        self.log_administration(
-            request,
-            format!("{verb} scheduled change {:?}", schedule.description),
-        );
-        if schedule.result.is_none() {
-            self.publish_revocation(request);
-        }
-        Ok(())
+        Ok(schedule.clone())
     }
 
-    pub(super) fn run_schedule(
+    pub(super) fn cancel_schedule(
         &mut self,
         request: &Request,
-        run: &ScheduledRun,
-    ) -> Result<(), Rejection> {
-        let schedule = Arc::unwrap_or_clone(self.get_schedule(&run.id)?);
-        if schedule.result.is_some() {
-            return Err(reject_as_missing("pending scheduled change", &run.id));
-        }
-        let mut result = ScheduleResult {
-            time_ms: request.time_ms,
-            version: None,
-            held_back: run.held_back.clone(),
-            error: run.error.clone(),
-        };
-        // The change's delta lists the schedules that remain pending.
-        self.schedules.remove(&run.id);
-        if let Some(change) = &run.change {
-            let (actor, sites) = (schedule.actor.clone(), schedule.sites.clone());
-            match self.execute_change(&Request { actor, sites, ..request.clone() }, change) {
-                Ok(()) => result.version = Some(self.snapshot.revision.version.0),
-                Err(rejection) if rejection.kind() == RejectionKind::Conflict => {
-                    self.schedules.insert(run.id.clone(), Arc::new(schedule));
-                    return Err(rejection);
-                }
-                Err(rejection) => {
-                    (result.error, result.held_back) = (Some(rejection.message), None)
-                }
+        id: &str,
+    ) -> Result<String, Rejection> {
+        let schedule = self.authorize_edit(request, id)?;
+        match &schedule.result {
+            Some(result) if result.error.is_none() && request.has_format_3_rules() => {
+                let remedy =
+                    result.version.map(|version| format!("; to revert it, undo version {version}"));
+                Err(RejectionKind::Conflict.with_message(format!(
+                    "scheduled change {:?} has already applied{}",
+                    schedule.description,
+                    remedy.unwrap_or_default()
+                )))
+            }
+            Some(_) => self.dismiss_schedule(request, id),
+            None => {
+                self.records.remove(id);
+                Ok(format!("cancel scheduled change {:?}", schedule.description))
             }
         }
-        if result.version.is_none() {
-            self.publish_revocation(request);
-        }
-        let finished = ScheduledChange { payload: Bytes::new(), result: Some(result), ..schedule };
-        self.schedules.insert(run.id.clone(), Arc::new(finished));
-        self.trim_finished_schedules();
-        Ok(())
     }
 
-    fn trim_finished_schedules(&mut self) {
+    pub(super) fn dismiss_schedule(
+        &mut self,
+        request: &Request,
+        id: &str,
+    ) -> Result<String, Rejection> {
+        let ScheduledChange { result, description, .. } = &*self.authorize_edit(request, id)?;
+        if result.is_none() {
+            let message =
+                format!("scheduled change {description:?} has not run; cancel it instead");
+            return Err(RejectionKind::Conflict.with_message(message));
+        }
+        self.records.remove(id);
+        Ok(format!("dismiss scheduled change {description:?}"))
+    }
+
+    pub(super) fn keep_schedule(
+        &mut self,
+        request: &Request,
+        id: &str,
+        principals: &Principals,
+    ) -> Result<String, Rejection> {
+        let mut schedule = Arc::unwrap_or_clone(self.authorize_edit(request, id)?);
+        self.find_pending(id).ok_or_else(|| reject_as_missing("pending scheduled change", id))?;
+        let author = std::mem::replace(&mut schedule.actor, request.actor.clone());
+        // Keeping never widens what the change may do.
+        if !covers_sites(&request.sites, &schedule.sites) {
+            schedule.sites = request.sites.clone();
+        }
+        schedule.has_lost_rights = false;
+        if schedule.is_suspended(principals) {
+            let message = "only an admin may keep a scheduled change to sites or nodes";
+            return Err(RejectionKind::Forbidden.with_message(message));
+        }
+        let summary = format!("keep scheduled change {:?} of {author:?}", schedule.description);
+        self.records.insert(id.into(), Arc::new(schedule));
+        Ok(summary)
+    }
+
+    pub(super) fn suspend_unauthorized(&mut self, principals: &Principals) {
+        for (id, schedule) in self.records.clone() {
+            if schedule.is_suspended(principals) {
+                Arc::make_mut(&mut self.records[&id]).has_lost_rights = true;
+            }
+        }
+    }
+
+    /// `id` must exist.
+    pub(super) fn finish_schedule(&mut self, id: &str, result: ScheduleResult) {
+        let schedule = Arc::make_mut(self.records.get_mut(id).expect("the schedule exists"));
+        (schedule.payload, schedule.name_ids) = (Bytes::new(), Bytes::new());
+        schedule.result = Some(result);
         let finished: Vec<_> = self
-            .schedules
+            .records
             .values()
             .filter_map(|schedule| Some((schedule.result.as_ref()?.time_ms, &schedule.id)))
             .collect();
         if finished.len() > MAX_FINISHED_COUNT
             && let Some(oldest) = finished.into_iter().min().map(|(_, id)| id.clone())
         {
-            self.schedules.remove(&oldest);
+            self.records.remove(&oldest);
+        }
+    }
+
+    pub(super) fn clear_held_back(&mut self, id: &str) {
+        let schedule = self.records.get_mut(id).map(Arc::make_mut);
+        if let Some(result) = schedule.and_then(|schedule| schedule.result.as_mut()) {
+            result.held_back = None;
         }
     }
 }

@@ -116,13 +116,13 @@ fn last_administrator_and_last_control_node_remain() {
         name: "Åse".into(),
         role: AccessRole::Admin.into(),
         password_hash: "hash".into(),
-        sites: vec![],
+        ..Account::default()
     };
     apply_command(&mut state, Command::PutAccount(account)).unwrap();
     assert!(state.find_token("secret", 0).is_some());
     apply_command(&mut state, Command::RevokeToken("Admin".into())).unwrap();
     assert!(state.find_token("secret", 0).is_none());
-    assert_eq!(apply_command(&mut state, Command::RemoveAccount("åse".into())), Err(Invalid));
+    assert_eq!(apply_command(&mut state, Command::RemoveAccountByName("åse".into())), Err(Invalid));
 }
 
 #[test]
@@ -153,7 +153,7 @@ fn schedule_runs_once_and_stays_pending_after_a_conflict() {
     let mut state = create_state();
     let schedule = ScheduledChange { id: "night".into(), due_at_ms: 500, ..Default::default() };
     apply_command(&mut state, Command::Schedule(schedule)).unwrap();
-    assert_eq!([499, 500].map(|time_ms| state.iter_due_schedules(time_ms).count()), [0, 1]);
+    assert_eq!([499, 500].map(|time_ms| state.schedules.iter_due(time_ms).count()), [0, 1]);
     let results = [1, 2, 3].map(|version| {
         let change = ChangeCommand {
             expected_version: Some(version),
@@ -282,7 +282,8 @@ fn every_corrupt_byte_of_a_backup_is_detected() {
 fn revocation_needs_its_own_key_and_stops_requests_in_flight() {
     let mut state = create_state();
     let token = Token { hash: hash_token("text"), name: "roster".into(), ..Default::default() };
-    state.apply_request(&Request::new("first", Command::AddToken(token.clone()))).unwrap();
+    state.apply_request(&Request::new("first", Command::AddToken(token))).unwrap();
+    let token = Token::clone(state.find_token("text", 0).unwrap());
     let credential = Some(Credential::Token(Box::new(token)));
     let [before, after] = ["carl", "dora"]
         .map(|name| Request { credential: credential.clone(), ..build_request(name) });

@@ -4,7 +4,8 @@
 use std::io::Write;
 use std::process::{Command, Output, Stdio};
 
-use quayvox_api::{Client, ClientConfig};
+use quayvox_api::types::ErrorCode;
+use quayvox_api::{Client, ClientConfig, Request, RequestError};
 use quayvox_routing::Role;
 pub use serde_json::{Value, json};
 
@@ -55,6 +56,15 @@ impl DevCluster {
 
     pub fn create_client(&self) -> Client {
         Client::new(ClientConfig { timeout: TIMEOUT, ..self.file.to_client_config() }).unwrap()
+    }
+
+    /// Sends `body` with the admin's token.
+    pub fn post_json(&self, path: &str, body: Value) -> Result<Value, ErrorCode> {
+        let request = Request::post_json(path, &body);
+        block_on(self.create_client().fetch_json(request)).map_err(|error| match error {
+            RequestError::Invalid(error) => error.code,
+            error => panic!("{error}"),
+        })
     }
 
     /// Polls until `line` succeeds with a result that satisfies `condition`.

@@ -155,6 +155,28 @@ fn confirmation_depends_on_the_effect_of_a_change() {
 }
 
 #[test]
+fn held_back_moves_apply_after_one_was_made_by_hand_and_a_rename() {
+    let (cluster, _headsets) = start_crane_crew(&[]);
+    std::fs::write(cluster.get_path("roster.csv"), "Navn;Kanal\nAnna;Yard\nBo;Yard").unwrap();
+    let due_at = Timestamp::now() + Duration::from_secs(5);
+    let id = get_text(&cluster.run_line(&format!("roster apply roster.csv --at {due_at}"))["id"]);
+    cluster.wait_for_result("schedule list", |schedules| schedules[0]["held_back"][1].is_object());
+    cluster
+        .run_lines(&["move Anna --from Crane --to Yard --confirm", "user update Bo --name Bent"]);
+    cluster.run_line(&format!("schedule confirm {id}"));
+    let channels = collect_field(&cluster.run_line("user list"), "channels");
+    assert_eq!(channels, vec![json!(["Yard"]); 2]);
+
+    cluster.run_lines(&["backup --output backup", "move Anna Bent --from Yard --to Crane"]);
+    assert_eq!(cluster.run_line("schedule list")[0]["held_back"], json!([]));
+    let backup = std::fs::read(cluster.get_path("backup")).unwrap().into();
+    let restore =
+        quayvox_api::Request::post_bytes("/v1/restore", "application/octet-stream", backup);
+    let error = block_on(cluster.create_client().send_request(restore)).unwrap_err();
+    assert!(error.to_string().contains("takes Anna out, takes Bent out"), "{error}");
+}
+
+#[test]
 fn running_headsets_follow_a_restore() {
     let (cluster, _headsets) = start_crane_crew(&[]);
     cluster.run_line("backup --output port.backup");

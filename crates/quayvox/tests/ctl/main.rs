@@ -8,8 +8,10 @@ mod disks;
 mod exposure;
 mod fixture;
 mod http;
+mod identity;
 #[cfg(feature = "sound")]
 mod live;
 mod measurements;
 mod operations;
+mod rights;
 mod routing;

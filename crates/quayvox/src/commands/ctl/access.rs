@@ -32,9 +32,15 @@ pub enum SessionCommand {
     /// List sessions
     #[command(after_help = "Example:\n  quayvox ctl session list")]
     List,
-    /// End one session
+    /// End one session, or all of an account
     #[command(after_help = "Example:\n  quayvox ctl session revoke 3f9c2a71d04be856")]
-    Revoke { id: String },
+    Revoke {
+        #[arg(required_unless_present = "account")]
+        id: Option<String>,
+        /// End every session of this account
+        #[arg(long, conflicts_with = "id", value_name = "NAME")]
+        account: Option<String>,
+    },
 }
 
 #[derive(clap::Args)]
@@ -49,8 +55,31 @@ pub struct Permissions {
 
 #[derive(clap::Subcommand)]
 pub enum AccountCommand {
+    /// Create an account, with a password from standard input
+    #[command(after_help = "Example:\n  quayvox ctl account add mette --role dispatcher")]
+    Add {
+        name: String,
+        #[command(flatten)]
+        permissions: Permissions,
+    },
+    /// Change only the given fields of an account
+    #[command(after_help = "Example:\n  quayvox ctl account update mette --new-password")]
+    Update {
+        name: String,
+        /// viewer, dispatcher or admin
+        #[arg(long)]
+        role: Option<AccessRole>,
+        /// A site that the dispatcher may change; repeatable, and replaces the list
+        #[arg(long = "site", value_name = "SITE")]
+        sites: Vec<String>,
+        /// Remove the site limit
+        #[arg(long, conflicts_with = "sites")]
+        all_sites: bool,
+        /// Read a new password from standard input
+        #[arg(long)]
+        new_password: bool,
+    },
     /// Create or replace an account, with a password from standard input
-    #[command(alias = "add")]
     #[command(
         after_help = "Example:\n  quayvox ctl account set mette --role dispatcher --site North"
     )]
@@ -62,7 +91,7 @@ pub enum AccountCommand {
         #[arg(long)]
         keep_password: bool,
     },
-    /// Remove an account, and end its sessions
+    /// Remove an account, end its sessions and enrolment tokens, and suspend its schedules
     #[command(after_help = "Example:\n  quayvox ctl account remove mette")]
     Remove { name: String },
     /// List accounts
@@ -92,7 +121,7 @@ pub enum TokenCommand {
 
 pub async fn run_command(command: AccessCommand, context: &Context) -> anyhow::Result<()> {
     use AccessCommand::{Account, SignIn, SignOut, Token};
-    let key = context.key.clone();
+    let (key, base_version) = (context.key.clone(), context.options.base_version);
     let format_token = |issued: &IssuedToken| issued.token.clone();
     let request = match command {
         SignIn { name } => {
@@ -108,9 +137,10 @@ pub async fn run_command(command: AccessCommand, context: &Context) -> anyhow::R
         AccessCommand::Session(command) => {
             let request = match command {
                 SessionCommand::List => Request::get("/v1/sessions"),
-                SessionCommand::Revoke { id } => {
-                    Request::post_json("/v1/sessions/revoke", &CancelRequest { key, id })
-                }
+                SessionCommand::Revoke { id, account } => Request::post_json(
+                    "/v1/sessions/revoke",
+                    &SessionRevocationRequest { key, id, account },
+                ),
             };
             return context.print_response(request, |list: &Vec<_>| format_sessions(list)).await;
         }
@@ -123,14 +153,25 @@ pub async fn run_command(command: AccessCommand, context: &Context) -> anyhow::R
             Request::post_json("/v1/tokens/revoke", &RemovalRequest { key, name })
         }
         Token(TokenCommand::List) => Request::get("/v1/tokens"),
+        Account(AccountCommand::Add { name, permissions: Permissions { role, sites } }) => {
+            let body = AccountRequest { key, name, role, sites, password: Some(read_password()?) };
+            Request::post_json("/v1/accounts/create", &body)
+        }
+        Account(AccountCommand::Update { name, role, sites, all_sites, new_password }) => {
+            let sites = (all_sites || !sites.is_empty()).then_some(sites);
+            let password = new_password.then(read_password).transpose()?;
+            let body = AccountUpdateRequest { key, name, role, sites, password, base_version };
+            Request::post_json("/v1/accounts/update", &body)
+        }
         Account(AccountCommand::Set { name, permissions, keep_password }) => {
             let Permissions { role, sites } = permissions;
             let password = (!keep_password).then(read_password).transpose()?;
             Request::post_json("/v1/accounts", &AccountRequest { key, name, role, sites, password })
         }
-        Account(AccountCommand::Remove { name }) => {
-            Request::post_json("/v1/accounts/remove", &RemovalRequest { key, name })
-        }
+        Account(AccountCommand::Remove { name }) => Request::post_json(
+            "/v1/accounts/remove",
+            &AccountRemovalRequest { key, name, base_version },
+        ),
         Account(AccountCommand::List) => Request::get("/v1/accounts"),
     };
     context.print_response(request, |principals: &Vec<_>| format_principals(principals)).await
@@ -143,16 +184,22 @@ fn read_password() -> std::io::Result<String> {
     std::io::stdin().lines().next().unwrap_or(Ok(String::new()))
 }
 
+pub fn format_creator(origin: &Origin) -> String {
+    format_optional(origin.creator.as_ref())
+        + if origin.creator_removed { " (removed)" } else { "" }
+}
+
 fn format_principals(principals: &[Principal]) -> String {
     let rows = principals.iter().map(|principal| {
         [
             principal.name.clone(),
             principal.role.to_string(),
             format_optional(principal.expires_at.map(format_time)),
+            format_creator(&principal.origin),
             if principal.sites.is_empty() { "all".into() } else { principal.sites.join(", ") },
         ]
     });
-    format_table(["NAME", "ROLE", "EXPIRES", "SITES"], rows)
+    format_table(["NAME", "ROLE", "EXPIRES", "CREATOR", "SITES"], rows)
 }
 
 fn format_sessions(sessions: &[Session]) -> String {

@@ -3,8 +3,9 @@
 use std::path::PathBuf;
 
 use quayvox_api::jiff::Timestamp;
+use quayvox_api::jiff::tz::TimeZone;
 use quayvox_api::types::*;
-use quayvox_api::{ParseTimeError, Request, parse_time};
+use quayvox_api::{ParseTimeError, Request, parse_end_time, parse_time};
 use quayvox_routing::Version;
 
 use super::Context;
@@ -23,8 +24,8 @@ pub enum AuditCommand {
         /// The earliest time; local unless it has a UTC offset
         #[arg(long, value_name = "TIME", value_parser = parse_local_time)]
         since: Option<Timestamp>,
-        /// The latest time
-        #[arg(long, value_name = "TIME", value_parser = parse_local_time)]
+        /// The latest day, minute or second
+        #[arg(long, value_name = "TIME", value_parser = parse_end_time)]
         until: Option<Timestamp>,
         /// Only greater versions
         #[arg(long, value_name = "VERSION")]
@@ -35,7 +36,7 @@ pub enum AuditCommand {
         /// The most records to print, up to 10000 [default: 100]
         #[arg(long, conflicts_with = "output")]
         limit: Option<usize>,
-        /// Write every matching operation to this CSV file
+        /// Write every matching operation to this CSV file, with semicolons and local times
         #[arg(long, value_name = "FILE")]
         output: Option<PathBuf>,
         /// Show changes to accounts, tokens and schedules instead of routing changes
@@ -79,6 +80,7 @@ pub async fn run_command(command: AuditCommand, context: &Context) -> anyhow::Re
                 newest_first: true,
                 stale: false,
                 key: None,
+                time_zone: Some(TimeZone::system().iana_name().unwrap_or("UTC").into()),
                 max_operation_count: (!context.options.json).then_some(0),
             };
             match output {
@@ -103,18 +105,26 @@ pub async fn run_command(command: AuditCommand, context: &Context) -> anyhow::Re
     }
 }
 
+fn format_record_time(time: Timestamp, is_unknown: bool) -> String {
+    if is_unknown { "unknown".into() } else { format_time(time) }
+}
+
 fn format_records(records: &[AuditRecord]) -> String {
     let rows = records.iter().map(|record| {
-        let time = format_time(record.time);
+        let time = format_record_time(record.time, record.time_unknown);
         [record.version.to_string(), time, record.actor.clone(), record.summary.clone()]
     });
     format_table(["VERSION", "TIME", "ACTOR", "CHANGE"], rows)
 }
 
 fn format_administration(records: &[AdministrationRecord]) -> String {
-    let rows = records
-        .iter()
-        .map(|record| [format_time(record.time), record.actor.clone(), record.summary.clone()]);
+    let rows = records.iter().map(|record| {
+        [
+            format_record_time(record.time, record.time_unknown),
+            record.actor.clone(),
+            record.summary.clone(),
+        ]
+    });
     format_table(["TIME", "ACTOR", "CHANGE"], rows)
 }
 

@@ -30,7 +30,7 @@ pub struct GlobalOptions {
     /// Return once each affected online headset has applied the change
     #[arg(long, global = true)]
     pub wait: bool,
-    /// Allow taking a user out of a safety-critical channel that is in use
+    /// Allow ending someone's speech or hearing in a safety-critical channel that is in use
     #[arg(long, global = true)]
     pub confirm: bool,
     /// The idempotency key: commands with the same key apply at most once [default: random]
@@ -39,7 +39,7 @@ pub struct GlobalOptions {
     /// Fail unless this is the current version
     #[arg(long, global = true, value_name = "VERSION")]
     pub expected_version: Option<u64>,
-    /// Fail if a named user has changed after this version
+    /// Fail if a named user, or an edited channel or account, has changed after this version
     #[arg(long, global = true, value_name = "VERSION")]
     pub base_version: Option<u64>,
     /// The time limit, retries and --wait included

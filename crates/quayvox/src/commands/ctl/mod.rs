@@ -5,6 +5,7 @@ mod audit;
 mod changes;
 mod channels;
 mod context;
+mod enrolments;
 mod node_enrolment;
 mod nodes;
 mod output;
@@ -62,6 +63,9 @@ enum Command {
     Audit(audit::AuditCommand),
     #[command(flatten)]
     Access(access::AccessCommand),
+    /// List and revoke enrolment tokens, and list headsets
+    #[command(subcommand, after_help = "Example:\n  quayvox ctl enrolment list")]
+    Enrolment(enrolments::EnrolmentCommand),
     /// Apply changes at a set time
     #[command(subcommand, after_help = "Example:\n  quayvox ctl schedule list")]
     Schedule(schedules::ScheduleCommand),
@@ -113,6 +117,7 @@ async fn dispatch_command(
         Command::Change(command) => changes::run_command(command, &context?).await,
         Command::Status(command) => status::run_command(command, &context?).await,
         Command::Audit(command) => audit::run_command(command, &context?).await,
+        Command::Enrolment(command) => enrolments::run_command(command, &context?).await,
         Command::Schedule(command) => schedules::run_command(command, &context?).await,
         Command::Roster(command) => rosters::run_command(command, &context?).await,
         Command::Site(command) => sites::run_command(command, &context?).await,

@@ -75,8 +75,11 @@ async fn restore_backup(
          take a new backup, then pass --confirm"
     );
     let request = Request::post_bytes("/v1/restore", "application/octet-stream", backup.into());
-    let request =
-        request.with_query(&RestoreQuery { key: context.key.clone(), revive_removed_users });
+    let request = request.with_query(&RestoreQuery {
+        key: context.key.clone(),
+        revive_removed_users,
+        confirmed: true,
+    });
     context
         .print_response(request, |restored: &Acknowledgement| {
             format!("acknowledged: version {} of lineage {}", restored.version, restored.lineage)

@@ -119,8 +119,9 @@ pub async fn run_command(command: RosterCommand, context: &Context) -> anyhow::R
         }
         RosterCommand::Apply { roster, at: Some(at), time_zone, .. } => {
             let at = quayvox_api::parse_time(&at, time_zone.as_deref())?;
-            let request =
-                roster.build_request("schedule", json!({"key": context.key, "at": at}))?;
+            let file_name = roster.file.file_name().map(|name| name.to_string_lossy());
+            let query = json!({"key": context.key, "at": at, "file_name": file_name});
+            let request = roster.build_request("schedule", query)?;
             let format_text =
                 |schedule: &Schedule| format_schedules(std::slice::from_ref(schedule));
             context.print_response(request, format_text).await

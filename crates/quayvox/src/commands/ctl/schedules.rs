@@ -2,10 +2,9 @@
 
 use std::path::PathBuf;
 
-use anyhow::Context as _;
-use quayvox_api::types::{CancelRequest, ChangeRequest, Schedule, ScheduleRequest};
+use quayvox_api::types::*;
 use quayvox_api::{Request, parse_time};
-use quayvox_routing::Change;
+use quayvox_routing::Version;
 
 use super::Context;
 use super::changes::read_change;
@@ -33,10 +32,19 @@ pub enum ScheduleCommand {
     /// List scheduled changes, with the moves that were held back
     #[command(after_help = "Example:\n  quayvox ctl schedule list")]
     List,
+    /// Show a scheduled change's rows or operations
+    #[command(after_help = "Example:\n  quayvox ctl schedule show 3fa81c07d2")]
+    Show { id: String },
+    /// Let a suspended change run in your name
+    #[command(after_help = "Example:\n  quayvox ctl schedule keep 3fa81c07d2")]
+    Keep { id: String },
+    /// Remove a finished scheduled change from the list
+    #[command(after_help = "Example:\n  quayvox ctl schedule dismiss 3fa81c07d2")]
+    Dismiss { id: String },
     /// Apply the moves that a scheduled change held back
     #[command(after_help = "Example:\n  quayvox ctl schedule confirm 3fa81c07d2 --wait")]
     Confirm { id: String },
-    /// Cancel a pending scheduled change, or dismiss a finished one
+    /// Cancel a scheduled change, unless it has applied
     #[command(after_help = "Example:\n  quayvox ctl schedule cancel 3fa81c07d2")]
     Cancel { id: String },
 }
@@ -53,7 +61,25 @@ pub async fn run_command(command: ScheduleCommand, context: &Context) -> anyhow:
                 .print_response(Request::post_json("/v1/schedules", &body), format_text)
                 .await;
         }
-        ScheduleCommand::Confirm { id } => return confirm_held_back(&id, context).await,
+        ScheduleCommand::Confirm { id } => {
+            let base_version = context.options.base_version.map(Version);
+            let body = ConfirmScheduleRequest { key, id, base_version };
+            let request = Request::post_json("/v1/schedules/confirm", &body);
+            return context.report_change(context.get_client().fetch_json(request).await?).await;
+        }
+        ScheduleCommand::Show { id } => {
+            let request = Request::get("/v1/schedule").with_query(&ScheduleQuery { id });
+            let format_text = |ScheduleDetails { schedule, contents }: &ScheduleDetails| {
+                format_schedules(std::slice::from_ref(schedule)) + "\n\n" + &contents.join("\n")
+            };
+            return context.print_response(request, format_text).await;
+        }
+        ScheduleCommand::Keep { id } => {
+            Request::post_json("/v1/schedules/keep", &CancelRequest { key, id })
+        }
+        ScheduleCommand::Dismiss { id } => {
+            Request::post_json("/v1/schedules/dismiss", &CancelRequest { key, id })
+        }
         ScheduleCommand::List => Request::get("/v1/schedules"),
         ScheduleCommand::Cancel { id } => {
             Request::post_json("/v1/schedules/cancel", &CancelRequest { key, id })
@@ -62,31 +88,20 @@ pub async fn run_command(command: ScheduleCommand, context: &Context) -> anyhow:
     context.print_response(request, |schedules: &Vec<_>| format_schedules(schedules)).await
 }
 
-async fn confirm_held_back(id: &str, context: &Context) -> anyhow::Result<()> {
-    let schedules: Vec<Schedule> =
-        context.get_client().fetch_json(Request::get("/v1/schedules")).await?;
-    let schedule =
-        schedules.into_iter().find(|schedule| schedule.id == id && !schedule.held_back.is_empty());
-    let schedule =
-        schedule.with_context(|| format!("no scheduled change {id:?} has held-back moves"))?;
-    let request = context.build_change_request(Change { operations: schedule.held_back });
-    let base_version = request.base_version.or(schedule.version);
-    let request = ChangeRequest { base_version, confirmed: true, ..request };
-    context.report_change(context.get_client().submit_change(&request).await?).await
-}
-
 pub fn format_schedules(schedules: &[Schedule]) -> String {
     let rows = schedules.iter().map(|schedule| {
         let error = schedule.error.iter().map(|error| format!("\n  error: {error}"));
         let held_back =
             schedule.held_back_descriptions.iter().map(|text| format!("\n  held back: {text}"));
+        let skipped = schedule.skipped.iter().map(|text| format!("\n  skipped: {text}"));
         [
             schedule.id.clone(),
             format_time(schedule.at),
             format!("{:?}", schedule.state).to_lowercase(),
             format_optional(schedule.version),
             schedule.actor.clone(),
-            schedule.description.clone() + &error.chain(held_back).collect::<String>(),
+            schedule.description.clone()
+                + &error.chain(held_back).chain(skipped).collect::<String>(),
         ]
     });
     format_table(["ID", "AT", "STATE", "VERSION", "ACTOR", "DESCRIPTION"], rows)

@@ -65,7 +65,7 @@ pub enum UserCommand {
         #[arg(long)]
         lifetime_s: Option<u64>,
     },
-    /// Revoke a user's headsets
+    /// Permanently revoke a user's headsets and, without --headset, unused enrolment tokens
     #[command(after_help = "Example:\n  quayvox ctl user revoke Anna --headset 1234 --wait")]
     Revoke {
         name: String,

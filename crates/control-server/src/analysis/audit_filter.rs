@@ -1,0 +1,94 @@
+//! Selects the operations that concern some users and channels, under any of their names.
+
+use std::cell::LazyCell;
+use std::collections::{HashMap, HashSet};
+use std::ops::RangeInclusive;
+
+use quayvox_api::types;
+use quayvox_control::AuditRecord;
+use quayvox_routing::{
+    Change, EntityKind, Operation, Revision, TextSearch, describe_operation, fold_name,
+};
+
+use super::audit_format::describe_record;
+use super::name_history::EntityHistory;
+use crate::state::NodeState;
+
+#[derive(Default)]
+pub struct AuditFilter {
+    search: Option<TextSearch>,
+    /// By folded name: the revisions in which it denotes a selected entity.
+    aliases: HashMap<(EntityKind, String), Vec<RangeInclusive<Revision>>>,
+}
+
+impl AuditFilter {
+    pub fn from_histories<'a>(histories: impl IntoIterator<Item = &'a EntityHistory>) -> Self {
+        let mut filter = Self::default();
+        for EntityHistory { kind, aliases, .. } in histories {
+            for alias in aliases {
+                let key = (*kind, fold_name(&alias.name));
+                filter.aliases.entry(key).or_default().push(alias.revisions.clone());
+            }
+        }
+        filter
+    }
+
+    /// Selects each operation that contains `text`, and each entity that ever had it in its name.
+    pub fn from_search(text: &str, histories: &[EntityHistory]) -> Self {
+        let search = TextSearch::new(text);
+        let renamed = histories.iter().filter(|EntityHistory { aliases, .. }| {
+            aliases.len() > 1 && aliases.iter().any(|alias| search.matches_text(&alias.name))
+        });
+        Self { aliases: Self::from_histories(renamed).aliases, search: Some(search) }
+    }
+
+    /// Returns `record` with the selected operations, if it has any. A channel's removal concerns
+    /// each of its members.
+    pub fn describe_matches(
+        &self,
+        state: &NodeState,
+        record: &AuditRecord,
+        max_operation_count: usize,
+    ) -> Option<types::AuditRecord> {
+        let former_channels = LazyCell::new(|| self.collect_former_channels(state, record));
+        let described = describe_record(record, max_operation_count, |operation| {
+            let search = self.search.as_ref();
+            let mut is_match =
+                search.is_some_and(|search| search.matches_text(&describe_operation(operation)));
+            operation.visit_names(|kind, _, name| is_match |= self.has_alias(kind, name, record));
+            is_match
+                || matches!(operation, Operation::RemoveChannel(removal)
+                    if former_channels.contains(&fold_name(&removal.channel)))
+        });
+        described.filter(|described| described.operation_count > 0)
+    }
+
+    fn has_alias(&self, kind: EntityKind, name: &str, record: &AuditRecord) -> bool {
+        !self.aliases.is_empty()
+            && self.aliases.get(&(kind, fold_name(name))).is_some_and(|ranges| {
+                ranges.iter().any(|range| range.contains(&record.get_revision()))
+            })
+    }
+
+    /// Returns the folded names of the channels that selected users had before `record`; at least
+    /// of those that they leave.
+    fn collect_former_channels(&self, state: &NodeState, record: &AuditRecord) -> HashSet<String> {
+        let is_selected = |user: &str| {
+            self.has_alias(EntityKind::User, user, record)
+                || self.search.as_ref().is_some_and(|search| search.matches_text(user))
+        };
+        // The inverse restores each membership, so it avoids a replay of the log.
+        if let Some(inverse) = &record.inverse {
+            let operations = Change::decode(inverse).unwrap_or_default().operations.into_iter();
+            return HashSet::from_iter(operations.filter_map(|operation| match operation {
+                Operation::Join(join) if is_selected(&join.user) => Some(fold_name(&join.channel)),
+                _ => None,
+            }));
+        }
+        let before = state.snapshot_cache.rebuild_snapshot(state, record.delta.get_base_revision());
+        let before = before.unwrap_or_default();
+        let users = before.users.values().filter(|user| is_selected(&user.name));
+        let channels = users.flat_map(|user| before.iter_user_channels(user));
+        channels.map(|channel| fold_name(&channel.name)).collect()
+    }
+}

@@ -1,0 +1,36 @@
+//! The record of what has no routing operations: accounts, tokens, schedules and restores.
+
+use std::sync::Arc;
+
+use imbl::Vector;
+
+use crate::{AdministrationRecord, RECOVERY_ACTOR, Request};
+
+const MAX_RECORD_COUNT: usize = 50_000;
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct AdministrationLog(Vector<Arc<AdministrationRecord>>);
+
+impl AdministrationLog {
+    pub(super) fn new(records: Vec<AdministrationRecord>) -> Self {
+        Self(records.into_iter().map(Arc::new).collect())
+    }
+
+    /// Oldest first.
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Arc<AdministrationRecord>> {
+        self.0.iter()
+    }
+
+    /// A recovery request with no key is the state machine's own, which has no clock.
+    pub(super) fn append_record(&mut self, request: &Request, summary: String) {
+        self.0.push_back(Arc::new(AdministrationRecord {
+            actor: request.actor.clone(),
+            time_ms: request.time_ms,
+            summary,
+            is_time_unknown: request.key.is_empty() && request.actor == RECOVERY_ACTOR,
+        }));
+        if self.0.len() > MAX_RECORD_COUNT {
+            self.0.pop_front();
+        }
+    }
+}

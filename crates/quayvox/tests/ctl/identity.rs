@@ -1,0 +1,128 @@
+//! Schedules, conflicts, the audit log and `explain` follow people and channels, not their names.
+
+use std::time::Duration;
+
+use quayvox_api::jiff::Timestamp;
+
+use crate::fixture::*;
+
+fn start_crew() -> DevCluster {
+    let cluster = DevCluster::start(&["--control-nodes=1", "--relays-per-site=1"]);
+    cluster.run_lines(&["channel add Kaj", "channel add Kran"]);
+    for user in ["Søren", "Åse", "Bo"] {
+        cluster.run_lines(&[&format!("user add {user}"), &format!("join {user} Kaj")]);
+    }
+    cluster
+}
+
+#[test]
+fn names_that_differ_in_spacing_are_one_name() {
+    let cluster = start_crew();
+    let line = "user add Per\u{a0}Lund --key per";
+    assert_eq!(cluster.run_line(line), cluster.run_line(line));
+    assert_failure(cluster.run_ctl(&["user", "add", "Per  Lund"]), 1, "already exists");
+    cluster.run_line("mute Per\u{a0}\u{a0}Lund");
+    let user = cluster.run_ctl_json(&["user", "show", "per  lund"]);
+    assert_eq!((&user["name"], &user["muted"]), (&json!("Per Lund"), &json!(true)));
+}
+
+#[test]
+fn schedules_follow_renames_and_skip_removed_users() {
+    let cluster = start_crew();
+    let roster = "Navn;Kanal\nSøren;Kran\nÅse;Kran\nBo;Kran";
+    std::fs::write(cluster.get_path("night.csv"), roster).unwrap();
+    cluster
+        .write_batch("mute.json", ["Søren", "Bo"].map(|user| json!({"op": "mute", "user": user})));
+    let due_at = Timestamp::now() + Duration::from_secs(5);
+    let ids = ["roster apply night.csv --create-users", "schedule add mute.json"]
+        .map(|line| get_text(&cluster.run_line(&format!("{line} --at {due_at}"))["id"]));
+    cluster.write_batch(
+        "edits.json",
+        [
+            json!({"op": "update_user", "user": "Søren", "name": "Sven"}),
+            json!({"op": "update_channel", "channel": "Kran", "name": "Skib"}),
+            json!({"op": "add_user", "name": "Søren"}),
+            json!({"op": "remove_user", "user": "Bo"}),
+        ],
+    );
+    cluster.run_line("apply edits.json");
+
+    let [roster, batch] = ids.each_ref().map(|id| {
+        cluster.wait_for_result(&format!("schedule show {id}"), |item| item["state"] == "applied")
+    });
+    assert_eq!(roster["description"], "night.csv: roster of 3 users");
+    assert_eq!(roster["skipped"], json!([r#"row 4 (Bo): user "Bo" was removed"#]));
+    assert_eq!(batch["skipped"], json!([r#"mute Bo: user "Bo" was removed"#]));
+    assert_eq!(batch["contents"], json!(["mute Sven"]));
+    let channels = collect_field(&cluster.run_line("user list"), "channels");
+    assert_eq!(channels, [json!(["Skib"]), json!(["Skib"]), json!([])]);
+
+    cluster.expect_failure(&format!("schedule cancel {}", ids[0]), 1, "has already applied");
+    let remaining = cluster.run_line(&format!("schedule dismiss {}", ids[0]));
+    assert_eq!(collect_field(&remaining, "id"), [ids[1].as_str()]);
+}
+
+#[test]
+fn edit_of_a_changed_user_or_channel_conflicts_and_names_the_change() {
+    let cluster = start_crew();
+    let get_option = || format!("--base-version {}", cluster.run_line("user show Bo")["version"]);
+    for (concurrent, line, action) in [
+        ("mute Bo", "user remove Bo", "mute Bo"),
+        ("join Bo Kran --listen-only", "channel remove Kran", "join Bo to Kran (listen only)"),
+        (
+            "channel update Kaj --site site-0",
+            "channel update Kaj --priority true",
+            "update channel Kaj, site = site-0",
+        ),
+    ] {
+        let (option, version) = (get_option(), &cluster.run_line(concurrent)["version"]);
+        let expected_text = format!("was changed by token:admin at version {version} ({action})");
+        cluster.expect_failure(&format!("{line} {option}"), 1, &expected_text);
+    }
+    let option = get_option();
+    cluster.run_lines(&["leave Bo Kaj", &format!("channel update Kaj --priority true {option}")]);
+}
+
+#[test]
+fn explain_and_search_follow_a_person() {
+    let cluster = start_crew();
+    let start_time = Timestamp::now();
+    cluster.run_lines(&["user update Søren --name Sven", "channel remove Kaj", "mute Sven"]);
+    for _ in 0..5 {
+        cluster.run_lines(&["token add wall --role viewer", "token revoke wall"]);
+    }
+    let expected_summaries = [
+        "mute Sven",
+        "remove channel Kaj",
+        "update user Søren, name = Sven",
+        "join Søren to Kaj",
+        "add user Søren",
+    ];
+    for text in ["soren", "Soeren", "sven"] {
+        let records = &cluster.run_line(&format!("audit --search {text}"))["records"];
+        assert_eq!(collect_field(records, "summary"), expected_summaries, "{text}");
+    }
+    for name in ["Søren", "Sven"] {
+        let explanation = cluster.run_line(&format!("explain {name} Åse"));
+        assert_eq!(collect_field(&explanation["changes"], "summary")[..3], expected_summaries[..3]);
+        assert!(explanation["reasons"].to_string().contains("Kaj was removed by token:admin"));
+        let earlier = cluster.run_line(&format!("explain {name} Åse --at {start_time}"));
+        assert_eq!(earlier["channels"], json!(["Kaj"]));
+    }
+    cluster.run_line("user remove Bo");
+    assert!(get_text(&cluster.run_line("explain Bo Åse")["reasons"][1]).contains("Bo was removed"));
+}
+
+#[test]
+fn audit_bounds_include_their_minute_and_the_export_has_local_times() {
+    let cluster = start_crew();
+    let record = cluster.run_line("audit")["records"][0].take();
+    let time: Timestamp = get_text(&record["time"]).parse().unwrap();
+    let time = time.in_tz("Europe/Copenhagen").unwrap();
+    let minute = time.strftime("%FT%R");
+    let line = format!("audit --since {minute} --until {minute} --output audit.csv");
+    expect_success(cluster.create_ctl(&line).env("TZ", "Europe/Copenhagen").output().unwrap());
+    let csv = std::fs::read_to_string(cluster.get_path("audit.csv")).unwrap();
+    let row_format = format!("%F %T;1;{};token:admin;join Bo to Kaj;UTC%:z", record["version"]);
+    assert_eq!(csv.lines().nth(1).unwrap(), time.strftime(&row_format).to_string());
+}

@@ -56,7 +56,7 @@ impl RunArgs {
         Ok(scenario)
     }
 
-    /// Returns one configuration per online user. Decoding headsets are spread evenly over sites.
+    /// Returns one configuration per headset. Decoding headsets are spread evenly over sites.
     pub fn build_agent_configs(
         &self,
         scenario: &Scenario,
@@ -79,7 +79,7 @@ impl RunArgs {
                 ..AgentConfig::new(scenario, population, index)
             }
         };
-        Ok((0..population.online_count).map(build_config).collect())
+        Ok((0..population.count_headsets()).map(build_config).collect())
     }
 
     /// Analyzes `history`, prints the summary, and writes each requested file. The command's exit

@@ -96,7 +96,7 @@ impl Cluster {
         }
         let mut rng = create_rng(scenario.seed, "power-on", 0);
         for agent in agents {
-            let host = cluster.get_headset_id(agent.user_index);
+            let host = cluster.get_headset_id(agent.station.headset_index);
             let headsets = &mut cluster.sites[agent.site].headsets;
             cluster.slots.push(Slot::Headset(headsets.len()));
             headsets.push(HeadsetHost::new(host, headsets.len(), *agent, &snapshot));
@@ -107,8 +107,8 @@ impl Cluster {
         Ok(cluster)
     }
 
-    pub fn get_headset_id(&self, user_index: usize) -> HostId {
-        HostId(self.server_count + user_index)
+    pub fn get_headset_id(&self, headset_index: usize) -> HostId {
+        HostId(self.server_count + headset_index)
     }
 
     pub fn get_api_client_id(&self, site: usize) -> HostId {

@@ -8,7 +8,7 @@ use quayvox_routing::{SiteId, Topology, UserId};
 use serde::{Deserialize, Serialize};
 
 use crate::network::StationSpec;
-use crate::population::{HEADSET_ID, Population};
+use crate::population::{HEADSET_IDS, Population};
 use crate::random::is_in_share;
 use crate::scenario::{PopulationConfig, Scenario};
 
@@ -18,6 +18,8 @@ pub struct AgentConfig {
     pub user: UserId,
     pub site: usize,
     pub station: StationSpec,
+    /// The radio dozes, whatever the client asks.
+    pub has_power_save: bool,
     pub seed: u64,
     pub population: PopulationConfig,
     pub repair: RepairConfig,
@@ -29,7 +31,8 @@ pub struct AgentConfig {
 
 impl AgentConfig {
     /// Returns the configuration of an agent that does not decode.
-    pub fn new(scenario: &Scenario, population: &Population, user_index: usize) -> Self {
+    pub fn new(scenario: &Scenario, population: &Population, headset_index: usize) -> Self {
+        let user_index = population.get_user_index(headset_index);
         let (user, cellular) = (&population.users[user_index], scenario.network.cellular);
         let cellular_percent = cellular.map_or(0.0, |config| config.headset_percent);
         Self {
@@ -37,17 +40,31 @@ impl AgentConfig {
             user: user.id,
             site: user.site,
             station: StationSpec {
-                headset_index: user_index,
+                headset_index,
                 site: user.site,
                 access_point: user.access_point,
-                has_cellular: is_in_share(scenario.seed, "cellular", user_index, cellular_percent),
+                has_cellular: is_in_share(
+                    scenario.seed,
+                    "cellular",
+                    headset_index,
+                    cellular_percent,
+                ),
             },
+            has_power_save: scenario
+                .network
+                .access_points
+                .is_some_and(|config| config.power_save_timeout_ms > 0.0),
             seed: scenario.seed,
             population: scenario.population,
             repair: scenario.repair,
             is_decoding: false,
             records_audio: false,
         }
+    }
+
+    /// Returns whether this is its user's second headset.
+    pub fn is_second(&self) -> bool {
+        self.station.headset_index != self.user_index
     }
 
     /// `site` is the cluster's id of `self.site`.
@@ -60,7 +77,12 @@ impl AgentConfig {
             has_gain_control: false,
             reports_frames: true,
             repair: self.repair,
-            ..HeadsetConfig::new(self.user, HEADSET_ID, site, topology)
+            ..HeadsetConfig::new(
+                self.user,
+                HEADSET_IDS[usize::from(self.is_second())],
+                site,
+                topology,
+            )
         }
     }
 }

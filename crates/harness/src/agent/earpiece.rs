@@ -69,7 +69,12 @@ impl Earpiece {
         }
     }
 
-    pub fn render_block(&mut self, headset: &mut Headset, record: &mut HeadsetRecord) {
+    pub fn render_block(
+        &mut self,
+        headset: &mut Headset,
+        is_working: bool,
+        record: &mut HeadsetRecord,
+    ) {
         let index =
             self.scheduled_index.take().expect("a deadline is set only for a scheduled tick");
         let start = std::mem::replace(&mut self.deadline, HarnessTime::NEVER);
@@ -77,6 +82,9 @@ impl Earpiece {
         headset.render(self.get_tick_time(index), &mut self.block);
         if !record.is_decoding {
             return;
+        }
+        if !is_working {
+            self.block.fill(0.0);
         }
         if follows_skipped_ticks {
             self.detector.reset_window();

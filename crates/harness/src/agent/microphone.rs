@@ -7,7 +7,8 @@ use quayvox_headset::{Headset, TalkError, TalkMode};
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::ChannelId;
 
-use crate::history::{BurstRecord, HeadsetRecord};
+use super::devices::Devices;
+use crate::history::{BurstRecord, DeviceKind, HeadsetRecord};
 use crate::time::{DriftingClock, FRAME, FRAME_US, HarnessTime};
 use crate::tone;
 
@@ -88,6 +89,7 @@ impl Microphone {
     pub fn capture_frame(
         &mut self,
         clock: DriftingClock,
+        devices: &Devices,
         headset: &mut Headset,
         record: &mut HeadsetRecord,
     ) {
@@ -106,8 +108,14 @@ impl Microphone {
         burst_record.overrun_frame_count += u32::from(burst.is_cancelled);
         burst.remaining_frame_count -= 1;
         let is_last = burst.remaining_frame_count == 0;
-        let is_first = !burst.has_started_burst && burst.start_burst(end_time, headset).is_ok();
-        if headset.is_talking() && !record.is_decoding {
+        let has_button = devices.is_working(self.deadline, DeviceKind::TalkButton);
+        // The wearer presses again once the button works.
+        burst.has_started_burst &= has_button || headset.is_talking();
+        let is_first =
+            has_button && !burst.has_started_burst && burst.start_burst(end_time, headset).is_ok();
+        if !devices.is_working(self.deadline, DeviceKind::Microphone) {
+            // The engine gets no samples.
+        } else if headset.is_talking() && !record.is_decoding {
             headset.capture_encoded(end_time, frame.payload.as_bytes(), is_last);
         } else if headset.is_talking() && is_last {
             // Half of a frame leaves room for the codec's lookahead, so no extra frame follows.

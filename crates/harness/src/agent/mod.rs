@@ -2,22 +2,24 @@
 //! recorder. An agent is `Send`, and shares nothing with the others.
 
 mod config;
+mod devices;
 mod earpiece;
 mod microphone;
 mod recorder;
 #[cfg(test)]
 mod tests;
 
-use quayvox_headset::Headset;
+use quayvox_headset::{Headset, HeadsetConfig, StoredState};
 use quayvox_protocol::time::LocalTime;
 use rand::RngExt;
 
 pub use config::AgentConfig;
+use devices::Devices;
 use earpiece::Earpiece;
 use microphone::Microphone;
 pub(crate) use recorder::Recorder;
 
-use crate::history::HeadsetRecord;
+use crate::history::{DeviceFailure, DeviceKind, HeadsetRecord};
 use crate::random::{SeededRng, create_rng};
 use crate::scheduler::HeadsetCommand;
 use crate::time::{DriftingClock, FRAME, HarnessTime, Interval};
@@ -29,14 +31,17 @@ pub struct Agent {
     clock: DriftingClock,
     microphone: Microphone,
     earpiece: Earpiece,
+    devices: Devices,
     recorder: Recorder,
+    /// The engine's latest write, which survives a restart.
+    stored_bytes: Option<Vec<u8>>,
     /// The time of the engine's latest input.
     input_at: HarnessTime,
 }
 
 impl Agent {
     pub fn new(config: AgentConfig) -> Self {
-        let mut rng = create_rng(config.seed, "agent", config.user_index as u64);
+        let mut rng = create_rng(config.seed, "agent", config.station.headset_index as u64);
         let fraction: f64 = rng.random_range(-1.0..1.0);
         let drift_ppm = config.population.clock_drift_ppm
             * if config.population.clock_drift_extremes { fraction.signum() } else { fraction };
@@ -47,8 +52,11 @@ impl Agent {
             rng,
             microphone: Microphone::new(drift_ppm),
             earpiece: Earpiece::new(&config),
+            devices: Devices::new(),
+            stored_bytes: None,
             recorder: Recorder::new(HeadsetRecord {
                 user: config.user,
+                is_second: config.is_second(),
                 is_decoding: config.is_decoding,
                 audio: config.records_audio.then(Vec::new),
                 ..HeadsetRecord::default()
@@ -77,6 +85,32 @@ impl Agent {
         self.rng.random()
     }
 
+    /// Starts an engine with what the previous one stored.
+    pub fn create_engine(&mut self, now: HarnessTime, config: HeadsetConfig) -> Headset {
+        let state = self
+            .stored_bytes
+            .as_deref()
+            .map(|bytes| StoredState::decode(bytes).expect("the engine decodes its own state"));
+        self.devices.deadline = now;
+        let mut engine = Headset::with_state(
+            config,
+            Some(state.unwrap_or_default()),
+            self.draw_engine_seed(),
+            self.get_local_time(now),
+        );
+        engine.set_power_save(self.get_local_time(now), self.config.has_power_save);
+        engine
+    }
+
+    /// Completes the engine's pending write, if it has one. The engine may then have messages to send.
+    #[inline]
+    pub fn try_store_state(&mut self, now: HarnessTime, headset: &mut Headset) -> bool {
+        let Some(bytes) = headset.poll_state_write() else { return false };
+        self.stored_bytes = Some(bytes);
+        headset.handle_state_write_result(self.get_local_time(now), true);
+        true
+    }
+
     /// It may change `poll_timeout`.
     pub fn handle_command(&mut self, now: HarnessTime, command: HeadsetCommand) {
         let record = &mut self.recorder.record;
@@ -96,14 +130,23 @@ impl Agent {
                 }
                 self.clock = DriftingClock::new(self.drift_ppm, &mut self.rng);
             }
+            HeadsetCommand::FailDevice { device, until } => {
+                let failure = DeviceFailure { device, interval: Interval::new(now, until) };
+                record.device_failures.push(failure);
+                self.devices.add_failure(failure, &mut self.rng);
+            }
             HeadsetCommand::Roam { until } => record.roams.push(Interval::new(now, until)),
         }
     }
 
-    /// Returns the time of the next capture or mix tick. The engine's own timer is the executor's.
+    /// Returns the time of the next capture, mix tick or device change. The engine's own timer is the executor's.
     #[inline]
     pub fn poll_timeout(&self) -> Option<HarnessTime> {
-        let deadline = self.microphone.get_deadline().min(self.earpiece.get_deadline());
+        let deadline = self
+            .microphone
+            .get_deadline()
+            .min(self.earpiece.get_deadline())
+            .min(self.devices.deadline);
         (deadline < HarnessTime::NEVER).then_some(deadline)
     }
 
@@ -114,10 +157,16 @@ impl Agent {
         while let Some(deadline) = self.poll_timeout().filter(|&deadline| deadline <= now) {
             let record = &mut self.recorder.record;
             record.timers.record_timer(deadline, now);
-            if deadline == self.microphone.get_deadline() {
-                self.microphone.capture_frame(self.clock, headset, record);
+            if deadline == self.devices.deadline {
+                headset.set_device_faults(
+                    self.clock.to_local(deadline),
+                    self.devices.detect_faults(deadline),
+                );
+            } else if deadline == self.microphone.get_deadline() {
+                self.microphone.capture_frame(self.clock, &self.devices, headset, record);
             } else {
-                self.earpiece.render_block(headset, record);
+                let is_working = self.devices.is_working(deadline, DeviceKind::Earpiece);
+                self.earpiece.render_block(headset, is_working, record);
             }
             self.record_events(deadline, headset);
         }

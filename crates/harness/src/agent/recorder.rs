@@ -7,7 +7,7 @@ use quayvox_protocol::datagram::Stamp;
 use quayvox_routing::{Revision, UserId};
 use rustc_hash::FxHashMap;
 
-use crate::history::{CaptureRun, FrameStamp, HeadsetRecord, PlayRun, ViewRecord};
+use crate::history::{CaptureRun, DeviceKind, FrameStamp, HeadsetRecord, PlayRun, ViewRecord};
 use crate::time::{DriftingClock, FRAME, HarnessTime, Interval};
 
 pub(crate) struct Recorder {
@@ -67,6 +67,13 @@ impl Recorder {
     }
 
     pub fn record_play(&mut self, stamp: FrameStamp, played_at: HarnessTime) {
+        if self
+            .record
+            .iter_device_failures(DeviceKind::Earpiece)
+            .any(|interval| interval.contains(played_at))
+        {
+            return;
+        }
         let view_index = (self.record.views.len() as u32).checked_sub(1);
         if let Some((run_index, previous_time)) = self.latest_plays.get_mut(&stamp.talker) {
             let run = &mut self.record.plays[*run_index];

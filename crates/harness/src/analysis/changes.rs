@@ -58,7 +58,7 @@ pub(super) fn iter_applications<'a>(
 ) -> impl Iterator<Item = (&'a IndexedHeadset<'a>, Option<HarnessTime>)> {
     change.get_acknowledgement().into_iter().flat_map(move |(_, revision)| {
         let users = find_affected_users(&index.model, change, revision).into_iter();
-        users.filter_map(|user| index.headsets.get(&user)).map(move |headset| {
+        users.flat_map(|user| index.iter_user_headsets(user)).map(move |headset| {
             let views = &headset.record.views;
             let later_views = &views[views
                 .partition_point(|view| view.applied_at + RECOVERY_WINDOW < change.requested_at)..];
@@ -83,6 +83,7 @@ fn find_affected_users(
         match *operation {
             OperationRecord::Move { can_speak: false, .. } => {}
             OperationRecord::Move { from, to, .. } => channels.extend([from, to]),
+            OperationRecord::SetMember { channel, .. } => _ = channels.insert(channel),
             OperationRecord::SetMuted { user, .. } => {
                 channels.extend(model.iter_spans_at(user, revision).filter_map(|span| {
                     match span.right {

@@ -92,10 +92,10 @@ pub(super) fn build_report(index: &HistoryIndex, totals: Totals) -> Report {
 fn find_invalid_reasons(index: &HistoryIndex, report: &Report) -> Vec<String> {
     let mut reasons = index.history.errors.clone();
     let (record_count, online_count) =
-        (index.headsets.len(), index.history.population.online_count);
+        (index.iter_headsets().count(), index.history.population.count_headsets());
     if record_count != online_count {
         reasons.push(format!(
-            "the history has records of {record_count} of {online_count} online users"
+            "the history has records of {record_count} of {online_count} online headsets"
         ));
     }
     for GroupReport { name, requested_talkers, achieved_talkers, .. } in &report.groups {

@@ -122,7 +122,9 @@ pub(super) struct Partition {
 pub(super) struct HistoryIndex<'a> {
     pub history: &'a History,
     pub model: RoutingModel,
+    /// Each user's first headset, which is the one that talks.
     pub headsets: FxHashMap<UserId, IndexedHeadset<'a>>,
+    pub second_headsets: FxHashMap<UserId, IndexedHeadset<'a>>,
     pub channels: FxHashMap<ChannelId, IndexedChannel>,
     /// In event order.
     pub site_faults: Vec<SiteFault>,
@@ -132,19 +134,25 @@ pub(super) struct HistoryIndex<'a> {
 impl<'a> HistoryIndex<'a> {
     pub fn new(history: &'a History) -> Self {
         let population = &history.population;
-        let records: FxHashMap<_, _> =
-            history.headsets.iter().map(|record| (record.user, record)).collect();
-        let headsets = population
-            .users
+        let records: FxHashMap<_, _> = history
+            .headsets
             .iter()
-            .filter_map(|spec| Some((spec.id, IndexedHeadset::new(spec, records.get(&spec.id)?))));
+            .map(|record| ((record.user, record.is_second), record))
+            .collect();
+        let [headsets, second_headsets] = [false, true].map(|is_second| {
+            let index_headset = |spec: &'a UserSpec| {
+                Some((spec.id, IndexedHeadset::new(spec, records.get(&(spec.id, is_second))?)))
+            };
+            population.users.iter().filter_map(index_headset).collect()
+        });
         let channels = population.channels.iter().map(|spec| {
             (spec.id, IndexedChannel { group_index: spec.group_index, bursts: Vec::new() })
         });
         let mut index = Self {
             history,
             model: RoutingModel::new(history),
-            headsets: headsets.collect(),
+            headsets,
+            second_headsets,
             channels: channels.collect(),
             site_faults: Vec::new(),
             partitions: Vec::new(),
@@ -152,6 +160,14 @@ impl<'a> HistoryIndex<'a> {
         index.add_bursts();
         index.add_faults();
         index
+    }
+
+    pub fn iter_headsets(&self) -> impl Iterator<Item = &IndexedHeadset<'a>> {
+        self.headsets.values().chain(self.second_headsets.values())
+    }
+
+    pub fn iter_user_headsets(&self, user: UserId) -> impl Iterator<Item = &IndexedHeadset<'a>> {
+        self.headsets.get(&user).into_iter().chain(self.second_headsets.get(&user))
     }
 
     /// Records, for `IndexedHeadset::is_played_by_anyone`, each frame that `listener` played.

@@ -25,7 +25,7 @@ const MIN_LISTENERS_PER_THREAD: usize = 200;
 /// Checks each promise, and measures the run.
 pub fn analyze(history: &History) -> Report {
     let index = HistoryIndex::new(history);
-    let mut listeners: Vec<&IndexedHeadset> = index.headsets.values().collect();
+    let mut listeners: Vec<&IndexedHeadset> = index.iter_headsets().collect();
     listeners.sort_by_key(|listener| listener.spec.id);
     map_chunks(&listeners, |chunk| {
         chunk.iter().for_each(|listener| index.mark_played_frames(listener))

@@ -105,6 +105,14 @@ impl RoutingModel {
                     list_member_rights(to, can_speak)
                         .for_each(|right| self.begin_span(user, right, acknowledgement));
                 }
+                OperationRecord::SetMember { user, channel, is_member: true } => {
+                    list_member_rights(channel, true)
+                        .for_each(|right| self.begin_span(user, right, acknowledgement))
+                }
+                OperationRecord::SetMember { user, channel, is_member: false } => {
+                    list_member_rights(channel, true)
+                        .for_each(|right| self.end_span(user, right, change))
+                }
                 OperationRecord::SetMuted { user, muted: true } => {
                     self.end_span(user, Right::Unmuted, change)
                 }

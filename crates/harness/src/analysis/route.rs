@@ -10,8 +10,9 @@ use super::checkers::playout::{PlayedFrame, check_playout};
 use super::index::{FAULT_WINDOW_EXTENSION, FrameKey, HistoryIndex, IndexedHeadset, SiteFault};
 use super::model::Right;
 use super::statistics::Violations;
+use crate::history::DeviceKind;
 use crate::report::{CROSS_SITE_DEADLINE_MS, MissCause, ON_SITE_DEADLINE_MS};
-use crate::time::{HarnessTime, Interval};
+use crate::time::{FRAME, HarnessTime, Interval};
 
 /// A miss this soon after a start, a roam or a new route is attributed to it.
 pub(super) const RECOVERY_WINDOW: Duration = Duration::from_secs(1);
@@ -96,6 +97,16 @@ impl Route<'_> {
 
     pub fn iter_roams(&self) -> impl Iterator<Item = Interval> {
         self.talker.record.roams.iter().chain(&self.listener.record.roams).copied()
+    }
+
+    /// Returns the intervals in which a complete frame meets a failed device at either end.
+    pub fn iter_device_failures(&self) -> impl Iterator<Item = Interval> {
+        let inputs = [DeviceKind::Microphone, DeviceKind::TalkButton].into_iter();
+        let outputs = self.listener.record.iter_device_failures(DeviceKind::Earpiece);
+        let transit_time = self.get_deadline() - FRAME;
+        inputs.flat_map(|device| self.talker.record.iter_device_failures(device)).chain(
+            outputs.map(move |interval| Interval::new(interval.start - transit_time, interval.end)),
+        )
     }
 
     /// Returns the intervals in which a partition drops the talker's packets to the listener.

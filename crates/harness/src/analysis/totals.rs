@@ -63,7 +63,11 @@ impl Totals {
         let routes = build_routes(index, listener, &mut self.violations);
         let mut listener_counts = PairCounts::default();
         for route in &routes {
-            let outages: Vec<_> = route.iter_roams().chain(route.iter_partitions(index)).collect();
+            let outages: Vec<_> = route
+                .iter_roams()
+                .chain(route.iter_partitions(index))
+                .chain(route.iter_device_failures())
+                .collect();
             let mut runs = [Gaps::default(), Gaps::default()];
             for range in &route.pairs {
                 let counts = self.add_pairs(index, route, range, &outages, &mut runs);

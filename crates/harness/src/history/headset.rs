@@ -9,11 +9,16 @@ use crate::time::{FRAME_US, HarnessTime, Interval};
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct HeadsetRecord {
     pub user: UserId,
+    /// A user's second headset, which only listens.
+    #[serde(default)]
+    pub is_second: bool,
     pub is_decoding: bool,
     /// The intervals in which the headset was switched off.
     pub power_offs: Vec<Interval>,
     /// The intervals in which a roam made the link dead.
     pub roams: Vec<Interval>,
+    #[serde(default)]
+    pub device_failures: Vec<DeviceFailure>,
     pub views: Vec<ViewRecord>,
     #[serde(rename = "spurts")]
     pub bursts: Vec<BurstRecord>,
@@ -27,6 +32,27 @@ pub struct HeadsetRecord {
     /// The mixer's output at 48 kHz, if this listener was chosen for a WAV file.
     #[serde(skip)]
     pub audio: Option<Vec<i16>>,
+}
+
+impl HeadsetRecord {
+    pub fn iter_device_failures(&self, device: DeviceKind) -> impl Iterator<Item = Interval> {
+        let failures = self.device_failures.iter().filter(move |failure| failure.device == device);
+        failures.map(|failure| failure.interval)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DeviceKind {
+    Microphone,
+    Earpiece,
+    TalkButton,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeviceFailure {
+    pub device: DeviceKind,
+    pub interval: Interval,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -13,7 +13,8 @@ use serde::{Deserialize, Serialize};
 
 pub use files::{FORMAT_VERSION, HistoryError};
 pub use headset::{
-    BurstRecord, CaptureRun, FrameStamp, HeadsetRecord, PlayRun, Tone, ToneWindow, ViewRecord,
+    BurstRecord, CaptureRun, DeviceFailure, DeviceKind, FrameStamp, HeadsetRecord, PlayRun, Tone,
+    ToneWindow, ViewRecord,
 };
 pub use merge::LoadRecord;
 
@@ -81,14 +82,30 @@ impl History {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "operation", rename_all = "snake_case")]
 pub enum OperationRecord {
-    Move { user: UserId, from: ChannelId, to: ChannelId, can_speak: bool },
-    SetMuted { user: UserId, muted: bool },
+    Move {
+        user: UserId,
+        from: ChannelId,
+        to: ChannelId,
+        can_speak: bool,
+    },
+    SetMuted {
+        user: UserId,
+        muted: bool,
+    },
+    /// Joins with a speak right, or leaves.
+    SetMember {
+        user: UserId,
+        channel: ChannelId,
+        is_member: bool,
+    },
 }
 
 impl OperationRecord {
     pub fn get_user(self) -> UserId {
         match self {
-            Self::Move { user, .. } | Self::SetMuted { user, .. } => user,
+            Self::Move { user, .. }
+            | Self::SetMuted { user, .. }
+            | Self::SetMember { user, .. } => user,
         }
     }
 }

@@ -11,11 +11,11 @@ use serde::{Deserialize, Serialize};
 pub use setup::ResolveIdsError;
 
 use crate::network::{Endpoint, EndpointKind};
-use crate::random::{SeededRng, create_rng};
+use crate::random::{SeededRng, create_rng, is_in_share};
 use crate::scenario::{AccessPointConfig, ChannelGroup, NodeRole, Scenario, apportion_by_zipf};
 
-/// The id of each online user's only headset.
-pub const HEADSET_ID: HeadsetId = HeadsetId(1);
+/// The ids of a user's first and second headset.
+pub const HEADSET_IDS: [HeadsetId; 2] = [HeadsetId(1), HeadsetId(2)];
 
 /// The state before any event. Ids are those of an empty cluster until `resolve_ids` is called.
 /// An executor may replace `site_names` and `nodes` with those of an existing cluster.
@@ -27,6 +27,9 @@ pub struct Population {
     /// The first `online_count` users are online.
     pub users: Vec<UserSpec>,
     pub online_count: usize,
+    /// The user index of each headset from index `online_count` on. Earlier headsets have their user's index.
+    #[serde(default)]
+    pub second_headset_users: Vec<usize>,
     /// By group, then largest first.
     pub channels: Vec<ChannelSpec>,
 }
@@ -91,6 +94,16 @@ impl Population {
                 })
                 .collect(),
             online_count: config.online_users,
+            second_headset_users: (0..config.online_users)
+                .filter(|&index| {
+                    is_in_share(
+                        scenario.seed,
+                        "second headset",
+                        index,
+                        config.second_headset_percent,
+                    )
+                })
+                .collect(),
             channels: Vec::new(),
         };
         if let Some(config) = scenario.network.access_points {
@@ -104,6 +117,16 @@ impl Population {
             );
         }
         population
+    }
+
+    pub fn count_headsets(&self) -> usize {
+        self.online_count + self.second_headset_users.len()
+    }
+
+    pub fn get_user_index(&self, headset_index: usize) -> usize {
+        headset_index
+            .checked_sub(self.online_count)
+            .map_or(headset_index, |index| self.second_headset_users[index])
     }
 
     pub fn get_node_endpoint(&self, node_index: usize) -> Endpoint {

@@ -3,7 +3,7 @@
 use quayvox_routing::operation::{AddChannel, AddHeadset, AddUser};
 use quayvox_routing::{Change, ChannelId, Operation, UserId};
 
-use super::{HEADSET_ID, Population};
+use super::{HEADSET_IDS, Population};
 
 const OPERATIONS_PER_CHANGE: usize = 5000;
 
@@ -20,7 +20,14 @@ impl Population {
         for user in &self.users {
             let site = Some(get_site_name(user.site));
             operations.push(AddUser { name: user.name.clone(), site, ..AddUser::default() }.into());
-            operations.push(AddHeadset { user: user.name.clone(), headset: HEADSET_ID.0 }.into());
+            operations
+                .push(AddHeadset { user: user.name.clone(), headset: HEADSET_IDS[0].0 }.into());
+        }
+        for &index in &self.second_headset_users {
+            operations.push(
+                AddHeadset { user: self.users[index].name.clone(), headset: HEADSET_IDS[1].0 }
+                    .into(),
+            );
         }
         for channel in &self.channels {
             let (name, site) = (channel.name.clone(), channel.site.map(get_site_name));

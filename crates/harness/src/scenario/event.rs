@@ -78,6 +78,12 @@ pub enum EventAction {
     MuteUsers(UserEvent),
     RestartHeadsets(UserEvent),
     RoamHeadsets(UserEvent),
+    /// A microphone, an earpiece or a talk button stops working.
+    FailDevices(UserEvent),
+    /// One change in which `count` offline users join a channel of the first group, or leave it again.
+    ApplyBatch {
+        count: usize,
+    },
     SetNetwork {
         link: LinkKind,
         site: Option<usize>,

@@ -4,13 +4,16 @@ use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ChannelGroup, ClusterConfig, ControlTarget, DiskMode, Event, EventAction, LinkConfig, LinkKind,
-    LinkOverride, NetworkConfig, PeerClass, PopulationConfig, Scenario, UserEvent,
+    AccessCategory, AccessPointConfig, CellularConfig, ChannelGroup, ClusterConfig, ControlTarget,
+    DiskMode, Event, EventAction, LinkConfig, LinkKind, LinkOverride, NetworkConfig, PeerClass,
+    PopulationConfig, Scenario, UserEvent,
 };
 use crate::random::{SeededRng, create_rng};
 
 /// One small scenario in this many also damages a majority of the control disks.
 const DAMAGED_MAJORITY_PERIOD: u64 = 8;
+
+const MAX_BATCH_SIZE: usize = 6500;
 
 /// The `[random_faults]` table.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -92,16 +95,27 @@ pub fn generate_small_scenario(seed: u64) -> Scenario {
             control_nodes: choose_one(rng, [3, 3, 5]),
         },
         population: PopulationConfig {
-            enrolled_users: user_count,
+            enrolled_users: user_count + choose_one(rng, [0, 40]),
             online_users: user_count,
+            second_headset_percent: choose_one(rng, [0.0, 25.0]),
             site_skew: 0.0,
             clock_drift_ppm: 150.0,
             clock_drift_extremes: rng.random(),
             device_delay_ms: super::get_default_device_delay_ms(),
             mix_tick_ms: choose_one(rng, [2.5, 5.0, 10.0]),
         },
-        channel_groups: vec![build_group("team", 2, 1.5), build_group("dispatch", 1, 0.5)],
-        network: NetworkConfig { wifi, wan, ..NetworkConfig::default() },
+        channel_groups: vec![
+            ChannelGroup { safety_critical: rng.random(), ..build_group("team", 2, 1.5) },
+            ChannelGroup { priority: rng.random_ratio(1, 3), ..build_group("dispatch", 1, 0.5) },
+        ],
+        network: NetworkConfig {
+            wifi,
+            wan,
+            access_points: rng.random_ratio(1, 3).then(|| draw_access_points(rng)),
+            cellular: rng
+                .random_ratio(1, 4)
+                .then_some(CellularConfig { headset_percent: 50.0, link: wan }),
+        },
         repair: Default::default(),
         random_faults: Some(RandomFaults {
             mean_gap_s: choose_one(rng, [0.3, 0.7, 1.5]),
@@ -189,7 +203,9 @@ impl FaultGenerator<'_> {
             over_s: for_s / 2.0,
             for_s: for_s / 2.0,
         };
-        match rng.random_range(0..if self.config.simulator_actions { 22 } else { 18 }) {
+        let (network, population) = (self.scenario.network, self.scenario.population);
+        let offline_count = population.enrolled_users - population.online_users;
+        match rng.random_range(0..if self.config.simulator_actions { 30 } else { 26 }) {
             0 => match self.scenario.channel_groups.iter().find(|group| group.channel_count > 1) {
                 Some(group) => MoveUsers {
                     group: group.name.clone(),
@@ -223,11 +239,43 @@ impl FaultGenerator<'_> {
                 RollingRestart { role: None, over_s: for_s, for_s: turn_s / 2.0 }
             }
             18 => {
+                let period_ms = choose_one(rng, [10.0, 40.0, 300.0]);
+                SlowRelay {
+                    site,
+                    for_s,
+                    pause_ms: period_ms * choose_one(rng, [0.5, 0.9]),
+                    period_ms,
+                }
+            }
+            19 => FailDevices(users),
+            20 => SplitSite { site, for_s },
+            21 if cluster.sites > 1 => {
+                let other_site = (site + rng.random_range(1..cluster.sites)) % cluster.sites;
+                PartitionSites { site, other_site, for_s }
+            }
+            22 if cluster.sites > 1 => {
+                let capacity_mbit_s = Some(choose_one(rng, [0.1, 0.5, 2.0]));
+                let queue_ms = choose_one(rng, [None, Some(500.0)]);
+                let keys = LinkOverride { capacity_mbit_s, queue_ms, ..LinkOverride::default() };
+                SetNetwork { link: LinkKind::Wan, site: optional_site, for_s, keys }
+            }
+            23 if network.access_points.is_some() => FloodAccessPoints { site, count, for_s },
+            24 if network.cellular.is_some() => SetNetwork {
+                link: LinkKind::Cellular,
+                site: optional_site,
+                for_s,
+                keys: draw_link_override(rng),
+            },
+            25 if offline_count > 0 => {
+                ApplyBatch { count: rng.random_range(1..=offline_count.min(MAX_BATCH_SIZE)) }
+            }
+            21..=25 => self.draw_action(for_s),
+            26 => {
                 let delay_ms = choose_one(rng, [50.0, 400.0, 2000.0]);
                 SlowDisk { site: optional_site, count, for_s, delay_ms }
             }
-            19 => FullDisk { site: optional_site, count, for_s },
-            20 => TornWrite { site: optional_site, count, for_s },
+            27 => FullDisk { site: optional_site, count, for_s },
+            28 => TornWrite { site: optional_site, count, for_s },
             _ => {
                 let step_s = choose_one(rng, [-86_400.0, -5.0, 5.0, 86_400.0]);
                 StepWallClock { site: optional_site, count, step_s }
@@ -247,6 +295,22 @@ impl FaultGenerator<'_> {
         let targets = [ControlTarget::Leader, ControlTarget::Follower, ControlTarget::LastStarted];
         let first = choose_one(&mut self.rng, targets);
         EventAction::KillControl { count, for_s: Some(for_s), disk, first }
+    }
+}
+
+fn draw_access_points(rng: &mut SeededRng) -> AccessPointConfig {
+    AccessPointConfig {
+        headsets_per_access_point: choose_one(rng, [3.0, 10.0]),
+        size_skew: 0.0,
+        mcs: choose_one(rng, [[3, 3], [0, 7]]),
+        access_category: choose_one(rng, [AccessCategory::Voice, AccessCategory::Video]),
+        frame_error_percent: 10.0,
+        ampdu: rng.random(),
+        bulk_upload_percent: choose_one(rng, [0.0, 0.0, 50.0]),
+        hidden_groups: choose_one(rng, [1, 1, 2]),
+        weak_headset_percent: choose_one(rng, [0.0, 20.0]),
+        power_save_timeout_ms: choose_one(rng, [0.0, 0.0, 100.0]),
+        dtim_period: 2,
     }
 }
 

@@ -70,6 +70,9 @@ pub struct ClusterConfig {
 pub struct PopulationConfig {
     pub enrolled_users: usize,
     pub online_users: usize,
+    /// Online users who also have a second headset, which only listens.
+    #[serde(default)]
+    pub second_headset_percent: f64,
     #[serde(default)]
     pub site_skew: f64,
     #[serde(default)]

@@ -138,6 +138,11 @@ impl Scenario {
         let enrolled_count = population.enrolled_users;
         section.check_range("enrolled_users", enrolled_count, 2..=MAX_USERS)?;
         section.check_range("online_users", population.online_users, 2..=enrolled_count)?;
+        section.check_range(
+            "second_headset_percent",
+            population.second_headset_percent,
+            0.0..=100.0,
+        )?;
         section.check_range("site_skew", population.site_skew, 0.0..=MAX_SKEW)?;
         section.check_range(
             "clock_drift_ppm",
@@ -198,10 +203,23 @@ impl Scenario {
                 section.check_range("batch_size", batch_size, 1..=10_000)?;
                 return section.check_seconds("over_s", over_s);
             }
-            MuteUsers(users) | RestartHeadsets(users) | RoamHeadsets(users) => {
+            MuteUsers(users)
+            | RestartHeadsets(users)
+            | RoamHeadsets(users)
+            | FailDevices(users) => {
                 section.check_range("count", users.count, 0..=max_count)?;
                 section.check_seconds("over_s", users.over_s)?;
                 (None, Some(users.for_s))
+            }
+            ApplyBatch { count } => {
+                let offline_count = self.population.enrolled_users - self.population.online_users;
+                let requirement = format!("in 1..={offline_count}, the number of offline users");
+                return section.require(
+                    (1..=offline_count).contains(&count),
+                    "count",
+                    &requirement,
+                    count,
+                );
             }
             SetNetwork { link, site, for_s, keys } => {
                 let is_present = link != LinkKind::Cellular || self.network.cellular.is_some();

@@ -6,6 +6,7 @@ use std::time::Duration;
 use quayvox_routing::{Change, ChannelId};
 use serde::{Deserialize, Serialize};
 
+use crate::history::DeviceKind;
 use crate::network::NetworkConditions;
 use crate::scenario::DiskMode;
 use crate::time::HarnessTime;
@@ -18,9 +19,9 @@ pub enum Action {
     EndMeasurement,
     /// The last action: frames in flight have been played, and changes have their results.
     Finish,
-    /// `user_index` is an index into `Population::users`.
+    /// A user's first headset has the user's index.
     Headset {
-        user_index: usize,
+        headset_index: usize,
         command: HeadsetCommand,
     },
     /// `node_index` is an index into `Population::nodes`.
@@ -46,6 +47,8 @@ pub enum HeadsetCommand {
     PowerOn,
     /// The executor calls `WirelessNetwork::start_roam`, and gives the headset a new source address.
     Roam { until: HarnessTime },
+    /// The agent does all of it.
+    FailDevice { device: DeviceKind, until: HarnessTime },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

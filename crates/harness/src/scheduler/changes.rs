@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use quayvox_routing::{Change, Operation};
 
+use super::roster::OfflineStatus;
 use super::{Action, ChangeOutcome, ChangeRequest, ScenarioScheduler, Task};
 use crate::history::{ChangeRecord, OperationRecord};
 use crate::population::{Member, Population};
@@ -18,6 +19,7 @@ pub(super) enum PendingOperation {
     Move { member: Member, from: usize, to: usize },
     Mute { user_index: usize, until: HarnessTime },
     Unmute { user_index: usize },
+    SetOfflineMember { user_index: usize, channel_index: usize, is_member: bool },
 }
 
 impl PendingOperation {
@@ -33,6 +35,15 @@ impl PendingOperation {
                     OperationRecord::Move { user, from: from.id, to: to.id, can_speak },
                 )
             }
+            Self::SetOfflineMember { channel_index, is_member, .. } => {
+                let channel = &population.channels[channel_index];
+                let operation = if is_member {
+                    Operation::join_channel(name, &channel.name, false)
+                } else {
+                    Operation::leave_channel(name, &channel.name)
+                };
+                (operation, OperationRecord::SetMember { user, channel: channel.id, is_member })
+            }
             Self::Mute { .. } => {
                 (Operation::mute_user(name), OperationRecord::SetMuted { user, muted: true })
             }
@@ -45,7 +56,9 @@ impl PendingOperation {
     fn get_user_index(self) -> usize {
         match self {
             Self::Move { member, .. } => member.user_index,
-            Self::Mute { user_index, .. } | Self::Unmute { user_index } => user_index,
+            Self::Mute { user_index, .. }
+            | Self::Unmute { user_index }
+            | Self::SetOfflineMember { user_index, .. } => user_index,
         }
     }
 }
@@ -106,6 +119,15 @@ impl ScenarioScheduler {
         let is_applied = self.history.changes[change_index].get_acknowledgement().is_some();
         for operation in self.pending_changes.remove(&change_index).unwrap_or_default() {
             let user_index = operation.get_user_index();
+            if let PendingOperation::SetOfflineMember { is_member, .. } = operation {
+                self.roster.offline_users[user_index - self.roster.users.len()] =
+                    if is_member == is_applied {
+                        OfflineStatus::Member
+                    } else {
+                        OfflineStatus::Unassigned
+                    };
+                continue;
+            }
             let user = &mut self.roster.users[user_index];
             if is_applied {
                 user.ready_at = user.ready_at.max(now + REACTION_TIME);
@@ -118,6 +140,7 @@ impl ScenarioScheduler {
                         self.cancel_burst(now, user_index);
                     }
                 }
+                (PendingOperation::SetOfflineMember { .. }, _) => {}
                 (PendingOperation::Move { .. }, false) => user.has_pending_move = false,
                 (PendingOperation::Mute { until, .. }, true) => {
                     user.is_muted = true;

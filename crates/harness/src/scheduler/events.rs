@@ -77,6 +77,10 @@ impl ScenarioScheduler {
                 self.plan_users(users, UserTask::Restart { for_s: users.for_s })
             }
             RoamHeadsets(users) => self.plan_users(users, UserTask::Roam { for_s: users.for_s }),
+            FailDevices(users) => {
+                self.plan_users(users, UserTask::FailDevice { for_s: users.for_s })
+            }
+            ApplyBatch { count } => vec![(0.0, Step::User(UserTask::ApplyBatch { count }))],
             SetNetwork { link, site, for_s, keys } => {
                 plan_network(NetworkFault::Override { link, site, keys }, for_s)
             }

@@ -173,7 +173,7 @@ impl ScenarioScheduler {
         }
     }
 
-    fn send_headset_command(&mut self, user_index: usize, command: HeadsetCommand) {
-        self.actions.push_back(Action::Headset { user_index, command });
+    fn send_headset_command(&mut self, headset_index: usize, command: HeadsetCommand) {
+        self.actions.push_back(Action::Headset { headset_index, command });
     }
 }

@@ -13,14 +13,29 @@ pub(super) struct UserStatus {
     /// True from a mute's request until its refusal or its acknowledged unmute.
     pub is_mute_target: bool,
     pub is_muted: bool,
-    pub off_until: HarnessTime,
-    pub roaming_until: HarnessTime,
     /// The user starts no burst earlier; it models the reaction to a cue.
     pub ready_at: HarnessTime,
 }
 
+#[derive(Clone, Default)]
+pub(super) struct HeadsetStatus {
+    pub off_until: HarnessTime,
+    pub roaming_until: HarnessTime,
+    pub device_failed_until: HarnessTime,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum OfflineStatus {
+    Unassigned,
+    Pending,
+    Member,
+}
+
 pub(super) struct Roster {
     pub users: Vec<UserStatus>,
+    pub headsets: Vec<HeadsetStatus>,
+    /// The users that follow `users`.
+    pub offline_users: Vec<OfflineStatus>,
     /// Indexed by channel.
     pub members: Vec<Vec<Member>>,
     /// The channel indexes of each group.
@@ -39,7 +54,16 @@ impl Roster {
             }
         }
         let members = population.channels.iter().map(|channel| channel.members.clone()).collect();
-        Self { users, members, group_channels }
+        Self {
+            users,
+            headsets: vec![HeadsetStatus::default(); population.count_headsets()],
+            offline_users: vec![
+                OfflineStatus::Unassigned;
+                population.users.len() - population.online_count
+            ],
+            members,
+            group_channels,
+        }
     }
 
     pub fn iter_speakers(&self, channel_index: usize) -> impl Iterator<Item = usize> {

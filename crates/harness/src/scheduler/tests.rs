@@ -55,7 +55,7 @@ fn collect_bursts(scenario: &Scenario) -> (History, Vec<Vec<Interval>>) {
     let (history, actions) = run_scheduler(scenario, &[]);
     let mut by_user = vec![Vec::<(usize, Interval)>::new(); history.population.online_count];
     for (now, action) in actions {
-        let Action::Headset { user_index, command } = action else { continue };
+        let Action::Headset { headset_index: user_index, command } = action else { continue };
         let bursts = &mut by_user[user_index];
         match command {
             HeadsetCommand::StartBurst { channel, start, frame_count } => {

@@ -1,11 +1,13 @@
-//! Events that act on users: moves, mutes, restarts and roams.
+//! Events that act on users: moves, mutes, batches, restarts, roams and device failures.
 
 use std::time::Duration;
 
 use rand::RngExt;
 
 use super::changes::PendingOperation;
+use super::roster::{HeadsetStatus, OfflineStatus};
 use super::{Action, HeadsetCommand, ScenarioScheduler, Task};
+use crate::history::DeviceKind;
 use crate::population::Member;
 use crate::time::HarnessTime;
 
@@ -18,6 +20,8 @@ pub(super) enum UserTask {
     Mute { for_s: f64 },
     Restart { for_s: f64 },
     Roam { for_s: f64 },
+    FailDevice { for_s: f64 },
+    ApplyBatch { count: usize },
 }
 
 impl ScenarioScheduler {
@@ -27,17 +31,27 @@ impl ScenarioScheduler {
             UserTask::Move { group_index, user_count } => {
                 let moves: Vec<_> =
                     (0..user_count).map_while(|_| self.choose_move(group_index)).collect();
-                let skipped_count = user_count - moves.len();
-                if !moves.is_empty() {
-                    self.request_change(moves);
-                }
-                return skipped_count;
+                return user_count - self.request_batch(moves);
             }
+            UserTask::ApplyBatch { count } => {
+                let operations = self.build_batch(count);
+                return count - self.request_batch(operations);
+            }
+            UserTask::FailDevice { for_s } => self.fail_device(now, now.add_seconds(for_s)),
             UserTask::Mute { for_s } => self.mute_user(now.add_seconds(for_s)),
             UserTask::Restart { for_s } => self.restart_headset(now, now.add_seconds(for_s)),
             UserTask::Roam { for_s } => self.roam_headset(now, now.add_seconds(for_s)),
         };
         usize::from(target.is_none())
+    }
+
+    /// Returns the number of `operations`.
+    fn request_batch(&mut self, operations: Vec<PendingOperation>) -> usize {
+        let operation_count = operations.len();
+        if operation_count > 0 {
+            self.request_change(operations);
+        }
+        operation_count
     }
 
     /// Returns a random eligible index below `count`.
@@ -95,25 +109,74 @@ impl ScenarioScheduler {
         Some(user_index)
     }
 
+    /// Returns a random eligible headset that is switched on.
+    fn choose_headset(
+        &mut self,
+        now: HarnessTime,
+        is_eligible: impl Fn(&HeadsetStatus) -> bool,
+    ) -> Option<usize> {
+        self.choose_index(self.roster.headsets.len(), |scheduler, index| {
+            let headset = &scheduler.roster.headsets[index];
+            headset.off_until < now && is_eligible(headset)
+        })
+    }
+
     fn restart_headset(&mut self, now: HarnessTime, until: HarnessTime) -> Option<usize> {
-        let user_index =
-            self.choose_user(|scheduler, user| scheduler.roster.users[user].off_until < now)?;
-        let user = &mut self.roster.users[user_index];
-        (user.off_until, user.ready_at) = (until, until + STARTUP_TIME);
-        self.cancel_burst(now, user_index);
-        self.send_headset_command(user_index, HeadsetCommand::PowerOff);
-        let power_on = Action::Headset { user_index, command: HeadsetCommand::PowerOn };
+        let headset_index = self.choose_headset(now, |_| true)?;
+        self.roster.headsets[headset_index].off_until = until;
+        if let Some(user) = self.roster.users.get_mut(headset_index) {
+            user.ready_at = until + STARTUP_TIME;
+            self.cancel_burst(now, headset_index);
+        }
+        self.send_headset_command(headset_index, HeadsetCommand::PowerOff);
+        let power_on = Action::Headset { headset_index, command: HeadsetCommand::PowerOn };
         self.tasks.push(until, Task::Emit(power_on));
-        Some(user_index)
+        Some(headset_index)
     }
 
     fn roam_headset(&mut self, now: HarnessTime, until: HarnessTime) -> Option<usize> {
-        let user_index = self.choose_user(|scheduler, user_index| {
-            let user = &scheduler.roster.users[user_index];
-            user.off_until.max(user.roaming_until) < now
-        })?;
-        self.roster.users[user_index].roaming_until = until;
-        self.send_headset_command(user_index, HeadsetCommand::Roam { until });
-        Some(user_index)
+        let headset_index = self.choose_headset(now, |headset| headset.roaming_until < now)?;
+        self.roster.headsets[headset_index].roaming_until = until;
+        self.send_headset_command(headset_index, HeadsetCommand::Roam { until });
+        Some(headset_index)
+    }
+
+    fn fail_device(&mut self, now: HarnessTime, until: HarnessTime) -> Option<usize> {
+        let headset_index =
+            self.choose_headset(now, |headset| headset.device_failed_until < now)?;
+        self.roster.headsets[headset_index].device_failed_until = until;
+        let devices = [DeviceKind::Microphone, DeviceKind::Earpiece, DeviceKind::TalkButton];
+        let device = devices[self.rng.random_range(0..devices.len())];
+        self.send_headset_command(headset_index, HeadsetCommand::FailDevice { device, until });
+        Some(headset_index)
+    }
+
+    /// Returns an operation for each of the first `count` offline users that has none pending.
+    fn build_batch(&mut self, count: usize) -> Vec<PendingOperation> {
+        let population = &self.history.population;
+        let channels = self.roster.group_channels[0].clone();
+        let mut site_channels = vec![Vec::new(); population.site_names.len()];
+        for (site, indexes) in site_channels.iter_mut().enumerate() {
+            indexes.extend(channels.clone().filter(|&index| {
+                population.channels[index].site.is_none_or(|other| other == site)
+            }));
+            if indexes.is_empty() {
+                indexes.extend(channels.clone());
+            }
+        }
+        let users = (population.online_count..).zip(&mut self.roster.offline_users[..count]);
+        let operations = users.filter(|(_, status)| **status != OfflineStatus::Pending).map(
+            |(user_index, status)| {
+                let candidates = &site_channels[population.users[user_index].site];
+                let is_member =
+                    std::mem::replace(status, OfflineStatus::Pending) == OfflineStatus::Unassigned;
+                PendingOperation::SetOfflineMember {
+                    user_index,
+                    channel_index: candidates[user_index % candidates.len()],
+                    is_member,
+                }
+            },
+        );
+        operations.collect()
     }
 }

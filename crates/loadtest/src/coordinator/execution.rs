@@ -18,8 +18,8 @@ pub struct Executor {
     pub workers: WorkerGroup,
     /// The worker index of each node.
     pub node_workers: Vec<usize>,
-    /// The worker index of each online user.
-    pub user_workers: Vec<usize>,
+    /// The worker index of each headset.
+    pub headset_workers: Vec<usize>,
     pub clients: ApiClients,
     /// Indexed like `Population::nodes`.
     pub node_ids: Vec<NodeId>,
@@ -79,9 +79,9 @@ impl Executor {
 
     fn forward_action(&self, action: Action) {
         let event = match action {
-            Action::Headset { user_index, command } => {
-                let request = Request::Headset { user_index, command };
-                return self.workers.send_request(self.user_workers[user_index], request);
+            Action::Headset { headset_index, command } => {
+                let request = Request::Headset { headset_index, command };
+                return self.workers.send_request(self.headset_workers[headset_index], request);
             }
             Action::Node { node_index, command } => {
                 let request = Request::Node { node_index, command };

@@ -104,11 +104,13 @@ pub async fn coordinate_run(
             user_workers[users].fill(worker_index);
         }
     }
-    workers.distribute_items(headsets, &user_workers, |headsets| Request::StartHeadsets {
+    let headset_workers =
+        Vec::from_iter(headsets.iter().map(|spec| user_workers[spec.agent.user_index]));
+    workers.distribute_items(headsets, &headset_workers, |headsets| Request::StartHeadsets {
         topology: topology.clone(),
         headsets,
     });
-    wait_until_connected(&mut workers, population.online_count).await?;
+    wait_until_connected(&mut workers, population.count_headsets()).await?;
     let clients =
         ApiClients::connect(&config, scenario, &population, &topology, &workers.wan_queues, &clock)
             .await?;
@@ -120,7 +122,8 @@ pub async fn coordinate_run(
     let mut scheduler = ScenarioScheduler::new(scenario, Arc::new(population), clock.get_time());
     let node_ids = topology.nodes.keys().copied().collect();
     let node_workers = placement.node_workers;
-    let mut executor = Executor { clock, workers, node_workers, user_workers, clients, node_ids };
+    let mut executor =
+        Executor { clock, workers, node_workers, headset_workers, clients, node_ids };
     executor.run_scheduler(&mut scheduler).await?;
 
     let mut history = scheduler.into_history();
@@ -158,6 +161,8 @@ fn check_scenario(scenario: &Scenario, options: &LoadtestOptions) -> anyhow::Res
                 | MuteUsers(_)
                 | RestartHeadsets(_)
                 | RoamHeadsets(_)
+                | FailDevices(_)
+                | ApplyBatch { .. }
                 | FloodAccessPoints { .. }
                 | SetNetwork { link: LinkKind::Wifi | LinkKind::Cellular, .. }
         );

@@ -139,7 +139,7 @@ impl Device {
                 let HeadsetSpec { agent, id, site, tls, .. } = &self.spec;
                 let config = agent.build_headset_config(*site, self.topology.clone());
                 let config = HeadsetConfig { headset: *id, ..config };
-                let engine = Headset::new(config, self.agent.draw_engine_seed(), local_time);
+                let engine = self.agent.create_engine(self.time, config);
                 self.stack = Some(HeadsetStack::new(engine, tls, local_time)?);
             }
             (Input::Command(DeviceCommand::Scheduled(command)), _) => self.handle_command(command),
@@ -181,9 +181,14 @@ impl Device {
         let Some(stack) = &mut self.stack else { return };
         let local_time = self.agent.get_local_time(self.time);
         let mut buffer = [0; MAX_DATAGRAM_SIZE];
-        while let Some(transmit) = stack.poll_transmit(local_time, &mut buffer) {
-            let payload = &buffer[..transmit.length];
-            radio.impair_uplink(self.index, self.time, transmit.destination, payload);
+        loop {
+            while let Some(transmit) = stack.poll_transmit(local_time, &mut buffer) {
+                let payload = &buffer[..transmit.length];
+                radio.impair_uplink(self.index, self.time, transmit.destination, payload);
+            }
+            if !self.agent.try_store_state(self.time, &mut stack.engine) {
+                break;
+            }
         }
         self.agent.observe_engine(self.time, &mut stack.engine);
         if let Some(deadline) = stack.poll_timeout() {

@@ -67,7 +67,7 @@ struct DeviceStatus {
 
 pub struct HeadsetPool {
     threads: Vec<CommandThread<ShardCommand>>,
-    /// From a user index to the indexes of a thread and of one of its devices.
+    /// From a headset index to the indexes of a thread and of one of its devices.
     device_indexes: FxHashMap<usize, (usize, usize)>,
     statuses: Vec<Arc<DeviceStatus>>,
 }
@@ -102,7 +102,8 @@ impl HeadsetPool {
         for (spec, thread_index) in specs.into_iter().zip(thread_indexes) {
             let (status, devices) =
                 (Arc::<DeviceStatus>::default(), &mut device_lists[thread_index]);
-            pool.device_indexes.insert(spec.agent.user_index, (thread_index, devices.len()));
+            pool.device_indexes
+                .insert(spec.agent.station.headset_index, (thread_index, devices.len()));
             pool.statuses.push(status.clone());
             devices.push(Device::new(devices.len(), spec, topology.clone(), status));
         }
@@ -121,8 +122,8 @@ impl HeadsetPool {
         Ok(pool)
     }
 
-    pub fn send_command(&self, user_index: usize, command: DeviceCommand) {
-        let (thread_index, index) = self.device_indexes[&user_index];
+    pub fn send_command(&self, headset_index: usize, command: DeviceCommand) {
+        let (thread_index, index) = self.device_indexes[&headset_index];
         self.threads[thread_index].send_command(ShardCommand::Device { index, command });
     }
 

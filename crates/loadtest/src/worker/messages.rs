@@ -44,7 +44,7 @@ pub enum Request {
     },
     Event(RunEvent),
     Headset {
-        user_index: usize,
+        headset_index: usize,
         command: HeadsetCommand,
     },
     Node {

@@ -215,9 +215,9 @@ impl Worker {
                     Some(HeadsetPool::start(environment, &topology, headsets, plan.headset_cpus)?);
             }
             Request::Event(event) => self.handle_event(&event),
-            Request::Headset { user_index, command } => {
+            Request::Headset { headset_index, command } => {
                 let headsets = self.headsets.as_ref().context("no StartHeadsets request came")?;
-                headsets.send_command(user_index, DeviceCommand::Scheduled(command));
+                headsets.send_command(headset_index, DeviceCommand::Scheduled(command));
             }
             Request::Node { node_index, command } => {
                 let (supervisor, _) =

@@ -78,6 +78,9 @@ pub fn check_durability(history: &History, model: &RoutingModel, violations: &mu
 fn get_effect(operation: OperationRecord) -> (Right, bool) {
     match operation {
         OperationRecord::Move { to, .. } => (Right::Listen(to), true),
+        OperationRecord::SetMember { channel, is_member, .. } => {
+            (Right::Listen(channel), is_member)
+        }
         OperationRecord::SetMuted { muted, .. } => (Right::Unmuted, !muted),
     }
 }

@@ -151,7 +151,7 @@ fn invalidates_run_with_harness_failure() {
     let alterations: [(Alteration, &str); 4] = [
         (|history| history.scenario.channel_groups[0].active_talkers = 1.1, "active talkers"),
         (|history| history.timers.record_timer(get_time(0), get_time(1)), "timers were late"),
-        (|history| history.headsets.truncate(3), "3 of 4 online users"),
+        (|history| history.headsets.truncate(3), "3 of 4 online headsets"),
         (|history| history.errors.push("relay exited".into()), "relay exited"),
     ];
     for (alter_history, expected) in alterations {
@@ -219,4 +219,21 @@ fn counts_late_frames_as_played_and_ends_silence_with_them() {
     let event = &report.events[0];
     let lengths = [report.gap_ms, report.silence_ms, event.gap_ms, event.silence_ms];
     assert_eq!(lengths.map(|quantiles| quantiles.unwrap().max), [1000.0, 200.0, 1000.0, 200.0]);
+}
+
+#[test]
+fn omits_only_pairs_that_need_the_failed_device() {
+    use crate::history::{DeviceFailure, DeviceKind};
+    for (user, device, expected_count) in [
+        (TALKER, DeviceKind::Microphone, 100),
+        (TALKER, DeviceKind::TalkButton, 100),
+        (TALKER, DeviceKind::Earpiece, 0),
+        (LOCAL_LISTENER, DeviceKind::Earpiece, 52),
+        (LOCAL_LISTENER, DeviceKind::Microphone, 0),
+    ] {
+        let mut history = build_silent_history();
+        let failure = DeviceFailure { device, interval: get_interval(100..150) };
+        history.get_headset(user).device_failures.push(failure);
+        assert_eq!(analyze(&history).unreachable_pair_count, expected_count, "{device:?}");
+    }
 }

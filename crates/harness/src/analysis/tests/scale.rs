@@ -35,7 +35,7 @@ fn check_pair_counts(name: &str) {
     }
     let (mut pair_count, mut played_count) = (0, 0);
     for (stream, (_, action)) in (0..).zip(actions) {
-        let Action::Headset { user_index, command } = action else { continue };
+        let Action::Headset { headset_index: user_index, command } = action else { continue };
         let HeadsetCommand::StartBurst { channel, start, frame_count } = command else { continue };
         let first_stamp = FrameStamp {
             talker: population.users[user_index].id,

@@ -128,7 +128,7 @@ class Cluster:
 
 
 @contextmanager
-def run_cluster(directory: Path, *options: str) -> Iterator[Cluster]:
-    with run_process(QUAYVOX, "dev", "--data-dir", directory, *options, stdout=subprocess.DEVNULL):
+def run_cluster(directory: Path, *options: str, binary: str = QUAYVOX) -> Iterator[Cluster]:
+    with run_process(binary, "dev", "--data-dir", directory, *options, stdout=subprocess.DEVNULL):
         wait_until((directory / "cluster.json").exists)
         yield Cluster(directory)

@@ -2,7 +2,7 @@
 """Does each routine job of docs/operations.md on a local cluster that carries `peak`.
 
 The exit status is 1 if the run is invalid, breaks a promise, or is less than 99.9% on time.
-QUAYVOX names the binary.
+QUAYVOX names the binary. With --upgrade-from, the only job is the upgrade from an older binary.
 """
 
 import argparse
@@ -53,12 +53,15 @@ class Operator:
         return all(node["health"] == "healthy" for node in nodes)
 
     def start_node(self, name: str) -> None:
+        self.spawn_node(name)
+        wait_until(self.is_healthy)
+
+    def spawn_node(self, name: str) -> None:
         log_path = self.cluster.directory / f"{name}.log"
         with log_path.open("w") as log:
             process = self.processes.enter_context(run_process(*self.commands[name], stderr=log))
         self.process_ids[name] = process.pid
         wait_until(lambda: " started" in log_path.read_text())
-        wait_until(self.is_healthy)
 
     def stop_node(self, name: str, signal_number: int = signal.SIGTERM) -> None:
         with os.fdopen(os.pidfd_open(self.process_ids.pop(name))) as process:
@@ -75,6 +78,30 @@ class Operator:
         self.commands[name] = [QUAYVOX, role, f"--config={directory}/node.toml"]
         self.start_node(name)
         self.cluster.capture_ctl_output("node", "refresh")
+
+    def upgrade_nodes(self) -> Iterator[str]:
+        """Upgrade the control nodes together, then each relay. A change follows each step."""
+        controls = [node["name"] for node in self.cluster.control_nodes]
+        relays = [[name] for name in reversed(self.commands) if name not in controls]
+        for index, names in enumerate([controls, *relays]):
+            for name in names:
+                self.stop_node(name)
+                self.commands[name][0] = QUAYVOX
+            for name in names:
+                self.spawn_node(name)
+            wait_until(self.is_healthy)
+            start_time = time.monotonic()
+            self.cluster.run_ctl("user", "add", f"upgrade-{index}")
+            self.wait_for_relays(self.cluster.run_ctl("mute", f"upgrade-{index}")["version"])
+            delay_s = time.monotonic() - start_time
+            yield f"upgraded {', '.join(names)}; all relays reported a change in {delay_s:.2f} s"
+
+    def wait_for_relays(self, version: int) -> None:
+        def get_oldest_version() -> int:
+            nodes = self.cluster.run_ctl("status")["nodes"]
+            return int(min(node["applied_version"] or 0 for node in nodes))
+
+        wait_until(lambda: get_oldest_version() >= version)
 
     def run_jobs(self) -> Iterator[str]:
         """Yield the name of each job once it is complete."""
@@ -105,7 +132,7 @@ def run_load_test(cluster: Cluster, processes: ExitStack, arguments: argparse.Na
     scenario = cluster.directory / "peak.toml"
     report = arguments.report or cluster.directory / "report.json"
     # A load test cannot impair the links between servers that it did not start.
-    peak = (REPOSITORY / "scenarios/peak.toml").read_text()
+    peak = arguments.scenario.read_text()
     scenario.write_text(re.sub(r"\[network\.wan\][^[]*", "", peak))
     command = [QUAYVOX, "loadtest", str(scenario), f"--cluster={cluster.directory}/cluster.json"]
     command += [f"--report={report}", f"--seed={arguments.seed}"]
@@ -121,7 +148,8 @@ def run_load_test(cluster: Cluster, processes: ExitStack, arguments: argparse.Na
             break
     start_time = time.monotonic()
     time.sleep(LEAD_IN_S)
-    for job in Operator(cluster, processes).run_jobs():
+    operator = Operator(cluster, processes)
+    for job in operator.upgrade_nodes() if arguments.upgrade_from else operator.run_jobs():
         print(f"{time.monotonic() - start_time:5.1f} s: {job}", flush=True)
     if time.monotonic() - start_time > arguments.duration_s:
         raise TimeoutError(f"the jobs outlasted --duration-s={arguments.duration_s}")
@@ -135,11 +163,17 @@ def main() -> int:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--duration-s", type=int, default=60)
     parser.add_argument("--report", type=Path, help="keep the load test's JSON report here")
+    parser.add_argument("--scenario", type=Path, default=REPOSITORY / "scenarios/peak.toml")
+    parser.add_argument("--upgrade-from", metavar="BINARY", help="start the cluster with this one")
     arguments = parser.parse_args()
     os.sched_setaffinity(0, CPUS[: max(1, len(CPUS) // 3)])
     with ExitStack() as processes:
         directory = Path(processes.enter_context(tempfile.TemporaryDirectory()))
-        cluster = processes.enter_context(run_cluster(directory, "--sites=4", "--control-nodes=5"))
+        options = ["--sites=4", "--control-nodes=5"]
+        # The third relay of a site takes its routes from two others, which are upgraded later.
+        options += ["--relays-per-site=3"] if arguments.upgrade_from else []
+        binary = arguments.upgrade_from or QUAYVOX
+        cluster = processes.enter_context(run_cluster(directory, *options, binary=binary))
         report = run_load_test(cluster, processes, arguments)
     is_met = report["on_time_percent"]["all"] >= MIN_ON_TIME_PERCENT
     print(f"{MIN_ON_TIME_PERCENT}% on time: {'met' if is_met else 'missed'}")

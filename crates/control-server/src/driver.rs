@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use arc_swap::ArcSwap;
 use jiff::Timestamp;
-use quayvox_control::{Control, Event, Outcome, RequestId};
+use quayvox_control::{AlertRecorder, Control, Event, Outcome, RequestId};
 use quayvox_node::{Clock, EventLoop, Renewal};
 use quayvox_routing::Topology;
 use tokio::sync::oneshot;
@@ -20,6 +20,7 @@ const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(100);
 
 pub struct Driver {
     control: Control,
+    alerts: AlertRecorder,
     clock: Clock,
     event_loop: EventLoop,
     renewal: Renewal,
@@ -46,6 +47,7 @@ impl Driver {
         let (replies, state) = (HashMap::new(), NodeState { seed_topology, ..Default::default() });
         let mut driver = Self {
             control,
+            alerts: AlertRecorder::new(rand::random()),
             clock,
             event_loop,
             renewal,
@@ -91,7 +93,10 @@ impl Driver {
             Input::Read(reply) => {
                 self.replies.insert(self.control.submit_read(now), reply);
             }
-            Input::PublishAlert(alert) => self.control.publish_alert(alert),
+            Input::AcknowledgeAlert { id, dispatcher_name } => {
+                let time_ms = Timestamp::now().as_millisecond();
+                self.alerts.acknowledge_alert(&mut self.control, time_ms, id, &dispatcher_name);
+            }
             Input::SetArchiveStatus(status) => self.state.archive_status = status,
             Input::ForceRecovery => {
                 self.control.force_recovery(now, crate::backup::get_min_lineage())
@@ -105,10 +110,17 @@ impl Driver {
 
     /// Publishes the state before the responses, so that a handler sees what it was told.
     fn publish_outputs(&mut self) {
-        let responses: Vec<_> = std::iter::from_fn(|| self.control.poll_response()).collect();
+        let mut responses: Vec<_> = std::iter::from_fn(|| self.control.poll_response()).collect();
         while let Some(event) = self.control.poll_event() {
             self.handle_event(event);
         }
+        responses.retain(|response| !self.alerts.handle_response(response.id));
+        self.alerts.synchronize(
+            &mut self.control,
+            self.clock.now(),
+            Timestamp::now().as_millisecond(),
+        );
+        self.state.unlogged_alerts = self.alerts.get_unlogged().clone();
         self.state.status = self.control.get_status();
         self.state.replicated = self.control.get_state().clone();
         self.state.accepts_requests = self.control.is_ready();
@@ -124,6 +136,8 @@ impl Driver {
     fn handle_event(&mut self, event: Event) {
         match event {
             Event::RelayMessage { relay, message } => {
+                let time_ms = Timestamp::now().as_millisecond();
+                self.alerts.handle_relay_message(&mut self.control, time_ms, relay, &message);
                 let snapshot = &self.control.get_state().snapshot;
                 self.state.soft.handle_message(
                     Instant::now(),

@@ -9,7 +9,7 @@ use jiff::Timestamp;
 use quayvox_api::types::{ApiError, ErrorCode};
 use quayvox_control::{MAX_REQUEST_SIZE, Outcome, Refusal, RejectionKind, Request};
 use quayvox_node::Waker;
-use quayvox_protocol::access::Alert;
+use quayvox_protocol::access::AlertId;
 use quayvox_routing::Revision;
 use tokio::sync::{Semaphore, oneshot};
 
@@ -23,7 +23,7 @@ const MAX_ANONYMOUS_READ_COUNT: usize = 256;
 pub enum Input {
     Submit(Box<Request>, oneshot::Sender<Outcome>),
     Read(oneshot::Sender<Outcome>),
-    PublishAlert(Alert),
+    AcknowledgeAlert { id: AlertId, dispatcher_name: String },
     SetArchiveStatus(ArchiveStatus),
     ForceRecovery,
     BeginShutdown,

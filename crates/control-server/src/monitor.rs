@@ -73,7 +73,7 @@ impl Monitor for Server {
 fn collect_gauges(state: &NodeState) -> Vec<Metric> {
     let (status, cluster) = (&state.status, state.build_status());
     let active_alerts =
-        state.soft.alerts.iter().filter(|record| record.alert.acknowledged_by.is_none());
+        state.list_alerts().into_iter().filter(|alert| alert.acknowledged_by.is_none());
     let is_archive_failing = state.archive_status != ArchiveStatus::Healthy;
     let gauges = [
         ("control_ready", "1 if the node accepts changes", f64::from(state.get_health().ready)),

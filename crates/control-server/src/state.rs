@@ -9,7 +9,7 @@ use std::sync::Arc;
 use quayvox_api::types::{Alert, ClusterStatus, Health, NodeHealth, NodeLoad, NodeStatus};
 use quayvox_control::{Refusal, State, Status};
 use quayvox_node::quic::Statistics;
-use quayvox_routing::{Node, NodeId, Revision, Role, SiteId, Topology, UserId};
+use quayvox_routing::{Node, NodeId, Revision, Role, SiteId, Topology};
 
 use self::problems::{collect_problems, is_node_degraded};
 use crate::audit_archive::{ArchiveStatus, OVERDUE_MESSAGE};
@@ -22,6 +22,7 @@ pub struct NodeState {
     pub replicated: State,
     pub status: Status,
     pub soft: SoftState,
+    pub unlogged_alerts: quayvox_control::UnloggedAlerts,
     pub snapshot_cache: SnapshotCache,
     pub transport: Statistics,
     /// From the credentials file; it names the nodes while the disk is empty.
@@ -89,19 +90,9 @@ impl NodeState {
         Health { ready, read_only, recovering: *is_recovering, message }
     }
 
-    /// Oldest first.
+    /// Returns the open and the recently acknowledged alerts, oldest first.
     pub fn list_alerts(&self) -> Vec<Alert> {
-        let alerts = self.soft.alerts.iter().map(|record| Alert {
-            id: record.format_id(),
-            user: UserId(record.alert.id.user),
-            user_name: record.alert.user_name.clone(),
-            site: self.get_site_name(SiteId(record.alert.site)),
-            raised_at: record.raised_at,
-            acknowledged_by: record.alert.acknowledged_by.clone(),
-        });
-        let mut alerts: Vec<_> = alerts.collect();
-        alerts.sort_by_key(|alert| alert.raised_at);
-        alerts
+        crate::routes::alerts::collect_alerts(self, None)
     }
 
     pub fn build_status(&self) -> ClusterStatus {

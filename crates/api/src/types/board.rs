@@ -78,10 +78,24 @@ pub struct Alert {
     pub user_name: String,
     /// Where the headset is.
     pub site: String,
-    /// When the answering node first heard of the alert.
+    /// The sender's current channels, while the alert is open.
+    pub channels: Vec<String>,
+    /// When the button was pressed.
     #[schema(value_type = String, format = DateTime)]
     pub raised_at: Timestamp,
     pub acknowledged_by: Option<String>,
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub acknowledged_at: Option<Timestamp>,
+    /// The audit log has this state. That needs a control majority.
+    pub logged: bool,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct AlertQuery {
+    /// Lists the alerts acknowledged after this time, and all open ones. The default is 10 minutes ago.
+    #[param(value_type = Option<String>, format = DateTime)]
+    pub since: Option<Timestamp>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

@@ -1,20 +1,15 @@
 //! Health, metrics and soft state. None of these endpoints needs a majority.
 
-use std::time::Duration;
-
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use jiff::Timestamp;
 use quayvox_api::types::*;
 use quayvox_node::monitoring::{Monitor, encode_metrics};
-use quayvox_routing::SiteId;
 
 use super::prelude::*;
-use crate::handle::Input;
 use crate::soft_state::HISTORY_DURATION_S;
 
 const DEFAULT_WINDOW_S: i64 = 3600;
-const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_millis(1200);
 
 pub fn build_router() -> ApiRouter {
     ApiRouter::new()
@@ -24,8 +19,6 @@ pub fn build_router() -> ApiRouter {
         .routes(routes!(get_metrics))
         .routes(routes!(get_quality))
         .routes(routes!(stream_board))
-        .routes(routes!(list_alerts))
-        .routes(routes!(acknowledge_alert))
 }
 
 /// Check that the process runs
@@ -78,37 +71,4 @@ async fn get_quality(caller: Caller, Query(query): Query<QualityQuery>) -> JsonR
 async fn stream_board(caller: Caller) -> Response {
     let body = axum::body::Body::from_stream(crate::board::open_stream(caller));
     ([(CONTENT_TYPE, "application/x-ndjson")], body).into_response()
-}
-
-/// List active and recently acknowledged emergency alerts
-#[utoipa::path(get, path = "/v1/alerts", responses((status = OK, body = Vec<Alert>)))]
-async fn list_alerts(caller: Caller) -> Json<Vec<Alert>> {
-    Json(caller.get_state().list_alerts())
-}
-
-/// Acknowledge an alert; returns all alerts once a relay has confirmed it
-#[utoipa::path(post, path = "/v1/alerts/acknowledge", request_body = AlertRequest,
-    responses((status = OK, body = Vec<Alert>)))]
-async fn acknowledge_alert(
-    caller: Dispatcher,
-    Json(AlertRequest { id }): Json<AlertRequest>,
-) -> JsonResult<Vec<Alert>> {
-    let find_alert = |state: &NodeState| {
-        Some(state.soft.alerts.iter().find(|record| record.format_id() == id)?.alert.clone())
-    };
-    let mut alert =
-        find_alert(&caller.get_state()).ok_or_else(|| HttpError::not_found("alert", &id))?;
-    if !caller.may_change_site(SiteId(alert.site)) {
-        let message = format!("alert {id} is outside the sites of {:?}", caller.actor);
-        return Err(HttpError::new(ErrorCode::Forbidden, message));
-    }
-    alert.acknowledged_by.get_or_insert_with(|| caller.permissions.name.clone());
-    let control = &caller.server.control;
-    control.send_input(Input::PublishAlert(alert));
-    let is_confirmed =
-        |state: &NodeState| find_alert(state).is_some_and(|alert| alert.acknowledged_by.is_some());
-    tokio::time::timeout(ACKNOWLEDGEMENT_TIMEOUT, control.wait_until(is_confirmed)).await.map_err(
-        |_| HttpError::new(ErrorCode::Unknown, "no relay confirmed the acknowledgement; try again"),
-    )?;
-    Ok(Json(caller.get_state().list_alerts()))
 }

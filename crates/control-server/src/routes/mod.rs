@@ -1,6 +1,7 @@
 //! The API's endpoints, one module per subject, and its OpenAPI document.
 
 mod access;
+pub mod alerts;
 mod audit;
 mod changes;
 mod credentials;
@@ -54,6 +55,7 @@ struct ApiDocument;
 pub(crate) fn build_router(server: Arc<crate::Server>) -> Router {
     let (router, mut document) = ApiRouter::with_openapi(ApiDocument::openapi())
         .merge(access::build_router())
+        .merge(alerts::build_router())
         .merge(audit::build_router())
         .merge(changes::build_router())
         .merge(credentials::build_router())

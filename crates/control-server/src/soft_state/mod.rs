@@ -1,6 +1,5 @@
 //! What relays report. It is not in the Raft log, so it stays live without a majority.
 
-mod alerts;
 mod quality;
 #[cfg(test)]
 mod tests;
@@ -48,7 +47,6 @@ pub struct SoftState {
     /// An unreachable relay's sessions stay, as the last known location of its headsets.
     sessions: OrdMap<(UserId, HeadsetId, NodeId), Session>,
     topology_revision: Revision,
-    pub alerts: alerts::Alerts,
     pub quality: quality::QualityHistory,
 }
 
@@ -72,7 +70,6 @@ impl SoftState {
                     self.update_session(wall_time, relay, &report, snapshot);
                 }
             }
-            RelayToControl::Alert(alert) => self.alerts.merge_alert(now, wall_time, alert),
             _ => {}
         }
     }
@@ -147,7 +144,6 @@ impl SoftState {
                 |relay| relays.contains_key(&relay) || topology.nodes.contains_key(&relay);
             self.remove_sessions(|session| !is_known(session.relay));
         }
-        self.alerts.remove_expired(now);
     }
 
     /// Returns `None` for an unreachable relay.

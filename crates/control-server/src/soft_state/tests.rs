@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use quayvox_protocol::access::{Alert, AlertId, ListenerStatistics};
+use quayvox_protocol::access::ListenerStatistics;
 use quayvox_protocol::distribution::SessionReports;
 use quayvox_routing::operation::{AddHeadset, AddNode};
 use quayvox_routing::{Lineage, Operation, Snapshot};
@@ -180,18 +180,4 @@ fn statistics_set_link_quality_and_bounded_history() {
     fixture.wall_time += Duration::from_hours(13);
     fixture.send_statistics(2, 1, 1);
     assert_eq!(collect_percentages(&fixture, 2 * HISTORY_DURATION_S), [50.0]);
-}
-
-#[test]
-fn late_repetition_does_not_reactivate_an_acknowledged_alert() {
-    let mut fixture = Fixture::new();
-    let alert = Alert { id: AlertId { user: 1, nonce: 9 }, ..Alert::default() };
-    for acknowledged_by in [None, Some("Mette".into()), None] {
-        fixture.send_message(1, RelayToControl::Alert(Alert { acknowledged_by, ..alert.clone() }));
-    }
-    let alerts = fixture.state.list_alerts();
-    assert_eq!(
-        Vec::from_iter(alerts.iter().map(|alert| alert.acknowledged_by.as_deref())),
-        [Some("Mette")]
-    );
 }

@@ -54,7 +54,7 @@ pub enum AuditCommand {
     },
 }
 
-fn parse_local_time(text: &str) -> Result<Timestamp, ParseTimeError> {
+pub(super) fn parse_local_time(text: &str) -> Result<Timestamp, ParseTimeError> {
     parse_time(text, None)
 }
 

@@ -31,7 +31,11 @@ pub enum StatusCommand {
 pub enum AlertCommand {
     /// List active and recently acknowledged alerts
     #[command(after_help = "Example:\n  quayvox ctl alert list")]
-    List,
+    List {
+        /// Also list the alerts acknowledged after this time; local unless it has a UTC offset
+        #[arg(long, value_name = "TIME", value_parser = super::audit::parse_local_time)]
+        since: Option<quayvox_api::jiff::Timestamp>,
+    },
     /// Acknowledge an alert, which tells its sender and stops its repetition
     #[command(after_help = "Example:\n  quayvox ctl alert acknowledge 12-9f3c41d07be2a655")]
     Acknowledge { id: String },
@@ -48,7 +52,9 @@ pub async fn run_command(command: StatusCommand, context: &Context) -> anyhow::R
             return context.print_response(request, format_quality).await;
         }
         StatusCommand::Watch => return watch_board(context).await,
-        StatusCommand::Alert(AlertCommand::List) => Request::get("/v1/alerts"),
+        StatusCommand::Alert(AlertCommand::List { since }) => {
+            Request::get("/v1/alerts").with_query(&quayvox_api::types::AlertQuery { since })
+        }
         StatusCommand::Alert(AlertCommand::Acknowledge { id }) => {
             Request::post_json("/v1/alerts/acknowledge", &quayvox_api::types::AlertRequest { id })
         }

@@ -1,0 +1,93 @@
+//! Emergency alerts. Neither endpoint needs a majority.
+
+use std::time::Duration;
+
+use jiff::Timestamp;
+use quayvox_api::types::*;
+use quayvox_control::AlertRecord;
+use quayvox_routing::{SiteId, UserId};
+
+use super::prelude::*;
+use crate::handle::Input;
+
+const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_millis(1200);
+const DEFAULT_LIST_WINDOW: Duration = Duration::from_mins(10);
+
+pub fn build_router() -> ApiRouter {
+    ApiRouter::new().routes(routes!(list_alerts)).routes(routes!(acknowledge_alert))
+}
+
+fn collect_records(state: &NodeState, since: Option<Timestamp>) -> Vec<&AlertRecord> {
+    let since = since.unwrap_or_else(|| Timestamp::now() - DEFAULT_LIST_WINDOW);
+    state.unlogged_alerts.collect_records(&state.alerts, since.as_millisecond())
+}
+
+/// Returns the alerts that are open, or were acknowledged after `since`; oldest first.
+pub fn collect_alerts(state: &NodeState, since: Option<Timestamp>) -> Vec<Alert> {
+    let convert_time = |time_ms| Timestamp::from_millisecond(time_ms).unwrap_or_default();
+    let describe_record = |record: &AlertRecord| {
+        let (alert, user) = (&record.alert, UserId(record.alert.id.user));
+        let sender = state.snapshot.users.get(&user).filter(|_| alert.is_open());
+        let channels = sender.into_iter().flat_map(|user| state.snapshot.iter_user_channels(user));
+        let session = state.soft.iter_sessions(user).next().filter(|_| alert.is_open());
+        Alert {
+            id: alert.id.to_string(),
+            user,
+            user_name: alert.user_name.clone(),
+            site: state.get_site_name(session.map_or(SiteId(alert.site), |session| session.site)),
+            channels: channels.map(|channel| channel.name.to_string()).collect(),
+            raised_at: convert_time(record.raised_at_ms),
+            acknowledged_by: alert.acknowledged_by.clone(),
+            acknowledged_at: record.get_acknowledgement_time_ms().map(convert_time),
+            logged: alert.is_logged,
+        }
+    };
+    collect_records(state, since).into_iter().map(describe_record).collect()
+}
+
+/// List open and recently acknowledged emergency alerts
+#[utoipa::path(get, path = "/v1/alerts", params(AlertQuery),
+    responses((status = OK, description = "The alerts, oldest first", body = Vec<Alert>)))]
+async fn list_alerts(caller: Caller, Query(query): Query<AlertQuery>) -> Json<Vec<Alert>> {
+    Json(collect_alerts(&caller.get_state(), query.since))
+}
+
+/// Acknowledge an alert, and its sender's earlier ones
+#[utoipa::path(post, path = "/v1/alerts/acknowledge", request_body = AlertRequest,
+    responses((status = OK, description = "A relay or the audit log has it", body = Vec<Alert>)))]
+async fn acknowledge_alert(
+    caller: Dispatcher,
+    Json(AlertRequest { id }): Json<AlertRequest>,
+) -> JsonResult<Vec<Alert>> {
+    let (state, control) = (caller.get_state(), &caller.server.control);
+    let records = collect_records(&state, None);
+    let index = records.iter().position(|record| record.alert.id.to_string() == id);
+    let index = index.ok_or_else(|| HttpError::not_found("alert", &id))?;
+    let alert = &records[index].alert;
+    let sender = UserId(alert.id.user);
+    let home_site = state.snapshot.users.get(&sender).and_then(|user| user.site);
+    let current_sites = state.soft.iter_sessions(sender).map(|session| session.site);
+    if !current_sites
+        .chain([SiteId(alert.site)])
+        .chain(home_site)
+        .any(|site| caller.may_change_site(site))
+    {
+        let message = format!("{:?} is outside the sites of {:?}", alert.user_name, caller.actor);
+        return Err(HttpError::new(ErrorCode::Forbidden, message));
+    }
+    let ids = records[..=index].iter().map(|record| record.alert.id);
+    let ids: Vec<_> = ids.filter(|id| id.user == sender.0).collect();
+    for &id in &ids {
+        let dispatcher_name = caller.permissions.name.clone();
+        control.send_input(Input::AcknowledgeAlert { id, dispatcher_name });
+    }
+    let is_confirmed = |state: &NodeState| {
+        let mut records =
+            ids.iter().map(|id| state.unlogged_alerts.find_record(&state.alerts, *id));
+        records.all(|record| record.is_some_and(|record| !record.alert.is_open()))
+    };
+    tokio::time::timeout(ACKNOWLEDGEMENT_TIMEOUT, control.wait_until(is_confirmed)).await.map_err(
+        |_| HttpError::new(ErrorCode::Unknown, "no relay confirmed the acknowledgement; try again"),
+    )?;
+    Ok(Json(caller.get_state().list_alerts()))
+}

@@ -4,6 +4,7 @@
 mod config;
 mod devices;
 mod earpiece;
+mod emergencies;
 mod microphone;
 mod recorder;
 #[cfg(test)]
@@ -16,6 +17,7 @@ use rand::RngExt;
 pub use config::AgentConfig;
 use devices::Devices;
 use earpiece::Earpiece;
+use emergencies::EmergencyActions;
 use microphone::Microphone;
 pub(crate) use recorder::Recorder;
 
@@ -32,6 +34,7 @@ pub struct Agent {
     microphone: Microphone,
     earpiece: Earpiece,
     devices: Devices,
+    emergencies: EmergencyActions,
     recorder: Recorder,
     /// The engine's latest write, which survives a restart.
     stored_bytes: Option<Vec<u8>>,
@@ -53,6 +56,7 @@ impl Agent {
             microphone: Microphone::new(drift_ppm),
             earpiece: Earpiece::new(&config),
             devices: Devices::new(),
+            emergencies: EmergencyActions::default(),
             stored_bytes: None,
             recorder: Recorder::new(HeadsetRecord {
                 user: config.user,
@@ -123,6 +127,7 @@ impl Agent {
                 self.recorder.record_power_off(now);
                 self.microphone = Microphone::new(self.drift_ppm);
                 self.earpiece.stop_ticks();
+                self.emergencies.handle_power_off();
             }
             HeadsetCommand::PowerOn => {
                 if let Some(interval) = record.power_offs.last_mut() {
@@ -135,6 +140,10 @@ impl Agent {
                 record.device_failures.push(failure);
                 self.devices.add_failure(failure, &mut self.rng);
             }
+            HeadsetCommand::RaiseEmergency => self.emergencies.queue_press(now),
+            HeadsetCommand::AnswerEmergencies { sender, from } => {
+                self.emergencies.set_response_time(sender, from)
+            }
             HeadsetCommand::Roam { until } => record.roams.push(Interval::new(now, until)),
         }
     }
@@ -146,6 +155,7 @@ impl Agent {
             .microphone
             .get_deadline()
             .min(self.earpiece.get_deadline())
+            .min(self.emergencies.get_deadline())
             .min(self.devices.deadline);
         (deadline < HarnessTime::NEVER).then_some(deadline)
     }
@@ -161,6 +171,12 @@ impl Agent {
                 headset.set_device_faults(
                     self.clock.to_local(deadline),
                     self.devices.detect_faults(deadline),
+                );
+            } else if deadline == self.emergencies.get_deadline() {
+                self.emergencies.run_action(
+                    self.clock.to_local(now),
+                    headset,
+                    &mut record.emergencies,
                 );
             } else if deadline == self.microphone.get_deadline() {
                 self.microphone.capture_frame(self.clock, &self.devices, headset, record);
@@ -186,6 +202,9 @@ impl Agent {
 
     fn record_events(&mut self, time: HarnessTime, headset: &mut Headset) {
         while let Some(event) = headset.poll_event() {
+            if let quayvox_headset::Event::Alert(alert) = &event {
+                self.emergencies.handle_alert(time, alert, &mut self.recorder.record.emergencies);
+            }
             self.recorder.record_event(time, self.input_at - time, self.clock, event);
         }
         self.earpiece.schedule_tick(time, self.clock, headset.get_next_render_time());

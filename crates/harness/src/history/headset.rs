@@ -27,6 +27,8 @@ pub struct HeadsetRecord {
     /// Changes of the primary relay.
     pub failovers: Vec<HarnessTime>,
     pub link_alarms: Vec<HarnessTime>,
+    #[serde(default)]
+    pub emergencies: super::EmergencyRecord,
     pub tone_windows: Vec<ToneWindow>,
     pub timers: TimerStats,
     /// The mixer's output at 48 kHz, if this listener was chosen for a WAV file.

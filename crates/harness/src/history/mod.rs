@@ -1,5 +1,6 @@
 //! The record of a run: what clients sent, were told, applied and played. See `docs/history.md`.
 
+mod emergencies;
 mod files;
 mod headset;
 mod merge;
@@ -11,6 +12,7 @@ use std::time::Duration;
 use quayvox_routing::{ChannelId, Revision, Snapshot, UserId};
 use serde::{Deserialize, Serialize};
 
+pub use emergencies::{AlertEvent, EmergencyRecord};
 pub use files::{FORMAT_VERSION, HistoryError};
 pub use headset::{
     BurstRecord, CaptureRun, DeviceFailure, DeviceKind, FrameStamp, HeadsetRecord, PlayRun, Tone,
@@ -41,6 +43,9 @@ pub struct History {
     pub relay_revisions: Vec<RelayRevision>,
     /// A linearizable read after the run; `None` without a control majority.
     pub final_state: Option<FinalState>,
+    /// The ids of the emergencies whose acknowledgement the audit log has, at the same read.
+    #[serde(default)]
+    pub closed_alerts: Vec<String>,
     pub resources: Resources,
     /// The lateness of the executor's own timers, such as those of delayed packets.
     pub timers: TimerStats,
@@ -64,6 +69,7 @@ impl History {
             headsets: Vec::new(),
             relay_revisions: Vec::new(),
             final_state: None,
+            closed_alerts: Vec::new(),
             resources: Resources::default(),
             timers: TimerStats::default(),
             errors: Vec::new(),

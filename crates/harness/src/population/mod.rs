@@ -12,7 +12,9 @@ pub use setup::ResolveIdsError;
 
 use crate::network::{Endpoint, EndpointKind};
 use crate::random::{SeededRng, create_rng, is_in_share};
-use crate::scenario::{AccessPointConfig, ChannelGroup, NodeRole, Scenario, apportion_by_zipf};
+use crate::scenario::{
+    AccessPointConfig, ChannelGroup, Event, EventAction, NodeRole, Scenario, apportion_by_zipf,
+};
 
 /// The ids of a user's first and second headset.
 pub const HEADSET_IDS: [HeadsetId; 2] = [HeadsetId(1), HeadsetId(2)];
@@ -49,6 +51,9 @@ pub struct UserSpec {
     /// Among the site's access points, of which 0 is the fullest.
     #[serde(default)]
     pub access_point: usize,
+    /// In a scenario with emergencies, each site's first online user.
+    #[serde(default)]
+    pub dispatcher: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -91,6 +96,7 @@ impl Population {
                     name: format!("user-{id}"),
                     site,
                     access_point: 0,
+                    dispatcher: false,
                 })
                 .collect(),
             online_count: config.online_users,
@@ -106,6 +112,12 @@ impl Population {
                 .collect(),
             channels: Vec::new(),
         };
+        let is_emergency = |event: &Event| matches!(event.action, EventAction::RaiseEmergencies(_));
+        if scenario.expand_events().iter().any(is_emergency) {
+            let online_users = &mut population.users[..config.online_users];
+            let sites = online_users.chunk_by_mut(|user, next| user.site == next.site);
+            sites.for_each(|users| users[0].dispatcher = true);
+        }
         if let Some(config) = scenario.network.access_points {
             population.assign_access_points(config);
         }

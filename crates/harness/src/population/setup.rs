@@ -19,7 +19,9 @@ impl Population {
         let mut operations: Vec<Operation> = Vec::new();
         for user in &self.users {
             let site = Some(get_site_name(user.site));
-            operations.push(AddUser { name: user.name.clone(), site, ..AddUser::default() }.into());
+            operations.push(
+                AddUser { name: user.name.clone(), site, dispatcher: user.dispatcher }.into(),
+            );
             operations
                 .push(AddHeadset { user: user.name.clone(), headset: HEADSET_IDS[0].0 }.into());
         }

@@ -125,6 +125,8 @@ pub enum ViolationKind {
     UnrecordedAudio,
     /// Something still failed in the liveness phase.
     Liveness,
+    /// An emergency was lost, ended with no acknowledgement, outlived one, or is not on record.
+    Alert,
 }
 
 /// Why a pair was not on time; the first that applies.

@@ -80,6 +80,8 @@ pub enum EventAction {
     RoamHeadsets(UserEvent),
     /// A microphone, an earpiece or a talk button stops working.
     FailDevices(UserEvent),
+    /// A dispatcher acknowledges each emergency `for_s` after its press.
+    RaiseEmergencies(UserEvent),
     /// One change in which `count` offline users join a channel of the first group, or leave it again.
     ApplyBatch {
         count: usize,

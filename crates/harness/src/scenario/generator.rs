@@ -70,7 +70,7 @@ pub fn generate_small_scenario(seed: u64) -> Scenario {
         duplicate_percent: choose_one(rng, [0.1, 5.0]),
         ..LinkConfig::default()
     };
-    let routing_changes = [
+    let user_actions = [
         EventAction::MoveUsers {
             group: "team".into(),
             count: rng.random_range(5..40),
@@ -81,6 +81,11 @@ pub fn generate_small_scenario(seed: u64) -> Scenario {
             count: rng.random_range(2..10),
             over_s: fault_phase_s,
             for_s: choose_one(rng, [0.0, 0.05, 0.5]),
+        }),
+        EventAction::RaiseEmergencies(UserEvent {
+            count: rng.random_range(1..6),
+            over_s: fault_phase_s,
+            for_s: choose_one(rng, [0.0, 0.5, 3.0]),
         }),
     ];
     let mut scenario = Scenario {
@@ -123,9 +128,7 @@ pub fn generate_small_scenario(seed: u64) -> Scenario {
             recovery_s,
             simulator_actions: true,
         }),
-        events: routing_changes
-            .map(|action| Event { at_s: 0.0, repeat_every_s: None, action })
-            .into(),
+        events: user_actions.map(|action| Event { at_s: 0.0, repeat_every_s: None, action }).into(),
     };
     // Explicit events can be printed, and deleted one by one to minimize a failure.
     scenario.events = scenario.expand_events();

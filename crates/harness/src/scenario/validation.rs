@@ -206,6 +206,7 @@ impl Scenario {
             MuteUsers(users)
             | RestartHeadsets(users)
             | RoamHeadsets(users)
+            | RaiseEmergencies(users)
             | FailDevices(users) => {
                 section.check_range("count", users.count, 0..=max_count)?;
                 section.check_seconds("over_s", users.over_s)?;

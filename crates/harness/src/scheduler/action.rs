@@ -49,6 +49,10 @@ pub enum HeadsetCommand {
     Roam { until: HarnessTime },
     /// The agent does all of it.
     FailDevice { device: DeviceKind, until: HarnessTime },
+    /// The wearer presses the emergency button.
+    RaiseEmergency,
+    /// The wearer acknowledges each alert of `sender` that sounds at `from` or later.
+    AnswerEmergencies { sender: quayvox_routing::UserId, from: HarnessTime },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -77,6 +77,9 @@ impl ScenarioScheduler {
                 self.plan_users(users, UserTask::Restart { for_s: users.for_s })
             }
             RoamHeadsets(users) => self.plan_users(users, UserTask::Roam { for_s: users.for_s }),
+            RaiseEmergencies(users) => {
+                self.plan_users(users, UserTask::RaiseEmergency { for_s: users.for_s })
+            }
             FailDevices(users) => {
                 self.plan_users(users, UserTask::FailDevice { for_s: users.for_s })
             }

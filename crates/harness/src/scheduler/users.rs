@@ -21,6 +21,7 @@ pub(super) enum UserTask {
     Restart { for_s: f64 },
     Roam { for_s: f64 },
     FailDevice { for_s: f64 },
+    RaiseEmergency { for_s: f64 },
     ApplyBatch { count: usize },
 }
 
@@ -38,6 +39,7 @@ impl ScenarioScheduler {
                 return count - self.request_batch(operations);
             }
             UserTask::FailDevice { for_s } => self.fail_device(now, now.add_seconds(for_s)),
+            UserTask::RaiseEmergency { for_s } => self.raise_emergency(now, now.add_seconds(for_s)),
             UserTask::Mute { for_s } => self.mute_user(now.add_seconds(for_s)),
             UserTask::Restart { for_s } => self.restart_headset(now, now.add_seconds(for_s)),
             UserTask::Roam { for_s } => self.roam_headset(now, now.add_seconds(for_s)),
@@ -139,6 +141,19 @@ impl ScenarioScheduler {
         self.roster.headsets[headset_index].roaming_until = until;
         self.send_headset_command(headset_index, HeadsetCommand::Roam { until });
         Some(headset_index)
+    }
+
+    fn raise_emergency(&mut self, now: HarnessTime, answer_time: HarnessTime) -> Option<usize> {
+        let user_index =
+            self.choose_user(|scheduler, index| scheduler.roster.headsets[index].off_until < now)?;
+        let users = &self.history.population.users;
+        let sender = &users[user_index];
+        let dispatcher_index =
+            users.iter().position(|user| user.dispatcher && user.site == sender.site)?;
+        let answer = HeadsetCommand::AnswerEmergencies { sender: sender.id, from: answer_time };
+        self.send_headset_command(dispatcher_index, answer);
+        self.send_headset_command(user_index, HeadsetCommand::RaiseEmergency);
+        Some(user_index)
     }
 
     fn fail_device(&mut self, now: HarnessTime, until: HarnessTime) -> Option<usize> {

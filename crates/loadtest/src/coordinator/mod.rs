@@ -129,6 +129,12 @@ pub async fn coordinate_run(
     let mut history = scheduler.into_history();
     let snapshot = client.with_timeout(FINAL_READ_TIMEOUT).get_snapshot().await;
     history.final_state = snapshot.ok().as_ref().map(FinalState::from_snapshot);
+    let query = quayvox_api::types::AlertQuery { since: Some(Default::default()) };
+    let request = quayvox_api::Request::get("/v1/alerts").with_query(&query);
+    let alerts: Vec<quayvox_api::types::Alert> =
+        client.fetch_json(request).await.unwrap_or_default();
+    let closed = alerts.into_iter().filter(|alert| alert.logged && alert.acknowledged_by.is_some());
+    history.closed_alerts = closed.map(|alert| alert.id).collect();
     let record = executor.workers.finish_run().await?;
     history.merge_record(record.load);
     history.relay_revisions = record.relay_revisions;

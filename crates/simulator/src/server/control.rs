@@ -37,6 +37,11 @@ impl ControlProgram {
         START_UNIX_MS + (now.0 as i64 + self.wall_clock_offset_us) / 1000
     }
 
+    pub fn collect_closed_alerts(&self) -> Vec<String> {
+        let alerts = self.control.get_state().alerts.iter_records().map(|record| &record.alert);
+        alerts.filter(|alert| !alert.is_open()).map(|alert| alert.id.to_string()).collect()
+    }
+
     pub fn is_ready(&self) -> bool {
         self.control.is_ready()
     }

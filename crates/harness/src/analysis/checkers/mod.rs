@@ -1,5 +1,6 @@
 //! One checker per promise. Each reads only the history.
 
+pub mod alerts;
 pub mod audio;
 pub mod durability;
 pub mod liveness;

@@ -1,0 +1,96 @@
+//! Promise 8: an emergency reaches a dispatcher, ends everywhere once acknowledged and only then,
+//! and stays on record.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::analysis::statistics::Violations;
+use crate::history::{AlertEvent, FaultTarget, HeadsetRecord, History};
+use crate::report::ViolationKind;
+use crate::scenario::NodeRole;
+use crate::time::HarnessTime;
+
+/// The time without a fault in which a press or an acknowledgement must arrive.
+const DELIVERY_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub fn check_alerts(history: &History, violations: &mut Violations) {
+    let mut report =
+        |message: String| violations.record_violation(ViolationKind::Alert, || message);
+    let mut acknowledgement_times = BTreeMap::new();
+    for event in history.headsets.iter().flat_map(|headset| &headset.emergencies.acknowledgements) {
+        let time = acknowledgement_times.entry(&event.id).or_insert(event.time);
+        *time = event.time.min(*time);
+    }
+    let is_acknowledged_by =
+        |id: &String, time| acknowledgement_times.get(id).is_some_and(|first| *first <= time);
+    let clock_error = Duration::from_micros(history.clock_error_us);
+    for headset in &history.headsets {
+        for AlertEvent { id, time, .. } in &headset.emergencies.ends {
+            if !is_acknowledged_by(id, *time + clock_error) {
+                report(format!(
+                    "alert {id} ended for user {} with no acknowledgement",
+                    headset.user
+                ));
+            }
+        }
+    }
+
+    let cutoff = history.finished_at - DELIVERY_TIMEOUT;
+    if !has_path_since(history, cutoff) {
+        return;
+    }
+    let is_on =
+        |headset: &&HeadsetRecord| headset.power_offs.last().is_none_or(|off| off.end <= cutoff);
+    let dispatcher_ids: Vec<_> = history
+        .population
+        .users
+        .iter()
+        .filter(|user| user.dispatcher)
+        .map(|user| user.id)
+        .collect();
+    let dispatchers: Vec<_> =
+        history.headsets.iter().filter(|headset| dispatcher_ids.contains(&headset.user)).collect();
+    for headset in history.headsets.iter().filter(is_on) {
+        let (user, record) = (headset.user, &headset.emergencies);
+        for time in
+            record.presses.iter().filter(|time| **time <= cutoff && dispatchers.iter().all(is_on))
+        {
+            let mut starts =
+                dispatchers.iter().flat_map(|dispatcher| &dispatcher.emergencies.starts);
+            if !starts.any(|start| start.sender == user && start.time + clock_error >= *time) {
+                let time_s = (*time - history.measured.start).as_secs_f64();
+                report(format!(
+                    "the emergency of user {user} at {time_s:.3} s reached no dispatcher"
+                ));
+            }
+        }
+        let started_at = headset.power_offs.last().map_or(HarnessTime(0), |off| off.end);
+        for AlertEvent { id, time, .. } in
+            record.starts.iter().filter(|start| start.time >= started_at)
+        {
+            let has_ended = record.ends.iter().any(|end| end.id == *id && end.time >= *time);
+            if is_acknowledged_by(id, cutoff) && !has_ended {
+                report(format!("alert {id} was acknowledged, but still sounds for user {user}"));
+            }
+        }
+    }
+    let logged_ids = history.final_state.as_ref().and(Some(&history.closed_alerts));
+    for id in acknowledgement_times.keys().filter(|id| is_acknowledged_by(id, cutoff)) {
+        if logged_ids.is_some_and(|ids| !ids.contains(id)) {
+            report(format!("alert {id} was acknowledged, but the audit log lacks that"));
+        }
+    }
+}
+
+/// Returns whether each fault has ended by `time`, and a relay remains.
+fn has_path_since(history: &History, time: HarnessTime) -> bool {
+    let faults = history.events.iter().flat_map(|event| &event.faults);
+    let is_stopped = |node_index| {
+        let mut permanent =
+            faults.clone().filter(|fault| fault.interval.start == fault.interval.end);
+        permanent.any(|fault| fault.target == FaultTarget::Node { node_index })
+    };
+    let mut nodes = history.population.nodes.iter().enumerate();
+    nodes.any(|(index, node)| node.role == NodeRole::Relay && !is_stopped(index))
+        && faults.clone().all(|fault| fault.interval.end <= time)
+}

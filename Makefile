@@ -1,6 +1,6 @@
 BUILD_PACKAGES := build-essential cmake pkg-config libasound2-dev
-TEST_PACKAGES := chromium iproute2 libasound2-plugins pocketsphinx-testdata pulseaudio pulseaudio-utils \
-	python3-dev python3-venv shellcheck tmux
+TEST_PACKAGES := chromium faketime iproute2 libasound2-plugins pocketsphinx-testdata pulseaudio pulseaudio-utils \
+	openssl python3-dev python3-venv shellcheck tmux
 QUAYVOX := target/release/quayvox
 PYTHON := .venv/bin/python
 ACCEPTANCE_TARGETS := $(addprefix acceptance-,scenarios faults audio console sweeps)
@@ -26,6 +26,8 @@ lint: test-packages .venv/test.installed crates/console/node_modules
 	$(PYTHON) -m ruff format --check
 	$(PYTHON) -m ruff check
 	$(PYTHON) -m mypy
+	$(PYTHON) -m doctest tools/licences.py
+	$(PYTHON) tools/licences.py
 	npm --prefix crates/console run --silent lint
 	shellcheck .ci/run tools/*.sh packaging/*.sh packaging/debian/p*
 
@@ -57,8 +59,9 @@ acceptance-sweeps:
 	$(PYTHON) tools/sweep.py --output-directory output/sweeps --jobs 8
 
 package: build
-	@tools/install-packages.sh dpkg-dev
+	@tools/install-packages.sh dpkg-dev help2man lintian python3
 	packaging/build-deb.sh $(QUAYVOX) output
+	lintian --fail-on error,warning output/quayvox_*.deb
 
 # Needs root, for network namespaces.
 bench: build

@@ -19,7 +19,7 @@ install -D -s "$binary" $root/usr/bin/quayvox
 install -D -t $root/DEBIAN "$packaging"/debian/{postinst,prerm,postrm}
 install -D -m 644 "$packaging/sysusers.conf" $root/usr/lib/sysusers.d/quayvox.conf
 install -D -m 644 "$packaging/sysctl.conf" $root/usr/lib/sysctl.d/60-quayvox.conf
-install -D -m 644 "$packaging/../LICENSE" $documentation/copyright
+install -D -m 644 "$packaging/debian/copyright" $documentation/copyright
 install -D -m 644 -t $documentation/examples "$packaging"/{alerts.yml,port.toml}
 cp -r "$packaging"/../{docs/*,scenarios} $documentation
 
@@ -34,11 +34,14 @@ done
 "$binary" completions bash | write_file usr/share/bash-completion/completions/quayvox
 "$binary" completions fish | write_file usr/share/fish/vendor_completions.d/quayvox.fish
 "$binary" completions zsh | write_file usr/share/zsh/vendor-completions/_quayvox
+help2man --no-info --name 'group voice for a port' "$binary" | gzip -9n | write_file usr/share/man/man1/quayvox.1.gz
+python3 "$packaging/../tools/licences.py" --notices | gzip -9n >$documentation/THIRD-PARTY-NOTICES.gz
 
 # dpkg-gencontrol reads the version from a changelog.
 cp "$packaging/debian/control" debian
 printf 'quayvox (%s) unstable; urgency=medium\n\n  * Release.\n\n -- %s  %s\n' \
     "$version" "$(sed -n 's/^Maintainer: //p' debian/control)" "$(date -R)" >debian/changelog
+gzip -9n <debian/changelog >$documentation/changelog.gz
 dpkg-shlibdeps $root/usr/bin/quayvox
 dpkg-gencontrol
 dpkg-deb --root-owner-group --build $root "$output_directory"

@@ -1,5 +1,6 @@
 //! Creates a cluster's identity, and a directory for each node.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
 
@@ -46,7 +47,9 @@ fn write_cluster(
     snapshot: &Snapshot,
     directory: &Path,
 ) -> anyhow::Result<ClusterFile> {
-    let authority = CertificateAuthority::generate()?;
+    let addresses = snapshot.topology.nodes.values().filter_map(|node| node.api_address);
+    let hosts = BTreeSet::from_iter(addresses.map(|address| address.ip().to_string()));
+    let authority = CertificateAuthority::generate_for_hosts(&Vec::from_iter(hosts))?;
     let token = quayvox_api::generate_key();
     let genesis = quayvox_control::create_genesis(snapshot, &token);
     let mut nodes = Vec::new();

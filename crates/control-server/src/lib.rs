@@ -46,7 +46,7 @@ use tokio::time::sleep;
 pub use crate::backup::restore_disk;
 use crate::driver::Driver;
 use crate::handle::ControlHandle;
-use crate::http::{SignInLimiter, TlsSource};
+use crate::http::SignInLimiter;
 pub use crate::http::{issue_session_token, verify_session_token};
 pub use crate::secrets::ClusterSecret;
 
@@ -60,6 +60,8 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 struct Server {
     control: ControlHandle,
     data_directory: PathBuf,
+    /// The DNS names and IP addresses at which clients reach this node.
+    api_hosts: Vec<String>,
     authority: Arc<CertificateAuthority>,
     secret: ClusterSecret,
     board: board::Board,
@@ -70,7 +72,7 @@ struct Server {
 
 /// Runs a control node until SIGINT or SIGTERM. `api_hosts` are further names for its HTTPS
 /// certificate.
-pub fn run_control_node(config: &NodeConfig, api_hosts: Vec<String>) -> anyhow::Result<()> {
+pub fn run_control_node(config: &NodeConfig, mut api_hosts: Vec<String>) -> anyhow::Result<()> {
     raise_file_limit()?;
     let shutdown_flag = register_shutdown_flag()?;
     let credentials = Credentials::load(&config.credentials)?;
@@ -104,12 +106,10 @@ pub fn run_control_node(config: &NodeConfig, api_hosts: Vec<String>) -> anyhow::
     let listener = runtime
         .block_on(TcpListener::bind(api_listen))
         .with_context(|| format!("cannot bind the API's address {api_listen}"))?;
-    let mut hosts = api_hosts;
-    hosts.extend([quayvox_api::API_SERVER_NAME, "localhost"].map(String::from));
-    hosts.push(api_address.ip().to_string());
-    let tls = TlsSource { authority: authority.clone(), hosts };
+    api_hosts.push(api_address.ip().to_string());
     let server = Arc::new(Server {
         control,
+        api_hosts,
         data_directory: config.data_dir.clone(),
         secret: ClusterSecret::new(&authority.export_private_key()),
         authority,
@@ -118,6 +118,7 @@ pub fn run_control_node(config: &NodeConfig, api_hosts: Vec<String>) -> anyhow::
         name_changes: Default::default(),
         sign_in_limiter: SignInLimiter::default(),
     });
+    let tls = http::build_acceptor(server.clone(), config)?;
     if let Some(address) = config.monitoring_listen {
         spawn_monitoring_server(address, server.clone())?;
     }
@@ -149,7 +150,7 @@ fn find_own_node(credentials: &Credentials) -> anyhow::Result<(Node, SocketAddr)
 async fn serve_api(
     server: Arc<Server>,
     listener: TcpListener,
-    tls: TlsSource,
+    tls: tokio_rustls::TlsAcceptor,
     shutdown_flag: Arc<AtomicBool>,
 ) -> anyhow::Result<()> {
     tokio::spawn(board::publish_frames(server.clone()));

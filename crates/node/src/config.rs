@@ -36,6 +36,10 @@ pub struct ControlSection {
     pub api_listen: Option<SocketAddr>,
     /// The private key of the cluster's certificate authority.
     pub ca_key: Option<PathBuf>,
+    /// The operator's own HTTPS certificate chain, in PEM, for the hosts that it covers.
+    pub api_certificate: Option<PathBuf>,
+    /// The private key of `api_certificate`, in PEM.
+    pub api_key: Option<PathBuf>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -89,7 +93,12 @@ impl NodeConfig {
     pub fn from_toml(text: &str, base_directory: &Path) -> Result<Self, toml::de::Error> {
         let mut config: Self = toml::from_str(text)?;
         let required = [&mut config.credentials, &mut config.data_dir, &mut config.runtime_dir];
-        let optional = [&mut config.control.ca_key, &mut config.relay.revision_log];
+        let optional = [
+            &mut config.control.ca_key,
+            &mut config.control.api_certificate,
+            &mut config.control.api_key,
+            &mut config.relay.revision_log,
+        ];
         for path in required.into_iter().chain(optional.into_iter().flatten()) {
             *path = base_directory.join(&path);
         }

@@ -10,6 +10,7 @@ pub mod headset_stack;
 mod keyring;
 pub mod logging;
 pub mod monitoring;
+mod name_constraints;
 pub mod panics;
 pub mod pki;
 pub mod process;

@@ -18,6 +18,7 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use serde::{Deserialize, Serialize};
 
 use crate::files::{FileError, parse_file, write_private_file};
+use crate::name_constraints::build_name_constraints;
 
 const NAME_SUFFIX: &str = ".quayvox.internal";
 /// Followed by the cluster id, in hexadecimal.
@@ -189,16 +190,25 @@ pub struct CertificateAuthority {
 }
 
 impl CertificateAuthority {
+    /// Creates a CA that can vouch only for the cluster's internal names, and for loopback.
     pub fn generate() -> Result<Self, PkiError> {
-        let key = generate_key()?;
-        let name = format!("{AUTHORITY_NAME_PREFIX}{:016x}", rand::random::<u64>());
-        let mut parameters =
-            create_parameters(&name, Vec::new(), SystemTime::now() + AUTHORITY_LIFETIME)?;
-        parameters.distinguished_name.push(DnType::OrganizationalUnitName, FORMAT_3_UNIT);
-        parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-        parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+        Self::generate_for_hosts(&[])
+    }
+
+    /// Creates a CA that can also vouch for the DNS names and IP addresses in `hosts`.
+    pub fn generate_for_hosts(hosts: &[String]) -> Result<Self, PkiError> {
+        let subject =
+            AuthoritySubject { cluster: ClusterId(rand::random()), predates_format_3: false };
+        let (key, parameters) = (generate_key()?, create_authority_parameters(subject, hosts)?);
         let certificate = parameters.self_signed(&key)?.pem();
         Ok(Self { certificate, issuer: Issuer::new(parameters, key) })
+    }
+
+    /// Returns a second certificate for this CA's name and key, with the name constraints of
+    /// [`Self::generate_for_hosts`]. It verifies the same HTTPS certificates.
+    pub fn issue_constrained_root(&self, hosts: &[String]) -> Result<String, PkiError> {
+        let subject = AuthoritySubject::from_pem(&self.certificate)?;
+        Ok(create_authority_parameters(subject, hosts)?.self_signed(self.issuer.key())?.pem())
     }
 
     pub fn from_pem(certificate: &str, private_key: &str) -> Result<Self, PkiError> {
@@ -230,8 +240,12 @@ impl CertificateAuthority {
 
     /// Issues HTTPS server credentials for the DNS names and IP addresses in `hosts`. They have no
     /// [`Identity`], so no QUIC peer accepts them.
-    pub fn issue_https_credentials(&self, hosts: Vec<String>) -> Result<TlsCredentials, PkiError> {
-        let expires_at = SystemTime::now() + NODE_CERTIFICATE_LIFETIME;
+    pub fn issue_https_credentials(
+        &self,
+        hosts: Vec<String>,
+        now: SystemTime,
+    ) -> Result<TlsCredentials, PkiError> {
+        let expires_at = now + NODE_CERTIFICATE_LIFETIME;
         let mut parameters = create_parameters("Quayvox API", hosts, expires_at)?;
         parameters.use_authority_key_identifier_extension = true;
         parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
@@ -257,6 +271,22 @@ impl CertificateAuthority {
 /// rcgen's default is P-384; see journal/connection-storm.md.
 fn generate_key() -> Result<KeyPair, rcgen::Error> {
     KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
+}
+
+fn create_authority_parameters(
+    subject: AuthoritySubject,
+    hosts: &[String],
+) -> Result<CertificateParams, PkiError> {
+    let name = format!("{AUTHORITY_NAME_PREFIX}{:016x}", subject.cluster.0);
+    let mut parameters =
+        create_parameters(&name, Vec::new(), SystemTime::now() + AUTHORITY_LIFETIME)?;
+    if !subject.predates_format_3 {
+        parameters.distinguished_name.push(DnType::OrganizationalUnitName, FORMAT_3_UNIT);
+    }
+    parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+    parameters.name_constraints = Some(build_name_constraints(hosts));
+    Ok(parameters)
 }
 
 fn create_subject_parameters(subject: &Subject) -> Result<CertificateParams, PkiError> {

@@ -3,12 +3,12 @@
 //! Operations refer to entities by name, so that one batch can create and use them.
 
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
 
 use crate::Role;
 
 /// An atomic batch: its operations apply in order and produce one version, or none applies.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(deny_unknown_fields)]
 pub struct Change {
     pub operations: Vec<Operation>,
@@ -28,7 +28,8 @@ impl From<Operation> for Change {
 
 macro_rules! define_records {
     ($($(#[$attribute:meta])* $name:ident = $tag:tt $fields:tt)*) => {
-        #[derive(Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema, prost::Oneof)]
+        #[derive(Clone, PartialEq, Eq, Serialize, Deserialize, prost::Oneof)]
+        #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
         #[serde(tag = "op", rename_all = "snake_case")]
         pub enum Operation {
             $(#[prost(message, tag = $tag)] $name($name),)*
@@ -36,7 +37,8 @@ macro_rules! define_records {
 
         $(
             $(#[$attribute])*
-            #[derive(Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema, prost::Message)]
+            #[derive(Clone, PartialEq, Eq, Serialize, Deserialize, prost::Message)]
+            #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
             #[serde(deny_unknown_fields)]
             pub struct $name $fields
 
@@ -53,7 +55,8 @@ macro_rules! define_operations {
     (public { $($(#[$attribute:meta])* $name:ident = $tag:tt $fields:tt)* } internal { $($internal:tt)* }) => {
         define_records!($($(#[$attribute])* $name = $tag $fields)* $($internal)*);
 
-        #[derive(Deserialize, ToSchema)]
+        #[derive(Deserialize)]
+        #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
         #[serde(tag = "op", rename_all = "snake_case")]
         pub enum PublicOperation {
             $($name($name),)*
@@ -80,7 +83,7 @@ define_operations! { public {
     AddNode = 3 {
         #[prost(string, tag = 1)] pub name: String,
         #[serde(with = "role_name")]
-        #[schema(value_type = Role)]
+        #[cfg_attr(feature = "openapi", schema(value_type = Role))]
         #[prost(enumeration = "Role", tag = 2)] pub role: i32,
         #[prost(string, tag = 3)] pub site: String,
         #[prost(string, tag = 4)] pub address: String,

@@ -20,9 +20,9 @@ use crate::{NodeId, Revision, SiteId, fold_name};
     Hash,
     Serialize,
     Deserialize,
-    utoipa::ToSchema,
     prost::Enumeration,
 )]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(rename_all = "snake_case")]
 #[repr(i32)]
 pub enum Role {

@@ -131,3 +131,11 @@ pub struct RenewedCertificate {
     /// PEM.
     pub certificate: String,
 }
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, utoipa::IntoParams)]
+#[serde(default, deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct ConsoleCaQuery {
+    /// Further DNS names and IP addresses, separated by commas.
+    pub hosts: String,
+}

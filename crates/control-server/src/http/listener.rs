@@ -19,18 +19,16 @@ use quayvox_protocol::confinement::confine_panic;
 use quayvox_protocol::transport::Identity;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, interval_at, sleep, timeout};
+use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tower_layer::Layer;
 
 use super::HttpError;
-use super::tls::TlsSource;
 
 const MAX_CONNECTION_COUNT: usize = 4096;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(20);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
-const CERTIFICATE_RENEWAL_INTERVAL: Duration = Duration::from_hours(180 * 24);
 
 /// A request extension that describes the client's connection.
 #[derive(Clone, Copy)]
@@ -43,13 +41,10 @@ pub struct Peer {
 /// Serves until `shutdown` completes, and then until open requests have been answered.
 pub async fn serve_connections(
     listener: TcpListener,
-    tls: TlsSource,
+    acceptor: TlsAcceptor,
     router: Router,
     shutdown: impl Future<Output = ()>,
 ) -> anyhow::Result<()> {
-    let mut acceptor = tls.build_acceptor()?;
-    let period = CERTIFICATE_RENEWAL_INTERVAL;
-    let mut renewal_timer = interval_at(Instant::now() + period, period);
     // The other half of the descriptors stays available for the disk and for monitoring.
     let max_connection_count = MAX_CONNECTION_COUNT.min(raise_file_limit()? as usize / 2);
     let permits = Arc::new(Semaphore::new(max_connection_count));
@@ -59,7 +54,6 @@ pub async fn serve_connections(
     loop {
         tokio::select! {
             () = &mut shutdown => break,
-            _ = renewal_timer.tick() => acceptor = tls.build_acceptor()?,
             accepted = listener.accept() => match (accepted, permits.clone().try_acquire_owned()) {
                 (Ok((stream, _)), Ok(permit)) => {
                     let watcher = connections.watcher();

@@ -14,4 +14,4 @@ pub use extract::{Body, Json, Path, Query};
 pub use listener::{Peer, serve_connections};
 pub use session::{SESSION_LIFETIME_MS, get_session_id, issue_session_token, verify_session_token};
 pub use sign_in_limiter::SignInLimiter;
-pub use tls::TlsSource;
+pub(crate) use tls::build_acceptor;

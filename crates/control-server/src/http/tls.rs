@@ -1,34 +1,161 @@
-//! The HTTPS server's certificate, and verification of optional client certificates.
+//! The HTTPS server's certificates, and verification of optional client certificates.
 
-use std::sync::Arc;
+use std::collections::HashMap;
+use std::net::IpAddr;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
+use std::time::SystemTime;
 
-use quayvox_node::pki::{
-    CertificateAuthority, create_crypto_provider, decode_certificate, decode_private_key,
-};
-use rustls::server::WebPkiClientVerifier;
+use anyhow::{Context, bail};
+use jiff::{SignedDuration, Timestamp};
+use quayvox_api::API_SERVER_NAME;
+use quayvox_node::NodeConfig;
+use quayvox_node::pki::{create_crypto_provider, decode_certificate, decode_private_key};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, ServerName};
+use rustls::server::{ClientHello, ResolvesServerCert, WebPkiClientVerifier};
+use rustls::sign::CertifiedKey;
 use rustls::{RootCertStore, ServerConfig};
 use tokio_rustls::TlsAcceptor;
 
-pub struct TlsSource {
-    pub authority: Arc<CertificateAuthority>,
-    /// The DNS names and IP addresses to certify.
-    pub hosts: Vec<String>,
+use crate::Server;
+
+/// A certificate is issued again once the clock is this far from its issue, in either direction.
+const MAX_CERTIFICATE_AGE: SignedDuration = SignedDuration::from_hours(180 * 24);
+
+pub(crate) fn build_acceptor(
+    server: Arc<Server>,
+    config: &NodeConfig,
+) -> anyhow::Result<TlsAcceptor> {
+    let operator_certificate = match (&config.control.api_certificate, &config.control.api_key) {
+        (Some(chain), Some(key)) => {
+            Some(Mutex::new(OperatorCertificate::load([chain.clone(), key.clone()])?))
+        }
+        (None, None) => None,
+        _ => bail!("control.api_certificate and control.api_key must be set together"),
+    };
+    let provider = Arc::new(create_crypto_provider());
+    let mut roots = RootCertStore::empty();
+    roots.add(decode_certificate(server.authority.get_certificate())?)?;
+    let verifier = WebPkiClientVerifier::builder_with_provider(roots.into(), provider.clone());
+    let resolver = CertificateResolver { server, operator_certificate, issued: Mutex::default() };
+    resolver.issue_certificate(resolver.server.api_hosts.clone()).context("invalid --api-host")?;
+    let mut config = ServerConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()?
+        .with_client_cert_verifier(verifier.allow_unauthenticated().build()?)
+        .with_cert_resolver(Arc::new(resolver));
+    config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
+    Ok(Arc::new(config).into())
 }
 
-impl TlsSource {
-    /// Issues a new server certificate, whose key exists only in memory.
-    pub fn build_acceptor(&self) -> anyhow::Result<TlsAcceptor> {
-        let tls = self.authority.issue_https_credentials(self.hosts.clone())?;
-        let provider = Arc::new(create_crypto_provider());
-        let mut roots = RootCertStore::empty();
-        roots.add(decode_certificate(&tls.ca_certificate)?)?;
-        let verifier = WebPkiClientVerifier::builder_with_provider(roots.into(), provider.clone());
-        let chain = vec![decode_certificate(&tls.certificate)?];
-        let mut config = ServerConfig::builder_with_provider(provider)
-            .with_safe_default_protocol_versions()?
-            .with_client_cert_verifier(verifier.allow_unauthenticated().build()?)
-            .with_single_cert(chain, decode_private_key(&tls.private_key)?)?;
-        config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
-        Ok(Arc::new(config).into())
+/// Each DNS name gets its own certificate, because one name outside the trusted root's constraints
+/// invalidates a whole certificate.
+struct CertificateResolver {
+    server: Arc<Server>,
+    operator_certificate: Option<Mutex<OperatorCertificate>>,
+    /// By hosts. The keys exist only in memory.
+    issued: Mutex<HashMap<Vec<String>, IssuedCertificate>>,
+}
+
+struct IssuedCertificate {
+    issued_at: Timestamp,
+    key: Arc<CertifiedKey>,
+}
+
+impl CertificateResolver {
+    /// Returns the configured hosts that a client with `server_name` may have addressed.
+    fn select_hosts(&self, server_name: Option<&str>) -> Vec<String> {
+        let wildcard = server_name.and_then(|name| Some(format!("*.{}", name.split_once('.')?.1)));
+        let hosts = self.server.api_hosts.iter().filter(|host| match server_name {
+            Some(name) => host.eq_ignore_ascii_case(name) || Some(*host) == wildcard.as_ref(),
+            None => host.parse::<IpAddr>().is_ok(),
+        });
+        hosts.cloned().collect()
     }
+
+    fn issue_certificate(&self, mut hosts: Vec<String>) -> anyhow::Result<Arc<CertifiedKey>> {
+        hosts.extend([API_SERVER_NAME, "localhost"].map(String::from));
+        let now = self.server.control.get_time().max(Timestamp::now());
+        let mut issued = self.issued.lock().expect("no panic while locked");
+        issued.retain(|_, certificate| {
+            now.duration_since(certificate.issued_at).abs() < MAX_CERTIFICATE_AGE
+        });
+        if let Some(certificate) = issued.get(&hosts) {
+            return Ok(certificate.key.clone());
+        }
+        let tls = self.server.authority.issue_https_credentials(hosts.clone(), now.into())?;
+        let key = decode_certified_key(&tls.certificate, &tls.private_key)?;
+        issued.insert(hosts, IssuedCertificate { issued_at: now, key: key.clone() });
+        Ok(key)
+    }
+}
+
+impl ResolvesServerCert for CertificateResolver {
+    fn resolve(&self, hello: ClientHello) -> Option<Arc<CertifiedKey>> {
+        let hosts = self.select_hosts(hello.server_name());
+        // Quayvox's own clients trust only the cluster's CA.
+        if let Some(certificate) = &self.operator_certificate
+            && hello.server_name() != Some(API_SERVER_NAME)
+        {
+            let key = certificate.lock().expect("no panic while locked").reload_if_modified();
+            let mut names = hosts.iter().map(String::as_str).chain(hello.server_name());
+            if names.any(|name| verify_host(&key, name).is_ok()) {
+                return Some(key);
+            }
+        }
+        let key = self.issue_certificate(hosts);
+        key.inspect_err(|error| tracing::error!(%error, "cannot issue an HTTPS certificate")).ok()
+    }
+}
+
+impl std::fmt::Debug for CertificateResolver {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("CertificateResolver")
+    }
+}
+
+struct OperatorCertificate {
+    /// The chain's and the private key's.
+    paths: [PathBuf; 2],
+    modification_times: [Option<SystemTime>; 2],
+    key: Arc<CertifiedKey>,
+}
+
+impl OperatorCertificate {
+    fn load(paths: [PathBuf; 2]) -> anyhow::Result<Self> {
+        let modification_times = read_modification_times(&paths);
+        let [chain, private_key] = paths.each_ref().map(|path| {
+            std::fs::read_to_string(path).with_context(|| format!("cannot read {path:?}"))
+        });
+        let key = decode_certified_key(&chain?, &private_key?).with_context(|| {
+            format!("control.api_certificate and control.api_key must be a PEM chain and its key, got {paths:?}")
+        })?;
+        Ok(Self { paths, modification_times, key })
+    }
+
+    fn reload_if_modified(&mut self) -> Arc<CertifiedKey> {
+        let times = read_modification_times(&self.paths);
+        if std::mem::replace(&mut self.modification_times, times) != times {
+            match Self::load(self.paths.clone()) {
+                Ok(reloaded) => *self = reloaded,
+                Err(error) => tracing::warn!("keeping the previous HTTPS certificate: {error:#}"),
+            }
+        }
+        self.key.clone()
+    }
+}
+
+fn read_modification_times(paths: &[PathBuf; 2]) -> [Option<SystemTime>; 2] {
+    paths.each_ref().map(|path| path.metadata().and_then(|metadata| metadata.modified()).ok())
+}
+
+fn decode_certified_key(chain: &str, private_key: &str) -> anyhow::Result<Arc<CertifiedKey>> {
+    let chain = CertificateDer::pem_slice_iter(chain.as_bytes()).collect::<Result<_, _>>()?;
+    Ok(CertifiedKey::from_der(chain, decode_private_key(private_key)?, &create_crypto_provider())?
+        .into())
+}
+
+fn verify_host(key: &CertifiedKey, host: &str) -> anyhow::Result<()> {
+    let certificate = key.end_entity_cert()?.try_into()?;
+    Ok(rustls::client::verify_server_name(&certificate, &ServerName::try_from(host)?)?)
 }

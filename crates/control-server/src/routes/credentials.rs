@@ -1,6 +1,6 @@
 //! Issue, enrolment and renewal of certificates.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use axum::Extension;
 use data_encoding::HEXLOWER;
@@ -28,6 +28,7 @@ const MAX_TOKEN_LIFETIME_S: u64 = 30 * DEFAULT_TOKEN_LIFETIME_S;
 pub fn build_router() -> ApiRouter {
     ApiRouter::new()
         .routes(routes!(get_ca_certificate))
+        .routes(routes!(get_console_ca))
         .routes(routes!(issue_credentials))
         .routes(routes!(create_enrolment_token))
         .routes(routes!(enrol_headset))
@@ -39,6 +40,26 @@ pub fn build_router() -> ApiRouter {
 #[utoipa::path(get, path = "/ca.pem", security(()), responses((status = OK, body = String)))]
 async fn get_ca_certificate(server: Anonymous) -> String {
     server.authority.get_certificate().into()
+}
+
+/// Get a root certificate for browsers, which vouches only for the control nodes' hosts
+#[utoipa::path(get, path = "/v1/console-ca", params(ConsoleCaQuery), responses((status = OK, body = String)))]
+async fn get_console_ca(caller: Admin, Query(query): Query<ConsoleCaQuery>) -> HttpResult<String> {
+    let state = caller.read_state().await?;
+    let addresses = state.snapshot.topology.nodes.values().filter_map(|node| node.api_address);
+    let mut hosts = BTreeSet::from_iter(addresses.map(|address| address.ip().to_string()));
+    hosts.extend(caller.server.api_hosts.iter().cloned());
+    for host in query.hosts.split(',').map(str::trim).filter(|host| !host.is_empty()) {
+        rustls::pki_types::ServerName::try_from(host).map_err(|_| {
+            HttpError::invalid(format!("hosts must be DNS names or IP addresses, got {host:?}"))
+        })?;
+        hosts.insert(host.into());
+    }
+    caller
+        .server
+        .authority
+        .issue_constrained_root(&Vec::from_iter(hosts))
+        .map_err(HttpError::invalid)
 }
 
 /// Enrol headsets, and generate their private keys

@@ -83,7 +83,10 @@ fn refuses_server_with_another_identity() {
 #[test]
 fn refuses_https_certificate_that_names_a_relay() {
     let authority = CertificateAuthority::generate().unwrap();
-    let credentials = authority.issue_https_credentials(vec!["relay-1.quayvox.internal".into()]);
+    let credentials = authority.issue_https_credentials(
+        vec!["relay-1.quayvox.internal".into()],
+        std::time::SystemTime::now(),
+    );
     assert!(credentials.unwrap().parse_subject().is_err());
 }
 
@@ -99,4 +102,36 @@ fn negotiates_common_protocol_version_or_refuses() {
     assert_refused(&mut link, RELAY, "no common protocol version");
     set_client_versions(&mut link, &[99, 1]);
     assert!(link.connect(RELAY).is_ok());
+}
+
+#[test]
+fn authority_vouches_only_for_the_hosts_of_the_trusted_root() {
+    use quayvox_node::pki::{create_crypto_provider, decode_certificate};
+    let authority = CertificateAuthority::generate_for_hosts(&["192.0.2.1".into()]).unwrap();
+    let console_root = authority.issue_constrained_root(&["voice.example".into()]).unwrap();
+    for (host, expected) in [
+        ("api.quayvox.internal", [true, true]),
+        ("192.0.2.1", [true, false]),
+        ("voice.example", [false, true]),
+        ("mail.example", [false, false]),
+        ("192.0.2.2", [false, false]),
+        ("2001:db8::1", [false, false]),
+    ] {
+        let tls =
+            authority.issue_https_credentials(vec![host.into()], std::time::SystemTime::now());
+        let certificate = decode_certificate(&tls.unwrap().certificate).unwrap();
+        let results = [authority.get_certificate(), &console_root].map(|root| {
+            let mut roots = rustls::RootCertStore::empty();
+            roots.add(decode_certificate(root).unwrap()).unwrap();
+            rustls::client::verify_server_cert_signed_by_trust_anchor(
+                &(&certificate).try_into().unwrap(),
+                &roots,
+                &[],
+                rustls::pki_types::UnixTime::now(),
+                create_crypto_provider().signature_verification_algorithms.all,
+            )
+            .is_ok()
+        });
+        assert_eq!(results, expected, "{host}");
+    }
 }

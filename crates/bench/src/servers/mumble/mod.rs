@@ -46,8 +46,8 @@ impl MumbleServer {
         let get_path = |name| directory.path().join(name).display().to_string();
         let [settings, database, certificate, key] =
             ["murmur.ini", "murmur.sqlite", "certificate.pem", "key.pem"].map(get_path);
-        let tls = CertificateAuthority::generate()?
-            .issue_https_credentials(vec![SERVER_IP.to_string()])?;
+        let tls = CertificateAuthority::generate_for_hosts(&[SERVER_IP.to_string()])?
+            .issue_https_credentials(vec![SERVER_IP.to_string()], std::time::SystemTime::now())?;
         std::fs::write(&certificate, &tls.certificate)?;
         std::fs::write(&key, &tls.private_key)?;
         let files = format!("database={database}\nsslCert={certificate}\nsslKey={key}\n");

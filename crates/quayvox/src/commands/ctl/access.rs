@@ -25,6 +25,16 @@ pub enum AccessCommand {
     /// Manage sign-in sessions
     #[command(subcommand, after_help = "Example:\n  quayvox ctl session list")]
     Session(SessionCommand),
+    /// Write a root certificate for browsers, which vouches only for the control nodes' hosts
+    #[command(after_help = "Example:\n  quayvox ctl console-ca --output console-ca.crt")]
+    ConsoleCa {
+        /// A further DNS name, with its subdomains, or IP address; repeatable
+        #[arg(long = "host", value_name = "HOST")]
+        hosts: Vec<String>,
+        /// The PEM file to write
+        #[arg(long, value_name = "FILE")]
+        output: std::path::PathBuf,
+    },
 }
 
 #[derive(clap::Subcommand)]
@@ -128,6 +138,12 @@ pub async fn run_command(command: AccessCommand, context: &Context) -> anyhow::R
             let body = SignInRequest { name, password: read_password()? };
             let request = Request::post_json("/v1/session", &body).mark_read_only();
             return context.print_response(request.allow_stale(true), format_token).await;
+        }
+        AccessCommand::ConsoleCa { hosts, output } => {
+            let query = ConsoleCaQuery { hosts: hosts.join(",") };
+            return context
+                .download_file(Request::get("/v1/console-ca").with_query(&query), &output)
+                .await;
         }
         SignOut => {
             let request = Request::post_json("/v1/session/end", &());

@@ -50,3 +50,8 @@ pub fn measure_peak(samples: &[f32]) -> f32 {
 pub fn measure_rms(samples: &[f32]) -> f32 {
     (samples.iter().map(|sample| sample * sample).sum::<f32>() / samples.len().max(1) as f32).sqrt()
 }
+
+/// Limits `sample` to full scale, and replaces NaN with silence.
+pub fn clamp_sample(sample: f32) -> f32 {
+    if sample.is_nan() { 0.0 } else { sample.clamp(-1.0, 1.0) }
+}

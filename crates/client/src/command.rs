@@ -3,8 +3,31 @@
 use std::str::FromStr;
 
 use clap::ValueEnum;
+use quayvox_headset::TalkMode;
 
-use crate::options::TalkOption;
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, serde::Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum TalkOption {
+    /// Push-to-talk
+    Ptt,
+    /// Voice activation
+    Vox,
+    /// Open microphone
+    Open,
+    /// Listen only
+    Off,
+}
+
+impl From<TalkOption> for TalkMode {
+    fn from(option: TalkOption) -> Self {
+        match option {
+            TalkOption::Ptt => Self::PushToTalk,
+            TalkOption::Vox => Self::VoiceActivation,
+            TalkOption::Open => Self::OpenMicrophone,
+            TalkOption::Off => Self::Off,
+        }
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Command {
@@ -20,6 +43,22 @@ pub enum Command {
     StartRadioCheck,
     GetStatus,
     Quit,
+}
+
+impl Command {
+    /// Returns whether the command changes where captured audio goes.
+    pub(crate) fn affects_talk(&self) -> bool {
+        use Command::*;
+        matches!(
+            self,
+            PressTalk
+                | ReleaseTalk
+                | SelectChannel(_)
+                | SelectNextChannel
+                | SetTalkMode(_)
+                | StartRadioCheck
+        )
+    }
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -6,7 +6,7 @@ use std::time::Duration;
 use crossbeam_channel::{Receiver, Sender};
 use quayvox_node::{Clock, Waker};
 
-use crate::Command;
+use crate::command::Command;
 use crate::notice::Notice;
 
 const INPUT_CAPACITY: usize = 16;
@@ -18,6 +18,9 @@ const NOTICE_CAPACITY: usize = 1024;
 pub enum Input {
     /// The sender gets `Done`, `Status` or `Error`.
     Command(Command, Sender<Notice>),
+    TalkButtons {
+        are_lost: bool,
+    },
     Stop(anyhow::Result<()>),
 }
 
@@ -49,7 +52,7 @@ impl Context {
     }
 
     /// Has no effect after the engine thread has ended.
-    fn send_input(&self, input: Input) {
+    pub fn send_input(&self, input: Input) {
         let _ = self.inputs.send(input);
         self.waker.wake();
     }
@@ -63,11 +66,16 @@ impl Context {
         let _ = self.inputs.try_send(Input::Stop(result));
     }
 
-    /// Waits for the engine thread's reply; `Stopped` if that thread has ended.
-    pub fn execute_command(&self, command: Command) -> Notice {
+    /// Queues `command`. The returned function waits for the engine thread's reply, which is
+    /// `Stopped` if that thread has ended.
+    pub fn send_command(&self, command: Command) -> impl FnOnce() -> Notice + Send + use<> {
         let (sender, reply) = crossbeam_channel::bounded(1);
         self.send_input(Input::Command(command, sender));
-        reply.recv_timeout(REPLY_TIMEOUT).unwrap_or(Notice::Stopped)
+        move || reply.recv_timeout(REPLY_TIMEOUT).unwrap_or(Notice::Stopped)
+    }
+
+    pub fn execute_command(&self, command: Command) -> Notice {
+        self.send_command(command)()
     }
 
     /// Executes `command`, and publishes its reply unless that is `Done`.

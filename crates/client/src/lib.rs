@@ -3,6 +3,7 @@
 //! One thread owns the engine and never blocks on anything but its own wait. Other threads send it
 //! commands and receive its notices through bounded channels.
 
+mod button_binding;
 mod command;
 mod context;
 mod engine_loop;
@@ -16,11 +17,11 @@ mod state_file;
 
 use std::thread;
 
+pub use button_binding::{ButtonBinding, ParseBindingError};
 pub use command::{Command, ParseCommandError};
 pub use enrolment::enrol_headset;
-pub use interface::buttons::{ButtonBinding, ParseBindingError};
 pub use options::Options;
-pub use sound::{DeviceSummary, list_devices};
+pub use sound::{DeviceSummary, WavReader, list_devices};
 
 use context::Context;
 use engine_loop::EngineLoop;

@@ -9,7 +9,7 @@ use quayvox_protocol::access::RefusalReason;
 use quayvox_routing::{ChannelId, NodeId, SiteId, Topology, UserId, View};
 use serde::Serialize;
 
-use crate::options::TalkOption;
+use crate::command::TalkOption;
 
 type Name = Arc<str>;
 
@@ -105,6 +105,14 @@ pub enum Notice {
 }
 
 impl Notice {
+    pub fn from_device_state(role: &'static str, device: String, is_lost: bool) -> Self {
+        if is_lost {
+            Self::DeviceLost { role, device }
+        } else {
+            Self::DeviceRestored { role, device }
+        }
+    }
+
     pub fn from_error(error: impl Into<anyhow::Error>) -> Self {
         Self::Error { message: format!("{:#}", error.into()) }
     }
@@ -126,16 +134,23 @@ pub struct ClientStatus {
     pub channels: Vec<ChannelStatus>,
     pub input_level: f32,
     pub output_level: f32,
-    pub device_delay_ms: f64,
-    pub output_dropout_count: u64,
     #[serde(flatten)]
-    pub devices: DeviceFaults,
+    pub devices: DeviceStatus,
     pub alarms: Vec<Cue>,
     /// The users for whom the `member_dropped` alarm sounds.
     pub lost_members: BTreeSet<Name>,
     /// The users whose emergency alerts are not acknowledged.
     pub emergencies: Vec<String>,
     pub counters: Counters,
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct DeviceStatus {
+    /// The sum of the microphone's and the earpiece's buffers.
+    pub device_delay_ms: f64,
+    pub output_dropout_count: u64,
+    #[serde(flatten)]
+    pub faults: DeviceFaults,
 }
 
 #[derive(Debug, Serialize)]

@@ -3,34 +3,9 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use quayvox_headset::TalkMode;
-
-use crate::ButtonBinding;
+use crate::button_binding::ButtonBinding;
+use crate::command::TalkOption;
 use crate::sound::{DeviceOptions, Endpoint};
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, serde::Serialize)]
-#[serde(rename_all = "lowercase")]
-pub enum TalkOption {
-    /// Push-to-talk
-    Ptt,
-    /// Voice activation
-    Vox,
-    /// Open microphone
-    Open,
-    /// Listen only
-    Off,
-}
-
-impl From<TalkOption> for TalkMode {
-    fn from(option: TalkOption) -> Self {
-        match option {
-            TalkOption::Ptt => Self::PushToTalk,
-            TalkOption::Vox => Self::VoiceActivation,
-            TalkOption::Open => Self::OpenMicrophone,
-            TalkOption::Off => Self::Off,
-        }
-    }
-}
 
 #[derive(Debug, clap::Args)]
 pub struct Options {

@@ -22,7 +22,7 @@ pub struct StateFile {
     writes: Sender<Vec<u8>>,
     /// Whether each write succeeded.
     results: Receiver<bool>,
-    is_writing: bool,
+    pub is_writing: bool,
 }
 
 impl StateFile {

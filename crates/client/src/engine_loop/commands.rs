@@ -1,28 +1,112 @@
 //! Executes the user's commands on the engine.
 
-use std::sync::atomic::Ordering;
+use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context as _, ensure};
-use quayvox_headset::{Status, TalkError};
+use crossbeam_channel::Sender;
+use quayvox_headset::{Headset, Status, TalkError};
+use quayvox_node::Credentials;
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{ChannelId, ChannelSlice, View, fold_name};
 
-use super::EngineLoop;
-use crate::Command;
-use crate::notice::{ChannelStatus, ClientStatus, Notice, TalkerFigures, convert_to_millis};
+use crate::command::{Command, TalkOption};
+use crate::context::Context;
+use crate::notice::{
+    ChannelStatus, ClientStatus, DeviceStatus, Directory, Notice, TalkerFigures, convert_to_millis,
+};
+use crate::options::Options;
 
-impl EngineLoop {
-    pub(super) fn execute_command(
+/// The longest that the reply to a selection waits for the state file.
+const STORAGE_REPLY_TIMEOUT: Duration = Duration::from_millis(250);
+
+pub struct Request {
+    pub command: Command,
+    pub received_at: LocalTime,
+    /// `None` if the command was answered when it was queued.
+    pub reply: Option<Sender<Notice>>,
+}
+
+/// The user's settings that the engine does not hold.
+pub struct Controls {
+    pub directory: Directory,
+    pub talk_mode: TalkOption,
+    /// The value of `--channel` until it is selected. Nothing is sent meanwhile, so that no speech
+    /// goes to another channel.
+    pub pending_channel: Option<String>,
+    user_name: Arc<str>,
+    /// The replies to selections that are not stored yet, each with its deadline.
+    unsent_replies: Vec<(LocalTime, Sender<Notice>)>,
+    context: Context,
+}
+
+impl Controls {
+    pub fn new(credentials: &Credentials, options: &Options, context: &Context) -> Self {
+        Self {
+            directory: Directory::new(credentials.topology.clone()),
+            talk_mode: options.talk,
+            pending_channel: options.channel.clone(),
+            user_name: credentials.name.as_str().into(),
+            unsent_replies: Vec::new(),
+            context: context.clone(),
+        }
+    }
+
+    /// Returns the reply for a command that applies much later. A later failure is an `error` event.
+    pub fn check_command(command: &Command, engine: &Headset) -> Notice {
+        let result = match command {
+            Command::SelectChannel(name) => find_channel(engine, name).map(drop),
+            Command::PressTalk => match get_view(engine) {
+                Ok(view) if view.user.muted => Err(TalkError::Muted),
+                result => result.map(drop),
+            }
+            .context("cannot talk"),
+            _ => Ok(()),
+        };
+        result.map_or_else(Notice::from_error, |()| Notice::Done)
+    }
+
+    pub fn execute_request(
         &mut self,
+        engine: &mut Headset,
+        request: Request,
+        devices: DeviceStatus,
+    ) {
+        let Request { command, received_at, reply } = request;
+        let is_selection =
+            matches!(command, Command::SelectChannel(_) | Command::SelectNextChannel);
+        match (self.execute_command(engine, received_at, command, devices), reply) {
+            (Ok(_), Some(reply)) if is_selection => {
+                self.unsent_replies.push((received_at + STORAGE_REPLY_TIMEOUT, reply));
+            }
+            (result, Some(reply)) => _ = reply.send(result.unwrap_or_else(Notice::from_error)),
+            (Err(error), None) => self.context.publish_notice(Notice::from_error(error)),
+            (Ok(_), None) => {}
+        }
+    }
+
+    /// Confirms the selections that a restart would keep.
+    pub fn send_replies(&mut self, now: LocalTime, is_writing_state: bool) {
+        let is_due = |(deadline, _): &mut (LocalTime, _)| !is_writing_state || *deadline <= now;
+        for (_, reply) in self.unsent_replies.extract_if(.., is_due) {
+            let _ = reply.send(Notice::Done);
+        }
+    }
+
+    fn execute_command(
+        &mut self,
+        engine: &mut Headset,
         now: LocalTime,
         command: Command,
+        devices: DeviceStatus,
     ) -> anyhow::Result<Notice> {
-        let engine = &mut self.stack.engine;
         match command {
             Command::PressTalk => _ = engine.press_talk(now).context("cannot talk")?,
             Command::ReleaseTalk => engine.release_talk(now),
-            Command::SelectChannel(name) => self.select_named_channel(now, &name)?,
-            Command::SelectNextChannel => self.select_next_channel(now)?,
+            Command::SelectChannel(name) => {
+                self.select_channel(engine, now, find_channel(engine, &name)?)?
+            }
+            Command::SelectNextChannel => self.select_next_channel(engine, now)?,
             Command::SetTalkMode(mode) => {
                 self.talk_mode = mode;
                 if self.pending_channel.is_none() {
@@ -32,73 +116,67 @@ impl EngineLoop {
             Command::RaiseEmergency => engine.raise_emergency(now),
             Command::AcknowledgeAlarms => engine.acknowledge_alarms(),
             Command::AcknowledgeEmergency(user) => {
-                self.acknowledge_emergency(now, user.as_deref())?
+                self.acknowledge_emergency(engine, now, user.as_deref())?
             }
             Command::StartRadioCheck => engine.start_radio_check(now),
-            Command::GetStatus => return Ok(Notice::Status(Box::new(self.get_status(now)))),
-            Command::Quit => self.is_stopping.store(true, Ordering::Relaxed),
+            Command::GetStatus => {
+                return Ok(Notice::Status(Box::new(self.get_status(engine, now, devices))));
+            }
+            Command::Quit => {} // The engine loop stops itself.
         }
         Ok(Notice::Done)
     }
 
-    fn get_view(&self) -> Result<&View, TalkError> {
-        self.stack.engine.get_view().map(AsRef::as_ref).ok_or(TalkError::NoView)
-    }
-
-    pub(super) fn select_pending_channel(&mut self, now: LocalTime) {
+    pub fn select_pending_channel(&mut self, engine: &mut Headset, now: LocalTime) {
         if let Some(name) = self.pending_channel.clone()
-            && let Err(error) = self.select_named_channel(now, &name)
+            && let Err(error) = find_channel(engine, &name)
+                .and_then(|channel| self.select_channel(engine, now, channel))
         {
             self.context
                 .publish_notice(Notice::from_error(error.context("cannot talk on --channel")));
         }
     }
 
-    fn select_named_channel(&mut self, now: LocalTime, name: &str) -> anyhow::Result<()> {
-        let view = self.get_view()?;
-        let channel =
-            view.iter_talk_channels().find(|channel| fold_name(&channel.name) == fold_name(name));
-        let channel = channel.with_context(|| {
-            let names: Vec<_> = view.iter_talk_channels().map(|channel| &channel.name).collect();
-            format!("the user has no speak right on {name:?}, only on {names:?}")
-        })?;
-        self.select_channel(now, channel.id)
-    }
-
-    fn select_next_channel(&mut self, now: LocalTime) -> anyhow::Result<()> {
-        let current = self.stack.engine.get_status(now).talk_channel;
-        let channels = self.get_view()?.iter_talk_channels().map(|channel| channel.id);
+    fn select_next_channel(&mut self, engine: &mut Headset, now: LocalTime) -> anyhow::Result<()> {
+        let current = engine.get_status(now).talk_channel;
+        let channels = get_view(engine)?.iter_talk_channels().map(|channel| channel.id);
         let next = channels.min_by_key(|channel| (Some(*channel) <= current, *channel));
-        self.select_channel(now, next.context("the user has no speak right")?)
+        self.select_channel(engine, now, next.context("the user has no speak right")?)
     }
 
-    fn select_channel(&mut self, now: LocalTime, channel: ChannelId) -> anyhow::Result<()> {
-        self.stack.engine.select_channel(channel)?;
+    fn select_channel(
+        &mut self,
+        engine: &mut Headset,
+        now: LocalTime,
+        channel: ChannelId,
+    ) -> anyhow::Result<()> {
+        engine.select_channel(channel)?;
         if self.pending_channel.take().is_some() {
-            self.stack.engine.set_talk_mode(now, self.talk_mode.into());
+            engine.set_talk_mode(now, self.talk_mode.into());
         }
         Ok(())
     }
 
     fn acknowledge_emergency(
         &mut self,
+        engine: &mut Headset,
         now: LocalTime,
         user_name: Option<&str>,
     ) -> anyhow::Result<()> {
-        let user = &self.get_view()?.user;
+        let user = &get_view(engine)?.user;
         ensure!(user.dispatcher, "only a dispatcher can acknowledge an emergency");
-        let alerts = self.stack.engine.get_status(now).alerts;
+        let alerts = engine.get_status(now).alerts;
         let alert = alerts.iter().find(|alert| match user_name {
             Some(name) => fold_name(name) == fold_name(&alert.user_name),
             None => alert.id.user != user.id.0,
         });
-        self.stack.engine.acknowledge_alert(now, alert.context("no such emergency is open")?.id);
+        engine.acknowledge_alert(now, alert.context("no such emergency is open")?.id);
         Ok(())
     }
 
-    fn get_status(&self, now: LocalTime) -> ClientStatus {
-        let status = self.stack.engine.get_status(now);
-        let view = self.get_view().ok();
+    fn get_status(&self, engine: &Headset, now: LocalTime, devices: DeviceStatus) -> ClientStatus {
+        let status = engine.get_status(now);
+        let view = get_view(engine).ok();
         let channels = view.iter().flat_map(|view| {
             view.channels.iter().map(|channel| self.describe_channel(view, channel, &status))
         });
@@ -117,17 +195,15 @@ impl EngineLoop {
             is_talking: status.is_talking,
             input_level: status.input_level,
             output_level: status.output_level,
-            device_delay_ms: convert_to_millis(self.get_device_delay()),
-            output_dropout_count: self.sink.get_dropout_count(),
-            devices: self.get_device_faults(),
+            devices,
             lost_members: status
                 .lost_members
                 .iter()
-                .map(|(_, user)| self.directory.get_member_name(*user, &self.stack.engine))
+                .map(|(_, user)| self.directory.get_member_name(*user, engine))
                 .collect(),
             alarms: status.alarms,
             emergencies: status.alerts.into_iter().map(|alert| alert.user_name).collect(),
-            counters: *self.stack.engine.get_counters(),
+            counters: *engine.get_counters(),
         }
     }
 
@@ -153,4 +229,18 @@ impl EngineLoop {
             talkers: talkers.collect(),
         }
     }
+}
+
+fn get_view(engine: &Headset) -> Result<&View, TalkError> {
+    engine.get_view().map(AsRef::as_ref).ok_or(TalkError::NoView)
+}
+
+fn find_channel(engine: &Headset, name: &str) -> anyhow::Result<ChannelId> {
+    let view = get_view(engine)?;
+    let channel =
+        view.iter_talk_channels().find(|channel| fold_name(&channel.name) == fold_name(name));
+    channel.map(|channel| channel.id).with_context(|| {
+        let names: Vec<_> = view.iter_talk_channels().map(|channel| &channel.name).collect();
+        format!("the user has no speak right on {name:?}, only on {names:?}")
+    })
 }

@@ -1,6 +1,8 @@
 //! The thread that drives the engine with datagrams, audio blocks, commands and timers.
 
+mod command_queue;
 mod commands;
+mod devices;
 mod socket;
 mod wake_plan;
 
@@ -13,23 +15,28 @@ use std::time::Duration;
 
 use anyhow::{Context as _, bail};
 use crossbeam_channel::Receiver;
-use quayvox_headset::{DeviceFaults, Event, Headset, HeadsetConfig, TalkMode};
+use quayvox_headset::{Event, Headset, HeadsetConfig, TalkMode};
 use quayvox_node::process::register_shutdown_flag;
-use quayvox_node::udp::is_quic_datagram;
 use quayvox_node::{Credentials, HeadsetStack, Renewal, Waker};
 use quayvox_protocol::machine::{DatagramEndpoint, Timed};
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::Identity;
 use quayvox_routing::{Role, SiteId, Topology};
 
+use crate::command::Command;
 use crate::context::{Context, Input};
-use crate::notice::{Directory, Notice};
-use crate::options::{Options, TalkOption};
-use crate::sound::{Sink, Source, open_sink, open_source};
+use crate::notice::Notice;
+use crate::options::Options;
 use crate::state_file::StateFile;
+use command_queue::{CommandQueue, Step};
+use commands::{Controls, Request};
+use devices::Devices;
 use socket::{BATCH_CAPACITY, ClientSocket};
 use wake_plan::WakePlanner;
 
+/// A command that applies later than this is answered at once, so that a caller who waits for the
+/// reply can place its next command at the same position in the audio.
+const MAX_REPLY_DELAY: Duration = Duration::from_millis(15);
 const MAX_RENDER_LATENESS: Duration = Duration::from_millis(1);
 /// After its first view, the headset waits this long for a standby relay before it counts as ready.
 const STANDBY_TIMEOUT: Duration = Duration::from_secs(1);
@@ -42,14 +49,9 @@ pub struct EngineLoop {
     socket: ClientSocket,
     state_file: StateFile,
     wake_planner: WakePlanner,
-    source: Box<dyn Source>,
-    sink: Box<dyn Sink>,
-    directory: Directory,
-    user_name: Arc<str>,
-    talk_mode: TalkOption,
-    /// The value of `--channel` until it is selected. Nothing is sent meanwhile, so that no speech
-    /// goes to another channel.
-    pending_channel: Option<String>,
+    devices: Devices,
+    controls: Controls,
+    requests: CommandQueue<Request>,
     has_been_ready: bool,
     ready_deadline: Option<LocalTime>,
     end_time: Option<LocalTime>,
@@ -85,9 +87,7 @@ impl EngineLoop {
         {
             bail!("--bind must have the IP version of the relays, got {address}");
         }
-        options.check_files_differ()?;
-        let source = open_source(&options.get_input(), options.device, context)?;
-        let sink = open_sink(&options.output, options.device, context)?;
+        let devices = Devices::open(options, context)?;
 
         let mut config = HeadsetConfig::new(user, headset, site, topology.clone());
         config.talk_mode =
@@ -105,17 +105,14 @@ impl EngineLoop {
                 &credentials.tls,
                 now,
             )?,
-            user_name: credentials.name.as_str().into(),
+            controls: Controls::new(&credentials, options, context),
             renewal: Renewal::spawn(credentials_path.into(), credentials)?,
             context: context.clone(),
             inputs,
             socket,
             wake_planner: WakePlanner::default(),
-            source,
-            sink,
-            directory: Directory::new(topology),
-            talk_mode: options.talk,
-            pending_channel: options.channel.clone(),
+            devices,
+            requests: CommandQueue::new(),
             has_been_ready: false,
             ready_deadline: None,
             end_time: options.duration.map(|seconds| now + Duration::from_secs(seconds.into())),
@@ -148,29 +145,27 @@ impl EngineLoop {
     }
 
     fn run_iteration(&mut self) -> anyhow::Result<()> {
-        let datagrams = self.socket.receive_datagrams()?;
-        let is_socket_empty = datagrams.len() < BATCH_CAPACITY;
         let now = self.context.clock.now();
         let input = self.inputs.try_recv();
-        let engine = &mut self.stack.engine;
-        // A command or a new view must not apply to samples that were captured before it.
-        if input.is_ok() || self.source.is_read_due(now, engine.get_missing_sample_count()) {
-            capture_audio(now, self.source.as_mut(), engine);
+        if input.is_ok() || self.devices.source.is_read_due(now, self.get_missing_sample_count()) {
+            self.capture_audio(now);
         }
+        let datagrams = self.socket.receive_datagrams()?;
+        let is_idle = datagrams.len() < BATCH_CAPACITY && input.is_err();
         for (arrived_at, source, datagram) in datagrams {
-            if is_quic_datagram(datagram) {
-                capture_audio(now, self.source.as_mut(), &mut self.stack.engine);
-            }
             self.stack.handle_datagram(arrived_at, source, datagram);
         }
         let now = self.context.clock.now();
-        self.render_audio(now);
-        let is_idle = is_socket_empty && input.is_err();
+        if now > self.devices.sink.get_deadline() + MAX_RENDER_LATENESS {
+            // Gives the engine the time, so that it drops the frames that have expired meanwhile.
+            self.stack.handle_timeout(now);
+        }
+        self.devices.render_audio(now, self.controls.talk_mode, &mut self.stack.engine);
         match input {
             Ok(Input::Command(command, reply)) => {
-                let _ = reply
-                    .send(self.execute_command(now, command).unwrap_or_else(Notice::from_error));
+                self.handle_request(Request { command, received_at: now, reply: Some(reply) });
             }
+            Ok(Input::TalkButtons { are_lost }) => self.devices.are_talk_buttons_lost = are_lost,
             Ok(Input::Stop(result)) => {
                 result.map(|()| self.is_stopping.store(true, Ordering::Relaxed))?
             }
@@ -178,9 +173,10 @@ impl EngineLoop {
         }
         if self.stack.poll_timeout().is_some_and(|deadline| deadline <= now) {
             self.stack.handle_timeout(now);
-            self.renewal.synchronize(&self.directory.topology, &mut self.stack.transport);
+            self.renewal.synchronize(&self.controls.directory.topology, &mut self.stack.transport);
         }
         self.state_file.exchange_writes(now, &mut self.stack.engine);
+        self.controls.send_replies(now, self.state_file.is_writing);
         self.send_datagrams();
         self.publish_events(now);
         if is_idle {
@@ -189,40 +185,56 @@ impl EngineLoop {
         Ok(())
     }
 
+    /// Queues a talk command at its position in the audio, and executes any other at once.
+    fn handle_request(&mut self, mut request: Request) {
+        let (now, engine) = (request.received_at, &mut self.stack.engine);
+        self.is_stopping.fetch_or(request.command == Command::Quit, Ordering::Relaxed);
+        let follows_request = request.command == Command::GetStatus
+            && self.requests.get_last().is_some_and(|last| last.reply.is_some());
+        if !request.command.affects_talk() && !follows_request {
+            return self.controls.execute_request(engine, request, self.devices.get_status());
+        }
+        let mark = self.devices.source.get_mark(now);
+        if let Some(reply) =
+            request.reply.take_if(|_| mark.delay > MAX_REPLY_DELAY && !follows_request)
+        {
+            let _ = reply.send(Controls::check_command(&request.command, engine));
+        }
+        self.requests.push_command(now, mark, request);
+    }
+
+    fn capture_audio(&mut self, now: LocalTime) {
+        let (engine, status) = (&mut self.stack.engine, self.devices.get_status());
+        self.devices.read_blocks(now, |block| {
+            self.requests.merge_block(block, |step| match step {
+                Step::Capture(end_time, samples) => engine.capture(end_time, samples),
+                Step::Execute(request) => self.controls.execute_request(engine, request, status),
+            });
+        });
+        while let Some(request) = self.requests.pop_overdue(now, self.devices.source.get_mark(now))
+        {
+            self.controls.execute_request(engine, request, status);
+        }
+    }
+
+    /// Returns how many more samples the engine or a queued command needs.
+    fn get_missing_sample_count(&self) -> usize {
+        self.requests.get_last().map_or(self.stack.engine.get_missing_sample_count(), |_| 1)
+    }
+
     fn wait_for_input(&mut self) -> std::io::Result<()> {
         let (now, engine) = (self.context.clock.now(), &self.stack.engine);
-        let audio_deadline =
-            self.source.get_deadline().into_iter().fold(self.sink.get_deadline(), Ord::min);
-        self.wake_planner.device_delay = self.get_device_delay();
+        self.wake_planner.device_delay = self.devices.get_delay();
         self.wake_planner.record_nack_count(now, engine.get_counters().sent_nack_count);
-        let plan = self.wake_planner.plan_wake_up(now, audio_deadline, self.stack.poll_timeout());
-        let capture_socket = self.source.request_wake_up(engine.get_missing_sample_count());
+        let plan = self.wake_planner.plan_wake_up(
+            now,
+            self.devices.get_deadline(),
+            self.stack.poll_timeout(),
+        );
+        let capture_socket = self.devices.source.request_wake_up(self.get_missing_sample_count());
         let sockets = [capture_socket, plan.wakes_for_datagram.then(|| self.socket.as_fd())];
         let wakers = std::iter::once(&self.context.waker);
         Waker::wait_for_any(wakers, sockets.into_iter().flatten(), plan.deadline - now)
-    }
-
-    fn render_audio(&mut self, now: LocalTime) {
-        if now > self.sink.get_deadline() + MAX_RENDER_LATENESS {
-            // Gives the engine the time, so that it drops the frames that have expired meanwhile.
-            self.stack.handle_timeout(now);
-        }
-        self.stack.engine.set_device_delay(self.get_device_delay());
-        let engine = &mut self.stack.engine;
-        self.sink.write_blocks(now, &mut |start_time, block| engine.render(start_time, block));
-        self.stack.engine.set_device_faults(now, self.get_device_faults());
-    }
-
-    fn get_device_faults(&self) -> DeviceFaults {
-        DeviceFaults {
-            is_microphone_lost: self.source.is_lost(),
-            is_earpiece_lost: self.sink.is_lost(),
-            ..DeviceFaults::default()
-        }
-    }
-
-    fn get_device_delay(&self) -> Duration {
-        self.source.get_latency() + self.sink.get_latency()
     }
 
     fn send_datagrams(&mut self) {
@@ -230,28 +242,32 @@ impl EngineLoop {
     }
 
     fn publish_events(&mut self, now: LocalTime) {
+        let mut has_new_view = false;
         while let Some(event) = self.stack.engine.poll_event() {
-            if let Event::ViewApplied(_) = event {
-                self.ready_deadline.get_or_insert(now + STANDBY_TIMEOUT);
-                self.select_pending_channel(now);
-            }
-            if let Some(notice) = self.directory.convert_event(event, &self.stack.engine) {
+            has_new_view |= matches!(event, Event::ViewApplied(_));
+            let is_overridden = matches!(event, Event::TalkChannelChanged { .. })
+                && self.controls.pending_channel.is_some();
+            if !is_overridden
+                && let Some(notice) =
+                    self.controls.directory.convert_event(event, &self.stack.engine)
+            {
                 self.context.publish_notice(notice);
             }
+        }
+        if has_new_view {
+            self.ready_deadline.get_or_insert(now + STANDBY_TIMEOUT);
+            self.controls.select_pending_channel(&mut self.stack.engine, now);
+            return self.publish_events(now);
         }
         if !self.has_been_ready
             && (self.stack.engine.is_ready()
                 || self.ready_deadline.is_some_and(|deadline| deadline <= now))
         {
             self.has_been_ready = true;
-            self.source.mark_ready();
+            self.devices.source.mark_ready();
             self.context.publish_notice(Notice::Ready);
         }
     }
-}
-
-fn capture_audio(now: LocalTime, source: &mut dyn Source, engine: &mut Headset) {
-    source.read_blocks(now, &mut |end_time, block| engine.capture(end_time, block));
 }
 
 fn find_site(topology: &Topology, name: &str) -> anyhow::Result<SiteId> {

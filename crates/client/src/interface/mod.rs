@@ -10,9 +10,9 @@ use std::io::{self, IsTerminal};
 
 use crossbeam_channel::Receiver;
 
-use crate::Options;
 use crate::context::Context;
 use crate::notice::Notice;
+use crate::options::Options;
 use crate::sound::Endpoint;
 
 pub enum Interface {

@@ -10,8 +10,8 @@ use ratatui::style::{Style, Stylize};
 use ratatui::text::{Line, Text};
 use ratatui::widgets::{Block, LineGauge, Paragraph, Row, Table, Wrap};
 
+use crate::command::TalkOption;
 use crate::notice::{ChannelStatus, ClientStatus, LinkFigures, Notice};
-use crate::options::TalkOption;
 
 const MAX_LOG_LENGTH: usize = 50;
 const METER_RANGE_DB: f32 = 60.0;
@@ -98,13 +98,19 @@ fn create_banners(status: &ClientStatus) -> Vec<Line<'_>> {
             Line::from("CONNECTING: no one can hear you").black().on_yellow()
         }
         _ if status.muted => Line::from("MUTED: no one can hear you").black().on_yellow(),
-        _ if status.devices.is_microphone_lost => {
+        _ if status.devices.faults.is_microphone_lost => {
             Line::from("NO MICROPHONE: no one can hear you").black().on_yellow()
         }
         (Some(name), _) if status.is_talking => {
             Line::from(format!("TALKING on {name}")).black().on_green()
         }
         (None, _) if status.is_talking => Line::from("RADIO CHECK: speak now").black().on_green(),
+        (None, mode)
+            if mode != TalkOption::Off
+                && status.channels.iter().any(|channel| channel.can_speak) =>
+        {
+            Line::from("NO CHANNEL: press Tab to select one").black().on_yellow()
+        }
         (None, _) | (_, TalkOption::Off) => Line::from("Listening only").reversed(),
         (Some(name), TalkOption::Ptt) => Line::from(format!("Push to talk on {name}")).reversed(),
         (Some(name), _) => Line::from(format!("Speak to talk on {name}")).reversed(),

@@ -18,6 +18,10 @@ use crate::notice::Notice;
 
 const MAX_LINE_LENGTH: usize = 1024;
 const MAX_CONNECTION_COUNT: usize = 16;
+const MAX_PENDING_REPLY_COUNT: usize = 8;
+
+/// Waits for the reply to one command.
+type PendingReply = Box<dyn FnOnce() -> Notice + Send>;
 
 fn write_notice(mut output: impl Write, notice: &Notice) -> io::Result<()> {
     #[derive(Serialize)]
@@ -40,29 +44,37 @@ pub fn print_notices(notices: &Receiver<Notice>, mut output: impl Write) {
     }
 }
 
-/// Executes each non-empty line of `input`, and passes its reply to `send_reply`.
+/// Executes each non-empty line of `input`, and passes the replies to `send_reply` in order. No line
+/// waits for an earlier reply, because a command's time decides its position in the audio.
 fn serve_commands(
     input: impl Read,
     context: &Context,
-    mut send_reply: impl FnMut(Notice) -> io::Result<()>,
+    mut send_reply: impl FnMut(Notice) -> io::Result<()> + Send,
 ) -> io::Result<()> {
+    let (sender, replies) = crossbeam_channel::bounded::<PendingReply>(MAX_PENDING_REPLY_COUNT);
     let mut input = BufReader::new(input);
     let mut line = Vec::new();
-    while input.by_ref().take(MAX_LINE_LENGTH as u64).read_until(b'\n', &mut line)? > 0 {
-        if line.len() == MAX_LINE_LENGTH && !line.ends_with(b"\n") {
-            send_reply(Notice::from_error(anyhow!(
-                "a command must be shorter than {MAX_LINE_LENGTH} bytes"
-            )))?;
-            input.skip_until(b'\n')?;
-        } else if !line.trim_ascii().is_empty() {
-            let command = String::from_utf8_lossy(&line).parse();
-            send_reply(
-                command.map_or_else(Notice::from_error, |command| context.execute_command(command)),
-            )?;
+    thread::scope(move |scope| {
+        scope.spawn(move || replies.into_iter().try_for_each(|wait| send_reply(wait())));
+        while input.by_ref().take(MAX_LINE_LENGTH as u64).read_until(b'\n', &mut line)? > 0 {
+            let line = std::mem::take(&mut line);
+            let command = if line.len() == MAX_LINE_LENGTH && !line.ends_with(b"\n") {
+                input.skip_until(b'\n')?;
+                Err(anyhow!("a command must be shorter than {MAX_LINE_LENGTH} bytes"))
+            } else if line.trim_ascii().is_empty() {
+                continue;
+            } else {
+                String::from_utf8_lossy(&line).parse().map_err(anyhow::Error::from)
+            };
+            let reply: PendingReply = match command {
+                Ok(command) => Box::new(context.send_command(command)),
+                Err(error) => Box::new(|| Notice::from_error(error)),
+            };
+            // A caller that has stopped reading replies may still have sent a `release`.
+            let _ = sender.send(reply);
         }
-        line.clear();
-    }
-    Ok(())
+        Ok(())
+    })
 }
 
 pub fn spawn_stdin_reader(context: &Context) {

@@ -5,7 +5,7 @@
 
 use std::time::{Duration, Instant};
 
-use crate::Command;
+use crate::command::Command;
 
 /// Longer than the interval of any usual auto-repeat setting.
 const RELEASE_DELAY: Duration = Duration::from_millis(150);

@@ -12,7 +12,7 @@ use ratatui::crossterm::{execute, terminal};
 
 use super::screen::Screen;
 use super::talk_key::TalkKey;
-use crate::Command;
+use crate::command::Command;
 use crate::context::Context;
 use crate::notice::Notice;
 

@@ -11,10 +11,10 @@ use anyhow::{Context as _, ensure};
 use crossbeam_channel::{Receiver, Sender};
 use hound::{SampleFormat, WavSpec, WavWriter};
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
-use quayvox_audio::SAMPLE_RATE;
+use quayvox_audio::{SAMPLE_RATE, convert_samples_to_duration};
 use quayvox_protocol::time::LocalTime;
 
-use super::Sink;
+use super::stream::Sink;
 use super::ticker::{
     BLOCK_LENGTH, SILENT_BLOCK, STALL_BLOCK_COUNT, Tick, Ticker, convert_millis_to_blocks,
 };
@@ -31,6 +31,32 @@ const MAX_WAV_HOURS: u32 = 12;
 
 type PcmBlock = [i16; BLOCK_LENGTH];
 
+/// Measures how long samples wait for a pipe's reader. A reader that takes chunks plays each sample
+/// as late as the chunk's first, so a window counts with its peak. One stall changes nothing.
+#[derive(Default)]
+struct BacklogMeter {
+    block_count: usize,
+    /// In samples: the current window's peak, then those of the last complete windows.
+    window_peaks: [usize; 5],
+}
+
+impl BacklogMeter {
+    const WINDOW_BLOCK_COUNT: usize = convert_millis_to_blocks(150);
+
+    fn record_backlog(&mut self, sample_count: usize) {
+        self.block_count += 1;
+        if self.block_count.is_multiple_of(Self::WINDOW_BLOCK_COUNT) {
+            self.window_peaks.rotate_right(1);
+            self.window_peaks[0] = 0;
+        }
+        self.window_peaks[0] = self.window_peaks[0].max(sample_count);
+    }
+
+    fn get_latency(&self) -> Duration {
+        convert_samples_to_duration(self.window_peaks[1..].iter().copied().min().unwrap_or(0))
+    }
+}
+
 #[derive(Default)]
 enum Destination {
     #[default]
@@ -42,13 +68,14 @@ enum Destination {
 
 impl Destination {
     /// Returns false if `block` was dropped because its reader has stalled or failed.
-    fn write_block(&mut self, block: PcmBlock) -> bool {
+    fn write_block(&mut self, block: PcmBlock, meter: &mut BacklogMeter) -> bool {
         match self {
             Self::None => true,
             Self::Wav(blocks, _) => blocks.try_send(block).is_ok(),
             Self::Pipe(output, context) => {
-                let backlog = rustix::io::ioctl_fionread(&*output).unwrap_or(0) as usize
-                    / size_of::<PcmBlock>();
+                let size = rustix::io::ioctl_fionread(&*output).unwrap_or(0) as usize;
+                meter.record_backlog(size / size_of::<i16>());
+                let backlog = size / size_of::<PcmBlock>();
                 let max_backlog = if block == [0; _] {
                     MAX_SILENT_BACKLOG_BLOCK_COUNT
                 } else {
@@ -80,6 +107,7 @@ impl Destination {
 pub struct FileSink {
     destination: Destination,
     ticker: Ticker,
+    backlog: BacklogMeter,
     dropped_block_count: u64,
     consecutive_drop_count: usize,
 }
@@ -89,6 +117,7 @@ impl FileSink {
         Self {
             destination,
             ticker: Ticker::default(),
+            backlog: BacklogMeter::default(),
             dropped_block_count: 0,
             consecutive_drop_count: 0,
         }
@@ -150,8 +179,9 @@ impl Sink for FileSink {
                 (Tick::Missed, Destination::Pipe(..)) => continue,
                 (Tick::Missed, _) => {}
             }
-            let is_written =
-                self.destination.write_block(block.map(|sample| (sample * 32768.0) as i16));
+            let is_written = self
+                .destination
+                .write_block(block.map(|sample| (sample * 32768.0) as i16), &mut self.backlog);
             self.dropped_block_count += u64::from(!is_written);
             self.consecutive_drop_count =
                 if is_written { 0 } else { self.consecutive_drop_count + 1 };
@@ -160,6 +190,10 @@ impl Sink for FileSink {
 
     fn get_deadline(&self) -> LocalTime {
         self.ticker.get_deadline()
+    }
+
+    fn get_latency(&self) -> Duration {
+        self.backlog.get_latency()
     }
 
     fn is_lost(&self) -> bool {

@@ -1,22 +1,22 @@
 //! A recording as the microphone. A thread reads it, so the engine never blocks.
 
 use std::fs::File;
-use std::io::{self, BufReader, Read};
+use std::io::BufReader;
 use std::path::Path;
 use std::thread;
 use std::time::Duration;
 
 use anyhow::Context as _;
 use crossbeam_channel::{Receiver, Sender};
-use hound::{SampleFormat, WavReader};
 use quayvox_audio::SAMPLE_RATE;
 use quayvox_protocol::time::LocalTime;
 
-use super::Source;
 use super::converter::RateConverter;
+use super::stream::{CapturedBlock, Source};
 use super::ticker::{
     BLOCK_LENGTH, SILENT_BLOCK, SampleBlock, Tick, Ticker, convert_millis_to_blocks,
 };
+use super::wav::WavReader;
 use crate::context::Context;
 use crate::notice::Notice;
 
@@ -39,39 +39,23 @@ impl FileSource {
     }
 
     pub fn open_raw(file: File, context: &Context) -> Self {
-        let mut input = BufReader::new(file);
-        let samples = std::iter::from_fn(move || {
-            let mut bytes = [0; 2];
-            match input.read_exact(&mut bytes) {
-                Ok(()) => Some(Ok(f32::from(i16::from_le_bytes(bytes)) / 32768.0)),
-                Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => None,
-                Err(error) => Some(Err(error.into())),
-            }
-        });
         let converter =
             RateConverter::new(SAMPLE_RATE, SAMPLE_RATE).expect("the engine's rate is valid");
-        Self::new(spawn_reader(Box::new(samples), 1, converter, context))
+        Self::new(spawn_reader(WavReader::from_raw(BufReader::new(file)), converter, context))
     }
 
     pub fn open_wav(path: &Path, context: &Context) -> anyhow::Result<Self> {
         let describe_error = || format!("cannot read --input {} as a PCM WAV file", path.display());
-        let reader = WavReader::open(path).with_context(describe_error)?;
-        let format = reader.spec();
-        let converter =
-            RateConverter::new(format.sample_rate, SAMPLE_RATE).with_context(describe_error)?;
-        let full_scale = 2f32.powi(i32::from(format.bits_per_sample) - 1);
-        let samples: Samples = match format.sample_format {
-            SampleFormat::Float => Box::new(reader.into_samples()),
-            SampleFormat::Int => Box::new(
-                reader.into_samples::<i32>().map(move |sample| Ok(sample? as f32 / full_scale)),
-            ),
-        };
-        Ok(Self::new(spawn_reader(samples, format.channels.into(), converter, context)))
+        let file = File::open(path).with_context(describe_error)?;
+        let reader = WavReader::new(BufReader::new(file)).with_context(describe_error)?;
+        let converter = RateConverter::new(reader.get_sample_rate(), SAMPLE_RATE)
+            .with_context(describe_error)?;
+        Ok(Self::new(spawn_reader(reader, converter, context)))
     }
 }
 
 impl Source for FileSource {
-    fn read_blocks(&mut self, now: LocalTime, capture: &mut dyn FnMut(LocalTime, &[f32])) {
+    fn read_blocks(&mut self, now: LocalTime, capture: &mut dyn FnMut(CapturedBlock)) {
         while let Some(tick) = self.ticker.poll_tick(now) {
             let block = self
                 .is_ready
@@ -79,7 +63,7 @@ impl Source for FileSource {
                 .flatten()
                 .unwrap_or(SILENT_BLOCK);
             if let Tick::Due(time) = tick {
-                capture(time, &block);
+                capture(CapturedBlock::new(time, &block));
             }
         }
     }
@@ -97,19 +81,15 @@ impl Source for FileSource {
     }
 }
 
-/// Interleaved samples.
-type Samples = Box<dyn Iterator<Item = hound::Result<f32>> + Send>;
-
 fn spawn_reader(
-    samples: Samples,
-    channel_count: usize,
+    samples: WavReader<BufReader<File>>,
     converter: RateConverter,
     context: &Context,
 ) -> Receiver<SampleBlock> {
     let (sender, receiver) = crossbeam_channel::bounded(QUEUE_CAPACITY);
     let context = context.clone();
     thread::spawn(move || {
-        let error = send_blocks(samples, channel_count, converter, &sender).err();
+        let error = send_blocks(samples, converter, &sender).err();
         while !sender.is_empty() {
             thread::sleep(quayvox_audio::FRAME_DURATION);
         }
@@ -119,8 +99,7 @@ fn spawn_reader(
 }
 
 fn send_blocks(
-    mut samples: Samples,
-    channel_count: usize,
+    mut samples: WavReader<BufReader<File>>,
     mut converter: RateConverter,
     sender: &Sender<SampleBlock>,
 ) -> anyhow::Result<()> {
@@ -128,12 +107,8 @@ fn send_blocks(
     loop {
         let mut mono_block = SILENT_BLOCK;
         let mut sample_count = 0;
-        for sample in samples.by_ref().take(BLOCK_LENGTH * channel_count) {
-            let sample = sample?;
-            if sample.is_finite() {
-                mono_block[sample_count / channel_count] +=
-                    sample.clamp(-1.0, 1.0) / channel_count as f32;
-            }
+        for sample in samples.by_ref().take(BLOCK_LENGTH) {
+            mono_block[sample_count] = sample?;
             sample_count += 1;
         }
         if sample_count == 0 {

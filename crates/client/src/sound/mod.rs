@@ -4,22 +4,25 @@ mod alsa;
 mod clock;
 mod converter;
 mod device;
+mod downmix;
 mod file_sink;
 mod file_source;
 mod pipe_backlog;
 mod pipe_source;
 mod pulse;
+mod stream;
 mod ticker;
+mod wav;
 
 use std::convert::Infallible;
 use std::fs::File;
-use std::os::fd::{AsFd, BorrowedFd};
+use std::os::fd::AsFd;
 use std::path::PathBuf;
 use std::str::FromStr;
-use std::time::Duration;
 
 pub use device::{DeviceOptions, DeviceSummary};
-use quayvox_protocol::time::LocalTime;
+pub use stream::{CapturedBlock, InputMark, Sink, Source};
+pub use wav::WavReader;
 
 use crate::context::Context;
 use alsa::{AlsaSink, AlsaSource};
@@ -28,9 +31,6 @@ use file_sink::FileSink;
 use file_source::FileSource;
 use pipe_source::PipeSource;
 use pulse::{PulseSink, PulseSource};
-
-/// A device or a pipe that transfers no samples for this long is lost.
-const STALL_TIMEOUT: Duration = Duration::from_millis(400);
 
 /// The value of `--input` or `--output`.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -61,44 +61,6 @@ impl FromStr for Endpoint {
             _ => Self::Device(text.into()),
         })
     }
-}
-
-pub(crate) trait Source {
-    /// Passes each block that is due to `capture`, with the time of its end.
-    fn read_blocks(&mut self, now: LocalTime, capture: &mut dyn FnMut(LocalTime, &[f32]));
-    fn get_deadline(&self) -> Option<LocalTime>;
-    /// Returns false if `read_blocks` can wait, because `missing_sample_count` samples are far from
-    /// captured.
-    fn is_read_due(&self, _now: LocalTime, _missing_sample_count: usize) -> bool {
-        true
-    }
-    /// Arranges a wake-up for when `missing_sample_count` more samples are captured: through
-    /// `Context::waker`, or through the returned socket.
-    fn request_wake_up(&self, _missing_sample_count: usize) -> Option<BorrowedFd<'_>> {
-        None
-    }
-    /// Returns the time from the microphone to a sample's capture time.
-    fn get_latency(&self) -> Duration {
-        Duration::ZERO
-    }
-    /// Starts a recording, which waits for the headset to be ready so that none of it is lost.
-    fn mark_ready(&mut self) {}
-    /// Returns whether the input is unplugged or stalled.
-    fn is_lost(&self) -> bool;
-}
-
-pub(crate) trait Sink {
-    /// Lets `render` fill each block that is due, given the time of its start.
-    fn write_blocks(&mut self, now: LocalTime, render: &mut dyn FnMut(LocalTime, &mut [f32]));
-    fn get_deadline(&self) -> LocalTime;
-    /// Returns the time from a sample's render time to the earpiece.
-    fn get_latency(&self) -> Duration {
-        Duration::ZERO
-    }
-    /// Returns how often the output has had a gap or dropped a block.
-    fn get_dropout_count(&self) -> u64;
-    /// Returns whether the output is unplugged or stalled.
-    fn is_lost(&self) -> bool;
 }
 
 /// Lists the sound server's devices, if one runs, and then ALSA's.

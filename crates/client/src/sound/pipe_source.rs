@@ -3,13 +3,15 @@
 
 use std::fs::File;
 use std::io::Read;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, BorrowedFd};
+use std::time::Duration;
 
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
+use quayvox_audio::{FRAME_DURATION, FRAME_SAMPLE_COUNT, convert_samples_to_duration};
 use quayvox_protocol::time::LocalTime;
 
-use super::Source;
 use super::pipe_backlog::Backlog;
+use super::stream::{CapturedBlock, InputMark, MAX_INPUT_DELAY, Source};
 use super::ticker::{
     SILENT_BLOCK, STALL_BLOCK_COUNT, SampleBlock, Tick, Ticker, convert_millis_to_blocks,
 };
@@ -24,8 +26,12 @@ const RECORDING_LEAD_BLOCK_COUNT: usize = convert_millis_to_blocks(750);
 const START_TICK_COUNT: usize = convert_millis_to_blocks(25);
 /// After a stall, a live writer that was blocked has this long to deliver its own backlog.
 const FLUSH_TICK_COUNT: usize = convert_millis_to_blocks(50);
+/// A tick waits this long for a late block, so that a writer's jitter needs no standing backlog.
+const BLOCK_TIMEOUT: Duration = Duration::from_millis(15);
+/// A live writer catches up after an underrun of at most this length.
+const MAX_CATCH_UP_BLOCK_COUNT: usize = convert_millis_to_blocks(150);
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 enum Phase {
     /// The headset is not ready.
     Waiting {
@@ -52,6 +58,12 @@ pub struct PipeSource {
     consecutive_underrun_count: usize,
     phase: Phase,
     is_recording: bool,
+    /// The backlog was written before the start or under backpressure, so the time of a write says
+    /// nothing about the time of its audio.
+    is_read_ahead: bool,
+    last_read_at: LocalTime,
+    /// The age of the latest block of a live writer at its tick.
+    latency: Duration,
     context: Context,
 }
 
@@ -66,11 +78,14 @@ impl PipeSource {
             consecutive_underrun_count: 0,
             phase: Phase::Waiting { tick_count: 0 },
             is_recording: false,
+            is_read_ahead: false,
+            last_read_at: LocalTime::default(),
+            latency: Duration::ZERO,
             context: context.clone(),
         }
     }
 
-    fn read_input(&mut self) {
+    fn read_input(&mut self, now: LocalTime) {
         let Some(input) = &mut self.input else { return };
         if self.backlog.is_full()
             || poll(&mut [PollFd::new(input.as_fd(), PollFlags::POLLIN)], PollTimeout::ZERO)
@@ -79,13 +94,31 @@ impl PipeSource {
             return;
         }
         match input.read(&mut self.read_buffer) {
-            Ok(size @ 1..) => self.backlog.bytes.extend(&self.read_buffer[..size]),
+            Ok(size @ 1..) => {
+                self.backlog.append_bytes(now, &self.read_buffer[..size]);
+                self.is_read_ahead |= self.backlog.is_full();
+                self.last_read_at = now;
+            }
             result => {
                 self.input = None;
                 self.end_notice =
                     Some(Notice::InputEnded { error: result.err().map(|error| error.to_string()) });
             }
         }
+    }
+
+    /// Schedules the removal of the backlog that a live writer has gained in `tick_count` idle ticks.
+    fn remove_lag(&mut self, tick_count: usize) {
+        if tick_count.max(self.backlog.get_block_count()) <= MAX_CATCH_UP_BLOCK_COUNT {
+            self.backlog.excess_block_count += tick_count;
+        }
+    }
+
+    fn is_block_awaited(&self) -> bool {
+        self.phase == Phase::Running
+            && self.input.is_some()
+            && self.consecutive_underrun_count == 0
+            && self.backlog.get_block_count() == 0
     }
 
     fn take_block(&mut self) -> Option<SampleBlock> {
@@ -104,6 +137,9 @@ impl PipeSource {
                     && block_count <= *stale_block_count + RECORDING_LEAD_BLOCK_COUNT
                 {
                     self.backlog.discard_blocks(*stale_block_count);
+                    self.remove_lag(START_TICK_COUNT + 1);
+                } else {
+                    self.is_read_ahead = true;
                 }
                 self.phase = Phase::Running;
             }
@@ -116,12 +152,16 @@ impl PipeSource {
             Phase::Running => {
                 self.is_recording =
                     self.input.is_none() || block_count > RECORDING_LEAD_BLOCK_COUNT;
+                self.is_read_ahead &= block_count > 0;
+                if block_count > 0 && self.latency < BLOCK_TIMEOUT {
+                    self.remove_lag(self.consecutive_underrun_count);
+                }
                 self.consecutive_underrun_count =
                     if block_count > 0 { 0 } else { self.consecutive_underrun_count + 1 };
                 if let Some(notice) = self.end_notice.take_if(|_| block_count == 0) {
                     self.context.publish_notice(notice);
                 }
-                return self.backlog.take_block();
+                return Some(self.backlog.take_block());
             }
         }
         None
@@ -129,8 +169,11 @@ impl PipeSource {
 }
 
 impl Source for PipeSource {
-    fn read_blocks(&mut self, now: LocalTime, capture: &mut dyn FnMut(LocalTime, &[f32])) {
-        while let Some(tick) = self.ticker.poll_tick(now) {
+    fn read_blocks(&mut self, now: LocalTime, capture: &mut dyn FnMut(CapturedBlock)) {
+        self.read_input(now);
+        while self.get_deadline() <= Some(now)
+            && let Some(tick) = self.ticker.poll_tick(now)
+        {
             if matches!(
                 (&tick, self.phase),
                 (Tick::Missed, Phase::Running | Phase::Flushing { .. })
@@ -140,10 +183,20 @@ impl Source for PipeSource {
                 }
                 self.phase = Phase::Flushing { remaining_ticks: FLUSH_TICK_COUNT };
             }
-            self.read_input();
+            if self.ticker.get_deadline() <= now {
+                self.read_input(now);
+            }
             let block = self.take_block();
             if let Tick::Due(time) = tick {
-                capture(time, &block.unwrap_or(SILENT_BLOCK));
+                if let Some(age) = self.backlog.get_age(time).filter(|_| block.is_some()) {
+                    // Audio that is written further ahead is a recording, which is captured as it plays.
+                    self.latency = if age <= MAX_INPUT_DELAY { age } else { Duration::ZERO };
+                }
+                capture(CapturedBlock {
+                    samples: &block.unwrap_or(SILENT_BLOCK),
+                    end_time: time - self.latency,
+                    end_position: self.backlog.get_positions().start,
+                });
             }
         }
     }
@@ -156,7 +209,32 @@ impl Source for PipeSource {
     }
 
     fn get_deadline(&self) -> Option<LocalTime> {
-        Some(self.ticker.get_deadline())
+        let timeout = if self.is_block_awaited() { BLOCK_TIMEOUT } else { Duration::ZERO };
+        Some(self.ticker.get_deadline() + timeout)
+    }
+
+    /// Each write wakes the engine thread, because its time dates the samples.
+    fn request_wake_up(&self, _missing_sample_count: usize) -> Option<BorrowedFd<'_>> {
+        self.input.as_ref().filter(|_| !self.backlog.is_full()).map(File::as_fd)
+    }
+
+    fn get_latency(&self) -> Duration {
+        self.latency
+    }
+
+    fn get_mark(&self, now: LocalTime) -> InputMark {
+        let positions = self.backlog.get_positions();
+        if self.phase != Phase::Running || self.is_read_ahead {
+            return InputMark { position: positions.start, delay: Duration::ZERO };
+        }
+        // A live writer of large chunks still holds what it has captured since its last write.
+        let unwritten_duration = (now - self.last_read_at).min(self.latency);
+        let unwritten_frame_count = unwritten_duration.div_duration_f64(FRAME_DURATION) as u64;
+        let position = positions.end + unwritten_frame_count * FRAME_SAMPLE_COUNT as u64;
+        InputMark {
+            position,
+            delay: convert_samples_to_duration((position - positions.start) as usize),
+        }
     }
 
     fn is_lost(&self) -> bool {
@@ -169,7 +247,6 @@ mod tests {
     use std::io::Write;
     use std::ops::Range;
     use std::os::fd::OwnedFd;
-    use std::time::Duration;
 
     use super::*;
     use crate::sound::ticker::BLOCK_LENGTH;
@@ -197,8 +274,8 @@ mod tests {
             }
             if !reader_stall.contains(&tick) {
                 let now = LocalTime::MIN_START + Duration::from_millis(5 * tick as u64);
-                source.read_blocks(now, &mut |_, block| {
-                    captured.push((tick, (block[0] * 32768.0) as i16))
+                source.read_blocks(now, &mut |block| {
+                    captured.push((tick, (block.samples[0] * 32768.0) as i16))
                 });
             }
         }
@@ -214,6 +291,44 @@ mod tests {
             captured.len() > 330 && captured.iter().all(|(tick, number)| tick - number <= 6),
             "{captured:?}"
         );
+    }
+
+    #[test]
+    fn dates_each_block_of_a_live_writer_by_its_capture_and_marks_the_unwritten_audio() {
+        for chunk_length in [1i16, 4, 20, 25] {
+            let (reader, mut writer) = std::io::pipe().unwrap();
+            let mut source =
+                PipeSource::new(OwnedFd::from(reader).into(), &Context::create().unwrap().0);
+            source.mark_ready();
+            // Block `number` ends at `get_time(5 * number + 2)`.
+            let get_time =
+                |millis: i16| LocalTime::MIN_START + Duration::from_millis(millis as u64);
+            for millis in 0..6000i16 {
+                if millis % (5 * chunk_length) == 2 {
+                    for number in millis / 5 - chunk_length + 1..=millis / 5 {
+                        let block = [number.to_le_bytes(); BLOCK_LENGTH];
+                        writer.write_all(block.as_flattened()).unwrap();
+                    }
+                }
+                let mut last_block = None;
+                source.read_blocks(get_time(millis), &mut |block| {
+                    last_block = Some((
+                        (block.samples[0] * 32768.0) as i16,
+                        block.end_time,
+                        block.end_position,
+                    ));
+                });
+                if let Some((number, end_time, end_position)) = last_block.filter(|_| millis > 3000)
+                {
+                    assert_eq!(end_time, get_time(5 * number + 2), "chunk_length {chunk_length}");
+                    let age_millis = millis - (5 * number + 2);
+                    assert!(age_millis < 5 * chunk_length + 5, "age {age_millis} ms");
+                    let mark_millis =
+                        (source.get_mark(get_time(millis)).position - end_position) / 48;
+                    assert!((0..20).contains(&(age_millis - mark_millis as i16)));
+                }
+            }
+        }
     }
 
     #[test]

@@ -11,7 +11,7 @@ const BLOCK_DURATION: Duration = convert_samples_to_duration(BLOCK_LENGTH);
 pub const SILENT_BLOCK: SampleBlock = [0.0; BLOCK_LENGTH];
 /// Blocks without a transfer after which a pipe is lost.
 pub const STALL_BLOCK_COUNT: usize =
-    convert_millis_to_blocks(super::STALL_TIMEOUT.as_millis() as usize);
+    convert_millis_to_blocks(super::stream::STALL_TIMEOUT.as_millis() as usize);
 const MAX_LATENESS: Duration = Duration::from_millis(100);
 
 pub type SampleBlock = [f32; BLOCK_LENGTH];

@@ -7,6 +7,7 @@ use quayvox_audio::{
     apply_fade_in, apply_fade_out, convert_samples_to_duration,
 };
 use quayvox_protocol::time::LocalTime;
+use quayvox_routing::ChannelId;
 
 use crate::Headset;
 
@@ -39,6 +40,11 @@ pub(super) struct Microphone {
 }
 
 impl Headset {
+    /// Returns the channel of the current burst, or else of the next one.
+    pub fn get_talk_channel(&self) -> Option<ChannelId> {
+        self.talk.get_channel()
+    }
+
     /// Returns how many more samples `capture` needs to complete a frame. Until the microphone has
     /// that many, passing them later adds no delay.
     pub fn get_missing_sample_count(&self) -> usize {

@@ -5,11 +5,14 @@
 mod support;
 
 mod alarms;
+mod delay;
+mod device_faults;
 mod devices;
 mod fixtures;
 mod measurements;
 mod provisioning;
 mod rosters;
+mod selection;
 mod speech;
 mod talking;
 mod terminal;

@@ -1,9 +1,7 @@
 //! Push-to-talk, channel selection, buttons, the control socket and the radio check.
 
-use std::fs::File;
 use std::io::{BufRead, BufReader, Write};
 use std::os::unix::net::UnixStream;
-use std::process::Command;
 
 use crate::fixtures::*;
 
@@ -53,37 +51,24 @@ fn a_release_sends_all_audio_up_to_it() {
     });
 }
 
-/// A FIFO stands in for the device node, and carries the kernel's `input_event` records.
 #[test]
-fn an_input_device_button_talks_and_unplugging_releases_it() {
-    const KEY_F1: u16 = 59;
+fn a_button_talks_until_a_release_an_event_overflow_or_unplugging() {
     let (cluster, [anna, ben]) = start_crew(1, ["anna", "ben"]);
-    let device_path = cluster.get_path("event0");
-    expect_success(Command::new("mkfifo").arg(&device_path).output().unwrap());
-    let send_key = |mut device: &File, value: i32| {
-        let timestamp = [0; size_of::<libc::input_event>() - 8];
-        device
-            .write_all(
-                &[&timestamp[..], &1u16.to_ne_bytes(), &KEY_F1.to_ne_bytes(), &value.to_ne_bytes()]
-                    .concat(),
-            )
-            .unwrap();
-    };
+    let mut button = TalkButton::create(&cluster, "event0");
     let listener = HeadsetProcess::start(&ben, "none", "--no-cues");
-    let mut talker = HeadsetProcess::start_with_tone(
-        &anna,
-        400,
-        &format!("--button talk={}:KEY_F1", device_path.display()),
-    );
+    let mut talker = HeadsetProcess::start_with_tone(&anna, 400, &button.get_option());
     for _ in 0..2 {
-        let device = File::options().write(true).open(&device_path).unwrap();
-        send_key(&device, 1);
+        button.set_connected(true);
+        button.send_key(true);
         listener.wait_for_tone(400, 1.0);
-        send_key(&device, 0);
-        talker.wait_for_event(json!({"event": "burst_ended"}));
-        send_key(&device, 1);
         talker.wait_for_event(json!({"event": "burst_started"}));
-        drop(device);
+        for end_burst in [|button: &TalkButton| button.send_key(false), TalkButton::send_overflow] {
+            end_burst(&button);
+            talker.wait_for_event(json!({"event": "burst_ended"}));
+            button.send_key(true);
+            talker.wait_for_event(json!({"event": "burst_started"}));
+        }
+        button.set_connected(false);
         talker.wait_for_event(json!({"event": "device_lost", "role": "button"}));
         listener.assert_silence();
     }

@@ -9,6 +9,8 @@ use quayvox_node::{Clock, Waker};
 use quayvox_protocol::time::LocalTime;
 use rtrb::{Consumer, Producer};
 
+use crate::sound::downmix::Downmixer;
+
 /// An output with no callback for this long is stalled: rendering into its ring stops, and the
 /// next callback discards the ring's stale samples.
 pub const MAX_CALLBACK_INTERVAL: Duration = Duration::from_millis(100);
@@ -39,6 +41,7 @@ pub struct Callback {
     /// An input wakes the engine thread once `position` has reached this value.
     pub wake_position: Arc<AtomicU64>,
     pub channel_count: usize,
+    pub downmixer: Downmixer,
     pub position: u64,
     pub last_output_time: Option<LocalTime>,
     pub reports: Producer<CallbackReport>,
@@ -57,7 +60,7 @@ impl Callback {
     {
         let frames = data.chunks_exact(self.channel_count);
         let samples = frames.map(|frame| {
-            frame.iter().map(|sample| sample.to_sample::<f32>()).sum::<f32>() / frame.len() as f32
+            self.downmixer.mix_frame(frame.iter().map(|sample| sample.to_sample::<f32>()))
         });
         let transferred_count = samples.map_while(|sample| ring.push(sample).ok()).count();
         self.send_report(data.len() / self.channel_count, transferred_count, latency);
@@ -114,6 +117,7 @@ mod tests {
             waker: Waker::new().unwrap(),
             wake_position: Arc::default(),
             channel_count: 2,
+            downmixer: Downmixer::default(),
             position: 0,
             last_output_time: None,
             reports,

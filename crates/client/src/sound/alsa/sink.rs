@@ -12,9 +12,9 @@ use super::callback::{Callback, CallbackReport, MAX_CALLBACK_INTERVAL};
 use super::device::AlsaDevice;
 use super::supervisor::{Connection, RingEnd, handle_stream_error, spawn_supervisor};
 use crate::context::Context;
-use crate::sound::Sink;
 use crate::sound::device::{DeviceOptions, Direction, RenderMargin};
 use crate::sound::file_sink::FileSink;
+use crate::sound::stream::Sink;
 
 impl RingEnd for Producer<f32> {
     const DIRECTION: Direction = Direction::Output;

@@ -13,9 +13,9 @@ use super::callback::Callback;
 use super::device::AlsaDevice;
 use super::supervisor::{Connection, RingEnd, handle_stream_error, spawn_supervisor};
 use crate::context::Context;
-use crate::sound::Source;
 use crate::sound::device::{DeviceOptions, Direction};
 use crate::sound::file_source::FileSource;
+use crate::sound::stream::{CapturedBlock, MAX_INPUT_DELAY, Source};
 
 impl RingEnd for Consumer<f32> {
     const DIRECTION: Direction = Direction::Input;
@@ -56,7 +56,7 @@ impl AlsaSource {
 }
 
 impl Source for AlsaSource {
-    fn read_blocks(&mut self, now: LocalTime, capture: &mut dyn FnMut(LocalTime, &[f32])) {
+    fn read_blocks(&mut self, now: LocalTime, capture: &mut dyn FnMut(CapturedBlock)) {
         if self.device.update_connection() {
             self.fallback = FileSource::open_silence();
         }
@@ -81,7 +81,8 @@ impl Source for AlsaSource {
                 clock.record_latency(
                     start_time - (report.time - report.latency) + converter.get_delay(),
                 );
-                capture(end_time, converter.convert_samples(&self.samples));
+                let end_time = end_time - clock.get_latency().min(MAX_INPUT_DELAY);
+                capture(CapturedBlock::new(end_time, converter.convert_samples(&self.samples)));
             }
         }
     }

@@ -15,10 +15,10 @@ use super::callback::{Callback, CallbackReport};
 use super::selection::{find_device, select_format};
 use crate::context::Context;
 use crate::notice::Notice;
-use crate::sound::STALL_TIMEOUT;
 use crate::sound::clock::DeviceClock;
 use crate::sound::converter::RateConverter;
 use crate::sound::device::{DeviceOptions, Direction, REOPEN_INTERVAL, START_TIMEOUT};
+use crate::sound::stream::STALL_TIMEOUT;
 
 const REPORT_CAPACITY: usize = 256;
 
@@ -136,6 +136,7 @@ impl<Ring: RingEnd> Supervisor<Ring> {
             clock: self.context.clock,
             waker: self.context.waker.clone(),
             wake_position: wake_position.clone(),
+            downmixer: Default::default(),
             channel_count: config.channels.into(),
             position: 0,
             last_output_time: None,

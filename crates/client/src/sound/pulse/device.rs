@@ -1,18 +1,19 @@
-//! Detects that a stream has failed or stalled, and reopens it on another thread.
+//! Detects that a stream has failed, stalled or is muted, and reopens it on another thread.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 
 use crossbeam_channel::Receiver;
 use quayvox_audio::SAMPLE_RATE;
 use quayvox_protocol::time::LocalTime;
 
-use super::handshake::open_stream;
-use super::stream::{PulseStream, StreamDescription};
+use super::handshake::{NoSoundCard, open_stream};
+use super::stream::PulseStream;
 use crate::context::Context;
 use crate::notice::Notice;
-use crate::sound::STALL_TIMEOUT;
 use crate::sound::clock::DeviceClock;
 use crate::sound::device::{DeviceOptions, Direction, REOPEN_INTERVAL, START_TIMEOUT};
+use crate::sound::stream::STALL_TIMEOUT;
 
 /// An open stream, with the `State` of its direction.
 pub struct Connection<State> {
@@ -42,13 +43,16 @@ pub struct PulseDevice<State> {
     pub is_lost: bool,
     /// The device is lost unless it transfers samples before this time.
     loss_deadline: LocalTime,
-    description: StreamDescription,
+    /// `default` only until the first stream opens, so that reopening selects no other device.
+    name: String,
+    direction: Direction,
+    period_length: usize,
     reopened_stream: Receiver<PulseStream>,
     pub context: Context,
 }
 
 impl<State: Default> PulseDevice<State> {
-    /// Fails if the device cannot be opened now.
+    /// Fails if the device cannot be opened now. With no sound card, the default device starts as lost.
     pub fn open(
         name: &str,
         direction: Direction,
@@ -56,17 +60,30 @@ impl<State: Default> PulseDevice<State> {
         context: &Context,
     ) -> anyhow::Result<Self> {
         let period_length = (options.period_ms * SAMPLE_RATE / 1000) as usize;
-        let stream = open_stream(name, direction, period_length)
-            .map_err(|error| direction.explain_open_error(name, &error))?;
-        let now = context.clock.now();
-        Ok(Self {
-            description: stream.description.clone(),
-            connection: Some(Connection::new(now, stream)),
+        let mut device = Self {
+            connection: None,
             is_lost: false,
-            loss_deadline: now + START_TIMEOUT,
+            loss_deadline: LocalTime::default(),
+            name: name.into(),
+            direction,
+            period_length,
             reopened_stream: crossbeam_channel::never(),
             context: context.clone(),
-        })
+        };
+        match open_stream(name, direction, period_length) {
+            Ok(stream) => {
+                device.adopt_stream(context.clock.now(), stream);
+                device.loss_deadline = context.clock.now() + START_TIMEOUT;
+            }
+            Err(error) if error.is::<NoSoundCard>() => device.reopen_stream(),
+            Err(error) => return Err(direction.explain_open_error(name, &error)),
+        }
+        Ok(device)
+    }
+
+    fn adopt_stream(&mut self, now: LocalTime, stream: PulseStream) {
+        self.name.clone_from(&stream.description.device_name);
+        self.connection = Some(Connection::new(now, stream));
     }
 
     /// Calls `transfer` with the current time if the stream is open. An error closes the stream.
@@ -82,29 +99,30 @@ impl<State: Default> PulseDevice<State> {
                 self.loss_deadline = now + STALL_TIMEOUT;
                 connection.expires_at = self.loss_deadline;
             }
-            if result.is_err() || now >= connection.expires_at {
+            let has_failed = result.is_err() || connection.stream.health.has_failed.load(Relaxed);
+            if has_failed || now >= connection.expires_at {
                 self.reopen_stream();
             }
         } else if let Ok(stream) = self.reopened_stream.try_recv() {
-            self.connection = Some(Connection::new(now, stream));
+            self.adopt_stream(now, stream);
+        }
+        let is_muted = (self.connection.as_ref())
+            .is_some_and(|connection| connection.stream.health.is_muted.load(Relaxed));
+        if is_muted {
+            self.loss_deadline = now;
         }
         if self.is_lost != (now >= self.loss_deadline) {
             self.is_lost = !self.is_lost;
-            let (role, device) =
-                (self.description.direction.as_str(), self.description.device_name.clone());
-            self.context.publish_notice(if self.is_lost {
-                Notice::DeviceLost { role, device }
-            } else {
-                Notice::DeviceRestored { role, device }
-            });
+            let (role, name) = (self.direction.as_str(), self.name.clone());
+            self.context.publish_notice(Notice::from_device_state(role, name, self.is_lost));
         }
     }
 
     fn reopen_stream(&mut self) {
         let (sender, receiver) = crossbeam_channel::bounded(1);
         (self.connection, self.reopened_stream) = (None, receiver);
-        let StreamDescription { device_name, direction, period_length, .. } =
-            self.description.clone();
+        let (device_name, direction, period_length) =
+            (self.name.clone(), self.direction, self.period_length);
         thread::spawn(move || {
             loop {
                 match open_stream(&device_name, direction, period_length) {

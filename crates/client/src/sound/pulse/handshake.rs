@@ -1,68 +1,24 @@
 //! Blocking requests to the server: listing devices and opening streams.
 
 use std::ffi::{CStr, CString};
-use std::io::BufReader;
-use std::os::unix::net::UnixStream;
 use std::time::Duration;
 
-use anyhow::Context as _;
 use pulseaudio::protocol::stream::{BufferAttr, StreamFlags};
-use pulseaudio::protocol::{self, ChannelMap, Command, CommandReply, SampleFormat, SampleSpec};
+use pulseaudio::protocol::{self, ChannelMap, Command, SampleFormat, SampleSpec};
 use quayvox_audio::SAMPLE_RATE;
 
-use super::stream::{PulseStream, StreamDescription};
-use super::{NAME_PREFIX, SAMPLE_SIZE};
-use crate::sound::device::{DeviceSummary, Direction, START_TIMEOUT};
+use super::monitor::StreamMonitor;
+use super::session::{ServerDevice, ServerSession, connect_socket, create_properties};
+use super::stream::{PulseStream, SAMPLE_SIZE, StreamDescription};
+use crate::sound::device::{DeviceSummary, Direction};
 
-pub fn connect_socket() -> anyhow::Result<UnixStream> {
-    let path = pulseaudio::socket_path_from_env()
-        .context("no sound server found; set PULSE_SERVER to unix:PATH")?;
-    UnixStream::connect(&path).with_context(|| format!("cannot connect to {}", path.display()))
-}
+pub const NAME_PREFIX: &str = "pulse:";
+/// The sink that a server creates while it has no sound card. Its monitor's name starts the same.
+const PLACEHOLDER_NAME: &str = "auto_null";
 
-struct Session {
-    socket: UnixStream,
-    version: u16,
-}
-
-impl Session {
-    fn authenticate(socket: UnixStream) -> anyhow::Result<Self> {
-        socket.set_read_timeout(Some(START_TIMEOUT))?;
-        let mut session = Self { socket, version: protocol::MAX_VERSION };
-        let cookie = pulseaudio::cookie_path_from_env().and_then(|path| std::fs::read(path).ok());
-        let reply: protocol::AuthReply =
-            session.send_request(&Command::Auth(protocol::AuthParams {
-                version: session.version,
-                supports_shm: false,
-                supports_memfd: false,
-                // A server that needs no cookie still checks its length.
-                cookie: cookie.unwrap_or_else(|| vec![0; 256]),
-            }))?;
-        session.version = session.version.min(reply.version);
-        let _: protocol::SetClientNameReply =
-            session.send_request(&Command::SetClientName(create_properties()))?;
-        Ok(session)
-    }
-
-    fn is_pipewire(&mut self) -> anyhow::Result<bool> {
-        let server: protocol::ServerInfo = self.send_request(&Command::GetServerInfo)?;
-        Ok(server.server_name.is_some_and(|name| name.to_string_lossy().contains("PipeWire")))
-    }
-
-    fn send_request<Reply: CommandReply>(&mut self, command: &Command) -> anyhow::Result<Reply> {
-        protocol::write_command_message(&mut self.socket, 0, command, self.version)?;
-        // A larger buffer could take bytes of the messages that follow the reply.
-        let mut reader = BufReader::with_capacity(1, &self.socket);
-        Ok(protocol::read_reply_message(&mut reader, self.version)?.1)
-    }
-}
-
-fn create_properties() -> protocol::Props {
-    let mut properties = protocol::Props::new();
-    properties.set(protocol::Prop::ApplicationName, c"Quayvox");
-    properties.set(protocol::Prop::MediaName, c"Speech");
-    properties
-}
+#[derive(Debug, thiserror::Error)]
+#[error("the sound server has no sound card")]
+pub struct NoSoundCard;
 
 fn format_device_name(server_name: &CStr) -> String {
     format!("{NAME_PREFIX}{}", server_name.to_string_lossy())
@@ -71,7 +27,7 @@ fn format_device_name(server_name: &CStr) -> String {
 /// Returns no device if no server runs.
 pub fn list_devices() -> anyhow::Result<Vec<DeviceSummary>> {
     let Ok(socket) = connect_socket() else { return Ok(Vec::new()) };
-    let mut session = Session::authenticate(socket)?;
+    let mut session = ServerSession::authenticate(socket)?;
     let sources: protocol::SourceInfoList = session.send_request(&Command::GetSourceInfoList)?;
     let sinks: protocol::SinkInfoList = session.send_request(&Command::GetSinkInfoList)?;
     let sources = sources.into_iter().map(|source| (source.name, source.description, true));
@@ -85,14 +41,37 @@ pub fn list_devices() -> anyhow::Result<Vec<DeviceSummary>> {
     Ok(summaries.collect())
 }
 
-/// Returns the server's name for the device `name`, or `None` for the server's default device.
-fn get_server_name(name: &str, direction: Direction) -> Option<String> {
-    let variable = match direction {
-        Direction::Input => "PULSE_SOURCE",
-        Direction::Output => "PULSE_SINK",
+/// Returns the server's name for the device `name`.
+fn get_server_name(name: &str, direction: Direction) -> String {
+    let (variable, default_name) = match direction {
+        Direction::Input => ("PULSE_SOURCE", "@DEFAULT_SOURCE@"),
+        Direction::Output => ("PULSE_SINK", "@DEFAULT_SINK@"),
     };
     let get_override = || std::env::var(variable).ok().filter(|name| !name.is_empty());
-    name.strip_prefix(NAME_PREFIX).map(String::from).or_else(get_override)
+    name.strip_prefix(NAME_PREFIX)
+        .map(String::from)
+        .or_else(get_override)
+        .unwrap_or(default_name.into())
+}
+
+/// Fails with `NoSoundCard` if `name` is a default device, and the server has only its placeholder.
+fn find_device(
+    session: &mut ServerSession,
+    name: &str,
+    direction: Direction,
+) -> anyhow::Result<ServerDevice> {
+    let is_placeholder =
+        |device: &ServerDevice| device.name.as_bytes().starts_with(PLACEHOLDER_NAME.as_bytes());
+    let result = session.find_device(CString::new(get_server_name(name, direction))?, direction);
+    // PipeWire has no default source while it has only the placeholder.
+    let lacks_card = !name.starts_with(NAME_PREFIX)
+        && match &result {
+            Ok(device) => is_placeholder(device),
+            Err(_) => {
+                session.find_device(CString::new(PLACEHOLDER_NAME)?, Direction::Output).is_ok()
+            }
+        };
+    if lacks_card { Err(NoSoundCard.into()) } else { result }
 }
 
 pub fn open_stream(
@@ -100,15 +79,21 @@ pub fn open_stream(
     direction: Direction,
     period_length: usize,
 ) -> anyhow::Result<PulseStream> {
-    let mut session = Session::authenticate(connect_socket()?)?;
+    let mut session = ServerSession::authenticate(connect_socket()?)?;
     // PipeWire's playback position includes the buffer that the device has just taken, and its
     // latency does not.
     let omits_buffer = direction == Direction::Output && session.is_pipewire()?;
-    let server_name = get_server_name(name, direction).map(CString::new).transpose()?;
+    // PipeWire would open a stream for a missing device, on another one.
+    let device = find_device(&mut session, name, direction)?;
+    // The server's own downmix cancels channels of opposite polarity.
+    let channel_map = match direction {
+        Direction::Input => device.channel_map,
+        Direction::Output => ChannelMap::mono(),
+    };
+    let (channels, props) = (channel_map.num_channels(), create_properties());
     let sample_spec =
-        SampleSpec { format: SampleFormat::Float32Le, channels: 1, sample_rate: SAMPLE_RATE };
-    let (channel_map, props) = (ChannelMap::mono(), create_properties());
-    let period_size = (period_length * SAMPLE_SIZE) as u32;
+        SampleSpec { format: SampleFormat::Float32Le, channels, sample_rate: SAMPLE_RATE };
+    let period_size = (period_length * SAMPLE_SIZE) as u32 * u32::from(channels);
     let buffer_attr = BufferAttr {
         max_length: u32::MAX,
         target_length: 2 * period_size,
@@ -124,10 +109,10 @@ pub fn open_stream(
         early_requests: true,
         ..StreamFlags::default()
     };
-    let (channel, server_name, latency_micros) = match direction {
+    let (channel, stream_index, latency_micros) = match direction {
         Direction::Input => {
             let parameters = protocol::RecordStreamParams {
-                source_name: server_name,
+                source_name: Some(device.name.clone()),
                 sample_spec,
                 channel_map,
                 buffer_attr,
@@ -137,11 +122,11 @@ pub fn open_stream(
             };
             let reply: protocol::CreateRecordStreamReply =
                 session.send_request(&Command::CreateRecordStream(parameters))?;
-            (reply.channel, reply.sink_name, reply.stream_latency)
+            (reply.channel, reply.stream_index, reply.stream_latency)
         }
         Direction::Output => {
             let parameters = protocol::PlaybackStreamParams {
-                sink_name: server_name,
+                sink_name: Some(device.name.clone()),
                 sample_spec,
                 channel_map,
                 buffer_attr,
@@ -151,12 +136,13 @@ pub fn open_stream(
             };
             let reply: protocol::CreatePlaybackStreamReply =
                 session.send_request(&Command::CreatePlaybackStream(parameters))?;
-            (reply.channel, reply.sink_name, reply.stream_latency)
+            (reply.channel, reply.stream_index, reply.stream_latency)
         }
     };
     let buffer_duration = Duration::from_micros(latency_micros);
     let description = StreamDescription {
-        device_name: server_name.map_or_else(|| name.into(), |name| format_device_name(&name)),
+        device_name: format_device_name(&device.name),
+        channel_count: channels.into(),
         direction,
         version: session.version,
         channel,
@@ -164,5 +150,6 @@ pub fn open_stream(
         buffer_duration,
         unreported_latency: if omits_buffer { buffer_duration } else { Duration::ZERO },
     };
-    Ok(PulseStream::new(session.socket, description)?)
+    let monitor = StreamMonitor { device_name: device.name, direction, stream_index };
+    Ok(PulseStream::new(session.socket, description, monitor.spawn(device.gain))?)
 }

@@ -5,6 +5,8 @@
 
 mod device;
 mod handshake;
+mod monitor;
+mod session;
 mod sink;
 mod source;
 mod stream;
@@ -13,13 +15,10 @@ use std::path::Path;
 
 use super::alsa::find_pulse_plugin;
 use super::device::{DEFAULT_DEVICE_NAME, Direction};
+use handshake::NAME_PREFIX;
 pub use handshake::list_devices;
 pub use sink::PulseSink;
 pub use source::PulseSource;
-
-const NAME_PREFIX: &str = "pulse:";
-/// Streams are mono `f32` at the engine's rate; the server converts.
-const SAMPLE_SIZE: usize = size_of::<f32>();
 
 /// Returns the name under which the sound server provides the device `name`. The default device is
 /// the server's if one runs. ALSA's plugin for the server is bypassed, because it triples the CPU use.
@@ -27,7 +26,7 @@ pub fn resolve_device_name(name: &str, direction: Direction) -> Option<String> {
     if name.starts_with(NAME_PREFIX) {
         return Some(name.into());
     }
-    handshake::connect_socket().ok()?;
+    session::connect_socket().ok()?;
     if name == DEFAULT_DEVICE_NAME {
         return Some(name.into());
     }

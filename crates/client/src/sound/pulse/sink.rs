@@ -7,9 +7,9 @@ use quayvox_protocol::time::LocalTime;
 use super::device::{Connection, PulseDevice};
 use super::stream::Message;
 use crate::context::Context;
-use crate::sound::Sink;
 use crate::sound::device::{DeviceOptions, Direction, RenderMargin};
 use crate::sound::file_sink::FileSink;
+use crate::sound::stream::Sink;
 
 /// With the clock's own slew, less than the step at which playout skips audio.
 const MAX_LATENCY_CHANGE_PER_BLOCK: Duration = Duration::from_micros(100);

@@ -8,15 +8,24 @@ use quayvox_protocol::time::LocalTime;
 use super::device::{Connection, PulseDevice};
 use super::stream::Message;
 use crate::context::Context;
-use crate::sound::Source;
 use crate::sound::device::{DeviceOptions, Direction};
+use crate::sound::downmix::Downmixer;
 use crate::sound::file_source::FileSource;
+use crate::sound::stream::{CapturedBlock, MAX_INPUT_DELAY, Source};
 
 /// One period in each 100 ms wakes the engine thread regardless of frames, because the device's
 /// clock needs exact arrival times.
 const TIMED_INTERVAL_LENGTH: u64 = 4800;
 
-impl Connection<Vec<f32>> {
+#[derive(Default)]
+struct Recording {
+    /// Interleaved samples; between reads, less than one frame.
+    received: Vec<f32>,
+    downmixer: Downmixer,
+    samples: Vec<f32>,
+}
+
+impl Connection<Recording> {
     /// Returns the start of the next period that completes a frame or is timed. Earlier periods are
     /// read together, because each read wakes the server.
     fn get_awaited_position(&self, missing_sample_count: usize) -> u64 {
@@ -31,8 +40,7 @@ impl Connection<Vec<f32>> {
 }
 
 pub struct PulseSource {
-    /// Its state is a sample buffer.
-    device: PulseDevice<Vec<f32>>,
+    device: PulseDevice<Recording>,
     /// Supplies silence while the device is closed, so that a burst can end.
     fallback: Option<FileSource>,
 }
@@ -47,31 +55,38 @@ impl PulseSource {
 }
 
 impl Source for PulseSource {
-    fn read_blocks(&mut self, now: LocalTime, capture: &mut dyn FnMut(LocalTime, &[f32])) {
+    fn read_blocks(&mut self, now: LocalTime, capture: &mut dyn FnMut(CapturedBlock)) {
         let cpu_clock = self.device.context.clock;
-        self.device.run_transfer(
-            |now, Connection { stream, clock, position, state: samples, .. }| {
-                samples.clear();
-                stream.exchange_messages(now, |message| match message {
-                    Message::Samples(bytes) => {
-                        samples.extend(bytes.iter().copied().map(f32::from_le_bytes))
-                    }
-                    Message::Timing(timing) => {
-                        if let Some(time) = clock.get_time(timing.position) {
-                            clock.record_latency(time - (timing.time - timing.latency));
-                        }
-                    }
-                    Message::Underrun => {}
-                })?;
-                if !samples.is_empty() {
-                    let start_position = *position;
-                    *position += samples.len() as u64;
-                    clock.record_transfer(cpu_clock.now(), start_position..*position);
-                    capture(clock.get_time(*position).unwrap_or(now), samples);
+        self.device.run_transfer(|now, Connection { stream, clock, position, state, .. }| {
+            let Recording { received, downmixer, samples } = state;
+            stream.exchange_messages(now, |message| match message {
+                Message::Samples(bytes) => {
+                    received.extend(bytes.iter().copied().map(f32::from_le_bytes))
                 }
-                Ok(())
-            },
-        );
+                Message::Timing(timing) => {
+                    if let Some(time) = clock.get_time(timing.position) {
+                        clock.record_latency(time - (timing.time - timing.latency));
+                    }
+                }
+                Message::Underrun => {}
+            })?;
+            let channel_count = stream.description.channel_count;
+            let frames = received.chunks_exact(channel_count);
+            samples.clear();
+            samples.extend(frames.map(|frame| downmixer.mix_frame(frame.iter().copied())));
+            received.drain(..samples.len() * channel_count);
+            if !samples.is_empty() {
+                let start_position = *position;
+                *position += samples.len() as u64;
+                clock.record_transfer(cpu_clock.now(), start_position..*position);
+                let latency = clock.get_latency().min(MAX_INPUT_DELAY);
+                capture(CapturedBlock::new(
+                    clock.get_time(*position).unwrap_or(now) - latency,
+                    samples,
+                ));
+            }
+            Ok(())
+        });
         match self.device.connection {
             Some(_) => self.fallback = None,
             None => {

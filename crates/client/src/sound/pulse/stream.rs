@@ -3,17 +3,20 @@
 use std::io::{self, Read, Write};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::net::UnixStream;
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{bail, ensure};
 use pulseaudio::protocol::{self, Command, DESCRIPTOR_SIZE};
 use quayvox_protocol::time::LocalTime;
 
-use super::SAMPLE_SIZE;
+use super::monitor::StreamHealth;
 use crate::sound::device::Direction;
 
+/// Streams are `f32` at the engine's rate; the server converts.
+pub const SAMPLE_SIZE: usize = size_of::<f32>();
 const COMMAND_CHANNEL: u32 = u32::MAX;
-/// Holds 1.3 s of samples, and four times the server's largest message.
+/// Holds 1.3 s of mono samples, and four times the server's largest message.
 const RECEIVE_BUFFER_SIZE: usize = 256 * 1024;
 const TIMING_INTERVAL: Duration = Duration::from_millis(100);
 /// After this long the stream is closed, which discards the audio queued for a stalled server.
@@ -21,11 +24,13 @@ const TIMING_TIMEOUT: Duration = Duration::from_millis(150);
 
 #[derive(Clone)]
 pub struct StreamDescription {
-    /// Never `default`, so that reopening does not select another device.
     pub device_name: String,
     pub direction: Direction,
     pub version: u16,
+    /// Identifies the stream within its connection.
     pub channel: u32,
+    /// The number of interleaved samples at each position.
+    pub channel_count: usize,
     pub period_length: usize,
     /// The latency that the server configured on the device.
     pub buffer_duration: Duration,
@@ -50,6 +55,7 @@ pub enum Message<'a> {
 
 pub struct PulseStream {
     pub description: StreamDescription,
+    pub health: Arc<StreamHealth>,
     socket: UnixStream,
     receive_buffer: Vec<u8>,
     received_size: usize,
@@ -59,10 +65,15 @@ pub struct PulseStream {
 }
 
 impl PulseStream {
-    pub fn new(socket: UnixStream, description: StreamDescription) -> io::Result<Self> {
+    pub fn new(
+        socket: UnixStream,
+        description: StreamDescription,
+        health: Arc<StreamHealth>,
+    ) -> io::Result<Self> {
         socket.set_nonblocking(true)?;
         Ok(Self {
             description,
+            health,
             socket,
             receive_buffer: vec![0; RECEIVE_BUFFER_SIZE],
             received_size: 0,
@@ -129,7 +140,7 @@ impl PulseStream {
         let request_delay = reply.remote_time.duration_since(reply.local_time).unwrap_or_default();
         Ok(Timing {
             time: self.timing_requested_at + request_delay.min(TIMING_TIMEOUT),
-            position: offset.max(0) as u64 / SAMPLE_SIZE as u64,
+            position: offset.max(0) as u64 / (SAMPLE_SIZE * self.description.channel_count) as u64,
             latency: Duration::from_micros(u32::try_from(latency_micros)?.into())
                 + self.description.unreported_latency,
         })
@@ -189,11 +200,12 @@ mod tests {
             direction: Direction::Input,
             version: protocol::MAX_VERSION,
             channel: 0,
+            channel_count: 1,
             period_length: 240,
             buffer_duration: Duration::ZERO,
             unreported_latency: Duration::from_millis(5),
         };
-        (PulseStream::new(socket, description).unwrap(), server)
+        (PulseStream::new(socket, description, Arc::default()).unwrap(), server)
     }
 
     #[test]

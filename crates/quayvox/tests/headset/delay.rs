@@ -1,0 +1,122 @@
+//! The delay of tones from input to output, timed from the PCM, on the reference link.
+
+use std::io::{Read, Write};
+use std::process::{Command, Stdio};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use crate::fixtures::*;
+
+const TONE_COUNT: usize = 60;
+/// 405 ms, so that the tones start at each quarter of a frame.
+const PERIOD_LENGTH: usize = 19_440;
+const BLOCK_LENGTH: usize = 240;
+const MAX_DELAY_MS: f64 = 60.0;
+
+/// Each period ends with 100 ms of tone.
+fn generate_tones() -> impl Iterator<Item = f32> {
+    let samples = generate_tone(1000).take(TONE_COUNT * PERIOD_LENGTH).enumerate();
+    samples.map(|(index, sample)| sample * f32::from(index % PERIOD_LENGTH >= PERIOD_LENGTH - 4800))
+}
+
+fn find_onsets(samples: impl Iterator<Item = f32>) -> Vec<usize> {
+    let loud_indexes = samples.enumerate().filter(|(_, sample)| sample.abs() > 0.05);
+    let indexes: Vec<_> = [0].into_iter().chain(loud_indexes.map(|(index, _)| index)).collect();
+    indexes.windows(2).filter(|pair| pair[1] - pair[0] > 7200).map(|pair| pair[1]).collect()
+}
+
+fn decode_samples(bytes: &[u8]) -> impl Iterator<Item = f32> {
+    bytes.as_chunks().0.iter().map(|bytes| f32::from(i16::from_le_bytes(*bytes)) / 32768.0)
+}
+
+/// Takes onset times in ms. A tone that was lost counts with the delay of the next one.
+fn check_delays(description: &str, input_times: &[f64], output_times: &[f64]) {
+    assert_eq!(input_times.len(), TONE_COUNT);
+    let find_delay = |start: &f64| {
+        output_times.iter().find(|end| *end > start).unwrap_or(&f64::INFINITY) - start
+    };
+    let mut delays: Vec<_> = input_times.iter().map(find_delay).collect();
+    delays.sort_by(f64::total_cmp);
+    let [median, p90, max] = [50, 90, 100].map(|percent| delays[TONE_COUNT * percent / 100 - 1]);
+    println!(
+        "measured: tone delay through {description}: median {median:.1} ms, p90 {p90:.1} ms, max {max:.1} ms"
+    );
+    assert!(p90 <= MAX_DELAY_MS);
+}
+
+/// A block is written when its last sample is captured, and starts to play when it is read.
+#[test]
+#[ignore = "needs an idle machine"]
+fn measures_the_tone_delay_through_pipes() {
+    let (_cluster, [anna, ben]) = start_crew(1, ["anna", "ben"]);
+    let _proxies = [WifiProxy::start(&anna, 1), WifiProxy::start(&ben, 2)];
+    let mut listener = HeadsetProcess::create_command(&ben, "none", "--no-cues");
+    let mut listener = ChildGuard::spawn(listener.stdout(Stdio::piped()).stderr(Stdio::null()));
+    let (mut output, origin) = (listener.0.stdout.take().unwrap(), Instant::now());
+    let get_millis = move || origin.elapsed().as_secs_f64() * 1e3;
+    let reader = thread::spawn(move || {
+        let (mut block, mut bytes, mut times) = ([0; 2 * BLOCK_LENGTH], Vec::new(), Vec::new());
+        while output.read_exact(&mut block).is_ok() {
+            times.push(get_millis());
+            bytes.extend(block);
+        }
+        let get_time =
+            |index: usize| times[index / BLOCK_LENGTH] + (index % BLOCK_LENGTH) as f64 / 48.0;
+        find_onsets(decode_samples(&bytes)).into_iter().map(get_time).collect::<Vec<_>>()
+    });
+    thread::sleep(Duration::from_secs(1));
+    let mut talker = HeadsetProcess::start(&anna, "-", "--talk open --output none");
+    let (start, start_ms) = (Instant::now(), get_millis());
+    for (block, number) in encode_samples(generate_tones()).chunks(2 * BLOCK_LENGTH).zip(1..) {
+        thread::sleep(start + Duration::from_millis(5 * number) - Instant::now());
+        talker.child.0.stdin.as_mut().unwrap().write_all(block).unwrap();
+    }
+    listener.stop_with_signal(libc::SIGTERM);
+    let onsets = find_onsets(generate_tones()).into_iter();
+    let input_times: Vec<_> = onsets.map(|index| start_ms + index as f64 / 48.0).collect();
+    check_delays("pipes", &input_times, &reader.join().unwrap());
+}
+
+/// The microphone and the earpiece are the two channels of one recording.
+#[test]
+#[ignore = "needs an idle machine"]
+fn measures_the_tone_delay_through_a_sound_server() {
+    /// A null sink's monitor delivers a period before it sounds, which a microphone cannot.
+    const MONITOR_LEAD_MS: f64 = 5.0;
+    let (cluster, [anna, ben]) = start_crew(1, ["anna", "ben"]);
+    let _proxies = [WifiProxy::start(&anna, 1), WifiProxy::start(&ben, 2)];
+    let server = SoundServer::start(&cluster);
+    for module in [
+        "null-sink sink_name=card rate=48000 channels=2 norewinds=1",
+        "remap-source source_name=left master=card.monitor channels=1 channel_map=mono master_channel_map=left remix=no",
+        "remap-sink sink_name=right master=card channels=1 channel_map=mono master_channel_map=right remix=no",
+    ] {
+        server.run_pactl(&format!("load-module module-{module}"));
+    }
+    let _listener = server.start_headset(&ben, "none", "--no-cues --output pulse:right");
+    let _talker = server.start_headset(&anna, "pulse:left", "--talk open --output none");
+    let [input_path, output_path] = ["input.raw", "output.raw"].map(|name| cluster.get_path(name));
+    std::fs::write(&input_path, encode_samples(generate_tones().flat_map(|sample| [sample, 0.0])))
+        .unwrap();
+    let create_command = |program: &str, device: &str, path: &std::path::Path| {
+        let mut command = Command::new(program);
+        server
+            .configure_command(&mut command)
+            .args(["--rate=48000", "--latency-msec=200", "--device", device])
+            .arg(path);
+        command
+    };
+    let mut recorder =
+        ChildGuard::spawn(&mut create_command("parec", "card.monitor", &output_path));
+    thread::sleep(Duration::from_secs(1));
+    expect_success(create_command("pacat", "card", &input_path).output().unwrap());
+    thread::sleep(Duration::from_millis(500));
+    recorder.stop_with_signal(libc::SIGTERM);
+    let bytes = std::fs::read(output_path).unwrap();
+    let [input_times, output_times] =
+        [(0, 0.0), (1, MONITOR_LEAD_MS)].map(|(channel, offset_ms)| {
+            let onsets = find_onsets(decode_samples(&bytes).skip(channel).step_by(2));
+            onsets.into_iter().map(|index| index as f64 / 48.0 + offset_ms).collect::<Vec<_>>()
+        });
+    check_delays("a sound server", &input_times, &output_times);
+}

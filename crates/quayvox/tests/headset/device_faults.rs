@@ -1,0 +1,133 @@
+//! Devices that are present and carry no speech: each gives its user a cue, and the lift an alarm.
+
+use crate::fixtures::*;
+
+/// Returns the driver of a safety-critical channel, and the credentials of its signaller.
+fn start_lift() -> (DevCluster, HeadsetProcess, std::path::PathBuf) {
+    let (cluster, []) = start_crew(1, []);
+    run_ctl(&cluster, "channel add crane --safety-critical");
+    let [anna, sam] = ["anna", "sam"].map(|user| cluster.add_member(user, "crane"));
+    let driver = HeadsetProcess::start(&anna, "none", "--no-cues");
+    (cluster, driver, sam)
+}
+
+#[track_caller]
+fn wait_for_alarm(headset: &mut HeadsetProcess, alarm: &str) {
+    wait_until(&format!("the alarm {alarm} is active"), || {
+        headset.get_status()["alarms"].as_array().unwrap().contains(&json!(alarm))
+    });
+}
+
+#[track_caller]
+fn wait_for_no_alarm(headsets: [&mut HeadsetProcess; 2]) {
+    for headset in headsets {
+        wait_until("no alarm is active", || headset.get_status()["alarms"] == json!([]));
+    }
+}
+
+#[test]
+fn a_muted_device_or_stream_or_an_all_zero_microphone_sounds_both_alarms() {
+    let (cluster, mut driver, sam) = start_lift();
+    let server = SoundServer::start(&cluster);
+    let mut signaller = server.start_headset(
+        &sam,
+        "pulse:microphone.monitor",
+        "--output pulse:earpiece --period-ms 20",
+    );
+    // Sink input 0 is the microphone's signal, and 1 is the client's output.
+    for (alarm, command, [faulty_value, normal_value]) in [
+        ("microphone_lost", "set-source-mute microphone.monitor", ["1", "0"]),
+        ("microphone_lost", "set-source-output-mute 0", ["1", "0"]),
+        ("microphone_lost", "set-sink-input-mute 0", ["1", "0"]),
+        ("earpiece_lost", "set-sink-mute earpiece", ["1", "0"]),
+        ("earpiece_lost", "set-sink-volume earpiece", ["0%", "100%"]),
+        ("earpiece_lost", "set-sink-input-mute 1", ["1", "0"]),
+    ] {
+        server.run_pactl(&format!("{command} {faulty_value}"));
+        wait_for_alarm(&mut signaller, alarm);
+        wait_for_alarm(&mut driver, "member_dropped");
+        server.run_pactl(&format!("{command} {normal_value}"));
+        wait_for_no_alarm([&mut signaller, &mut driver]);
+    }
+}
+
+#[test]
+fn unplugging_the_last_talk_button_sounds_both_alarms() {
+    let (cluster, mut driver, sam) = start_lift();
+    let [mut belt, mut pedal] = ["belt", "pedal"].map(|name| TalkButton::create(&cluster, name));
+    let options = belt.get_option() + &pedal.get_option();
+    let mut signaller = HeadsetProcess::start_with_tone(&sam, 400, &options);
+    for button in [&mut belt, &mut pedal] {
+        button.set_connected(true);
+        button.send_key(true);
+    }
+    driver.wait_for_tone(400, 1.0);
+    belt.set_connected(false);
+    signaller.wait_for_event(json!({"event": "device_lost", "role": "button"}));
+    driver.record_audio(100);
+    let status = signaller.get_status();
+    assert!(status["is_talking"] == true && status["is_talk_control_lost"] == false);
+
+    pedal.set_connected(false);
+    wait_for_alarm(&mut signaller, "talk_control_lost");
+    wait_for_alarm(&mut driver, "member_dropped");
+    belt.set_connected(true);
+    wait_for_no_alarm([&mut signaller, &mut driver]);
+}
+
+#[test]
+fn a_server_without_a_sound_card_is_a_fault_until_a_card_appears() {
+    let (cluster, mut driver, sam) = start_lift();
+    let server = SoundServer::start(&cluster);
+    server.run_pactl("unload-module module-null-sink");
+    server.run_pactl("load-module module-always-sink");
+    let mut signaller = server.start_headset(&sam, "default", "--output default --period-ms 20");
+    wait_for_alarm(&mut signaller, "microphone_lost");
+    wait_for_alarm(&mut signaller, "earpiece_lost");
+    wait_for_alarm(&mut driver, "member_dropped");
+
+    server.add_device("card");
+    server.run_pactl("load-module module-sine sink=card");
+    signaller.wait_for_event(json!({"event": "device_restored", "device": "pulse:card"}));
+    wait_for_no_alarm([&mut signaller, &mut driver]);
+}
+
+#[test]
+fn a_stereo_microphone_with_opposite_polarity_keeps_its_level() {
+    let (cluster, driver, sam) = start_lift();
+    let server = SoundServer::start(&cluster);
+    server.run_pactl(
+        "load-module module-null-sink sink_name=stereo rate=48000 channels=2 norewinds=1",
+    );
+    let [tone_path, stereo_path] = ["tone.wav", "stereo.raw"].map(|name| cluster.get_path(name));
+    write_tone(&tone_path, 400);
+    let samples = read_wav(tone_path).into_iter().flat_map(|sample| [sample, -sample]);
+    std::fs::write(&stereo_path, encode_samples(samples)).unwrap();
+    let mut player = std::process::Command::new("pacat");
+    player.args(["--device=stereo", "--rate=8000", "--channels=2"]).arg(stereo_path);
+    let _signaller =
+        server.start_headset(&sam, "pulse:stereo.monitor", "--talk open --no-gain-control");
+    let _player = ChildGuard::spawn(server.configure_command(&mut player));
+    driver.wait_for_tone(400, 1.0);
+}
+
+#[test]
+fn an_unplugged_pipewire_device_stays_lost_beside_a_built_in_one() {
+    let (cluster, mut driver, sam) = start_lift();
+    let server = SoundServer::start_pipewire(&cluster);
+    server.add_device("built-in");
+    let module_index = server.add_device("usb");
+    let mut signaller = server.start_headset(&sam, "none", "--output pulse:usb --period-ms 20");
+    server.run_pactl("set-sink-mute usb 1");
+    wait_for_alarm(&mut signaller, "earpiece_lost");
+    server.run_pactl("set-sink-mute usb 0");
+    wait_for_no_alarm([&mut signaller, &mut driver]);
+
+    server.run_pactl(&format!("unload-module {module_index}"));
+    wait_for_alarm(&mut driver, "member_dropped");
+    driver.record_audio(1500);
+    assert_eq!(signaller.get_status()["is_earpiece_lost"], true);
+    assert_eq!(server.run_pactl("list short sink-inputs"), "");
+    server.add_device("usb");
+    wait_for_no_alarm([&mut signaller, &mut driver]);
+}

@@ -12,7 +12,7 @@ use tokio::sync::broadcast;
 use tokio::task::block_in_place;
 
 use crate::Server;
-use crate::http::Caller;
+use crate::http::{Caller, ConnectionCloser};
 use crate::state::NodeState;
 
 const FRAME_INTERVAL: Duration = Duration::from_millis(50);
@@ -143,9 +143,12 @@ pub async fn publish_frames(server: Arc<Server>) {
 
 /// Returns a snapshot and then increments. The stream ends when the caller's token is revoked,
 /// when the node shuts down, and at a restore, which reassigns ids.
-pub fn open_stream(caller: Caller) -> impl Stream<Item = Result<Bytes, Infallible>> {
+pub fn open_stream(
+    caller: Caller,
+    connection: ConnectionCloser,
+) -> impl Stream<Item = Result<Bytes, Infallible>> {
     let frames = caller.server.board.0.subscribe();
-    futures_util::stream::unfold(
+    connection.close_if_stalled(futures_util::stream::unfold(
         (caller, frames, None),
         |(caller, mut frames, sent_lineage)| async move {
             loop {
@@ -168,5 +171,5 @@ pub fn open_stream(caller: Caller) -> impl Stream<Item = Result<Bytes, Infallibl
                 }
             }
         },
-    )
+    ))
 }

@@ -9,7 +9,6 @@ use arc_swap::ArcSwap;
 use jiff::Timestamp;
 use quayvox_control::{AlertRecorder, Control, Event, Outcome, RequestId};
 use quayvox_node::{Clock, EventLoop, Renewal};
-use quayvox_routing::Topology;
 use tokio::sync::oneshot;
 
 use crate::handle::{ControlHandle, Input};
@@ -37,14 +36,14 @@ impl Driver {
         clock: Clock,
         event_loop: EventLoop,
         renewal: Renewal,
-        seed_topology: Arc<Topology>,
+        state: NodeState,
     ) -> io::Result<(Self, ControlHandle)> {
         control.offload_jobs();
         let jobs = JobPool::spawn(&event_loop.get_waker())?;
         let (sender, inputs) = mpsc::channel();
         let published_state = Arc::<ArcSwap<NodeState>>::default();
         let handle = ControlHandle::new(sender, event_loop.get_waker(), published_state.clone());
-        let (replies, state) = (HashMap::new(), NodeState { seed_topology, ..Default::default() });
+        let replies = HashMap::new();
         let mut driver = Self {
             control,
             alerts: AlertRecorder::new(rand::random()),
@@ -156,6 +155,7 @@ impl Driver {
         let NodeState { replicated, soft, snapshot_cache, transport, .. } = &mut self.state;
         let topology = &replicated.snapshot.topology;
         soft.remove_expired(Instant::now(), topology);
+        soft.quality.mark_running(Timestamp::now());
         snapshot_cache.record_snapshot(Instant::now(), &replicated.snapshot);
         self.renewal.synchronize(topology, self.event_loop.get_transport());
         *transport = self.event_loop.get_transport().get_statistics();

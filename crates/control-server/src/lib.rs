@@ -13,6 +13,7 @@ mod http;
 mod job_pool;
 mod monitor;
 mod previews;
+mod quality_store;
 mod routes;
 mod scheduled_work;
 mod scheduler;
@@ -48,6 +49,7 @@ use crate::driver::Driver;
 use crate::handle::ControlHandle;
 use crate::http::SignInLimiter;
 pub use crate::http::{issue_session_token, verify_session_token};
+use crate::quality_store::QualityStore;
 pub use crate::secrets::ClusterSecret;
 
 const API_THREAD_COUNT: usize = 2;
@@ -95,7 +97,9 @@ pub fn run_control_node(config: &NodeConfig, mut api_hosts: Vec<String>) -> anyh
     let transport = QuicTransport::new(&credentials.tls, clock.now())?;
     let event_loop = EventLoop::new(clock, socket, transport, disk)?;
     let renewal = Renewal::spawn(config.credentials.clone(), credentials.clone())?;
-    let (driver, control) = Driver::new(control, clock, event_loop, renewal, credentials.topology)?;
+    let mut state = state::NodeState { seed_topology: credentials.topology, ..Default::default() };
+    state.soft.quality = QualityStore::new(&config.data_dir).load_history();
+    let (driver, control) = Driver::new(control, clock, event_loop, renewal, state)?;
 
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(API_THREAD_COUNT)
@@ -154,6 +158,7 @@ async fn serve_api(
     shutdown_flag: Arc<AtomicBool>,
 ) -> anyhow::Result<()> {
     tokio::spawn(board::publish_frames(server.clone()));
+    tokio::spawn(quality_store::save_periodically(server.clone()));
     tokio::spawn(scheduler::run_due_schedules(server.clone()));
     let wait_for_signal = || async {
         while !shutdown_flag.load(Ordering::Relaxed) {

@@ -90,6 +90,8 @@ pub enum ProblemKind {
     /// The answering node refuses changes.
     ChangesRefused,
     LateSpeech,
+    /// A safety-critical channel has too many headsets online for each pair to be supervised.
+    Unsupervised,
     NodeUnreachable,
     NodeRecovering,
     DiskSlow,
@@ -137,7 +139,7 @@ impl std::fmt::Display for ProblemKind {
 pub struct Problem {
     pub kind: ProblemKind,
     pub severity: Severity,
-    /// The name of a site or node, or `cluster`.
+    /// The name of a site, node or channel, or `cluster`.
     pub subject: String,
     /// Whole sentences, which name the subject.
     pub message: String,
@@ -178,11 +180,32 @@ pub struct QualityQuery {
     pub window_s: Option<i64>,
 }
 
-/// What listeners have reported to the answering node since it started.
+/// What listeners have reported to the answering node.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Quality {
     pub interval_s: i64,
     pub sites: Vec<SiteQuality>,
+    /// When the answering node was not running, so that it has no reports. Oldest first.
+    #[serde(default)]
+    pub gaps: Vec<QualityGap>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct QualityGap {
+    #[schema(value_type = String, format = DateTime)]
+    pub from: jiff::Timestamp,
+    #[schema(value_type = String, format = DateTime)]
+    pub until: jiff::Timestamp,
+}
+
+/// Consecutive samples in which under 99% of speech was on time.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct LatePeriod {
+    #[schema(value_type = String, format = DateTime)]
+    pub from: jiff::Timestamp,
+    #[schema(value_type = String, format = DateTime)]
+    pub until: jiff::Timestamp,
+    pub on_time_percent: f64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -190,6 +213,9 @@ pub struct SiteQuality {
     pub site: String,
     /// Oldest first; intervals in which nobody listened are omitted.
     pub samples: Vec<QualitySample>,
+    /// Oldest first.
+    #[serde(default)]
+    pub late_periods: Vec<LatePeriod>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

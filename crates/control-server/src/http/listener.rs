@@ -24,10 +24,11 @@ use tokio_rustls::TlsAcceptor;
 use tower_layer::Layer;
 
 use super::HttpError;
+use super::stall::{ConnectionCloser, STALL_TIMEOUT};
 
 const MAX_CONNECTION_COUNT: usize = 4096;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(20);
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(4);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// A request extension that describes the client's connection.
@@ -98,6 +99,7 @@ async fn serve_connection(
     watcher: Watcher,
 ) -> Result<(), axum::BoxError> {
     stream.set_nodelay(true)?;
+    socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(STALL_TIMEOUT))?;
     let address = stream.peer_addr()?.ip();
     let stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??;
     let session = stream.get_ref().1;
@@ -110,7 +112,16 @@ async fn serve_connection(
     let is_http2 = session.alpn_protocol() == Some(b"h2");
     let mut builder = if is_http2 { builder.http2_only() } else { builder.http1_only() };
     builder.http1().timer(TokioTimer::new());
-    builder.http2().timer(TokioTimer::new()).keep_alive_interval(KEEP_ALIVE_INTERVAL);
-    let service = TowerToHyperService::new(Extension(peer).layer(router));
-    watcher.watch(builder.serve_connection(TokioIo::new(stream), service)).await
+    builder
+        .http2()
+        .timer(TokioTimer::new())
+        .keep_alive_interval(KEEP_ALIVE_INTERVAL)
+        .keep_alive_timeout(STALL_TIMEOUT - KEEP_ALIVE_INTERVAL);
+    let closer = ConnectionCloser::default();
+    let service =
+        TowerToHyperService::new((Extension(peer), Extension(closer.clone())).layer(router));
+    tokio::select! {
+        result = watcher.watch(builder.serve_connection(TokioIo::new(stream), service)) => result,
+        () = closer.wait_for_request() => Err("the client has stopped reading a stream".into()),
+    }
 }

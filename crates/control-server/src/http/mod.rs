@@ -6,6 +6,7 @@ mod extract;
 mod listener;
 mod session;
 mod sign_in_limiter;
+mod stall;
 mod tls;
 
 pub use caller::{Admin, Caller, Dispatcher, authenticate_token, get_bearer_token, record_session};
@@ -14,4 +15,5 @@ pub use extract::{Body, Json, Path, Query};
 pub use listener::{Peer, serve_connections};
 pub use session::{SESSION_LIFETIME_MS, get_session_id, issue_session_token, verify_session_token};
 pub use sign_in_limiter::SignInLimiter;
+pub use stall::ConnectionCloser;
 pub(crate) use tls::build_acceptor;

@@ -1,5 +1,6 @@
 //! Health, metrics and soft state. None of these endpoints needs a majority.
 
+use axum::Extension;
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use jiff::Timestamp;
@@ -7,6 +8,7 @@ use quayvox_api::types::*;
 use quayvox_node::monitoring::{Monitor, encode_metrics};
 
 use super::prelude::*;
+use crate::http::ConnectionCloser;
 use crate::soft_state::HISTORY_DURATION_S;
 
 const DEFAULT_WINDOW_S: i64 = 3600;
@@ -57,18 +59,26 @@ async fn get_quality(caller: Caller, Query(query): Query<QualityQuery>) -> JsonR
         return Err(HttpError::invalid(message));
     }
     let state = caller.get_state();
-    let history = &state.soft.quality;
+    let (history, now) = (&state.soft.quality, Timestamp::now());
     let sites = state.snapshot.topology.sites.values().map(|site| SiteQuality {
         site: site.name.to_string(),
-        samples: history.collect_samples(site.id, Timestamp::now(), window_s),
+        samples: history.collect_samples(site.id, now, window_s),
+        late_periods: history.collect_late_periods(site.id, now, window_s),
     });
-    Ok(Json(Quality { interval_s: history.get_interval_s(window_s), sites: sites.collect() }))
+    Ok(Json(Quality {
+        interval_s: history.get_interval_s(window_s),
+        sites: sites.collect(),
+        gaps: history.collect_gaps(now, window_s),
+    }))
 }
 
 /// Stream the live board: one snapshot, then increments, one JSON object per line
 #[utoipa::path(get, path = "/v1/board",
     responses((status = OK, content_type = "application/x-ndjson", body = BoardMessage)))]
-async fn stream_board(caller: Caller) -> Response {
-    let body = axum::body::Body::from_stream(crate::board::open_stream(caller));
+async fn stream_board(
+    caller: Caller,
+    Extension(connection): Extension<ConnectionCloser>,
+) -> Response {
+    let body = axum::body::Body::from_stream(crate::board::open_stream(caller, connection));
     ([(CONTENT_TYPE, "application/x-ndjson")], body).into_response()
 }

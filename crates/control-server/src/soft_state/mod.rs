@@ -19,7 +19,7 @@ use quayvox_routing::{
     ChannelId, HeadsetId, NodeId, Revision, Role, SiteId, Snapshot, Topology, UserId, View,
 };
 
-pub use quality::HISTORY_DURATION_S;
+pub use quality::{HISTORY_DURATION_S, QualityHistory};
 
 /// One headset's connection to one relay that hears it.
 #[derive(Clone)]

@@ -1,8 +1,11 @@
 //! The on-time share that listeners report, per site.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
+
 use imbl::OrdMap;
 use jiff::Timestamp;
-use quayvox_api::types::QualitySample;
+use quayvox_api::types::{LatePeriod, QualityGap, QualitySample};
 use quayvox_protocol::access::ListenerStatistics;
 use quayvox_routing::SiteId;
 
@@ -15,6 +18,14 @@ const POOR_LOSS_PERCENT: f32 = 10.0;
 const POOR_ON_TIME_PERCENT: f64 = 97.0;
 /// Fewer frames than this say nothing about a link.
 const MIN_FRAME_COUNT: u64 = 100;
+/// The promised share.
+const TARGET_ON_TIME_PERCENT: f64 = 99.0;
+const CURRENT_WINDOW_S: i64 = 60;
+/// With fewer frames in `CURRENT_WINDOW_S`, one roam would miss the target.
+const MIN_SITE_FRAME_COUNT: u64 = 1000;
+
+/// The stored form of a bucket: its start, and each site's expected and on-time frames.
+pub type StoredBucket = (i64, Vec<(SiteId, u64, u64)>);
 
 #[derive(Clone, Copy, Default)]
 pub struct FrameCounts {
@@ -53,15 +64,31 @@ pub fn is_poor_link(statistics: &ListenerStatistics) -> bool {
             && counts.get_on_time_percent() < POOR_ON_TIME_PERCENT)
 }
 
+fn to_timestamp(second: i64) -> Timestamp {
+    Timestamp::from_second(second).unwrap_or_default()
+}
+
 #[derive(Clone, Default)]
 pub struct QualityHistory {
-    /// By site and the bucket's start in Unix seconds.
-    buckets: OrdMap<(SiteId, i64), FrameCounts>,
+    /// By start in Unix seconds. A bucket is absent only if this node was not running.
+    buckets: OrdMap<i64, OrdMap<SiteId, FrameCounts>>,
     /// Since this node started.
     pub totals: OrdMap<SiteId, FrameCounts>,
 }
 
 impl QualityHistory {
+    /// Creates the bucket of `time`, and returns its start.
+    pub fn mark_running(&mut self, time: Timestamp) -> i64 {
+        let start = time.as_second() / BUCKET_DURATION_S * BUCKET_DURATION_S;
+        if !self.buckets.contains_key(&start) {
+            self.buckets.insert(start, OrdMap::new());
+            while let Some((&key, _)) = self.buckets.range(..start - HISTORY_DURATION_S).next() {
+                self.buckets.remove(&key);
+            }
+        }
+        start
+    }
+
     pub fn add_statistics(
         &mut self,
         time: Timestamp,
@@ -69,15 +96,27 @@ impl QualityHistory {
         statistics: &ListenerStatistics,
     ) {
         let counts = FrameCounts::from_statistics(statistics);
-        if counts.expected == 0 {
-            return;
+        if counts.expected > 0 {
+            let start = self.mark_running(time);
+            *self.totals.entry(site).or_default() += counts;
+            *self.buckets.entry(start).or_default().entry(site).or_default() += counts;
         }
-        let start = time.as_second() / BUCKET_DURATION_S * BUCKET_DURATION_S;
-        *self.totals.entry(site).or_default() += counts;
-        *self.buckets.entry((site, start)).or_default() += counts;
-        let expired = (site, i64::MIN)..(site, start - HISTORY_DURATION_S);
-        while let Some((&key, _)) = self.buckets.range(expired.clone()).next() {
-            self.buckets.remove(&key);
+    }
+
+    pub fn export_buckets(&self, starts: Range<i64>) -> Vec<StoredBucket> {
+        let buckets = self.buckets.range(starts).map(|(start, sites)| {
+            let sites = sites.iter().map(|(site, counts)| (*site, counts.expected, counts.on_time));
+            (*start, sites.collect())
+        });
+        buckets.collect()
+    }
+
+    pub fn import_buckets(&mut self, buckets: Vec<StoredBucket>) {
+        for (start, sites) in buckets {
+            let sites = sites
+                .into_iter()
+                .map(|(site, expected, on_time)| (site, FrameCounts { expected, on_time }));
+            self.buckets.insert(start, sites.collect());
         }
     }
 
@@ -86,24 +125,85 @@ impl QualityHistory {
         ((window_s - 1) / (MAX_SAMPLE_COUNT * BUCKET_DURATION_S) + 1) * BUCKET_DURATION_S
     }
 
-    /// Omits intervals in which nobody listened.
+    /// Returns each interval's start and counts. Omits intervals in which nobody listened.
+    fn collect_intervals(
+        &self,
+        site: SiteId,
+        now: Timestamp,
+        window_s: i64,
+    ) -> Vec<(i64, FrameCounts)> {
+        let interval_s = self.get_interval_s(window_s);
+        let mut intervals = BTreeMap::<i64, FrameCounts>::new();
+        for (start, sites) in self.buckets.range(now.as_second() - window_s..=now.as_second()) {
+            if let Some(counts) = sites.get(&site) {
+                *intervals.entry(start / interval_s * interval_s).or_default() += *counts;
+            }
+        }
+        intervals.into_iter().collect()
+    }
+
     pub fn collect_samples(
         &self,
         site: SiteId,
         now: Timestamp,
         window_s: i64,
     ) -> Vec<QualitySample> {
-        let interval_s = self.get_interval_s(window_s);
-        let mut intervals = std::collections::BTreeMap::<i64, FrameCounts>::new();
-        let window = (site, now.as_second() - window_s)..=(site, now.as_second());
-        for ((_, start), counts) in self.buckets.range(window) {
-            *intervals.entry(start / interval_s * interval_s).or_default() += *counts;
-        }
+        let intervals = self.collect_intervals(site, now, window_s);
         let samples = intervals.into_iter().map(|(start, counts)| QualitySample {
-            time: Timestamp::from_second(start).unwrap_or_default(),
+            time: to_timestamp(start),
             frame_count: counts.expected,
             on_time_percent: counts.get_on_time_percent(),
         });
         samples.collect()
     }
+
+    /// An interval in which nobody listened does not end a period.
+    pub fn collect_late_periods(
+        &self,
+        site: SiteId,
+        now: Timestamp,
+        window_s: i64,
+    ) -> Vec<LatePeriod> {
+        let is_late = |(_, counts): &(i64, FrameCounts)| {
+            counts.get_on_time_percent() < TARGET_ON_TIME_PERCENT
+        };
+        let intervals = self.collect_intervals(site, now, window_s);
+        let runs = intervals.split(|interval| !is_late(interval));
+        let periods = runs.filter_map(|run| {
+            Some(LatePeriod {
+                from: to_timestamp(run.first()?.0),
+                until: to_timestamp(run.last()?.0 + self.get_interval_s(window_s)).min(now),
+                on_time_percent: sum_counts(run).get_on_time_percent(),
+            })
+        });
+        periods.collect()
+    }
+
+    /// Returns the last minute's on-time percentage, if it is below the target.
+    pub fn find_current_miss(&self, site: SiteId, now: Timestamp) -> Option<f64> {
+        let counts = sum_counts(&self.collect_intervals(site, now, CURRENT_WINDOW_S));
+        let percent = counts.get_on_time_percent();
+        (counts.expected >= MIN_SITE_FRAME_COUNT && percent < TARGET_ON_TIME_PERCENT)
+            .then_some(percent)
+    }
+
+    pub fn collect_gaps(&self, now: Timestamp, window_s: i64) -> Vec<QualityGap> {
+        let (mut gaps, mut covered_until) = (Vec::new(), now.as_second() - window_s);
+        for (&start, _) in self.buckets.range(covered_until..=now.as_second()) {
+            if start - covered_until >= BUCKET_DURATION_S {
+                gaps.push(QualityGap {
+                    from: to_timestamp(covered_until),
+                    until: to_timestamp(start),
+                });
+            }
+            covered_until = start + BUCKET_DURATION_S;
+        }
+        gaps
+    }
+}
+
+fn sum_counts(intervals: &[(i64, FrameCounts)]) -> FrameCounts {
+    let mut sum = FrameCounts::default();
+    intervals.iter().for_each(|(_, counts)| sum += *counts);
+    sum
 }

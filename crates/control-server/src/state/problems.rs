@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 
+use jiff::Timestamp;
 use quayvox_api::types::{NodeHealth, NodeStatus, Problem, ProblemKind as Kind};
+use quayvox_protocol::datagram::MAX_SUPERVISED_HEADSETS;
 use quayvox_protocol::distribution::RelayHealth;
 use quayvox_protocol::storage::DiskHealth;
 use quayvox_routing::{NodeId, Role, SiteId};
@@ -30,6 +32,7 @@ pub fn collect_problems(state: &NodeState, nodes: &[NodeStatus]) -> Vec<Problem>
     for site in &sites {
         site.check_relays(&mut problems);
         site.check_trunks(&mut problems);
+        site.check_quality(&mut problems);
         if lost_count >= MIN_LOST_HEADSET_COUNT {
             site.check_headsets(&mut problems);
         }
@@ -40,6 +43,7 @@ pub fn collect_problems(state: &NodeState, nodes: &[NodeStatus]) -> Vec<Problem>
         let message = "Headsets are enrolled, but none is connected to a reachable relay.";
         problems.push(Problem::new(Kind::NoHeadsets, "cluster", message.into()));
     }
+    check_supervision(state, &mut problems);
     problems.sort_by_key(|problem| (problem.severity, problem.kind));
     problems
 }
@@ -102,8 +106,25 @@ fn check_node(state: &NodeState, node: &NodeStatus, problems: &mut Vec<Problem>)
     }
 }
 
+fn check_supervision(state: &NodeState, problems: &mut Vec<Problem>) {
+    for channel in state.snapshot.channels.values().filter(|channel| channel.safety_critical) {
+        let sessions = channel.listeners.iter().flat_map(|user| state.soft.iter_sessions(*user));
+        let count =
+            BTreeSet::from_iter(sessions.map(|session| (session.user, session.headset))).len();
+        if count > MAX_SUPERVISED_HEADSETS {
+            let message = format!(
+                "{} is not supervised: it has {count} headsets online, and the limit is \
+                 {MAX_SUPERVISED_HEADSETS}. Its members get only presence and link alarms.",
+                channel.name
+            );
+            problems.push(Problem::new(Kind::Unsupervised, &channel.name, message));
+        }
+    }
+}
+
 struct SiteRelays<'a> {
     state: &'a NodeState,
+    id: SiteId,
     name: String,
     reachable: Vec<&'a NodeStatus>,
 }
@@ -116,7 +137,7 @@ impl<'a> SiteRelays<'a> {
             nodes.iter().filter(|node| node.role == Role::Relay && node.site == name).peekable();
         relays.peek()?;
         let reachable = relays.filter(|node| node.health != NodeHealth::Unreachable).collect();
-        Some(Self { state, name, reachable })
+        Some(Self { state, id, name, reachable })
     }
 
     /// Omits draining relays, which are expected to lose their headsets.
@@ -162,6 +183,16 @@ impl<'a> SiteRelays<'a> {
                  Check its Wi-Fi and firewall."
             );
             problems.push(Problem::new(Kind::HeadsetsUnreachable, name, message));
+        }
+    }
+
+    fn check_quality(&self, problems: &mut Vec<Problem>) {
+        if let Some(percent) = self.state.soft.quality.find_current_miss(self.id, Timestamp::now())
+        {
+            let name = &self.name;
+            let message =
+                format!("Only {percent:.1}% of speech was on time at {name} in the last minute.");
+            problems.push(Problem::new(Kind::LateSpeech, name, message));
         }
     }
 

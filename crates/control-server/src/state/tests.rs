@@ -2,8 +2,11 @@ use std::time::Instant;
 
 use jiff::Timestamp;
 use quayvox_api::types::{NodeHealth, ProblemKind as Kind};
-use quayvox_protocol::distribution::{RelayHealth, RelayReport, RelayToControl};
-use quayvox_routing::operation::AddNode;
+use quayvox_protocol::access::ListenerStatistics;
+use quayvox_protocol::distribution::{
+    RelayHealth, RelayReport, RelayToControl, SessionReport, SessionReports,
+};
+use quayvox_routing::operation::{AddChannel, AddNode};
 use quayvox_routing::{Lineage, NodeId, Operation, Snapshot};
 
 use super::NodeState;
@@ -78,4 +81,40 @@ fn missing_trunks_and_failing_disks_degrade_a_relay() {
     let nodes = state.build_status().nodes;
     let degraded = nodes.iter().map(|node| node.health == NodeHealth::Degraded);
     assert_eq!(Vec::from_iter(degraded), [true, true, true, false]);
+}
+
+#[test]
+fn late_speech_is_a_problem() {
+    let mut state = create_state();
+    let north = state.snapshot.topology.nodes[&NodeId(1)].site;
+    let statistics = ListenerStatistics {
+        played_frame_count: 900,
+        concealed_frame_count: 100,
+        ..Default::default()
+    };
+    state.soft.quality.add_statistics(Timestamp::now(), north, &statistics);
+    assert_problems(&state, &[(Kind::LateSpeech, "North")]);
+}
+
+#[test]
+fn safety_critical_channel_is_unsupervised_past_32_online_headsets() {
+    let mut state = create_state();
+    let channel = AddChannel { name: "Lift".into(), safety_critical: true, ..Default::default() };
+    let operations = [
+        channel.into(),
+        Operation::add_user("Anna"),
+        Operation::join_channel("Anna", "Lift", false),
+    ];
+    let change = operations.into_iter().collect();
+    state.replicated.snapshot = state.snapshot.apply_change(&change).unwrap().snapshot;
+    for (headset_count, expected) in [(32, &[][..]), (33, &[(Kind::Unsupervised, "Lift")])] {
+        let report =
+            SessionReport { user: 1, is_attached: true, is_reachable: true, ..Default::default() };
+        for relay in [1, 2] {
+            let sessions = (0..headset_count).map(|headset| SessionReport { headset, ..report });
+            let reports = SessionReports { is_complete: true, sessions: sessions.collect() };
+            send_message(&mut state, relay, RelayToControl::Sessions(reports));
+        }
+        assert_problems(&state, expected);
+    }
 }

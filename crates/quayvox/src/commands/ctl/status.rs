@@ -115,14 +115,33 @@ fn format_quality(quality: &Quality) -> String {
         let frame_count: u64 = samples().map(|sample| sample.frame_count).sum();
         let weighted: f64 =
             samples().map(|sample| sample.on_time_percent * sample.frame_count as f64).sum();
+        let worst =
+            samples().min_by(|left, right| left.on_time_percent.total_cmp(&right.on_time_percent));
         [
             site.site.clone(),
             frame_count.to_string(),
             format_percent((frame_count > 0).then(|| weighted / frame_count as f64)),
-            format_percent(samples().map(|sample| sample.on_time_percent).reduce(f64::min)),
+            format_percent(worst.map(|sample| sample.on_time_percent)),
+            format_optional(worst.map(|sample| format_time(sample.time))),
         ]
     });
-    format_table(["SITE", "FRAMES", "ON TIME", &format!("WORST {} S", quality.interval_s)], rows)
+    let worst_heading = format!("WORST {} S", quality.interval_s);
+    let mut sections =
+        vec![format_table(["SITE", "FRAMES", "ON TIME", &worst_heading, "WORST AT"], rows)];
+    let periods = quality.sites.iter().flat_map(|site| {
+        site.late_periods.iter().map(|period| {
+            let percent = format_percent(Some(period.on_time_percent));
+            [site.site.clone(), format_time(period.from), format_time(period.until), percent]
+        })
+    });
+    if periods.clone().next().is_some() {
+        sections.push(format_table(["SITE", "UNDER 99% FROM", "UNTIL", "ON TIME"], periods));
+    }
+    sections.extend(quality.gaps.iter().map(|gap| {
+        let [from, until] = [gap.from, gap.until].map(format_time);
+        format!("No record from {from} until {until}: this control node was not running.")
+    }));
+    sections.join("\n\n")
 }
 
 fn format_alerts(alerts: &[Alert]) -> String {

@@ -37,3 +37,21 @@ Only the first 100 issues get a suggestion, which keeps the last column from bei
 47 variants of a CSV roster and 36 of an XLSX one (separators, encodings, title rows, odd characters)
 gave the same change or an error that named the row or the cause. Reordered columns only reorder the
 preview's list of channels.
+
+## Reading a cell as its author sees it
+
+Stored values differ from what a spreadsheet shows. A merged range stores one value, so the other workers left all channels; a cell shown as
+`07` stores 7, which was another crew's channel. The rule is now: the shown text, or an error with the cell's address, and only in columns that are used.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Number formats | A full ECMA-376 formatter (`ssfmt` 0.1, not tried); refuse all; render a subset | The subset that is equal in every locale: zero padding and literals. A file does not say whether its author saw `7,5` or `7.5`, so a full formatter would guess |
+| Hidden rows | Skip; apply and count | Apply and count. A filter that was left on would otherwise leave workers on the last shift's channels |
+| Hidden rows and columns in calamine | `worksheet_cells_reader` reports neither | A second streaming pass with quick-xml |
+| Spacing in names | Change `fold_name`; resolve at the API | Resolve at the API. Deltas name users, so a new `fold_name` would make stored logs with two such names fail to replay, and fork old relays from new ones |
+
+Wrong guess: that a formula with no result has no `<v>`. rust_xlsxwriter writes an empty text result, which looks like a real `=""`. Its
+`fullCalcOnLoad` flag tells them apart.
+
+LibreOffice Calc in a Danish locale rewrote our CSV export's `007`, `07` and `1-2` as `7`, `7` and `01-02-27`. Channel `7` existed, so such names now get
+the apostrophe too. The XLSX export came back unchanged.

@@ -7,6 +7,8 @@ use quayvox_routing::normalize_spacing;
 
 use crate::{MAX_ROW_COUNT, ParseRosterError};
 
+/// In bytes after the first that is not ASCII. Detection is far slower than parsing.
+const ENCODING_SAMPLE_SIZE: usize = 256 << 10;
 const MAX_CELL_COUNT: usize = 4_000_000;
 /// Longer than any name. A workbook can repeat one long string in every cell, so the rest is cut.
 pub const MAX_CELL_LENGTH: usize = 200;
@@ -95,9 +97,14 @@ fn is_formula_error(text: &str) -> bool {
     })
 }
 
-/// Returns whether `text` takes a leading apostrophe in a CSV file.
+/// Returns whether `text` takes a leading apostrophe in a CSV file, because a spreadsheet would
+/// evaluate it, or rewrite it as it does `07` and `1-2`.
 pub fn needs_formula_escape(text: &str) -> bool {
-    text.trim_start_matches('\'').starts_with(FORMULA_PREFIXES)
+    let text = text.trim_start_matches('\'');
+    let is_numeric = text.starts_with(char::is_numeric)
+        && text.chars().all(|character| character.is_numeric() || ".,-/:eE%".contains(character));
+    let is_plain_integer = || text.parse::<u32>().is_ok_and(|number| number.to_string() == text);
+    text.starts_with(FORMULA_PREFIXES) || (is_numeric && !is_plain_integer())
 }
 
 pub fn check_limit(count: usize, limit: usize, unit: &'static str) -> Result<(), ParseRosterError> {
@@ -140,7 +147,9 @@ impl TableBuilder {
 /// Returns the text with `\n` line ends.
 pub fn decode_text(bytes: &[u8]) -> String {
     let mut detector = EncodingDetector::new(Iso2022JpDetection::Deny);
-    detector.feed(bytes, true);
+    let ascii_length = bytes.iter().take_while(|byte| byte.is_ascii()).count();
+    let sample_length = bytes.len().min(ascii_length + ENCODING_SAMPLE_SIZE);
+    detector.feed(&bytes[..sample_length], sample_length == bytes.len());
     let (text, ..) = detector.guess(Some(b"dk"), Utf8Detection::Allow).decode(bytes);
     text.replace("\r\n", "\n").replace('\r', "\n")
 }

@@ -116,6 +116,15 @@ fn export_of_stored_names_that_differ_only_in_spacing_imports_unchanged() {
 }
 
 #[test]
+fn csv_export_escapes_names_that_a_spreadsheet_would_rewrite() {
+    let change = Change::from_iter(["07", "1-2", "7"].map(Operation::add_user));
+    let snapshot = create_port().apply_change(&change).unwrap().snapshot;
+    let file = export_roster(&snapshot, ExportFormat::Csv).unwrap();
+    assert!(String::from_utf8_lossy(&file).contains("\n'07;;;\r\n'1-2;;;\r\n7;;;"));
+    assert_eq!(plan_file(&snapshot, &file).into_operations().unwrap(), []);
+}
+
+#[test]
 fn planning_stops_at_the_operation_limit() {
     let channels = String::from_iter((0..19).map(|index| format!(";c{index}")));
     let rows = String::from_iter((0..26_000).map(|index| format!("u{index}{channels}\n")));

@@ -1,0 +1,17 @@
+# One node's wrong clock
+
+A leader that was three hours ahead ran shift change three hours early. A sign-in at a node that was two years ahead pruned the records of ended
+sessions everywhere.
+
+| Option | Result |
+| --- | --- |
+| A skewed leader steps down | Fixes schedules only. Any node stamps requests and checks expiry |
+| A replicated time that only advances | One clock that is ahead corrupts it for good |
+| A skewed node refuses requests | Safe, but a clock then costs a node |
+| The median of the clocks in heartbeats | Chosen. The skewed node keeps serving, with the right time |
+
+With an even count, the middle clock nearer to the previous estimate wins, and a node that is cut off continues on its monotonic clock. A node that
+has just started has no estimate, so it takes the earlier clock, unless that precedes the last change. That is the remaining limit: if one of three nodes is down,
+and another starts while one clock is behind by less than the age of the last change, schedules are late by that much. The skew is reported.
+
+The HTTPS certificate was renewed by a monotonic timer, so it stayed expired after a date was corrected. Each handshake now compares its issue time with the clock.

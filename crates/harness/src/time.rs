@@ -83,6 +83,15 @@ impl Interval {
         (start < end).then_some(Self { start, end })
     }
 
+    /// Returns the parts that are in none of `others`.
+    pub fn subtract_all(self, others: impl Iterator<Item = Self>) -> Vec<Self> {
+        others.fold(vec![self], |parts, other| {
+            let sides =
+                [Self::new(HarnessTime(0), other.start), Self::new(other.end, HarnessTime::NEVER)];
+            parts.iter().flat_map(|part| sides.map(|side| part.intersect(side))).flatten().collect()
+        })
+    }
+
     pub fn overlaps(self, other: Self) -> bool {
         self.intersect(other).is_some()
     }

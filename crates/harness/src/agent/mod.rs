@@ -1,6 +1,7 @@
 //! One simulated wearer around the real engine: a drifting clock, a microphone, mix ticks and a
 //! recorder. An agent is `Send`, and shares nothing with the others.
 
+mod alarm_recorder;
 mod config;
 mod devices;
 mod earpiece;
@@ -14,6 +15,7 @@ use quayvox_headset::{Headset, HeadsetConfig, StoredState};
 use quayvox_protocol::time::LocalTime;
 use rand::RngExt;
 
+use alarm_recorder::AlarmRecorder;
 pub use config::AgentConfig;
 use devices::Devices;
 use earpiece::Earpiece;
@@ -36,6 +38,7 @@ pub struct Agent {
     devices: Devices,
     emergencies: EmergencyActions,
     recorder: Recorder,
+    alarms: AlarmRecorder,
     /// The engine's latest write, which survives a restart.
     stored_bytes: Option<Vec<u8>>,
     /// The time of the engine's latest input.
@@ -57,6 +60,7 @@ impl Agent {
             earpiece: Earpiece::new(&config),
             devices: Devices::new(),
             emergencies: EmergencyActions::default(),
+            alarms: AlarmRecorder::default(),
             stored_bytes: None,
             recorder: Recorder::new(HeadsetRecord {
                 user: config.user,
@@ -125,6 +129,7 @@ impl Agent {
             HeadsetCommand::CancelBurst => self.microphone.cancel_bursts(),
             HeadsetCommand::PowerOff => {
                 self.recorder.record_power_off(now);
+                self.alarms.end_alarms(now, None);
                 self.microphone = Microphone::new(self.drift_ppm);
                 self.earpiece.stop_ticks();
                 self.emergencies.handle_power_off();
@@ -197,7 +202,7 @@ impl Agent {
     }
 
     pub fn into_record(self) -> HeadsetRecord {
-        self.recorder.record
+        HeadsetRecord { alarms: self.alarms.records, ..self.recorder.record }
     }
 
     fn record_events(&mut self, time: HarnessTime, headset: &mut Headset) {
@@ -205,7 +210,11 @@ impl Agent {
             if let quayvox_headset::Event::Alert(alert) = &event {
                 self.emergencies.handle_alert(time, alert, &mut self.recorder.record.emergencies);
             }
+            self.alarms.record_event(time, &event);
             self.recorder.record_event(time, self.input_at - time, self.clock, event);
+        }
+        if self.alarms.has_active_alarms() {
+            self.alarms.end_alarms(time, Some(&headset.get_status(self.clock.to_local(time))));
         }
         self.earpiece.schedule_tick(time, self.clock, headset.get_next_render_time());
     }

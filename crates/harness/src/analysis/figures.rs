@@ -14,6 +14,7 @@ use crate::time::{FRAME, HarnessTime};
 const TALKER_TIME_TOLERANCE: f64 = 0.05;
 const MAX_LATE_TIMER_PERCENT: f64 = 1.0;
 const MAX_MISMATCHED_TONE_PERCENT: u64 = 5;
+const MAX_FALSE_ALARM_EXAMPLES: usize = 5;
 /// Listeners with fewer pairs are left out of `listener_p1`.
 const MIN_LISTENER_PAIR_COUNT: u64 = 1000;
 
@@ -32,6 +33,7 @@ pub(super) fn build_report(index: &HistoryIndex, totals: Totals) -> Report {
             .filter(|&&time| history.measured.contains(time))
             .count()
     };
+    let false_alarms = super::false_alarms::list_false_alarms(index);
     let mut report = Report {
         scenario: scenario.name.clone(),
         seed: scenario.seed,
@@ -59,6 +61,8 @@ pub(super) fn build_report(index: &HistoryIndex, totals: Totals) -> Report {
         airtime_percent: compute_airtime_percent(history),
         failover_count: count_in_measured_time(|headset| &headset.failovers),
         link_alarm_count: count_in_measured_time(|headset| &headset.link_alarms),
+        false_alarm_count: false_alarms.len(),
+        false_alarm_examples: false_alarms.into_iter().take(MAX_FALSE_ALARM_EXAMPLES).collect(),
         roam_recovery_ms: totals.roam_recoveries.compute_quantiles(),
         relay_cpu_us_per_pair: resources
             .relay_cpu_us

@@ -2,6 +2,7 @@
 
 mod changes;
 mod checkers;
+mod false_alarms;
 mod figures;
 mod gaps;
 mod index;

@@ -92,6 +92,18 @@ impl RoutingModel {
         })
     }
 
+    /// Returns the users who hear `channel` at any time in `interval`.
+    pub fn iter_members(
+        &self,
+        channel: ChannelId,
+        interval: Interval,
+    ) -> impl Iterator<Item = UserId> {
+        self.members.get(&channel).into_iter().flatten().copied().filter(move |&user| {
+            self.iter_spans(user, Right::Listen(channel))
+                .any(|span| span.interval.overlaps(interval))
+        })
+    }
+
     fn apply_change(&mut self, change: &ChangeRecord) {
         if matches!(change.outcome, ChangeOutcome::Refused | ChangeOutcome::Invalid) {
             return;

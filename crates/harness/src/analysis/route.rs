@@ -161,19 +161,8 @@ impl Route<'_> {
         }
     }
 
-    fn iter_power_offs(&self) -> impl Iterator<Item = Interval> {
+    pub fn iter_power_offs(&self) -> impl Iterator<Item = Interval> {
         self.talker.record.power_offs.iter().chain(&self.listener.record.power_offs).copied()
-    }
-
-    /// Returns the parts of `interval` in which both headsets are switched on.
-    fn remove_power_offs(&self, interval: Interval) -> Vec<Interval> {
-        self.iter_power_offs().fold(vec![interval], |parts, off| {
-            let sides = [
-                Interval::new(HarnessTime(0), off.start),
-                Interval::new(off.end, HarnessTime::NEVER),
-            ];
-            parts.iter().flat_map(|part| sides.map(|side| part.intersect(side))).flatten().collect()
-        })
     }
 
     /// Adds the frames of a burst whose routes and headsets are up from capture until the deadline.
@@ -193,7 +182,7 @@ impl Route<'_> {
         };
         let speaking = intersect_right(Right::Speak(burst.channel), listening);
         for routed in speaking.flat_map(|interval| intersect_right(Right::Unmuted, interval)) {
-            for part in self.remove_power_offs(routed) {
+            for part in routed.subtract_all(self.iter_power_offs()) {
                 let capture_times = Interval::new(part.start, part.end - self.get_deadline());
                 let Some(capture_times) = capture_times.intersect(index.history.measured) else {
                     continue;

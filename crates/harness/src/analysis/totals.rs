@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use super::checkers::audio::{ToneTotals, check_tones};
 use super::checkers::liveness::check_route_liveness;
+use super::checkers::warnings::check_warnings;
 use super::gaps::{GapTotals, Gaps};
 use super::index::{FrameKey, HistoryIndex, IndexedHeadset};
 use super::route::{PairRange, Route, build_routes};
@@ -79,6 +80,7 @@ impl Totals {
             self.gaps.add_gaps(index, route, gaps);
             self.silences.add_gaps(index, route, silences);
             self.add_roam_recoveries(route);
+            check_warnings(index, route, &mut self.violations);
             check_route_liveness(index, route, &mut self.violations);
         }
         self.by_listener.push((listener.spec.site, listener_counts));

@@ -28,12 +28,35 @@ pub struct HeadsetRecord {
     pub failovers: Vec<HarnessTime>,
     pub link_alarms: Vec<HarnessTime>,
     #[serde(default)]
+    pub alarms: Vec<AlarmRecord>,
+    #[serde(default)]
     pub emergencies: super::EmergencyRecord,
     pub tone_windows: Vec<ToneWindow>,
     pub timers: TimerStats,
     /// The mixer's output at 48 kHz, if this listener was chosen for a WAV file.
     #[serde(skip)]
     pub audio: Option<Vec<i16>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum AlarmKind {
+    Link,
+    /// Members are behind a partition.
+    Partition,
+    /// This headset's microphone or talk button has failed.
+    Device,
+    Member {
+        channel: ChannelId,
+        user: UserId,
+    },
+}
+
+/// From an alarm's first cue until it stops repeating.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AlarmRecord {
+    pub kind: AlarmKind,
+    pub interval: Interval,
 }
 
 impl HeadsetRecord {

@@ -15,8 +15,8 @@ use serde::{Deserialize, Serialize};
 pub use emergencies::{AlertEvent, EmergencyRecord};
 pub use files::{FORMAT_VERSION, HistoryError};
 pub use headset::{
-    BurstRecord, CaptureRun, DeviceFailure, DeviceKind, FrameStamp, HeadsetRecord, PlayRun, Tone,
-    ToneWindow, ViewRecord,
+    AlarmKind, AlarmRecord, BurstRecord, CaptureRun, DeviceFailure, DeviceKind, FrameStamp,
+    HeadsetRecord, PlayRun, Tone, ToneWindow, ViewRecord,
 };
 pub use merge::LoadRecord;
 

@@ -40,6 +40,9 @@ pub struct Report {
     pub airtime_percent: Option<AirtimePercent>,
     pub failover_count: usize,
     pub link_alarm_count: usize,
+    /// Link and member alarms that sounded although speech could pass.
+    pub false_alarm_count: usize,
+    pub false_alarm_examples: Vec<String>,
     pub roam_recovery_ms: Option<Quantiles>,
     pub relay_cpu_us_per_pair: Option<f64>,
     pub relay_peak_rss_mb: Option<f64>,
@@ -123,6 +126,8 @@ pub enum ViolationKind {
     RefusedButApplied,
     /// The decoded output has a talker that the record of played frames lacks.
     UnrecordedAudio,
+    /// On a safety-critical channel, an end of a route that carried no speech had no alarm in time.
+    Unwarned,
     /// Something still failed in the liveness phase.
     Liveness,
     /// An emergency was lost, ended with no acknowledgement, outlived one, or is not on record.

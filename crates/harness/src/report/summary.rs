@@ -134,8 +134,11 @@ impl Report {
             (
                 "Headsets",
                 format!(
-                    "{} failovers, {} link alarms, {} decoding",
-                    self.failover_count, self.link_alarm_count, audio.decoding_headset_count
+                    "{} failovers, {} link alarms, {} false alarms, {} decoding",
+                    self.failover_count,
+                    self.link_alarm_count,
+                    self.false_alarm_count,
+                    audio.decoding_headset_count
                 ),
             ),
         ]);

@@ -7,3 +7,4 @@ pub mod liveness;
 pub mod playout;
 pub mod routing;
 pub mod versions;
+pub mod warnings;

@@ -213,7 +213,7 @@ impl Supervision {
                 age: FrameAge { micros: FIXED_SPEECH_DELAY.as_micros() as u32, error_micros: 0 },
                 role,
                 has_device_fault: is_earpiece_lost
-                    || is_microphone_lost && role == MemberRole::Speaker,
+                    || is_microphone_lost && role != MemberRole::Listener,
                 is_talking: is_talking && last_sequence == self.last_sequence,
                 last_sequence,
                 sent_mask: channel.sent_frames.get_mask(last_sequence) as u64,

@@ -11,6 +11,8 @@ use quayvox_protocol::transport::{ConnectionId, TransportCommand};
 use quayvox_protocol::trunk::envelope::DecodeEnvelopeError;
 use quayvox_routing::{NodeId, Revision};
 
+use crate::Evidence;
+
 /// Updates of at least this many bytes are paced, so that they cannot starve Raft's heartbeats.
 const MIN_BULK_SIZE: usize = 4 << 10;
 const BULK_BURST_SIZE: usize = 4 << 20;
@@ -42,6 +44,7 @@ pub(crate) struct Relays {
     /// When to close each connection of a removed relay.
     removed_connections: VecDeque<(LocalTime, ConnectionId)>,
     pub deltas: DeltaLog,
+    pub evidence: Evidence,
     /// `None` if a subscriber may be behind.
     distributed_revision: Option<Revision>,
     head_revision: Option<Revision>,
@@ -96,6 +99,7 @@ impl Relays {
     pub fn remove_connection(&mut self, connection: ConnectionId) -> Option<NodeId> {
         let relay = self.connections.remove(&connection)?;
         self.links.get(&relay).filter(|link| link.connection == connection)?;
+        self.evidence.mark_unreachable(relay);
         self.links.remove(&relay).map(|_| relay)
     }
 
@@ -132,7 +136,9 @@ impl Relays {
             Ok(_) | Err(DecodeEnvelopeError::UnknownKind) => {}
             Err(error) => tracing::error!(%relay, %error, "ignoring a relay's message"),
         }
-        Some((relay, message.ok()?))
+        let message = message.ok()?;
+        self.evidence.record_message(now, relay, &message);
+        Some((relay, message))
     }
 
     /// Returns the reports of the reachable relays.
@@ -205,6 +211,7 @@ impl Relays {
             return;
         }
         self.has_distributed_in_tick = true;
+        self.evidence.remove_revoked(head);
         let previous_head = std::mem::replace(&mut self.head_revision, revision);
         let subscribers = self.links.values().filter(|link| link.is_subscribed);
         let sent = subscribers.filter_map(|link| link.sent).chain(previous_head).min();

@@ -10,6 +10,7 @@ mod event;
 mod listener;
 mod messages;
 mod outputs;
+mod own_rights;
 mod repair;
 mod safety;
 mod statistics;

@@ -57,6 +57,9 @@ impl Headset {
                 connections.handle_attached(now, connection, attached, outputs);
                 self.link_monitor.record_attachment(attached.answers_probes);
                 self.report_device_faults(connection);
+                if let Some(confirmation) = self.rights.build_confirmation() {
+                    send_message(connection, confirmation, &mut self.outputs);
+                }
                 self.emergencies.expedite_offers(now);
                 self.offer_alerts(now);
             }
@@ -77,6 +80,11 @@ impl Headset {
                 Ok(_) => {}
                 Err(_) => outputs.counters.malformed_message_count += 1,
             },
+            RelayMessage::Rights(statement) => self.rights.record_statement(statement),
+            RelayMessage::RequestRights(()) => {
+                let statement = self.rights.get_statement().cloned().unwrap_or_default();
+                send_message(connection, HeadsetMessage::Rights(statement), outputs);
+            }
             RelayMessage::View(update) => self.handle_view_update(now, connection, &update),
             RelayMessage::Alert(alert) => self.handle_alert(now, alert),
             RelayMessage::ProbeReply(()) => {
@@ -108,6 +116,7 @@ impl Headset {
 
     /// Clears the audio that `view` revokes, and only then acknowledges it.
     fn apply_view(&mut self, now: LocalTime, view: Arc<View>) {
+        let view = self.rights.store_view(view, &mut self.store);
         let previous = self.views.applied.replace(view.clone());
         self.listener.apply_view(&view, &mut self.outputs);
         self.uplink.view = Some(view.clone());

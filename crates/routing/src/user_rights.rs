@@ -43,7 +43,7 @@ impl Snapshot {
     pub fn extract_rights(&self, user: &User) -> UserRights {
         let channels = self
             .iter_user_channels(user)
-            .map(|channel| ChannelRecord::with_speaker(channel, Some(user.id)));
+            .map(|channel| ChannelRecord::for_member(channel, user.id));
         UserRights {
             lineage: self.revision.lineage.0,
             user: user.into(),

@@ -66,7 +66,7 @@ impl Fixture {
     }
 
     fn send_report(&mut self, relay: u32, report: SessionReport) {
-        let reports = SessionReports { is_complete: false, sessions: vec![report] };
+        let reports = SessionReports { is_complete: false, sessions: vec![report], stored: None };
         self.send_message(relay, RelayToControl::Sessions(reports));
     }
 

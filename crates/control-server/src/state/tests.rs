@@ -112,7 +112,8 @@ fn safety_critical_channel_is_unsupervised_past_32_online_headsets() {
             SessionReport { user: 1, is_attached: true, is_reachable: true, ..Default::default() };
         for relay in [1, 2] {
             let sessions = (0..headset_count).map(|headset| SessionReport { headset, ..report });
-            let reports = SessionReports { is_complete: true, sessions: sessions.collect() };
+            let reports =
+                SessionReports { is_complete: true, sessions: sessions.collect(), stored: None };
             send_message(&mut state, relay, RelayToControl::Sessions(reports));
         }
         assert_problems(&state, expected);

@@ -184,6 +184,7 @@ impl Control {
             revision: snapshot.revision.into(),
             hash_prefix: snapshot.hash.get_prefix(),
             is_current: self.is_serving_relays(),
+            has_majority: self.is_ready(),
         }
     }
 

@@ -107,6 +107,11 @@ impl Control {
         &self.raft.store().state
     }
 
+    /// Takes constant time.
+    pub fn capture_evidence(&self) -> Evidence {
+        self.relays.evidence.capture(self.now)
+    }
+
     pub fn get_status(&self) -> Status {
         let peers = self.peers.iter_nodes().map(|node| {
             let heartbeat = self.peers.get_heartbeat(self.now, node);

@@ -3,6 +3,7 @@
 
 use prost::Message;
 
+use crate::own_rights::ViewRecord;
 use crate::safety::MemberRecord;
 use crate::safety::StoredAlert;
 use crate::talk::SelectionRecord;
@@ -18,6 +19,8 @@ pub(crate) struct StateRecord {
     pub(super) headset: u32,
     #[prost(message, optional, tag = 3)]
     pub talk_selection: Option<SelectionRecord>,
+    #[prost(message, optional, tag = 14)]
+    pub view: Option<ViewRecord>,
     #[prost(message, repeated, tag = 10)]
     pub supervised_members: Vec<MemberRecord>,
     #[prost(message, repeated, tag = 7)]

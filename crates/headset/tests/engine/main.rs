@@ -7,6 +7,7 @@ mod races;
 mod relay_load;
 mod repair;
 mod safety;
+mod stored_view;
 mod supervision;
 mod talk;
 mod testbed;

@@ -6,6 +6,7 @@ use super::{
     ACCESS_VERSION, Alert, AlertId, DecodeMessageError, WireRevision, decode_envelope,
     encode_envelope,
 };
+use crate::signing::SignedRights;
 
 #[derive(Clone, PartialEq, prost::Oneof)]
 pub enum HeadsetMessage {
@@ -37,11 +38,18 @@ pub enum HeadsetMessage {
     /// current state, and sends each later change.
     #[prost(message, tag = "15")]
     OfferAlert(Alert),
+    /// The user's own rights at this revision are on the headset's disk. Sent to both relays after
+    /// each such write, and after `Attached`.
+    #[prost(message, tag = "20")]
+    RightsStored(WireRevision),
+    /// The answer to `RequestRights`: the newest `RelayMessage::Rights`, or an empty one.
+    #[prost(message, tag = "21")]
+    Rights(SignedRights),
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
 struct Envelope {
-    #[prost(oneof = "HeadsetMessage", tags = "1, 2, 3, 4, 5, 6, 7, 14, 15")]
+    #[prost(oneof = "HeadsetMessage", tags = "1, 2, 3, 4, 5, 6, 7, 14, 15, 20, 21")]
     message: Option<HeadsetMessage>,
 }
 

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use quayvox_routing::ViewUpdate;
 
 use super::{ACCESS_VERSION, Alert, DecodeMessageError, decode_envelope, encode_envelope};
+use crate::signing::SignedRights;
 
 #[derive(Clone, PartialEq, prost::Oneof)]
 pub enum RelayMessage {
@@ -33,11 +34,17 @@ pub enum RelayMessage {
     Reachability(Reachability),
     #[prost(message, tag = "15")]
     ProbeReply(()),
+    /// Precedes each view in which the user's own rights have changed.
+    #[prost(message, tag = "14")]
+    Rights(SignedRights),
+    /// The relay is behind `Attach::applied`. It may precede `Attached`.
+    #[prost(message, tag = "21")]
+    RequestRights(()),
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
 struct Envelope {
-    #[prost(oneof = "RelayMessage", tags = "1, 2, 3, 4, 5, 6, 7, 15")]
+    #[prost(oneof = "RelayMessage", tags = "1, 2, 3, 4, 5, 6, 7, 15, 14, 21")]
     message: Option<RelayMessage>,
 }
 

@@ -62,4 +62,7 @@ pub struct ControlStatus {
     /// A recovering relay becomes current once it reaches a current node's `revision`.
     #[prost(bool, tag = "3")]
     pub is_current: bool,
+    /// The node follows a leader, so its routes are not stale.
+    #[prost(bool, tag = "4")]
+    pub has_majority: bool,
 }

@@ -99,6 +99,10 @@ pub struct SessionReports {
     pub is_complete: bool,
     #[prost(message, repeated, tag = "2")]
     pub sessions: Vec<SessionReport>,
+    /// The verified revision that the relay has applied and synced. Unset by relays that predate
+    /// this field.
+    #[prost(message, optional, tag = "14")]
+    pub stored: Option<WireRevision>,
 }
 
 /// Replaces this relay's earlier report for the same `user` and `headset`.
@@ -130,4 +134,7 @@ pub struct SessionReport {
     /// Unset by relays that predate this field.
     #[prost(message, optional, tag = "10")]
     pub device_faults: Option<DeviceFaults>,
+    /// The last `HeadsetMessage::RightsStored`.
+    #[prost(message, optional, tag = "14")]
+    pub stored: Option<WireRevision>,
 }

@@ -7,6 +7,7 @@ use quayvox_routing::UserId;
 use super::envelope::{DecodeEnvelopeError, decode_envelope, encode_envelope};
 use crate::access::{Alert, WireRevision};
 use crate::distribution::{CatchUpRequest, Update};
+use crate::signing::SignedRights;
 
 /// The first byte of each message.
 pub const TRUNK_VERSION: u8 = 1;
@@ -27,11 +28,14 @@ pub enum TrunkMessage {
     /// A recipient at another site copies it within its own site.
     #[prost(message, tag = "6")]
     Alert(Alert),
+    /// Rights that are newer than the sender's routes. They spread as alerts do.
+    #[prost(message, tag = "14")]
+    Rights(SignedRights),
 }
 
 #[derive(Clone, PartialEq, Message)]
 struct Envelope {
-    #[prost(oneof = "TrunkMessage", tags = "1, 2, 3, 4, 5, 6")]
+    #[prost(oneof = "TrunkMessage", tags = "1, 2, 3, 4, 5, 6, 14")]
     message: Option<TrunkMessage>,
 }
 

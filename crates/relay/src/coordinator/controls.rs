@@ -66,6 +66,7 @@ struct ControlConnection {
     timeout: Duration,
     /// `None` unless the node is current.
     revision: Option<Revision>,
+    has_majority: bool,
     is_subscribed: bool,
     fallback_until: LocalTime,
 }
@@ -81,6 +82,14 @@ pub(super) struct Controls {
 impl Controls {
     pub fn iter_connections(&self) -> impl Iterator<Item = ConnectionId> {
         self.nodes.values().filter_map(|control| Some(control.connection.as_ref()?.id))
+    }
+
+    /// Returns whether a reachable control node follows a leader.
+    pub fn has_majority(&self, now: LocalTime) -> bool {
+        let mut connections = self.nodes.values().filter_map(|control| control.connection.as_ref());
+        connections.any(|connection| {
+            connection.has_majority && now - connection.last_received <= STATUS_TIMEOUT
+        })
     }
 
     fn iter_connections_mut(&mut self) -> impl Iterator<Item = &mut ControlConnection> {
@@ -172,6 +181,7 @@ impl Controls {
             last_received: now,
             timeout,
             revision: None,
+            has_majority: false,
             is_subscribed: false,
             fallback_until: now,
         };
@@ -262,6 +272,7 @@ impl Controls {
         match &message {
             Ok(ControlToRelay::Status(status)) => {
                 connection.revision = status.is_current.then(|| status.revision.into());
+                connection.has_majority = status.has_majority;
                 if connection.revision <= revision {
                     connection.timeout = STATUS_TIMEOUT;
                 }
@@ -282,6 +293,7 @@ fn reconnects_at_once_only_if_the_closing_node_was_current() {
             last_received: now,
             timeout: STATUS_TIMEOUT,
             revision,
+            has_majority: false,
             is_subscribed: false,
             fallback_until: now,
         });

@@ -18,6 +18,7 @@ mod replica;
 mod reports;
 mod revisions;
 mod sessions;
+mod stated_rights;
 mod store;
 mod timers;
 mod views;
@@ -27,6 +28,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
+use quayvox_protocol::access::Attach;
 use quayvox_protocol::machine::{MessageEndpoint, Persistent, Timed};
 use quayvox_protocol::storage::{DiskState, WriteBatch, WriteError};
 use quayvox_protocol::time::LocalTime;
@@ -51,13 +53,15 @@ struct Handshake {
     peer: Identity,
     address: SocketAddr,
     keys: VoiceKeys,
+    /// Waits for the signed rights of a headset that was enrolled after this relay's revision.
+    deferred_attach: Option<Attach>,
 }
 
 pub struct Coordinator {
     config: RelayConfig,
     /// Distinguishes this run of the process from earlier ones.
     incarnation: u64,
-    /// The applied snapshot, which the forwarders use.
+    /// The applied snapshot with `stated_rights`, which the forwarders use.
     snapshot: Option<Snapshot>,
     /// The applied topology, encoded for headsets.
     topology_message: Option<Bytes>,
@@ -68,6 +72,7 @@ pub struct Coordinator {
     close_deadlines: BTreeMap<ConnectionId, LocalTime>,
     lifecycle: lifecycle::Lifecycle,
     replica: replica::Replica,
+    stated_rights: stated_rights::StatedRights,
     catch_up: catch_up::CatchUp,
     sessions: sessions::Sessions,
     channels: channels::Channels,
@@ -99,6 +104,7 @@ impl Coordinator {
             close_deadlines: BTreeMap::new(),
             lifecycle: Default::default(),
             replica: replica::Replica::new(now, &disk, config.keyring.clone()),
+            stated_rights: stated_rights::StatedRights::new(config.keyring.clone()),
             catch_up: catch_up::CatchUp::new(config.node),
             sessions: sessions::Sessions::new(worker_count),
             channels: Default::default(),
@@ -187,7 +193,7 @@ impl Coordinator {
             self.close_deadlines.remove(&connection);
             match handshake.peer {
                 Identity::Headset { user, headset } => {
-                    self.accept_headset(now, &handshake, (user, headset), &message)
+                    self.accept_headset(now, handshake, (user, headset), &message)
                 }
                 Identity::Relay(node) => self.accept_peer(now, handshake, node, &message),
                 Identity::Control(_) => {}
@@ -259,7 +265,10 @@ impl MessageEndpoint for Coordinator {
                         self.finish_dial(now, node, false);
                     }
                 }
-                self.handshakes.insert(connection, Handshake { connection, peer, address, keys });
+                self.handshakes.insert(
+                    connection,
+                    Handshake { connection, peer, address, keys, deferred_attach: None },
+                );
                 self.close_deadlines.insert(connection, now + FIRST_MESSAGE_TIMEOUT);
             }
             TransportEvent::ConnectFailed { peer, reason } => {
@@ -291,6 +300,7 @@ impl Persistent for Coordinator {
 
     fn handle_write_result(&mut self, now: LocalTime, result: Result<(), WriteError>) {
         self.replica.finish_write(now, result);
+        self.schedule_report(now);
         self.publish_revisions(now);
         self.refresh_dirty_channels(now);
     }

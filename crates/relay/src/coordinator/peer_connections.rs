@@ -156,6 +156,11 @@ impl Coordinator {
         self.peers.by_connection.insert(connection, node);
         self.install_trunk(node);
         self.send_to_peer(node, TrunkMessage::NeedsPresence(is_needed));
+        for signed in
+            self.stated_rights.iter_for_peer(self.peers.by_node[&node].scope, state.revision)
+        {
+            self.peers.send_message(node, TrunkMessage::Rights(signed.clone()), &mut self.outbox);
+        }
         self.send_all_alerts(now, node);
         self.observe_peer_revision(now, state);
     }
@@ -237,6 +242,10 @@ impl Coordinator {
             Ok(TrunkMessage::CatchUp(request)) => self.serve_catch_up(now, node, request),
             Ok(TrunkMessage::Update(update)) => self.handle_peer_update(now, node, &update),
             Ok(TrunkMessage::Alert(alert)) => self.merge_node_alert(now, Some(node), alert),
+            Ok(TrunkMessage::Rights(signed)) => {
+                let source = peer.scope.or(Some(Scope::Mesh));
+                self.accept_rights(now, &signed, source);
+            }
             Ok(TrunkMessage::Hello(_)) | Err(DecodeEnvelopeError::UnknownKind) => {}
             Err(error) => tracing::error!(%node, %error, "ignoring a relay's message"),
         }

@@ -76,7 +76,9 @@ pub(super) struct Replica {
     released: Option<Routes>,
     released_at: LocalTime,
     unapplied: VecDeque<ReleasedRevision>,
-    applied_revision: Option<Revision>,
+    applied: Option<Snapshot>,
+    /// The verified revision on the disk.
+    written_revision: Option<Revision>,
     is_applied_verified: bool,
     /// The least revision that a current node has advertised since this process started.
     current_at: Option<Revision>,
@@ -97,7 +99,11 @@ impl Replica {
             released: None,
             released_at: LocalTime::default(),
             unapplied: VecDeque::new(),
-            applied_revision: None,
+            applied: None,
+            written_revision: routes
+                .as_ref()
+                .and_then(Routes::get_verified)
+                .map(|signed| signed.revision),
             is_applied_verified: false,
             current_at: routes.as_ref().filter(|_| is_current).map(|routes| routes.revision),
             newest_known_revision: Revision::default(),
@@ -132,7 +138,19 @@ impl Replica {
     }
 
     pub fn is_current(&self) -> bool {
-        self.current_at.is_some() && self.current_at <= self.applied_revision
+        self.current_at.is_some()
+            && self.current_at <= self.applied.as_ref().map(|applied| applied.revision)
+    }
+
+    pub fn get_applied(&self) -> Option<&Snapshot> {
+        self.applied.as_ref()
+    }
+
+    /// Returns the revision that this relay enforces now, and would enforce after a restart.
+    pub fn get_stored_revision(&self) -> Revision {
+        let applied =
+            self.get_applied().filter(|_| self.is_applied_verified && !self.has_detected_fork);
+        applied.map(|applied| applied.revision).min(self.written_revision).unwrap_or_default()
     }
 
     pub fn is_applied_verified(&self) -> bool {
@@ -195,7 +213,7 @@ impl Replica {
         self.observe_revision(revision, false);
         self.head = Some(Routes::Verified(head));
         // Subscribers get each revision at its release, before it applies here.
-        self.log.evict_sent(self.applied_revision.unwrap_or_default());
+        self.log.evict_sent(self.get_applied().map(|applied| applied.revision).unwrap_or_default());
         deltas.iter().for_each(|delta| self.log.push(delta.clone()));
         self.deferred.push((batch, deltas.to_vec()));
         Ok(Reception::Deferred)
@@ -240,7 +258,8 @@ impl Replica {
             // Verified routes may be older than the unverified ones that they replace.
             self.current_at = self.current_at.min(revision);
         }
-        (self.applied_revision, self.is_applied_verified) = (revision, released.is_verified);
+        (self.applied, self.is_applied_verified) =
+            (Some(released.batch.snapshot.clone()), released.is_verified);
         Some(released)
     }
 
@@ -283,7 +302,11 @@ impl Replica {
     }
 
     pub fn finish_write(&mut self, now: LocalTime, result: Result<(), WriteError>) {
+        let is_synced = result.is_ok();
         let written = self.store.finish_write(now, result);
+        if is_synced && self.get_verified_revision() >= written {
+            self.written_revision = written.or(self.written_revision);
+        }
         for released in self
             .unapplied
             .iter_mut()

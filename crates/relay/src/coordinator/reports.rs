@@ -32,6 +32,10 @@ pub(super) struct Reports {
 impl Coordinator {
     pub(super) fn report_session(&mut self, now: LocalTime, user: UserId, headset: HeadsetId) {
         self.reports.changed_sessions.insert((user, headset));
+        self.schedule_report(now);
+    }
+
+    pub(super) fn schedule_report(&mut self, now: LocalTime) {
         let delay = BATCH_DELAY_PER_PEER * self.peers.by_node.len() as u32;
         self.timers.schedule(Timer::Report, now + delay.clamp(MIN_BATCH_DELAY, MAX_BATCH_DELAY));
     }
@@ -55,7 +59,11 @@ impl Coordinator {
                 }
             },
         );
-        let reports = SessionReports { is_complete: false, sessions: sessions.collect() };
+        let reports = SessionReports {
+            is_complete: false,
+            sessions: sessions.collect(),
+            stored: Some(self.replica.get_stored_revision().into()),
+        };
         self.send_to_controls(RelayToControl::Sessions(reports));
     }
 
@@ -92,7 +100,11 @@ impl Coordinator {
         let messages = [
             self.build_status_message(),
             RelayToControl::Health(self.reports.health.get_health().clone()),
-            RelayToControl::Sessions(SessionReports { is_complete: true, sessions }),
+            RelayToControl::Sessions(SessionReports {
+                is_complete: true,
+                sessions,
+                stored: Some(self.replica.get_stored_revision().into()),
+            }),
         ];
         for message in
             messages.into_iter().chain(self.alerts.iter_alerts(now).map(RelayToControl::Alert))
@@ -135,6 +147,7 @@ fn describe_session(session: &Session) -> SessionReport {
         applied: session.state.applied.map(Into::into),
         talk_channel: session.state.talk_channel.map(|channel| channel.0),
         statistics: None,
+        stored: session.stored_rights.map(Into::into),
         device_faults: Some(session.device_faults),
     }
 }

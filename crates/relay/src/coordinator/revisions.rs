@@ -8,9 +8,10 @@ use std::time::Duration;
 use quayvox_protocol::distribution::{
     CatchUpRequest, ControlToRelay, RelayToControl, Update, VerifyUpdateError,
 };
-use quayvox_protocol::signing::VerifyRevisionError;
+use quayvox_protocol::signing::{SignedRights, VerifyRevisionError};
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::ConnectionId;
+use quayvox_protocol::trunk::TrunkMessage;
 use quayvox_routing::{AppliedBatch, NodeId, UserId};
 
 use super::Coordinator;
@@ -18,6 +19,7 @@ use super::catch_up::LAG_TOLERANCE;
 use super::controls::RelayPosition;
 use super::peers::Scope;
 use super::replica::Reception;
+use super::stated_rights::is_recipient;
 use super::timers::Timer;
 use crate::RelayEvent;
 use crate::worker::{Instruction, TrunkState};
@@ -26,11 +28,40 @@ use crate::worker::{Instruction, TrunkState};
 /// message to each subscriber and a new snapshot in each forwarder; see `journal/relay-scale.md`.
 /// Counted from the previous release, so a change after a quiet period never waits.
 pub(super) const MAX_DEFERRAL: Duration = Duration::from_millis(250);
+/// Statements arrive with each headset after a restart, and each application costs time for all.
+const STATEMENT_BATCH_DELAY: Duration = Duration::from_millis(20);
 
 impl Coordinator {
     pub(super) fn maintain_controls(&mut self, now: LocalTime) {
         self.controls.connect_silent_nodes(now, self.get_position(now), &mut self.outbox);
         self.send_periodic_status(now);
+        self.update_stated_rights(now);
+    }
+
+    /// Takes a statement from a headset, if `source` is `None`, or else from a peer.
+    pub(super) fn accept_rights(
+        &mut self,
+        now: LocalTime,
+        signed: &SignedRights,
+        source: Option<Scope>,
+    ) {
+        let snapshot = self.replica.get_applied();
+        if snapshot
+            .is_some_and(|snapshot| self.stated_rights.add_statement(now, signed, source, snapshot))
+        {
+            self.send_to_peers(TrunkMessage::Rights(signed.clone()), |peer| {
+                is_recipient(source, peer.scope)
+            });
+            self.update_stated_rights(now);
+        }
+    }
+
+    fn update_stated_rights(&mut self, now: LocalTime) {
+        self.stated_rights
+            .set_enabled(now, !self.readiness.is_current || !self.controls.has_majority(now));
+        if self.stated_rights.has_changed() {
+            self.timers.schedule(Timer::Publish, now + STATEMENT_BATCH_DELAY);
+        }
     }
 
     pub(super) fn renew_subscriptions(&mut self, now: LocalTime) {
@@ -207,30 +238,35 @@ impl Coordinator {
 
     /// Applies the revisions that are on disk, or whose write is overdue.
     pub(super) fn publish_revisions(&mut self, now: LocalTime) {
-        let (mut connections, mut has_new_topology) = (BTreeSet::new(), false);
-        let (mut newest, mut channels) = (None, BTreeSet::new());
+        let mut changes = Vec::new();
         while let Some(released) = self.replica.poll_applicable(now) {
             let AppliedBatch { snapshot, affected, intermediate_revisions } = released.batch;
+            changes.push(affected);
+            self.outbox.events.push_back(RelayEvent::RevisionApplied {
+                snapshot,
+                intermediate_revisions,
+                source: released.source,
+                is_current: self.replica.is_current(),
+            });
+        }
+        if let Some(apply_at) = self.replica.get_next_apply_time() {
+            self.timers.schedule(Timer::Publish, apply_at);
+        }
+        let has_changed = !changes.is_empty() || self.stated_rights.has_changed();
+        let Some(applied) = self.replica.get_applied().filter(|_| has_changed) else { return };
+        let (snapshot, overridden) =
+            self.stated_rights.apply_statements(applied, self.snapshot.as_ref());
+        let (mut connections, mut channels, mut has_new_topology) =
+            (BTreeSet::new(), BTreeSet::new(), false);
+        for affected in changes.iter().chain(&overridden) {
             connections
                 .extend(affected.users.iter().flat_map(|id| self.sessions.iter_connections(*id)));
             connections
                 .extend(affected.slices.iter().flat_map(|id| self.channels.iter_listeners(*id)));
             channels.extend(affected.channels.iter().copied());
             has_new_topology |= affected.topology;
-            self.mark_affected_channels(&snapshot, &affected);
-            newest = Some(snapshot.clone());
-            let is_current = self.replica.is_current();
-            self.outbox.events.push_back(RelayEvent::RevisionApplied {
-                snapshot,
-                intermediate_revisions,
-                source: released.source,
-                is_current,
-            });
+            self.mark_affected_channels(&snapshot, affected);
         }
-        if let Some(apply_at) = self.replica.get_next_apply_time() {
-            self.timers.schedule(Timer::Publish, apply_at);
-        }
-        let Some(snapshot) = newest else { return };
         let channels = Arc::new(channels);
         self.outbox.instruct_all_workers(|| {
             Instruction::SetSnapshot(Box::new(snapshot.clone()), channels.clone())

@@ -38,6 +38,9 @@ pub(super) struct Session {
     /// The base of the next view update.
     pub sent_view: Option<View>,
     pub sent_topology: Revision,
+    /// The headset has signed rights up to this revision.
+    pub sent_rights: Option<Revision>,
+    pub stored_rights: Option<Revision>,
     pub statistics: Option<ListenerStatistics>,
     pub device_faults: DeviceFaults,
     probe_limiter: RateLimiter<10, 20>,
@@ -106,20 +109,39 @@ impl Sessions {
 }
 
 impl Coordinator {
-    /// Handles the first message of a headset's connection.
+    /// Handles a message on a headset's connection that has no session yet.
     pub(super) fn accept_headset(
         &mut self,
         now: LocalTime,
-        handshake: &Handshake,
+        mut handshake: Handshake,
         (user, headset): (UserId, HeadsetId),
         message: &[u8],
     ) {
-        let result = match HeadsetMessage::decode(message) {
-            Ok(HeadsetMessage::Attach(attach)) => {
-                self.attach_session(now, handshake, (user, headset), attach)
+        let result = match (HeadsetMessage::decode(message), handshake.deferred_attach) {
+            (Ok(HeadsetMessage::Attach(attach)), None) => {
+                let applied = attach.applied.map(Revision::from);
+                if let Some(snapshot) =
+                    self.snapshot.as_ref().filter(|snapshot| applied > Some(snapshot.revision))
+                {
+                    let needs_rights =
+                        !snapshot.is_enrolled(user, headset) && self.stated_rights.is_enabled();
+                    self.send_to_headset(handshake.connection, RelayMessage::RequestRights(()));
+                    if needs_rights {
+                        handshake.deferred_attach = Some(attach);
+                        self.close_deadlines.insert(handshake.connection, now + REFUSAL_TIMEOUT);
+                        self.handshakes.insert(handshake.connection, handshake);
+                        return;
+                    }
+                }
+                self.attach_session(now, &handshake, (user, headset), attach)
             }
-            Ok(_) => Err(RefusalReason::Unavailable),
-            Err(error) => {
+            (Ok(HeadsetMessage::Rights(signed)), Some(attach)) => {
+                self.accept_rights(now, &signed, None);
+                self.publish_revisions(now);
+                self.attach_session(now, &handshake, (user, headset), attach)
+            }
+            (Ok(_), _) => Err(RefusalReason::Unavailable),
+            (Err(error), _) => {
                 tracing::warn!(%user, %error, "refusing a headset");
                 Err(RefusalReason::Unavailable)
             }
@@ -161,6 +183,8 @@ impl Coordinator {
             state: SessionState { is_reachable: true, applied, ..SessionState::default() },
             channels: ChannelList::new(),
             sent_view: None,
+            sent_rights: applied,
+            stored_rights: None,
             sent_topology: attach.topology.into(),
             statistics: None,
             device_faults: DeviceFaults::default(),
@@ -249,6 +273,10 @@ impl Coordinator {
                 let state = SessionState { applied: Some(revision.into()), ..session.state };
                 self.update_session_state(now, connection, state);
             }
+            Ok(HeadsetMessage::RightsStored(revision)) => {
+                session.stored_rights = Some(revision.into());
+                self.report_session(now, user, headset);
+            }
             Ok(HeadsetMessage::DeviceFaults(faults))
                 if session.request_limiter.try_acquire(now) =>
             {
@@ -272,6 +300,7 @@ impl Coordinator {
                 }
             }
             _ if !session.request_limiter.try_acquire(now) => {}
+            Ok(HeadsetMessage::Rights(signed)) => self.accept_rights(now, &signed, None),
             Ok(HeadsetMessage::RequestView(())) => self.send_whole_view(now, connection),
             Ok(HeadsetMessage::Statistics(statistics)) => {
                 session.statistics = Some(statistics);

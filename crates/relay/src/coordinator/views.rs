@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use quayvox_protocol::access::RelayMessage;
+use quayvox_protocol::signing::SignedRights;
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::ConnectionId;
 
@@ -19,10 +20,20 @@ impl Coordinator {
         {
             return self.refuse_headset(now, connection, reason);
         }
-        let Some(snapshot) = &self.snapshot else { return };
+        let user = self.snapshot.as_ref().and_then(|snapshot| snapshot.users.get(&session.user));
+        let Some(user) = user.cloned() else { return };
+        self.set_session_channels(connection, &user.channels);
+        // A view shows one revision exactly, without stated rights.
+        let Some(snapshot) = self.replica.get_applied() else { return };
         let Some(session) = self.sessions.by_connection.get_mut(&connection) else { return };
         let Some(view) = snapshot.build_view(session.user) else { return };
-        let user = view.user.clone();
+        let rights_revision = Some(view.get_rights_revision());
+        if session.sent_rights < rights_revision && self.replica.is_applied_verified() {
+            session.sent_rights = rights_revision;
+            let signed =
+                SignedRights::sign(&snapshot.extract_rights(&view.user), &*self.config.keyring);
+            self.outbox.send_message(connection, RelayMessage::Rights(signed).into_bytes());
+        }
 
         let is_sent = session.sent_view.as_ref().is_some_and(|sent| sent.revision == view.revision);
         if Some(view.revision) == session.state.applied {
@@ -43,7 +54,6 @@ impl Coordinator {
             });
             self.outbox.send_message(connection, message.clone());
         }
-        self.set_session_channels(connection, &user.channels);
     }
 
     pub(super) fn synchronize_all_sessions(&mut self, now: LocalTime) {

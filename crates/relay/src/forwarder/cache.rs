@@ -157,6 +157,9 @@ impl FrameCache {
                 && !changed_channels.contains(&route.channel)
             {
                 *revision = next;
+            } else {
+                // Stated rights change the routes within one revision.
+                *revision = Revision::default();
             }
         }
     }

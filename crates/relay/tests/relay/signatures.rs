@@ -1,10 +1,11 @@
 use quayvox_protocol::distribution::Update;
-use quayvox_protocol::signing::{Signer, SimulatedKeyring};
+use quayvox_protocol::signing::{SignedRights, Signer, SimulatedKeyring};
 use quayvox_protocol::transport::{Identity, TransportCommand};
 use quayvox_protocol::trunk::{Hello, TrunkMessage};
+use quayvox_routing::operation::{AddHeadset, RevokeHeadset};
 use quayvox_routing::{NodeId, Operation, RecoveryUpdate, Revision, Snapshot};
 
-use crate::support::{Cluster, sign_update, sign_update_as};
+use crate::support::{Cluster, DiskMode, sign_update, sign_update_as};
 
 fn start_crew() -> Cluster {
     Cluster::start(1, 2, &[("a", &[1][..]); 3])
@@ -118,4 +119,68 @@ fn verified_routes_replace_unsigned_ones_of_a_greater_version() {
     cluster.restart_relay(1);
     assert_eq!(get_revision(&mut cluster, 1), Some(cluster.snapshot.revision));
     assert!(cluster.get_relay(1).get_status().is_current);
+}
+
+/// Moves user 1 from channel "a" to "b", on disks that have not stored the move at their restart.
+fn roll_back_move(edit_cluster: impl FnOnce(&mut Cluster)) -> Cluster {
+    let users = [("a", &[1, 2][..]), ("a", &[1, 2]), ("b", &[2, 1]), ("b", &[3]), ("b", &[6, 5])];
+    let mut cluster = Cluster::start(2, 3, &users);
+    (1..=6).for_each(|port| cluster.get_host(port).disk_mode = DiskMode::Stalled);
+    cluster.commit_operation(Operation::move_user("user1", "a", "b"));
+    cluster.run_for_ms(100);
+    edit_cluster(&mut cluster);
+    (1..=6).for_each(|port| cluster.restart_relay(port));
+    for (index, (_, ports)) in users.iter().enumerate() {
+        ports.iter().for_each(|port| cluster.attach_headset(index, *port));
+    }
+    cluster.run_for_ms(1500);
+    assert!((1..=6).all(|port| get_revision(&mut cluster, port) < Some(cluster.snapshot.revision)));
+    cluster
+}
+
+#[test]
+fn relays_of_all_sites_route_by_a_headsets_newer_rights_until_they_catch_up() {
+    let mut cluster = roll_back_move(|_| {});
+    for (talker_index, expected) in [(0, [0; 5]), (1, [0, 0, 2, 2, 2]), (4, [0, 2, 2, 2, 0])] {
+        cluster.send_frames(talker_index, 2);
+        assert_eq!(cluster.take_frame_counts(), expected);
+    }
+    cluster.commit_to(&[], Operation::move_user("user1", "b", "a"));
+    (1..=6).for_each(|port| cluster.push_snapshot(port));
+    cluster.run_for_ms(300);
+    for (talker_index, expected) in [(0, [0, 2, 0, 0, 0]), (4, [0, 0, 2, 2, 0])] {
+        cluster.send_frames(talker_index, 2);
+        assert_eq!(cluster.take_frame_counts(), expected);
+    }
+}
+
+#[test]
+fn rights_signed_by_no_relay_of_the_cluster_are_ignored() {
+    for (cluster_id, relay) in [(1, 1), (0, 99)] {
+        let mut cluster = roll_back_move(|cluster| {
+            let keyring =
+                SimulatedKeyring::with_cluster_id(cluster_id, Signer::Relay(NodeId(relay)));
+            let rights =
+                cluster.snapshot.extract_rights(cluster.snapshot.find_user("user1").unwrap());
+            cluster.headsets[1].rights = Some(SignedRights::sign(&rights, &*keyring));
+        });
+        cluster.send_frames(2, 2);
+        assert_eq!(cluster.take_frame_counts(), [0, 0, 0, 2, 2]);
+    }
+}
+
+#[test]
+fn a_headset_that_was_enrolled_after_the_stored_revision_attaches_by_its_rights() {
+    let mut cluster = Cluster::start(1, 1, &[("a", &[1][..]); 2]);
+    cluster.commit_operation(RevokeHeadset { user: "user1".into(), headset: 1 });
+    cluster.get_host(1).disk_mode = DiskMode::Stalled;
+    cluster.commit_operation(AddHeadset { user: "user1".into(), headset: 1 });
+    cluster.run_for_ms(100);
+    cluster.attach_headset(1, 1);
+    cluster.run_for_ms(100);
+    cluster.restart_relay(1);
+    (0..2).for_each(|index| cluster.attach_headset(index, 1));
+    cluster.run_for_ms(500);
+    cluster.send_frames(0, 2);
+    assert_eq!(cluster.take_frame_counts(), [0, 2]);
 }

@@ -144,7 +144,7 @@ impl HashedSnapshot {
         let channels = &self.snapshot.channels;
         self.channel_tree.update_keys(ids.into_iter().map(|id| id.0), |keys, buffer| {
             for (_, channel) in channels.range(ChannelId(*keys.start())..=ChannelId(*keys.end())) {
-                append_record(&ChannelRecord::with_speaker(channel, None), buffer);
+                append_record(&ChannelRecord::without_speakers(channel), buffer);
                 buffer.extend_from_slice(&(channel.speakers.len() as u64).to_be_bytes());
             }
         });

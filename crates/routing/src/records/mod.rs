@@ -88,14 +88,34 @@ pub(crate) struct ChannelRecord {
 }
 
 impl ChannelRecord {
-    /// Omits each speaker other than `user`.
-    pub fn with_speaker(channel: &Channel, user: Option<UserId>) -> Self {
-        let speaker = user.and_then(|user| Some((user, channel.speakers.get(&user)?.clone())));
-        let slice = ChannelSlice {
-            speakers: speaker.into_iter().collect(),
-            ..ChannelSlice::clone(channel)
-        };
-        Self { slice: SliceRecord::new(&slice, None), site: channel.site.map(|site| site.0) }
+    /// Omits names, and each speaker other than `user`, so that the rights in 256 channels fit into
+    /// a headset's message.
+    pub fn for_member(channel: &Channel, user: UserId) -> Self {
+        let speaker = channel
+            .speakers
+            .get(&user)
+            .map(|speaker| (user, Speaker { name: "".into(), ..speaker.clone() }));
+        let (name, changed_at) = Default::default();
+        Self::new(
+            channel,
+            &ChannelSlice {
+                name,
+                changed_at,
+                speakers: speaker.into_iter().collect(),
+                ..ChannelSlice::clone(channel)
+            },
+        )
+    }
+
+    pub fn without_speakers(channel: &Channel) -> Self {
+        Self::new(
+            channel,
+            &ChannelSlice { speakers: Default::default(), ..ChannelSlice::clone(channel) },
+        )
+    }
+
+    fn new(channel: &Channel, slice: &ChannelSlice) -> Self {
+        Self { slice: SliceRecord::new(slice, None), site: channel.site.map(|site| site.0) }
     }
 }
 
@@ -146,10 +166,7 @@ impl Snapshot {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        let channels = self.channels.values().map(|channel| ChannelRecord {
-            slice: SliceRecord::new(channel, None),
-            site: channel.site.map(|site| site.0),
-        });
+        let channels = self.channels.values().map(|channel| ChannelRecord::new(channel, channel));
         let restores =
             self.recovery.replaced_revisions.iter().map(|(first, replaced)| RestoreRecord {
                 lineage: first.lineage.0,

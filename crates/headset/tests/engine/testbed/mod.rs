@@ -51,7 +51,7 @@ pub struct Testbed {
     /// The voice datagrams sent over Wi-Fi, in both directions.
     pub datagram_count: u64,
     relays_per_site: usize,
-    control: Control,
+    pub control: Control,
     network: Network,
 }
 

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use quayvox_protocol::access::{Alert, Reachability, RefusalReason, RelayMessage};
 use quayvox_protocol::datagram::*;
 use quayvox_protocol::machine::MAX_DATAGRAM_SIZE;
+use quayvox_protocol::signing::SignedRights;
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::{ConnectionId, VoiceKeys};
 use quayvox_routing::{NodeId, UserId, View};
@@ -29,6 +30,7 @@ pub struct MockHeadset {
     pub policy: RepairPolicy,
     pub next_sequence: u32,
     pub view: Option<View>,
+    pub rights: Option<SignedRights>,
     pub ignores_views: bool,
     pub frames: Vec<ReceivedFrame>,
     pub nacks: Vec<FrameId>,
@@ -104,6 +106,7 @@ impl MockHeadset {
                 self.view =
                     View::apply_update(self.view.as_ref(), &update).ok().or(self.view.take());
             }
+            RelayMessage::Rights(signed) => self.rights = Some(signed),
             RelayMessage::Refused(refused) => self.refusals.push(refused.reason()),
             RelayMessage::Alert(alert) => self.alerts.push(alert),
             RelayMessage::Reachability(reachability) if relay == self.relays[0] => {

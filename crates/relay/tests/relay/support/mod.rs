@@ -172,6 +172,7 @@ impl Cluster {
             revision: self.snapshot.revision.into(),
             hash_prefix: self.snapshot.hash.get_prefix(),
             is_current: true,
+            has_majority: true,
         };
         for message in [ControlToRelay::Status(status), ControlToRelay::Update(update)] {
             self.execute_command(

@@ -3,6 +3,7 @@
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
+use quayvox_protocol::access::{HeadsetMessage, RelayMessage};
 use quayvox_protocol::machine::*;
 use quayvox_protocol::storage::WriteError;
 use quayvox_protocol::transport::*;
@@ -76,6 +77,16 @@ impl Cluster {
                         &derive_keys(connection, destination, source),
                         &message,
                     );
+                    if matches!(RelayMessage::decode(&message), Ok(RelayMessage::RequestRights(())))
+                    {
+                        let message =
+                            HeadsetMessage::Rights(headset.rights.clone().unwrap_or_default())
+                                .into_bytes();
+                        self.execute_command(
+                            destination,
+                            TransportCommand::Send { connection, message },
+                        );
+                    }
                 }
                 Packet::Reliable(_) => {}
             }

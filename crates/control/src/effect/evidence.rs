@@ -1,0 +1,239 @@
+//! The revisions that relays and headsets have confirmed, from the relays' reports.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use imbl::OrdMap;
+use quayvox_protocol::access::SESSION_TIMEOUT;
+use quayvox_protocol::distribution::{RelayToControl, STATUS_TIMEOUT, SessionReport};
+use quayvox_protocol::time::LocalTime;
+use quayvox_routing::{HeadsetId, NodeId, Revision, Role, SiteId, Snapshot, Topology, UserId};
+
+/// No frame plays later than this after its capture.
+const MAX_FRAME_AGE: Duration = Duration::from_millis(300);
+
+pub(super) type HeadsetKey = (UserId, HeadsetId);
+
+/// The revision on a node's disk, with the earlier ones of the last `MAX_FRAME_AGE`.
+#[derive(Clone, Default)]
+pub(super) struct StoredRevisions(Vec<(Revision, LocalTime)>);
+
+impl StoredRevisions {
+    fn record_revision(&mut self, now: LocalTime, revision: Revision) {
+        self.0.retain(|(earlier, _)| *earlier <= revision);
+        if self.get_newest() != Some(revision) {
+            self.0.drain(..self.find_settled_index(now).unwrap_or(0));
+            self.0.push((revision, now));
+        }
+    }
+
+    pub fn get_newest(&self) -> Option<Revision> {
+        self.0.last().map(|(revision, _)| *revision)
+    }
+
+    /// Returns a revision before which the node sent no frame that can still play.
+    pub fn get_settled(&self, now: LocalTime) -> Option<Revision> {
+        self.find_settled_index(now).map(|index| self.0[index].0)
+    }
+
+    fn find_settled_index(&self, now: LocalTime) -> Option<usize> {
+        self.0.iter().rposition(|(_, reported_at)| now - *reported_at >= MAX_FRAME_AGE)
+    }
+}
+
+#[derive(Clone, Default)]
+struct RelayEvidence {
+    reported_at: LocalTime,
+    is_connected: bool,
+    /// False for a relay that predates `SessionReports::stored`, whose status stands in for it.
+    reports_stored_revision: bool,
+    stored: StoredRevisions,
+    /// The headsets that the relay hears, or heard when it became unreachable.
+    headsets: imbl::OrdSet<HeadsetKey>,
+}
+
+/// When and where a relay last heard a headset.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LastContact {
+    pub time: LocalTime,
+    pub relay: NodeId,
+    pub site: SiteId,
+}
+
+#[derive(Clone, Default)]
+pub(super) struct HeadsetEvidence {
+    /// The revision of the headset's view.
+    pub applied: Option<Revision>,
+    pub stored: StoredRevisions,
+    /// Those whose `RelayEvidence::headsets` has this headset.
+    relays: Vec<NodeId>,
+    last_report: LastContact,
+}
+
+/// What is known of a headset's sessions, from the least to the most certain sign of one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Contact {
+    None,
+    /// It had a session on a relay that is now unreachable, and was heard elsewhere long after that.
+    Moved,
+    /// It was last heard by a relay that is now unreachable, or at about the same time.
+    CutOff,
+    Online,
+}
+
+/// Not replicated: a control node that restarts has no evidence until relays report again. Cloned
+/// in constant time.
+#[derive(Clone, Default)]
+pub struct Evidence {
+    now: LocalTime,
+    relays: OrdMap<NodeId, RelayEvidence>,
+    headsets: OrdMap<HeadsetKey, std::sync::Arc<HeadsetEvidence>>,
+    /// The size of `headsets` after revoked ones were last removed.
+    retained_count: usize,
+}
+
+impl Evidence {
+    /// Returns a copy that judges timeouts at `now`.
+    pub(crate) fn capture(&self, now: LocalTime) -> Self {
+        Self { now, ..self.clone() }
+    }
+
+    pub fn get_capture_time(&self) -> LocalTime {
+        self.now
+    }
+
+    pub(crate) fn record_message(
+        &mut self,
+        now: LocalTime,
+        node: NodeId,
+        message: &RelayToControl,
+    ) {
+        let relay = self.relays.entry(node).or_default();
+        match message {
+            RelayToControl::Status(report) => {
+                (relay.reported_at, relay.is_connected) = (now, true);
+                if report.has_detected_fork {
+                    relay.stored = StoredRevisions::default();
+                } else if !relay.reports_stored_revision && report.is_current {
+                    relay.stored.record_revision(now, report.revision.unwrap_or_default().into());
+                }
+            }
+            RelayToControl::Sessions(reports) => {
+                relay.reported_at = now;
+                relay.reports_stored_revision = reports.stored.is_some();
+                if let Some(stored) = reports.stored {
+                    relay.stored.record_revision(now, stored.into());
+                }
+                if reports.is_complete {
+                    for key in std::mem::take(&mut relay.headsets) {
+                        self.edit_headset(key).relays.retain(|other| *other != node);
+                    }
+                }
+                reports.sessions.iter().for_each(|report| self.record_session(now, node, report));
+            }
+            _ => {}
+        }
+    }
+
+    fn edit_headset(&mut self, key: HeadsetKey) -> &mut HeadsetEvidence {
+        std::sync::Arc::make_mut(self.headsets.entry(key).or_default())
+    }
+
+    fn record_session(&mut self, now: LocalTime, relay: NodeId, report: &SessionReport) {
+        let key = (UserId(report.user), HeadsetId(report.headset));
+        let headset = self.edit_headset(key);
+        let (was_heard, is_heard) =
+            (headset.relays.contains(&relay), report.is_attached && report.is_reachable);
+        headset.relays.retain(|other| *other != relay);
+        if let Some(stored) = report.stored.map(Revision::from).max(headset.stored.get_newest()) {
+            headset.stored.record_revision(now, stored);
+        }
+        if is_heard {
+            headset.relays.push(relay);
+            // A new session may belong to a headset that has restarted.
+            headset.applied =
+                report.applied.map(Into::into).max(headset.applied.filter(|_| was_heard));
+            headset.last_report = LastContact { time: now, relay, site: SiteId(report.site) };
+        } else if was_heard {
+            headset.last_report = LastContact { time: now, relay, ..headset.last_report };
+        }
+        match (was_heard, is_heard) {
+            (false, true) => _ = self.relays[&relay].headsets.insert(key),
+            (true, false) => _ = self.relays[&relay].headsets.remove(&key),
+            _ => {}
+        }
+    }
+
+    pub(crate) fn mark_unreachable(&mut self, relay: NodeId) {
+        self.relays.entry(relay).or_default().is_connected = false;
+    }
+
+    /// Takes constant time on average. A revoked headset stays while a relay may still serve it.
+    pub(crate) fn remove_revoked(&mut self, snapshot: &Snapshot) {
+        if self.headsets.len() > 2 * self.retained_count.max(snapshot.users.len()) {
+            let headsets = std::mem::take(&mut self.headsets).into_iter();
+            self.headsets = headsets
+                .filter(|((user, id), headset)| {
+                    !headset.relays.is_empty() || snapshot.is_enrolled(*user, *id)
+                })
+                .collect();
+            self.retained_count = self.headsets.len();
+        }
+    }
+
+    pub fn is_reachable(&self, relay: NodeId) -> bool {
+        let relay = self.relays.get(&relay);
+        relay.is_some_and(|relay| {
+            relay.is_connected && self.now - relay.reported_at <= STATUS_TIMEOUT
+        })
+    }
+
+    /// Returns the sites that have relays, none of them reachable.
+    pub fn collect_unreachable_sites(&self, topology: &Topology) -> BTreeSet<SiteId> {
+        let mut sites = BTreeSet::from_iter(topology.iter_nodes(Role::Relay).map(|node| node.site));
+        for relay in topology.iter_nodes(Role::Relay).filter(|relay| self.is_reachable(relay.id)) {
+            sites.remove(&relay.site);
+        }
+        sites
+    }
+
+    pub(super) fn get_relay_revisions(&self, relay: NodeId) -> Option<&StoredRevisions> {
+        self.relays.get(&relay).map(|relay| &relay.stored)
+    }
+
+    pub(super) fn get_headset(&self, key: HeadsetKey) -> Option<&HeadsetEvidence> {
+        self.headsets.get(&key).map(AsRef::as_ref)
+    }
+
+    /// Includes revoked headsets, and the sessions of unreachable relays.
+    pub(super) fn iter_attached_headsets(&self, user: UserId) -> impl Iterator<Item = HeadsetId> {
+        let headsets = self.headsets.range((user, HeadsetId(0))..=(user, HeadsetId(u32::MAX)));
+        headsets.filter(|(_, headset)| !headset.relays.is_empty()).map(|((_, id), _)| *id)
+    }
+
+    pub(super) fn classify_contact(&self, headset: &HeadsetEvidence) -> Contact {
+        let contacts = headset.relays.iter().map(|relay| {
+            if self.is_reachable(*relay) {
+                Contact::Online
+            } else if headset.last_report.time < self.relays[relay].reported_at + SESSION_TIMEOUT {
+                Contact::CutOff
+            } else {
+                Contact::Moved
+            }
+        });
+        contacts.max().unwrap_or(Contact::None)
+    }
+
+    /// Returns `None` if no relay has reported the headset since this node started.
+    pub fn find_last_contact(&self, user: UserId, headset: HeadsetId) -> Option<LastContact> {
+        let headset = self.get_headset((user, headset))?;
+        let sessions = headset.relays.iter().map(|&relay| LastContact {
+            time: self.relays[&relay].reported_at,
+            relay,
+            ..headset.last_report
+        });
+        let reported =
+            Some(headset.last_report).filter(|contact| *contact != LastContact::default());
+        sessions.chain(reported).max_by_key(|contact| contact.time)
+    }
+}

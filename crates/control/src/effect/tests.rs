@@ -1,0 +1,210 @@
+use std::time::Duration;
+
+use quayvox_protocol::distribution::{RelayReport, RelayToControl, SessionReport, SessionReports};
+use quayvox_protocol::time::LocalTime;
+use quayvox_routing::operation::{AddHeadset, AddNode, RevokeHeadset};
+use quayvox_routing::*;
+
+use super::*;
+
+const ANNA: u32 = 1;
+const BO: u32 = 2;
+
+/// One site with three relays. Anna and Bo speak in one channel; each has one headset, at version 1
+/// on relays 1 and 2.
+struct Fixture {
+    now: LocalTime,
+    snapshot: Snapshot,
+    evidence: Evidence,
+    reachable_relays: Vec<u32>,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let mut operations = vec![Operation::add_site("North"), Operation::add_channel("Crane")];
+        operations.extend((1..=3).map(|index| {
+            let (name, address) = (format!("relay-{index}"), format!("192.0.2.{index}:7400"));
+            Operation::from(AddNode { name, site: "North".into(), address, ..AddNode::default() })
+        }));
+        for user in ["Anna", "Bo"] {
+            let headset = AddHeadset { user: user.into(), headset: 7 }.into();
+            operations.extend([
+                Operation::add_user(user),
+                headset,
+                Operation::join_channel(user, "Crane", false),
+            ]);
+        }
+        let mut fixture = Self {
+            now: LocalTime::MIN_START,
+            snapshot: Snapshot::new(Lineage(1)),
+            evidence: Evidence::default(),
+            reachable_relays: vec![1, 2, 3],
+        };
+        fixture.apply_change(Change { operations });
+        for (relay, user) in [(1, ANNA), (2, ANNA), (1, BO), (2, BO)] {
+            fixture.report_session(relay, user, Some((1, 1)));
+        }
+        fixture.advance_ms(1000);
+        fixture
+    }
+
+    /// The reachable relays store the change at once.
+    fn apply_change(&mut self, change: impl Into<Change>) -> EffectTracker {
+        let (before, change) = (self.snapshot.clone(), change.into());
+        self.snapshot = before.apply_change(&change).unwrap().snapshot;
+        self.advance_ms(0);
+        EffectTracker::new(&before, &self.snapshot, &change, &self.evidence)
+    }
+
+    fn advance_ms(&mut self, duration_ms: u64) {
+        self.now += Duration::from_millis(duration_ms);
+        for relay in self.reachable_relays.clone() {
+            self.evidence.record_message(
+                self.now,
+                NodeId(relay),
+                &RelayToControl::Status(RelayReport::default()),
+            );
+            self.send_reports(relay, Vec::new());
+        }
+    }
+
+    fn send_reports(&mut self, relay: u32, sessions: Vec<SessionReport>) {
+        let reports = SessionReports {
+            is_complete: false,
+            sessions,
+            stored: Some(self.snapshot.revision.into()),
+        };
+        self.evidence.record_message(self.now, NodeId(relay), &RelayToControl::Sessions(reports));
+    }
+
+    /// `versions` are the applied and the stored one; `None` ends the session.
+    fn report_session(&mut self, relay: u32, user: u32, versions: Option<(u64, u64)>) {
+        let report = SessionReport {
+            user,
+            headset: 7,
+            is_attached: versions.is_some(),
+            is_reachable: versions.is_some(),
+            applied: versions.map(|(applied, _)| Revision::new(1, applied).into()),
+            stored: versions.map(|(_, stored)| Revision::new(1, stored).into()),
+            ..SessionReport::default()
+        };
+        self.send_reports(relay, vec![report]);
+    }
+
+    /// Relay 1 falls silent, and relay 2 loses `users`.
+    fn cut_off_relay(&mut self, users: &[u32]) {
+        self.reachable_relays = vec![2, 3];
+        users.iter().for_each(|user| self.report_session(2, *user, None));
+        self.advance_ms(4000);
+    }
+
+    /// Returns `Err` with the users of the lagging headsets unless the change is in effect.
+    fn check_effect(&self, tracker: &mut EffectTracker) -> Result<(), Vec<u32>> {
+        match tracker.check_effect(&self.evidence.capture(self.now), &self.snapshot.topology) {
+            true => Ok(()),
+            false => {
+                Err(tracker.iter_lagging_headsets().map(|tracked| tracked.user.id.0).collect())
+            }
+        }
+    }
+}
+
+#[test]
+fn a_change_on_all_relays_is_in_effect_once_one_relay_reports_each_online_headset() {
+    let mut fixture = Fixture::new();
+    let mut mute = fixture.apply_change(Operation::mute_user("Anna"));
+    assert_eq!(fixture.check_effect(&mut mute), Err(vec![ANNA, BO]));
+    let mut repetition = fixture.apply_change(Operation::mute_user("Anna"));
+    fixture.report_session(2, ANNA, Some((2, 1)));
+    assert_eq!(fixture.check_effect(&mut repetition), Err(vec![BO]));
+    fixture.report_session(1, BO, Some((2, 1)));
+    assert_eq!(fixture.check_effect(&mut mute), Ok(()));
+}
+
+#[test]
+fn a_headset_that_has_just_fallen_silent_may_play_for_300_ms() {
+    let mut fixture = Fixture::new();
+    let mut mute = fixture.apply_change(Operation::mute_user("Anna"));
+    fixture.report_session(1, ANNA, Some((2, 2)));
+    (1..=2).for_each(|relay| fixture.report_session(relay, BO, None));
+    fixture.advance_ms(299);
+    assert!(fixture.check_effect(&mut mute).is_err());
+    fixture.advance_ms(1);
+    assert_eq!(fixture.check_effect(&mut mute), Ok(()));
+}
+
+#[test]
+fn a_mute_waits_for_the_frames_of_the_same_users_previous_channel() {
+    let mut fixture = Fixture::new();
+    fixture.apply_change(Operation::add_user("Carl"));
+    fixture.advance_ms(300);
+    fixture.apply_change(Operation::leave_channel("Anna", "Crane"));
+    let mut mutes = ["Anna", "Carl"].map(|user| fixture.apply_change(Operation::mute_user(user)));
+    fixture.report_session(1, ANNA, Some((4, 4)));
+    assert_eq!(mutes.each_mut().map(|mute| fixture.check_effect(mute).is_ok()), [false, true]);
+    fixture.advance_ms(300);
+    assert_eq!(fixture.check_effect(&mut mutes[0]), Ok(()));
+}
+
+#[test]
+fn headsets_behind_a_cut_off_relay_lag_until_it_returns() {
+    let mut fixture = Fixture::new();
+    let cut_at = fixture.now;
+    fixture.cut_off_relay(&[ANNA, BO]);
+    let revocation = RevokeHeadset { user: "Bo".into(), headset: 7 }.into();
+    let mut trackers = [
+        (Operation::mute_user("Anna"), vec![ANNA, BO]),
+        (Operation::unmute_user("Anna"), vec![ANNA, BO]),
+        (revocation, vec![BO]),
+        (Operation::mute_user("Bo"), vec![ANNA, BO]),
+    ]
+    .map(|(operation, expected)| (fixture.apply_change(operation), expected));
+    fixture.advance_ms(86_400_000);
+    for (tracker, expected) in &mut trackers {
+        assert_eq!(fixture.check_effect(tracker), Err(expected.clone()));
+    }
+    let contact = fixture.evidence.find_last_contact(UserId(ANNA), HeadsetId(7)).unwrap();
+    assert_eq!((contact.time, contact.relay), (cut_at, NodeId(2)));
+    fixture.reachable_relays.push(1);
+    [ANNA, BO].into_iter().for_each(|user| fixture.report_session(1, user, None));
+    fixture.advance_ms(300);
+    assert!(trackers.iter_mut().all(|(tracker, _)| fixture.check_effect(tracker).is_ok()));
+}
+
+#[test]
+fn with_a_relay_unreachable_a_mute_is_in_effect_300_ms_after_the_talker_stores_it() {
+    let mut fixture = Fixture::new();
+    fixture.cut_off_relay(&[BO]);
+    let mut mute = fixture.apply_change(Operation::mute_user("Anna"));
+    fixture.report_session(2, ANNA, Some((2, 1)));
+    fixture.advance_ms(1000);
+    assert_eq!(fixture.check_effect(&mut mute), Err(vec![ANNA, BO]));
+    fixture.report_session(2, ANNA, Some((2, 2)));
+    fixture.report_session(2, ANNA, None);
+    fixture.advance_ms(299);
+    assert_eq!(fixture.check_effect(&mut mute), Err(vec![BO]));
+    fixture.advance_ms(1);
+    assert_eq!(fixture.check_effect(&mut mute), Ok(()));
+}
+
+#[test]
+fn a_headset_that_was_never_seen_may_have_started_on_an_unreachable_relay() {
+    let mut fixture = Fixture::new();
+    fixture.apply_change(Operation::from(AddHeadset { user: "Anna".into(), headset: 8 }));
+    fixture.cut_off_relay(&[]);
+    let mut mute = fixture.apply_change(Operation::mute_user("Anna"));
+    [ANNA, BO].into_iter().for_each(|user| fixture.report_session(2, user, Some((3, 3))));
+    fixture.advance_ms(60_000);
+    assert_eq!(fixture.check_effect(&mut mute), Err(vec![ANNA]));
+    assert_eq!(fixture.evidence.find_last_contact(UserId(ANNA), HeadsetId(8)), None);
+}
+
+#[test]
+fn a_restarted_control_node_claims_no_effect_before_relays_report() {
+    let mut fixture = Fixture::new();
+    (fixture.evidence, fixture.reachable_relays) = Default::default();
+    for operation in [Operation::mute_user("Anna"), Operation::unmute_user("Anna")] {
+        let mut tracker = fixture.apply_change(operation);
+        assert_eq!(fixture.check_effect(&mut tracker), Err(vec![ANNA, BO]));
+    }
+}

@@ -1,0 +1,82 @@
+//! The evidence of this user's own rights: a relay's signed statement, and the stored view. No
+//! restart, of a relay or of this headset, then brings back a right that was taken away.
+
+use std::sync::Arc;
+
+use prost::Message;
+use prost::bytes::Bytes;
+use quayvox_protocol::access::HeadsetMessage;
+use quayvox_protocol::signing::SignedRights;
+use quayvox_routing::{Revision, View, ViewUpdate};
+
+use crate::stored_state::{Generation, StateStore};
+
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct ViewRecord {
+    /// A whole `ViewUpdate`, from the last change to the user's own rights.
+    #[prost(bytes = "bytes", tag = 1)]
+    view: Bytes,
+    #[prost(message, optional, tag = 2)]
+    statement: Option<SignedRights>,
+}
+
+pub(crate) struct OwnRights {
+    statement: Option<SignedRights>,
+    /// The revision of the rights in the view that is on the disk.
+    stored_revision: Option<Revision>,
+    unstored: Option<(Generation, Revision)>,
+}
+
+fn decode_view(store: &StateStore) -> Option<View> {
+    let update = ViewUpdate::decode(store.get_record().view.as_ref()?.view.clone()).ok()?;
+    View::apply_update(None, &update).ok()
+}
+
+impl OwnRights {
+    pub fn new(store: &StateStore) -> Self {
+        Self {
+            statement: store.get_record().view.as_ref().and_then(|record| record.statement.clone()),
+            stored_revision: decode_view(store).map(|view| view.get_rights_revision()),
+            unstored: None,
+        }
+    }
+
+    pub fn get_statement(&self) -> Option<&SignedRights> {
+        self.statement.as_ref()
+    }
+
+    /// Keeps the newest statement of either relay.
+    pub fn record_statement(&mut self, statement: SignedRights) {
+        let get_revision = |signed: &SignedRights| Some(signed.decode_rights()?.get_revision());
+        if get_revision(&statement) > self.statement.as_ref().and_then(get_revision) {
+            self.statement = Some(statement);
+        }
+    }
+
+    /// Returns the view to apply: `received`, unless the stored one has newer rights.
+    pub fn store_view(&mut self, received: Arc<View>, store: &mut StateStore) -> Arc<View> {
+        let revision = received.get_rights_revision();
+        let known_revision = self.unstored.map(|(_, revision)| revision).or(self.stored_revision);
+        if Some(revision) < known_revision {
+            return decode_view(store).map_or(received, Arc::new);
+        } else if Some(revision) > known_revision {
+            let view = received.diff(None).encode_to_vec().into();
+            let stored = ViewRecord { view, statement: self.statement.clone() };
+            self.unstored =
+                Some((store.edit_record(|record| record.view = Some(stored)), revision));
+        }
+        received
+    }
+
+    /// Returns the confirmation for the relays, if a write has just stored newer rights.
+    pub fn finish_write(&mut self, store: &StateStore) -> Option<HeadsetMessage> {
+        let (_, revision) =
+            self.unstored.take_if(|(generation, _)| store.is_stored(*generation))?;
+        self.stored_revision = Some(revision);
+        self.build_confirmation()
+    }
+
+    pub fn build_confirmation(&self) -> Option<HeadsetMessage> {
+        self.stored_revision.map(|revision| HeadsetMessage::RightsStored(revision.into()))
+    }
+}

@@ -2,6 +2,7 @@
 //! Real processes implement them with QUIC; the simulator models them.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use bytes::Bytes;
 use quayvox_routing::{HeadsetId, NodeId, UserId};
@@ -67,4 +68,10 @@ pub enum TransportCommand {
     Close { connection: ConnectionId },
 }
 
-pub const CONNECT_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(3);
+pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Returns the least congestion window in bytes. Wi-Fi loss is not congestion: a view or a delta must
+/// never wait for the window to grow again. On a long path it carries 32 Mbit/s, up to 128 KiB.
+pub fn compute_min_window(min_round_trip: Duration) -> u64 {
+    (4000 * min_round_trip.as_millis() as u64).clamp(32 << 10, 128 << 10)
+}

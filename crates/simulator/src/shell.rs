@@ -52,6 +52,7 @@ impl Shell {
             let Some(event) = self.transport.events.pop_front() else { break };
             machine.handle_transport(self.clock.to_local(now), event);
         }
+        self.transport.flush_connections(now);
         let segments = self.transport.outgoing.drain(..);
         self.outgoing.extend(segments.map(|(to, segment)| (to, Payload::Segment(segment.into()))));
     }

@@ -1,7 +1,9 @@
+use std::sync::Arc;
+
 use super::*;
 use crate::random::create_rng;
 use crate::scenario::tests::load_scenario;
-use crate::scenario::{LinkConfig, LinkKind, LinkOverride, PeerClass};
+use crate::scenario::{LinkConfig, LinkKind, LinkOverride, PeerClass, Scenario};
 use crate::time::HarnessTime;
 
 const PACKET_COUNT: u64 = 1_000_000;
@@ -129,4 +131,63 @@ fn blocks_only_the_cut_line_and_the_other_half() {
         let actual = [conditions.is_blocked(first, second), conditions.is_blocked(second, first)];
         assert_eq!(actual, [expected; 2], "{first:?} and {second:?}");
     }
+}
+
+#[test]
+fn shares_wan_capacity_between_threads_through_one_tail_drop_queue() {
+    let scenario = load_scenario("demo", &["network.wan={capacity_mbit_s=1}"]);
+    let (conditions, queues) = (Arc::new(NetworkConditions::new(&scenario)), WanQueues::new(2));
+    let mut networks =
+        [1, 2].map(|seed| WiredNetwork::new(conditions.clone(), queues.clone(), seed));
+    let [first, second] = [0, 1].map(|site| Endpoint { site, kind: EndpointKind::Control });
+    // With its headers, each packet takes 1 ms.
+    let arrivals = (0..200)
+        .flat_map(|index| networks[index % 2].transmit_packet(HarnessTime(0), first, second, 97));
+    assert!(arrivals.eq((1..=101).map(|millis| HarnessTime(1000 * millis))));
+    assert!(networks[0].transmit_packet(HarnessTime(0), second, first, 97).eq([HarnessTime(1000)]));
+}
+
+fn create_wireless_network(scenario: &Scenario) -> WirelessNetwork<()> {
+    let stations = (0..2).map(|index| StationSpec {
+        headset_index: index,
+        site: 0,
+        access_point: index,
+        has_cellular: index == 0,
+    });
+    WirelessNetwork::new(HarnessTime(0), NetworkConditions::new(scenario).into(), 1, stations)
+}
+
+#[test]
+fn keeps_cellular_link_during_roam() {
+    let mut network =
+        create_wireless_network(&load_scenario("demo", &["network.cellular={delay_median_ms=7}"]));
+    for (station_index, interface, expected) in [
+        (0, Interface::Wifi, None),
+        (0, Interface::Cellular, Some(7000)),
+        (1, Interface::Cellular, None),
+    ] {
+        network.start_roam(station_index, HarnessTime(1));
+        let datagram = WirelessDatagram {
+            station_index,
+            interface,
+            direction: Direction::Uplink,
+            byte_count: 10,
+            payload: (),
+        };
+        network.send_datagram(HarnessTime(0), datagram);
+        assert_eq!(network.poll_arrival(HarnessTime::NEVER).map(|(time, _)| time.0), expected);
+    }
+    let usage = network.take_usage();
+    assert_eq!([usage.wifi.datagram_count, usage.cellular.datagram_count], [1, 2]);
+}
+
+#[test]
+fn floods_only_fullest_access_points() {
+    let scenario = load_scenario("cell-flood", &[]);
+    let mut network = create_wireless_network(&scenario);
+    let faults = vec![NetworkFault::Flood { site: 0, count: 1 }];
+    network
+        .set_conditions(HarnessTime(0), NetworkConditions::with_faults(&scenario, faults).into());
+    assert!(network.poll_arrival(HarnessTime(1_000_000)).is_none());
+    assert!(matches!(network.take_usage().airtime_us[..], [900_000..1_001_000, 0]));
 }

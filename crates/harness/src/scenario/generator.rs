@@ -302,6 +302,8 @@ impl FaultGenerator<'_> {
 }
 
 fn draw_access_points(rng: &mut SeededRng) -> AccessPointConfig {
+    // An upload starves the headsets that are hidden from it, in the liveness phase too.
+    let (bulk_upload_percent, hidden_groups) = choose_one(rng, [(0.0, 1), (50.0, 1), (0.0, 2)]);
     AccessPointConfig {
         headsets_per_access_point: choose_one(rng, [3.0, 10.0]),
         size_skew: 0.0,
@@ -309,8 +311,8 @@ fn draw_access_points(rng: &mut SeededRng) -> AccessPointConfig {
         access_category: choose_one(rng, [AccessCategory::Voice, AccessCategory::Video]),
         frame_error_percent: 10.0,
         ampdu: rng.random(),
-        bulk_upload_percent: choose_one(rng, [0.0, 0.0, 50.0]),
-        hidden_groups: choose_one(rng, [1, 1, 2]),
+        bulk_upload_percent,
+        hidden_groups,
         weak_headset_percent: choose_one(rng, [0.0, 20.0]),
         power_save_timeout_ms: choose_one(rng, [0.0, 0.0, 100.0]),
         dtim_period: 2,

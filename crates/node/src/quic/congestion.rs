@@ -2,16 +2,11 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
+use quayvox_protocol::transport::compute_min_window;
 use quinn_proto::RttEstimator;
 use quinn_proto::congestion::{Controller, ControllerFactory, CubicConfig};
-
-/// Wi-Fi loss is not congestion: a view or a delta must never wait for the window to grow again.
-const MIN_WINDOW: u64 = 32 << 10;
-/// On a long path the minimum window grows to carry this rate, 32 Mbit/s, up to its own limit.
-const MIN_BYTES_PER_MS: u64 = 4000;
-const MAX_MIN_WINDOW: u64 = 128 << 10;
 
 /// Creates the controllers of one transport.
 #[derive(Default)]
@@ -33,11 +28,11 @@ impl CongestionControl {
 impl ControllerFactory for CongestionControl {
     fn build(self: Arc<Self>, now: Instant, current_mtu: u16) -> Box<dyn Controller> {
         let mut config = CubicConfig::default();
-        config.initial_window(MIN_WINDOW);
+        config.initial_window(compute_min_window(Duration::ZERO));
         Box::new(BoundedCubic {
             cubic: Arc::new(config).build(now, current_mtu),
             control: self,
-            min_window: MIN_WINDOW,
+            min_window: compute_min_window(Duration::ZERO),
         })
     }
 }
@@ -58,8 +53,7 @@ impl Controller for BoundedCubic {
         rtt: &RttEstimator,
     ) {
         self.cubic.on_ack(now, sent, bytes, app_limited, rtt);
-        let window = MIN_BYTES_PER_MS * rtt.min().as_millis() as u64;
-        self.min_window = window.clamp(MIN_WINDOW, MAX_MIN_WINDOW);
+        self.min_window = compute_min_window(rtt.min());
     }
 
     fn on_congestion_event(
@@ -86,7 +80,7 @@ impl Controller for BoundedCubic {
     }
 
     fn initial_window(&self) -> u64 {
-        MIN_WINDOW
+        compute_min_window(Duration::ZERO)
     }
 
     fn into_any(self: Box<Self>) -> Box<dyn std::any::Any> {

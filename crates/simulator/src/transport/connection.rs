@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use bytes::Bytes;
 use quayvox_harness::HarnessTime;
 use quayvox_protocol::transport::{CONNECT_TIMEOUT, Identity};
+
+use super::stream::{Chunk, CongestionWindow, Item, SendQueue};
 
 const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(30);
 const MAX_ACK_DELAY: Duration = Duration::from_millis(5);
@@ -14,13 +15,13 @@ const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(200);
 /// How long a peer may leave data unacknowledged.
 const DEAD_PEER_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// The handshake is the first items of each direction, so it is retransmitted like messages.
-#[derive(Clone)]
-pub enum Item {
-    ClientHello,
-    Certificate(Identity),
-    Message(Bytes),
-    Ping,
+#[derive(Clone, Copy)]
+pub struct Acknowledgement {
+    sequence: u64,
+    /// Of the acknowledged transmission.
+    sent_at: HarnessTime,
+    /// Each chunk with a lower sequence number has arrived too.
+    contiguous_count: u64,
 }
 
 pub struct Connection {
@@ -29,9 +30,11 @@ pub struct Connection {
     pub dialed_peer: Option<Identity>,
     pub is_established: bool,
     next_send_sequence: u64,
-    unacknowledged: BTreeMap<u64, (Item, HarnessTime)>,
+    unsent: SendQueue,
+    window: CongestionWindow,
+    unacknowledged: BTreeMap<u64, (Chunk, HarnessTime)>,
     next_receive_sequence: u64,
-    reordered: BTreeMap<u64, Item>,
+    reordered: BTreeMap<u64, Chunk>,
     round_trip: Option<Duration>,
     probe_count: u32,
     probe_deadline: Option<HarnessTime>,
@@ -47,6 +50,8 @@ impl Connection {
             dialed_peer,
             is_established: false,
             next_send_sequence: 0,
+            unsent: SendQueue::default(),
+            window: CongestionWindow::new(),
             unacknowledged: BTreeMap::new(),
             next_receive_sequence: 0,
             reordered: BTreeMap::new(),
@@ -58,15 +63,26 @@ impl Connection {
         }
     }
 
-    /// Returns the item's sequence number.
-    pub fn send_item(&mut self, now: HarnessTime, item: Item) -> u64 {
-        self.unacknowledged.insert(self.next_send_sequence, (item, now));
+    pub fn queue_item(&mut self, item: Item) {
+        self.unsent.push_item(item);
+    }
+
+    /// Returns the new chunks that the congestion window allows, with their sequence numbers.
+    pub fn send_chunks(&mut self, now: HarnessTime) -> Vec<(u64, Chunk)> {
+        let mut chunks = Vec::new();
+        while !self.window.is_full()
+            && let Some(chunk) = self.unsent.pop_chunk()
+        {
+            self.window.bytes_in_flight += chunk.byte_count;
+            self.unacknowledged.insert(self.next_send_sequence, (chunk.clone(), now));
+            chunks.push((self.next_send_sequence, chunk));
+            self.next_send_sequence += 1;
+        }
         if self.probe_deadline.is_none() {
             self.progressed_at = now;
             self.schedule_probe(now);
         }
-        self.next_send_sequence += 1;
-        self.next_send_sequence - 1
+        chunks
     }
 
     /// Follows the peer to the source address of its newest segment.
@@ -76,33 +92,52 @@ impl Connection {
         }
     }
 
-    pub fn receive_item(&mut self, sequence: u64, item: Item) {
+    /// Returns the acknowledgement, and the items that are now complete and in order.
+    pub fn receive_chunk(
+        &mut self,
+        sequence: u64,
+        sent_at: HarnessTime,
+        chunk: Chunk,
+    ) -> (Acknowledgement, Vec<Item>) {
         if sequence >= self.next_receive_sequence {
-            self.reordered.insert(sequence, item);
+            self.reordered.insert(sequence, chunk);
         }
+        let mut items = Vec::new();
+        while let Some(chunk) = self.reordered.remove(&self.next_receive_sequence) {
+            items.extend(chunk.items);
+            self.next_receive_sequence += 1;
+        }
+        (Acknowledgement { sequence, sent_at, contiguous_count: self.next_receive_sequence }, items)
     }
 
-    pub fn pop_received_item(&mut self) -> Option<Item> {
-        let item = self.reordered.remove(&self.next_receive_sequence)?;
-        self.next_receive_sequence += 1;
-        Some(item)
-    }
-
-    /// Returns the items that the acknowledgement of a later transmission shows to be lost.
+    /// Returns the chunks that the acknowledgement of a later transmission shows to be lost, then new ones.
     pub fn receive_ack(
         &mut self,
         now: HarnessTime,
-        sequence: u64,
-        sent_at: HarnessTime,
-    ) -> Vec<(u64, Item)> {
-        if self.unacknowledged.remove(&sequence).is_none() {
+        acknowledgement: Acknowledgement,
+    ) -> Vec<(u64, Chunk)> {
+        let Acknowledgement { sequence, sent_at, contiguous_count } = acknowledgement;
+        let newest = self.unacknowledged.remove(&sequence);
+        let earlier =
+            self.unacknowledged.extract_if(..contiguous_count, |_, _| true).map(|(_, entry)| entry);
+        let byte_count: usize = earlier.chain(newest).map(|(chunk, _)| chunk.byte_count).sum();
+        if byte_count == 0 {
             return Vec::new();
         }
         let sample = now - sent_at;
+        self.window.handle_acknowledgement(byte_count, sample);
         self.round_trip = Some((self.round_trip.unwrap_or(sample) * 7 + sample) / 8);
         (self.progressed_at, self.probe_count) = (now, 0);
         self.schedule_probe(now);
-        self.retransmit_items(now, ..sequence, sent_at - sample / 8).collect()
+        let mut chunks = Vec::new();
+        for (sequence, chunk, lost_at) in
+            Vec::from_iter(self.retransmit_chunks(now, ..sequence, sent_at - sample / 8))
+        {
+            self.window.handle_loss(now, lost_at);
+            chunks.push((sequence, chunk));
+        }
+        chunks.extend(self.send_chunks(now));
+        chunks
     }
 
     pub fn get_deadline(&self) -> Option<HarnessTime> {
@@ -113,24 +148,27 @@ impl Connection {
         self.progressed_at + if self.is_established { DEAD_PEER_TIMEOUT } else { CONNECT_TIMEOUT }
     }
 
-    /// Returns the items to send again at the probe deadline.
-    pub fn send_probe(&mut self, now: HarnessTime) -> Vec<(u64, Item)> {
+    /// Returns the chunks to send again at the probe deadline.
+    pub fn send_probe(&mut self, now: HarnessTime) -> Vec<(u64, Chunk)> {
         self.probe_count = (self.probe_count + 1).min(8);
         self.schedule_probe(now);
-        self.retransmit_items(now, ..u64::MAX, now).take(2).collect()
+        self.retransmit_chunks(now, ..u64::MAX, now)
+            .take(2)
+            .map(|(sequence, chunk, _)| (sequence, chunk))
+            .collect()
     }
 
-    fn retransmit_items(
+    /// Each element also has the time of the chunk's previous transmission.
+    fn retransmit_chunks(
         &mut self,
         now: HarnessTime,
         sequences: std::ops::RangeTo<u64>,
         sent_before: HarnessTime,
-    ) -> impl Iterator<Item = (u64, Item)> {
+    ) -> impl Iterator<Item = (u64, Chunk, HarnessTime)> {
         let entries = self.unacknowledged.range_mut(sequences);
         entries.filter(move |(_, (_, sent_at))| *sent_at < sent_before).map(
-            move |(sequence, (item, sent_at))| {
-                *sent_at = now;
-                (*sequence, item.clone())
+            move |(sequence, (chunk, sent_at))| {
+                (*sequence, chunk.clone(), std::mem::replace(sent_at, now))
             },
         )
     }

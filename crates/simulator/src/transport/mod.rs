@@ -1,19 +1,18 @@
 //! A model of QUIC, whose implementation is not deterministic. It has the handshake, retransmission,
-//! stateless reset and migration; it has no bandwidth limit, and sends a message as one packet.
+//! stateless reset, migration, packets of 1,200 bytes and a congestion window; it has no pacing.
 
 mod connection;
+mod stream;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 
-use connection::{Connection, Item};
+use connection::{Acknowledgement, Connection};
 use quayvox_harness::HarnessTime;
 use quayvox_protocol::transport::*;
+use stream::{Chunk, Item, OVERHEAD_SIZE};
 
 use crate::network::HostId;
-
-/// QUIC's short header, frame header and authentication tag.
-const OVERHEAD_BYTE_COUNT: usize = 32;
 
 #[derive(Clone)]
 pub struct Segment {
@@ -25,16 +24,16 @@ pub struct Segment {
 
 #[derive(Clone)]
 enum Body {
-    Data { sequence: u64, item: Item },
-    Ack { sequence: u64, data_sent_at: HarnessTime },
+    Data { sequence: u64, chunk: Chunk },
+    Ack(Acknowledgement),
     Reset,
 }
 
 impl Segment {
     pub fn count_bytes(&self) -> usize {
         match &self.body {
-            Body::Data { item: Item::Message(message), .. } => OVERHEAD_BYTE_COUNT + message.len(),
-            _ => OVERHEAD_BYTE_COUNT,
+            Body::Data { chunk, .. } => OVERHEAD_SIZE + chunk.byte_count,
+            _ => OVERHEAD_SIZE,
         }
     }
 }
@@ -46,6 +45,8 @@ pub struct Transport {
     /// Keeps a delayed `ClientHello` from reusing an id.
     accepted: BTreeSet<ConnectionId>,
     deadlines: BTreeSet<(HarnessTime, ConnectionId)>,
+    /// Connections with items that were queued since `flush_connections`.
+    unflushed: BTreeSet<ConnectionId>,
     pub events: VecDeque<TransportEvent>,
     pub outgoing: Vec<(SocketAddr, Segment)>,
 }
@@ -57,6 +58,7 @@ impl Transport {
             connections: BTreeMap::new(),
             accepted: BTreeSet::new(),
             deadlines: BTreeSet::new(),
+            unflushed: BTreeSet::new(),
             events: VecDeque::new(),
             outgoing: Vec::new(),
         }
@@ -72,16 +74,17 @@ impl Transport {
                 self.next_connection += 1;
                 let id = ConnectionId(self.next_connection);
                 self.connections.insert(id, Connection::new(now, address, Some(peer)).into());
-                self.send_item(now, id, Item::ClientHello);
+                self.queue_item(id, Item::ClientHello);
             }
             TransportCommand::Send { connection, message } => {
-                self.send_item(now, connection, Item::Message(message));
+                self.queue_item(connection, Item::Message(message));
             }
             TransportCommand::Close { connection: id } => {
                 self.events.retain(|event| {
                     !matches!(event, TransportEvent::Message { connection, .. }
                         | TransportEvent::Closed { connection } if *connection == id)
                 });
+                self.flush_connections(now);
                 if let Some(connection) = self.remove_connection(id) {
                     self.push_segment(now, id, connection.address, Body::Reset);
                 }
@@ -89,11 +92,19 @@ impl Transport {
         }
     }
 
+    /// Sends the queued items, which may share packets.
+    pub fn flush_connections(&mut self, now: HarnessTime) {
+        while let Some(id) = self.unflushed.pop_first() {
+            self.update_connection(now, id, |connection| connection.send_chunks(now));
+        }
+    }
+
     /// Tells each peer this host's new address.
     pub fn ping_peers(&mut self, now: HarnessTime) {
         for id in Vec::from_iter(self.connections.keys().copied()) {
-            self.send_item(now, id, Item::Ping);
+            self.queue_item(id, Item::Ping);
         }
+        self.flush_connections(now);
     }
 
     pub fn handle_segment(
@@ -104,7 +115,9 @@ impl Transport {
         segment: Segment,
     ) {
         let Segment { connection: id, sent_at, body } = segment;
-        if matches!(body, Body::Data { item: Item::ClientHello, .. }) && self.accepted.insert(id) {
+        if matches!(&body, Body::Data { chunk, .. } if matches!(chunk.items[..], [Item::ClientHello]))
+            && self.accepted.insert(id)
+        {
             self.connections.insert(id, Connection::new(now, source, None).into());
         }
         match self.connections.get_mut(&id) {
@@ -114,15 +127,14 @@ impl Transport {
         }
         match body {
             Body::Reset => self.fail_connection(id, "reset by peer"),
-            Body::Ack { sequence, data_sent_at } => {
-                self.update_connection(now, id, |state| {
-                    state.receive_ack(now, sequence, data_sent_at)
-                });
+            Body::Ack(acknowledgement) => {
+                self.update_connection(now, id, |state| state.receive_ack(now, acknowledgement))
             }
-            Body::Data { sequence, item } => {
-                self.push_segment(now, id, source, Body::Ack { sequence, data_sent_at: sent_at });
-                self.get_connection(id).receive_item(sequence, item);
-                while let Some(item) = self.get_connection(id).pop_received_item() {
+            Body::Data { sequence, chunk } => {
+                let (acknowledgement, items) =
+                    self.get_connection(id).receive_chunk(sequence, sent_at, chunk);
+                self.push_segment(now, id, source, Body::Ack(acknowledgement));
+                for item in items {
                     self.deliver_item(now, identity, id, item);
                 }
             }
@@ -146,7 +158,7 @@ impl Transport {
     fn deliver_item(&mut self, now: HarnessTime, identity: Identity, id: ConnectionId, item: Item) {
         match item {
             Item::Ping => {}
-            Item::ClientHello => self.send_item(now, id, Item::Certificate(identity)),
+            Item::ClientHello => self.queue_item(id, Item::Certificate(identity)),
             Item::Message(message) => {
                 self.events.push_back(TransportEvent::Message { connection: id, message })
             }
@@ -172,7 +184,7 @@ impl Transport {
                     is_initiator,
                 });
                 if is_initiator {
-                    self.send_item(now, id, Item::Certificate(identity));
+                    self.queue_item(id, Item::Certificate(identity));
                 }
             }
         }
@@ -182,22 +194,23 @@ impl Transport {
         self.connections.get_mut(&id).expect("the caller found the connection")
     }
 
-    fn send_item(&mut self, now: HarnessTime, id: ConnectionId, item: Item) {
-        self.update_connection(now, id, |connection| {
-            [(connection.send_item(now, item.clone()), item)]
-        });
+    fn queue_item(&mut self, id: ConnectionId, item: Item) {
+        if let Some(connection) = self.connections.get_mut(&id) {
+            connection.queue_item(item);
+            self.unflushed.insert(id);
+        }
     }
 
-    /// Sends the items that `update` returns, and reschedules the connection's deadline.
-    fn update_connection<I: IntoIterator<Item = (u64, Item)>>(
+    /// Sends the chunks that `update` returns, and reschedules the connection's deadline.
+    fn update_connection<I: IntoIterator<Item = (u64, Chunk)>>(
         &mut self,
         now: HarnessTime,
         id: ConnectionId,
         update: impl FnOnce(&mut Connection) -> I,
     ) {
         let Some(mut connection) = self.remove_connection(id) else { return };
-        for (sequence, item) in update(&mut connection) {
-            self.push_segment(now, id, connection.address, Body::Data { sequence, item });
+        for (sequence, chunk) in update(&mut connection) {
+            self.push_segment(now, id, connection.address, Body::Data { sequence, chunk });
         }
         self.deadlines.extend(connection.get_deadline().map(|deadline| (deadline, id)));
         self.connections.insert(id, connection);

@@ -26,8 +26,12 @@ pub use sound::{DeviceSummary, WavReader, list_devices};
 use context::Context;
 use engine_loop::EngineLoop;
 
+/// The interface's thread blocks while nothing reads its events.
+const INTERFACE_EXIT_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(5);
+
 /// Runs the client until it gets `quit`, SIGINT or SIGTERM, or `--duration` elapses.
 pub fn run_client(credentials_path: &std::path::Path, options: &Options) -> anyhow::Result<()> {
+    quayvox_node::process::abort_on_panic();
     let (context, inputs, notices) = Context::create()?;
     logging::publish_log_records(&context);
     let engine_loop = EngineLoop::new(credentials_path, options, &context, inputs)?;
@@ -38,11 +42,13 @@ pub fn run_client(credentials_path: &std::path::Path, options: &Options) -> anyh
         .map(|path| interface::service::ControlSocket::bind(path, &context))
         .transpose()?;
     let interface = interface::select_interface(options);
-    let interface_thread = thread::spawn(move || {
+    let (exit_sender, interface_exit) = std::sync::mpsc::channel::<()>();
+    thread::spawn(move || {
+        let _exit_sender = exit_sender;
         let result = interface.run(&context, &notices);
         context.stop_client(result);
     });
     let result = engine_loop.run();
-    interface_thread.join().expect("the interface thread does not panic");
+    let _disconnected_or_timed_out = interface_exit.recv_timeout(INTERFACE_EXIT_TIMEOUT);
     result
 }

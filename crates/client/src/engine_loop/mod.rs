@@ -18,6 +18,7 @@ use crossbeam_channel::Receiver;
 use quayvox_headset::{Event, Headset, HeadsetConfig, TalkMode};
 use quayvox_node::process::register_shutdown_flag;
 use quayvox_node::{Credentials, HeadsetStack, Renewal, Waker};
+use quayvox_protocol::confinement::LoopConfinement;
 use quayvox_protocol::machine::{DatagramEndpoint, Timed};
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::Identity;
@@ -121,12 +122,12 @@ impl EngineLoop {
     }
 
     pub fn run(mut self) -> anyhow::Result<()> {
-        let mut result = Ok(());
+        let (mut result, mut confinement) = (Ok(()), LoopConfinement::default());
         while result.is_ok()
             && !self.is_stopping.load(Ordering::Relaxed)
             && self.end_time.is_none_or(|end_time| self.context.clock.now() < end_time)
         {
-            result = self.run_iteration();
+            result = confinement.run_iteration(|| self.run_iteration()).unwrap_or(Ok(()));
         }
         // An exit with an error is not planned, so the crew must get its alarm.
         if result.is_ok() {

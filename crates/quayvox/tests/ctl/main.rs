@@ -5,6 +5,8 @@ mod support;
 
 mod access;
 mod disks;
+#[cfg(feature = "sound")]
+mod emergencies;
 mod exposure;
 mod fixture;
 mod http;

@@ -53,6 +53,8 @@ struct Handshake {
     peer: Identity,
     address: SocketAddr,
     keys: VoiceKeys,
+    /// Zero unless `peer` is a relay.
+    trunk_generation: u8,
     /// Waits for the signed rights of a headset that was enrolled after this relay's revision.
     deferred_attach: Option<Attach>,
 }
@@ -258,17 +260,24 @@ impl MessageEndpoint for Coordinator {
                 }
             }
             TransportEvent::Connected { connection, peer, address, keys, is_initiator } => {
+                let mut handshake = Handshake {
+                    connection,
+                    peer,
+                    address,
+                    keys,
+                    trunk_generation: 0,
+                    deferred_attach: None,
+                };
                 if let Identity::Relay(node) = peer {
-                    let hello = TrunkMessage::Hello(self.create_hello(node, connection));
+                    handshake.trunk_generation =
+                        self.peers.trunk_generations.entry(node).or_default().allocate_generation();
+                    let hello = TrunkMessage::Hello(self.create_hello(node, &handshake));
                     self.outbox.send_message(connection, hello.into_bytes());
                     if is_initiator {
                         self.finish_dial(now, node, false);
                     }
                 }
-                self.handshakes.insert(
-                    connection,
-                    Handshake { connection, peer, address, keys, deferred_attach: None },
-                );
+                self.handshakes.insert(connection, handshake);
                 self.close_deadlines.insert(connection, now + FIRST_MESSAGE_TIMEOUT);
             }
             TransportEvent::ConnectFailed { peer, reason } => {

@@ -96,12 +96,12 @@ impl Coordinator {
     }
 
     /// Both ends send this as soon as a connection is established.
-    pub(super) fn create_hello(&self, node: NodeId, connection: ConnectionId) -> Hello {
-        let index = get_trunk_id(node, connection).to_session_index();
+    pub(super) fn create_hello(&self, node: NodeId, handshake: &Handshake) -> Hello {
+        let index = TrunkId { node, generation: handshake.trunk_generation }.to_session_index();
         Hello {
             session: SessionAddress { worker: TRUNK_WORKER as u8, index }.to_bits(),
             incarnation: self.incarnation,
-            nonce: compute_rendezvous_score(self.incarnation ^ connection.0, node),
+            nonce: compute_rendezvous_score(self.incarnation ^ handshake.connection.0, node),
             revision: self.replica.get_revision().map(Into::into),
             is_current: self.readiness.is_current,
         }
@@ -131,12 +131,12 @@ impl Coordinator {
         if let Some(existing) = &self.peers.by_node[&node].connection {
             // Of two duplicates, both ends keep the one with the greater combined nonce.
             let combine_nonces =
-                |connection, hello: &Hello| self.create_hello(node, connection).nonce ^ hello.nonce;
+                |handshake, hello: &Hello| self.create_hello(node, handshake).nonce ^ hello.nonce;
             let existing_connection = existing.handshake.connection;
             if existing.hello.incarnation == hello.incarnation
                 && now - existing.established_at < DUPLICATE_WINDOW
-                && combine_nonces(existing_connection, &existing.hello)
-                    > combine_nonces(connection, &hello)
+                && combine_nonces(&existing.handshake, &existing.hello)
+                    > combine_nonces(&handshake, &hello)
             {
                 return self.outbox.close_connection(connection);
             }
@@ -172,8 +172,10 @@ impl Coordinator {
             && !std::mem::replace(&mut connection.is_installed, true)
         {
             let PeerConnection { handshake, hello, .. } = &**connection;
+            self.peers.trunk_generations.entry(node).or_default().installed =
+                handshake.trunk_generation;
             let setup = TrunkSetup {
-                id: get_trunk_id(node, handshake.connection),
+                id: TrunkId { node, generation: handshake.trunk_generation },
                 remote_site: (*scope == Scope::Remote).then_some(*site),
                 ingress_rank,
                 incarnation: hello.incarnation,
@@ -266,8 +268,4 @@ impl Coordinator {
             self.outbox.send_message(connection.handshake.connection, message.clone());
         }
     }
-}
-
-fn get_trunk_id(node: NodeId, connection: ConnectionId) -> TrunkId {
-    TrunkId { node, generation: connection.0 as u8 }
 }

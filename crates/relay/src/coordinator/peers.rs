@@ -81,6 +81,21 @@ impl Peer {
     }
 }
 
+/// Numbers the connections to one relay, so that a datagram names the keys that open it.
+#[derive(Default)]
+pub(super) struct TrunkGenerations {
+    last_allocated: u8,
+    pub installed: u8,
+}
+
+impl TrunkGenerations {
+    pub fn allocate_generation(&mut self) -> u8 {
+        let next = self.last_allocated.wrapping_add(1);
+        self.last_allocated = next.wrapping_add(u8::from(next == self.installed));
+        self.last_allocated
+    }
+}
+
 #[derive(Default)]
 struct SiteRanking {
     relays: Vec<NodeId>,
@@ -94,6 +109,7 @@ pub(super) struct Peers {
     pub own_site: Option<SiteId>,
     pub by_node: FxHashMap<NodeId, Peer>,
     pub by_connection: FxHashMap<ConnectionId, NodeId>,
+    pub trunk_generations: FxHashMap<NodeId, TrunkGenerations>,
     rankings: BTreeMap<SiteId, SiteRanking>,
     ingress_ranks: FxHashMap<NodeId, IngressRank>,
 }

@@ -1,4 +1,4 @@
-use quayvox_protocol::access::{AlertId, HeadsetMessage};
+use quayvox_protocol::access::{Alert, AlertId, HeadsetMessage};
 use quayvox_routing::Operation;
 use quayvox_routing::operation::UpdateUser;
 
@@ -61,4 +61,73 @@ fn an_acknowledgement_is_repeated_to_restarted_relays() {
         exchange_message(&mut cluster, 0, HeadsetMessage::RaiseAlert(ALERT.nonce))[0],
         Some(true)
     );
+}
+
+#[test]
+fn an_acknowledgement_ends_the_former_crews_siren() {
+    let mut cluster = start_cluster();
+    exchange_message(&mut cluster, 0, HeadsetMessage::RaiseAlert(ALERT.nonce));
+    cluster.commit_operation(Operation::leave_channel("user0", "a"));
+    let states = exchange_message(&mut cluster, 2, HeadsetMessage::AcknowledgeAlert(ALERT));
+    assert_eq!(states, [Some(true), Some(true), Some(true), None]);
+}
+
+#[test]
+fn a_shared_dispatch_channel_is_not_a_crew() {
+    let mut cluster = start_cluster();
+    cluster.commit_operation(Operation::join_channel("user0", "b", false));
+    let states = exchange_message(&mut cluster, 0, HeadsetMessage::RaiseAlert(ALERT.nonce));
+    assert_eq!(states, [Some(false), Some(false), Some(false), None]);
+}
+
+#[test]
+fn the_dispatchers_of_the_senders_home_site_are_alerted_too() {
+    let mut cluster = start_cluster();
+    let site = Some("site0".into());
+    cluster.commit_operation(UpdateUser { user: "user1".into(), site, ..Default::default() });
+    assert_eq!(exchange_message(&mut cluster, 1, HeadsetMessage::RaiseAlert(1))[2], Some(false));
+}
+
+#[test]
+fn an_open_alert_survives_a_restart_of_all_relays_and_never_expires() {
+    let mut cluster = Cluster::start(1, 1, &[("a", &[1]), ("b", &[1])]);
+    exchange_message(&mut cluster, 0, HeadsetMessage::RaiseAlert(ALERT.nonce));
+    cluster.restart_relay(1);
+    cluster.push_snapshot(1);
+    cluster.run_for_ms(2 * 3600 * 1000);
+    let dispatcher = Some(true);
+    cluster.commit_operation(UpdateUser { user: "user1".into(), dispatcher, ..Default::default() });
+    cluster.attach_headset(1, 1);
+    cluster.run_for_ms(500);
+    assert!(cluster.headsets[1].alerts[0].age_ms > 2 * 3600 * 1000);
+    let states = exchange_message(&mut cluster, 1, HeadsetMessage::AcknowledgeAlert(ALERT));
+    assert_eq!(states[1], Some(true));
+}
+
+#[test]
+fn an_offer_restores_a_lost_alert_but_cannot_end_one() {
+    let mut cluster = start_cluster();
+    let alert = Alert { id: ALERT, site: 1, ..Alert::default() };
+    let open = [Some(false), Some(false), Some(false), None];
+    assert_eq!(exchange_message(&mut cluster, 1, HeadsetMessage::OfferAlert(alert.clone())), open);
+    let offer = HeadsetMessage::OfferAlert(alert.into_acknowledged("user0"));
+    assert_eq!(exchange_message(&mut cluster, 0, offer), open);
+}
+
+#[test]
+fn two_hundred_simultaneous_acknowledgements_all_apply() {
+    let mut cluster = Cluster::start(1, 1, &[("a", &[1][..]); 201]);
+    let dispatcher = Some(true);
+    cluster.commit_operation(UpdateUser {
+        user: "user200".into(),
+        dispatcher,
+        ..Default::default()
+    });
+    (0..200).for_each(|index| cluster.send_message(index, HeadsetMessage::RaiseAlert(1)));
+    cluster.run_for_ms(20);
+    for user in 1..200 {
+        cluster.send_message(200, HeadsetMessage::AcknowledgeAlert(AlertId { user, nonce: 1 }));
+    }
+    let last = HeadsetMessage::AcknowledgeAlert(AlertId { user: 200, nonce: 1 });
+    assert_eq!(exchange_message(&mut cluster, 200, last), [Some(true); 201]);
 }

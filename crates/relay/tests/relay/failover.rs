@@ -120,3 +120,17 @@ fn two_lone_relays_exchange_two_copies_of_each_frame() {
     assert_eq!(cluster.get_drop_count(2, DropReason::Duplicate), 20);
     assert_eq!(cluster.headsets[1].frames.len(), 20);
 }
+
+#[test]
+fn a_trunk_reconnection_loses_no_frame_at_any_connection_id() {
+    for skipped_id_count in 0..256 {
+        let mut cluster = Cluster::start(2, 1, &[("a", &[1]), ("a", &[2])]);
+        (0..skipped_id_count).for_each(|_| cluster.push_snapshot(1));
+        cluster.is_blocked = |source, destination| source + destination == 3;
+        cluster.send_frames(0, 200);
+        cluster.is_blocked = |_, _| false;
+        cluster.take_frame_counts();
+        cluster.send_frames(0, 100);
+        assert!(cluster.take_frame_counts()[1] >= 100, "{skipped_id_count} ids were skipped");
+    }
+}

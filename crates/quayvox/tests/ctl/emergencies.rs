@@ -1,0 +1,49 @@
+//! Emergency alerts, with real headsets.
+
+use std::io::Write;
+
+use crate::fixture::*;
+
+fn send_command(headset: &mut ChildGuard, command: &str) {
+    writeln!(headset.0.stdin.as_mut().unwrap(), "{command}").unwrap();
+}
+
+fn restart_all_nodes(cluster: &mut DevCluster) {
+    let names: Vec<_> = cluster.file.nodes.iter().map(|node| node.name.clone()).collect();
+    names.iter().for_each(|name| cluster.kill_node(name));
+    names.iter().for_each(|name| cluster.restart_node(name));
+    cluster.wait_until_healthy();
+}
+
+#[test]
+fn an_emergency_outlives_its_sender_and_restarts_and_stays_on_record() {
+    let mut cluster = DevCluster::start(&[]);
+    cluster.run_lines(&["channel add Crane", "channel add Yard", "user add Anna", "user add Bo"]);
+    cluster.run_lines(&["user add Dora --dispatcher", "join Anna Crane", "join Bo Crane"]);
+    let [mut anna, _bo] = ["Anna", "Bo"].map(|user| cluster.start_headset(user));
+    send_command(&mut anna, "emergency");
+    cluster.wait_for_headset_event("Bo", "\"emergency\"");
+    let raised = cluster.wait_for_result("alert list", |alerts| alerts[0]["logged"] == true);
+    drop(anna);
+    cluster.run_lines(&["leave Anna Crane", "join Anna Yard"]);
+
+    restart_all_nodes(&mut cluster);
+    let alerts =
+        cluster.wait_for_result("alert list", |alerts| alerts[0]["channels"] == json!(["Yard"]));
+    assert_eq!(alerts[0]["raised_at"], raised[0]["raised_at"]);
+    let mut dora = cluster.start_headset("Dora");
+    cluster.wait_for_headset_event("Dora", "\"emergency\"");
+    send_command(&mut dora, "acknowledge-emergency Anna");
+    cluster.wait_for_headset_event("Bo", "emergency_acknowledged");
+
+    restart_all_nodes(&mut cluster);
+    let id = get_text(&raised[0]["id"]);
+    cluster.wait_for_result("audit --administration", |log| {
+        ["raised", "acknowledge"]
+            .iter()
+            .all(|verb| log.to_string().contains(&format!("{verb} emergency {id}")))
+    });
+    cluster.wait_for_result("alert list --since 2020-01-01T00:00Z", |alerts| {
+        alerts[0]["acknowledged_by"] == "Dora"
+    });
+}

@@ -3,13 +3,15 @@
 use std::collections::HashSet;
 use std::io::Write;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::thread::sleep;
 use std::time::Duration;
 
 use flate2::Compression;
 use flate2::write::GzEncoder;
-use quayvox_control::{AuditLog, AuditSegment, Command, MAX_AUDIT_SIZE, Request};
+use quayvox_control::{
+    AuditLog, AuditSegment, Command, MAX_AUDIT_SIZE, Request, ScheduledRun, State,
+};
 use quayvox_node::files::write_private_file;
 use quayvox_routing::Revision;
 
@@ -25,6 +27,8 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const ARCHIVAL_THRESHOLD: usize = MAX_AUDIT_SIZE / 2;
 /// In bytes. A larger change could drop records before the archive is seen to be overdue.
 const MAX_CHANGE_SIZE_WHILE_FAILING: usize = 1 << 20;
+/// An audit record holds a change and its inverse, in which each move is two operations.
+const RECORD_SIZE_FACTOR: usize = 4;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum ArchiveStatus {
@@ -48,10 +52,41 @@ impl ArchiveStatus {
     }
 }
 
+/// The revision up to which the archive holds every record.
+#[derive(Default)]
+pub struct ArchiveProgress(Mutex<Revision>);
+
+impl ArchiveProgress {
+    /// Returns false for a scheduled run whose record could displace records that are not archived.
+    /// Runs follow each other faster than the archive's status is updated.
+    pub fn has_room(&self, state: &State, request: &Request) -> bool {
+        let Some(Command::RunScheduled(ScheduledRun { change: Some(change), .. })) =
+            &request.command
+        else {
+            return true;
+        };
+        let record_size =
+            (RECORD_SIZE_FACTOR * change.change.len()).min(MAX_AUDIT_SIZE - ARCHIVAL_THRESHOLD);
+        let displaced = state.audit.iter_segments_beyond(MAX_AUDIT_SIZE - record_size).last();
+        let archived = *self.0.lock().expect("no panic while locked");
+        displaced.is_none_or(|segment| segment.get_last_revision() <= archived)
+    }
+
+    fn record_success(&self, audit: &AuditLog) {
+        let last = audit.iter_segments_beyond(ARCHIVAL_THRESHOLD).last();
+        *self.0.lock().expect("no panic while locked") =
+            last.map(|segment| segment.get_last_revision()).unwrap_or_default();
+    }
+}
+
 pub fn archive_old_records(server: Arc<Server>) {
     let mut archive = Archive::new(server.data_directory.join(DIRECTORY_NAME), ARCHIVAL_THRESHOLD);
     loop {
-        let status = archive.archive_log(&server.control.get_state().audit);
+        let audit = server.control.get_state().audit.clone();
+        let status = archive.archive_log(&audit);
+        if status == ArchiveStatus::Healthy {
+            server.control.archive_progress.record_success(&audit);
+        }
         server.control.send_input(Input::SetArchiveStatus(status));
         sleep(POLL_INTERVAL);
     }
@@ -136,8 +171,6 @@ fn write_segment(directory: &Path, segment: &AuditSegment) -> anyhow::Result<()>
 
 #[cfg(test)]
 mod tests {
-    use quayvox_control::State;
-
     use super::*;
 
     fn add_users(state: &mut State, indexes: std::ops::Range<usize>) {
@@ -182,6 +215,35 @@ mod tests {
         ] {
             assert_eq!(requests.each_ref().map(|request| status.allows_request(request)), expected);
         }
+    }
+
+    #[test]
+    fn scheduled_runs_wait_for_the_archive_before_they_drop_a_record() {
+        use quayvox_control::{ChangeCommand, ScheduledChange};
+        use quayvox_routing::{Change, Operation};
+        let (progress, mut state, name) =
+            (ArchiveProgress::default(), State::default(), "n".repeat(128));
+        state
+            .apply_request(&Request::new("user", &Change::from(Operation::add_user(&name))))
+            .unwrap();
+        let change =
+            ChangeCommand::new(&Change { operations: vec![Operation::mute_user(&name); 8000] });
+        let refused = (0..100).find_map(|index| {
+            let id = index.to_string();
+            let schedule = ScheduledChange { id: id.clone(), ..Default::default() };
+            state.apply_request(&Request::new(&id, Command::Schedule(schedule))).unwrap();
+            let run = ScheduledRun { id, change: Some(change.clone()), ..Default::default() };
+            let request = Request::new(format!("run {index}"), Command::RunScheduled(run));
+            if !progress.has_room(&state, &request) {
+                return Some(request);
+            }
+            state.apply_request(&request).unwrap();
+            None
+        });
+        assert_eq!(state.audit.iter().next().unwrap().key, "user");
+        assert!(state.audit.get_size() > MAX_AUDIT_SIZE * 9 / 10);
+        progress.record_success(&state.audit);
+        assert!(progress.has_room(&state, &refused.unwrap()));
     }
 
     #[test]

@@ -93,7 +93,7 @@ impl Driver {
                 self.replies.insert(self.control.submit_read(now), reply);
             }
             Input::AcknowledgeAlert { id, dispatcher_name } => {
-                let time_ms = Timestamp::now().as_millisecond();
+                let time_ms = self.state.clock.get_time().as_millisecond();
                 self.alerts.acknowledge_alert(&mut self.control, time_ms, id, &dispatcher_name);
             }
             Input::SetArchiveStatus(status) => self.state.archive_status = status,
@@ -117,11 +117,12 @@ impl Driver {
         self.alerts.synchronize(
             &mut self.control,
             self.clock.now(),
-            Timestamp::now().as_millisecond(),
+            self.state.clock.get_time().as_millisecond(),
         );
         self.state.unlogged_alerts = self.alerts.get_unlogged().clone();
         self.state.status = self.control.get_status();
         self.state.replicated = self.control.get_state().clone();
+        self.update_clock();
         self.state.accepts_requests = self.control.is_ready();
         self.published_state.store(Arc::new(self.state.clone()));
         for response in responses {
@@ -132,10 +133,18 @@ impl Driver {
         }
     }
 
+    fn update_clock(&mut self) {
+        let (now, time_ms) = (Instant::now(), Timestamp::now().as_millisecond());
+        let NodeState { clock, status, replicated, .. } = &mut self.state;
+        let min_time_ms = replicated.audit.last().map_or(0, |record| record.time_ms);
+        clock.record_sample(now, status.node, time_ms);
+        clock.update_estimate(now, status.node, status.voters.len(), min_time_ms);
+    }
+
     fn handle_event(&mut self, event: Event) {
         match event {
             Event::RelayMessage { relay, message } => {
-                let time_ms = Timestamp::now().as_millisecond();
+                let time_ms = self.state.clock.get_time().as_millisecond();
                 self.alerts.handle_relay_message(&mut self.control, time_ms, relay, &message);
                 let snapshot = &self.control.get_state().snapshot;
                 self.state.soft.handle_message(

@@ -13,7 +13,7 @@ use quayvox_protocol::access::AlertId;
 use quayvox_routing::Revision;
 use tokio::sync::{Semaphore, oneshot};
 
-use crate::audit_archive::{ArchiveStatus, OVERDUE_MESSAGE};
+use crate::audit_archive::{ArchiveProgress, ArchiveStatus, OVERDUE_MESSAGE};
 use crate::http::{HttpError, HttpResult};
 use crate::state::NodeState;
 
@@ -44,6 +44,7 @@ pub struct ControlHandle {
     state: Arc<ArcSwap<NodeState>>,
     anonymous_reads: Semaphore,
     pub outcome_counts: OutcomeCounts,
+    pub archive_progress: ArchiveProgress,
 }
 
 impl ControlHandle {
@@ -53,6 +54,7 @@ impl ControlHandle {
             waker,
             state,
             anonymous_reads: Semaphore::new(MAX_ANONYMOUS_READ_COUNT),
+            archive_progress: ArchiveProgress::default(),
             outcome_counts: OutcomeCounts::default(),
         }
     }
@@ -64,7 +66,7 @@ impl ControlHandle {
 
     /// Returns the time by which rights expire and schedules run.
     pub fn get_time(&self) -> Timestamp {
-        Timestamp::now()
+        self.state.load().clock.get_time()
     }
 
     pub fn send_input(&self, input: Input) {
@@ -96,7 +98,11 @@ impl ControlHandle {
                 format!("a change has at most {MAX_REQUEST_SIZE} bytes, got {size}; split it");
             return Err(HttpError::new(ErrorCode::TooLarge, message));
         }
-        if !self.get_state().archive_status.allows_request(&request) {
+        let state = self.get_state();
+        let has_room = self.archive_progress.has_room(&state, &request);
+        let is_allowed = has_room && state.archive_status.allows_request(&request);
+        drop(state);
+        if !is_allowed {
             self.outcome_counts.refused.fetch_add(1, Ordering::Relaxed);
             return Err(HttpError::new(ErrorCode::Refused, OVERDUE_MESSAGE));
         }

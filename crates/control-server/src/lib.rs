@@ -5,6 +5,7 @@ mod analysis;
 mod audit_archive;
 mod backup;
 mod board;
+mod cluster_clock;
 mod driver;
 #[cfg(test)]
 mod format_tests;

@@ -183,6 +183,15 @@ pub fn list_outstanding_operations(
         return Vec::new();
     };
     RunReport::load(schedule).held_back_ids.update_operations(snapshot, &mut operations);
+    // A held-back listen-only join ends a speak right, and must not bring back a user who has left.
+    operations.retain(|operation| match operation {
+        Operation::Join(join) if join.listen_only => {
+            let membership =
+                snapshot.find_user(&join.user).zip(snapshot.find_channel(&join.channel));
+            membership.is_none_or(|(user, channel)| user.channels.contains(&channel.id))
+        }
+        _ => true,
+    });
     let mut snapshot = snapshot.clone();
     operations.retain(|operation| match snapshot.apply_change(&operation.clone().into()) {
         Ok(applied) => {

@@ -22,6 +22,7 @@ pub struct NodeState {
     pub replicated: State,
     pub status: Status,
     pub soft: SoftState,
+    pub clock: crate::cluster_clock::ClusterClock,
     pub unlogged_alerts: quayvox_control::UnloggedAlerts,
     pub snapshot_cache: SnapshotCache,
     pub transport: Statistics,

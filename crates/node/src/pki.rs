@@ -83,11 +83,15 @@ pub struct Subject {
 impl Subject {
     /// Creates a subject with the default lifetime for `identity`.
     pub fn new(identity: Identity) -> Self {
+        Self::from_issue_time(identity, SystemTime::now())
+    }
+
+    pub fn from_issue_time(identity: Identity, issued_at: SystemTime) -> Self {
         let lifetime = match identity {
             Identity::Headset { .. } => HEADSET_CERTIFICATE_LIFETIME,
             Identity::Control(_) | Identity::Relay(_) => NODE_CERTIFICATE_LIFETIME,
         };
-        Self { identity, expires_at: SystemTime::now() + lifetime }
+        Self { identity, expires_at: issued_at + lifetime }
     }
 
     /// Parses `certificate` without verifying its signature.

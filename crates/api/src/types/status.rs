@@ -102,6 +102,10 @@ pub enum ProblemKind {
     /// The site has fewer than two reachable relays that are not draining.
     NoRedundancy,
     NoHeadsets,
+    /// A control node's clock differs from the majority's.
+    ClockSkew,
+    /// A scheduled change will not run until someone keeps it.
+    ScheduleSuspended,
     /// A kind that this client does not know.
     #[serde(other)]
     Other,

@@ -18,7 +18,7 @@ pub fn build_router() -> ApiRouter {
 }
 
 fn collect_records(state: &NodeState, since: Option<Timestamp>) -> Vec<&AlertRecord> {
-    let since = since.unwrap_or_else(|| Timestamp::now() - DEFAULT_LIST_WINDOW);
+    let since = since.unwrap_or_else(|| state.clock.get_time() - DEFAULT_LIST_WINDOW);
     state.unlogged_alerts.collect_records(&state.alerts, since.as_millisecond())
 }
 

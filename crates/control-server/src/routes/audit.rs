@@ -90,6 +90,17 @@ fn is_in_period(query: &AuditQuery, time_ms: i64) -> bool {
     query.since.is_none_or(|since| since <= time) && query.until.is_none_or(|until| time <= until)
 }
 
+/// Ignores recovered changes, whose times are unknown.
+fn find_last_change_before(
+    state: &NodeState,
+    time: jiff::Timestamp,
+) -> Option<quayvox_routing::Revision> {
+    let mut records = state.audit.iter_selected(|segment| to_timestamp(segment.min_time_ms) < time);
+    let record =
+        records.rfind(|record| !record.is_recovered() && to_timestamp(record.time_ms) < time)?;
+    Some(record.get_revision())
+}
+
 fn iter_matching_changes(
     caller: &Caller,
     state: &NodeState,
@@ -99,17 +110,23 @@ fn iter_matching_changes(
     let filter = query.search.as_deref().map(|text| {
         AuditFilter::from_search(text, &caller.server.name_changes.collect_histories(&state.audit))
     });
-    let records = state.audit.iter_selected(|segment| {
+    let last_earlier = query.since.and_then(|since| find_last_change_before(state, since));
+    let may_be_later = move |revision| Some(revision) > last_earlier;
+    let records = state.audit.iter_selected(move |segment| {
         query.after.is_none_or(|after| segment.get_last_revision().version > after)
             && query.before.is_none_or(|before| segment.get_base_revision().version < before)
-            && query.since.is_none_or(|since| since <= to_timestamp(segment.max_time_ms))
+            && (query.since.is_none_or(|since| since <= to_timestamp(segment.max_time_ms))
+                || may_be_later(segment.get_last_revision()))
             && query.until.is_none_or(|until| to_timestamp(segment.min_time_ms) <= until)
     });
-    let mut records = records.filter(|record| {
+    let mut records = records.filter(move |record| {
+        let is_undated_match = record.is_recovered()
+            && may_be_later(record.get_revision())
+            && query.until.is_none_or(|until| to_timestamp(record.time_ms) <= until);
         let version = record.get_revision().version;
         query.after.is_none_or(|after| version > after)
             && query.before.is_none_or(|before| version < before)
-            && is_in_period(query, record.time_ms)
+            && (is_in_period(query, record.time_ms) || is_undated_match)
             && query.key.as_ref().is_none_or(|key| *key == record.key)
     });
     let next_record = move || if query.newest_first { records.next_back() } else { records.next() };

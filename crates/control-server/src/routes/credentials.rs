@@ -94,8 +94,9 @@ async fn issue_credentials(
     let issue_headset = |operation: &AddHeadset| {
         let user = require_user(&state.snapshot, &operation.user)?;
         let headset = HeadsetId(operation.headset);
-        let subject =
-            require_member(&state.snapshot, Identity::Headset { user: user.id, headset })?;
+        let identity = Identity::Headset { user: user.id, headset };
+        require_member(&state.snapshot, identity)?;
+        let subject = build_subject(server, identity);
         let tls = server.authority.issue_credentials(&subject).map_err(HttpError::invalid)?;
         Ok(describe_headset(user, headset, tls.certificate, tls.private_key))
     };
@@ -213,9 +214,8 @@ async fn renew_certificate(
     let identity = peer.identity.ok_or_else(|| {
         HttpError::new(ErrorCode::Unauthenticated, "renewal needs a TLS client certificate")
     })?;
-    let subject =
-        require_member(&server.control.read_state_anonymously().await?.snapshot, identity)?;
-    let certificate = sign_request(&server, &request.certificate_request, &subject)?;
+    require_member(&server.control.read_state_anonymously().await?.snapshot, identity)?;
+    let certificate = sign_request(&server, &request.certificate_request, identity)?;
     Ok(Json(RenewedCertificate { certificate }))
 }
 
@@ -236,7 +236,7 @@ async fn redeem_token<T>(
             HttpError::new(ErrorCode::Forbidden, message)
         })?;
     // Signed first, so that a malformed request does not use up the token.
-    let certificate = sign_request(server, &request.certificate_request, &Subject::new(identity))?;
+    let certificate = sign_request(server, &request.certificate_request, identity)?;
     let headset = if let Identity::Headset { headset, .. } = identity { headset.0 } else { 0 };
     let key = HEXLOWER.encode(&derive_from_request::<16>(server, "enrolment key", request));
     let redemption = Request::new(key, Command::RedeemEnrolmentToken(Redemption { hash, headset }));
@@ -268,13 +268,17 @@ fn hash_secret(token: &EnrolmentToken) -> bytes::Bytes {
     hash_token(&HEXLOWER.encode(&token.secret))
 }
 
-fn sign_request(server: &Server, request: &str, subject: &Subject) -> HttpResult<String> {
-    let certificate = server.authority.sign_request(request, subject);
+fn build_subject(server: &Server, identity: Identity) -> Subject {
+    Subject::from_issue_time(identity, server.control.get_time().into())
+}
+
+fn sign_request(server: &Server, request: &str, identity: Identity) -> HttpResult<String> {
+    let certificate = server.authority.sign_request(request, &build_subject(server, identity));
     certificate.map_err(|error| HttpError::invalid(format!("certificate_request: {error}")))
 }
 
 /// Fails for a revoked headset or a removed node.
-pub fn require_member(snapshot: &Snapshot, identity: Identity) -> HttpResult<Subject> {
+pub fn require_member(snapshot: &Snapshot, identity: Identity) -> HttpResult<()> {
     let get_role = |id| snapshot.topology.nodes.get(&id).map(|node| node.role);
     let is_member = match identity {
         Identity::Control(id) => get_role(id) == Some(Role::Control),
@@ -282,9 +286,7 @@ pub fn require_member(snapshot: &Snapshot, identity: Identity) -> HttpResult<Sub
         Identity::Headset { user, headset } => snapshot.is_enrolled(user, headset),
     };
     let message = "the headset was revoked, or the node removed; enrol it again";
-    is_member
-        .then(|| Subject::new(identity))
-        .ok_or_else(|| HttpError::new(ErrorCode::Forbidden, message))
+    is_member.then_some(()).ok_or_else(|| HttpError::new(ErrorCode::Forbidden, message))
 }
 
 fn describe_headset(

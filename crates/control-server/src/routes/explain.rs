@@ -90,9 +90,15 @@ fn build_explanation(
             ))
         }));
     }
+    let mut later_records = state.audit.iter_from(snapshot.revision);
+    let is_undated = later_records.next().is_some_and(|record| record.is_recovered())
+        || later_records
+            .next()
+            .map_or(state.snapshot.revision, |next| next.delta.get_base_revision())
+            != snapshot.revision;
     match query.at {
-        Some(_) if state.find_audit_record(version).is_some_and(|record| record.is_recovered()) => {
-            reasons.push("The times of the recovered changes are unknown, so an earlier version may have held then.".into());
+        Some(_) if is_undated => {
+            reasons.push("A recovery or a restore lost the times of nearby changes, so another version may have held then.".into());
         }
         Some(_) => reasons.push("Whether their headsets were online then is not recorded.".into()),
         None => {

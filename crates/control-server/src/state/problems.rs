@@ -44,6 +44,15 @@ pub fn collect_problems(state: &NodeState, nodes: &[NodeStatus]) -> Vec<Problem>
         problems.push(Problem::new(Kind::NoHeadsets, "cluster", message.into()));
     }
     check_supervision(state, &mut problems);
+    for schedule in
+        state.schedules.records.values().filter(|schedule| schedule.is_suspended(&state.principals))
+    {
+        let message = format!(
+            "Scheduled change {:?} will not run, because {} has lost the rights for it. Keep or cancel it.",
+            schedule.description, schedule.actor
+        );
+        problems.push(Problem::new(Kind::ScheduleSuspended, &schedule.id, message));
+    }
     problems.sort_by_key(|problem| (problem.severity, problem.kind));
     problems
 }
@@ -100,6 +109,14 @@ fn check_node(state: &NodeState, node: &NodeStatus, problems: &mut Vec<Problem>)
             let cause = error.map(|error| format!(" ({error})")).unwrap_or_default();
             add_problem(Kind::DiskFailing, &format!("cannot write its disk{cause}"));
         }
+    }
+    if let Some(skew_ms) = state.clock.get_skew_ms(node.id) {
+        let skew = jiff::SignedDuration::from_secs((skew_ms.saturating_abs() / 500 + 1) / 2);
+        let direction = if skew_ms > 0 { "ahead of" } else { "behind" };
+        add_problem(
+            Kind::ClockSkew,
+            &format!("has a clock that is {skew:#} {direction} the cluster's"),
+        );
     }
     if node.id == state.status.node && state.status.has_disputed_routes {
         add_problem(Kind::Forked, "and another control node hold different routes for one version");

@@ -186,3 +186,21 @@ fn retries_get_their_first_results_after_every_control_disk_rolls_back() {
     cluster.expect_failure("mute Bo --key mute", 1, "was rejected");
     assert_eq!(cluster.run_line("user show Bo")["version"], version);
 }
+
+#[test]
+fn changes_that_relays_return_after_a_rollback_have_unknown_times() {
+    let mut cluster = DevCluster::start(&[]);
+    wait_until_applied(&cluster, &cluster.run_line("user add Anna")["version"]);
+    cluster.run_line("backup --output port.backup");
+    let since = quayvox_api::jiff::Timestamp::now();
+    wait_until_applied(&cluster, &cluster.run_line("mute Anna")["version"]);
+    restore_control_disks(&mut cluster);
+    cluster.wait_until_healthy();
+
+    assert_eq!(collect_field(&cluster.run_line("audit")["records"], "time_unknown"), [true, false]);
+    cluster.run_line(&format!("audit --since {since} --output audit.csv"));
+    let csv = std::fs::read_to_string(cluster.get_path("audit.csv")).unwrap();
+    assert!(csv.contains("\nunknown;1;3;recovery;mute Anna;"), "{csv}");
+    let explanation = cluster.run_line(&format!("explain Anna Anna --at {since}"));
+    assert!(explanation["reasons"].to_string().contains("another version may have held"));
+}

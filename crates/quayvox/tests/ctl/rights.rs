@@ -8,7 +8,7 @@ use quayvox_node::pki::SigningRequest;
 
 use crate::fixture::*;
 
-const PASSWORD: &str = "a password";
+pub const PASSWORD: &str = "a password";
 
 fn start_two_sites() -> DevCluster {
     let cluster = DevCluster::start(&["--sites=2", "--control-nodes=1", "--relays-per-site=1"]);
@@ -113,6 +113,10 @@ fn removed_accounts_schedules_and_tokens_are_listed_to_keep_or_end() {
     add_account(&cluster, "--role admin");
     let schedules = cluster.wait_for_result("schedule list", |list| list[1]["state"] == "applied");
     assert_eq!(schedules[0]["state"], "suspended");
+    assert!(
+        collect_field(&cluster.run_line("status")["problems"], "kind")
+            .contains(&json!("schedule_suspended"))
+    );
     cluster.run_line(&format!("schedule keep {}", get_text(&schedule["id"])));
     cluster.wait_for_result("user show Anna", |user| user["muted"] == true);
     assert_eq!(cluster.run_line("audit")["records"][0]["actor"], "token:admin");

@@ -1,0 +1,134 @@
+//! The time by which rights expire and schedules run: the median of the control nodes' clocks, so
+//! that one wrong clock has no effect. See journal/cluster-time.md.
+
+use std::time::{Duration, Instant};
+
+use imbl::OrdMap;
+use jiff::Timestamp;
+use quayvox_routing::NodeId;
+
+const SAMPLE_LIFETIME: Duration = Duration::from_secs(3);
+/// The local clock is used while it is this close to the median, because no network delay is in it.
+const LOCAL_TOLERANCE_MS: u64 = 2000;
+/// A smaller difference may be the delay of a heartbeat.
+const MIN_REPORTED_SKEW_MS: u64 = 10_000;
+
+/// A Unix time that advances with the monotonic clock.
+#[derive(Clone, Copy)]
+struct ClockSample {
+    taken_at: Instant,
+    time_ms: i64,
+}
+
+impl ClockSample {
+    fn project_time_ms(self, now: Instant) -> i64 {
+        self.time_ms.saturating_add((now - self.taken_at).as_millis() as i64)
+    }
+}
+
+#[derive(Clone, Default)]
+pub struct ClusterClock {
+    /// Includes the local node.
+    samples: OrdMap<NodeId, ClockSample>,
+    estimate: Option<ClockSample>,
+    /// Several clocks have contributed to an estimate.
+    is_confirmed: bool,
+}
+
+impl ClusterClock {
+    pub fn record_sample(&mut self, now: Instant, node: NodeId, time_ms: i64) {
+        self.samples.insert(node, ClockSample { taken_at: now, time_ms });
+    }
+
+    /// `local_node` must have a sample at `now`. `min_time_ms` is the time of the last change.
+    pub fn update_estimate(
+        &mut self,
+        now: Instant,
+        local_node: NodeId,
+        voter_count: usize,
+        min_time_ms: i64,
+    ) {
+        for (node, sample) in self.samples.clone() {
+            if now - sample.taken_at > SAMPLE_LIFETIME {
+                self.samples.remove(&node);
+            }
+        }
+        let mut times =
+            Vec::from_iter(self.samples.values().map(|sample| sample.project_time_ms(now)));
+        times.sort_unstable();
+        let (lower, upper) = (times[(times.len() - 1) / 2], times[times.len() / 2]);
+        let median = match self.get_time_ms(now).filter(|_| self.is_confirmed) {
+            Some(previous) if times.len() == 1 && voter_count > 1 => previous,
+            Some(previous) if previous.abs_diff(upper) < previous.abs_diff(lower) => upper,
+            None if lower < min_time_ms => upper,
+            _ => lower,
+        };
+        let local = self.samples[&local_node];
+        if local.time_ms.abs_diff(median) <= LOCAL_TOLERANCE_MS {
+            self.estimate = Some(local);
+        } else if self.get_time_ms(now) != Some(median) {
+            self.estimate = Some(ClockSample { taken_at: now, time_ms: median });
+        }
+        self.is_confirmed |= times.len() > 1;
+    }
+
+    pub fn get_time(&self) -> Timestamp {
+        self.get_time_ms(Instant::now()).map_or_else(Timestamp::now, crate::analysis::to_timestamp)
+    }
+
+    /// Returns `None` before the first estimate.
+    fn get_time_ms(&self, now: Instant) -> Option<i64> {
+        Some(self.estimate?.project_time_ms(now))
+    }
+
+    /// Returns how far the clock of `node` is ahead, if it is known to be wrong.
+    pub fn get_skew_ms(&self, node: NodeId) -> Option<i64> {
+        let ClockSample { taken_at, time_ms } = self.estimate?;
+        let skew_ms = self.samples.get(&node)?.project_time_ms(taken_at).saturating_sub(time_ms);
+        (skew_ms.unsigned_abs() >= MIN_REPORTED_SKEW_MS).then_some(skew_ms)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HOUR_MS: i64 = 3_600_000;
+
+    /// Each step lists the errors of the reachable clocks in hours, the local one first. Returns
+    /// the error of the last estimate.
+    fn compute_error_ms(voter_count: usize, steps: &[&[i64]]) -> i64 {
+        let (mut clock, mut now, mut time_ms) = (ClusterClock::default(), Instant::now(), HOUR_MS);
+        for errors in steps {
+            (now, time_ms) = (now + Duration::from_secs(10), time_ms + 10_000);
+            for (id, error) in (0..).zip(*errors) {
+                clock.record_sample(now, NodeId(id), time_ms + error * HOUR_MS);
+            }
+            clock.update_estimate(now, NodeId(0), voter_count, 0);
+        }
+        clock.get_time_ms(now).unwrap() - time_ms
+    }
+
+    #[test]
+    fn one_wrong_clock_has_no_effect() {
+        for error in [3, -3] {
+            let histories: [&[&[i64]]; 6] = [
+                &[&[error, 0, 0]],
+                &[&[0, error, 0]],
+                &[&[error], &[error, 0]],
+                &[&[0, 0, 0], &[error, 0]],
+                &[&[0, 0, 0], &[0, error]],
+                &[&[0, 0, 0], &[error], &[error]],
+            ];
+            for steps in histories {
+                assert_eq!(compute_error_ms(3, steps), 0, "{steps:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn correction_of_a_majority_is_followed() {
+        assert_eq!(compute_error_ms(3, &[&[-9, -9, -9], &[-9, 0, 0]]), 0);
+        assert_eq!(compute_error_ms(1, &[&[-9], &[0]]), 0);
+    }
+}

@@ -24,6 +24,7 @@ pub fn create_cluster(
         .apply_change(&description.to_change()?)
         .context("invalid sites or nodes")?
         .snapshot;
+    snapshot.topology.check_new_addresses(&Default::default())?;
     let directory = std::path::absolute(directory)?;
     ensure!(
         !fs::read_dir(&directory).is_ok_and(|mut entries| entries.next().is_some()),

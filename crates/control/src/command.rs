@@ -40,6 +40,9 @@ pub struct Request {
     /// See [`SignInSession::start_revision`].
     #[prost(message, optional, tag = 32)]
     pub session_start: Option<WireRevision>,
+    /// Set by the leader when it proposes the request.
+    #[prost(message, optional, tag = 9)]
+    pub availability: Option<Availability>,
     #[prost(
         oneof = "Command",
         tags = "10, 11, 12, 13, 14, 16, 17, 18, 19, 20, 21, 30, 50, 51, 52, 53, 54, 55, 56, 57, 40"
@@ -54,6 +57,15 @@ pub enum Credential {
     Token(Box<Token>),
     #[prost(message, tag = 6)]
     Account(Box<Account>),
+}
+
+/// The control nodes that a leader could count on, by id.
+#[derive(Clone, PartialEq, Message)]
+pub struct Availability {
+    #[prost(uint32, repeated, tag = 1)]
+    pub available_nodes: Vec<u32>,
+    #[prost(uint32, repeated, tag = 2)]
+    pub unavailable_voters: Vec<u32>,
 }
 
 impl Request {
@@ -335,4 +347,8 @@ pub enum Refusal {
         "key must have 1 to {MAX_KEY_LENGTH} bytes, and the request at most {MAX_REQUEST_SIZE}"
     )]
     InvalidSize = 5,
+    #[error("this control node's disk is slow; the other control nodes serve requests")]
+    SlowDisk = 10,
+    #[error("this control node's UDP datagrams do not reach the leader; check its firewall")]
+    SendFailure = 11,
 }

@@ -35,6 +35,8 @@ struct Peer {
     address: Option<SocketAddr>,
     link: Option<Link>,
     next_connect_at: LocalTime,
+    /// It may not know this node's address, so this node connects whatever its id.
+    is_expelled: bool,
 }
 
 impl Peer {
@@ -70,6 +72,17 @@ impl Peers {
         }
     }
 
+    pub fn get_address(&self, node: NodeId) -> Option<SocketAddr> {
+        self.peers.get(&node)?.address
+    }
+
+    pub fn set_expelled(&mut self, node: NodeId, address: Option<SocketAddr>) {
+        if node != self.local {
+            let peer = self.peers.entry(node).or_default();
+            (peer.address, peer.is_expelled) = (address, true);
+        }
+    }
+
     pub fn remove_peer(&mut self, node: NodeId) {
         if let Some(link) = self.peers.remove(&node).and_then(|peer| peer.link) {
             self.close_connection(link.connection);
@@ -98,8 +111,9 @@ impl Peers {
     }
 
     pub fn connect_silent_peers(&mut self, now: LocalTime) {
-        for (node, peer) in self.peers.range_mut(..self.local) {
+        for (node, peer) in &mut self.peers {
             if let Some(address) = peer.address
+                && (*node < self.local || peer.is_expelled)
                 && peer.get_live_link(now).is_none()
                 && now >= peer.next_connect_at
             {

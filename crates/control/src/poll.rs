@@ -20,6 +20,8 @@ pub(crate) struct PollResult {
     pub has_undamaged_majority: bool,
     /// The result depends on the operator's confirmation.
     pub is_forced: bool,
+    /// The voters that remain are no majority, so the excluded ones must be expelled.
+    pub needs_rebuild: bool,
 }
 
 /// An operator's consent to lose acknowledged changes.
@@ -28,6 +30,8 @@ pub(crate) struct Confirmation {
     /// The voters that the operator has declared lost.
     pub excluded: BTreeSet<NodeId>,
     pub min_lineage: u32,
+    /// No relay heard an excluded voter.
+    pub allows_rebuild: bool,
 }
 
 pub(crate) enum PollProgress {
@@ -93,8 +97,8 @@ impl Poller {
             replies.values().filter(|reply| predicate(reply)).count()
         };
         let has_lost_majority = count_replies(|reply| reply.has_lost_data) * 2 > voters.len();
-        let is_forced =
-            confirmation.is_some() && (has_lost_majority || replies.len() < voters.len());
+        let is_forced = confirmation
+            .is_some_and(|confirmation| has_lost_majority || !confirmation.excluded.is_empty());
         let usable = replies.iter().filter(|(_, reply)| is_forced || !reply.is_damaged);
         let best =
             usable.min_by_key(|(_, reply)| (Reverse(reply.position), reply.lost_segment_count));
@@ -106,6 +110,8 @@ impl Poller {
             has_lost_majority,
             has_undamaged_majority: count_replies(|reply| !reply.is_damaged) * 2 > voters.len(),
             is_forced,
+            needs_rebuild: replies.len() * 2 <= voters.len()
+                && confirmation.is_some_and(|confirmation| confirmation.allows_rebuild),
         };
         let is_confirmed = self.previous == incarnations;
         self.restart_polls();

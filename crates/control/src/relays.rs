@@ -1,6 +1,6 @@
 //! Connections from relays, and the distribution of committed deltas and rejections to them.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use imbl::Vector;
@@ -28,6 +28,7 @@ const REMOVAL_CLOSE_DELAY: Duration = Duration::from_secs(2);
 struct RelayLink {
     connection: ConnectionId,
     report: Option<(RelayReport, LocalTime)>,
+    heard_control_nodes: Vec<u32>,
     is_subscribed: bool,
     /// The newest revision that a subscriber holds or has been sent.
     sent: Option<Revision>,
@@ -91,6 +92,15 @@ impl Relays {
         self.connections.contains_key(&connection)
     }
 
+    pub fn has_link(&self, relay: NodeId) -> bool {
+        self.links.contains_key(&relay)
+    }
+
+    pub fn collect_heard_control_nodes(&self, now: LocalTime) -> BTreeSet<NodeId> {
+        let links = self.iter_reports(now).map(|(relay, _)| &self.links[&relay]);
+        links.flat_map(|link| &link.heard_control_nodes).copied().map(NodeId).collect()
+    }
+
     pub fn iter_connections(&self) -> impl Iterator<Item = (ConnectionId, NodeId)> {
         self.connections.iter().map(|(connection, relay)| (*connection, *relay))
     }
@@ -114,6 +124,7 @@ impl Relays {
             let link = RelayLink {
                 connection,
                 report: None,
+                heard_control_nodes: Vec::new(),
                 is_subscribed: false,
                 sent: None,
                 sent_rejection: None,
@@ -128,6 +139,9 @@ impl Relays {
         let message = RelayToControl::decode(bytes);
         match &message {
             Ok(RelayToControl::Status(report)) => link.report = Some((*report, now)),
+            Ok(RelayToControl::Health(health)) => {
+                link.heard_control_nodes.clone_from(&health.heard_control_nodes)
+            }
             Ok(RelayToControl::Subscribe(request)) => {
                 (link.is_subscribed, link.sent) = (true, request.revision.map(Into::into));
                 (self.distributed_revision, self.distributed_rejection) = (None, None);

@@ -21,6 +21,10 @@ pub struct Status {
     pub awaited_nodes: Vec<NodeId>,
     /// The sites from which the leader needs a relay's version before it accepts changes.
     pub awaited_sites: Vec<SiteId>,
+    /// While there is no leader, the control nodes that a relay hears and this node does not.
+    pub partitioned_nodes: Vec<NodeId>,
+    /// The group was rebuilt without this node.
+    pub is_expelled: bool,
     pub voters: Vec<NodeId>,
     /// Writes and linearizable reads that the node received in the last second.
     pub requests_per_s: u32,
@@ -70,6 +74,11 @@ pub enum Event {
         term: u64,
     },
     Recovered,
+    /// The Unix time in a heartbeat of `node`.
+    PeerClock {
+        node: NodeId,
+        time_ms: i64,
+    },
     /// A relay's status, sessions or alert. This soft state is not replicated.
     RelayMessage {
         relay: NodeId,

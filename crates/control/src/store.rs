@@ -1,6 +1,7 @@
 //! The Raft log and the applied state in memory, and their layout on disk.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -11,7 +12,7 @@ use raft::eraftpb::{self, ConfState, Entry, HardState};
 use raft::{GetEntriesContext, RaftState, StorageError};
 
 use crate::checkpoint::{CheckpointSource, DiskCheckpoint};
-use crate::wire::{Checkpoint, EntryRecord, Fence, LogCommand, LogPosition};
+use crate::wire::{Checkpoint, EntryRecord, Fence, LogCommand, LogPosition, NodeAddress};
 use crate::{AuditSegment, FORMAT_VERSION, State, StoredDataError};
 
 const GENESIS_TERM: u64 = 2;
@@ -51,27 +52,49 @@ pub(crate) struct Metadata {
     /// Audit segments that the state lacks, until the node is current.
     #[prost(uint32, tag = 8)]
     pub lost_segment_count: u32,
+    /// Of control nodes that were restored elsewhere, until the topology has them.
+    #[prost(message, repeated, tag = 9)]
+    pub new_addresses: Vec<NodeAddress>,
+}
+
+impl Metadata {
+    pub fn get_expelled_voters(&self) -> &[NodeAddress] {
+        self.fence.as_ref().map_or(&[], |fence| &fence.expelled)
+    }
+
+    pub fn is_expelled(&self, node: NodeId) -> bool {
+        self.get_expelled_voters().iter().any(|voter| voter.get_node() == node)
+    }
+
+    pub fn find_new_address(&self, node: NodeId) -> Option<SocketAddr> {
+        self.new_addresses.iter().find(|moved| moved.get_node() == node)?.get_address()
+    }
 }
 
 /// Returns the first disk contents of each control node in `snapshot`. The disk is not current, so
 /// the first start goes through recovery, and a stray copy cannot start a second cluster.
 pub fn create_genesis(snapshot: &Snapshot, admin_token: &str) -> WriteBatch {
-    create_first_disk(State::new(snapshot, admin_token), GENESIS_TERM)
+    create_first_disk(State::new(snapshot, admin_token), GENESIS_TERM, Vec::new())
 }
 
 /// Like [`create_genesis`], for a group that has lost every disk. Each node needs the same backup.
 /// Its term precedes that of any real log, so a disk that survives after all replaces it.
-pub fn create_genesis_from_backup(backup: State) -> WriteBatch {
-    create_first_disk(backup, GENESIS_TERM - 1)
+pub fn create_genesis_from_backup(
+    backup: State,
+    new_addresses: &[(NodeId, SocketAddr)],
+) -> WriteBatch {
+    let addresses =
+        new_addresses.iter().map(|(node, address)| NodeAddress::new(*node, Some(*address)));
+    create_first_disk(backup, GENESIS_TERM - 1, addresses.collect())
 }
 
-fn create_first_disk(state: State, term: u64) -> WriteBatch {
+fn create_first_disk(state: State, term: u64, new_addresses: Vec<NodeAddress>) -> WriteBatch {
     let mut store = Store {
         applied: LogPosition { term, index: 1 },
         base: LogPosition { term, index: 1 },
         voters: state.snapshot.topology.iter_nodes(Role::Control).map(|node| node.id).collect(),
         state,
-        metadata: Metadata { term, commit: 1, ..Metadata::default() },
+        metadata: Metadata { term, commit: 1, new_addresses, ..Metadata::default() },
         ..Store::default()
     };
     store.rewrite_disk();
@@ -200,7 +223,22 @@ impl Store {
             Ok(Some(LogCommand::AddVoter(node))) => Some(node),
             _ => None,
         });
+        let added = added.filter(|node| !self.metadata.is_expelled(NodeId(*node)));
         self.voters.iter().map(|node| node.0).chain(added).collect()
+    }
+
+    /// Returns whether to refuse connections of `node`. An unknown node with a valid certificate was
+    /// added after this node's state. An expelled voter must receive the fence.
+    pub fn is_removed(&self, node: NodeId) -> bool {
+        self.state.removed_nodes.contains(&node)
+            && !self.voters.contains(&node)
+            && !self.metadata.is_expelled(node)
+    }
+
+    /// The Raft node must restart if this changes the voters.
+    pub fn set_fence(&mut self, fence: Fence) {
+        self.metadata.fence = Some(fence);
+        self.voters.retain(|node| !self.metadata.is_expelled(*node));
     }
 
     /// Replaces any entries from the first one's index on.
@@ -247,6 +285,7 @@ impl Store {
         }
         (self.checkpoint_index, self.checkpoint_size) = (checkpoint.position.index, bytes.len());
         self.voters = checkpoint.voters.into_iter().map(NodeId).collect();
+        self.voters.retain(|node| !self.metadata.is_expelled(*node));
         self.verified_epoch = checkpoint.verified_epoch;
         (self.applied, self.base) = (checkpoint.position, checkpoint.position);
         self.metadata.commit = self.metadata.commit.max(self.applied.index);

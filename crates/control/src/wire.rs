@@ -1,12 +1,15 @@
 //! Messages between control nodes, and the payload of log entries. Raft's own types are mirrored,
 //! so that the `protobuf` 2 parser (RUSTSEC-2024-0437) never reads network or disk bytes.
 
+use std::net::SocketAddr;
+
 use bytes::Bytes;
 use prost::{Message, Oneof};
 use quayvox_protocol::access::WireRevision;
 use quayvox_protocol::distribution::{RejectionDigests, Update};
 use quayvox_protocol::storage::DiskHealth;
 use quayvox_protocol::trunk::envelope::{DecodeEnvelopeError, decode_envelope, encode_envelope};
+use quayvox_routing::NodeId;
 use raft::eraftpb::{self, EntryType, MessageType};
 
 use crate::agreement::HashReport;
@@ -37,6 +40,31 @@ pub(crate) struct Fence {
     /// A lower bound for the lineage that follows the recovery.
     #[prost(uint32, tag = 3)]
     pub min_lineage: u32,
+    /// The voters that this or an earlier rebuild has left out. They never take part again.
+    #[prost(message, repeated, tag = 4)]
+    pub expelled: Vec<NodeAddress>,
+}
+
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Message)]
+pub(crate) struct NodeAddress {
+    #[prost(uint32, tag = 1)]
+    node: u32,
+    #[prost(string, optional, tag = 2)]
+    address: Option<String>,
+}
+
+impl NodeAddress {
+    pub fn new(node: NodeId, address: Option<SocketAddr>) -> Self {
+        Self { node: node.0, address: address.map(|address| address.to_string()) }
+    }
+
+    pub fn get_node(&self) -> NodeId {
+        NodeId(self.node)
+    }
+
+    pub fn get_address(&self) -> Option<SocketAddr> {
+        self.address.as_ref()?.parse().ok()
+    }
 }
 
 impl PeerEnvelope {
@@ -91,6 +119,9 @@ pub(crate) struct Heartbeat {
     /// The sender has lately received nothing from the receiver.
     #[prost(bool, tag = 16)]
     pub is_receiver_silent: bool,
+    /// Unix time.
+    #[prost(int64, optional, tag = 30)]
+    pub wall_clock_ms: Option<i64>,
 }
 
 #[derive(Clone, PartialEq, Message)]

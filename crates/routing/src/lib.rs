@@ -4,6 +4,7 @@
 //! relays. A headset holds a [`View`], its slice of one snapshot. [`evaluate_gate`] decides whether
 //! a frame may reach a listener.
 
+mod addresses;
 mod alert_audience;
 mod content;
 mod delta;
@@ -24,6 +25,7 @@ mod topology;
 mod user_rights;
 mod view;
 
+pub use addresses::AddressError;
 pub use content::{ContentHash, HashedSnapshot};
 pub use delta::{Applied, AppliedBatch, ApplyDeltaError, Delta};
 pub use description::{describe_operation, summarize_operations};

@@ -1,40 +1,44 @@
 //! Applies committed entries, and compacts the log. Both run as jobs, one of each at a time.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
-use quayvox_protocol::distribution::DeltaLog;
 use quayvox_protocol::time::LocalTime;
-use quayvox_routing::{Delta, HashedSnapshot, NodeId};
+use quayvox_routing::{Delta, HashedSnapshot};
 use raft::eraftpb::Entry;
 
 use super::consensus::stop_replica;
+use super::jobs::{JobOutput, Jobs};
 use crate::agreement::RevisionHash;
+use crate::store::Store;
 use crate::wire::{LogCommand, LogPosition};
-use crate::{Control, State};
+use crate::{Config, State};
 
 #[derive(Default)]
 pub(super) struct Application {
-    pub committed: VecDeque<Entry>,
+    compaction_entry_count: u64,
+    min_compaction_interval: Duration,
+    committed: VecDeque<Entry>,
     /// The state's snapshot; `None` until a job has hashed it.
-    pub hashed: Option<HashedSnapshot>,
+    hashed: Option<HashedSnapshot>,
     is_applying: bool,
     is_compacting: bool,
     next_compaction_at: LocalTime,
 }
 
 #[derive(Default)]
-struct AppliedBatch {
-    state: State,
-    hashed: HashedSnapshot,
+pub(super) struct AppliedBatch {
+    pub state: State,
+    pub hashed: HashedSnapshot,
     /// One for each new revision.
-    hashes: Vec<RevisionHash>,
-    position: LogPosition,
-    keys: Vec<String>,
+    pub hashes: Vec<RevisionHash>,
+    pub position: LogPosition,
+    pub keys: Vec<String>,
     /// `None` where the snapshot was replaced.
-    deltas: Vec<Option<Delta>>,
+    pub deltas: Vec<Option<Delta>>,
     /// The last entry's command, if it is for the node instead of the state.
-    node_command: Option<LogCommand>,
-    remaining: VecDeque<Entry>,
+    pub node_command: Option<LogCommand>,
+    pub remaining: VecDeque<Entry>,
 }
 
 fn apply_batch(state: State, hashed: HashedSnapshot, entries: VecDeque<Entry>) -> AppliedBatch {
@@ -72,92 +76,53 @@ fn apply_batch(state: State, hashed: HashedSnapshot, entries: VecDeque<Entry>) -
     batch
 }
 
-impl Control {
-    /// Drops the work in progress, after the state or the Raft node was replaced.
-    pub(super) fn reset_application(&mut self) {
-        self.application = Application::default();
-        self.agreement.clear_local_hashes();
-        self.jobs.cancel_all();
+impl Application {
+    pub fn new(&Config { compaction_entry_count, min_compaction_interval, .. }: &Config) -> Self {
+        Self { compaction_entry_count, min_compaction_interval, ..Self::default() }
     }
 
-    pub(super) fn advance_application(&mut self) {
-        match &self.application.hashed {
-            _ if self.application.is_applying => {}
-            None => self.start_hashing(),
-            Some(_) if self.application.committed.is_empty() => {}
-            Some(hashed) => {
-                let (state, hashed) = (self.get_state().clone(), hashed.clone());
-                let entries = std::mem::take(&mut self.application.committed);
-                self.application.is_applying = true;
-                self.start_job(|| apply_batch(state, hashed, entries), Self::finish_batch);
+    /// Drops the work in progress.
+    pub fn reset(&mut self) {
+        let Self { compaction_entry_count, min_compaction_interval, .. } = *self;
+        *self = Self { compaction_entry_count, min_compaction_interval, ..Self::default() };
+    }
+
+    pub fn get_hashed(&self) -> Option<&HashedSnapshot> {
+        self.hashed.as_ref()
+    }
+
+    pub fn queue_entries(&mut self, entries: Vec<Entry>) {
+        self.committed.extend(entries);
+    }
+
+    pub fn start_jobs(&mut self, now: LocalTime, store: &Store, jobs: &mut Jobs) {
+        if !self.is_applying && (self.hashed.is_none() || !self.committed.is_empty()) {
+            self.is_applying = true;
+            let state = store.state.clone();
+            if let Some(hashed) = self.hashed.clone() {
+                let entries = std::mem::take(&mut self.committed);
+                jobs.start_job(|| JobOutput::Applied(apply_batch(state, hashed, entries).into()));
+            } else {
+                jobs.start_job(|| JobOutput::Hashed(HashedSnapshot::new(state.snapshot).into()));
             }
         }
-        if !self.application.is_compacting
-            && self.now >= self.application.next_compaction_at
-            && self.raft.store().needs_compaction(self.config.compaction_entry_count)
+        if !self.is_compacting
+            && now >= self.next_compaction_at
+            && store.needs_compaction(self.compaction_entry_count)
         {
-            self.start_compaction();
+            self.is_compacting = true;
+            let source = store.capture_checkpoint();
+            jobs.start_job(|| JobOutput::Compacted(source.encode_for_disk()));
         }
     }
 
-    fn start_hashing(&mut self) {
-        self.application.is_applying = true;
-        let snapshot = self.get_state().snapshot.clone();
-        self.start_job(
-            || HashedSnapshot::new(snapshot),
-            |control, hashed| {
-                control.agreement.add_candidate(hashed.clone(), vec![RevisionHash::new(&hashed)]);
-                (control.application.hashed, control.application.is_applying) =
-                    (Some(hashed), false);
-            },
-        );
+    /// `remaining` are the entries that the job did not apply.
+    pub fn finish_application(&mut self, hashed: HashedSnapshot, mut remaining: VecDeque<Entry>) {
+        remaining.append(&mut self.committed);
+        (self.hashed, self.committed, self.is_applying) = (Some(hashed), remaining, false);
     }
 
-    fn finish_batch(&mut self, mut batch: AppliedBatch) {
-        if !batch.hashes.is_empty() {
-            self.agreement.add_candidate(batch.hashed.clone(), batch.hashes);
-        }
-        self.application.hashed = Some(batch.hashed);
-        batch.remaining.append(&mut self.application.committed);
-        (self.application.committed, self.application.is_applying) = (batch.remaining, false);
-        let store = self.raft.mut_store();
-        (store.state, store.applied) = (batch.state, batch.position);
-        match batch.node_command {
-            Some(LogCommand::Admit(nonce)) => self.send_admission(nonce),
-            Some(LogCommand::AddVoter(node)) => self.apply_voter_change(NodeId(node), true),
-            Some(LogCommand::RemoveVoter(node)) => self.apply_voter_change(NodeId(node), false),
-            Some(LogCommand::Verify(epoch)) => {
-                store.verified_epoch = store.verified_epoch.max(epoch)
-            }
-            Some(
-                LogCommand::Request(_)
-                | LogCommand::Adopt(_)
-                | LogCommand::AdoptRejections(_)
-                | LogCommand::StartLineage(_),
-            )
-            | None => {}
-        }
-        self.raft.advance_apply_to(batch.position.index);
-        for delta in batch.deltas {
-            match delta {
-                Some(delta) => self.relays.deltas.push(delta),
-                None => self.relays.deltas = DeltaLog::default(),
-            }
-        }
-        batch.keys.iter().for_each(|key| self.finish_requests(key));
-    }
-
-    fn start_compaction(&mut self) {
-        self.application.is_compacting = true;
-        let source = self.raft.store().capture_checkpoint();
-        self.start_job(
-            || source.encode_for_disk(),
-            |control, checkpoint| {
-                control.raft.mut_store().compact_log(checkpoint);
-                control.application.is_compacting = false;
-                control.application.next_compaction_at =
-                    control.now + control.config.min_compaction_interval;
-            },
-        );
+    pub fn finish_compaction(&mut self, now: LocalTime) {
+        (self.is_compacting, self.next_compaction_at) = (false, now + self.min_compaction_interval);
     }
 }

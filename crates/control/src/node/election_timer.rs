@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use raft::StateRole;
-use rand::RngExt;
 use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
 
 use crate::store::Store;
 
@@ -14,8 +14,8 @@ const STAGGER_TICKS: usize = 3;
 const MAX_SLOWDOWN: u64 = 8;
 const EXPEDITED_TICKS: usize = 2;
 
-#[derive(Default)]
 pub(super) struct ElectionTimer {
+    rng: SmallRng,
     jitter_ticks: usize,
     tick_count: u64,
     /// The first term since this node last knew a leader.
@@ -25,6 +25,15 @@ pub(super) struct ElectionTimer {
 }
 
 impl ElectionTimer {
+    pub fn new(seed: u64) -> Self {
+        let rng = SmallRng::seed_from_u64(seed);
+        Self { rng, jitter_ticks: 0, tick_count: 0, leaderless_term: None, is_expedited: false }
+    }
+
+    pub fn reset(&mut self) {
+        *self = Self::new(self.rng.random());
+    }
+
     /// Returns whether to request pre-votes before the timeout. The request repeats until there is
     /// a leader, because the polls leave the voters in different terms.
     pub fn check_early_campaign(&mut self, raft: &raft::Raft<Store>) -> bool {
@@ -40,7 +49,7 @@ impl ElectionTimer {
 
     /// Returns the election timeout in ticks, or `None` to skip this tick. The timer slows down
     /// with each failed election, until one outlasts the syncs of slow disks.
-    pub fn advance_tick(&mut self, raft: &raft::Raft<Store>, rng: &mut SmallRng) -> Option<usize> {
+    pub fn advance_tick(&mut self, raft: &raft::Raft<Store>) -> Option<usize> {
         self.tick_count += 1;
         self.leaderless_term =
             self.leaderless_term.or(Some(raft.term)).filter(|_| raft.leader_id == raft::INVALID_ID);
@@ -51,7 +60,7 @@ impl ElectionTimer {
             failure_count.clamp(1, MAX_SLOWDOWN)
         };
         if raft.election_elapsed == 0 {
-            self.jitter_ticks = rng.random_range(0..2);
+            self.jitter_ticks = self.rng.random_range(0..2);
         }
         let voters = &raft.store().voters;
         let rank = voters.iter().filter(|voter| u64::from(voter.0) < raft.id).count();

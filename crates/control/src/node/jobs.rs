@@ -3,70 +3,61 @@
 
 use std::collections::VecDeque;
 
-use quayvox_protocol::time::LocalTime;
+use quayvox_protocol::transport::ConnectionId;
+use quayvox_routing::HashedSnapshot;
 
-use crate::Control;
+use super::application::AppliedBatch;
+use super::verification::CheckedUpdate;
+use crate::checkpoint::DiskCheckpoint;
+use crate::wire::PeerMessage;
 
-pub struct Job(Box<dyn FnOnce() -> JobResult + Send>);
+pub struct Job {
+    generation: u64,
+    compute: Box<dyn FnOnce() -> JobOutput + Send>,
+}
 
-pub struct JobResult(Box<dyn FnOnce(&mut Control) + Send>);
+pub struct JobResult {
+    generation: u64,
+    output: JobOutput,
+}
+
+pub(super) enum JobOutput {
+    Hashed(Box<HashedSnapshot>),
+    Applied(Box<AppliedBatch>),
+    Compacted(DiskCheckpoint),
+    Encoded(ConnectionId, PeerMessage),
+    Checked(Box<CheckedUpdate>),
+}
 
 impl Job {
     pub fn run(self) -> JobResult {
-        self.0()
+        JobResult { generation: self.generation, output: (self.compute)() }
     }
 }
 
 #[derive(Default)]
 pub(super) struct Jobs {
     queue: VecDeque<Job>,
-    is_offloaded: bool,
+    pub is_offloaded: bool,
     /// How often the state was replaced. A result that was computed from an earlier one is dropped.
     generation: u64,
 }
 
 impl Jobs {
+    pub fn start_job(&mut self, compute: impl FnOnce() -> JobOutput + Send + 'static) {
+        self.queue.push_back(Job { generation: self.generation, compute: Box::new(compute) });
+    }
+
+    pub fn poll_job(&mut self) -> Option<Job> {
+        self.queue.pop_front()
+    }
+
     pub fn cancel_all(&mut self) {
         self.generation += 1;
     }
-}
 
-impl Control {
-    /// Leaves all further jobs to [`Self::poll_job`]. Until this call, the node runs them itself.
-    pub fn offload_jobs(&mut self) {
-        self.jobs.is_offloaded = true;
-    }
-
-    /// Jobs may run concurrently, and finish in any order.
-    pub fn poll_job(&mut self) -> Option<Job> {
-        self.jobs.queue.pop_front()
-    }
-
-    pub fn handle_job_result(&mut self, now: LocalTime, result: JobResult) {
-        self.now = now;
-        result.0(self);
-        self.process_pending_work();
-    }
-
-    pub(super) fn start_job<T: Send + 'static>(
-        &mut self,
-        compute: impl FnOnce() -> T + Send + 'static,
-        finish: impl FnOnce(&mut Self, T) + Send + 'static,
-    ) {
-        let generation = self.jobs.generation;
-        self.jobs.queue.push_back(Job(Box::new(move || {
-            let output = compute();
-            JobResult(Box::new(move |control| {
-                if control.jobs.generation == generation {
-                    finish(control, output);
-                }
-            }))
-        })));
-    }
-
-    /// Returns whether it ran one.
-    pub(super) fn run_inline_job(&mut self) -> bool {
-        let job = self.jobs.queue.pop_front_if(|_| !self.jobs.is_offloaded);
-        job.map(|job| job.run().0(self)).is_some()
+    /// Returns `None` for a cancelled job.
+    pub fn accept_result(&self, result: JobResult) -> Option<JobOutput> {
+        (result.generation == self.generation).then_some(result.output)
     }
 }

@@ -1,84 +1,126 @@
-//! Keeps Raft's voters equal to the topology's control nodes, one change at a time.
+//! Which voters can serve, and the changes that keep them equal to the topology's control nodes.
 
+use std::time::Duration;
+
+use quayvox_protocol::storage::DiskHealth;
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{NodeId, Role};
-use raft::eraftpb::{ConfChange, ConfChangeType};
 
-use crate::Control;
-use crate::wire::LogCommand;
+use super::consensus::Consensus;
+use crate::Availability;
+use crate::peers::Peers;
 
-fn build_conf_change(node: NodeId, is_added: bool) -> ConfChange {
-    let change_type = if is_added { ConfChangeType::AddNode } else { ConfChangeType::RemoveNode };
-    ConfChange { change_type, node_id: node.0.into(), ..ConfChange::default() }
+/// Longer than a heartbeat interval, so that a slow node learns whether the others are slow too.
+const SLOW_DISK_GRACE_PERIOD: Duration = Duration::from_millis(300);
+
+pub(super) enum MembershipChange {
+    AddVoter(NodeId),
+    RemoveVoter(NodeId),
+    /// To one of these nodes.
+    TransferLeadership(Vec<NodeId>),
 }
 
-impl Control {
-    /// Hands leadership to the most up-to-date reachable voter, before a shutdown.
-    pub fn transfer_leadership(&mut self, now: LocalTime) {
-        self.now = now;
-        self.start_transfer();
-        self.process_pending_work();
+/// The group as this node sees it at one instant.
+#[derive(Clone, Copy)]
+pub(super) struct Membership<'a> {
+    pub now: LocalTime,
+    pub consensus: &'a Consensus,
+    pub peers: &'a Peers,
+}
+
+impl Membership<'_> {
+    fn iter_voters(self) -> impl Iterator<Item = NodeId> {
+        self.consensus.get_store().voters.iter().copied()
     }
 
-    fn start_transfer(&mut self) {
-        let voters = self.raft.store().voters.iter().copied();
-        let candidates = voters.filter(|node| {
-            *node != self.config.node && self.is_available(*node) && !self.is_leaving(*node)
-        });
-        let best = candidates.max_by_key(|node| {
-            self.raft.raft.prs().get(node.0.into()).map(|progress| progress.matched)
-        });
-        if let Some(node) = best.filter(|_| self.is_leader()) {
-            self.raft.transfer_leader(node.0.into());
+    pub fn is_reachable(self, node: NodeId) -> bool {
+        node == self.consensus.get_node() || self.peers.get_heartbeat(self.now, node).is_some()
+    }
+
+    fn is_available(self, node: NodeId) -> bool {
+        let heartbeat = self.peers.get_heartbeat(self.now, node);
+        node == self.consensus.get_node()
+            || heartbeat.is_some_and(|peer| {
+                !peer.is_recovering && peer.disk_health() != DiskHealth::Failing
+            })
+    }
+
+    pub fn get_availability(self) -> Availability {
+        let nodes = self.peers.iter_nodes().chain([self.consensus.get_node()]);
+        let unavailable = self.iter_voters().filter(|node| !self.is_available(*node));
+        Availability {
+            available_nodes: nodes
+                .filter(|node| self.is_available(*node))
+                .map(|node| node.0)
+                .collect(),
+            unavailable_voters: unavailable.map(|node| node.0).collect(),
         }
     }
 
-    fn is_available(&self, node: NodeId) -> bool {
-        let heartbeat = self.peers.get_heartbeat(self.now, node);
-        node == self.config.node || heartbeat.is_some_and(|heartbeat| !heartbeat.is_recovering)
+    /// Returns the other voters that are available, hear this node, and have no slow disk.
+    fn iter_healthy_peers(self) -> impl Iterator<Item = NodeId> {
+        self.iter_voters().filter(move |node| {
+            self.peers.get_heartbeat(self.now, *node).is_some_and(|peer| {
+                !peer.is_recovering
+                    && !peer.is_receiver_silent
+                    && peer.disk_health() < DiskHealth::Slow
+            })
+        })
     }
 
-    fn is_leaving(&self, node: NodeId) -> bool {
-        self.get_state().snapshot.topology.nodes.get(&node).is_none_or(|node| node.draining)
+    fn is_leaving(self, node: NodeId) -> bool {
+        let topology = &self.consensus.get_store().state.snapshot.topology;
+        topology.nodes.get(&node).is_none_or(|node| node.draining)
+    }
+
+    /// Returns whether this node's disk is slow, and a majority can serve without it.
+    pub fn is_slower_than_majority(self) -> bool {
+        let slow_since = self.consensus.get_slow_since(self.now);
+        slow_since.is_some_and(|since| self.now - since >= SLOW_DISK_GRACE_PERIOD)
+            && self.iter_healthy_peers().count() * 2 > self.iter_voters().count()
+    }
+
+    /// Returns whether the leader reports that this node's messages do not arrive.
+    pub fn is_silent_to_leader(self) -> bool {
+        let leader = self.consensus.get_leader();
+        let heartbeat = leader.and_then(|leader| self.peers.get_heartbeat(self.now, leader));
+        heartbeat.is_some_and(|leader| leader.is_receiver_silent)
+    }
+
+    /// Returns the voters that could take over leadership, healthy ones if there are any.
+    pub fn collect_successors(self) -> Vec<NodeId> {
+        let is_eligible = |node: &NodeId| {
+            *node != self.consensus.get_node()
+                && self.is_available(*node)
+                && !self.is_leaving(*node)
+        };
+        let healthy = Vec::from_iter(self.iter_healthy_peers().filter(is_eligible));
+        if healthy.is_empty() { self.iter_voters().filter(is_eligible).collect() } else { healthy }
     }
 
     /// A new node becomes a voter only once it is current, and a voter is removed only if a
     /// majority of the rest is available. So no membership change costs the majority.
-    pub(super) fn reconcile_voters(&mut self) {
-        if self.raft.raft.has_pending_conf() {
-            return;
+    pub fn find_next_change(self) -> Option<MembershipChange> {
+        if self.consensus.has_pending_voter_change() {
+            return None;
         }
-        let (voters, topology) = (&self.raft.store().voters, &self.get_state().snapshot.topology);
+        let (local, store) = (self.consensus.get_node(), self.consensus.get_store());
+        let topology = &store.state.snapshot.topology;
+        let removed = self.iter_voters().find(|node| {
+            let available =
+                self.iter_voters().filter(|other| other != node && self.is_available(*other));
+            *node != local
+                && !topology.nodes.contains_key(node)
+                && available.count() * 2 >= store.voters.len()
+        });
         let added = topology
             .iter_nodes(Role::Control)
-            .map(|node| node.id)
-            .find(|node| !voters.contains(node) && self.is_available(*node));
-        let removed = voters.iter().copied().find(|node| {
-            let available =
-                voters.iter().filter(|other| *other != node && self.is_available(**other));
-            *node != self.config.node
-                && !topology.nodes.contains_key(node)
-                && available.count() * 2 >= voters.len()
-        });
-        let (command, change) = match (added, removed) {
-            (_, Some(node)) => (LogCommand::RemoveVoter(node.0), build_conf_change(node, false)),
-            (Some(node), _) => (LogCommand::AddVoter(node.0), build_conf_change(node, true)),
-            _ if self.is_leaving(self.config.node) => return self.start_transfer(),
-            _ => return,
-        };
-        if let Err(error) = self.raft.propose_conf_change(command.into_bytes(), change) {
-            tracing::warn!(%error, "a membership change was dropped");
-        }
-    }
-
-    pub(super) fn apply_voter_change(&mut self, node: NodeId, is_added: bool) {
-        match self.raft.apply_conf_change(&build_conf_change(node, is_added)) {
-            Ok(state) => {
-                tracing::info!(%node, is_added, "voters changed");
-                self.raft.mut_store().voters =
-                    state.voters.iter().map(|id| NodeId(*id as u32)).collect();
-            }
-            Err(error) => tracing::error!(%node, %error, "ignoring an invalid membership change"),
+            .find(|node| !store.voters.contains(&node.id) && self.is_available(node.id));
+        match (removed, added) {
+            (Some(node), _) => Some(MembershipChange::RemoveVoter(node)),
+            (_, Some(node)) => Some(MembershipChange::AddVoter(node.id)),
+            _ => (self.is_leaving(local) || self.is_slower_than_majority())
+                .then(|| MembershipChange::TransferLeadership(self.collect_successors())),
         }
     }
 }

@@ -1,64 +1,73 @@
-//! One control node: its public interface, and the order of its steps.
+//! One control node. Each submodule owns a part of its state; this file has the public interface,
+//! and `dispatch` passes inputs and outputs between the parts.
 
+mod addresses;
+mod announcer;
 mod application;
-mod connections;
 mod consensus;
+mod dispatch;
 mod election_timer;
 mod jobs;
+mod leadership;
 mod membership;
-mod proposals;
 mod recovery;
 mod requests;
 mod verification;
 
-use std::collections::VecDeque;
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
+use addresses::Addresses;
+use announcer::Announcer;
+use application::Application;
+use consensus::Consensus;
+use jobs::Jobs;
 pub use jobs::{Job, JobResult};
+use leadership::Leadership;
+use membership::Membership;
 use quayvox_protocol::access::Alert;
 use quayvox_protocol::distribution::ControlToRelay;
-use quayvox_protocol::machine::{Persistent, Timed};
-use quayvox_protocol::storage::{DiskHealth, DiskState, WriteBatch, WriteError};
+use quayvox_protocol::signing::Keyring;
+use quayvox_protocol::storage::{DiskHealth, DiskState};
 use quayvox_protocol::time::LocalTime;
-use quayvox_routing::NodeId;
-use raft::{RawNode, StateRole};
+use quayvox_routing::{NodeId, Role};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
+use recovery::Recovery;
+use requests::Requests;
+use verification::Verification;
 
 use crate::agreement::Agreement;
 use crate::peers::Peers;
+use crate::poll::Confirmation;
 use crate::relays::Relays;
 use crate::store::Store;
-use crate::write_queue::WriteQueue;
 use crate::*;
 
-const TICK_INTERVAL: Duration = Duration::from_millis(50);
+/// A node that has run for less may not have heard from every live voter yet.
+const MIN_UPTIME_FOR_REBUILD: Duration = Duration::from_secs(3);
+/// After this uptime, a rebuild no longer waits for the first relay to report whom it hears.
+const RELAY_REPORT_TIMEOUT: Duration = Duration::from_secs(15);
 
 pub struct Control {
-    config: Config,
+    keyring: Arc<dyn Keyring>,
     now: LocalTime,
+    started_at: LocalTime,
     next_tick_at: LocalTime,
-    rng: SmallRng,
-    /// Identifies this run of the process.
-    incarnation: u64,
-    has_found_damage: bool,
-    raft: RawNode<Store>,
-    /// How often recovery has replaced `raft`.
-    raft_generation: u64,
-    election_timer: election_timer::ElectionTimer,
-    writes: WriteQueue<consensus::AfterSync>,
-    application: application::Application,
+    consensus: Consensus,
+    recovery: Recovery,
+    application: Application,
     agreement: Agreement,
-    jobs: jobs::Jobs,
-    /// `None` once the node is current.
-    recovery: Option<recovery::Recovery>,
     /// `Some` while the node leads.
-    leadership: Option<proposals::Leadership>,
-    requests: requests::Requests,
+    leadership: Option<Leadership>,
+    requests: Requests,
+    jobs: Jobs,
+    addresses: Addresses,
     peers: Peers,
     relays: Relays,
-    announced: connections::Announced,
-    events: VecDeque<Event>,
+    announcer: Announcer,
 }
 
 impl Control {
@@ -69,130 +78,71 @@ impl Control {
         seed: u64,
         now: LocalTime,
     ) -> Result<Self, StoredDataError> {
-        let store = Store::load(&disk)?;
-        let is_current = disk.is_current && !store.metadata.has_lost_data;
+        let (node, store) = (config.node, Store::load(&disk)?);
+        let metadata = &store.metadata;
+        let is_current = disk.is_current && !metadata.has_lost_data && !metadata.is_expelled(node);
         let mut rng = SmallRng::seed_from_u64(seed);
         let mut control = Self {
             now,
+            started_at: now,
             next_tick_at: now,
-            incarnation: rng.random(),
-            has_found_damage: store.is_damaged,
-            raft: consensus::create_raft_node(config.node, store)?,
-            election_timer: Default::default(),
-            raft_generation: 0,
-            writes: WriteQueue::new(),
-            recovery: (!is_current).then(|| recovery::Recovery::new(rng.random())),
-            application: Default::default(),
-            agreement: Agreement::new(config.node, config.keyring.clone(), &disk.entries),
-            jobs: Default::default(),
+            recovery: Recovery::new(&store, is_current, rng.random()),
+            consensus: Consensus::new(node, store, rng.random())?,
+            application: Application::new(&config),
+            agreement: Agreement::new(node, config.keyring.clone(), &disk.entries),
             leadership: None,
-            requests: requests::Requests::new(rng.random()),
-            peers: Peers::new(config.node),
+            requests: Requests::new(rng.random()),
+            jobs: Jobs::default(),
+            addresses: Addresses::new(config.topology),
+            peers: Peers::new(node),
             relays: Relays::default(),
-            announced: connections::Announced::default(),
-            events: VecDeque::new(),
-            config,
-            rng,
+            announcer: Announcer::default(),
+            keyring: config.keyring,
         };
+        control.addresses.update_peers(control.consensus.get_store(), &mut control.peers);
         control.process_pending_work();
         Ok(control)
     }
 
+    /// Yields exactly one response.
+    pub fn submit(&mut self, now: LocalTime, request: Request) -> RequestId {
+        self.add_request(now, Some(request))
+    }
+
+    /// After its acknowledgement, `get_state` includes each change acknowledged before this call.
+    pub fn submit_read(&mut self, now: LocalTime) -> RequestId {
+        self.add_request(now, None)
+    }
+
+    fn add_request(&mut self, now: LocalTime, request: Option<Request>) -> RequestId {
+        self.now = now;
+        let id = self.requests.add_request(now, request);
+        self.process_pending_work();
+        id
+    }
+
+    pub fn poll_response(&mut self) -> Option<Response> {
+        self.requests.poll_response()
+    }
+
     pub fn poll_event(&mut self) -> Option<Event> {
-        self.events.pop_front()
+        self.announcer.events.pop_front()
     }
 
-    /// The state is old or empty while the node is recovering.
-    pub fn get_state(&self) -> &State {
-        &self.raft.store().state
+    /// Leaves all further jobs to [`Self::poll_job`]. Until this call, the node runs them itself.
+    pub fn offload_jobs(&mut self) {
+        self.jobs.is_offloaded = true;
     }
 
-    /// Takes constant time.
-    pub fn capture_evidence(&self) -> Evidence {
-        self.relays.evidence.capture(self.now)
+    /// Jobs may run concurrently, and finish in any order.
+    pub fn poll_job(&mut self) -> Option<Job> {
+        self.jobs.poll_job()
     }
 
-    pub fn get_status(&self) -> Status {
-        let peers = self.peers.iter_nodes().map(|node| {
-            let heartbeat = self.peers.get_heartbeat(self.now, node);
-            PeerStatus {
-                node,
-                requests_per_s: heartbeat.map_or(0, |heartbeat| heartbeat.requests_per_s),
-                is_reachable: heartbeat.is_some(),
-                is_recovering: heartbeat.is_some_and(|heartbeat| heartbeat.is_recovering),
-                revision: heartbeat.map(|heartbeat| heartbeat.revision.into()),
-                disk_health: heartbeat.unwrap_or_default().disk_health(),
-            }
-        });
-        Status {
-            node: self.config.node,
-            leader: self.get_leader(),
-            term: self.raft.raft.term,
-            revision: self.get_state().snapshot.revision,
-            is_recovering: self.is_recovering(),
-            is_unverified: self.raft.store().is_unverified(),
-            has_disputed_routes: self.agreement.is_disputed(),
-            awaited_nodes: self.collect_awaited_nodes(),
-            awaited_sites: self.collect_awaited_sites(),
-            voters: self.raft.store().voters.iter().copied().collect(),
-            requests_per_s: self.requests.rate_per_s,
-            peers: peers.collect(),
-            disk_error: self.writes.get_error().map(ToString::to_string),
-            disk_health: self.get_disk_health(),
-            needs_confirmation: self
-                .recovery
-                .as_ref()
-                .is_some_and(|recovery| recovery.needs_confirmation)
-                || self.leadership.as_ref().is_some_and(|leadership| {
-                    leadership.verification.needs_confirmation(self.get_state().snapshot.revision)
-                }),
-            refusal: self.find_refusal(),
-        }
-    }
-
-    fn get_disk_health(&self) -> DiskHealth {
-        if self.writes.get_error().is_some() {
-            DiskHealth::Failing
-        } else if self.has_found_damage && self.is_recovering() {
-            DiskHealth::Damaged
-        } else if self.writes.get_slow_since(self.now).is_some() {
-            DiskHealth::Slow
-        } else if self.has_found_damage {
-            DiskHealth::Repaired
-        } else {
-            DiskHealth::Healthy
-        }
-    }
-
-    pub fn get_leader(&self) -> Option<NodeId> {
-        Some(NodeId(self.raft.raft.leader_id as u32))
-            .filter(|node| u64::from(node.0) != raft::INVALID_ID)
-    }
-
-    pub fn is_leader(&self) -> bool {
-        self.raft.raft.state == StateRole::Leader
-    }
-
-    pub fn is_recovering(&self) -> bool {
-        self.recovery.is_some()
-    }
-
-    /// Returns whether a change submitted now is expected to be acknowledged.
-    pub fn is_ready(&self) -> bool {
-        self.get_leader().is_some() && self.find_refusal().is_none()
-    }
-
-    /// Returns why this node can serve no request, whether or not there is a leader.
-    fn find_refusal(&self) -> Option<Refusal> {
-        if self.writes.get_error().is_some() {
-            Some(Refusal::DiskFailure)
-        } else if self.is_recovering() {
-            Some(Refusal::Recovering)
-        } else if self.agreement.is_disputed() {
-            Some(Refusal::NoMajority)
-        } else {
-            self.raft.store().is_unverified().then_some(Refusal::AwaitingRelays)
-        }
+    pub fn handle_job_result(&mut self, now: LocalTime, result: JobResult) {
+        self.now = now;
+        self.finish_job(result);
+        self.process_pending_work();
     }
 
     pub(crate) fn send_alert(&mut self, relay: NodeId, alert: Alert) {
@@ -204,57 +154,193 @@ impl Control {
         self.relays.broadcast_message(ControlToRelay::Alert(alert));
     }
 
-    /// Runs after each input, until no step produces work for another.
-    fn process_pending_work(&mut self) {
-        loop {
-            self.process_raft_output();
-            self.advance_application();
-            self.advance_recovery();
-            self.compare_hashes();
-            self.advance_requests();
-            self.advance_leadership();
-            if !self.run_inline_job() && !self.raft.has_ready() {
-                break;
+    /// Hands leadership to the most up-to-date reachable voter, before a shutdown.
+    pub fn transfer_leadership(&mut self, now: LocalTime) {
+        self.now = now;
+        self.consensus.transfer_leadership(self.get_membership().collect_successors());
+        self.process_pending_work();
+    }
+
+    /// Stops waiting for the voters and sites that are unreachable now, and for lost data. If no
+    /// majority is reachable, it rebuilds the group without the others, unless a relay hears one.
+    /// Acknowledged changes may be lost, so a new lineage starts, of at least `min_lineage`. Call it
+    /// on each reachable node until the group is ready.
+    pub fn force_recovery(&mut self, now: LocalTime, min_lineage: u32) {
+        self.now = now;
+        // With no majority for any node's routes, the operator accepts the leader's.
+        if self.agreement.is_disputed() && self.get_leader().is_some() && !self.is_leader() {
+            self.discard_log();
+        }
+        let excluded = self.collect_unreachable_voters();
+        tracing::warn!(?excluded, "forcing recovery");
+        let needs_rebuild = excluded.len() * 2 >= self.collect_voters().len();
+        let is_accepted = if needs_rebuild {
+            let has_report = self.relays.iter_reports(now).next().is_some();
+            let min_uptime = if has_report { MIN_UPTIME_FOR_REBUILD } else { RELAY_REPORT_TIMEOUT };
+            self.get_leader().is_none()
+                && now - self.started_at >= min_uptime
+                && self.collect_partitioned_nodes().is_empty()
+        } else {
+            self.is_recovering()
+        };
+        if is_accepted {
+            self.recovery.accept_confirmation(Confirmation {
+                excluded,
+                min_lineage,
+                allows_rebuild: needs_rebuild,
+            });
+        }
+        if let Some(leadership) = &mut self.leadership {
+            leadership.verification.force_completion(self.consensus.get_store(), min_lineage);
+        }
+    }
+
+    /// The state is old or empty while the node is recovering.
+    pub fn get_state(&self) -> &State {
+        &self.consensus.get_store().state
+    }
+
+    /// Returns this node's UDP and HTTPS addresses, unless it was removed from the topology.
+    pub fn get_addresses(&self) -> Option<(SocketAddr, SocketAddr)> {
+        let node = self.addresses.get_topology().nodes.get(&self.consensus.get_node())?;
+        let new_address = self.consensus.get_store().metadata.find_new_address(node.id);
+        Some((
+            new_address.unwrap_or(node.address),
+            new_address.or(node.api_address).unwrap_or(node.address),
+        ))
+    }
+
+    pub fn get_leader(&self) -> Option<NodeId> {
+        self.consensus.get_leader()
+    }
+
+    pub fn is_leader(&self) -> bool {
+        self.consensus.is_leader()
+    }
+
+    pub fn is_recovering(&self) -> bool {
+        self.recovery.is_recovering()
+    }
+
+    /// Returns whether a change submitted now is expected to be acknowledged.
+    pub fn is_ready(&self) -> bool {
+        self.get_leader().is_some() && self.find_refusal().is_none()
+    }
+
+    /// Heartbeats carry `time_ms`, a Unix time, so that peers can measure their clocks' skew.
+    pub fn set_wall_clock(&mut self, time_ms: i64) {
+        self.announcer.wall_clock_ms = Some(time_ms);
+    }
+
+    /// Takes constant time.
+    pub fn capture_evidence(&self) -> Evidence {
+        self.relays.evidence.capture(self.now)
+    }
+
+    pub fn get_status(&self) -> Status {
+        let (node, store) = (self.consensus.get_node(), self.consensus.get_store());
+        let peers = self.peers.iter_nodes().map(|node| {
+            let heartbeat = self.peers.get_heartbeat(self.now, node);
+            PeerStatus {
+                node,
+                requests_per_s: heartbeat.map_or(0, |heartbeat| heartbeat.requests_per_s),
+                is_reachable: heartbeat.is_some(),
+                is_recovering: heartbeat.is_some_and(|heartbeat| heartbeat.is_recovering),
+                revision: heartbeat.map(|heartbeat| heartbeat.revision.into()),
+                disk_health: heartbeat.unwrap_or_default().disk_health(),
             }
+        });
+        let unstarted = Verification::default();
+        let verification =
+            self.leadership.as_ref().map_or(&unstarted, |leadership| &leadership.verification);
+        let revision = store.state.snapshot.revision;
+        let awaited_nodes = self.is_recovering().then(|| self.collect_unreachable_voters());
+        Status {
+            node,
+            leader: self.get_leader(),
+            term: self.consensus.get_term(),
+            revision,
+            is_recovering: self.is_recovering(),
+            is_unverified: store.is_unverified(),
+            is_expelled: store.metadata.is_expelled(node),
+            has_disputed_routes: self.agreement.is_disputed(),
+            awaited_nodes: awaited_nodes.into_iter().flatten().collect(),
+            awaited_sites: verification.collect_awaited_sites(self.now, store, &self.relays),
+            partitioned_nodes: self.collect_partitioned_nodes(),
+            voters: store.voters.iter().copied().collect(),
+            requests_per_s: self.requests.rate_per_s,
+            peers: peers.collect(),
+            disk_error: self.consensus.get_write_error().map(ToString::to_string),
+            disk_health: self.get_disk_health(),
+            needs_confirmation: self.recovery.needs_confirmation
+                || verification.needs_confirmation(revision),
+            refusal: self.find_refusal(),
         }
-        self.queue_store_writes();
-        self.announce_changes();
-    }
-}
-
-impl Timed for Control {
-    fn handle_timeout(&mut self, now: LocalTime) {
-        self.now = now;
-        if now < self.next_tick_at {
-            return;
-        }
-        self.next_tick_at = now + TICK_INTERVAL;
-        self.tick_connections();
-        self.tick_raft();
-        self.tick_recovery();
-        self.tick_requests();
-        self.tick_leadership();
-        self.process_pending_work();
-    }
-
-    fn poll_timeout(&self) -> Option<LocalTime> {
-        Some(self.next_tick_at)
-    }
-}
-
-impl Persistent for Control {
-    fn poll_write(&mut self) -> Option<WriteBatch> {
-        self.writes.start_write(self.now, self.recovery.is_none())
     }
 
-    fn handle_write_result(&mut self, now: LocalTime, result: Result<(), WriteError>) {
-        self.now = now;
-        if let (Err(error), None) = (&result, self.writes.get_error()) {
-            tracing::error!(%error, "refusing changes until a write succeeds");
+    fn get_membership(&self) -> Membership<'_> {
+        Membership { now: self.now, consensus: &self.consensus, peers: &self.peers }
+    }
+
+    /// An old or empty disk does not know the voters, so the polled logs come first.
+    fn collect_voters(&self) -> BTreeSet<NodeId> {
+        let mut voters = self.recovery.collect_polled_voters();
+        if voters.is_empty() {
+            voters.extend(
+                self.consensus.get_store().collect_possible_voters().into_iter().map(NodeId),
+            );
         }
-        for action in self.writes.finish_write(now, result) {
-            self.run_action(action);
+        if voters.is_empty() {
+            voters.extend(
+                self.addresses.get_topology().iter_nodes(Role::Control).map(|node| node.id),
+            );
         }
-        self.process_pending_work();
+        voters
+    }
+
+    fn collect_unreachable_voters(&self) -> BTreeSet<NodeId> {
+        let voters = self.collect_voters().into_iter();
+        voters.filter(|node| !self.get_membership().is_reachable(*node)).collect()
+    }
+
+    /// See [`Status::partitioned_nodes`].
+    fn collect_partitioned_nodes(&self) -> Vec<NodeId> {
+        if self.get_leader().is_some() {
+            return Vec::new();
+        }
+        let heard = self.relays.collect_heard_control_nodes(self.now).into_iter();
+        heard.filter(|node| !self.get_membership().is_reachable(*node)).collect()
+    }
+
+    fn get_disk_health(&self) -> DiskHealth {
+        let has_found_damage = self.recovery.has_found_damage;
+        if self.consensus.get_write_error().is_some() {
+            DiskHealth::Failing
+        } else if has_found_damage && self.is_recovering() {
+            DiskHealth::Damaged
+        } else if self.consensus.get_slow_since(self.now).is_some() {
+            DiskHealth::Slow
+        } else if has_found_damage {
+            DiskHealth::Repaired
+        } else {
+            DiskHealth::Healthy
+        }
+    }
+
+    /// Returns why this node can serve no request, whether or not there is a leader.
+    fn find_refusal(&self) -> Option<Refusal> {
+        if self.consensus.get_write_error().is_some() {
+            Some(Refusal::DiskFailure)
+        } else if self.is_recovering() {
+            Some(Refusal::Recovering)
+        } else if self.agreement.is_disputed() {
+            Some(Refusal::NoMajority)
+        } else if self.consensus.get_store().is_unverified() {
+            Some(Refusal::AwaitingRelays)
+        } else if self.get_membership().is_slower_than_majority() {
+            Some(Refusal::SlowDisk)
+        } else {
+            self.get_membership().is_silent_to_leader().then_some(Refusal::SendFailure)
+        }
     }
 }

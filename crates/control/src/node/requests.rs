@@ -7,13 +7,28 @@ use prost::Message;
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{NodeId, Revision};
 
-use crate::wire::{Forward, ForwardReply, PeerMessage};
+use crate::agreement::Agreement;
+use crate::store::Store;
+use crate::wire::{Forward, ForwardReply};
 use crate::*;
 
 /// A request waits this long for an election.
 const LEADER_TIMEOUT: Duration = Duration::from_millis(1400);
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(8);
 const MAX_PENDING_COUNT: usize = 50_000;
+
+/// What decides a request's result.
+#[derive(Clone, Copy)]
+pub(super) struct CommittedState<'a> {
+    store: &'a Store,
+    signed_revision: Option<Revision>,
+}
+
+impl<'a> CommittedState<'a> {
+    pub fn new(store: &'a Store, agreement: &Agreement) -> Self {
+        Self { store, signed_revision: agreement.get_signed_revision() }
+    }
+}
 
 struct Pending {
     /// `None` for a read barrier.
@@ -75,161 +90,136 @@ impl Requests {
             if may_apply { Outcome::Unknown } else { Outcome::Refused(refusal) },
         );
     }
-}
-
-impl Control {
-    /// Yields exactly one response.
-    pub fn submit(&mut self, now: LocalTime, request: Request) -> RequestId {
-        self.add_request(now, Some(request))
-    }
-
-    /// After its acknowledgement, `get_state` includes each change acknowledged before this call.
-    pub fn submit_read(&mut self, now: LocalTime) -> RequestId {
-        self.add_request(now, None)
-    }
 
     pub fn poll_response(&mut self) -> Option<Response> {
-        self.requests.responses.pop_front()
+        self.responses.pop_front()
     }
 
-    fn add_request(&mut self, now: LocalTime, request: Option<Request>) -> RequestId {
-        self.now = now;
-        let requests = &mut self.requests;
-        let id = requests.next_id;
-        requests.next_id += 1;
-        requests.rate_window.1 += 1;
+    /// `request` is `None` for a read barrier.
+    pub fn add_request(&mut self, now: LocalTime, request: Option<Request>) -> RequestId {
+        let id = self.next_id;
+        self.next_id += 1;
+        self.rate_window.1 += 1;
         let has_valid_size = request.as_ref().is_none_or(|request| {
             (1..=MAX_KEY_LENGTH).contains(&request.key.len())
                 && request.encoded_len() <= MAX_REQUEST_SIZE
         });
         if let Some(request) = &request {
-            requests.ids_by_key.entry(request.key.clone()).or_default().push(id);
+            self.ids_by_key.entry(request.key.clone()).or_default().push(id);
         }
-        requests.pending.insert(id, Pending { request, submitted_at: now, open_attempt_count: 0 });
+        self.pending.insert(id, Pending { request, submitted_at: now, open_attempt_count: 0 });
         if !has_valid_size {
-            requests.abandon_request(id, Refusal::InvalidSize);
-        } else if requests.pending.len() > MAX_PENDING_COUNT {
-            requests.abandon_request(id, Refusal::Overloaded);
+            self.abandon_request(id, Refusal::InvalidSize);
+        } else if self.pending.len() > MAX_PENDING_COUNT {
+            self.abandon_request(id, Refusal::Overloaded);
         } else {
-            requests.unsent.push(id);
+            self.unsent.push(id);
         }
-        self.process_pending_work();
         RequestId(id)
     }
 
-    pub(super) fn advance_requests(&mut self) {
-        let leader = self.get_leader().zip(Some(self.raft.raft.term));
-        if leader != self.requests.leader {
-            self.requests.leader = leader;
-            self.requests.repeat_attempts();
-        }
-        if let Some((leader, term)) = leader.filter(|_| self.find_refusal().is_none()) {
-            for id in std::mem::take(&mut self.requests.unsent) {
-                self.start_attempt(id, leader, term);
-            }
-        }
-        self.finish_reads();
-        while let Some(&(revision, id)) = self.requests.unsigned.first()
-            && Some(revision) <= self.agreement.get_signed_revision()
-        {
-            self.requests.unsigned.pop_first();
-            self.finish_if_committed(id);
+    /// Takes the leader and its term.
+    pub fn set_leader(&mut self, leader: Option<(NodeId, u64)>) {
+        if std::mem::replace(&mut self.leader, leader) != leader {
+            self.repeat_attempts();
         }
     }
 
-    fn start_attempt(&mut self, id: u64, leader: NodeId, term: u64) {
-        self.finish_if_committed(id);
-        let Some(pending) = self.requests.pending.get_mut(&id) else { return };
-        let is_local = leader == self.config.node;
-        if !is_local && self.peers.get_connection(leader).is_none() {
-            return;
-        }
-        pending.open_attempt_count += 1;
-        let forward = Forward { id, request: pending.request.clone().map(Box::new), term };
-        if is_local {
-            self.handle_forward(leader, forward);
-        } else {
-            self.send_message(leader, PeerMessage::Forward(forward));
+    /// Returns the messages for the leader of `term`, which is `None` if there is no connection to
+    /// it. A new connection repeats the attempts.
+    pub fn start_attempts(&mut self, term: Option<u64>, committed: CommittedState) -> Vec<Forward> {
+        let attempts = std::mem::take(&mut self.unsent).into_iter().filter_map(|id| {
+            self.finish_if_committed(id, committed);
+            let (pending, term) = self.pending.get_mut(&id).zip(term)?;
+            pending.open_attempt_count += 1;
+            Some(Forward { id, request: pending.request.clone().map(Box::new), term })
+        });
+        attempts.collect()
+    }
+
+    /// Called when an entry with `key` has applied.
+    pub fn finish_key(&mut self, key: &str, committed: CommittedState) {
+        for id in self.ids_by_key.get(key).cloned().unwrap_or_default() {
+            self.finish_if_committed(id, committed);
         }
     }
 
-    pub(super) fn finish_requests(&mut self, key: &str) {
-        for id in self.requests.ids_by_key.get(key).cloned().unwrap_or_default() {
-            self.finish_if_committed(id);
-        }
-    }
-
-    fn finish_if_committed(&mut self, id: u64) {
-        let Some(pending) = self.requests.pending.get_mut(&id) else { return };
+    fn finish_if_committed(&mut self, id: u64, committed: CommittedState) {
+        let Some(pending) = self.pending.get_mut(&id) else { return };
         match pending
             .request
             .as_ref()
-            .and_then(|request| self.raft.store().state.find_result(request))
+            .and_then(|request| committed.store.state.find_result(request))
         {
-            Some(Ok(revision)) if Some(revision) > self.agreement.get_signed_revision() => {
+            Some(Ok(revision)) if Some(revision) > committed.signed_revision => {
                 // No refusal may follow, whatever the other attempts' results.
                 pending.open_attempt_count += 1;
-                self.requests.unsigned.insert((revision, id));
+                self.unsigned.insert((revision, id));
             }
             Some(result) => self
-                .requests
                 .finish_request(id, result.map_or_else(Outcome::Rejected, Outcome::Acknowledged)),
             None => {}
         }
     }
 
-    fn finish_reads(&mut self) {
-        let store = self.raft.store();
-        let applied =
-            self.requests.reads.extract_if(.., |read| read.read_index <= store.applied.index);
-        for read in applied.collect::<Vec<_>>() {
-            self.requests
-                .finish_request(read.id, Outcome::Acknowledged(store.state.snapshot.revision));
+    /// Answers the reads whose index has applied, and the changes whose revision is signed.
+    pub fn finish_waiting_requests(&mut self, committed: CommittedState) {
+        let store = committed.store;
+        let applied = self.reads.extract_if(.., |read| read.read_index <= store.applied.index);
+        for read in Vec::from_iter(applied) {
+            self.finish_request(read.id, Outcome::Acknowledged(store.state.snapshot.revision));
+        }
+        while let Some(&(revision, id)) = self.unsigned.first()
+            && Some(revision) <= committed.signed_revision
+        {
+            self.unsigned.pop_first();
+            self.finish_if_committed(id, committed);
         }
     }
 
-    pub(super) fn handle_forward_reply(&mut self, reply: ForwardReply) {
-        let Some(pending) = self.requests.pending.get_mut(&reply.id) else { return };
+    pub fn handle_reply(&mut self, reply: ForwardReply) {
+        let Some(pending) = self.pending.get_mut(&reply.id) else { return };
         if reply.refusal.is_none() {
-            self.requests.reads.extend(pending.request.is_none().then_some(reply));
+            self.reads.extend(pending.request.is_none().then_some(reply));
             return;
         }
         pending.open_attempt_count = pending.open_attempt_count.saturating_sub(1);
         if reply.refusal() == Refusal::NoMajority {
-            self.requests.refused.push(reply.id);
+            self.refused.push(reply.id);
         } else if pending.open_attempt_count == 0 {
-            self.requests.abandon_request(reply.id, reply.refusal());
+            self.abandon_request(reply.id, reply.refusal());
         }
     }
 
-    pub(super) fn tick_requests(&mut self) {
-        let (now, is_ready) = (self.now, self.is_ready());
-        let refusal = self.find_refusal().unwrap_or(Refusal::NoMajority);
-        let requests = &mut self.requests;
-        if now - requests.rate_window.0 >= Duration::from_secs(1) {
-            requests.rate_per_s = std::mem::replace(&mut requests.rate_window, (now, 0)).1;
+    /// `refusal` is `None` while the node is ready.
+    pub fn handle_tick(&mut self, now: LocalTime, refusal: Option<Refusal>) {
+        if now - self.rate_window.0 >= Duration::from_secs(1) {
+            self.rate_per_s = std::mem::replace(&mut self.rate_window, (now, 0)).1;
         }
-        requests.unready_since = requests.unready_since.or(Some(now)).filter(|_| !is_ready);
-        let timeout = match requests.unready_since {
+        self.unready_since = refusal.and(self.unready_since.or(Some(now)));
+        let refusal = refusal.unwrap_or(Refusal::NoMajority);
+        let timeout = match self.unready_since {
             None => COMMIT_TIMEOUT,
+            // The other nodes can serve, so the client's time is better spent on them.
+            _ if matches!(refusal, Refusal::SlowDisk | Refusal::SendFailure) => Duration::ZERO,
             Some(since) if now - since < LEADER_TIMEOUT => LEADER_TIMEOUT,
             Some(_) => Duration::ZERO,
         };
-        while let Some((&id, oldest)) = requests.pending.first_key_value()
+        while let Some((&id, oldest)) = self.pending.first_key_value()
             && now - oldest.submitted_at >= timeout
         {
-            requests.abandon_request(id, refusal);
+            self.abandon_request(id, refusal);
         }
-        requests.unsent.retain(|id| requests.pending.contains_key(id));
-        for id in std::mem::take(&mut requests.refused) {
-            if requests
+        self.unsent.retain(|id| self.pending.contains_key(id));
+        for id in std::mem::take(&mut self.refused) {
+            if self
                 .pending
                 .get(&id)
                 .is_some_and(|pending| now - pending.submitted_at < LEADER_TIMEOUT)
             {
-                requests.unsent.push(id);
+                self.unsent.push(id);
             } else {
-                requests.abandon_request(id, refusal);
+                self.abandon_request(id, refusal);
             }
         }
     }

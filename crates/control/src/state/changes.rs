@@ -1,11 +1,12 @@
 //! Validates a routing change: its preconditions and the actor's site limit.
 
 use quayvox_routing::{
-    Applied, ApplyChangeError, Change, EntityKind, NameUse, Operation, RecoveryUpdate, Role,
-    SiteId, Snapshot, describe_operation,
+    Applied, ApplyChangeError, Change, EntityKind, NameUse, Operation, RecoveryUpdate, SiteId,
+    Snapshot, describe_operation,
 };
 
 use super::merge::{check_channel_edits, merge_change};
+use super::node_rules::check_nodes;
 use super::validation::reject_as_invalid;
 use crate::*;
 
@@ -40,7 +41,7 @@ pub(super) fn prepare_change(
         .apply_requested_change(&change, Some(recovery), request.has_format_3_rules())
         .map_err(|error| reject_as_invalid(describe_change_error(&change, error)))?;
     check_sites(request, before, &applied)?;
-    check_control_nodes(before, &applied.snapshot)?;
+    check_nodes(&before.topology, &applied.snapshot.topology, request.availability.as_ref())?;
     Ok(applied)
 }
 
@@ -146,15 +147,4 @@ fn check_sites(request: &Request, before: &Snapshot, applied: &Applied) -> Resul
         }
     }
     Ok(())
-}
-
-fn check_control_nodes(before: &Snapshot, after: &Snapshot) -> Result<(), Rejection> {
-    if before.topology.revision == after.topology.revision {
-        return Ok(());
-    }
-    let mut old_nodes = before.topology.iter_nodes(Role::Control);
-    if old_nodes.any(|node| after.topology.nodes.contains_key(&node.id)) {
-        return Ok(());
-    }
-    Err(reject_as_invalid("the change removes every control node; add and start another first"))
 }

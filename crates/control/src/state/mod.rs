@@ -12,6 +12,7 @@ mod enrolments;
 mod inverse;
 mod keys;
 mod merge;
+mod node_rules;
 mod principals;
 mod records;
 mod restore;

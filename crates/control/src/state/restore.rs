@@ -85,7 +85,7 @@ impl State {
         }
     }
 
-    fn build_recovery_request(&self) -> Request {
+    pub(crate) fn build_recovery_request(&self) -> Request {
         let time_ms = self.audit.last().map_or(0, |record| record.time_ms);
         Request { actor: RECOVERY_ACTOR.into(), time_ms, rules_version: 2, ..Request::default() }
     }

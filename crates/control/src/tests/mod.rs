@@ -3,8 +3,10 @@
 mod agreement;
 pub(crate) mod cluster;
 mod damage;
+mod degraded_nodes;
 mod distribution;
 mod formats;
 mod random_faults;
+mod rebuild;
 mod recovery;
 mod replication;

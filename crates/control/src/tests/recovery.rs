@@ -45,7 +45,7 @@ fn disks_seeded_from_a_backup_yield_to_a_surviving_disk() {
         let mut cluster = Cluster::start(3, 1);
         cluster.add_user(1, "anna");
         let mut seeded = Entries::new();
-        crate::create_genesis_from_backup(cluster.get_node(1).get_state().clone())
+        crate::create_genesis_from_backup(cluster.get_node(1).get_state().clone(), &[])
             .apply_to(&mut seeded);
         cluster.add_user(3, "bo");
         (1..=2).for_each(|node| cluster.replace_disk(node, seeded.clone()));

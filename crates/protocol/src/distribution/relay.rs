@@ -90,6 +90,12 @@ pub struct RelayHealth {
     /// The relays of its own site to which it has no trunk.
     #[prost(uint32, repeated, tag = "5")]
     pub unreachable_site_relays: Vec<u32>,
+    /// The relay's process started on a damaged disk.
+    #[prost(bool, tag = "14")]
+    pub has_found_disk_damage: bool,
+    /// The control nodes that it has received from within `STATUS_TIMEOUT`.
+    #[prost(uint32, repeated, tag = "15")]
+    pub heard_control_nodes: Vec<u32>,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+use anyhow::Context;
 use quayvox_node::NodeConfig;
 use quayvox_node::logging::init_logging;
 
@@ -34,6 +35,15 @@ pub struct Arguments {
     /// After the loss of every control disk: write this backup to the empty data_dir, and exit
     #[arg(long, value_name = "BACKUP")]
     restore_disk: Option<PathBuf>,
+    /// With --restore-disk: where a control node now runs; give every restored node the same list
+    #[arg(long = "new-address", value_name = "NAME=ADDRESS", requires = "restore_disk")]
+    #[arg(value_parser = parse_new_address)]
+    new_addresses: Vec<(String, SocketAddr)>,
+}
+
+fn parse_new_address(text: &str) -> anyhow::Result<(String, SocketAddr)> {
+    let (name, address) = text.split_once('=').context("expected NAME=ADDRESS")?;
+    Ok((name.into(), address.parse()?))
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
@@ -42,7 +52,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     config.listen = arguments.listen.or(config.listen);
     config.monitoring_listen = arguments.monitoring_listen.or(config.monitoring_listen);
     if let Some(backup_path) = arguments.restore_disk {
-        quayvox_control_server::restore_disk(&config, &backup_path)?;
+        quayvox_control_server::restore_disk(&config, &backup_path, &arguments.new_addresses)?;
         println!("Restored {}. Now start all control nodes.", config.data_dir.display());
         return Ok(ExitCode::SUCCESS);
     }

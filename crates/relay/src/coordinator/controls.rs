@@ -92,6 +92,12 @@ impl Controls {
         })
     }
 
+    pub fn iter_heard_nodes(&self, now: LocalTime) -> impl Iterator<Item = NodeId> {
+        self.nodes.iter().filter_map(move |(node, control)| {
+            (now - control.connection.as_ref()?.last_received < STATUS_TIMEOUT).then_some(*node)
+        })
+    }
+
     fn iter_connections_mut(&mut self) -> impl Iterator<Item = &mut ControlConnection> {
         self.nodes.values_mut().filter_map(|control| control.connection.as_mut())
     }

@@ -11,6 +11,8 @@ const MIN_DOWN_SAMPLE_COUNT: u32 = 3;
 #[derive(Default)]
 pub(super) struct HealthSample {
     pub is_disk_failing: bool,
+    pub has_found_disk_damage: bool,
+    pub heard_control_nodes: Vec<u32>,
     pub reachable_headset_count: u32,
     /// Connected headsets that have stopped sending. One that shuts down closes its connection.
     pub silent_headset_count: u32,
@@ -64,6 +66,8 @@ impl HealthDetector {
         }
         let health = RelayHealth {
             is_disk_failing: sample.is_disk_failing,
+            has_found_disk_damage: sample.has_found_disk_damage,
+            heard_control_nodes: sample.heard_control_nodes,
             has_reachable_headsets: reachable_count > 0,
             lost_headset_count: self.outage.map_or(0, |outage| outage.silent_count),
             unreachable_sites: self.sites.filter_ids(sample.unreachable_sites),

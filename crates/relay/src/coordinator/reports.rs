@@ -71,19 +71,21 @@ impl Coordinator {
         if now >= self.reports.next_status_at {
             self.reports.next_status_at = now + STATUS_INTERVAL;
             self.send_to_controls(self.build_status_message());
-            if self.reports.health.add_sample(self.sample_health()) {
+            if self.reports.health.add_sample(self.sample_health(now)) {
                 let health = self.reports.health.get_health().clone();
                 self.send_to_controls(RelayToControl::Health(health));
             }
         }
     }
 
-    fn sample_health(&self) -> HealthSample {
+    fn sample_health(&self, now: LocalTime) -> HealthSample {
         let sessions = &self.sessions.by_connection;
         let reachable_count =
             sessions.values().filter(|session| session.state.is_reachable).count();
         HealthSample {
             is_disk_failing: self.replica.store.has_failed(),
+            has_found_disk_damage: self.replica.store.has_found_damage,
+            heard_control_nodes: self.controls.iter_heard_nodes(now).map(|node| node.0).collect(),
             reachable_headset_count: reachable_count as u32,
             silent_headset_count: (sessions.len() - reachable_count) as u32,
             unreachable_sites: self.peers.iter_unreachable_sites().map(|site| site.0).collect(),

@@ -1,0 +1,56 @@
+//! Tracks what peers, relays and the shell were last told.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use quayvox_protocol::distribution::STATUS_INTERVAL;
+use quayvox_protocol::time::LocalTime;
+use quayvox_routing::{NodeId, Revision, Snapshot};
+
+use crate::Event;
+
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
+
+#[derive(Default)]
+pub(super) struct Announcer {
+    pub events: VecDeque<Event>,
+    pub wall_clock_ms: Option<i64>,
+    revision: Revision,
+    leader: Option<(NodeId, u64)>,
+    is_serving_relays: bool,
+    next_heartbeat_at: LocalTime,
+    next_status_at: LocalTime,
+}
+
+impl Announcer {
+    pub fn announce_leader(&mut self, node: NodeId, leader: Option<NodeId>, term: u64) {
+        if std::mem::replace(&mut self.leader, leader.zip(Some(term))) != self.leader {
+            tracing::info!(%node, ?leader, term, "leader changed");
+            self.events.push_back(Event::LeaderChanged { leader, term });
+        }
+    }
+
+    pub fn announce_snapshot(&mut self, snapshot: &Snapshot) {
+        if std::mem::replace(&mut self.revision, snapshot.revision) != self.revision {
+            self.events.push_back(Event::Applied { revision: self.revision, hash: snapshot.hash });
+        }
+    }
+
+    /// Returns whether a heartbeat is due.
+    pub fn poll_heartbeat(&mut self, now: LocalTime) -> bool {
+        let is_due = now >= self.next_heartbeat_at;
+        if is_due {
+            self.next_heartbeat_at = now + HEARTBEAT_INTERVAL;
+        }
+        is_due
+    }
+
+    /// Returns whether a status message to the relays is due.
+    pub fn poll_relay_status(&mut self, now: LocalTime, is_serving: bool) -> bool {
+        let is_due = self.is_serving_relays != is_serving || now >= self.next_status_at;
+        if is_due {
+            (self.is_serving_relays, self.next_status_at) = (is_serving, now + STATUS_INTERVAL);
+        }
+        is_due
+    }
+}

@@ -1,0 +1,566 @@
+//! Passes each input to the part of the node that owns it, and each part's output to the next.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use quayvox_protocol::distribution::{ControlStatus, ControlToRelay, DeltaLog, RelayToControl};
+use quayvox_protocol::machine::{MessageEndpoint, Persistent, Timed};
+use quayvox_protocol::storage::{WriteBatch, WriteError};
+use quayvox_protocol::time::LocalTime;
+use quayvox_protocol::transport::{ConnectionId, Identity, TransportCommand, TransportEvent};
+use quayvox_routing::NodeId;
+use raft::ReadState;
+
+use super::application::AppliedBatch;
+use super::jobs::JobOutput;
+use super::leadership::{Batch, Leadership};
+use super::membership::MembershipChange;
+use super::recovery::RaftChange;
+use super::requests::CommittedState;
+use crate::agreement::{Comparison, RevisionHash};
+use crate::peers::Received;
+use crate::wire::*;
+use crate::{Control, Event, JobResult, Refusal};
+
+const TICK_INTERVAL: Duration = Duration::from_millis(50);
+
+impl Timed for Control {
+    fn handle_timeout(&mut self, now: LocalTime) {
+        self.now = now;
+        if now < self.next_tick_at {
+            return;
+        }
+        self.next_tick_at = now + TICK_INTERVAL;
+        self.tick_connections();
+        self.consensus.handle_tick(now, self.recovery.get_participation(), &self.peers);
+        self.send_polls();
+        let refusal =
+            (!self.is_ready()).then(|| self.find_refusal().unwrap_or(Refusal::NoMajority));
+        self.requests.handle_tick(now, refusal);
+        self.tick_leadership();
+        self.process_pending_work();
+    }
+
+    fn poll_timeout(&self) -> Option<LocalTime> {
+        Some(self.next_tick_at)
+    }
+}
+
+impl Persistent for Control {
+    fn poll_write(&mut self) -> Option<WriteBatch> {
+        self.consensus.start_write(self.now, !self.is_recovering())
+    }
+
+    fn handle_write_result(&mut self, now: LocalTime, result: Result<(), WriteError>) {
+        self.now = now;
+        self.consensus.finish_write(now, result, &mut self.peers);
+        self.process_pending_work();
+    }
+}
+
+impl MessageEndpoint for Control {
+    fn handle_transport(&mut self, now: LocalTime, event: TransportEvent) {
+        self.now = now;
+        let (local, store) = (self.consensus.get_node(), self.consensus.get_store());
+        match event {
+            TransportEvent::Connected { connection, peer, is_initiator, .. } => match peer {
+                Identity::Control(node) if node != local && !store.is_removed(node) => {
+                    if self.peers.add_connection(now, node, connection, is_initiator) {
+                        self.peers.send_envelope(connection, self.build_heartbeat());
+                    }
+                }
+                Identity::Relay(node) if !store.is_removed(node) => {
+                    self.relays.add_connection(node, connection, self.build_relay_status());
+                }
+                Identity::Relay(_) => {
+                    self.relays.report_removal(now, connection, store.state.snapshot.revision)
+                }
+                _ => self.peers.close_connection(connection),
+            },
+            TransportEvent::Message { connection, message }
+                if self.relays.has_connection(connection) =>
+            {
+                if let Some((relay, message)) = self.relays.receive_bytes(now, connection, &message)
+                {
+                    self.handle_relay_message(relay, message);
+                }
+            }
+            TransportEvent::Message { connection, message } => {
+                if let Some(received) = self.peers.receive_bytes(now, connection, &message) {
+                    self.handle_peer_message(connection, received);
+                }
+            }
+            TransportEvent::Closed { connection } => self.remove_connection(connection),
+            TransportEvent::ConnectFailed { peer, reason } => {
+                tracing::debug!(?peer, reason, "connection failed")
+            }
+        }
+        self.process_pending_work();
+    }
+
+    fn poll_transport(&mut self) -> Option<TransportCommand> {
+        self.peers.commands.pop_front().or_else(|| self.relays.commands.pop_front())
+    }
+}
+
+impl Control {
+    /// Runs after each input, until no step produces work for another.
+    pub(super) fn process_pending_work(&mut self) {
+        loop {
+            while self.consensus.has_output() {
+                self.process_raft_output();
+            }
+            self.application.start_jobs(self.now, self.consensus.get_store(), &mut self.jobs);
+            if self.recovery.finish_if_caught_up(&mut self.consensus) {
+                let (node, revision) =
+                    (self.consensus.get_node(), self.get_state().snapshot.revision);
+                tracing::info!(%node, %revision, "recovered");
+                self.announcer.events.push_back(Event::Recovered);
+                self.peers.broadcast_heartbeat(self.now, self.build_heartbeat());
+            }
+            self.compare_hashes();
+            self.advance_requests();
+            if self.can_serve_as_leader()
+                && let Some(leadership) = &mut self.leadership
+            {
+                leadership.start_round(&mut self.consensus);
+            }
+            if !self.jobs.is_offloaded
+                && let Some(job) = self.jobs.poll_job()
+            {
+                self.finish_job(job.run());
+            } else if !self.consensus.has_output() {
+                break;
+            }
+        }
+        self.consensus.queue_store_writes();
+        self.announce_changes();
+    }
+
+    fn handle_relay_message(&mut self, relay: NodeId, message: RelayToControl) {
+        let verification = self.leadership.as_mut().map(|leadership| &mut leadership.verification);
+        let store = self.consensus.get_store();
+        match message {
+            RelayToControl::Update(update) => {
+                if let Some((verification, base)) = verification.zip(self.application.get_hashed())
+                {
+                    verification.check_update(
+                        relay,
+                        update,
+                        base,
+                        &self.keyring,
+                        store,
+                        &mut self.jobs,
+                    );
+                }
+            }
+            RelayToControl::Rejections(rejections) => {
+                if let Some(verification) = verification {
+                    verification.add_rejections(relay, rejections, store);
+                }
+            }
+            RelayToControl::Subscribe(_) | RelayToControl::Unsubscribe(()) => {}
+            message => self.announcer.events.push_back(Event::RelayMessage { relay, message }),
+        }
+    }
+
+    fn handle_peer_message(&mut self, connection: ConnectionId, received: Received) {
+        let Received { node, mut envelope, is_first } = received;
+        if is_first && matches!(envelope.message, Some(PeerMessage::Heartbeat(_))) {
+            self.peers.send_envelope(connection, self.build_heartbeat());
+        }
+        if self.consensus.get_store().metadata.is_expelled(node)
+            || (!self.check_fence(node, &mut envelope) && !is_first)
+        {
+            return;
+        }
+        let (now, consensus, peers) = (self.now, &mut self.consensus, &mut self.peers);
+        match envelope.message {
+            Some(PeerMessage::Heartbeat(heartbeat)) => {
+                if is_first {
+                    self.handle_reconnection(node);
+                }
+                let clock =
+                    heartbeat.wall_clock_ms.map(|time_ms| Event::PeerClock { node, time_ms });
+                self.announcer.events.extend(clock);
+                self.consensus.observe_follower(node, heartbeat);
+                if self.consensus.can_propose()
+                    && !self.agreement.is_disputed()
+                    && let Some((nonce, leadership)) =
+                        heartbeat.admission_nonce.zip(self.leadership.as_mut())
+                {
+                    leadership.propose_admission(node, nonce, &mut self.consensus);
+                }
+            }
+            Some(PeerMessage::Raft(message)) => {
+                consensus.handle_message(now, self.recovery.get_participation(), node, message)
+            }
+            Some(PeerMessage::Forward(forward)) => self.handle_forward(node, forward),
+            Some(PeerMessage::ForwardReply(reply)) => self.requests.handle_reply(reply),
+            Some(PeerMessage::Poll(nonce)) => {
+                let reply = self.recovery.build_poll_reply(nonce, consensus);
+                consensus.send_after_sync(peers, node, PeerMessage::PollReply(reply));
+            }
+            Some(PeerMessage::PollReply(reply)) => {
+                let change = self.recovery.handle_poll_reply(now, node, reply, consensus, peers);
+                self.handle_raft_change(change);
+            }
+            Some(PeerMessage::Admission(admission)) => {
+                let change = self.recovery.install_admission(admission, consensus);
+                self.handle_raft_change(change);
+            }
+            Some(PeerMessage::Hashes(report)) => self.agreement.record_report(node, report),
+            Some(PeerMessage::Fragment(_)) | None => {}
+        }
+    }
+
+    /// Returns false if `node` was excluded from a forced recovery, and has not learned of it.
+    fn check_fence(&mut self, node: NodeId, envelope: &mut PeerEnvelope) -> bool {
+        let metadata = &mut self.consensus.get_store_mut().metadata;
+        metadata.rollback_epoch = metadata.rollback_epoch.max(envelope.rollback_epoch);
+        if envelope.fence < metadata.fence {
+            return metadata.fence.as_ref().is_none_or(|fence| !fence.excluded.contains(&node.0));
+        }
+        if let Some(fence) = envelope.fence.take_if(|fence| Some(fence) != metadata.fence.as_mut())
+        {
+            let change = self.recovery.adopt_fence(fence, &mut self.consensus);
+            self.handle_raft_change(change);
+        }
+        true
+    }
+
+    /// Repeats whatever the previous connection to `node` may have lost.
+    fn handle_reconnection(&mut self, node: NodeId) {
+        self.send_message(node, PeerMessage::Hashes(self.agreement.build_complete_report()));
+        if let Some(leadership) = &mut self.leadership {
+            leadership.forget_admission(node);
+            self.consensus.report_lost_messages(node);
+        }
+        if self.get_leader() == Some(node) {
+            self.requests.repeat_attempts();
+        }
+        self.send_polls();
+    }
+
+    fn remove_connection(&mut self, connection: ConnectionId) {
+        self.peers.remove_connection(connection);
+        if let Some(relay) = self.relays.remove_connection(connection) {
+            self.announcer.events.push_back(Event::RelayLost { relay });
+        }
+    }
+
+    fn tick_connections(&mut self) {
+        let store = self.consensus.get_store();
+        self.addresses.update_peers(store, &mut self.peers);
+        for node in Vec::from_iter(self.peers.iter_nodes().filter(|node| store.is_removed(*node))) {
+            self.peers.remove_peer(node);
+        }
+        let removed = self.relays.iter_connections().filter(|(_, relay)| store.is_removed(*relay));
+        for (connection, _) in Vec::from_iter(removed) {
+            self.remove_connection(connection);
+            self.relays.report_removal(self.now, connection, self.get_state().snapshot.revision);
+        }
+        self.peers.connect_silent_peers(self.now);
+        self.addresses.connect_relays(self.now, &mut self.consensus, &mut self.relays);
+        self.relays.replenish_budget();
+        self.relays.close_removed_connections(self.now);
+        if self.announcer.poll_heartbeat(self.now) {
+            self.peers.broadcast_heartbeat(self.now, self.build_heartbeat());
+        }
+    }
+
+    fn send_polls(&mut self) {
+        let change = self.recovery.send_polls(self.now, &mut self.consensus, &mut self.peers);
+        self.handle_raft_change(change);
+    }
+
+    pub(super) fn discard_log(&mut self) {
+        let change = self.recovery.discard_log(&mut self.consensus);
+        self.handle_raft_change(change);
+    }
+
+    fn handle_raft_change(&mut self, change: RaftChange) {
+        if change == RaftChange::Restarted {
+            self.cancel_state_work();
+            self.update_leadership();
+            self.peers.broadcast_heartbeat(self.now, self.build_heartbeat());
+        }
+    }
+
+    /// Drops what was derived from a state or a Raft node that has been replaced.
+    fn cancel_state_work(&mut self) {
+        self.application.reset();
+        self.agreement.clear_local_hashes();
+        self.jobs.cancel_all();
+        self.relays.deltas = DeltaLog::default();
+    }
+
+    /// A node whose routes differ from a majority's recovers, even the leader.
+    fn compare_hashes(&mut self) {
+        self.agreement.set_voting(!self.is_recovering());
+        let voters = &self.consensus.get_store().voters;
+        if self.agreement.compare_hashes(self.now, voters) == Comparison::Outvoted {
+            tracing::error!("this node's routes differ from a majority's at the same revision");
+            self.recovery.has_found_damage = true;
+            self.discard_log();
+        }
+        if let Some(report) = self.agreement.poll_report() {
+            for node in Vec::from_iter(self.peers.iter_nodes()) {
+                self.send_message(node, PeerMessage::Hashes(report.clone()));
+            }
+        }
+        if let Some(operation) = self.agreement.poll_write(self.now) {
+            self.consensus.queue_write(operation);
+        }
+    }
+
+    fn process_raft_output(&mut self) {
+        self.update_leadership();
+        let output = self.consensus.take_output(&mut self.peers);
+        if output.has_replaced_state {
+            self.requests.repeat_attempts();
+            self.cancel_state_work();
+        }
+        for (node, message) in output.checkpoint_messages {
+            self.send_checkpoint(node, move |checkpoint| {
+                PeerMessage::Raft(RaftMessage { checkpoint: Some(checkpoint), ..message })
+            });
+        }
+        self.application.queue_entries(output.committed_entries);
+        output.reads.into_iter().for_each(|read| self.finish_round(read));
+    }
+
+    pub(super) fn finish_job(&mut self, result: JobResult) {
+        match self.jobs.accept_result(result) {
+            Some(JobOutput::Hashed(hashed)) => {
+                self.agreement.add_candidate(*hashed.clone(), vec![RevisionHash::new(&hashed)]);
+                self.application.finish_application(*hashed, Default::default());
+            }
+            Some(JobOutput::Applied(batch)) => self.finish_batch(*batch),
+            Some(JobOutput::Compacted(checkpoint)) => {
+                self.consensus.get_store_mut().compact_log(checkpoint);
+                self.application.finish_compaction(self.now);
+            }
+            Some(JobOutput::Encoded(connection, message)) => {
+                self.peers.send_envelope(connection, self.consensus.build_envelope(message))
+            }
+            Some(JobOutput::Checked(update)) => {
+                if let Some(leadership) = &mut self.leadership {
+                    leadership.verification.adopt_update(*update, &mut self.consensus);
+                }
+            }
+            None => {}
+        }
+    }
+
+    fn finish_batch(&mut self, batch: AppliedBatch) {
+        if !batch.hashes.is_empty() {
+            self.agreement.add_candidate(batch.hashed.clone(), batch.hashes);
+        }
+        self.application.finish_application(batch.hashed, batch.remaining);
+        let store = self.consensus.get_store_mut();
+        (store.state, store.applied) = (batch.state, batch.position);
+        match batch.node_command {
+            Some(LogCommand::Admit(nonce)) => self.send_admission(nonce, batch.position.index),
+            Some(LogCommand::AddVoter(node)) => {
+                self.consensus.apply_voter_change(NodeId(node), true)
+            }
+            Some(LogCommand::RemoveVoter(node)) => {
+                self.consensus.apply_voter_change(NodeId(node), false)
+            }
+            Some(LogCommand::Verify(epoch)) => {
+                store.verified_epoch = store.verified_epoch.max(epoch)
+            }
+            _ => {}
+        }
+        self.consensus.report_applied();
+        for delta in batch.deltas {
+            match delta {
+                Some(delta) => self.relays.deltas.push(delta),
+                None => self.relays.deltas = DeltaLog::default(),
+            }
+        }
+        let committed = CommittedState::new(self.consensus.get_store(), &self.agreement);
+        batch.keys.iter().for_each(|key| self.requests.finish_key(key, committed));
+    }
+
+    fn advance_requests(&mut self) {
+        let (local, term) = (self.consensus.get_node(), self.consensus.get_term());
+        self.requests.set_leader(self.get_leader().zip(Some(term)));
+        let leader = self.get_leader().filter(|_| self.find_refusal().is_none());
+        let committed = CommittedState::new(self.consensus.get_store(), &self.agreement);
+        self.requests.finish_waiting_requests(committed);
+        let Some(leader) = leader else { return };
+        let is_connected = leader == local || self.peers.get_connection(leader).is_some();
+        for forward in self.requests.start_attempts(is_connected.then_some(term), committed) {
+            if leader == local {
+                self.handle_forward(local, forward);
+            } else {
+                self.send_message(leader, PeerMessage::Forward(forward));
+            }
+        }
+    }
+
+    /// Refuses the unproposed requests of a leadership that has ended.
+    fn update_leadership(&mut self) {
+        let term = self.is_leader().then_some(self.consensus.get_term());
+        if term != self.leadership.as_ref().map(Leadership::get_term)
+            && let Some(ended) = std::mem::replace(&mut self.leadership, term.map(Leadership::new))
+        {
+            self.refuse_batch(ended.into_unproposed_requests());
+        }
+    }
+
+    fn can_serve_as_leader(&self) -> bool {
+        self.consensus.can_propose() && !self.consensus.get_store().is_unverified()
+    }
+
+    fn handle_forward(&mut self, origin: NodeId, forward: Forward) {
+        match &mut self.leadership {
+            Some(leadership) if leadership.get_term() == forward.term => {
+                leadership.queue_request(origin, forward)
+            }
+            _ => self.refuse_batch(vec![(origin, forward)]),
+        }
+    }
+
+    fn finish_round(&mut self, read: ReadState) {
+        let Some(leadership) = &mut self.leadership else { return };
+        let batch = leadership.finish_round(&read);
+        if !self.can_serve_as_leader() {
+            return self.refuse_batch(batch);
+        }
+        let (mut commands, availability) = (Vec::new(), self.get_membership().get_availability());
+        for (origin, Forward { id, request, .. }) in batch {
+            match request {
+                Some(mut request) => {
+                    request.availability = Some(availability.clone());
+                    commands.push(LogCommand::Request(request));
+                }
+                None => self
+                    .send_reply(origin, ForwardReply { id, refusal: None, read_index: read.index }),
+            }
+        }
+        self.consensus.propose_commands(commands);
+    }
+
+    fn tick_leadership(&mut self) {
+        self.update_leadership();
+        if !self.consensus.can_propose() {
+            return;
+        }
+        let (change, consensus) = (self.get_membership().find_next_change(), &mut self.consensus);
+        match change {
+            Some(MembershipChange::AddVoter(node)) => consensus.propose_voter_change(node, true),
+            Some(MembershipChange::RemoveVoter(node)) => {
+                consensus.propose_voter_change(node, false)
+            }
+            Some(MembershipChange::TransferLeadership(nodes)) => {
+                consensus.transfer_leadership(nodes)
+            }
+            None => {}
+        }
+        if let Some(leadership) = &mut self.leadership {
+            leadership.verification.handle_tick(self.now, consensus, &mut self.relays);
+        }
+    }
+
+    fn refuse_batch(&mut self, batch: Batch) {
+        for (origin, forward) in batch {
+            let refusal = Some(Refusal::NoMajority.into());
+            self.send_reply(origin, ForwardReply { id: forward.id, refusal, read_index: 0 });
+        }
+    }
+
+    fn send_reply(&mut self, origin: NodeId, reply: ForwardReply) {
+        if origin == self.consensus.get_node() {
+            self.requests.handle_reply(reply);
+        } else {
+            self.send_message(origin, PeerMessage::ForwardReply(reply));
+        }
+    }
+
+    fn send_message(&mut self, node: NodeId, message: PeerMessage) {
+        self.consensus.send_message(&mut self.peers, node, message);
+    }
+
+    /// Called when the entry with `nonce`, at `index`, applies.
+    fn send_admission(&mut self, nonce: u64, index: u64) {
+        let node =
+            self.leadership.as_ref().and_then(|leadership| leadership.find_admitted_node(index));
+        if let Some(node) = node {
+            let term = self.consensus.get_term();
+            self.consensus.reset_progress(node, index + 1);
+            self.send_checkpoint(node, move |checkpoint| {
+                PeerMessage::Admission(Admission { nonce, term, checkpoint })
+            });
+        }
+    }
+
+    /// Sends the present state on the present connection, once a job has encoded it.
+    fn send_checkpoint(
+        &mut self,
+        node: NodeId,
+        build_message: impl FnOnce(Bytes) -> PeerMessage + Send + 'static,
+    ) {
+        let Some(connection) = self.peers.get_connection(node) else { return };
+        let source = self.consensus.get_store().capture_checkpoint();
+        self.jobs.start_job(move || {
+            JobOutput::Encoded(connection, build_message(source.encode_for_peer()))
+        });
+    }
+
+    fn build_heartbeat(&self) -> PeerEnvelope {
+        self.consensus.build_envelope(PeerMessage::Heartbeat(Heartbeat {
+            requests_per_s: self.requests.rate_per_s,
+            admission_nonce: self.recovery.get_admission_nonce(),
+            is_recovering: self.is_recovering(),
+            leader_term: self.get_leader().map(|_| self.consensus.get_term()),
+            revision: self.get_state().snapshot.revision.into(),
+            disk_health: self.get_disk_health().into(),
+            is_receiver_silent: false,
+            wall_clock_ms: self.announcer.wall_clock_ms,
+        }))
+    }
+
+    /// A node that is not a voter gets no entries, so its state would grow old.
+    fn is_serving_relays(&self) -> bool {
+        let store = self.consensus.get_store();
+        !self.is_recovering()
+            && !self.agreement.is_disputed()
+            && !store.is_unverified()
+            && store.voters.contains(&self.consensus.get_node())
+    }
+
+    fn build_relay_status(&self) -> ControlStatus {
+        let snapshot = &self.get_state().snapshot;
+        ControlStatus {
+            revision: snapshot.revision.into(),
+            hash_prefix: snapshot.hash.get_prefix(),
+            is_current: self.is_serving_relays(),
+            has_majority: self.is_ready(),
+        }
+    }
+
+    fn announce_changes(&mut self) {
+        let (consensus, is_serving) = (&self.consensus, self.is_serving_relays());
+        self.announcer.announce_leader(
+            consensus.get_node(),
+            consensus.get_leader(),
+            consensus.get_term(),
+        );
+        // The lineage that a forced recovery has replaced may differ from what relays hold.
+        let lineage = self.get_state().snapshot.revision.lineage;
+        let signed =
+            self.agreement.get_signed().filter(|signed| signed.revision.lineage == lineage);
+        if let Some(snapshot) = signed.filter(|_| is_serving) {
+            self.relays.distribute_snapshot(snapshot);
+            self.relays
+                .distribute_rejections(&consensus.get_store().state.results.rejection_digests);
+            self.announcer.announce_snapshot(snapshot);
+        }
+        if self.announcer.poll_relay_status(self.now, is_serving) {
+            self.relays.broadcast_message(ControlToRelay::Status(self.build_relay_status()));
+        }
+    }
+}

@@ -1,0 +1,39 @@
+//! The changes to nodes that a cluster can survive.
+
+use quayvox_routing::{Role, Topology};
+
+use super::validation::reject_as_invalid;
+use crate::{Availability, Rejection};
+
+/// `availability` is `None` in entries of earlier formats, which replay without the later rules.
+pub(super) fn check_nodes(
+    before: &Topology,
+    after: &Topology,
+    availability: Option<&Availability>,
+) -> Result<(), Rejection> {
+    if before.revision == after.revision {
+        return Ok(());
+    }
+    let (retained, removed): (Vec<_>, Vec<_>) =
+        before.iter_nodes(Role::Control).partition(|node| after.nodes.contains_key(&node.id));
+    if retained.is_empty() {
+        let message = "the change removes every control node; add and start another first";
+        return Err(reject_as_invalid(message));
+    }
+    let Some(Availability { available_nodes, unavailable_voters }) = availability else {
+        return Ok(());
+    };
+    after.check_new_addresses(before).map_err(reject_as_invalid)?;
+    let available_count =
+        retained.iter().filter(|node| available_nodes.contains(&node.id.0)).count();
+    let unavailable = retained.iter().filter(|node| unavailable_voters.contains(&node.id.0));
+    if removed.is_empty() || available_count > unavailable.count() {
+        return Ok(());
+    }
+    let missing = retained.iter().filter(|node| !available_nodes.contains(&node.id.0));
+    Err(reject_as_invalid(format!(
+        "without {:?}, the control nodes would have no majority; first start, remove or replace {}",
+        removed[0].name,
+        Vec::from_iter(missing.map(|node| &*node.name)).join(", ")
+    )))
+}

@@ -1,0 +1,56 @@
+//! Forced recoveries by a minority of the voters.
+
+use quayvox_routing::{NodeId, Role};
+
+use super::cluster::{Cluster, build_add_node, build_request};
+use crate::Outcome;
+
+#[test]
+fn minority_rebuilds_the_group_and_the_lost_voters_return_to_no_effect() {
+    for (count, survivors) in [(3, &[1][..]), (3, &[2]), (3, &[3]), (2, &[1]), (5, &[2, 4])] {
+        for is_rebooted in [false, true] {
+            let mut cluster = Cluster::start(count, 1);
+            let lost = Vec::from_iter((1..=count).filter(|node| !survivors.contains(node)));
+            let survivor = survivors[0];
+            cluster.add_user(survivor, "anna");
+            lost.iter().for_each(|node| cluster.crash_node(*node));
+            survivors.iter().filter(|_| is_rebooted).for_each(|node| cluster.reboot_node(*node));
+            cluster.advance_ms(20_000);
+            assert!(!cluster.get_node(survivor).is_ready());
+            cluster.force_recovery();
+            cluster.wait_until_converged();
+            survivors.iter().for_each(|node| cluster.reboot_node(*node));
+            cluster.wait_until_converged();
+
+            let old_topology = cluster.topology.clone();
+            cluster.commit_operation(survivor, build_add_node(count + 1, Role::Control));
+            cluster.topology = cluster.get_node(survivor).get_state().snapshot.topology.clone();
+            cluster.start_node(count + 1);
+            let expected = Vec::from_iter(survivors.iter().copied().chain([count + 1]).map(NodeId));
+            cluster
+                .wait_until(|cluster| cluster.get_node(survivor).get_status().voters == expected);
+            assert!(cluster.topology.nodes.keys().eq(&expected));
+
+            cluster.topology = old_topology;
+            for _ in 0..2 {
+                lost.iter().for_each(|node| cluster.start_node(*node));
+                for node in &lost {
+                    let outcome = cluster.execute_request(*node, build_request("refused"));
+                    assert!(matches!(outcome, Outcome::Refused(_)), "{outcome:?}");
+                    assert!(cluster.get_node(*node).get_status().is_expelled);
+                }
+            }
+            cluster.add_user(survivor, "bo");
+            assert!(cluster.has_user(count + 1, "anna"));
+        }
+    }
+}
+
+#[test]
+fn node_that_has_just_started_expels_no_voter() {
+    let mut cluster = Cluster::start(3, 1);
+    (1..=3).for_each(|node| cluster.reboot_node(node));
+    cluster.force_recovery();
+    cluster.wait_until_converged();
+    assert_eq!(cluster.get_node(1).get_status().voters.len(), 3);
+}

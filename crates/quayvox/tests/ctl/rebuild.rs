@@ -1,0 +1,102 @@
+//! Rebuilding the control group after its hosts are lost.
+
+use std::fs;
+use std::net::{Ipv4Addr, SocketAddr};
+
+use quayvox_cluster::ports::{DEFAULT_PORT_RANGE, PortAllocator};
+use quayvox_routing::Role;
+
+use crate::fixture::*;
+use crate::operations::start_new_node;
+
+/// Returns once every node has applied the change.
+fn add_user(cluster: &DevCluster, name: &str) {
+    let version = &cluster.run_line(&format!("user add {name}"))["version"];
+    cluster.wait_for_result("status", |status| {
+        let mut nodes = status["nodes"].as_array().unwrap().iter();
+        nodes.all(|node| node["applied_version"] == *version && node["version_lag"] == 0)
+    });
+}
+
+/// Restores `port.backup` on the stopped nodes `names`, and starts them at new addresses.
+fn restore_at_new_addresses(cluster: &mut DevCluster, names: &[String]) -> Vec<SocketAddr> {
+    let mut ports = PortAllocator::new(Ipv4Addr::LOCALHOST.into(), DEFAULT_PORT_RANGE);
+    let addresses = Vec::from_iter(names.iter().map(|_| ports.allocate_address().unwrap()));
+    for (name, address) in names.iter().zip(&addresses) {
+        let node = cluster.file.nodes.iter_mut().find(|node| node.name == *name).unwrap();
+        node.api_address = Some(*address);
+        fs::remove_dir_all(&node.data_dir).unwrap();
+        let mut command = create_command(&[]);
+        command.args(&node.command[1..]).arg("--restore-disk").arg(cluster.get_path("port.backup"));
+        for (name, address) in names.iter().zip(&addresses) {
+            command.arg(format!("--new-address={name}={address}"));
+        }
+        expect_success(command.output().unwrap());
+        cluster.restart_node(name);
+    }
+    fs::write(cluster.get_cluster_path(), serde_json::to_vec(&cluster.file).unwrap()).unwrap();
+    addresses
+}
+
+#[test]
+fn one_survivor_rebuilds_the_group_and_the_lost_nodes_return_to_no_effect() {
+    let mut cluster = DevCluster::start(&[]);
+    add_user(&cluster, "Anna");
+    let names = cluster.kill_majority();
+    cluster.expect_failure("recover", 1, "--confirm");
+    cluster.run_line("recover --confirm");
+    let _added = start_new_node(&cluster, "add control-3 --role control --site site-0", "control");
+    add_user(&cluster, "Bo");
+
+    for name in &names[1..] {
+        cluster.restart_node(name);
+    }
+    cluster.wait_for_result("recover", |statuses| {
+        let messages = (0..3).filter_map(|index| statuses[index]["status"]["message"].as_str());
+        messages.filter(|message| message.contains("rebuilt without")).count() == 2
+    });
+    add_user(&cluster, "Carl");
+    assert_eq!(collect_field(&cluster.run_line("user list"), "name"), ["Anna", "Bo", "Carl"]);
+}
+
+#[test]
+fn backup_rebuilds_the_group_at_new_addresses() {
+    for restored_count in [3, 1] {
+        let mut cluster = DevCluster::start(&[]);
+        cluster.run_lines(&["user add Anna", "backup --output port.backup"]);
+        add_user(&cluster, "Bo");
+        let names = cluster.list_node_names(Role::Control);
+        names.iter().for_each(|name| cluster.kill_node(name));
+        let addresses = restore_at_new_addresses(&mut cluster, &names[..restored_count]);
+        if restored_count == 1 {
+            cluster.wait_for_result("recover", |_| true);
+            cluster.run_line("recover --confirm");
+        }
+        add_user(&cluster, "Carl");
+        let listed = collect_field(&cluster.run_line("status")["nodes"], "address");
+        assert_eq!(listed[..restored_count], Vec::from_iter(addresses.iter().map(SocketAddr::to_string)));
+
+        for name in [&names[..restored_count], &cluster.list_node_names(Role::Relay)].concat() {
+            cluster.kill_node(&name);
+            cluster.restart_node(&name);
+        }
+        add_user(&cluster, "Dora");
+        let users = collect_field(&cluster.run_line("user list"), "name");
+        assert_eq!(users, ["Anna", "Bo", "Carl", "Dora"]);
+    }
+}
+
+#[test]
+fn rebuild_is_refused_while_a_relay_hears_an_excluded_node() {
+    let mut cluster = DevCluster::start(&[]);
+    cluster.run_line("backup --output port.backup");
+    let names = cluster.list_node_names(Role::Control);
+    names[..2].iter().for_each(|name| cluster.kill_node(name));
+    // `control-2` dials the old address, so the two nodes reach only the relays.
+    restore_at_new_addresses(&mut cluster, &names[..1]);
+    cluster.wait_for_result("recover", |statuses| {
+        let messages = (0..2).filter_map(|index| statuses[index]["status"]["message"].as_str());
+        messages.filter(|message| message.contains("relays still hear")).count() == 2
+    });
+    cluster.expect_failure("recover --confirm --timeout-ms 6000", 5, "relays still hear control-2");
+}

@@ -15,8 +15,8 @@ use crate::time::{HarnessTime, Interval};
 
 /// A cause can lead to an alarm until this long after its end.
 const DETECTION_TIME: Duration = Duration::from_secs(3);
-/// A shorter outage that is over by the time of an alarm does not justify it.
-const MIN_OUTAGE: Duration = Duration::from_millis(800);
+/// A shorter roam that is over by the time of an alarm does not justify it.
+const MIN_ROAM_DURATION: Duration = Duration::from_millis(800);
 const MIN_LOST_FRAME_COUNT: usize = 35;
 /// A planned departure may alarm if the channel carried speech this recently.
 const IN_USE_DURATION: Duration = Duration::from_secs(10);
@@ -73,10 +73,9 @@ fn is_partitioned(index: &HistoryIndex, ends: &[&IndexedHeadset], time: HarnessT
 
 /// The failure of one relay is no cause, unless it leaves the site with none or with one more failed.
 fn is_disconnected(index: &HistoryIndex, headset: &IndexedHeadset, time: HarnessTime) -> bool {
-    let is_cause = |outage: Interval| {
-        outage.contains(time)
-            || outage.end - outage.start >= MIN_OUTAGE
-                && outage.extend_end(DETECTION_TIME).contains(time)
+    let is_recent = |outage: Interval| outage.extend_end(DETECTION_TIME).contains(time);
+    let is_cause = |roam: &Interval| {
+        roam.contains(time) || roam.end - roam.start >= MIN_ROAM_DURATION && is_recent(*roam)
     };
     let mut failed_relay_count = 0;
     for fault in iter_recent_faults(index, time) {
@@ -91,10 +90,11 @@ fn is_disconnected(index: &HistoryIndex, headset: &IndexedHeadset, time: Harness
             _ => {}
         }
     }
-    let outages = headset.record.power_offs.iter().chain(&headset.record.roams).copied();
+    let outages = headset.record.power_offs.iter().copied();
     let failures = headset.record.device_failures.iter().map(|failure| failure.interval);
     failed_relay_count >= index.history.scenario.cluster.relays_per_site.min(2)
-        || outages.chain(failures).any(is_cause)
+        || outages.chain(failures).any(is_recent)
+        || headset.record.roams.iter().any(is_cause)
 }
 
 /// Returns whether a change has just cut a burst of `user`, or taken away the last other speaker of

@@ -19,26 +19,30 @@ pub const FIXED_SPEECH_DELAY: Duration = Duration::from_millis(40);
 
 const MAX_ECHO_COUNT: usize = MAX_SUPERVISED_HEADSETS - 1;
 const ECHO_SIZE: usize = 6;
-const ECHO_WITHDRAWN_FLAG: u16 = 0x8000;
+const TIMESTAMP_MASK: u16 = 0x7fff;
+const MISSING_ECHO: u16 = 0x8000;
+const WITHDRAWN_ECHO: u16 = 0x8001;
 /// The size of the frame record of 20 ms of speech.
 const SPEECH_RECORD_SIZE: usize = 160;
 
-/// The newest timestamp that a record's sender holds of the headset with `stream`.
+/// What a record's sender has received from one other headset.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Echo {
-    pub stream: StreamId,
-    /// Only the low 15 bits are sent.
-    pub timestamp_millis: u16,
-    /// The sender does not hear that headset.
-    pub is_withdrawn: bool,
+pub enum Echo {
+    /// Its record with this timestamp, and its speech until then. Only the low 15 bits are sent.
+    Timestamp(u16),
+    /// No recent record.
+    Missing,
+    /// Its records, but too little of its speech.
+    Withdrawn,
 }
 
 impl Echo {
     /// Returns the latest time, at or before `now`, that matches the echoed timestamp.
-    pub fn resolve_time(self, now: LocalTime) -> LocalTime {
+    pub fn resolve_time(self, now: LocalTime) -> Option<LocalTime> {
+        let Self::Timestamp(timestamp_millis) = self else { return None };
         let now_millis = SupervisionRecord::convert_to_timestamp(now) as u16;
-        let age_millis = now_millis.wrapping_sub(self.timestamp_millis) & !ECHO_WITHDRAWN_FLAG;
-        now - Duration::from_millis(age_millis.into())
+        let age_millis = now_millis.wrapping_sub(timestamp_millis) & TIMESTAMP_MASK;
+        Some(now - Duration::from_millis(age_millis.into()))
     }
 }
 
@@ -53,11 +57,10 @@ impl EchoList {
     pub fn find_echo(&self, stream: StreamId) -> Option<Echo> {
         let [.., high, low] =
             *self.as_slice().iter().find(|entry| entry.starts_with(&stream.0.to_be_bytes()))?;
-        let bits = u16::from_be_bytes([high, low]);
-        Some(Echo {
-            stream,
-            timestamp_millis: bits & !ECHO_WITHDRAWN_FLAG,
-            is_withdrawn: bits & ECHO_WITHDRAWN_FLAG != 0,
+        Some(match u16::from_be_bytes([high, low]) {
+            bits @ ..=TIMESTAMP_MASK => Echo::Timestamp(bits),
+            MISSING_ECHO => Echo::Missing,
+            _ => Echo::Withdrawn,
         })
     }
 
@@ -76,14 +79,17 @@ impl EchoList {
 }
 
 /// Keeps the first 31 echoes.
-impl FromIterator<Echo> for EchoList {
-    fn from_iter<I: IntoIterator<Item = Echo>>(echoes: I) -> Self {
-        Self::from_entries(echoes.into_iter().map(|echo| {
-            let flag = if echo.is_withdrawn { ECHO_WITHDRAWN_FLAG } else { 0 };
+impl FromIterator<(StreamId, Echo)> for EchoList {
+    fn from_iter<I: IntoIterator<Item = (StreamId, Echo)>>(echoes: I) -> Self {
+        Self::from_entries(echoes.into_iter().map(|(stream, echo)| {
             let mut entry = [0; ECHO_SIZE];
             let mut output = &mut entry[..];
-            output.put_u32(echo.stream.0);
-            output.put_u16(echo.timestamp_millis & !ECHO_WITHDRAWN_FLAG | flag);
+            output.put_u32(stream.0);
+            output.put_u16(match echo {
+                Echo::Timestamp(millis) => millis & TIMESTAMP_MASK,
+                Echo::Missing => MISSING_ECHO,
+                Echo::Withdrawn => WITHDRAWN_ECHO,
+            });
             entry
         }))
     }

@@ -125,7 +125,8 @@ impl SupervisionTable {
                 && get_headset_key(&reply) != get_headset_key(request)
                 && replies.len() < MAX_REPLY_COUNT
             {
-                reply.echoes = reply.echoes.find_echo(request.stream).into_iter().collect();
+                let echo = reply.echoes.find_echo(request.stream);
+                reply.echoes = echo.map(|echo| (request.stream, echo)).into_iter().collect();
                 replies.push(reply);
             }
         }

@@ -7,6 +7,8 @@ use quayvox_protocol::time::LocalTime;
 
 /// Of a window of 64 frames.
 const MISSED_FRAME_LIMIT: u32 = 40;
+/// A record is confirmed by any of this many frames before it.
+const CONFIRMING_FRAME_COUNT: u32 = 8;
 /// Long enough for the talker to receive the withdrawal over a poor link.
 const WITHDRAWAL_DURATION: Duration = Duration::from_secs(2);
 
@@ -46,6 +48,8 @@ pub(super) struct FrameWindow {
     played: SequenceSet,
     /// The previous record's `last_sequence`. Frames before the first record do not count.
     reported_sequence: Option<u32>,
+    /// The previous record reported frames that the one before it did not.
+    has_new_frames: bool,
     withdrawn_until: Option<LocalTime>,
 }
 
@@ -68,11 +72,18 @@ impl FrameWindow {
         }
         let previous = self.reported_sequence.replace(last_sequence).unwrap_or(last_sequence);
         let new_count = last_sequence.wrapping_sub(previous).min(u64::BITS);
+        self.has_new_frames = new_count > 0;
         self.sent.insert_mask(last_sequence, sent_mask & !u64::MAX.unbounded_shl(new_count));
         let missed = self.sent.get_mask(last_sequence) & !self.played.get_mask(last_sequence);
         if (0..new_count).any(|end| ((missed >> end) as u64).count_ones() >= MISSED_FRAME_LIMIT) {
             self.withdrawn_until = Some(now + WITHDRAWAL_DURATION);
         }
+    }
+
+    /// Returns whether the newest record was sent in silence, or just after speech that was played.
+    pub fn is_record_confirmed(&self) -> bool {
+        let played = self.played.get_mask(self.reported_sequence.unwrap_or_default());
+        !self.has_new_frames || played.trailing_zeros() < CONFIRMING_FRAME_COUNT
     }
 
     pub fn is_missing_speech(&self) -> bool {

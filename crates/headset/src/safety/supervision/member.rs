@@ -10,7 +10,7 @@ use quayvox_routing::UserId;
 
 use super::frame_window::FrameWindow;
 
-/// An older timestamp is echoed as withdrawn, long before its 15 bits wrap.
+/// An older timestamp is echoed as missing, long before its 15 bits wrap.
 const MAX_ECHOED_AGE: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -30,7 +30,11 @@ pub(super) struct Member {
     pub alarm: AlarmState,
     /// The timestamp of the newest record, and when it arrived.
     newest_record: Option<(u32, LocalTime)>,
-    has_withdrawn: bool,
+    /// Like `newest_record`, for the newest record whose speech was played too.
+    echoed_record: Option<(u32, LocalTime)>,
+    /// The newest record's echo of this headset.
+    echo: Option<Echo>,
+    has_device_fault: bool,
     frames: FrameWindow,
     /// The latest burst is not known to have ended by the user's choice.
     pub is_burst_open: bool,
@@ -47,7 +51,9 @@ impl Member {
             confirmed_at: now,
             alarm: AlarmState::Inactive,
             newest_record: None,
-            has_withdrawn: false,
+            echoed_record: None,
+            echo: None,
+            has_device_fault: false,
             frames: FrameWindow::default(),
             is_burst_open: false,
             audible_at: LocalTime::default(),
@@ -80,11 +86,8 @@ impl Member {
         if self.role == MemberRole::Departed {
             self.confirmed_at = now;
         }
-        let echo = record.echoes.find_echo(own_stream);
-        if let Some(echo) = echo.filter(|echo| !echo.is_withdrawn) {
-            self.confirmed_at = self.confirmed_at.max(echo.resolve_time(now));
-        }
-        self.has_withdrawn = record.has_device_fault || echo.is_some_and(|echo| echo.is_withdrawn);
+        self.echo = record.echoes.find_echo(own_stream);
+        self.has_device_fault = record.has_device_fault;
         (self.stream, self.role) = (Some(record.stream), record.role);
         self.newest_record = Some((record.timestamp_millis, now));
         if !record.is_talking && !self.frames.has_played_after(record) {
@@ -92,6 +95,7 @@ impl Member {
         }
         let was_missing_speech = self.frames.is_missing_speech();
         self.frames.record_sent(now, record.last_sequence, record.sent_mask);
+        self.confirm_record();
         is_new_contact || was_missing_speech != self.frames.is_missing_speech()
     }
 
@@ -103,19 +107,34 @@ impl Member {
             self.role = MemberRole::Speaker;
         }
         self.frames.record_played(stamp.sequence);
+        self.confirm_record();
         self.is_burst_open = !stamp.is_last;
         if stamp.level != SpeechLevel::SILENT {
             self.audible_at = played_at;
         }
     }
 
-    pub fn build_echo(&self, now: LocalTime) -> Option<Echo> {
-        let (timestamp, received_at) = self.newest_record.unwrap_or_default();
-        Some(Echo {
-            stream: self.stream.filter(|_| self.role != MemberRole::Departed)?,
-            timestamp_millis: timestamp as u16,
-            is_withdrawn: now - received_at > MAX_ECHOED_AGE || self.frames.is_missing_speech(),
-        })
+    /// A record that arrives without its speech proves nothing. Both ends then time out, even if
+    /// the withdrawal is lost.
+    fn confirm_record(&mut self) {
+        if let Some((_, received_at)) = self.newest_record
+            && self.frames.is_record_confirmed()
+        {
+            self.echoed_record = self.newest_record;
+            let echoed_at = self.echo.and_then(|echo| echo.resolve_time(received_at));
+            self.confirmed_at = self.confirmed_at.max(echoed_at.unwrap_or_default());
+        }
+    }
+
+    pub fn build_echo(&self, now: LocalTime) -> Option<(StreamId, Echo)> {
+        let echo = match self.echoed_record {
+            _ if self.frames.is_missing_speech() => Echo::Withdrawn,
+            Some((timestamp, time)) if now - time < MAX_ECHOED_AGE => {
+                Echo::Timestamp(timestamp as u16)
+            }
+            _ => Echo::Missing,
+        };
+        Some((self.stream.filter(|_| self.role != MemberRole::Departed)?, echo))
     }
 
     pub fn has_recent_record(&self, now: LocalTime) -> bool {
@@ -133,7 +152,8 @@ impl Member {
     /// Returns whether speech is not known to pass in both directions.
     pub fn has_failed(&self, now: LocalTime) -> bool {
         now >= self.confirmed_at + ECHO_TIMEOUT
-            || self.has_withdrawn
+            || self.has_device_fault
+            || self.echo == Some(Echo::Withdrawn)
             || self.frames.is_missing_speech()
     }
 }

@@ -7,10 +7,12 @@
 mod clock;
 mod coordinator;
 mod demo;
+mod disk;
 mod expected_load;
 mod headsets;
 mod network;
 mod provisioning;
+mod record;
 mod remote;
 mod servers;
 mod threads;

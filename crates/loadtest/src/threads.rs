@@ -3,7 +3,7 @@
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::thread::JoinHandle;
 
-use crate::worker::WorkerRecord;
+use crate::record::WorkerRecord;
 
 pub fn count_cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)

@@ -18,10 +18,11 @@ use quayvox_routing::Role;
 use super::placement::Placement;
 use super::usage_report::compute_sample_interval;
 use super::workers::WorkerGroup;
+use crate::disk::DirectoryImage;
 use crate::expected_load::compute_site_loads;
 use crate::network::{NodeAddresses, TUNNEL_ADDRESS_COUNT, TunnelLayout};
 use crate::provisioning::adopt_topology;
-use crate::servers::{DirectoryImage, REVISION_LOG, ServerSpec};
+use crate::servers::{REVISION_LOG, ServerSpec};
 use crate::worker::{Request, Response};
 
 const START_TIMEOUT: Duration = Duration::from_secs(120);

@@ -11,7 +11,8 @@ use tokio::task::JoinSet;
 use super::api_clients::ApiClients;
 use super::workers::WorkerGroup;
 use crate::clock::HarnessClock;
-use crate::worker::{Request, RunEvent};
+use crate::network::RunEvent;
+use crate::worker::Request;
 
 pub struct Executor {
     pub clock: HarnessClock,

@@ -28,12 +28,14 @@ use self::workers::WorkerGroup;
 use crate::clock::HarnessClock;
 use crate::provisioning::{create_population, enrol_headsets};
 use crate::threads::count_cores;
-use crate::worker::{MachineOptions, Request};
+use crate::worker::{MachineLoad, MachineOptions, Request};
 
 /// The longest time without one more connected headset.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(60);
 /// Lets control nodes that restarted at the end of the run elect a leader.
 const FINAL_READ_TIMEOUT: Duration = Duration::from_secs(10);
+/// The least `warm_up_s` of a run whose workers must size their threads.
+const BALANCING_WARM_UP_S: f64 = 3.0;
 const MIN_DECODE_PERCENT: f64 = 5.0;
 /// Speech streams whose decoding takes about a tenth of a core.
 const DECODED_STREAMS_PER_CORE: f64 = 25.0;
@@ -95,6 +97,11 @@ pub async fn coordinate_run(
     let agents = options.run.build_agent_configs(scenario, &population, decode_percent)?;
     let headsets = enrol_headsets(&client, &population, agents).await?;
 
+    let min_warm_up_s =
+        if MachineLoad::new(&headsets, 0).needs_balancing() { BALANCING_WARM_UP_S } else { 0.0 };
+    let scenario =
+        &Scenario { warm_up_s: scenario.warm_up_s.max(min_warm_up_s), ..scenario.clone() };
+
     eprintln!("Connecting {} headsets", headsets.len());
     let placement = Placement::new(&population, workers.get_worker_count());
     let mut user_workers = placement.assign_users(&population, &topology);
@@ -120,6 +127,7 @@ pub async fn coordinate_run(
 
     eprintln!("Running for {} s", scenario.duration_s);
     let mut scheduler = ScenarioScheduler::new(scenario, Arc::new(population), clock.get_time());
+    workers.broadcast_request(&Request::StartBalancing);
     let node_ids = topology.nodes.keys().copied().collect();
     let node_workers = placement.node_workers;
     let mut executor =

@@ -7,8 +7,7 @@ use quayvox_harness::{History, Scenario};
 use quayvox_routing::Role;
 use serde_json::{Value, json};
 
-use crate::network::PeerTraffic;
-use crate::servers::{NodeUsage, UsageSample};
+use crate::record::{NodeUsage, PeerTraffic, UsageSample};
 
 const MAX_SAMPLE_COUNT: f64 = 120.0;
 const MIN_SAMPLE_INTERVAL: Duration = Duration::from_secs(10);

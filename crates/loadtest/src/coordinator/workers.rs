@@ -9,8 +9,9 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use super::LoadtestOptions;
 use crate::clock::HarnessClock;
 use crate::headsets::PoolStatus;
+use crate::record::WorkerRecord;
 use crate::remote::WorkerListener;
-use crate::worker::{Request, Response, ResponseSender, WorkerHandle, WorkerRecord};
+use crate::worker::{Request, Response, ResponseSender, WorkerHandle};
 
 enum WorkerLink {
     Local(WorkerHandle),

@@ -13,9 +13,8 @@ use rand::seq::IndexedRandom;
 
 use crate::clock::HarnessClock;
 use crate::headsets::{DeviceCommand, HeadsetPool};
-use crate::network::AddressTable;
+use crate::network::{AddressTable, Environment};
 use crate::provisioning::{adopt_topology, create_population, enrol_headsets};
-use crate::worker::Environment;
 
 const GIVEN_NAMES: [&str; 12] = [
     "Anna", "Søren", "Fatima", "Mikkel", "Åse", "Piotr", "Freja", "Yusuf", "Ida", "Bjørn", "Mei",
@@ -65,7 +64,8 @@ impl DemoCrews {
         revoke_earlier_headsets(client, &snapshot, &agents).await?;
         let specs = enrol_headsets(client, &population, agents).await?;
         let thread_cpus = vec![quayvox_node::process::get_affinity()?];
-        let headsets = HeadsetPool::start(&environment, &snapshot.topology, specs, thread_cpus)?;
+        let mut headsets = HeadsetPool::new(&environment, &snapshot.topology, specs, 1, 1)?;
+        headsets.assign_shards(thread_cpus)?;
         Ok(Self { headsets, user_indexes, next_burst_at: Instant::now() })
     }
 

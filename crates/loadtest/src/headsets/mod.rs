@@ -2,32 +2,39 @@
 
 mod device;
 mod radio;
+mod runner;
 mod shard;
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32};
+use std::sync::mpsc::{Sender, channel};
+use std::sync::{Arc, PoisonError};
+use std::time::Duration;
 
 pub use device::DeviceCommand;
 use quayvox_harness::AgentConfig;
+use quayvox_harness::network::StationSpec;
 use quayvox_node::pki::TlsCredentials;
-use quayvox_node::process::{raise_file_limit, set_affinity};
+use quayvox_node::process::raise_file_limit;
 use quayvox_routing::{HeadsetId, NodeId, SiteId, Topology};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use self::device::Device;
+use self::runner::{Assignment, SharedShard, balance_items, run_shards};
 use self::shard::{Shard, ShardCommand};
 use crate::expected_load::IDLE_HEADSET_WEIGHT;
-use crate::network::Tunnel;
+use crate::network::{Environment, RunEvent, Tunnel};
+use crate::record::WorkerRecord;
 use crate::threads::CommandThread;
-use crate::worker::{Environment, RunEvent, WorkerRecord};
 
 /// A proxy socket, and two port reservations.
 const DESCRIPTORS_PER_NODE: usize = 3;
 /// Descriptors that a process needs besides those of its headsets and nodes.
 const RESERVED_DESCRIPTOR_COUNT: usize = 512;
+/// The headsets that make their first connections at one time.
+const MAX_CONNECTING_PER_THREAD: usize = 48;
 /// A decoded pair costs as much CPU time as this many others.
 const DECODED_PAIR_WEIGHT: f64 = 7.0;
 
@@ -65,24 +72,42 @@ struct DeviceStatus {
     primary_relay: AtomicU32,
 }
 
+struct ShardHandle {
+    shared: Arc<SharedShard>,
+    commands: Sender<ShardCommand>,
+    /// Relative to the other shards: first expected, then measured.
+    weight: f64,
+}
+
+impl ShardHandle {
+    fn send_command(&self, command: ShardCommand) {
+        self.commands.send(command).expect("self.shared holds the receiver");
+    }
+}
+
 pub struct HeadsetPool {
-    threads: Vec<CommandThread<ShardCommand>>,
-    /// From a headset index to the indexes of a thread and of one of its devices.
+    shards: Vec<ShardHandle>,
+    threads: Vec<CommandThread<Assignment>>,
+    /// From a headset index to the indexes of a shard and of one of its devices.
     device_indexes: FxHashMap<usize, (usize, usize)>,
     statuses: Vec<Arc<DeviceStatus>>,
+    /// The threads that have a shard.
+    pub active_thread_count: usize,
 }
 
 impl HeadsetPool {
-    /// Switches each headset on, with one thread for each set of `thread_cpus`.
-    pub fn start(
+    /// The headsets switch on at the first `assign_shards`, at the rate that `thread_count` threads allow.
+    pub fn new(
         environment: &Environment,
         topology: &Arc<Topology>,
         specs: Vec<HeadsetSpec>,
-        thread_cpus: Vec<Vec<usize>>,
+        max_shard_count: usize,
+        thread_count: usize,
     ) -> anyhow::Result<Self> {
         let descriptor_limit = raise_file_limit()?;
         let required = specs.len()
             + DESCRIPTORS_PER_NODE * environment.addresses.nodes.len()
+            + max_shard_count
             + RESERVED_DESCRIPTOR_COUNT;
         anyhow::ensure!(
             required as u64 <= descriptor_limit,
@@ -91,46 +116,69 @@ impl HeadsetPool {
             specs.len()
         );
         let mut pool = Self {
+            shards: Vec::new(),
             threads: Vec::new(),
             device_indexes: FxHashMap::default(),
             statuses: Vec::new(),
+            active_thread_count: 0,
         };
-        let thread_count = thread_cpus.len();
-        let mut device_lists: Vec<Vec<Device>> = (0..thread_count).map(|_| Vec::new()).collect();
-        let has_access_points = environment.conditions.access_points.is_some();
-        let thread_indexes = assign_threads(&specs, thread_count, has_access_points);
-        for (spec, thread_index) in specs.into_iter().zip(thread_indexes) {
-            let (status, devices) =
-                (Arc::<DeviceStatus>::default(), &mut device_lists[thread_index]);
-            pool.device_indexes
-                .insert(spec.agent.station.headset_index, (thread_index, devices.len()));
-            pool.statuses.push(status.clone());
-            devices.push(Device::new(devices.len(), spec, topology.clone(), status));
-        }
-        for (thread_index, (devices, cpus)) in device_lists.into_iter().zip(thread_cpus).enumerate()
-        {
-            let bind_tunnel =
-                |layout| Tunnel::bind(environment, layout, thread_index, thread_count);
+        let shard_specs =
+            divide_headsets(specs, max_shard_count, environment.conditions.access_points.is_some());
+        let shard_count = shard_specs.len();
+        let max_connecting_count =
+            (MAX_CONNECTING_PER_THREAD * thread_count.min(shard_count)).div_ceil(shard_count);
+        for (shard_index, specs) in shard_specs.into_iter().enumerate() {
+            let (weight, mut devices) =
+                (specs.iter().map(HeadsetSpec::compute_weight).sum(), Vec::new());
+            for (index, spec) in specs.into_iter().enumerate() {
+                let status = Arc::<DeviceStatus>::default();
+                pool.device_indexes.insert(spec.agent.station.headset_index, (shard_index, index));
+                pool.statuses.push(status.clone());
+                devices.push(Device::new(index, spec, topology.clone(), status));
+            }
+            let bind_tunnel = |layout| Tunnel::bind(environment, layout, shard_index, shard_count);
             let tunnel = environment.tunnel_layout.clone().map(bind_tunnel).transpose()?;
-            let shard = Shard::new(environment, devices, tunnel)?;
-            let run_loop = move |commands| {
-                set_affinity(&cpus)?;
-                shard.run_loop(&commands)
-            };
-            pool.threads.push(CommandThread::spawn("headsets", run_loop)?);
+            let (commands, receiver) = channel();
+            let shard =
+                Shard::new(environment, devices, tunnel, receiver, max_connecting_count)?.into();
+            pool.shards.push(ShardHandle {
+                shared: SharedShard { shard, busy_ns: 0.into() }.into(),
+                commands,
+                weight,
+            });
         }
         Ok(pool)
     }
 
+    /// Balances the shards over one thread for each set of `thread_cpus`.
+    pub fn assign_shards(&mut self, thread_cpus: Vec<Vec<usize>>) -> anyhow::Result<()> {
+        self.active_thread_count = thread_cpus.len().min(self.shards.len());
+        while self.threads.len() < self.active_thread_count {
+            self.threads.push(CommandThread::spawn("headsets", run_shards)?);
+        }
+        let items = self.shards.iter().map(|shard| (shard.weight, shard.shared.clone())).collect();
+        let mut bins = balance_items(items, self.active_thread_count).into_iter();
+        for (thread, cpus) in self.threads.iter().zip(thread_cpus.into_iter().cycle()) {
+            thread.send_command(Assignment { shards: bins.next().unwrap_or_default(), cpus });
+        }
+        Ok(())
+    }
+
+    /// Makes each shard's busy time since the previous call its weight, and returns their sum.
+    pub fn take_busy_time(&mut self) -> Duration {
+        for shard in &mut self.shards {
+            shard.weight = shard.shared.busy_ns.swap(0, Relaxed).max(1) as f64 / 1e9;
+        }
+        Duration::from_secs_f64(self.shards.iter().map(|shard| shard.weight).sum())
+    }
+
     pub fn send_command(&self, headset_index: usize, command: DeviceCommand) {
-        let (thread_index, index) = self.device_indexes[&headset_index];
-        self.threads[thread_index].send_command(ShardCommand::Device { index, command });
+        let (shard_index, index) = self.device_indexes[&headset_index];
+        self.shards[shard_index].send_command(ShardCommand::Device { index, command });
     }
 
     pub fn send_event(&self, event: &RunEvent) {
-        for thread in &self.threads {
-            thread.send_command(ShardCommand::Event(event.clone()));
-        }
+        self.shards.iter().for_each(|shard| shard.send_command(ShardCommand::Event(event.clone())));
     }
 
     pub fn get_status(&self) -> PoolStatus {
@@ -144,34 +192,37 @@ impl HeadsetPool {
     }
 
     pub fn finish_run(self) -> WorkerRecord {
-        self.threads.into_iter().map(CommandThread::finish_run).sum()
+        // The thread's own record reports a panic.
+        let take_record = |handle: &ShardHandle| {
+            handle.shared.shard.lock().unwrap_or_else(PoisonError::into_inner).take_record()
+        };
+        self.threads
+            .into_iter()
+            .map(CommandThread::finish_run)
+            .chain(self.shards.iter().map(take_record))
+            .sum()
     }
 }
 
-/// Returns each headset's thread index. Headsets, or else whole access points, go to the thread with
-/// the least weight, the heaviest first.
-fn assign_threads(
-    specs: &[HeadsetSpec],
-    thread_count: usize,
+/// Returns shards of equal expected load. The headsets of one access point stay together.
+fn divide_headsets(
+    specs: Vec<HeadsetSpec>,
+    max_shard_count: usize,
     has_access_points: bool,
-) -> Vec<usize> {
-    let mut units = BTreeMap::<_, (f64, Vec<usize>)>::new();
-    for (index, spec) in specs.iter().enumerate() {
-        let station = spec.agent.station;
-        let key = (station.site, if has_access_points { station.access_point } else { index });
-        let (weight, indexes) = units.entry(key).or_default();
+) -> Vec<Vec<HeadsetSpec>> {
+    let mut units = BTreeMap::<_, (f64, Vec<_>)>::new();
+    for spec in specs {
+        let StationSpec { headset_index, site, access_point, .. } = spec.agent.station;
+        let (weight, unit) = units
+            .entry((site, if has_access_points { access_point } else { headset_index }))
+            .or_default();
         *weight += spec.compute_weight();
-        indexes.push(index);
+        unit.push(spec);
     }
-    let mut units = Vec::from_iter(units.into_values());
-    units.sort_by(|(weight, _), (other, _)| other.total_cmp(weight));
-    let (mut thread_indexes, mut weights) = (vec![0; specs.len()], vec![0.0; thread_count]);
-    for (weight, indexes) in units {
-        let lightest = (0..thread_count)
-            .min_by_key(|&index| weights[index] as u64)
-            .expect("thread_count is not zero");
-        weights[lightest] += weight;
-        indexes.into_iter().for_each(|index| thread_indexes[index] = lightest);
-    }
-    thread_indexes
+    // A worker with no headset still needs a shard for its tunnel.
+    let shard_count = max_shard_count.min(units.len()).max(1);
+    balance_items(units.into_values().collect(), shard_count)
+        .iter()
+        .map(|units| units.concat())
+        .collect()
 }

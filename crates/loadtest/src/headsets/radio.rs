@@ -1,4 +1,4 @@
-//! Impairs the Wi-Fi links of one thread's headsets.
+//! Impairs the Wi-Fi links of one shard's headsets.
 //!
 //! An engine sees each relay's advertised address, but its datagrams go straight to the relay's own
 //! socket. So the WAN, partitions and isolations are applied here too, in place of the proxy.
@@ -12,8 +12,7 @@ use quayvox_harness::network::{
 };
 use quayvox_harness::{AgentConfig, HarnessTime, TimerQueue};
 
-use crate::network::{AddressTable, NodeAddresses};
-use crate::worker::Environment;
+use crate::network::{AddressTable, Environment, NodeAddresses};
 
 #[derive(Clone)]
 pub struct Datagram {

@@ -1,7 +1,7 @@
-//! The event loop of one thread's headsets.
+//! The sockets, links and timers of a set of headsets that run on one thread at a time.
 
-use std::sync::mpsc::{Receiver, TryRecvError};
-use std::time::Duration;
+use std::ops::Range;
+use std::sync::mpsc::Receiver;
 
 use quayvox_harness::history::TimerStats;
 use quayvox_harness::scheduler::HeadsetCommand;
@@ -11,14 +11,8 @@ use quayvox_node::udp::bind_client_socket;
 use super::device::{Device, DeviceCommand, Input, MAX_TIMER_LAG};
 use super::radio::{Datagram, Radio};
 use crate::clock::HarnessClock;
-use crate::network::{SocketPoller, Tunnel};
-use crate::worker::{Environment, RunEvent, WorkerRecord};
-
-/// The loop sleeps between polls instead of waking on each datagram, so that a relay on the same
-/// machine does not pay for waking it. See `journal/load-generator.md`.
-const POLL_INTERVAL: Duration = Duration::from_micros(250);
-/// The number of a thread's headsets that make their first connections at one time.
-const MAX_CONNECTING_COUNT: usize = 48;
+use crate::network::{Environment, RunEvent, SocketPoller, Tunnel};
+use crate::record::WorkerRecord;
 
 pub enum ShardCommand {
     Device { index: usize, command: DeviceCommand },
@@ -27,7 +21,12 @@ pub enum ShardCommand {
 
 pub struct Shard {
     clock: HarnessClock,
+    commands: Receiver<ShardCommand>,
     devices: Vec<Device>,
+    unstarted_indexes: Range<usize>,
+    /// The devices that are making their first connections.
+    connecting_indexes: Vec<usize>,
+    max_connecting_count: usize,
     /// Each device's deadline. Scanning this compact copy costs less than keeping it sorted.
     deadlines: Vec<HarnessTime>,
     /// Each input has its device's index.
@@ -44,9 +43,15 @@ impl Shard {
         environment: &Environment,
         devices: Vec<Device>,
         tunnel: Option<Tunnel>,
+        commands: Receiver<ShardCommand>,
+        max_connecting_count: usize,
     ) -> anyhow::Result<Self> {
         Ok(Self {
             clock: environment.clock.clone(),
+            commands,
+            unstarted_indexes: 0..devices.len(),
+            connecting_indexes: Vec::new(),
+            max_connecting_count,
             deadlines: vec![HarnessTime::NEVER; devices.len()],
             inputs: TimerQueue::new(),
             poller: SocketPoller::new(environment.clock.clone())?,
@@ -58,36 +63,33 @@ impl Shard {
         })
     }
 
-    pub fn run_loop(mut self, commands: &Receiver<ShardCommand>) -> anyhow::Result<WorkerRecord> {
-        let mut unstarted_indexes = 0..self.devices.len();
-        let mut connecting_indexes: Vec<usize> = Vec::new();
-        loop {
-            // Read first: each datagram that arrived before `now` is then queued before devices run.
-            let now = self.clock.get_time();
-            match commands.try_recv() {
-                Ok(ShardCommand::Device { index, command }) => {
-                    self.queue_command(now, index, command);
-                }
-                Ok(ShardCommand::Event(event)) => self.handle_event(event),
-                Err(TryRecvError::Disconnected) => break,
-                Err(TryRecvError::Empty) => {
-                    connecting_indexes.retain(|&index| !self.devices[index].has_connected());
-                    if connecting_indexes.len() < MAX_CONNECTING_COUNT
-                        && let Some(index) = unstarted_indexes.next()
-                    {
-                        connecting_indexes.push(index);
-                        self.inputs.push(now, (index, Input::Boot));
-                    }
-                    self.send_uplinks();
-                    self.receive_downlinks()?;
-                    self.run_devices(now)?;
-                    self.send_uplinks();
-                    std::thread::sleep((now + POLL_INTERVAL) - self.clock.get_time());
-                }
+    /// Does all that is due. It does not block.
+    pub fn run_step(&mut self) -> anyhow::Result<()> {
+        // Read first: each datagram that arrived before `now` is then queued before devices run.
+        let now = self.clock.get_time();
+        while let Ok(command) = self.commands.try_recv() {
+            match command {
+                ShardCommand::Device { index, command } => self.queue_command(now, index, command),
+                ShardCommand::Event(event) => self.handle_event(event),
             }
         }
-        self.record.load.headsets = self.devices.into_iter().map(Device::into_record).collect();
-        Ok(self.record)
+        self.connecting_indexes.retain(|&index| !self.devices[index].has_connected());
+        if self.connecting_indexes.len() < self.max_connecting_count
+            && let Some(index) = self.unstarted_indexes.next()
+        {
+            self.connecting_indexes.push(index);
+            self.inputs.push(now, (index, Input::Boot));
+        }
+        self.send_uplinks();
+        self.receive_downlinks()?;
+        self.run_devices(now)?;
+        self.send_uplinks();
+        Ok(())
+    }
+
+    pub fn take_record(&mut self) -> WorkerRecord {
+        self.record.load.headsets = self.devices.drain(..).map(Device::into_record).collect();
+        std::mem::take(&mut self.record)
     }
 
     fn queue_command(&mut self, now: HarnessTime, index: usize, command: DeviceCommand) {

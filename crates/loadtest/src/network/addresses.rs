@@ -44,3 +44,12 @@ impl AddressTable {
         self.indexes.get(&address).copied()
     }
 }
+
+#[derive(Serialize, Deserialize)]
+pub struct TunnelLayout {
+    pub worker_index: usize,
+    /// The gateways of each worker.
+    pub addresses: Vec<Vec<SocketAddr>>,
+    /// The worker index of each node.
+    pub node_workers: Vec<usize>,
+}

@@ -7,19 +7,20 @@
 
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{Receiver, TryRecvError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use quayvox_harness::history::{TimerStats, Traffic};
 use quayvox_harness::network::WiredNetwork;
 use quayvox_harness::{HarnessTime, TimerQueue};
 use quayvox_node::udp::bind_server_socket;
-use rustc_hash::FxHashMap;
 
-use super::{AddressTable, NodeAddresses, SocketPoller};
+use super::{AddressTable, Environment, NodeAddresses, RunEvent, SocketPoller};
 use crate::clock::HarnessClock;
+use crate::record::{PeerTraffic, WorkerRecord};
 use crate::threads::{CommandThread, count_cores};
-use crate::worker::{Environment, RunEvent, WorkerRecord};
 
 const COMMAND_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Each thread draws a link's outages separately, so a cluster of the port's size gets only one.
@@ -29,9 +30,10 @@ const MIN_CORES_PER_THREAD: usize = 4;
 /// its sender too. It adds about as much delay as a switched LAN. See `journal/load-generator.md`.
 const BUSY_POLL_INTERVAL: Duration = Duration::from_micros(200);
 const MAX_CLIENT_COUNT: usize = 256;
-
-/// Keyed by the indexes of the source and the destination node.
-pub type PeerTraffic = FxHashMap<(usize, usize), Traffic>;
+/// An overloaded thread drops datagrams past this limit or `MAX_LATENESS`, as a router would. Each
+/// counts as a late timer, so the run is reported as invalid.
+const MAX_DELAYED_BYTE_COUNT: usize = 32 << 20;
+const MAX_LATENESS: Duration = Duration::from_millis(500);
 
 enum ProxyCommand {
     Event(RunEvent),
@@ -40,6 +42,7 @@ enum ProxyCommand {
 
 pub struct UdpProxy {
     threads: Vec<CommandThread<ProxyCommand>>,
+    busy_ns: Arc<AtomicU64>,
 }
 
 impl UdpProxy {
@@ -54,6 +57,7 @@ impl UdpProxy {
         let thread_count = local_node_count
             .div_ceil(LOCAL_NODES_PER_THREAD)
             .min(count_cores().div_ceil(MIN_CORES_PER_THREAD));
+        let busy_ns = Arc::<AtomicU64>::default();
         let start_thread = |thread_index| {
             let mut poller = SocketPoller::new(environment.clock.clone())?;
             for index in (thread_index..sockets.len()).step_by(thread_count) {
@@ -66,12 +70,17 @@ impl UdpProxy {
                 sockets: sockets.clone(),
                 clients: Vec::new(),
                 delayed: TimerQueue::new(),
+                delayed_byte_count: 0,
                 traffic: PeerTraffic::default(),
                 timers: TimerStats::default(),
+                busy_ns: busy_ns.clone(),
             };
             CommandThread::spawn("proxy", move |commands| forwarder.run_loop(poller, &commands))
         };
-        Ok(Self { threads: (0..thread_count).map(start_thread).collect::<Result<_, _>>()? })
+        Ok(Self {
+            threads: (0..thread_count).map(start_thread).collect::<Result<_, _>>()?,
+            busy_ns,
+        })
     }
 
     pub fn send_event(&self, event: &RunEvent) {
@@ -84,6 +93,11 @@ impl UdpProxy {
         self.threads
             .iter()
             .for_each(|thread| thread.send_command(ProxyCommand::SetAffinity(cpus.into())));
+    }
+
+    /// Returns the time for which the threads have forwarded since the previous call.
+    pub fn take_busy_time(&self) -> Duration {
+        Duration::from_nanos(self.busy_ns.swap(0, Relaxed))
     }
 
     pub fn finish_run(self) -> WorkerRecord {
@@ -105,8 +119,10 @@ struct Forwarder {
     /// Indexed after the nodes. `advertised` is the node that the client sends to.
     clients: Vec<NodeAddresses>,
     delayed: TimerQueue<Datagram>,
+    delayed_byte_count: usize,
     traffic: PeerTraffic,
     timers: TimerStats,
+    busy_ns: Arc<AtomicU64>,
 }
 
 impl Forwarder {
@@ -131,7 +147,7 @@ impl Forwarder {
                 Err(TryRecvError::Empty) => {}
                 Err(TryRecvError::Disconnected) => return Ok(record),
             }
-            let mut is_busy = false;
+            let (started_at, mut is_busy) = (Instant::now(), false);
             let socket_count = self.sockets.len();
             poller.receive_datagrams(|index, arrived_at, source, payload| {
                 is_busy = true;
@@ -141,6 +157,7 @@ impl Forwarder {
                 poller.insert_socket(index, self.sockets[index].clone())?;
             }
             self.send_due_datagrams();
+            self.busy_ns.fetch_add(started_at.elapsed().as_nanos() as u64, Relaxed);
             if is_busy {
                 std::thread::sleep(BUSY_POLL_INTERVAL);
                 continue;
@@ -190,6 +207,11 @@ impl Forwarder {
         let [source, destination] =
             [source_index, destination_index].map(|index| self.get_addresses(index).endpoint);
         for arrival in self.paths.transmit_packet(sent_at, source, destination, payload.len()) {
+            if self.delayed_byte_count > MAX_DELAYED_BYTE_COUNT {
+                self.timers += TimerStats { timer_count: 1, late_count: 1, max_lateness_us: 0 };
+                return;
+            }
+            self.delayed_byte_count += payload.len();
             let datagram = Datagram { source_index, destination_index, payload: payload.into() };
             self.delayed.push(arrival, datagram);
         }
@@ -199,6 +221,10 @@ impl Forwarder {
         let now = self.clock.get_time();
         while let Some((deadline, datagram)) = self.delayed.pop_due(now) {
             self.timers.record_timer(deadline, self.clock.get_time());
+            self.delayed_byte_count -= datagram.payload.len();
+            if now - deadline > MAX_LATENESS {
+                continue;
+            }
             let destination = self.get_addresses(datagram.destination_index).bound;
             // A full socket buffer is packet loss, as on a real network.
             let _ = self.sockets[datagram.source_index].send_to(&datagram.payload, destination);

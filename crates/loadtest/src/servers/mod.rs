@@ -1,23 +1,19 @@
 //! Runs the control and relay processes of one machine, and performs the faults on them.
 
-mod disk;
 mod server;
-mod usage;
 
 use std::collections::BTreeMap;
 use std::path::Path;
-use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
 use std::time::{Duration, Instant};
 
-pub use disk::DirectoryImage;
 use quayvox_harness::scheduler::NodeCommand;
 use quayvox_routing::Role;
 pub use server::{REVISION_LOG, ServerSpec};
-pub use usage::{NodeUsage, UsageSample};
 
 use self::server::Server;
+use crate::record::WorkerRecord;
 use crate::threads::{CommandThread, count_cores};
-use crate::worker::{Response, ResponseSender, WorkerRecord};
 
 const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -28,8 +24,16 @@ pub enum SupervisorCommand {
     },
     /// Confines the servers to these CPUs.
     SetAffinity(Vec<usize>),
+    /// Asks for the CPU time of all servers so far.
+    ReportCpuTime(Sender<Duration>),
     BeginMeasurement,
     EndMeasurement,
+}
+
+pub enum SupervisorEvent {
+    /// A server ended by itself.
+    NodeExited(String),
+    Failed(String),
 }
 
 /// Starts each server in a subdirectory of `directory`. The thread samples their usage every
@@ -38,22 +42,24 @@ pub fn start_supervisor(
     directory: &Path,
     specs: Vec<ServerSpec>,
     sample_interval: Duration,
-    responses: ResponseSender,
+    cpus: Vec<usize>,
+    report_event: impl Fn(SupervisorEvent) + Send + 'static,
 ) -> anyhow::Result<CommandThread<SupervisorCommand>> {
     let directory = std::path::absolute(directory)?;
     // The relays share at most half of the cores.
     let relay_count = specs.iter().filter(|spec| spec.role == Role::Relay).count();
     let max_thread_count = (count_cores() / 2 / relay_count.max(1)).max(1);
     CommandThread::spawn("supervisor", move |commands| {
+        quayvox_node::process::set_affinity(&cpus)?;
         let start_server = |mut spec: ServerSpec| {
             spec.relay_thread_count = spec.relay_thread_count.min(max_thread_count);
             anyhow::Ok((spec.node_index, Server::start(&directory, spec)?))
         };
         let result =
             specs.into_iter().map(start_server).collect::<Result<_, _>>().and_then(|servers| {
-                supervise_servers(servers, &commands, sample_interval, &responses)
+                supervise_servers(servers, &commands, sample_interval, &report_event)
             });
-        result.inspect_err(|error| responses.send_response(Response::Failed(format!("{error:#}"))))
+        result.inspect_err(|error| report_event(SupervisorEvent::Failed(format!("{error:#}"))))
     })
 }
 
@@ -61,7 +67,7 @@ fn supervise_servers(
     mut servers: BTreeMap<usize, Server>,
     commands: &Receiver<SupervisorCommand>,
     sample_interval: Duration,
-    responses: &ResponseSender,
+    report_event: impl Fn(SupervisorEvent),
 ) -> anyhow::Result<WorkerRecord> {
     let mut record = WorkerRecord::default();
     let mut next_sample: Option<Instant> = None;
@@ -75,6 +81,9 @@ fn supervise_servers(
                 // A restarted server inherits this thread's affinity.
                 quayvox_node::process::set_affinity(&cpus)?;
                 servers.values().for_each(|server| server.set_affinity(&cpus));
+            }
+            Ok(SupervisorCommand::ReportCpuTime(sender)) => {
+                _ = sender.send(servers.values_mut().map(Server::read_cpu_time).sum());
             }
             Ok(SupervisorCommand::BeginMeasurement) => {
                 next_sample = Some(Instant::now());
@@ -92,7 +101,7 @@ fn supervise_servers(
             servers.values_mut().for_each(Server::record_sample);
         }
         for message in servers.values_mut().filter_map(Server::poll_unexpected_exit) {
-            responses.send_response(Response::NodeExited(message));
+            report_event(SupervisorEvent::NodeExited(message));
         }
     }
     for server in servers.into_values() {

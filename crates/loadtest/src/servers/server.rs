@@ -1,6 +1,7 @@
 //! One server of a run, through all of its restarts.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, bail};
 use procfs::process::Process;
@@ -14,7 +15,8 @@ use quayvox_routing::{Revision, Role};
 use rustix::thread::{CpuSet, Pid, sched_setaffinity};
 use serde::{Deserialize, Serialize};
 
-use super::{DirectoryImage, NodeUsage, UsageSample};
+use crate::disk::DirectoryImage;
+use crate::record::{NodeUsage, UsageSample};
 
 /// The name of a relay's `revision_log`, in its node directory.
 pub const REVISION_LOG: &str = "revisions.jsonl";
@@ -110,6 +112,11 @@ impl Server {
         Ok(())
     }
 
+    pub fn read_cpu_time(&mut self) -> Duration {
+        self.update_usage();
+        Duration::from_micros(self.usage.cpu_us)
+    }
+
     pub fn record_sample(&mut self) {
         let pid = self.process.as_ref().map(NodeProcess::get_pid);
         let sample = pid.and_then(|pid| UsageSample::read_process(pid, &self.get_data_directory()));
@@ -154,7 +161,7 @@ impl Server {
         match disk {
             DiskMode::Intact | DiskMode::Rebooted => {}
             DiskMode::Empty => empty.write_directory(&self.get_data_directory())?,
-            DiskMode::Corrupt => super::disk::corrupt_record(&self.get_data_directory())?,
+            DiskMode::Corrupt => crate::disk::corrupt_record(&self.get_data_directory())?,
             DiskMode::Stale => self.stale_disk.write_directory(&self.get_data_directory())?,
         }
         self.process = Some(self.directory.spawn_process(&self.program)?);

@@ -3,14 +3,19 @@
 //! Left to the kernel, threads that wake thousands of times a second queue on some cores while
 //! others are idle, and evict each other's caches. See `journal/load-generator.md`.
 
+use std::time::Duration;
+
 use crate::headsets::HeadsetSpec;
 
 // Each weight is the number of pairs per second that cost a headset thread as much CPU time.
 const RELAYED_PAIR_WEIGHT: f64 = 0.8;
 const SERVER_WEIGHT: f64 = 1400.0;
 const PROXY_WEIGHT_PER_SERVER: f64 = 600.0;
-/// About a third of a slow core. More threads would spend their time on polling.
-const WEIGHT_PER_THREAD: f64 = 20_000.0;
+const WEIGHT_PER_CORE: f64 = 60_000.0;
+/// A busier thread runs its timers late. More threads would spend their time on polling.
+const WEIGHT_PER_THREAD: f64 = WEIGHT_PER_CORE / 3.0;
+/// Among more servers, the proxy would starve.
+const MAX_SERVERS_PER_SHARED_CORE: usize = 2;
 /// Leaves time for views and handshakes, which have no weight.
 const MAX_HEADSETS_PER_THREAD: usize = 200;
 /// A lighter run gains nothing from reserved cores, and may share the machine with other runs.
@@ -29,21 +34,43 @@ pub struct CorePlan {
 #[derive(Clone, Copy, Default)]
 pub struct MachineLoad {
     headset_count: usize,
-    headset_weight: f64,
-    pairs_per_s: f64,
     server_count: usize,
+    headset_weight: f64,
+    proxy_weight: f64,
+    server_weight: f64,
+    /// Follows the expected load only, so that a busy host never confines a light run to some cores.
+    is_heavy: bool,
     /// The threads of a relay that also serves many headsets of other workers; otherwise 0.
     pub shared_relay_thread_count: usize,
 }
 
 impl MachineLoad {
+    /// Returns the expected load.
     pub fn new(headsets: &[HeadsetSpec], server_count: usize) -> Self {
-        let mut load = Self { headset_count: headsets.len(), server_count, ..Self::default() };
-        for headset in headsets {
-            load.headset_weight += headset.compute_weight();
-            load.pairs_per_s += headset.pairs_per_s;
+        let pairs_per_s: f64 = headsets.iter().map(|headset| headset.pairs_per_s).sum();
+        let headset_weight = headsets.iter().map(HeadsetSpec::compute_weight).sum();
+        let proxy_weight = PROXY_WEIGHT_PER_SERVER * server_count as f64;
+        let server_weight = RELAYED_PAIR_WEIGHT * pairs_per_s + SERVER_WEIGHT * server_count as f64;
+        Self {
+            headset_count: headsets.len(),
+            server_count,
+            headset_weight,
+            proxy_weight,
+            server_weight,
+            is_heavy: headset_weight + proxy_weight + server_weight >= MIN_DIVIDED_WEIGHT,
+            shared_relay_thread_count: 0,
         }
-        load
+    }
+
+    /// Returns whether one thread may be too few for the headsets.
+    pub fn needs_balancing(&self) -> bool {
+        self.count_required_threads() > 1
+    }
+
+    /// Takes the busy times of the headsets, the proxy and the servers during `elapsed`.
+    pub fn apply_measurement(&mut self, busy_times: [Duration; 3], elapsed: Duration) {
+        [self.headset_weight, self.proxy_weight, self.server_weight] =
+            busy_times.map(|time| WEIGHT_PER_CORE * time.div_duration_f64(elapsed));
     }
 
     /// `core_count` is below `cpus.len()` under a CPU quota, where other work shares `cpus`.
@@ -54,33 +81,55 @@ impl MachineLoad {
         core_count: usize,
         thread_count: Option<usize>,
     ) -> CorePlan {
-        let server_count = self.server_count as f64;
-        let own_weight = self.headset_weight + PROXY_WEIGHT_PER_SERVER * server_count;
-        let total_weight =
-            own_weight + RELAYED_PAIR_WEIGHT * self.pairs_per_s + SERVER_WEIGHT * server_count;
-        let own_core_count = (core_count as f64 * own_weight / total_weight).round() as usize;
-        let own_core_count = own_core_count
-            .min(core_count - 1 - self.shared_relay_thread_count.min(core_count / 2))
+        let own_weight = self.headset_weight + self.proxy_weight;
+        let count_cores =
+            |weight: f64| core_count as f64 * weight / (own_weight + self.server_weight);
+        // A burst of handshakes after a relay crash needs cores that the warm-up does not show.
+        let min_server_core_count = (1 + self.shared_relay_thread_count.min(core_count / 2))
+            .max(self.server_count.min(core_count / 3));
+        let own_core_count = (count_cores(own_weight).round() as usize)
+            .min(core_count - min_server_core_count)
             .max(1);
-        let required_count = (self.headset_weight / WEIGHT_PER_THREAD).ceil() as usize;
-        let required_count =
-            required_count.max(self.headset_count.div_ceil(MAX_HEADSETS_PER_THREAD));
-        let required_count =
-            if self.shared_relay_thread_count > 0 { own_core_count } else { required_count };
-        // A worker with no headset still needs a thread for its tunnel.
-        let thread_count = thread_count.unwrap_or(required_count.clamp(1, own_core_count));
-
         let is_divided = self.server_count > 0
-            && total_weight >= MIN_DIVIDED_WEIGHT
+            && self.is_heavy
             && core_count >= cpus.len().max(MIN_DIVIDED_CORE_COUNT);
-        let (own_cpus, server_cpus) =
-            if is_divided { cpus.split_at(own_core_count) } else { (cpus, cpus) };
-        let (headset_cpus, proxy_cpus) = if is_divided && thread_count == own_core_count {
-            (own_cpus.chunks(1).map(Vec::from).collect(), server_cpus)
+        let is_proxy_apart =
+            is_divided && self.server_count > MAX_SERVERS_PER_SHARED_CORE * core_count;
+        let proxy_core_count = if is_proxy_apart {
+            (count_cores(self.proxy_weight).ceil() as usize).clamp(1, core_count / 4)
+        } else {
+            0
+        };
+        let headset_core_count = own_core_count.saturating_sub(proxy_core_count).max(1);
+        let required_count = if self.shared_relay_thread_count > 0 {
+            headset_core_count
+        } else {
+            self.count_required_threads()
+        };
+        let thread_count = thread_count.unwrap_or(required_count.clamp(1, headset_core_count));
+        if !is_divided {
+            return CorePlan {
+                headset_cpus: vec![cpus.into(); thread_count],
+                proxy_cpus: cpus.into(),
+                server_cpus: cpus.into(),
+            };
+        }
+        let (own_cpus, server_cpus) = cpus.split_at(headset_core_count + proxy_core_count);
+        let (headset_cpus, proxy_cpus) = if thread_count == headset_core_count {
+            let (headset_cpus, other_cpus) = own_cpus.split_at(headset_core_count);
+            (
+                headset_cpus.chunks(1).map(Vec::from).collect(),
+                if is_proxy_apart { other_cpus } else { server_cpus },
+            )
         } else {
             (vec![own_cpus.to_vec(); thread_count], own_cpus)
         };
         CorePlan { headset_cpus, proxy_cpus: proxy_cpus.into(), server_cpus: server_cpus.into() }
+    }
+
+    fn count_required_threads(&self) -> usize {
+        let thread_count = (self.headset_weight / WEIGHT_PER_THREAD).ceil() as usize;
+        thread_count.max(self.headset_count.div_ceil(MAX_HEADSETS_PER_THREAD))
     }
 }
 
@@ -92,7 +141,9 @@ mod tests {
     const PEAK: MachineLoad = MachineLoad {
         headset_count: 2500,
         headset_weight: 214_000.0,
-        pairs_per_s: 155_000.0,
+        proxy_weight: 7800.0,
+        server_weight: 142_200.0,
+        is_heavy: true,
         server_count: 13,
         shared_relay_thread_count: 0,
     };
@@ -116,7 +167,8 @@ mod tests {
         let load = MachineLoad {
             headset_count: 125,
             headset_weight: 6000.0,
-            pairs_per_s: 4000.0,
+            proxy_weight: 15_000.0,
+            server_weight: 38_200.0,
             server_count: 25,
             ..PEAK
         };
@@ -126,11 +178,29 @@ mod tests {
     }
 
     #[test]
+    fn a_slow_machine_gets_more_threads_after_a_measurement() {
+        let (mut load, cpus) = (PEAK, Vec::from_iter(0..32));
+        assert_eq!(load.divide_cores(&cpus, 32, None).headset_cpus.len(), 13);
+        load.apply_measurement([9, 1, 6].map(Duration::from_secs), Duration::from_secs(1));
+        let plan = load.divide_cores(&cpus, 32, None);
+        assert_eq!((plan.headset_cpus.len(), plan.server_cpus.len()), (20, 12));
+    }
+
+    #[test]
+    fn the_proxy_shares_no_core_with_many_servers() {
+        for load in [MachineLoad::new(&[], 1000), MachineLoad { server_count: 100, ..PEAK }] {
+            let plan = load.divide_cores(&CPUS, 8, None);
+            assert!(!plan.proxy_cpus.is_empty() && !plan.server_cpus.is_empty());
+            assert!(plan.proxy_cpus.iter().all(|cpu| !plan.server_cpus.contains(cpu)), "{plan:?}");
+        }
+    }
+
+    #[test]
     fn cores_are_shared_in_a_light_run_on_a_small_machine_and_under_a_quota() {
         let light = MachineLoad {
             headset_count: 40,
             headset_weight: 7000.0,
-            pairs_per_s: 1000.0,
+            is_heavy: false,
             server_count: 7,
             ..PEAK
         };

@@ -5,17 +5,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quayvox_harness::HarnessTime;
-use quayvox_harness::history::{LoadRecord, RelayRevision};
 use quayvox_harness::network::{NetworkConditions, WanQueues};
 use quayvox_harness::scheduler::{HeadsetCommand, NodeCommand};
 use quayvox_routing::Topology;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc::UnboundedSender;
 
-use super::machine::MachineRecord;
 use crate::headsets::{HeadsetSpec, PoolStatus};
-use crate::network::{NodeAddresses, PeerTraffic, TunnelLayout};
-use crate::servers::{NodeUsage, ServerSpec};
+use crate::network::{NodeAddresses, RunEvent, TunnelLayout};
+use crate::record::WorkerRecord;
+use crate::servers::ServerSpec;
 
 /// In the order of a run. A run on an existing cluster starts no servers.
 #[derive(Clone, Serialize, Deserialize)]
@@ -42,6 +41,8 @@ pub enum Request {
         topology: Arc<Topology>,
         headsets: Vec<HeadsetSpec>,
     },
+    /// Talk has begun: size and balance the threads from their load, until measured time begins.
+    StartBalancing,
     Event(RunEvent),
     Headset {
         headset_index: usize,
@@ -52,14 +53,6 @@ pub enum Request {
         command: NodeCommand,
     },
     Finish,
-}
-
-/// Concerns every thread of every worker.
-#[derive(Clone, Serialize, Deserialize)]
-pub enum RunEvent {
-    BeginMeasurement,
-    SetNetwork(Arc<NetworkConditions>),
-    EndMeasurement,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -88,35 +81,5 @@ impl ResponseSender {
     pub fn send_response(&self, response: Response) {
         // Without a receiver the run is over, and the worker stops when its requests end.
         let _ = self.sender.send((self.worker_index, response));
-    }
-}
-
-/// What one thread or one worker recorded.
-#[derive(Default, Serialize, Deserialize)]
-pub struct WorkerRecord {
-    pub load: LoadRecord,
-    pub relay_revisions: Vec<RelayRevision>,
-    pub usage: Vec<NodeUsage>,
-    pub peer_traffic: PeerTraffic,
-    pub machines: Vec<MachineRecord>,
-}
-
-impl std::iter::Sum for WorkerRecord {
-    fn sum<I: Iterator<Item = Self>>(records: I) -> Self {
-        let mut total = Self::default();
-        for record in records {
-            total.load.headsets.extend(record.load.headsets);
-            total.load.wireless += record.load.wireless;
-            total.load.timers += record.load.timers;
-            total.load.errors.extend(record.load.errors);
-            total.load.clock_error = total.load.clock_error.max(record.load.clock_error);
-            total.relay_revisions.extend(record.relay_revisions);
-            total.machines.extend(record.machines);
-            total.usage.extend(record.usage);
-            for (pair, traffic) in record.peer_traffic {
-                *total.peer_traffic.entry(pair).or_default() += traffic;
-            }
-        }
-        total
     }
 }

@@ -1,7 +1,6 @@
 //! One machine's share of a run: its servers, their proxy, and its headsets.
 
 mod cores;
-mod machine;
 mod messages;
 
 use std::net::IpAddr;
@@ -13,27 +12,32 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-pub use messages::{Request, Response, ResponseSender, RunEvent, WorkerRecord};
+pub use cores::MachineLoad;
+pub use messages::{Request, Response, ResponseSender};
 use quayvox_cluster::ports::{DEFAULT_PORT_RANGE, PortAllocator};
-use quayvox_harness::network::{NetworkConditions, WanQueues, WiredNetwork};
 use quayvox_node::process::get_affinity;
-use quayvox_routing::Role;
+use quayvox_routing::{Role, Topology};
 use tempfile::TempDir;
 
-use self::cores::MachineLoad;
-use self::machine::{MachineRecord, read_steal_time_s};
+use self::cores::CorePlan;
 use crate::clock::HarnessClock;
-use crate::headsets::{DeviceCommand, HeadsetPool};
-use crate::network::{AddressTable, TunnelLayout, UdpProxy};
-use crate::servers::{ServerSpec, SupervisorCommand, start_supervisor};
+use crate::headsets::{DeviceCommand, HeadsetPool, HeadsetSpec};
+use crate::network::{AddressTable, Environment, RunEvent, UdpProxy};
+use crate::record::{MachineRecord, WorkerRecord, read_steal_time_s};
+use crate::servers::{ServerSpec, SupervisorCommand, SupervisorEvent, start_supervisor};
 use crate::threads::{CommandThread, count_cores};
 
 const STATUS_INTERVAL: Duration = Duration::from_millis(100);
+const BALANCE_INTERVAL: Duration = Duration::from_millis(500);
+/// Several shards for each thread let the threads' loads be equal.
+const SHARDS_PER_CORE: usize = 3;
+/// Each shard adds a system call to each poll.
+const MIN_HEADSETS_PER_SHARD: usize = 25;
 
 /// The options of each machine that runs headsets or servers.
 #[derive(Clone, Debug, clap::Args)]
 pub struct MachineOptions {
-    /// The number of threads that run headsets [default: what the load needs, on up to 60% of the cores]
+    /// The number of threads that run headsets [default: what the warm-up shows that the load needs]
     #[arg(long = "threads", value_name = "N")]
     pub thread_count: Option<std::num::NonZeroUsize>,
     /// Keep the servers' files and logs in a new subdirectory of DIR [default: a temporary one]
@@ -64,24 +68,6 @@ impl MachineOptions {
     }
 }
 
-/// What the threads of one worker share.
-pub struct Environment {
-    pub clock: HarnessClock,
-    pub addresses: Arc<AddressTable>,
-    /// The conditions before any event.
-    pub conditions: Arc<NetworkConditions>,
-    pub wan_queues: WanQueues,
-    pub seed: u64,
-    /// `None` unless the run starts servers on several workers.
-    pub tunnel_layout: Option<Arc<TunnelLayout>>,
-}
-
-impl Environment {
-    pub fn create_wired_network(&self) -> WiredNetwork {
-        WiredNetwork::new(self.conditions.clone(), self.wan_queues.clone(), self.seed)
-    }
-}
-
 /// Dropping it stops the worker, and waits until its servers are gone.
 pub struct WorkerHandle {
     requests: Sender<Request>,
@@ -102,6 +88,9 @@ impl WorkerHandle {
             clock,
             thread_count: options.thread_count.map(usize::from),
             server_count: 0,
+            load: MachineLoad::default(),
+            balanced_at: None,
+            server_cpu_time: Duration::ZERO,
             max_relay_thread_count: 0,
             ports: PortAllocator::new(ip, options.get_port_range()),
             directory: options.create_directory()?,
@@ -134,6 +123,11 @@ struct Worker {
     clock: HarnessClock,
     thread_count: Option<usize>,
     server_count: usize,
+    load: MachineLoad,
+    /// Set during the warm-up.
+    balanced_at: Option<Instant>,
+    /// At `balanced_at`.
+    server_cpu_time: Duration,
     max_relay_thread_count: usize,
     ports: PortAllocator,
     directory: TempDir,
@@ -150,13 +144,15 @@ struct Worker {
 impl Worker {
     fn run_worker(mut self, requests: &Receiver<Request>) {
         let result = self.handle_requests(requests);
+        let thread_count = self.headsets.as_ref().map_or(0, |pool| pool.active_thread_count);
         let mut records = Vec::from_iter(self.headsets.map(HeadsetPool::finish_run));
         if let Some((supervisor, proxy)) = self.servers {
             records.extend([supervisor.finish_run(), proxy.finish_run()]);
         }
         let mut record: WorkerRecord = records.into_iter().sum();
         record.load.clock_error = self.clock_error;
-        record.machines = vec![MachineRecord::new(self.ip, &record, self.steal_time_s)];
+        record.machines =
+            vec![MachineRecord::new(self.ip, &record, thread_count, self.steal_time_s)];
         self.responses.send_response(match result {
             Ok(()) => Response::Finished(Box::new(record)),
             Err(error) => Response::Failed(format!("{error:#}")),
@@ -170,6 +166,14 @@ impl Worker {
                 Ok(Request::Finish) | Err(RecvTimeoutError::Disconnected) => return Ok(()),
                 Ok(request) => self.handle_request(request)?,
                 Err(RecvTimeoutError::Timeout) => {}
+            }
+            if let Some(elapsed) = self.balanced_at.map(|time| time.elapsed())
+                && elapsed >= BALANCE_INTERVAL
+            {
+                self.balanced_at = Some(Instant::now());
+                let busy_times = self.take_busy_times();
+                self.load.apply_measurement(busy_times, elapsed);
+                self.apply_plan(self.plan_cores()?)?;
             }
             if let Some(headsets) = &self.headsets
                 && reported_at.elapsed() >= STATUS_INTERVAL
@@ -201,18 +205,11 @@ impl Worker {
                 self.start_servers(servers, sample_interval)?;
             }
             Request::StartHeadsets { topology, headsets } => {
-                let environment = self.environment.as_ref().context("no Configure request came")?;
-                let mut load = MachineLoad::new(&headsets, self.server_count);
-                if environment.tunnel_layout.is_some() && self.max_relay_thread_count > 1 {
-                    load.shared_relay_thread_count = self.max_relay_thread_count;
-                }
-                let plan = load.divide_cores(&get_affinity()?, count_cores(), self.thread_count);
-                if let Some((supervisor, proxy)) = &self.servers {
-                    supervisor.send_command(SupervisorCommand::SetAffinity(plan.server_cpus));
-                    proxy.set_affinity(&plan.proxy_cpus);
-                }
-                self.headsets =
-                    Some(HeadsetPool::start(environment, &topology, headsets, plan.headset_cpus)?);
+                self.start_headsets(&topology, headsets)?;
+            }
+            Request::StartBalancing => {
+                self.take_busy_times();
+                self.balanced_at = Some(Instant::now());
             }
             Request::Event(event) => self.handle_event(&event),
             Request::Headset { headset_index, command } => {
@@ -250,9 +247,70 @@ impl Worker {
         self.max_relay_thread_count =
             relays.map(|server| server.relay_thread_count).max().unwrap_or(0);
         let (directory, responses) = (self.directory.path(), self.responses.clone());
-        self.servers =
-            Some((start_supervisor(directory, servers, sample_interval, responses)?, proxy));
+        let report_event = move |event| {
+            responses.send_response(match event {
+                SupervisorEvent::NodeExited(message) => Response::NodeExited(message),
+                SupervisorEvent::Failed(message) => Response::Failed(message),
+            })
+        };
+        self.load = MachineLoad::new(&[], self.server_count);
+        let plan = self.plan_cores()?;
+        proxy.set_affinity(&plan.proxy_cpus);
+        let supervisor =
+            start_supervisor(directory, servers, sample_interval, plan.server_cpus, report_event)?;
+        self.servers = Some((supervisor, proxy));
         Ok(())
+    }
+
+    fn start_headsets(
+        &mut self,
+        topology: &Arc<Topology>,
+        specs: Vec<HeadsetSpec>,
+    ) -> anyhow::Result<()> {
+        let environment = self.environment.as_ref().context("no Configure request came")?;
+        let has_tunnel = environment.tunnel_layout.is_some();
+        self.load = MachineLoad::new(&specs, self.server_count);
+        if has_tunnel && self.max_relay_thread_count > 1 {
+            self.load.shared_relay_thread_count = self.max_relay_thread_count;
+        }
+        let plan = self.plan_cores()?;
+        let thread_count = plan.headset_cpus.len();
+        // Each shard packs its own tunnel packets, so more shards would send more of them.
+        let limit = count_cores() * if has_tunnel { 1 } else { SHARDS_PER_CORE };
+        let shard_count =
+            (specs.len() / MIN_HEADSETS_PER_SHARD).min(limit).max(1).next_multiple_of(thread_count);
+        self.headsets =
+            Some(HeadsetPool::new(environment, topology, specs, shard_count, thread_count)?);
+        self.apply_plan(plan)
+    }
+
+    fn plan_cores(&self) -> anyhow::Result<CorePlan> {
+        Ok(self.load.divide_cores(&get_affinity()?, count_cores(), self.thread_count))
+    }
+
+    fn apply_plan(&mut self, plan: CorePlan) -> anyhow::Result<()> {
+        if let Some((supervisor, proxy)) = &self.servers {
+            supervisor.send_command(SupervisorCommand::SetAffinity(plan.server_cpus));
+            proxy.set_affinity(&plan.proxy_cpus);
+        }
+        self.headsets
+            .as_mut()
+            .context("no StartHeadsets request came")?
+            .assign_shards(plan.headset_cpus)
+    }
+
+    /// Returns the busy times of the headsets, the proxy and the servers since the previous call.
+    fn take_busy_times(&mut self) -> [Duration; 3] {
+        let headset_time =
+            self.headsets.as_mut().map(HeadsetPool::take_busy_time).unwrap_or_default();
+        let Some((supervisor, proxy)) = &self.servers else {
+            return [headset_time, Duration::ZERO, Duration::ZERO];
+        };
+        let (sender, receiver) = channel();
+        supervisor.send_command(SupervisorCommand::ReportCpuTime(sender));
+        let total = receiver.recv().unwrap_or_default();
+        let previous = std::mem::replace(&mut self.server_cpu_time, total);
+        [headset_time, proxy.take_busy_time(), total.saturating_sub(previous)]
     }
 
     fn handle_event(&mut self, event: &RunEvent) {
@@ -265,6 +323,7 @@ impl Worker {
             RunEvent::SetNetwork(_) => None,
         };
         if command.is_some() {
+            self.balanced_at = None;
             self.clock_error = self.clock.take_max_error();
             self.steal_time_s = read_steal_time_s() - self.steal_time_s;
         }

@@ -16,33 +16,22 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use quayvox_harness::HarnessTime;
-use serde::{Deserialize, Serialize};
 
 use self::gateway::Gateway;
 use self::packet::{SocketId, TunnelDatagram};
 use self::socket::TunnelSocket;
-use super::AddressTable;
+use super::{AddressTable, Environment, TunnelLayout};
 use crate::clock::HarnessClock;
-use crate::worker::Environment;
 
-/// The gateways of one worker, which its headset threads divide among themselves.
+/// The gateways of one worker, which its headset shards divide among themselves.
 pub const TUNNEL_ADDRESS_COUNT: usize = 4;
 
-#[derive(Serialize, Deserialize)]
-pub struct TunnelLayout {
-    pub worker_index: usize,
-    /// The gateways of each worker.
-    pub addresses: Vec<Vec<SocketAddr>>,
-    /// The worker index of each node.
-    pub node_workers: Vec<usize>,
-}
-
-/// One headset thread's part: the traffic of its own headsets, and its share of the gateways.
+/// One headset shard's part: the traffic of its own headsets, and its share of the gateways.
 pub struct Tunnel {
     clock: HarnessClock,
     layout: Arc<TunnelLayout>,
     addresses: Arc<AddressTable>,
-    thread_index: usize,
+    shard_index: usize,
     socket: TunnelSocket,
     /// Indexed by device.
     generations: Vec<u8>,
@@ -53,17 +42,17 @@ impl Tunnel {
     pub fn bind(
         environment: &Environment,
         layout: Arc<TunnelLayout>,
-        thread_index: usize,
-        thread_count: usize,
+        shard_index: usize,
+        shard_count: usize,
     ) -> io::Result<Self> {
         let own_addresses = &layout.addresses[layout.worker_index];
-        let gateways = own_addresses.iter().skip(thread_index).step_by(thread_count);
+        let gateways = own_addresses.iter().skip(shard_index).step_by(shard_count);
         let gateways =
             gateways.map(|&address| Gateway::bind(environment.addresses.clone(), &layout, address));
         Ok(Self {
             clock: environment.clock.clone(),
             addresses: environment.addresses.clone(),
-            thread_index,
+            shard_index,
             socket: TunnelSocket::bind((own_addresses[0].ip(), 0).into())?,
             generations: Vec::new(),
             gateways: gateways.collect::<io::Result<_>>()?,
@@ -90,7 +79,7 @@ impl Tunnel {
         if worker_index == self.layout.worker_index {
             return false;
         }
-        let gateway = self.layout.addresses[worker_index][self.thread_index % TUNNEL_ADDRESS_COUNT];
+        let gateway = self.layout.addresses[worker_index][self.shard_index % TUNNEL_ADDRESS_COUNT];
         let socket = SocketId { device_index, generation: self.generations[device_index] };
         let datagram = TunnelDatagram { socket, node_index, payload: payload.into() };
         self.socket.queue_datagram(now, gateway, &datagram);

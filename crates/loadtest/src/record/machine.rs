@@ -11,17 +11,24 @@ use super::WorkerRecord;
 pub struct MachineRecord {
     address: IpAddr,
     headset_count: usize,
+    headset_thread_count: usize,
     server_count: usize,
     late_timer_percent: f64,
     steal_time_s: f64,
 }
 
 impl MachineRecord {
-    pub fn new(address: IpAddr, record: &WorkerRecord, steal_time_s: f64) -> Self {
+    pub fn new(
+        address: IpAddr,
+        record: &WorkerRecord,
+        headset_thread_count: usize,
+        steal_time_s: f64,
+    ) -> Self {
         let timers = record.load.timers;
         Self {
             address,
             headset_count: record.load.headsets.len(),
+            headset_thread_count,
             server_count: record.usage.len(),
             late_timer_percent: 100.0 * timers.late_count as f64 / timers.timer_count.max(1) as f64,
             steal_time_s,

@@ -6,7 +6,7 @@ use std::path::Path;
 use procfs::process::Process;
 use serde::{Deserialize, Serialize};
 
-use super::disk::iter_files;
+use crate::disk::iter_files;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct UsageSample {

@@ -1,4 +1,7 @@
-//! Automatic gain control for the microphone, followed by a limiter. It adds no delay.
+//! Automatic gain control for the microphone, followed by a limiter. It adds no delay. See
+//! `journal/microphone-processing.md`.
+
+use std::collections::VecDeque;
 
 use crate::limiter::Limiter;
 use crate::{FRAME_SAMPLE_COUNT, FrameSamples, measure_rms};
@@ -6,41 +9,128 @@ use crate::{FRAME_SAMPLE_COUNT, FrameSamples, measure_rms};
 /// Speech between -26 and -16 dBFS is left unchanged.
 const MIN_SPEECH_RMS: f32 = 0.05;
 const MAX_SPEECH_RMS: f32 = 0.16;
-/// Far above the score of voice activation, so that faint onsets and noise do not raise the gain.
-const MIN_SPEECH_SCORE: f32 = 300.0;
+/// Above the score of voice activation, so that faint onsets and noise do not raise the gain.
+const MIN_SPEECH_SCORE: f32 = 100.0;
 /// 18 dB.
 const MAX_GAIN: f32 = 8.0;
 /// 6 dB per second.
 const MAX_INCREASE_PER_FRAME: f32 = 1.014;
 /// 20 dB per second.
 const MAX_DECREASE_PER_FRAME: f32 = 1.047;
-/// The speech level is a mean over this many frames of speech.
-const AVERAGED_FRAME_COUNT: u16 = 100;
-/// The gain stays at 1 until this many frames of speech give a level.
-const MIN_AVERAGED_FRAME_COUNT: u16 = 15;
+/// The level is measured in segments of 500 ms.
+const SEGMENT_FRAME_COUNT: usize = 25;
+const MIN_SEGMENT_SPEECH_COUNT: usize = 5;
+/// Within a segment, speech both rises and falls by 6 dB. A step in the noise does only one.
+const MIN_MODULATION: f32 = 4.0;
+/// The wearer's level is the trimmed mean of 20 s of speech.
+const WEARER_SEGMENT_COUNT: usize = 40;
+/// Loud speech is lowered by the trimmed mean of this many segments, which a horn or a bang cannot move.
+const RECENT_SEGMENT_COUNT: usize = 5;
+/// A segment 12 dB above that mean is not speech.
+const MAX_RECENT_RATIO: f32 = 4.0;
+/// A segment 6 dB below the wearer's level may be another person's speech.
+const MIN_WEARER_RATIO: f32 = 0.5;
+/// One in this many of those counts, so that the gain still follows a microphone that has slipped.
+const QUIET_SEGMENT_INTERVAL: usize = 24;
+/// The first 2 s after a press of the talk button are the wearer's, at any level.
+const PRESS_SEGMENT_COUNT: usize = 4;
+
+#[derive(Clone, Debug, Default)]
+struct Segment {
+    frame_count: usize,
+    speech_count: usize,
+    speech_energy: f32,
+    /// The least and the greatest power of a frame.
+    power_range: Option<(f32, f32)>,
+    has_risen: bool,
+    has_fallen: bool,
+}
+
+impl Segment {
+    fn record_frame(&mut self, power: f32, is_speech: bool) {
+        let (min_power, max_power) = self.power_range.unwrap_or((power, power));
+        self.power_range = Some((min_power.min(power), max_power.max(power)));
+        self.has_risen |= power > MIN_MODULATION * min_power;
+        self.has_fallen |= max_power > MIN_MODULATION * power;
+        self.frame_count += 1;
+        self.speech_count += usize::from(is_speech);
+        self.speech_energy += power * f32::from(is_speech);
+    }
+
+    /// Returns `None` unless the segment holds speech.
+    fn get_speech_rms(&self) -> Option<f32> {
+        (self.speech_count >= MIN_SEGMENT_SPEECH_COUNT && self.has_risen && self.has_fallen)
+            .then(|| (self.speech_energy / self.speech_count as f32).sqrt())
+    }
+}
+
+/// The levels of the last `CAPACITY` segments.
+#[derive(Clone, Debug, Default)]
+struct LevelWindow<const CAPACITY: usize> {
+    levels: VecDeque<f32>,
+    /// Of the middle half of `levels`; `None` until there are three.
+    trimmed_mean: Option<f32>,
+}
+
+impl<const CAPACITY: usize> LevelWindow<CAPACITY> {
+    fn record_level(&mut self, rms: f32) {
+        self.levels.truncate(CAPACITY - 1);
+        self.levels.push_front(rms);
+        let sorted = &mut [0.0; CAPACITY][..self.levels.len()];
+        sorted.copy_from_slice(self.levels.make_contiguous());
+        sorted.sort_unstable_by(f32::total_cmp);
+        let trimmed_count = sorted.len().div_ceil(4);
+        self.trimmed_mean = (sorted.len() >= 3)
+            .then(|| measure_rms(&sorted[trimmed_count..sorted.len() - trimmed_count]));
+    }
+}
 
 #[derive(Clone, Debug)]
 pub struct GainControl {
-    speech_power: f32,
-    speech_frame_count: u16,
+    segment: Segment,
+    wearer_levels: LevelWindow<WEARER_SEGMENT_COUNT>,
+    recent_levels: LevelWindow<RECENT_SEGMENT_COUNT>,
+    quiet_segment_count: usize,
+    remaining_press_segments: usize,
+    target_gain: f32,
     gain: f32,
     limiter: Limiter,
 }
 
 impl Default for GainControl {
     fn default() -> Self {
-        Self { speech_power: 0.0, speech_frame_count: 0, gain: 1.0, limiter: Limiter::default() }
+        Self {
+            segment: Segment::default(),
+            wearer_levels: LevelWindow::default(),
+            recent_levels: LevelWindow::default(),
+            quiet_segment_count: 0,
+            remaining_press_segments: 0,
+            target_gain: 1.0,
+            gain: 1.0,
+            limiter: Limiter::default(),
+        }
     }
 }
 
 impl GainControl {
+    /// Declares that the wearer has pressed the talk button.
+    pub fn expect_wearer(&mut self) {
+        self.remaining_press_segments = PRESS_SEGMENT_COUNT;
+    }
+
     /// Scales `samples`. The gain adapts only during speech, so noise in pauses is not raised.
     /// `speech_score` is their [`crate::VoiceDetector::get_score`].
     pub fn process_frame(&mut self, samples: &mut FrameSamples, speech_score: f32) {
         let previous_gain = self.gain;
-        if speech_score > MIN_SPEECH_SCORE {
-            self.adapt_gain(measure_rms(samples).powi(2));
+        self.segment.record_frame(measure_rms(samples).powi(2), speech_score > MIN_SPEECH_SCORE);
+        if self.segment.frame_count == SEGMENT_FRAME_COUNT {
+            if let Some(rms) = std::mem::take(&mut self.segment).get_speech_rms() {
+                self.update_target_gain(rms);
+            }
+            self.remaining_press_segments = self.remaining_press_segments.saturating_sub(1);
         }
+        self.gain = (self.target_gain)
+            .clamp(self.gain / MAX_DECREASE_PER_FRAME, self.gain * MAX_INCREASE_PER_FRAME);
         let gain_step = (self.gain - previous_gain) / FRAME_SAMPLE_COUNT as f32;
         for (index, sample) in samples.iter_mut().enumerate() {
             *sample *= previous_gain + gain_step * index as f32;
@@ -48,16 +138,22 @@ impl GainControl {
         self.limiter.process_block(samples);
     }
 
-    fn adapt_gain(&mut self, frame_power: f32) {
-        self.speech_frame_count = (self.speech_frame_count + 1).min(AVERAGED_FRAME_COUNT);
-        self.speech_power += (frame_power - self.speech_power) / f32::from(self.speech_frame_count);
-        if self.speech_frame_count < MIN_AVERAGED_FRAME_COUNT {
-            return;
+    fn update_target_gain(&mut self, rms: f32) {
+        let is_quiet = self.remaining_press_segments == 0
+            && self.wearer_levels.trimmed_mean.is_some_and(|mean| rms < MIN_WEARER_RATIO * mean);
+        self.quiet_segment_count += usize::from(is_quiet);
+        self.recent_levels.record_level(rms);
+        let is_transient =
+            self.recent_levels.trimmed_mean.is_some_and(|mean| rms > MAX_RECENT_RATIO * mean);
+        if !is_transient
+            && (!is_quiet || self.quiet_segment_count.is_multiple_of(QUIET_SEGMENT_INTERVAL))
+        {
+            self.wearer_levels.record_level(rms);
         }
-        let speech_rms = self.speech_power.sqrt();
-        let target_gain =
-            (speech_rms.clamp(MIN_SPEECH_RMS, MAX_SPEECH_RMS) / speech_rms).min(MAX_GAIN);
-        self.gain = target_gain
-            .clamp(self.gain / MAX_DECREASE_PER_FRAME, self.gain * MAX_INCREASE_PER_FRAME);
+        // Before there is a trimmed mean, the loudest segment gives a gain that is not too high.
+        let loudest_rms = self.wearer_levels.levels.iter().copied().fold(rms, f32::max);
+        let wearer_rms = self.wearer_levels.trimmed_mean.unwrap_or(loudest_rms);
+        let max_gain = self.recent_levels.trimmed_mean.map_or(MAX_GAIN, |rms| MAX_SPEECH_RMS / rms);
+        self.target_gain = (MIN_SPEECH_RMS / wearer_rms).clamp(1.0, MAX_GAIN).min(max_gain);
     }
 }

@@ -25,6 +25,7 @@ impl Default for Limiter {
 }
 
 impl Limiter {
+    /// Callers limit each source to full scale, which bounds the time that the gain needs to recover.
     pub fn process_block(&mut self, samples: &mut [f32]) {
         if self.gain == 1.0 && crate::measure_peak(samples) <= THRESHOLD {
             return;

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::f32::consts::TAU;
+use std::sync::LazyLock;
 
 use crate::{FRAME_SAMPLE_COUNT, FrameSamples, apply_fade_in, apply_fade_out};
 
@@ -19,6 +20,8 @@ const WINDOW_FRAME_COUNT: usize = 5;
 const WINDOW_COUNT: usize = 50;
 /// A window within 2 dB of the quietest one holds only noise. The unit is that of `Window::level`.
 const NOISE_LEVEL_RANGE: f32 = 0.46;
+/// The quietest fifth of the windows gives the noise's shape; in gusts, that range holds too few.
+const SHAPE_WINDOW_DIVISOR: usize = 5;
 
 pub(crate) type Spectrum = [f32; BIN_COUNT];
 
@@ -41,6 +44,23 @@ pub(crate) fn measure_speech_band_power(spectrum: &Spectrum) -> f32 {
     bins.map(|(power, bin_index)| 2.0 * power / (TAU * bin_index as f32).powi(2)).sum()
 }
 
+/// Returns the least-squares line through `log_powers` over the logarithm of frequency, as the
+/// logarithm of each bin's mean power.
+pub(crate) fn fit_tilt(log_powers: &Spectrum) -> Spectrum {
+    /// Euler's constant: the mean logarithm of a noise bin's power is this far below that of its mean.
+    const LOG_BIAS: f32 = 0.577;
+    /// The logarithm of each bin's frequency, with a mean of 0 and a norm of 1.
+    static BASIS: LazyLock<Spectrum> = LazyLock::new(|| {
+        let values: Spectrum = std::array::from_fn(|index| ((FIRST_BIN_INDEX + index) as f32).ln());
+        let mean = values.iter().sum::<f32>() / BIN_COUNT as f32;
+        let norm = values.iter().map(|value| (value - mean).powi(2)).sum::<f32>().sqrt();
+        values.map(|value| (value - mean) / norm)
+    });
+    let mean = log_powers.iter().sum::<f32>() / BIN_COUNT as f32;
+    let slope: f32 = log_powers.iter().zip(&*BASIS).map(|(power, value)| power * value).sum();
+    BASIS.map(|value| mean + LOG_BIAS + slope * value)
+}
+
 #[derive(Clone, Debug)]
 struct Window {
     spectrum: Spectrum,
@@ -55,12 +75,19 @@ pub(crate) struct NoiseEstimate {
     pub window_count: usize,
 }
 
+impl NoiseEstimate {
+    pub fn compute_log_ratios(&self, spectrum: &Spectrum) -> Spectrum {
+        std::array::from_fn(|index| (spectrum[index] / self.spectrum[index]).ln())
+    }
+}
+
 #[derive(Clone, Debug, Default)]
 pub(crate) struct NoiseEstimator {
     pending_frames: Vec<Spectrum>,
     windows: VecDeque<Window>,
-    /// `None` until the first window is complete.
-    pub estimate: Option<NoiseEstimate>,
+    /// The quietest windows' mean, and a mean that includes gusts, scaled to that level. `None` until
+    /// the first window is complete.
+    pub estimates: Option<[NoiseEstimate; 2]>,
 }
 
 impl NoiseEstimator {
@@ -69,23 +96,29 @@ impl NoiseEstimator {
         if self.pending_frames.len() < WINDOW_FRAME_COUNT {
             return;
         }
-        let (spectrum, _) = average_spectra(&self.pending_frames);
-        self.pending_frames.clear();
+        let (spectrum, _) = average_spectra(self.pending_frames.drain(..));
         let level = spectrum.iter().map(|power| power.ln()).sum::<f32>() / BIN_COUNT as f32;
         self.windows.truncate(WINDOW_COUNT - 1);
         self.windows.push_front(Window { spectrum, level });
 
         let min_level = self.windows.iter().map(|window| window.level).fold(level, f32::min);
-        let noise_windows =
-            self.windows.iter().filter(|window| window.level < min_level + NOISE_LEVEL_RANGE);
-        let (spectrum, window_count) =
-            average_spectra(noise_windows.map(|window| &window.spectrum));
-        self.estimate = Some(NoiseEstimate { spectrum, window_count });
+        let mut levels: Vec<_> = self.windows.iter().map(|window| window.level).collect();
+        let (_, shape_level, _) = levels
+            .select_nth_unstable_by(self.windows.len() / SHAPE_WINDOW_DIVISOR, f32::total_cmp);
+        let shape_range = NOISE_LEVEL_RANGE.max(*shape_level - min_level);
+        self.estimates = Some([NOISE_LEVEL_RANGE, shape_range].map(|range| {
+            let windows = self.windows.iter().filter(|window| window.level < min_level + range);
+            let (spectrum, window_count) = average_spectra(windows.map(|window| {
+                let gain = (min_level + NOISE_LEVEL_RANGE - window.level).min(0.0).exp();
+                window.spectrum.map(|power| power * gain)
+            }));
+            NoiseEstimate { spectrum, window_count }
+        }));
     }
 }
 
 /// Returns the mean and the number of `spectra`.
-fn average_spectra<'a>(spectra: impl IntoIterator<Item = &'a Spectrum>) -> (Spectrum, usize) {
+fn average_spectra(spectra: impl Iterator<Item = Spectrum>) -> (Spectrum, usize) {
     let (mut sums, mut count) = ([0.0; BIN_COUNT], 0);
     for spectrum in spectra {
         sums.iter_mut().zip(spectrum).for_each(|(sum, power)| *sum += power);

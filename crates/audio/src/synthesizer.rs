@@ -3,8 +3,11 @@
 use std::ops::Range;
 
 use crate::ramp::{Declicker, apply_fade_out};
-use crate::{CodecError, Decoder, FRAME_SAMPLE_COUNT};
+use crate::{CodecError, Decoder, FRAME_SAMPLE_COUNT, clamp_sample, measure_peak};
 
+/// The codec overshoots a clipped microphone by less. A louder frame comes from a damaged payload,
+/// and would lower all other talkers through the mixer's limiter.
+const MAX_DECODED_PEAK: f32 = 4.0;
 const TAP_COUNT: usize = 6;
 const HISTORY_LENGTH: usize = TAP_COUNT - 1;
 /// Samples that are interpolated together, in vector registers. At the greatest rate deviation, the
@@ -38,8 +41,13 @@ impl Synthesizer {
         let result = reset_result
             .and_then(|()| self.decoder.decode_frame(payload, &mut frame))
             .or_else(|_| self.decoder.decode_frame(&[], &mut frame));
-        if result.is_err() {
+        let peak = measure_peak(&frame);
+        if result.is_err() || !(0.0..=MAX_DECODED_PEAK).contains(&peak) {
+            // The decoder's state would carry the overload into the following frames.
+            let _ = self.decoder.reset_state();
             frame.fill(0.0);
+        } else if peak > 1.0 {
+            frame = frame.map(clamp_sample);
         }
         if fades_out {
             apply_fade_out(&mut frame);

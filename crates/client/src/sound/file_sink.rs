@@ -23,6 +23,8 @@ use crate::context::Context;
 /// Audio that waits in a pipe is delay. Above these backlogs, silence and then speech are dropped.
 const MAX_SILENT_BACKLOG_BLOCK_COUNT: usize = convert_millis_to_blocks(20);
 const MAX_BACKLOG_BLOCK_COUNT: usize = convert_millis_to_blocks(100);
+/// The wake-ups of the engine thread and of the pipe's reader, and the rendering between them.
+const PIPE_TRANSFER_DELAY: Duration = Duration::from_millis(2);
 const WAV_QUEUE_CAPACITY: usize = convert_millis_to_blocks(10_000);
 /// The file is valid after each flush, so killing the process loses at most this much.
 const WAV_FLUSH_INTERVAL: Duration = Duration::from_millis(50);
@@ -193,7 +195,10 @@ impl Sink for FileSink {
     }
 
     fn get_latency(&self) -> Duration {
-        self.backlog.get_latency()
+        match self.destination {
+            Destination::Pipe(..) => PIPE_TRANSFER_DELAY + self.backlog.get_latency(),
+            _ => Duration::ZERO,
+        }
     }
 
     fn is_lost(&self) -> bool {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use quayvox_audio::{
     Encoder, EncoderConfig, FRAME_SAMPLE_COUNT, FrameSamples, GainControl, Payload, VoiceDetector,
-    apply_fade_in, apply_fade_out, convert_samples_to_duration,
+    apply_fade_in, apply_fade_out, clamp_sample, convert_samples_to_duration,
 };
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::ChannelId;
@@ -13,6 +13,7 @@ use crate::Headset;
 
 /// A partial frame is discarded if the next block starts more than this long after its end.
 const MAX_CAPTURE_GAP: Duration = Duration::from_millis(20);
+const STUCK_ACTIVATION_FRAME_COUNT: u32 = 1500;
 
 #[derive(Clone, Copy)]
 pub(super) struct PcmFrame {
@@ -32,6 +33,8 @@ pub(super) struct Microphone {
     partial_frame: PcmFrame,
     sample_count: usize,
     voice_detector: VoiceDetector,
+    /// The frames for which voice activation was open, less those for which it was closed.
+    open_frame_count: u32,
     /// The latest frame that voice activation did not send.
     pub pre_roll: Option<PcmFrame>,
     gain_control: Option<GainControl>,
@@ -59,6 +62,7 @@ impl Microphone {
             partial_frame: PcmFrame::create_silence(LocalTime::default()),
             sample_count: 0,
             voice_detector: VoiceDetector::default(),
+            open_frame_count: 0,
             pre_roll: None,
             gain_control: has_gain_control.then(GainControl::default),
             encoder: None,
@@ -79,7 +83,9 @@ impl Microphone {
         }
         let (head, tail) =
             samples.split_at(samples.len().min(FRAME_SAMPLE_COUNT - self.sample_count));
-        frame.samples[self.sample_count..][..head.len()].copy_from_slice(head);
+        for (stored, sample) in frame.samples[self.sample_count..].iter_mut().zip(head) {
+            *stored = clamp_sample(*sample);
+        }
         *samples = tail;
         self.sample_count += head.len();
         (self.sample_count == FRAME_SAMPLE_COUNT).then(|| self.take_frame())
@@ -106,6 +112,21 @@ impl Microphone {
         let is_speech = self.voice_detector.process_frame(&frame.samples);
         frame.speech_score = self.voice_detector.get_score();
         is_speech
+    }
+
+    /// Returns true each time that voice activation has been open for 30 s longer than closed.
+    pub fn check_stuck_activation(&mut self, is_open: bool) -> bool {
+        let count = if is_open {
+            self.open_frame_count + 1
+        } else {
+            self.open_frame_count.saturating_sub(1)
+        };
+        self.open_frame_count = count % STUCK_ACTIVATION_FRAME_COUNT;
+        count == STUCK_ACTIVATION_FRAME_COUNT
+    }
+
+    pub fn handle_press(&mut self) {
+        self.gain_control.iter_mut().for_each(GainControl::expect_wearer);
     }
 
     pub fn has_unsent_audio(&self) -> bool {

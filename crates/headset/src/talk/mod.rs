@@ -19,6 +19,8 @@ use selection::Selection;
 pub(crate) use selection::SelectionRecord;
 pub(crate) use uplink::Uplink;
 
+/// Noise that never pauses must not keep voice activation closed.
+const PAUSE_TIMEOUT: Duration = Duration::from_secs(10);
 const STUCK_BUTTON_TIMEOUT: Duration = Duration::from_secs(60);
 /// The time from the stuck-button warning until the burst ends.
 const STUCK_BUTTON_GRACE_PERIOD: Duration = Duration::from_secs(5);
@@ -31,6 +33,8 @@ pub enum TalkError {
     Muted,
     #[error("the user has no speak right on the selected channel; select another")]
     NoSpeakRight,
+    #[error("the selected channel changed after the press; press again")]
+    ChannelChanged,
     #[error("talk_mode is off")]
     Disabled,
 }
@@ -51,8 +55,10 @@ pub(crate) struct TalkState {
     microphone: Option<Box<Microphone>>,
     /// The voice detector's latest result.
     is_speech: bool,
-    /// Voice activation waits for a pause, after a move has cut the speech short.
-    awaits_pause: bool,
+    /// Voice activation waits for a pause until this time, after a move has cut the speech short.
+    pause_deadline: Option<LocalTime>,
+    /// When a view last changed the route of the next burst. Earlier audio was not meant for it.
+    route_changed_at: LocalTime,
     pub radio_check: Option<RadioCheck>,
     pub input_level: f32,
 }
@@ -123,6 +129,10 @@ impl Headset {
         if let Some(burst) = &self.talk.burst {
             return Ok(burst.route.channel);
         }
+        if now < self.talk.route_changed_at {
+            return Err(TalkError::ChannelChanged);
+        }
+        self.talk.microphone.iter_mut().for_each(|microphone| microphone.handle_press());
         let result =
             self.start_burst(self.talk.selection.get_channel(), Some(now + STUCK_BUTTON_TIMEOUT));
         self.warn_talker(result);
@@ -162,7 +172,12 @@ impl Headset {
     /// Starts a hands-free burst if `frame` calls for one. Returns whether `frame` ends the burst.
     fn update_hands_free_burst(&mut self, frame: &PcmFrame, is_speech: bool) -> bool {
         let is_onset = !std::mem::replace(&mut self.talk.is_speech, is_speech) && is_speech;
-        self.talk.awaits_pause &= is_speech;
+        self.talk.pause_deadline.take_if(|deadline| !is_speech || *deadline <= frame.captured_at);
+        if self.config.talk_mode == TalkMode::VoiceActivation
+            && self.get_microphone().check_stuck_activation(is_speech)
+        {
+            self.outputs.play_cue(Cue::StuckButton);
+        }
         let is_open = self.config.talk_mode == TalkMode::OpenMicrophone;
         let result = match &self.talk.burst {
             Some(burst)
@@ -172,7 +187,8 @@ impl Headset {
                 return false;
             }
             Some(burst) => Ok(burst.route.channel),
-            None if is_open || (is_speech && !self.talk.awaits_pause) => {
+            None if frame.captured_at < self.talk.route_changed_at => return false,
+            None if is_open || (is_speech && self.talk.pause_deadline.is_none()) => {
                 let result = self.start_burst(self.talk.selection.get_channel(), None);
                 if let Some(pre_roll) = self.get_microphone().pre_roll.take() {
                     self.send_pcm_frame(pre_roll, false);
@@ -196,6 +212,9 @@ impl Headset {
             Err(TalkError::Disabled) => {}
             Err(TalkError::Muted) => self.outputs.play_cue(Cue::TalkingWhileMuted),
             _ if self.alarms.is_link_lost() => self.outputs.play_cue(Cue::LinkLost),
+            Err(TalkError::NoSpeakRight) if self.store.get_record().talk_selection.is_some() => {
+                self.outputs.play_cue(Cue::NoTalkChannel)
+            }
             Ok(channel) if self.presence.has_listeners(channel) => {}
             _ => self.outputs.play_cue(Cue::NoListeners),
         }
@@ -281,7 +300,9 @@ impl Headset {
         if previous.and_then(get_route) != get_route(view)
             || self.talk.selection.get_channel().is_none()
         {
-            self.talk.awaits_pause = self.is_talking() && !view.user.muted;
+            self.talk.route_changed_at = self.listener.input_at;
+            self.talk.pause_deadline = (self.is_talking() && !view.user.muted)
+                .then(|| self.listener.input_at + PAUSE_TIMEOUT);
             self.end_burst(if view.user.muted {
                 BurstEndReason::Muted
             } else {

@@ -69,7 +69,7 @@ impl Headset {
             && self.talk.get_channel() == Some(ChannelId::RADIO_CHECK)
         {
             self.flush_burst();
-            self.talk.awaits_pause = true;
+            self.talk.pause_deadline = Some(now + super::PAUSE_TIMEOUT);
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use quayvox_headset::{BurstEndReason, Cue, Event, RadioCheckResult, TalkError, TalkMode};
-use quayvox_routing::Operation;
+use quayvox_routing::{ChannelId, Operation};
 
 use crate::testbed::*;
 
@@ -165,4 +165,92 @@ fn a_radio_check_returns_to_the_talker_alone_and_a_muted_user_gets_only_figures(
     assert_eq!((result.sent_frame_count, result.delay), (0, None));
     assert!(result.link.round_trip.is_some());
     assert!(result.link.uplink_loss_percent + result.link.downlink_loss_percent > 0.0);
+}
+
+fn collect_captured_channels(testbed: &Testbed) -> Vec<ChannelId> {
+    let stamps = testbed.clients[TALKER].iter_captured();
+    let mut channels: Vec<_> = stamps.map(|(stamp, _)| stamp.route.channel).collect();
+    channels.dedup();
+    channels
+}
+
+#[test]
+fn an_open_microphone_falls_to_no_other_channel_while_its_user_is_off_the_crew() {
+    for other_channel in ["dispatch", "crane"] {
+        let mut testbed = Testbed::start(1);
+        testbed.apply_change([Operation::join_channel("user-0", other_channel, false)]);
+        testbed.set_talk_mode(TALKER, TalkMode::OpenMicrophone);
+        testbed.apply_change([Operation::leave_channel("user-0", "crew")]);
+        assert_eq!(testbed.clients[TALKER].find_cue_times(Cue::NoTalkChannel).len(), 1);
+        assert!(!testbed.clients[TALKER].engine.is_talking());
+        testbed.apply_change([Operation::join_channel("user-0", "crew", false)]);
+        assert!(testbed.clients[TALKER].engine.is_talking());
+        assert_eq!(collect_captured_channels(&testbed), [CREW]);
+    }
+}
+
+#[test]
+fn the_selection_is_the_same_whichever_views_a_restarted_headset_skipped() {
+    let yard = ChannelId(4);
+    for skipped_bitmap in 0..8 {
+        let mut testbed = Testbed::start(1);
+        testbed.apply_change([
+            Operation::add_channel("yard"),
+            Operation::join_channel("user-0", "crane", false),
+        ]);
+        testbed.clients[TALKER].engine.select_channel(CRANE).unwrap();
+        testbed.advance_millis(10);
+        let changes = [
+            Operation::leave_channel("user-0", "crane"),
+            Operation::join_channel("user-0", "yard", false),
+            Operation::join_channel("user-0", "crane", false),
+        ];
+        for (index, operation) in changes.into_iter().enumerate() {
+            testbed.restart_client(TALKER);
+            if skipped_bitmap >> index & 1 == 1 {
+                testbed.set_link_state(TALKER, LinkState::Down);
+            }
+            testbed.apply_change([operation]);
+        }
+        testbed.restart_client(TALKER);
+        testbed.advance_millis(1000);
+        testbed.send_burst(100);
+        assert_eq!(collect_captured_channels(&testbed), [yard], "skipped {skipped_bitmap:03b}");
+    }
+}
+
+#[test]
+fn a_press_that_precedes_a_move_sends_nothing_to_the_new_channel() {
+    let mut testbed = Testbed::start(1);
+    let pressed_at = testbed.now;
+    testbed.apply_change([Operation::move_user("user-0", "crew", "crane")]);
+    assert_eq!(
+        testbed.clients[TALKER].engine.press_talk(pressed_at),
+        Err(TalkError::ChannelChanged)
+    );
+}
+
+#[test]
+fn speech_recovers_within_a_second_of_samples_far_outside_their_range() {
+    for amplitude in [1e6, f32::MAX, f32::INFINITY, f32::NAN] {
+        let mut testbed = Testbed::start(2);
+        testbed.clients[TALKER].amplitude = amplitude;
+        testbed.press_talk(TALKER);
+        testbed.advance_millis(100);
+        testbed.clients[TALKER].amplitude = 0.2;
+        testbed.advance_millis(1000);
+        let level = testbed.clients[LISTENER].measure_harmonic(1);
+        assert!((0.17..0.23).contains(&level), "level {level} after amplitude {amplitude}");
+    }
+}
+
+#[test]
+fn voice_activation_warns_of_a_noise_that_keeps_it_open() {
+    let mut testbed = Testbed::start(2);
+    testbed.set_talk_mode(TALKER, TalkMode::VoiceActivation);
+    for index in 0..120 {
+        testbed.clients[TALKER].amplitude = if index % 2 == 0 { 0.0 } else { 0.2 };
+        testbed.advance_millis(300);
+    }
+    assert_eq!(testbed.clients[TALKER].find_cue_times(Cue::StuckButton).len(), 1);
 }

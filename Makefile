@@ -1,5 +1,6 @@
 BUILD_PACKAGES := build-essential cmake pkg-config libasound2-dev
-TEST_PACKAGES := chromium faketime iproute2 libasound2-plugins pocketsphinx-testdata pulseaudio pulseaudio-utils \
+TEST_PACKAGES := libnss3-tools nftables prometheus \
+	chromium faketime iproute2 libasound2-plugins pocketsphinx-testdata pulseaudio pulseaudio-utils \
 	openssl python3-dev python3-venv shellcheck tmux
 QUAYVOX := target/release/quayvox
 PYTHON := .venv/bin/python

@@ -22,8 +22,14 @@ Without a majority, the page says that the session was not revoked.
 | **Send the page's requests to another node** | Chosen. It needs CORS, which is safe because no cookie carries the token |
 
 A browser refuses such a request if the user only clicked through the first node's certificate warning,
-so the banner also offers to navigate. The page stays on a node that has no majority: it may be the only
-one that hears the dispatcher's own site.
+so the banner also offers to navigate. That left the token in the first node's `sessionStorage`, where Back
+found it after a sign-out, so the button now moves the token instead of copying it.
+
+The page at first stayed on any node that answered, because one without a majority may be the only one that
+hears the dispatcher's own site. It therefore also stayed on a node with a failed disk, and showed old routes.
+Always following the majority would hide that site's emergencies. The page now compares what each node lacks
+(a majority, each site), and moves only to one that lacks a strict subset. It waits 4 s first, because the
+other side of a partition needs 3 s to notice the relays that it has lost.
 
 ## Revoking a headset
 

@@ -129,6 +129,8 @@ class Cluster:
 
 @contextmanager
 def run_cluster(directory: Path, *options: str, binary: str = QUAYVOX) -> Iterator[Cluster]:
-    with run_process(binary, "dev", "--data-dir", directory, *options, stdout=subprocess.DEVNULL):
+    # The nodes inherit Python's ignored SIGXFSZ, so a file size limit makes their writes fail.
+    command = [binary, "dev", f"--data-dir={directory}", *options]
+    with run_process(*command, stdout=subprocess.DEVNULL, restore_signals=False):
         wait_until((directory / "cluster.json").exists)
         yield Cluster(directory)

@@ -2,15 +2,31 @@
 
 import itertools
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
+from urllib.error import HTTPError
 
 import pytest
 from console_browser import launch_browser
 from console_page import TIME_ZONE, Console, Crew
-from local_cluster import TIMEOUT_S, Cluster, Headset, run_cluster
+from faults import enter_network_namespace
+from local_cluster import TIMEOUT_S, Cluster, Headset, run_cluster, wait_until
 from playwright.sync_api import Browser, Error, expect
 
-CREW_NUMBERS = itertools.count(100)
+CREW_NUMBERS = itertools.count(1000)
+
+
+def pytest_configure() -> None:
+    enter_network_namespace()
+
+
+def is_cluster_healthy(cluster: Cluster) -> bool:
+    """False until the first control node has recovered from the previous test's fault."""
+    with suppress(HTTPError):
+        status = cluster.call_api("/v1/status")
+        return status["has_majority"] and all(
+            node["health"] == "healthy" for node in status["nodes"]
+        )
+    return False
 
 
 @pytest.fixture(scope="session")
@@ -20,13 +36,19 @@ def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
 
 
 @pytest.fixture(scope="session")
-def browser() -> Iterator[Browser]:
-    with launch_browser() as browser:
+def browser(cluster: Cluster) -> Iterator[Browser]:
+    """It checks certificates, and trusts the cluster's CA."""
+    with launch_browser(cluster.fetch_bytes("/ca.pem").decode()) as browser:
         yield browser
 
 
 @pytest.fixture
-def crew(cluster: Cluster) -> Crew:
+def relays(cluster: Cluster) -> list[dict]:
+    return [node for node in cluster.nodes if node["role"] == "relay"]
+
+
+@pytest.fixture
+def crew(cluster: Cluster) -> Iterator[Crew]:
     suffix = str(next(CREW_NUMBERS))
     names = ["Søren Ågård", "Anna Bæk", "Kran", "Sjak"]
     crew = Crew(suffix, *(f"{name} {suffix}" for name in names))
@@ -36,7 +58,14 @@ def crew(cluster: Cluster) -> Crew:
         *({"op": "add_user", "name": name, "site": "site-0"} for name in users),
         *({"op": "join", "user": name, "channel": crew.channel} for name in users),
     )
-    return crew
+    yield crew
+    # Every page shows these.
+    for alert in cluster.run_ctl("alert", "list"):
+        if not alert["acknowledged_by"]:
+            cluster.run_ctl("alert", "acknowledge", alert["id"])
+    for schedule in cluster.run_ctl("schedule", "list"):
+        action = "dismiss" if schedule["state"] in ["applied", "failed"] else "cancel"
+        cluster.call_api(f"/v1/schedules/{action}", {"id": schedule["id"]})
 
 
 @pytest.fixture
@@ -55,9 +84,10 @@ def listener(cluster: Cluster, crew: Crew) -> Iterator[Headset]:
 def open_console(cluster: Cluster, browser: Browser) -> Iterator[Callable[[str], Console]]:
     """Yields a function of a token; an empty token opens the sign-in form."""
     uncaught_errors: list[Error] = []
+    wait_until(lambda: is_cluster_healthy(cluster))
 
-    def open_with_token(token: str) -> Console:
-        page = browser.new_page(ignore_https_errors=True, locale="en-GB", timezone_id=TIME_ZONE)
+    def open_with_token(token: str, **options) -> Console:
+        page = browser.new_page(locale="en-GB", timezone_id=TIME_ZONE, **options)
         stack.callback(page.close)
         page.set_default_timeout(TIMEOUT_S * 1000)
         page.on("pageerror", lambda error: uncaught_errors.append(error))

@@ -3,13 +3,15 @@
 from dataclasses import dataclass
 from datetime import datetime
 from pathlib import Path
+from urllib.parse import urlsplit
 from zoneinfo import ZoneInfo
 
 from local_cluster import TIMEOUT_S
-from playwright.sync_api import Locator, Page, expect
+from playwright.sync_api import Locator, Page, Request, expect
 
 PASSWORD = "correct-horse"
 TIME_ZONE = "Europe/Copenhagen"
+PHONE = {"viewport": {"width": 390, "height": 720}, "has_touch": True, "is_mobile": True}
 
 expect.set_options(timeout=TIMEOUT_S * 1000)
 
@@ -18,6 +20,11 @@ def format_local_time(unix_time: float) -> str:
     """Returns the value of a `datetime-local` input, which omits zero seconds."""
     local_time = datetime.fromtimestamp(unix_time, ZoneInfo(TIME_ZONE))
     return f"{local_time:%Y-%m-%dT%H:%M:%S}".removesuffix(":00")
+
+
+def get_center(locator: Locator) -> tuple[float, float]:
+    box = locator.bounding_box()
+    return box["x"] + box["width"] / 2, box["y"] + box["height"] / 2
 
 
 @dataclass
@@ -37,6 +44,19 @@ class Console:
         self.dialog = page.get_by_role("dialog").last
         self.last_change = page.locator(".changes li").first
         self.connection = page.locator("#connection")
+        self.attention = page.locator(".attention")
+        self.toolbar = page.get_by_role("toolbar")
+        self.toast = page.locator(".toast")
+        self.write_paths: list[str] = []
+        page.on("request", lambda request: self.record_request(request))
+
+    def record_request(self, request: Request) -> None:
+        if request.method == "POST":
+            self.write_paths.append(urlsplit(request.url).path)
+
+    def freeze_clock(self) -> None:
+        """Stops the pointer's timeouts from expiring, however slowly the test runs."""
+        self.page.evaluate("() => { const time = performance.now(); performance.now = () => time }")
 
     def open_page(self, name: str) -> None:
         link = self.page.get_by_role("navigation").get_by_role("link", name=name)

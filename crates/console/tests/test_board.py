@@ -158,7 +158,7 @@ def test_retry_after_lost_response_applies_once(
     console: Console, cluster: Cluster, crew: Crew
 ) -> None:
     def drop_response(route: Route) -> None:
-        route.fetch()
+        cluster.call_api("/v1/changes", route.request.post_data_json)
         route.abort()
 
     version = cluster.run_ctl("user", "show", crew.talker)["version"]
@@ -175,7 +175,7 @@ def test_safety_critical_move_needs_confirmation(console: Console, crew: Crew) -
     for button_name, state in [("Cancel", "Not applied"), ("Change anyway", "In effect")]:
         console.find_member(crew.channel, crew.talker).click()
         console.move_selection(crew.other_channel)
-        expect(console.dialog).to_contain_text("which is in use")
+        expect(console.dialog).to_contain_text(f"is in use, and this takes {crew.talker} out")
         expect(console.dialog.get_by_role("button", name="Cancel")).to_be_focused()
         console.click_button(button_name)
         console.expect_change("Move", state)
@@ -209,7 +209,7 @@ def test_add_and_remove_names_with_markup(console: Console) -> None:
     console.dialog.get_by_label("Listen only").check()
     console.submit_dialog(name=channel)
     expect(console.find_member(channel, user)).to_contain_text("listens")
-    expect(console.page.locator(".workspace :is(img, b)")).to_have_count(0)
+    expect(console.page.locator(":is(main, aside) :is(img, b)")).to_have_count(0)
     console.find_member(channel, user).click()
     console.click_button("Leave")
     console.find_member("In no channel", user).click()

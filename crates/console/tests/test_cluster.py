@@ -1,10 +1,16 @@
 """The cluster page, and the console during faults."""
 
+import re
+import socket
+import time
 from collections.abc import Callable
+from contextlib import ExitStack
 
+import pytest
 from console_page import PASSWORD, Console, Crew
-from local_cluster import Cluster, Headset, pause_processes, wait_until
-from playwright.sync_api import expect
+from faults import block_udp, fail_disk_writes
+from local_cluster import Cluster, Headset, pause_processes, run_cluster, wait_until
+from playwright.sync_api import Error, expect
 
 
 def test_cluster_page_shows_health_and_quality(
@@ -21,6 +27,9 @@ def test_cluster_page_shows_health_and_quality(
     plot = console.page.locator("figure", has_text="site-0")
     expect(plot).to_contain_text("% on time")
     expect(plot.locator("path")).not_to_have_attribute("d", "")
+    expect(plot.locator(".tick")).to_have_text([re.compile(r"\d\d:\d[02468]")] * 5)
+    plot.locator("svg").hover()
+    expect(plot.locator("figcaption")).to_have_text(re.compile(r", \d\d:\d\d:\d0: [\d.]+% of"))
 
 
 def test_board_stays_live_without_majority(
@@ -35,6 +44,8 @@ def test_board_stays_live_without_majority(
         console = open_console("")
         console.submit_sign_in("night")
         expect(console.page.get_by_role("status")).to_contain_text("refused. Voice continues")
+        expect(console.attention).to_contain_text("is unreachable")
+        expect(console.page.get_by_role("button", name="Open control")).to_have_count(0)
         console.search_board(crew.suffix)
         talker.send_command("press")
         member = console.find_member(crew.channel, crew.talker)
@@ -53,6 +64,8 @@ def test_board_stays_live_without_majority(
 def test_page_without_connection_is_not_shown_as_live(
     console: Console, cluster: Cluster, crew: Crew
 ) -> None:
+    # This adds a history entry on the first node's origin.
+    console.open_page("Board")
     state = console.find_member(crew.channel, crew.talker).locator(".state")
     expect(state).to_be_visible()
     # As in a browser that does not trust the other nodes' certificates.
@@ -65,6 +78,11 @@ def test_page_without_connection_is_not_shown_as_live(
         console.page.wait_for_url(f"https://{cluster.control_nodes[1]['api_address']}/")
         console.page.unroute_all()
         expect(console.connection).to_have_text("Live")
+    console.click_button("Sign out")
+    expect(console.page.get_by_label("Password")).to_be_visible()
+    console.page.go_back()
+    assert console.page.url == f"{cluster.url}/"
+    expect(console.page.get_by_label("Password")).to_be_visible()
 
 
 def test_page_fails_over_to_another_control_node(
@@ -78,3 +96,85 @@ def test_page_fails_over_to_another_control_node(
         member.click()
         console.click_button("Mute")
         console.expect_change("Mute")
+
+
+def test_browser_checks_certificates(cluster, open_console):
+    with pytest.raises(Error, match="ERR_CERT_COMMON_NAME_INVALID"):
+        open_console("").page.goto(cluster.url.replace("127.0.0.1", "other.localhost"))
+
+
+def expect_failover(console, cluster, crew):
+    """Expects the page to leave the first control node, and to read and write through another."""
+    other_names = "|".join(node["name"] for node in cluster.control_nodes[1:])
+    cluster.run_ctl("mute", crew.listener)
+    expect(console.connection).to_have_attribute("title", re.compile(other_names))
+    expect(console.connection).to_have_text("Live")
+    expect(console.find_member(crew.channel, crew.listener)).to_contain_text("muted")
+    console.find_member(crew.channel, crew.talker).click()
+    console.click_button("Mute")
+    console.expect_change("Mute")
+
+
+def test_page_leaves_a_partitioned_control_node(console, cluster, crew):
+    with block_udp(cluster.control_nodes[:1], cluster.nodes):
+        expect_failover(console, cluster, crew)
+
+
+def test_page_leaves_a_control_node_that_cannot_write_its_disk(console, cluster, crew):
+    node = cluster.control_nodes[0]
+    with fail_disk_writes(node):
+        expect_failover(console, cluster, crew)
+        expect(console.attention).to_contain_text(f"{node['name']} at site-0 cannot write its disk")
+
+
+def test_page_stays_on_the_only_node_that_reaches_its_site(console, cluster, crew, talker, relays):
+    minority = [cluster.control_nodes[0], *relays[:2]]
+    with block_udp(minority, [node for node in cluster.nodes if node not in minority]):
+        banner = console.page.get_by_role("status")
+        expect(banner).to_contain_text("No relay of site-1")
+        expect(banner.get_by_role("button")).to_have_count(2)
+        talker.send_command("emergency")
+        console.click_button("Acknowledge")
+        wait_until(lambda: talker.find_events("emergency_acknowledged"))
+        expect(console.connection).to_have_text("No majority")
+
+
+def test_unread_board_streams_are_closed(cluster):
+    def count_streams():
+        metrics = cluster.fetch_bytes("/metrics").decode()
+        return int(re.search(r"^quayvox_control_board_streams (\d+)", metrics, re.MULTILINE)[1])
+
+    host, port = cluster.control_nodes[0]["api_address"].rsplit(":", 1)
+    request = f"GET /v1/board HTTP/1.1\r\nHost: {host}\r\nAuthorization: Bearer {cluster.token}"
+    with ExitStack() as stack:
+        for _ in range(20):
+            connection = socket.socket()
+            # An idle board takes a minute to fill the default buffer, which the server cannot see.
+            connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1)
+            connection.connect((host, int(port)))
+            stream = cluster.tls_context.wrap_socket(connection, server_hostname=host)
+            stack.enter_context(stream).sendall(f"{request}\r\n\r\n".encode())
+        wait_until(lambda: count_streams() >= 20)
+        wait_until(lambda: count_streams() == 0)
+
+
+def test_quality_survives_a_restart(tmp_path):
+    def get_samples():
+        return cluster.run_ctl("quality")["sites"][0]["samples"]
+
+    directory = tmp_path / "cluster"
+    with run_cluster(directory, "--control-nodes=1") as cluster:
+        (path := tmp_path / "roster.csv").write_text("Name;Channel\nAnna;Crane\nBo;Crane")
+        cluster.run_ctl("roster", "apply", str(path), "--create-users", "--create-channels")
+        with cluster.run_headset("Anna") as talker, cluster.run_headset("Bo"):
+            talker.send_command("press")
+            expected_time = wait_until(get_samples)[0]["time"]
+        report_time = time.time()
+        wait_until(
+            lambda: any(
+                path.stat().st_mtime > report_time
+                for path in directory.glob("nodes/*/data/quality/*.gz")
+            )
+        )
+    with run_cluster(directory) as cluster:
+        assert get_samples()[0]["time"] == expected_time

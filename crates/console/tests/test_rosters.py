@@ -1,5 +1,6 @@
 """Roster import, scheduling and export."""
 
+import os
 import time
 from datetime import UTC, datetime
 
@@ -74,6 +75,11 @@ def test_schedule_across_daylight_saving(console: Console, cluster: Cluster, cre
     console.submit_dialog(at="2047-03-31T06:00")
     expect(console.find_row("pending")).to_contain_text("31 Mar 2047, 06:00")
     assert [item["at"] for item in cluster.call_api("/v1/schedules")] == ["2047-03-31T04:00:00Z"]
+    expect(console.find_row("pending")).to_contain_text("roster.csv")
+    console.click_button("Contents")
+    for text in [crew.talker, crew.other_channel]:
+        expect(console.dialog).to_contain_text(text)
+    console.click_button("Close")
     console.find_row("pending").get_by_role("button", name="Cancel").click()
     expect(console.page.get_by_text("Nothing is scheduled")).to_be_visible()
 
@@ -95,7 +101,7 @@ def test_schedule_holds_back_safety_critical_move(
     console.click_button("Apply held-back moves")
     console.click_button("Change anyway")
     console.expect_change("held-back")
-    expect(console.page.get_by_text("Nothing is scheduled")).to_be_visible()
+    expect(console.find_row("applied")).not_to_contain_text("Held back")
     assert cluster.run_ctl("user", "show", crew.talker)["channels"] == [crew.other_channel]
 
 
@@ -110,4 +116,52 @@ def test_banner_clears_when_ctl_applies_held_back_move(
     expect(banner).to_be_visible()
     cluster.run_ctl("schedule", "confirm", schedule_id)
     expect(banner).to_be_hidden()
-    cluster.run_ctl("schedule", "cancel", schedule_id)
+
+
+def schedule_moves(cluster: Cluster, crew: Crew) -> None:
+    due_time = datetime.fromtimestamp(time.time() + SCHEDULE_DELAY_S, UTC).isoformat()
+    move = {"op": "move", "from": crew.channel, "to": crew.other_channel}
+    operations = [{**move, "user": user} for user in [crew.talker, crew.listener]]
+    cluster.call_api("/v1/schedules", {"at": due_time, "operations": operations})
+
+
+@pytest.mark.usefixtures("safety_channel_in_use")
+def test_other_held_back_moves_apply_after_a_manual_one(console, cluster, crew):
+    schedule_moves(cluster, crew)
+    console.page.get_by_role("link", name="held back 2").click()
+    channels = [f"--from={crew.channel}", f"--to={crew.other_channel}"]
+    cluster.run_ctl("move", crew.talker, *channels, "--confirm")
+    expect(console.page.get_by_role("link", name="held back 1")).to_be_visible()
+    console.click_button("Apply held-back moves")
+    expect(console.dialog.locator(".lines")).to_have_text(
+        f"move {crew.listener} from {crew.channel} to {crew.other_channel}"
+    )
+    console.click_button("Change anyway")
+    console.expect_change("held-back")
+    assert cluster.run_ctl("user", "show", crew.listener)["channels"] == [crew.other_channel]
+
+
+def test_cancelling_after_the_due_time_says_that_it_has_applied(console, cluster, crew):
+    schedule_moves(cluster, crew)
+    console.open_page("Rosters")
+    expect(console.find_row("pending")).to_be_visible()
+    console.page.route("**/v1/schedules?*", lambda route: route.abort())
+    wait_until(lambda: cluster.call_api("/v1/schedules")[0]["state"] == "applied")
+    expect(console.find_region("Scheduled changes")).to_contain_text("Not live since")
+    console.click_button("Cancel")
+    expect(console.dialog).to_contain_text("has already applied")
+    assert len(cluster.call_api("/v1/schedules")) == 1
+
+
+def test_file_that_changed_on_disk_must_be_chosen_again(console, crew, tmp_path):
+    (path := tmp_path / "night.csv").write_text(f"Name;Channel\nNobody;{crew.channel}")
+    console.open_page("Rosters")
+    console.page.get_by_label("CSV or XLSX file").set_input_files(path)
+    console.click_button("Preview")
+    expect(console.find_region("Import")).to_contain_text("choose it again")
+    path.write_text(f"Name;Channel\n{crew.talker};{crew.other_channel}")
+    os.utime(path, (0, time.time() + 60))
+    console.click_button("Preview")
+    expect(console.find_region("Import")).to_contain_text(
+        "night.csv has changed since you chose it"
+    )

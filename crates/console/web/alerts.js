@@ -1,11 +1,24 @@
-// Emergency alerts: a flashing banner on every page, the tab's title, and a repeating tone.
+// Emergency alerts: a flashing row on every page, and a repeating tone.
 
-import { canChange, postJson } from "./api.js";
-import { createButton, createElement, formatTime } from "./dom.js";
+import { canChangeSite, postJson } from "./api.js";
+import { createButton, createElement, createRow, createTime } from "./dom.js";
 import { showOnBoard } from "./pages/board.js";
-import { listOpenAlerts, store, subscribeTo } from "./store.js";
+import { TOUCH_REACTION_MS } from "./pointer.js";
+import { canChangeEntity, listOpenAlerts, publishUpdate, store } from "./store.js";
 
-/** @typedef {{id: string, user: number, user_name: string, site: string, raised_at: string, acknowledged_by: string | null}} Alert */
+/**
+ * One press of the emergency button.
+ * @typedef {object} Alert
+ * @property {string} id
+ * @property {number} user
+ * @property {string} user_name
+ * @property {string} site
+ * @property {string[]} channels
+ * @property {string} raised_at
+ * @property {string | null} acknowledged_by
+ * @property {string | null} acknowledged_at
+ */
+/** @typedef {{key: string, isOpen: boolean, alerts: Alert[], mayAcknowledge: boolean}} Emergency One sender's alerts, oldest first. */
 
 const TONE_INTERVAL_MS = 1000;
 const TONE_DURATION_S = 0.3;
@@ -13,52 +26,80 @@ const TONE_DURATION_S = 0.3;
 /** The ids of acknowledged alerts that this page no longer shows. */
 const dismissedIds = new Set();
 
-/** @param {Alert} alert */
-function createAlertRow({ id, user, user_name, site, raised_at, acknowledged_by }) {
-  const details = `${site}, ${formatTime(raised_at)}`;
-  if (acknowledged_by !== null) {
-    const text = `Emergency of ${user_name} (${details}): acknowledged by ${acknowledged_by}`;
-    const row = createElement("div", { className: "row banner danger", hidden: dismissedIds.has(id) }, text);
-    row.append(
-      createButton(
-        "Dismiss",
-        () => {
-          dismissedIds.add(id);
-          row.remove();
-        },
-        "link",
-      ),
-    );
-    return row;
-  }
-  const channels = store.users.get(user)?.channels.map((channel) => store.channels.get(channel)?.name) ?? [];
-  return createElement(
-    "div",
-    { className: "row alert", role: "alert" },
-    createElement("strong", {}, `EMERGENCY: ${user_name}`),
-    createElement("small", {}, [...channels, details].join(" · ")),
-    createButton("Show on board", () => showOnBoard(user_name), "link"),
-    canChange() && createButton("Acknowledge", () => postJson("/v1/alerts/acknowledge", { id })),
-  );
+/** @param {string} id Acknowledging it includes the sender's earlier alerts. */
+function createAcknowledgeButton(id) {
+  const button = createButton("Acknowledge", () => postJson("/v1/alerts/acknowledge", { id }));
+  // On a phone it appears over the end of the page, where a tap may already be aimed.
+  button.disabled = matchMedia("(pointer: coarse)").matches;
+  setTimeout(() => (button.disabled = false), TOUCH_REACTION_MS);
+  return button;
 }
 
-export function createAlertList() {
-  const list = createElement("div", "alerts");
-  subscribeTo("alerts", () => {
-    const alerts = new Set([...listOpenAlerts(), ...store.alerts]);
-    list.replaceChildren(...[...alerts].map(createAlertRow));
-  });
+/**
+ * @param {Emergency} emergency
+ * @param {HTMLElement} row
+ */
+export function createEmergencyContent({ isOpen, alerts, mayAcknowledge }, row) {
+  const { id, user_name, site, channels, acknowledged_by } = alerts[alerts.length - 1];
+  Object.assign(row, { className: isOpen ? "banner alert" : "banner", role: isOpen ? "alert" : null });
+  function dismissAlerts() {
+    alerts.forEach((alert) => dismissedIds.add(alert.id));
+    publishUpdate("alerts");
+  }
+  return [
+    createElement(
+      "strong",
+      {},
+      isOpen ? `EMERGENCY: ${user_name}` : `Emergency of ${user_name}: acknowledged by ${acknowledged_by}`,
+    ),
+    createElement(
+      "p",
+      {},
+      [...channels, site, ""].join(" · "),
+      createTime(alerts[0].raised_at),
+      alerts.length > 1 && ` · pressed ${alerts.length} times`,
+    ),
+    createRow(
+      createButton("Show on board", () => showOnBoard(user_name), "link"),
+      isOpen ? mayAcknowledge && createAcknowledgeButton(id) : createButton("Dismiss", dismissAlerts, "link"),
+    ),
+  ];
+}
 
+/** @returns {Emergency[]} The open ones first. */
+export function listEmergencies() {
+  const openAlerts = listOpenAlerts();
+  const shown = store.alerts.filter(({ id }) => !dismissedIds.has(id));
+  return [...new Set([...openAlerts, ...shown].map((alert) => alert.user))].map((userId) => {
+    const user = store.users.get(userId);
+    const [open, all] = [openAlerts, shown].map((list) => list.filter((alert) => alert.user === userId));
+    const alerts = (open.length ? open : all).map((alert) => ({
+      ...alert,
+      user_name: user?.name ?? alert.user_name,
+    }));
+    return {
+      key: `emergency ${userId}`,
+      isOpen: open.length > 0,
+      alerts,
+      mayAcknowledge: canChangeSite(alerts[0].site) || (!!user && canChangeEntity(user)),
+    };
+  });
+}
+
+/** Returns a button that is shown while the browser blocks sound, which it does until a click or key press. */
+export function startAlertTone() {
   /** @type {AudioContext | undefined} */
   let audio;
+  const button = createElement("button", { className: "badge warning", hidden: true }, "Enable sound");
   setInterval(() => {
-    // Browsers allow sound only after a click or a key press.
-    if (listOpenAlerts().length === 0 || !navigator.userActivation.hasBeenActive) return;
     audio ??= new AudioContext();
+    button.hidden = audio.state === "running" || navigator.userActivation.hasBeenActive;
+    if (listOpenAlerts().length === 0 || !button.hidden) return;
+    audio.resume();
     const oscillator = new OscillatorNode(audio, { frequency: 880, type: "triangle" });
     oscillator.connect(audio.destination);
     oscillator.start();
     oscillator.stop(audio.currentTime + TONE_DURATION_S);
   }, TONE_INTERVAL_MS);
-  return list;
+  return button;
 }

@@ -1,6 +1,7 @@
 // Requests to a control node: at first the one that served the page, and another after a failover.
 
 const TOKEN_KEY = "quayvox-token";
+const END_REASON_KEY = "quayvox-end-reason";
 const REQUEST_TIMEOUT_MS = 15_000;
 
 export class ApiError extends Error {
@@ -20,17 +21,47 @@ export const server = { origin: location.origin };
 /** @type {() => boolean} */
 export const canChange = () => session.role !== "viewer";
 
+/**
+ * An empty `site` means all sites.
+ * @type {(site: string) => boolean}
+ */
+export const canChangeSite = (site) =>
+  canChange() && (session.sites.length === 0 || session.sites.includes(site));
+
 /** @type {() => string | null} */
 export const getToken = () => sessionStorage.getItem(TOKEN_KEY);
 
 /** @type {(token: string) => void} */
 export const setToken = (token) => sessionStorage.setItem(TOKEN_KEY, token);
 
-/** Discards the token, and loads the sign-in form from a control node that is up. */
-export function discardSession() {
+/**
+ * Discards the token, and loads the sign-in form from a control node that is up.
+ * @param {string} [reason] Shown above the form. Absent for a sign-out, which also discards the list of changes.
+ */
+export function discardSession(reason) {
+  if (!reason) sessionStorage.clear();
+  else if (getToken()) sessionStorage.setItem(END_REASON_KEY, reason);
   setToken("");
   if (server.origin === location.origin) location.reload();
-  else location.replace(server.origin);
+  else location.replace(`${server.origin}/${reason ? "#ended" : ""}`);
+}
+
+/** Returns, once, why the previous session of this tab ended. */
+export function takeEndReason() {
+  const reason = sessionStorage.getItem(END_REASON_KEY);
+  sessionStorage.removeItem(END_REASON_KEY);
+  return reason ?? (location.hash === "#ended" ? "it has expired, or was revoked" : "");
+}
+
+/**
+ * Opens the console of `origin`. This origin keeps no token, which Back would find after a sign-out.
+ * @param {string} origin
+ */
+export function moveSession(origin) {
+  if (origin === location.origin) return location.reload();
+  const token = getToken();
+  sessionStorage.clear();
+  location.replace(`${origin}/#token=${token}`);
 }
 
 /** @type {(token: string) => Record<string, string>} */
@@ -48,8 +79,9 @@ export const sendRequest = async (path, options = {}) => {
     throw new ApiError({ code: "unknown", message: "The control node did not answer." });
   });
   if (response.ok) return response;
-  if (response.status === 401 && token) discardSession();
-  throw new ApiError(await response.json());
+  const error = new ApiError(await response.json());
+  if (response.status === 401 && token) discardSession(error.message);
+  throw error;
 };
 
 /** @typedef {Record<string, string | number | boolean | undefined>} Query */
@@ -70,12 +102,16 @@ export const postJson = async (path, body) => {
   return response.status === 204 ? null : response.json();
 };
 
-/** @type {(path: string, fileName: string) => Promise<void>} */
-export const downloadFile = async (path, fileName) => {
-  const href = URL.createObjectURL(await (await sendRequest(path)).blob());
+/** @type {(content: Blob, fileName: string) => void} */
+export const saveFile = (content, fileName) => {
+  const href = URL.createObjectURL(content);
   Object.assign(document.createElement("a"), { href, download: fileName }).click();
   URL.revokeObjectURL(href);
 };
+
+/** @type {(path: string, fileName: string) => Promise<void>} */
+export const downloadFile = async (path, fileName) =>
+  saveFile(await (await sendRequest(path)).blob(), fileName);
 
 /** @type {(token: string) => Promise<typeof session>} */
 export const getPrincipal = async (token) =>

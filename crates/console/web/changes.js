@@ -1,126 +1,254 @@
 // Submits routing changes, and shows each one's progress until it is in effect.
 
-import { ApiError, getJson, postJson } from "./api.js";
-import { createBadge, createButton, createElement, createRow, formatClockTime, formatError } from "./dom.js";
-import { showConfirmation } from "./forms.js";
+import { ApiError, getJson, postJson, session } from "./api.js";
+import {
+  createBadge,
+  createButton,
+  createElement,
+  createRow,
+  formatClockTime,
+  formatCount,
+  formatError,
+} from "./dom.js";
+import { createNameList, showConfirmation, showDialog } from "./forms.js";
+import { createValueRow, LiveList } from "./live_list.js";
+import { store } from "./store.js";
 
 const MAX_ENTRY_COUNT = 30;
 const EFFECT_POLL_MS = 1000;
-const MAX_NAME_COUNT = 12;
 /** @type {Record<string, string>} */
-const FAILURE_LABELS = { conflict: "Conflict", refused: "Refused", forbidden: "Not permitted" };
-
-export const changeList = createElement("ol", { className: "changes", ariaLive: "polite" });
-
-/** @typedef {(options: {key: string, confirmed: boolean}) => Promise<{version: number, is_empty?: boolean, skipped_users?: string[]}>} SendChange */
-/** @typedef {(badge: HTMLElement, detail?: string, button?: HTMLElement) => void} ShowState */
-
-/** @type {(names: string[], totalCount?: number) => string} */
-const formatNames = (names, totalCount = names.length) =>
-  names.slice(0, MAX_NAME_COUNT).join(", ") +
-  (totalCount > MAX_NAME_COUNT ? ` and ${totalCount - MAX_NAME_COUNT} more` : "");
+const FAILURE_STATES = { conflict: "Conflict", refused: "Refused", forbidden: "Not permitted" };
+/** @type {Record<string, string>} Every other state is a failure. */
+const STATE_TONES = {
+  Sending: "",
+  "Nothing to change": "",
+  Acknowledged: "accent",
+  "In effect": "success",
+  "Outcome unknown": "warning",
+};
 
 /**
- * The change is a conflict if one of its users has changed after `baseVersion`.
- * @type {(summary: string, operations: object[], baseVersion?: number) => Promise<boolean>}
+ * @typedef {object} ChangeDescription
+ * @property {string} summary
+ * @property {string[]} [names] The affected users, if `summary` only counts them.
+ * @property {boolean} [isPermanent] It cannot be undone.
+ * @property {number} [revertedVersion] The version that it undoes.
+ * @property {{path: string, body: object}} [request] Absent for a roster, which is too large to store.
  */
-export const submitChange = (summary, operations, baseVersion) =>
-  trackChange(summary, (options) =>
-    postJson("/v1/changes", { ...options, operations, base_version: baseVersion }),
-  );
-
-/** @type {(version: number, summary: string) => Promise<boolean>} */
-export const undoChange = (version, summary) =>
-  trackChange(`Undo: ${summary}`, (options) => postJson(`/v1/changes/${version}/undo`, options));
-
 /**
- * Resolves to true if the first attempt is acknowledged.
- * @param {string} summary
- * @param {SendChange} sendChange
- * @param {HTMLElement} [conflictButton] Offered after a conflict.
+ * @typedef {object} Progress
+ * @property {string} key
+ * @property {boolean} confirmed
+ * @property {number} time
+ * @property {string} state
+ * @property {string} [detail]
+ * @property {number} [version]
+ * @property {number} [lineage]
+ * @property {string[]} [skippedNames]
+ * @property {string[]} [laggingNames]
  */
-export async function trackChange(summary, sendChange, conflictButton) {
-  const time = createElement("time", "secondary", formatClockTime(Date.now()));
-  const entry = createElement("li", {});
-  changeList.prepend(entry);
-  changeList.children[MAX_ENTRY_COUNT]?.remove();
-  /** @type {ShowState} */
-  const showState = (badge, detail, button) =>
-    entry.replaceChildren(
-      createElement("p", {}, time, summary),
-      createRow(badge, button),
-      createElement("p", "secondary", detail),
-    );
-  const options = { key: crypto.randomUUID(), confirmed: false };
-  let mayHaveApplied = false;
+/** @typedef {ChangeDescription & Progress} Entry */
+/** @typedef {(options: {key: string, confirmed?: boolean}) => Promise<any>} SendChange */
+/** @typedef {{isAcknowledged: boolean, rejection?: ApiError}} Outcome No rejection follows a cancellation or an unknown outcome. */
 
-  /** @returns {Promise<boolean>} */
-  async function sendAttempt() {
-    showState(createBadge("Sending"));
-    try {
-      const { version, is_empty, skipped_users } = await sendChange(options);
-      if (skipped_users?.length) summary += `, except for ${formatNames(skipped_users)}`;
-      // An empty change has another change's version, which must not be undone.
-      if (is_empty) showState(createBadge("Nothing to change"));
-      else
-        followEffect(
-          version,
-          showState,
-          createButton("Undo", () => undoChange(version, summary)),
-        );
-      return true;
-    } catch (error) {
-      const { code, committed } = error instanceof ApiError ? error : { code: "unknown", committed: false };
-      const message = formatError(error);
-      if (
-        code === "confirmation_required" &&
-        (await showConfirmation("Safety-critical channel in use", message, "Change anyway"))
-      ) {
-        options.confirmed = true;
-        return sendAttempt();
-      }
-      mayHaveApplied = (mayHaveApplied || code === "unknown") && !committed;
-      if (mayHaveApplied) {
-        showState(
-          createBadge("Outcome unknown", "warning"),
-          `It may have applied; a retry applies it at most once. ${message}`,
-          createButton("Retry", sendAttempt),
-        );
-      } else {
-        showState(
-          createBadge(FAILURE_LABELS[code] ?? "Not applied", "danger"),
-          `Nothing was changed: ${message}`,
-          code === "conflict" ? conflictButton : undefined,
-        );
-      }
-      return false;
-    }
+/** @type {Entry[]} Newest first. */
+let entries = [];
+/** @type {WeakMap<Entry, {sendChange?: SendChange, conflictButton?: HTMLElement}>} What a reload loses. */
+const callbacks = new WeakMap();
+const getStorageKey = () => `quayvox-changes-1:${session.name}`;
+
+const list = new LiveList(createElement("ol", { className: "changes", ariaLive: "polite" }), {
+  getKey: ({ entry }) => entry.key,
+  createRow: () => createValueRow(createElement("li", {}), createEntryContent),
+});
+
+/** @type {(entry: Entry) => boolean} */
+const isUndone = ({ version }) =>
+  entries.some((other) => other.revertedVersion === version && other.state in STATE_TONES);
+
+/** @type {(entry: Entry) => boolean} */
+const canUndo = (entry) => entry.version !== undefined && !entry.isPermanent && !isUndone(entry);
+
+/** @type {(entry: Entry) => SendChange | undefined} */
+const findSender = (entry) => {
+  const { request } = entry;
+  return request
+    ? (options) => postJson(request.path, { ...request.body, ...options })
+    : callbacks.get(entry)?.sendChange;
+};
+
+/** @param {{entry: Entry, isUndoable: boolean}} item */
+function createEntryContent({ entry, isUndoable }) {
+  const { summary, names, time, state, detail, version, skippedNames, laggingNames } = entry;
+  return [
+    createElement("p", {}, createElement("time", "secondary", formatClockTime(time)), summary),
+    names && createNameList(names),
+    createRow(
+      createBadge(state, STATE_TONES[state] ?? "danger"),
+      version !== undefined && createElement("span", "secondary", `Version ${version}`),
+      isUndoable && createButton("Undo", () => undoEntry(entry)),
+      state === "Outcome unknown" && findSender(entry) && createButton("Retry", () => sendAttempt(entry)),
+      state === "Conflict" && callbacks.get(entry)?.conflictButton,
+    ),
+    skippedNames && createNameList(skippedNames, "Applied except for "),
+    laggingNames && createNameList(laggingNames, "Waiting for "),
+    createElement("p", "secondary", detail),
+  ];
+}
+
+function renderEntries() {
+  list.renderItems(entries.map((entry) => ({ entry, isUndoable: canUndo(entry) })));
+  try {
+    sessionStorage.setItem(getStorageKey(), JSON.stringify(entries));
+  } catch (error) {
+    console.warn("the list of changes exceeds the storage quota:", error);
+    sessionStorage.removeItem(getStorageKey());
   }
-  return sendAttempt();
+}
+
+/** @type {(entry: Entry, progress: Partial<Progress>) => void} */
+const updateEntry = (entry, progress) => {
+  Object.assign(entry, { detail: undefined, laggingNames: undefined }, progress);
+  renderEntries();
+};
+
+/** Restores this tab's changes from before a reload. */
+export function createChangePane() {
+  entries = JSON.parse(sessionStorage.getItem(getStorageKey()) ?? "[]");
+  for (const entry of entries) {
+    const detail = "The page was reloaded before the answer came. The audit log shows whether it applied.";
+    if (entry.state === "Sending") updateEntry(entry, { state: "Outcome unknown", detail });
+    if (entry.state === "Acknowledged") followEffect(entry);
+  }
+  renderEntries();
+  const heading = createElement("div", "pane-heading", createElement("h2", {}, "Your changes"));
+  return createElement("section", { className: "history", ariaLabel: "Your changes" }, heading, list.element);
 }
 
 /**
- * @param {number} version
- * @param {ShowState} showState
- * @param {HTMLElement} undoButton
+ * It is a conflict if a user or channel that it alters has changed after `baseVersion`.
+ * @type {(description: ChangeDescription, operations: object[], baseVersion: number) => Promise<Outcome>}
  */
-async function followEffect(version, showState, undoButton) {
-  const badge = createBadge("Acknowledged", "accent");
-  showState(badge, `Version ${version}`, undoButton);
-  while (badge.isConnected) {
+export const submitChange = (description, operations, baseVersion) =>
+  trackChange({
+    ...description,
+    request: { path: "/v1/changes", body: { operations, base_version: baseVersion } },
+  });
+
+/**
+ * Returns a function that submits a dialog's change, and throws if that is rejected, so that the dialog
+ * stays open. Once the dialog has shown a conflict, the dispatcher has seen the newer version.
+ * @param {number} baseVersion
+ * @returns {(description: ChangeDescription, operations: object[]) => Promise<void>}
+ */
+export const createDialogSubmitter = (baseVersion) => async (description, operations) => {
+  const currentVersion = store.version;
+  const { rejection } = await submitChange(description, operations, baseVersion);
+  if (rejection?.code === "conflict") baseVersion = currentVersion;
+  if (rejection) throw rejection;
+};
+
+/** @type {(change: {version?: number, lineage?: number, summary: string, names?: string[]}) => Promise<Outcome>} */
+export const undoChange = async ({ version, lineage, summary, names }) => {
+  // A restore reuses versions.
+  if (store.status && lineage !== store.status.lineage)
+    throw new Error("A backup was restored after this change, so it cannot be undone.");
+  const request = { path: `/v1/changes/${version}/undo`, body: {} };
+  return trackChange({ summary: `Undo: ${summary}`, names, revertedVersion: version, request });
+};
+
+/** @type {(entry: Entry) => Promise<unknown>} */
+const undoEntry = async (entry) => canUndo(entry) && undoChange(entry);
+
+/** Offers to undo the newest change that is not itself an undo. */
+export async function confirmLastUndo() {
+  const entry = entries.find((candidate) => canUndo(candidate) && !candidate.revertedVersion);
+  if (!entry) return;
+  const text = createElement("p", {}, `${entry.summary}, at ${formatClockTime(entry.time)}`);
+  const isConfirmed = showDialog(
+    "Undo your last change",
+    [text, entry.names && createNameList(entry.names)],
+    "Undo",
+    () => {},
+  );
+  text
+    .closest("form")
+    ?.querySelector(/** @type {"button"} */ ("button.primary"))
+    ?.focus();
+  if (await isConfirmed) await undoEntry(entry);
+}
+
+/**
+ * Resolves to the outcome of the first attempt.
+ * @param {ChangeDescription} description
+ * @param {SendChange} [sendChange] For a description with no `request`.
+ * @param {HTMLElement} [conflictButton] Offered after a conflict.
+ */
+export function trackChange(description, sendChange, conflictButton) {
+  const entry = { ...description, key: crypto.randomUUID(), confirmed: false, time: Date.now(), state: "" };
+  callbacks.set(entry, { sendChange, conflictButton });
+  entries = [entry, ...entries].slice(0, MAX_ENTRY_COUNT);
+  return sendAttempt(entry);
+}
+
+/**
+ * @param {Entry} entry
+ * @returns {Promise<Outcome>}
+ */
+async function sendAttempt(entry, mayHaveApplied = entry.state === "Outcome unknown") {
+  const { key, confirmed } = entry;
+  updateEntry(entry, { state: "Sending" });
+  try {
+    const sendChange = /** @type {SendChange} */ (findSender(entry));
+    const { version, lineage, is_empty, skipped_users, hidden_row_count } = await sendChange({
+      key,
+      ...(confirmed && { confirmed }),
+    });
+    if (hidden_row_count) entry.summary += `, with ${formatCount(hidden_row_count, "hidden row")}`;
+    // An empty change has another change's version, which must not be undone.
+    const progress = is_empty ? { state: "Nothing to change" } : { state: "Acknowledged", version, lineage };
+    updateEntry(entry, { ...progress, skippedNames: skipped_users });
+    if (!is_empty) followEffect(entry);
+    return { isAcknowledged: true };
+  } catch (cause) {
+    const message = formatError(cause);
+    const error = cause instanceof ApiError ? cause : new ApiError({ code: "unknown", message });
+    const needsConfirmation = error.code === "confirmation_required";
+    if (
+      needsConfirmation &&
+      (await showConfirmation("Safety-critical channel in use", message, "Change anyway"))
+    ) {
+      entry.confirmed = true;
+      return sendAttempt(entry, mayHaveApplied);
+    }
+    if ((mayHaveApplied || error.code === "unknown") && !error.committed) {
+      const detail = `It may have applied; a retry applies it at most once. ${message}`;
+      updateEntry(entry, { state: "Outcome unknown", detail });
+      return { isAcknowledged: false };
+    }
+    updateEntry(entry, {
+      state: FAILURE_STATES[error.code] ?? "Not applied",
+      detail: `Nothing was changed. ${message}`,
+    });
+    return { isAcknowledged: false, rejection: needsConfirmation ? undefined : error };
+  }
+}
+
+/** @param {Entry} entry */
+async function followEffect(entry) {
+  while (entries.includes(entry)) {
     /** @type {{in_effect: boolean, lagging_headset_count: number, lagging_headsets: {user: string}[], unreachable_sites: string[]} | undefined} */
-    const effect = await getJson(`/v1/changes/${version}/effect`, { wait_ms: EFFECT_POLL_MS }).catch(
+    const effect = await getJson(`/v1/changes/${entry.version}/effect`, { wait_ms: EFFECT_POLL_MS }).catch(
       () => new Promise((resolve) => setTimeout(resolve, EFFECT_POLL_MS)),
     );
     if (!effect) continue;
-    if (effect.in_effect)
-      return showState(createBadge("In effect", "success"), `Version ${version}`, undoButton);
-    const names = effect.lagging_headsets.map((headset) => headset.user);
+    if (effect.in_effect) return updateEntry(entry, { state: "In effect" });
+    const laggingNames = effect.lagging_headsets.map((headset) => headset.user);
     const sentences = [
-      `Version ${version}.`,
-      names.length && `Waiting for ${formatNames(names, effect.lagging_headset_count)}.`,
+      effect.lagging_headset_count > laggingNames.length &&
+        `${effect.lagging_headset_count} headsets lag in all.`,
       effect.unreachable_sites.length && `Unreachable: ${effect.unreachable_sites.join(", ")}.`,
     ];
-    showState(badge, sentences.filter(Boolean).join(" "), undoButton);
+    updateEntry(entry, { laggingNames, detail: sentences.filter(Boolean).join(" ") });
   }
 }

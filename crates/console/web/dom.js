@@ -2,6 +2,8 @@
 
 /** @typedef {Node | string | false | null | undefined} Child */
 
+const TOAST_DURATION_MS = 4000;
+
 /**
  * @template {keyof HTMLElementTagNameMap} Tag
  * @param {Tag} tag
@@ -11,13 +13,27 @@
  */
 export function createElement(tag, properties, ...children) {
   const element = document.createElement(tag);
-  element.append(...children.map((child) => child || ""));
+  element.append(...children.flatMap((child) => child || []));
   return Object.assign(element, typeof properties === "string" ? { className: properties } : properties);
 }
 
-/** @type {(label: string, onclick: () => unknown, className?: string) => HTMLButtonElement} */
-export const createButton = (label, onclick, className = "") =>
-  createElement("button", { type: "button", onclick, className }, label);
+/**
+ * The button ignores clicks until the promise that `handleClick` returns has settled.
+ * @type {(label: string, handleClick: () => unknown, className?: string) => HTMLButtonElement}
+ */
+export const createButton = (label, handleClick, className = "") => {
+  const button = createElement("button", { type: "button", className }, label);
+  button.onclick = async () => {
+    if (button.ariaBusy) return;
+    button.ariaBusy = "true";
+    try {
+      await handleClick();
+    } finally {
+      button.ariaBusy = null;
+    }
+  };
+  return button;
+};
 
 /** @type {(text: string, kind?: string) => HTMLElement} */
 export const createBadge = (text, kind = "") => createElement("span", `badge ${kind}`, text);
@@ -55,19 +71,43 @@ export const createSelectField = (label, name, values) =>
     ),
   );
 
-/** @type {(headings: string[], rows: Child[][], emptyText: string) => HTMLElement} */
+/** @type {(tag: "th" | "td", cells: Child[]) => HTMLElement} */
+const createTableRow = (tag, cells) =>
+  createElement("tr", {}, ...cells.map((cell) => createElement(tag, {}, cell)));
+
+/** @type {(headings: string[]) => HTMLElement} */
+export const createHeadingRow = (headings) => createElement("thead", {}, createTableRow("th", headings));
+
+/**
+ * For rows that have no controls, or never change. Others need a `LiveTable`.
+ * @type {(headings: string[], rows: Child[][], emptyText: string) => HTMLElement}
+ */
 export const createTable = (headings, rows, emptyText) => {
   if (rows.length === 0) return createElement("p", "secondary", emptyText);
-  /** @type {(tag: "th" | "td", cells: Child[]) => HTMLElement} */
-  const createCells = (tag, cells) =>
-    createElement("tr", {}, ...cells.map((cell) => createElement(tag, {}, cell)));
-  return createElement(
-    "table",
-    {},
-    createElement("thead", {}, createCells("th", headings)),
-    createElement("tbody", {}, ...rows.map((row) => createCells("td", row))),
-  );
+  const body = createElement("tbody", {}, ...rows.map((row) => createTableRow("td", row)));
+  return createElement("div", "table", createElement("table", {}, createHeadingRow(headings), body));
 };
+
+/** @param {string} text */
+export function showToast(text) {
+  const toast = createElement("p", { className: "toast", ariaLive: "assertive" }, text);
+  document.querySelector(".toast")?.remove();
+  (document.querySelector("dialog[open]:last-of-type") ?? document.body).append(toast);
+  setTimeout(() => toast.remove(), TOAST_DURATION_MS);
+}
+
+/**
+ * For the Up or Down key, focuses the previous or next of `elements`.
+ * @param {KeyboardEvent} event
+ * @param {Element[]} elements
+ */
+export function moveFocus(event, elements) {
+  const step = { ArrowDown: 1, ArrowUp: -1 }[event.key];
+  if (!step) return;
+  event.preventDefault();
+  const next = elements[elements.findIndex((element) => element === event.target) + step];
+  if (next instanceof HTMLElement) next.focus();
+}
 
 /** @type {(time: string | number) => string} */
 export const formatTime = (time) =>
@@ -77,14 +117,23 @@ export const formatTime = (time) =>
 export const formatClockTime = (time) =>
   new Date(time).toLocaleTimeString([], { timeStyle: "short", hourCycle: "h23" });
 
-/** @type {(time: string) => HTMLElement} */
-export const createTime = (time) => createElement("time", { dateTime: time }, formatTime(time));
+/** @type {(time: string, isLowerBound?: boolean) => HTMLElement} */
+export const createTime = (time, isLowerBound) =>
+  createElement("time", { dateTime: time }, isLowerBound && "Unknown, after ", formatTime(time));
+
+export const TIME_ZONE = Intl.DateTimeFormat().resolvedOptions().timeZone;
 
 /** @type {(count: number, noun: string) => string} */
 export const formatCount = (count, noun) => `${count.toLocaleString()} ${noun}${count === 1 ? "" : "s"}`;
 
-/** @type {(error: unknown) => string} */
-export const formatError = (error) => (error instanceof Error ? error.message : String(error));
+/**
+ * Capitalizes a first word of plain letters.
+ * @type {(error: unknown) => string}
+ */
+export const formatError = (error) =>
+  (error instanceof Error ? error.message : String(error)).replace(/^[a-z](?=[a-z]* )/, (letter) =>
+    letter.toUpperCase(),
+  );
 
 /** @type {(element: Element, text: string) => void} */
 export const setText = (element, text) => {

@@ -1,9 +1,11 @@
 // Forms and modal dialogs.
 
-import { createButton, createElement, createRow, formatError } from "./dom.js";
+import { createButton, createElement, createRow, formatCount, formatError } from "./dom.js";
 
 /** @typedef {import("./dom.js").Child} Child */
 /** @typedef {(values: Record<string, string>, data: FormData) => unknown} SubmitHandler */
+
+export const MAX_NAME_COUNT = 16;
 
 /**
  * An error of `handleSubmit` is shown in the form, which keeps its values.
@@ -15,15 +17,16 @@ export const createForm = (fields, label, handleSubmit, extraButton) => {
   const form = createElement("form", {}, ...fields, createRow(button, extraButton), message);
   form.onsubmit = async (event) => {
     event.preventDefault();
+    if (button.ariaBusy) return;
     const data = new FormData(form);
-    button.disabled = true;
+    button.ariaBusy = "true";
     message.textContent = "";
     try {
       await handleSubmit(Object.fromEntries([...data].map(([name, value]) => [name, String(value)])), data);
     } catch (error) {
       message.textContent = formatError(error);
     }
-    button.disabled = false;
+    button.ariaBusy = null;
   };
   return form;
 };
@@ -64,3 +67,24 @@ export const showConfirmation = (title, text, label = "Confirm") =>
 export const showSecret = (title, text, secret) => {
   showDialog(title, [createElement("p", {}, text), createElement("code", {}, secret)], "Done");
 };
+
+/** @type {(lines: string[]) => HTMLElement} */
+export const createLineList = (lines) => createElement("p", "lines", lines.join("\n"));
+
+/**
+ * Returns a paragraph of the first `maxCount` of `names`, with a button that shows all of them.
+ * @param {string[]} names
+ * @param {Child} prefix
+ */
+export function createNameList(names, prefix = "", maxCount = MAX_NAME_COUNT) {
+  const showAll = () => showDialog(formatCount(names.length, "user"), [createLineList(names)], "Close");
+  return createElement(
+    "p",
+    "names",
+    names.length > 0 && prefix,
+    names.slice(0, maxCount).join(", "),
+    ...(names.length > maxCount
+      ? [" ", createButton(`and ${names.length - maxCount} more`, showAll, "link")]
+      : []),
+  );
+}

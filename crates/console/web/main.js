@@ -1,18 +1,31 @@
 // Sign-in, the page frame, and navigation.
 
-import { createAlertList } from "./alerts.js";
-import { ApiError, discardSession, getPrincipal, getToken, postJson, session, setToken } from "./api.js";
-import { changeList } from "./changes.js";
+import { startAlertTone } from "./alerts.js";
+import {
+  ApiError,
+  canChange,
+  discardSession,
+  getPrincipal,
+  getToken,
+  postJson,
+  session,
+  setToken,
+  takeEndReason,
+} from "./api.js";
+import { createAttentionPane } from "./attention.js";
+import { confirmLastUndo, createChangePane } from "./changes.js";
 import { createConnectionState } from "./connection.js";
-import { createButton, createElement, createField, createPanel, formatError } from "./dom.js";
+import { createButton, createElement, createField, createPanel, formatError, showToast } from "./dom.js";
 import { createForm, showConfirmation, showMessage } from "./forms.js";
 import { createAccessPage } from "./pages/access.js";
 import { createAuditPage } from "./pages/audit.js";
 import { createBoardPage } from "./pages/board.js";
 import { createClusterPage } from "./pages/cluster.js";
 import { createRosterPage } from "./pages/rosters.js";
-import { createScheduleBanner } from "./schedules.js";
-import { followStream } from "./store.js";
+import { Poller } from "./poller.js";
+import { schedulePoller } from "./schedules.js";
+import { subscribeTo } from "./store.js";
+import { followStream } from "./stream.js";
 
 /** @type {Record<string, (signal: AbortSignal) => HTMLElement[]>} */
 const PAGES = {
@@ -23,7 +36,8 @@ const PAGES = {
   Access: createAccessPage,
 };
 
-function showSignIn() {
+/** @param {string} notice */
+function showSignIn(notice) {
   const fields = [
     createField("Name", "name", { required: true, autofocus: true, autocomplete: "username" }),
     createField("Password", "password", {
@@ -47,17 +61,24 @@ function showSignIn() {
     tokenForm,
   );
   document.body.replaceChildren(
-    createElement("div", "sign-in", createPanel("Quayvox", passwordForm, tokenSection)),
+    createElement(
+      "div",
+      "sign-in",
+      createPanel("Quayvox", createElement("p", "banner warning", notice), passwordForm, tokenSection),
+    ),
   );
 }
 
-/** @param {string} token */
-async function startSession(token) {
-  Object.assign(session, await getPrincipal(token));
-  setToken(token);
+/**
+ * Builds everything that depends on the session's rights.
+ * @param {HTMLElement} changePane
+ * @param {HTMLElement} soundButton
+ * @param {AbortSignal} signal
+ */
+function renderFrame(changePane, soundButton, signal) {
   const names = Object.keys(PAGES).filter((name) => name !== "Access" || session.role === "admin");
   const links = names.map((name) => createElement("a", { href: `#${name.toLowerCase()}` }, name));
-  const [indicator, banner] = createConnectionState();
+  const [indicator, banner] = createConnectionState(signal);
   const main = createElement("main", {});
   const header = createElement(
     "header",
@@ -65,17 +86,16 @@ async function startSession(token) {
     createElement("img", { src: "/icon.svg", alt: "" }),
     createElement("strong", {}, "Quayvox"),
     createElement("nav", {}, ...links),
+    createElement("span", "badge paused", "New rows wait for the pointer"),
+    soundButton,
     indicator,
-    createElement("span", "secondary account", `${session.name} (${session.role})`),
+    createElement("span", "account", `${session.name} (${[session.role, ...session.sites].join(", ")})`),
     createButton("Sign out", endSession),
   );
-  const sidebar = createElement("aside", {}, createElement("h2", {}, "Your changes"), changeList);
   document.body.replaceChildren(
     header,
-    banner,
-    createAlertList(),
-    createScheduleBanner(),
-    createElement("div", "workspace", main, sidebar),
+    main,
+    createElement("aside", {}, createAttentionPane(banner, signal), changePane),
   );
 
   let controller = new AbortController();
@@ -85,11 +105,51 @@ async function startSession(token) {
     controller.abort();
     controller = new AbortController();
     main.className = current.text.toLowerCase();
-    main.replaceChildren(...PAGES[current.text](controller.signal));
+    main.replaceChildren(...PAGES[current.text](AbortSignal.any([signal, controller.signal])));
   }
-  window.onhashchange = showPage;
+  addEventListener("hashchange", showPage, { signal });
   showPage();
+}
+
+/** @param {KeyboardEvent} event */
+function handleUndoKey(event) {
+  const isTyping = event.target instanceof Element && event.target.closest("input, select, dialog");
+  if (event.key !== "z" || event.repeat || isTyping || !canChange() || document.querySelector("dialog[open]"))
+    return;
+  event.preventDefault();
+  confirmLastUndo();
+}
+
+/** @param {string} token */
+async function startSession(token) {
+  Object.assign(session, await getPrincipal(token));
+  setToken(token);
+  const [changePane, soundButton] = [createChangePane(), startAlertTone()];
+  let controller = new AbortController();
+  renderFrame(changePane, soundButton, controller.signal);
+  /**
+   * Also discards the selection and any dialog.
+   * @param {string} cause
+   */
+  function rebuildFrame(cause) {
+    controller.abort();
+    controller = new AbortController();
+    document.querySelectorAll("dialog").forEach((dialog) => dialog.close());
+    renderFrame(changePane, soundButton, controller.signal);
+    showToast(cause);
+  }
+  /** @param {typeof session} principal */
+  function applyRights(principal) {
+    if (principal.role === session.role && String(principal.sites) === String(session.sites)) return;
+    Object.assign(session, principal);
+    rebuildFrame(`Your rights were changed to: ${session.role}, ${session.sites.join(", ") || "all sites"}.`);
+  }
+  // A version of the previous lineage is no precondition in the new one.
+  subscribeTo("lineage", () => rebuildFrame("The routes were restored from a backup."));
+  document.addEventListener("keydown", handleUndoKey);
   followStream();
+  schedulePoller.refreshData();
+  new Poller({ fetchData: () => getPrincipal(token), renderData: applyRights }).refreshData();
 }
 
 async function endSession() {
@@ -104,10 +164,21 @@ async function endSession() {
   discardSession();
 }
 
-window.onunhandledrejection = (event) => showMessage("Request failed", formatError(event.reason));
+window.onunhandledrejection = (event) => {
+  const code = event.reason instanceof ApiError ? event.reason.code : "";
+  showMessage(code && code !== "unknown" ? "Request refused" : "Request failed", formatError(event.reason));
+  if (code) event.preventDefault();
+};
 
-const linkToken = new URLSearchParams(location.hash.slice(1)).get("token");
+const getLinkToken = () => new URLSearchParams(location.hash.slice(1)).get("token");
+// A page from the back-forward cache may belong to a session that has ended.
+addEventListener("pageshow", (event) => event.persisted && location.reload());
+addEventListener("hashchange", () => getLinkToken() && location.reload());
+
+const linkToken = getLinkToken();
 if (linkToken) history.replaceState(null, "", "/");
 const initialToken = linkToken ?? getToken();
-if (initialToken) startSession(initialToken).catch(showSignIn);
-else showSignIn();
+const endReason = takeEndReason();
+if (initialToken)
+  startSession(initialToken).catch((error) => showSignIn(`Not signed in. ${formatError(error)}`));
+else showSignIn(endReason && `Your session has ended: ${endReason}`);

@@ -1,11 +1,15 @@
 // The on-time share over time. The axis is logarithmic in the late share, which separates 99% from 99.9%.
 
-import { formatClockTime } from "./dom.js";
+import { createElement, formatClockTime, formatCount, formatTime } from "./dom.js";
 
 /** @typedef {{time: string, frame_count: number, on_time_percent: number}} Sample */
+/** @typedef {{from: string, until: string}} Period */
 
-const [LEFT, RIGHT, TOP, BOTTOM] = [50, 396, 14, 120];
+const [LEFT, RIGHT, TOP, BOTTOM] = [50, 385, 14, 120];
+const WIDTH = 400;
 const AXIS_PERCENTS = [0, 90, 99, 99.9, 99.99];
+const TICK_INTERVALS_MS = [2, 10, 120].map((minutes) => minutes * 60_000);
+const MAX_TICK_COUNT = 6;
 
 /** @type {(tag: string, attributes: Record<string, string | number>, ...children: (Node | string)[]) => SVGElement} */
 const createShape = (tag, attributes, ...children) => {
@@ -19,29 +23,67 @@ const createShape = (tag, attributes, ...children) => {
 const computeY = (percent) =>
   BOTTOM - (BOTTOM - TOP) * Math.min(-Math.log10(1 - percent / 100) / (AXIS_PERCENTS.length - 1), 1);
 
-/** @type {(samples: Sample[], intervalMs: number, windowMs: number, endMs: number) => SVGElement} */
-export const createPlot = (samples, intervalMs, windowMs, endMs) => {
+/** @type {(sample: Sample) => string} */
+const describeSample = ({ time, on_time_percent, frame_count }) =>
+  `${formatTime(time)}: ${on_time_percent.toFixed(2)}% of ${formatCount(frame_count, "frame")}`;
+
+/**
+ * Returns the plot, and a caption for the sample nearest to the pointer, or else the newest.
+ * @param {{samples: Sample[], gaps: Period[], intervalMs: number, windowMs: number, endMs: number}} data
+ */
+export function createPlot({ samples, gaps, intervalMs, windowMs, endMs }) {
+  /** @type {(time: number) => number} */
+  const computeX = (time) => Math.max(LEFT, RIGHT - ((RIGHT - LEFT) * Math.max(0, endMs - time)) / windowMs);
   const times = samples.map((sample) => Date.parse(sample.time));
   const segments = samples.map((sample, index) => {
-    const point = `${Math.max(LEFT, RIGHT - ((RIGHT - LEFT) * (endMs - times[index])) / windowMs)},${computeY(sample.on_time_percent)}`;
+    const point = `${computeX(times[index])},${computeY(sample.on_time_percent)}`;
     return times[index] - times[index - 1] <= intervalMs ? `L${point}` : `M${point}h0`;
   });
-  const axis = AXIS_PERCENTS.flatMap((percent) => {
-    const y = computeY(percent);
-    return [
-      createShape("line", { x1: LEFT, x2: RIGHT, y1: y, y2: y }),
-      createShape("text", { x: LEFT - 5, y: y + 3, "text-anchor": "end" }, `${percent}%`),
-    ];
+  const shapes = gaps.map(({ from, until }) => {
+    const [left, right] = [from, until].map((time) => computeX(Date.parse(time)));
+    return createShape("rect", { x: left, y: TOP, width: right - left, height: BOTTOM - TOP });
   });
-  /** @type {(x: number, anchor: string, time: number) => SVGElement} */
-  const createTimeLabel = (x, anchor, time) =>
-    createShape("text", { x, y: BOTTOM + 15, "text-anchor": anchor }, formatClockTime(time));
-  return createShape(
+  for (const percent of AXIS_PERCENTS) {
+    const y = computeY(percent);
+    shapes.push(
+      createShape("line", { x1: LEFT, x2: RIGHT, y1: y, y2: y, class: percent === 99 ? "target" : "" }),
+      createShape("text", { x: LEFT - 5, y: y + 3, "text-anchor": "end" }, `${percent}%`),
+    );
+  }
+  const tickMs = TICK_INTERVALS_MS.find((interval) => windowMs / interval <= MAX_TICK_COUNT) ?? windowMs;
+  for (let time = endMs - (endMs % tickMs); time > endMs - windowMs; time -= tickMs) {
+    const x = computeX(time);
+    shapes.push(
+      createShape("line", { x1: x, x2: x, y1: TOP, y2: BOTTOM + 4 }),
+      createShape(
+        "text",
+        { x, y: BOTTOM + 15, "text-anchor": "middle", class: "tick" },
+        formatClockTime(time),
+      ),
+    );
+  }
+  const marker = createShape("circle", {});
+  const plot = createShape(
     "svg",
-    { viewBox: "0 0 400 140", role: "img", "aria-label": "On-time share over time" },
-    ...axis,
-    createTimeLabel(LEFT, "start", endMs - windowMs),
-    createTimeLabel(RIGHT, "end", endMs),
+    { viewBox: `0 0 ${WIDTH} 140`, role: "img", "aria-label": "On-time share over time" },
+    ...shapes,
     createShape("path", { d: segments.join("") }),
+    marker,
   );
-};
+  const caption = createElement("figcaption", "secondary");
+  /** @param {number} x */
+  function markNearestSample(x) {
+    const distances = times.map((time) => Math.abs(computeX(time) - x));
+    const index = distances.lastIndexOf(Math.min(...distances));
+    if (index < 0) return;
+    const circle = { cx: computeX(times[index]), cy: computeY(samples[index].on_time_percent), r: 3 };
+    Object.entries(circle).forEach(([name, value]) => marker.setAttribute(name, String(value)));
+    caption.textContent = describeSample(samples[index]);
+  }
+  plot.onpointermove = plot.onpointerover = ({ clientX }) => {
+    const { left, width } = plot.getBoundingClientRect();
+    markNearestSample(((clientX - left) / width) * WIDTH);
+  };
+  markNearestSample(RIGHT);
+  return [plot, caption];
+}

@@ -1,17 +1,21 @@
-// Scheduled changes: their table, and a banner on every page for those that need a dispatcher.
+// Scheduled changes: their table, and which of them need a dispatcher.
 
-import { canChange, getJson, postJson } from "./api.js";
-import { submitChange } from "./changes.js";
+import { canChange, canChangeSite, getJson, postJson, session } from "./api.js";
+import { trackChange } from "./changes.js";
 import {
   createBadge,
   createButton,
   createElement,
   createPanel,
   createRow,
-  createTable,
   createTime,
+  formatClockTime,
   formatCount,
+  showToast,
 } from "./dom.js";
+import { createLineList, showDialog } from "./forms.js";
+import { LiveTable } from "./live_list.js";
+import { Poller } from "./poller.js";
 import { publishUpdate, store, subscribeTo } from "./store.js";
 
 /**
@@ -20,87 +24,101 @@ import { publishUpdate, store, subscribeTo } from "./store.js";
  * @property {string} at
  * @property {string} description
  * @property {string} actor
- * @property {"pending" | "applied" | "failed"} state
- * @property {number | null} version
- * @property {object[]} held_back
+ * @property {string[]} sites
+ * @property {"pending" | "suspended" | "applied" | "failed"} state
  * @property {string[]} held_back_descriptions
+ * @property {string[]} skipped
  * @property {string | null} error
  */
 
-const POLL_INTERVAL_MS = 3000;
-const STATE_KINDS = { pending: "accent", applied: "success", failed: "danger" };
+const STATE_TONES = { pending: "accent", suspended: "warning", applied: "success", failed: "danger" };
 
 let isLoaded = false;
 
-export async function loadSchedules() {
-  // The connection banner reports a failure.
-  const schedules = await getJson("/v1/schedules").catch(() => null);
-  if (!schedules || (isLoaded && JSON.stringify(schedules) === JSON.stringify(store.schedules))) return;
-  isLoaded = true;
-  store.schedules = schedules;
-  publishUpdate("schedules");
-}
+export const schedulePoller = new Poller({
+  fetchData: () => getJson("/v1/schedules"),
+  renderData(schedules) {
+    [isLoaded, store.schedules] = [true, schedules];
+    publishUpdate("schedules");
+  },
+});
 
-async function pollSchedules() {
-  await loadSchedules();
-  setTimeout(pollSchedules, POLL_INTERVAL_MS);
-}
-
-export function createScheduleBanner() {
-  const banner = createElement("a", { className: "banner warning", href: "#rosters", hidden: true });
-  subscribeTo("schedules", () => {
-    const heldCount = store.schedules.reduce(
-      (sum, schedule) => sum + schedule.held_back_descriptions.length,
-      0,
-    );
-    const hasFailure = store.schedules.some((schedule) => schedule.state === "failed");
-    banner.hidden = !heldCount && !hasFailure;
-    banner.text = `A scheduled change ${hasFailure ? "failed" : `held back ${formatCount(heldCount, "safety-critical move")}`}. Review it.`;
-  });
-  pollSchedules();
-  return banner;
+/**
+ * Returns an empty string if `schedule` needs no dispatcher.
+ * @param {Schedule} schedule
+ */
+export function describeScheduleProblem({ at, description, actor, state, held_back_descriptions, skipped }) {
+  const problems = [
+    state === "failed" && "failed",
+    state === "suspended" && `will not run, because ${actor} has lost the rights for it`,
+    held_back_descriptions.length &&
+      `held back ${formatCount(held_back_descriptions.length, "safety-critical move")}`,
+    skipped.length && `skipped ${formatCount(skipped.length, "row")}`,
+  ].filter(Boolean);
+  return problems.length
+    ? `The ${formatClockTime(Date.parse(at))} change ${problems.join(" and ")}: ${description}`
+    : "";
 }
 
 /** @param {Schedule} schedule */
-function createActions({ id, state, version, held_back, held_back_descriptions }) {
-  const removeSchedule = () => postJson("/v1/schedules/cancel", { id }).then(loadSchedules);
+function createActions({ id, description, actor, sites, state, held_back_descriptions }) {
+  /** @type {(label: string, result: string) => HTMLElement} */
+  const createAction = (label, result) =>
+    createButton(label, async () => {
+      await postJson(`/v1/schedules/${label.toLowerCase()}`, { id }).finally(() =>
+        schedulePoller.refreshData(),
+      );
+      showToast(`${result}: ${description}`);
+    });
   async function applyHeldBack() {
-    if (await submitChange("Apply held-back moves", held_back, version ?? undefined)) await removeSchedule();
+    const request = { path: "/v1/schedules/confirm", body: { id, base_version: store.version } };
+    const fields = [createLineList(held_back_descriptions)];
+    if (!(await showDialog("Safety-critical channels were in use", fields, "Change anyway", () => {})))
+      return;
+    await trackChange({ summary: "Apply held-back moves", names: held_back_descriptions, request });
+    await schedulePoller.refreshData();
   }
-  return createRow(
+  async function showContents() {
+    const { contents } = await getJson("/v1/schedule", { id });
+    showDialog(description, [createLineList(contents)], "Close");
+  }
+  const actions = [
     held_back_descriptions.length > 0 && createButton("Apply held-back moves", applyHeldBack, "primary"),
-    createButton(state === "pending" ? "Cancel" : "Dismiss", removeSchedule),
-  );
+    state === "suspended" && createAction("Keep", "Kept, in your name"),
+    ["pending", "suspended"].includes(state)
+      ? createAction("Cancel", "Cancelled")
+      : createAction("Dismiss", "Dismissed"),
+  ];
+  const isAuthor = canChange() && [session.name, `token:${session.name}`].includes(actor);
+  const isPermitted = isAuthor || (sites.length ? sites : [""]).every(canChangeSite);
+  return createRow(createButton("Contents", showContents, "link"), ...(isPermitted ? actions : []));
 }
+
+/** @param {Schedule} schedule */
+const createCells = (schedule) => [
+  createTime(schedule.at),
+  createElement(
+    "div",
+    {},
+    schedule.description,
+    createElement("p", "error", schedule.error),
+    ...schedule.held_back_descriptions.map((text) =>
+      createElement("p", {}, createBadge("Held back", "warning"), ` ${text}`),
+    ),
+    ...schedule.skipped.map((text) => createElement("p", {}, createBadge("Skipped", "danger"), ` ${text}`)),
+  ),
+  schedule.actor,
+  createBadge(schedule.state, STATE_TONES[schedule.state]),
+  createActions(schedule),
+];
 
 /** @param {AbortSignal} signal */
 export function createSchedulePanel(signal) {
-  const list = createElement("div", {});
-  function renderList() {
-    const rows = store.schedules.map((schedule) => [
-      createTime(schedule.at),
-      createElement(
-        "div",
-        {},
-        schedule.description,
-        createElement("p", "error", schedule.error),
-        ...schedule.held_back_descriptions.map((text) =>
-          createElement("p", {}, createBadge("Held back", "warning"), ` ${text}`),
-        ),
-      ),
-      schedule.actor,
-      createBadge(schedule.state, STATE_KINDS[schedule.state]),
-      canChange() && createActions(schedule),
-    ]);
-    list.replaceChildren(
-      createTable(
-        ["Time", "Change", "By", "State", ""],
-        rows,
-        isLoaded ? "Nothing is scheduled." : "Waiting for a control majority.",
-      ),
-    );
-  }
-  subscribeTo("schedules", renderList, signal);
-  renderList();
-  return createPanel("Scheduled changes", list);
+  const headings = ["Time", "Change", "By", "State", ""];
+  const table = new LiveTable(headings, ({ id }) => id, createCells, "Nothing is scheduled.");
+  const renderTable = () => isLoaded && table.renderItems(store.schedules);
+  subscribeTo("schedules", renderTable, signal);
+  renderTable();
+  schedulePoller.refreshData();
+  return createPanel("Scheduled changes", schedulePoller.notice, table.element);
 }

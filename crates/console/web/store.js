@@ -1,10 +1,7 @@
 // The page's copy of routes and presence, kept current by the board stream.
 
-import { sendRequest, server } from "./api.js";
+import { canChangeSite } from "./api.js";
 
-/** The stream carries a status each second. */
-const STREAM_TIMEOUT_MS = 2500;
-const RECONNECT_DELAY_MS = 500;
 /** Indexed by bits 1 and 2 of a presence row's flags. */
 const DEVICE_FAULTS = ["", "microphone lost", "earpiece lost", "microphone and earpiece lost"];
 
@@ -21,6 +18,8 @@ export const store = {
   channels: /** @type {Map<number, Channel>} */ (new Map()),
   sortedChannels: /** @type {Channel[]} */ ([]),
   presence: /** @type {Map<number, Presence>} */ (new Map()),
+  /** By user: when this page saw them go offline, lose a device, or get a poor link. */
+  faultTimes: /** @type {Map<number, number>} */ (new Map()),
   alerts: /** @type {import("./alerts.js").Alert[]} */ ([]),
   schedules: /** @type {import("./schedules.js").Schedule[]} */ ([]),
   status: /** @type {import("./pages/cluster.js").ClusterStatus | null} */ (null),
@@ -39,7 +38,7 @@ export const unassigned = /** @type {Channel} */ ({
 
 const updates = new EventTarget();
 
-/** @typedef {"routes" | "presence" | "alerts" | "status" | "schedules"} Topic */
+/** @typedef {"routes" | "presence" | "alerts" | "status" | "schedules" | "lineage"} Topic */
 
 /** @type {(topic: Topic, listener: () => void, signal?: AbortSignal) => void} */
 export const subscribeTo = (topic, listener, signal) => updates.addEventListener(topic, listener, { signal });
@@ -76,12 +75,17 @@ export const compareNames = (left, right) => collator.compare(left.name, right.n
 export const countOnlineMembers = ({ members }) =>
   [...members].filter(({ id }) => store.presence.has(id)).length;
 
-/** @returns {{name: string, origin: string}[]} The control nodes other than the connected one. */
-export const listOtherControlNodes = () =>
-  (store.status?.nodes ?? [])
-    .filter((node) => node.api_address && node.name !== store.status?.node)
-    .toSorted((left, right) => Number(right.health === "healthy") - Number(left.health === "healthy"))
-    .map(({ name, api_address }) => ({ name, origin: new URL(`https://${api_address}`).origin }));
+/** @type {(entity: Entity) => string} */
+export const getSiteName = ({ site }) => (site === null ? "" : store.sites[site]);
+
+/** @type {(entity: Entity) => boolean} */
+export const canChangeEntity = (entity) => canChangeSite(getSiteName(entity));
+
+/**
+ * A dispatcher who is limited to sites may move their people into and out of a channel that has no site.
+ * @type {(channel: Channel) => boolean}
+ */
+export const canChangeMembers = (channel) => channel.site === null || canChangeEntity(channel);
 
 export const listOpenAlerts = () => store.alerts.filter((alert) => alert.acknowledged_by === null);
 
@@ -97,14 +101,17 @@ function removeUser(id) {
 }
 
 /** @param {any} message A `BoardMessage` of the OpenAPI document. */
-function applyMessage(message) {
+export function applyMessage(message) {
   const isFirst = !store.isLive;
   if (isFirst) {
-    [store.users, store.channels, store.presence, unassigned.members].forEach((table) => table.clear());
+    [store.users, store.channels, store.presence, store.faultTimes, unassigned.members].forEach((table) =>
+      table.clear(),
+    );
     store.alerts = [];
   }
   const { version, sites = store.sites, alerts = store.alerts, status = store.status } = message;
   const hasRouteChange = isFirst || version !== store.version || message.users;
+  const isNewLineage = store.status && store.status.lineage !== status.lineage;
   Object.assign(store, { isLive: true, version, sites, alerts, status });
   for (const [id, name, site, flags] of message.channels ?? []) {
     const members = store.channels.get(id)?.members ?? new Set();
@@ -137,54 +144,22 @@ function applyMessage(message) {
   }
   for (const id of message.removed_users ?? []) removeUser(id);
   for (const id of message.removed_channels ?? []) store.channels.delete(id);
-  for (const id of message.offline_users ?? []) store.presence.delete(id);
+  for (const id of message.offline_users ?? []) {
+    store.presence.delete(id);
+    store.faultTimes.set(id, Date.now());
+  }
   for (const [id, site, flags, talkChannel] of message.presence ?? []) {
-    store.presence.set(id, {
-      site,
-      poorLink: !!(flags & 1),
-      deviceFault: DEVICE_FAULTS[(flags >> 1) & 3],
-      talkChannel,
-    });
+    const [poorLink, deviceFault] = [!!(flags & 1), DEVICE_FAULTS[(flags >> 1) & 3]];
+    const old = store.presence.get(id);
+    if (!isFirst && (old?.poorLink !== poorLink || old.deviceFault !== deviceFault))
+      store.faultTimes.set(id, Date.now());
+    store.presence.set(id, { site, poorLink, deviceFault, talkChannel });
   }
   if (isFirst || message.channels || message.removed_channels)
     store.sortedChannels = [...store.channels.values()].sort(compareNames);
+  if (isNewLineage) publishUpdate("lineage");
   if (hasRouteChange) publishUpdate("routes");
   if (message.presence || message.offline_users) publishUpdate("presence");
   if (isFirst || message.alerts) publishUpdate("alerts");
   if (isFirst || message.status) publishUpdate("status");
-}
-
-/** @param {string} origin */
-async function readStream(origin) {
-  const controller = new AbortController();
-  const startWatchdog = () => setTimeout(() => controller.abort(), STREAM_TIMEOUT_MS);
-  let watchdog = startWatchdog();
-  const response = await sendRequest(`${origin}/v1/board`, { signal: controller.signal });
-  server.origin = origin;
-  const reader = response.body?.pipeThrough(new TextDecoderStream()).getReader();
-  let partialLine = "";
-  for (let chunk; (chunk = (await reader?.read())?.value);) {
-    clearTimeout(watchdog);
-    const lines = chunk.split("\n");
-    lines[0] = partialLine + lines[0];
-    partialLine = lines.pop() ?? "";
-    lines.forEach((line) => applyMessage(JSON.parse(line)));
-    watchdog = startWatchdog();
-  }
-}
-
-/** Never returns. When a stream ends, it tries the other control nodes, and then the same one again. */
-export async function followStream() {
-  let origins = [location.origin];
-  for (;;) {
-    const [origin, ...untried] = origins;
-    await readStream(origin).catch((error) => console.warn(`board stream from ${origin} ended:`, error));
-    const others = store.isLive
-      ? [location.origin, ...listOtherControlNodes().map((node) => node.origin)]
-      : untried;
-    origins = [...new Set(others.filter((other) => other !== origin)), origin];
-    store.isLive = false;
-    publishUpdate("status");
-    await new Promise((resolve) => setTimeout(resolve, RECONNECT_DELAY_MS));
-  }
 }

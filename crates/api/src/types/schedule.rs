@@ -40,6 +40,9 @@ pub struct Schedule {
     pub at: Timestamp,
     pub description: String,
     pub actor: String,
+    /// The sites that its author was limited to; empty means all. Anyone else needs them to cancel it.
+    #[serde(default)]
+    pub sites: Vec<String>,
     pub state: ScheduleState,
     pub version: Option<Version>,
     /// The operations that needed confirmation, and would still alter something.

@@ -89,10 +89,10 @@ pub enum ProblemKind {
     Forked,
     /// The answering node refuses changes.
     ChangesRefused,
-    LateSpeech,
     /// A safety-critical channel has too many headsets online for each pair to be supervised.
     Unsupervised,
     NodeUnreachable,
+    LateSpeech,
     NodeRecovering,
     DiskSlow,
     /// Until the node restarts.

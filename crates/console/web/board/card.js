@@ -1,12 +1,15 @@
 // One channel and its members.
 
-import { canChange } from "../api.js";
-import { createBadge, createButton, createElement, reconcileChildren, setText } from "../dom.js";
-import { compareNames, countOnlineMembers, store, unassigned } from "../store.js";
+import { createBadge, createButton, createElement, setText } from "../dom.js";
+import { LiveList } from "../live_list.js";
+import { releaseLayout } from "../pointer.js";
+import { canChangeEntity, compareNames, countOnlineMembers, store, unassigned } from "../store.js";
 import { showChannelDialog } from "./editors.js";
+import { listMembersAtRisk } from "./risk.js";
 import { getMembershipKey } from "./selection.js";
 
 /** @typedef {import("../store.js").User} User */
+/** @typedef {{channel: import("../store.js").Channel, users: User[]}} Group The members that match the filters. */
 
 const INITIAL_MEMBER_COUNT = 8;
 const MEMBER_PAGE_SIZE = 200;
@@ -28,27 +31,29 @@ function selectFirstUsers(users, count) {
 export class Card {
   #title = createElement("div", "row");
   #summary = createElement("p", "secondary");
-  #list = createElement("div", "members");
-  #moreButton = createButton(
-    "",
-    () => {
-      this.#limit += MEMBER_PAGE_SIZE;
-      this.renderRoutes(this.#channel, this.#users);
-    },
-    "link more",
+  #members = new LiveList(createElement("div", "members"), {
+    getKey: (/** @type {User} */ user) => user.id,
+    createRow: () => this.#createRow(),
+  });
+  #moreButton = createElement("button", { className: "link more", onclick: () => this.#showMoreMembers() });
+  element = createElement(
+    "section",
+    "card",
+    this.#title,
+    this.#summary,
+    this.#members.element,
+    this.#moreButton,
   );
-  element = createElement("section", "card", this.#title, this.#summary, this.#list, this.#moreButton);
   #limit = INITIAL_MEMBER_COUNT;
-  #channel = unassigned;
+  /** @type {Group} */
+  #group = { channel: unassigned, users: [] };
   #titleKey = "";
   /** @type {User[]} */
-  #users = [];
-  /** @type {User[]} */
-  #shownUsers = [];
-  /** @type {WeakMap<User, HTMLButtonElement>} */
-  #rows = new WeakMap();
-  /** @type {User | undefined} */
-  #anchor;
+  #firstUsers = [];
+  /** @type {WeakMap<Element, User>} */
+  #usersByRow = new WeakMap();
+  /** @type {Element | undefined} */
+  #lastClickedRow;
   #selection;
 
   /** @param {import("./selection.js").Selection} selection */
@@ -56,89 +61,107 @@ export class Card {
     this.#selection = selection;
   }
 
-  /**
-   * @param {import("../store.js").Channel} channel
-   * @param {User[]} users The members that match the filters.
-   */
-  renderRoutes(channel, users) {
-    this.#channel = channel;
-    this.#users = users;
-    this.#shownUsers = selectFirstUsers(users, this.#limit);
-    const titleKey = [channel.name, channel.priority, channel.safetyCritical].join();
-    if (titleKey !== this.#titleKey) {
-      this.#titleKey = titleKey;
-      this.element.ariaLabel = channel.name;
-      const nameButton = createButton(channel.name, () => this.#toggleUsers(this.#users), "link title");
-      nameButton.title = "Select all members";
-      this.#title.replaceChildren(
-        nameButton,
-        channel.priority ? createBadge("Priority", "accent") : "",
-        channel.safetyCritical ? createBadge("Safety-critical", "warning") : "",
-        canChange() && channel !== unassigned
-          ? createButton("Edit", () => showChannelDialog(this.#channel), "link edit")
-          : "",
-      );
-    }
-    this.renderPresence();
+  /** @param {Group} group */
+  renderItem(group) {
+    if (group !== this.#group) this.#firstUsers = selectFirstUsers(group.users, this.#limit);
+    this.#group = group;
+    this.#renderTitle();
+    this.#renderMembers();
   }
 
-  renderPresence() {
-    const channel = this.#channel;
-    const shown = this.#shownUsers;
-    const omittedCount = this.#users.length - shown.length;
-    reconcileChildren(
-      this.#list,
-      shown.map((user) => this.#renderRow(user)),
+  #renderTitle() {
+    const { channel } = this.#group;
+    const isUnsupervised = store.status?.problems.some(
+      ({ kind, subject }) => kind === "unsupervised" && subject === channel.name,
     );
-    const onlineCount = countOnlineMembers(channel);
-    const isAtRisk =
-      channel.safetyCritical &&
-      onlineCount > 0 &&
-      [...channel.members].some(({ id }) => store.presence.get(id)?.deviceFault !== "");
-    this.element.classList.toggle("at-risk", isAtRisk);
+    const titleKey = [
+      channel.name,
+      channel.site,
+      channel.priority,
+      channel.safetyCritical,
+      isUnsupervised,
+    ].join();
+    if (titleKey === this.#titleKey) return;
+    this.#titleKey = titleKey;
+    this.element.ariaLabel = channel.name;
+    const nameButton = createButton(channel.name, () => this.#toggleUsers(this.#group.users), "link title");
+    nameButton.title = "Select all members";
+    this.#title.replaceChildren(
+      nameButton,
+      channel.priority ? createBadge("Priority", "accent") : "",
+      channel.safetyCritical ? createBadge("Safety-critical", "warning") : "",
+      isUnsupervised ? createBadge("Not supervised", "danger") : "",
+      canChangeEntity(channel) && channel !== unassigned
+        ? createButton("Edit", () => showChannelDialog(this.#group.channel), "link edit")
+        : "",
+    );
+  }
+
+  #renderMembers() {
+    const { channel, users } = this.#group;
+    const usersAtRisk = new Set(listMembersAtRisk(channel));
+    const extraUsers = usersAtRisk.size ? users.filter((user) => usersAtRisk.has(user)) : [];
+    const shown = new Set([...this.#firstUsers, ...selectFirstUsers(extraUsers, MEMBER_PAGE_SIZE)]);
+    this.#members.renderItems([...shown]);
+    this.element.classList.toggle("at-risk", usersAtRisk.size > 0);
     const site = channel.site === null ? "All sites" : store.sites[channel.site];
-    setText(this.#summary, `${site} · ${onlineCount} of ${channel.members.size} online`);
-    // Omitted talkers get no row, because a changing height would move other rows under the pointer.
-    const talkers = this.#users.filter(
-      (user) =>
-        !user.muted && store.presence.get(user.id)?.talkChannel === channel.id && !shown.includes(user),
+    setText(this.#summary, `${site} · ${countOnlineMembers(channel)} of ${channel.members.size} online`);
+    // Omitted talkers get no row, because the card's height would change with every burst.
+    const talkers = users.filter(
+      (user) => !user.muted && store.presence.get(user.id)?.talkChannel === channel.id && !shown.has(user),
     );
     const names = talkers.map((user) => user.name).join(", ");
-    this.#moreButton.hidden = omittedCount === 0;
+    this.#moreButton.hidden = users.length === shown.size;
     this.#moreButton.classList.toggle("success", talkers.length > 0);
-    setText(this.#moreButton, `${omittedCount} more${names && ` · ${names} talking`}`);
+    setText(this.#moreButton, `${users.length - shown.size} more${names && ` · ${names} talking`}`);
+  }
+
+  #showMoreMembers() {
+    const firstNewIndex = this.#limit;
+    this.#limit += MEMBER_PAGE_SIZE;
+    releaseLayout();
+    this.renderItem({ ...this.#group });
+    /** @type {HTMLElement | undefined} */ (this.#members.element.children[firstNewIndex])?.focus();
   }
 
   /** @param {User[]} users */
   #toggleUsers(users) {
-    if (canChange()) this.#selection.toggleAll(users.map((user) => ({ user, channel: this.#channel })));
+    this.#selection.toggleAll(users.map((user) => ({ user, channel: this.#group.channel })));
   }
 
   /**
-   * @param {User} user
+   * @param {Element} row
    * @param {boolean} isRange Extends the selection from the row that was clicked last.
    */
-  #handleRowClick(user, isRange) {
-    const anchor = isRange && this.#anchor && this.#shownUsers.includes(this.#anchor) ? this.#anchor : user;
-    const indexes = [anchor, user].map((end) => this.#shownUsers.indexOf(end));
-    this.#anchor = user;
-    this.#toggleUsers(this.#shownUsers.slice(Math.min(...indexes), Math.max(...indexes) + 1));
+  #handleRowClick(row, isRange) {
+    const rows = [...this.#members.element.children];
+    const firstRow = isRange && this.#lastClickedRow?.isConnected ? this.#lastClickedRow : row;
+    const indexes = [firstRow, row].map((end) => rows.indexOf(end));
+    this.#lastClickedRow = row;
+    const range = rows.slice(Math.min(...indexes), Math.max(...indexes) + 1);
+    this.#toggleUsers(range.flatMap((element) => this.#usersByRow.get(element) ?? []));
   }
 
-  /** @param {User} user */
-  #renderRow(user) {
-    const channel = this.#channel;
-    let row = this.#rows.get(user);
-    if (!row) {
-      row = createElement(
-        "button",
-        { className: "member", onclick: (event) => this.#handleRowClick(user, event.shiftKey) },
-        createElement("span", "name"),
-        createElement("span", "state"),
-      );
-      this.#rows.set(user, row);
-    }
-    setText(row.children[0], user.name);
+  /** @returns {import("../live_list.js").Row<User>} */
+  #createRow() {
+    const element = createElement(
+      "button",
+      "member",
+      createElement("span", "name"),
+      createElement("span", "state"),
+    );
+    element.onclick = (event) => this.#handleRowClick(element, event.shiftKey);
+    return { element, renderItem: (user) => this.#renderRow(element, user) };
+  }
+
+  /**
+   * @param {HTMLElement} row
+   * @param {User} user
+   */
+  #renderRow(row, user) {
+    const { channel } = this.#group;
+    this.#usersByRow.set(row, user);
+    if (row.title !== user.name) setText(row.children[0], (row.title = user.name));
     const presence = store.presence.get(user.id);
     const states = [
       !presence && "offline",
@@ -146,12 +169,10 @@ export class Card {
       presence?.deviceFault,
       presence?.poorLink && "poor link",
       user.listenOnly.includes(channel.id) && "listens",
-    ]
-      .filter(Boolean)
-      .join(", ");
-    if (row.dataset.state !== states) setText(row.children[1], (row.dataset.state = states));
+    ];
+    const state = channel.members.has(user) ? states.filter(Boolean).join(", ") : "left";
+    if (row.dataset.state !== state) setText(row.children[1], (row.dataset.state = state));
     const isSelected = String(this.#selection.memberships.has(getMembershipKey({ user, channel })));
     if (row.ariaPressed !== isSelected) row.ariaPressed = isSelected;
-    return row;
   }
 }

@@ -1,7 +1,7 @@
 // A text field with the matching channels below it.
 
-import { createButton, createElement } from "../dom.js";
-import { countOnlineMembers, foldCase, hasExactName, store } from "../store.js";
+import { createButton, createElement, moveFocus } from "../dom.js";
+import { canChangeMembers, countOnlineMembers, foldCase, hasExactName, store } from "../store.js";
 
 const MAX_MATCH_COUNT = 6;
 
@@ -12,6 +12,8 @@ export class ChannelPicker {
 
   constructor() {
     this.#input.oninput = () => this.#renderMatches();
+    this.#input.onkeydown = this.#list.onkeydown = (event) =>
+      moveFocus(event, [this.#input, ...this.#list.children]);
     this.#renderMatches();
   }
 
@@ -30,7 +32,9 @@ export class ChannelPicker {
     const text = foldCase(this.#input.value);
     /** @type {(channel: import("../store.js").Channel) => number} */
     const getRank = (channel) => (hasExactName(channel, text) ? Number(foldCase(channel.name) !== text) : 2);
-    const matches = store.sortedChannels.filter((channel) => channel.searchText.includes(text));
+    const matches = store.sortedChannels.filter(
+      (channel) => channel.searchText.includes(text) && canChangeMembers(channel),
+    );
     return matches.toSorted((left, right) => getRank(left) - getRank(right));
   }
 

@@ -1,21 +1,30 @@
 // Dialogs that add, edit and remove users and channels, and enrol or revoke headsets.
 
 import { getJson, postJson, session } from "../api.js";
-import { submitChange } from "../changes.js";
+import { createDialogSubmitter } from "../changes.js";
 import {
   createButton,
   createCheckbox,
+  createElement,
   createField,
   createRow,
   createSelectField,
   createTable,
   formatTime,
 } from "../dom.js";
-import { showConfirmation, showDialog, showSecret } from "../forms.js";
-import { store } from "../store.js";
+import { createNameList, showDialog, showSecret } from "../forms.js";
+import { getSiteName, store } from "../store.js";
 
-/** @type {(entity: import("../store.js").Entity) => string} */
-const getSiteName = ({ site }) => (site === null ? "" : store.sites[site]);
+/** @typedef {ReturnType<typeof createDialogSubmitter>} Submitter */
+
+/**
+ * Returns the entries of `values` that differ from `previous`, or null if there is none.
+ * @type {(values: Record<string, unknown>, previous: Record<string, unknown>) => object | null}
+ */
+const selectEditedValues = (values, previous) => {
+  const entries = Object.entries(values).filter(([key, value]) => value !== previous[key]);
+  return entries.length ? Object.fromEntries(entries) : null;
+};
 
 /** @type {(entity?: import("../store.js").Entity) => HTMLElement[]} */
 const createCommonFields = (entity) => {
@@ -27,74 +36,97 @@ const createCommonFields = (entity) => {
   ];
 };
 
-/** @type {(label: string, subject: string, consequence: string, operation: object) => HTMLElement} */
-const createRemovalButton = (label, subject, consequence, operation) => {
-  const button = createButton(
-    label,
-    async () => {
-      if (!(await showConfirmation(`${label} ${subject}`, consequence))) return;
-      button.closest("dialog")?.close();
-      submitChange(`${label} ${subject}`, [operation]);
-    },
-    "danger",
-  );
+/**
+ * @param {Submitter} submitFromDialog
+ * @param {{label: string, subject: string, consequence: string, operation: object, names?: string[], isPermanent?: boolean}} removal
+ */
+function createRemovalButton(
+  submitFromDialog,
+  { label, subject, consequence, operation, names, isPermanent },
+) {
+  const summary = `${label} ${subject}`;
+  async function confirmRemoval() {
+    const fields = [
+      createElement("p", {}, consequence),
+      names && createNameList(names, "This affects ", Infinity),
+      isPermanent &&
+        createElement(
+          "p",
+          "banner danger",
+          "This is permanent, and cannot be undone. A revoked headset must be enrolled again.",
+        ),
+    ];
+    const submitRemoval = () => submitFromDialog({ summary, names, isPermanent }, [operation]);
+    if (await showDialog(summary, fields, "Confirm", submitRemoval)) button.closest("dialog")?.close();
+  }
+  const button = createButton(label, confirmRemoval, "danger");
   return button;
-};
+}
 
 /** @param {import("../store.js").Channel} [channel] Absent for a new channel. */
 export function showChannelDialog(channel) {
+  const submitFromDialog = createDialogSubmitter(store.version);
   const fields = [
     ...createCommonFields(channel),
     createCheckbox("Priority: lowers other audio", "priority", channel?.priority),
     createCheckbox("Safety-critical: warns when a member drops out", "safety", channel?.safetyCritical),
     channel &&
       createRow(
-        createRemovalButton("Remove channel", channel.name, "Its members stop hearing each other on it.", {
-          op: "remove_channel",
-          channel: channel.name,
+        createRemovalButton(submitFromDialog, {
+          label: "Remove channel",
+          subject: channel.name,
+          consequence: "Its members stop hearing each other on it.",
+          operation: { op: "remove_channel", channel: channel.name },
+          names: [...channel.members].map((user) => user.name),
         }),
       ),
   ];
   showDialog(channel ? "Edit channel" : "Add channel", fields, "Save", ({ name, site, priority, safety }) => {
     const values = { name, site, priority: !!priority, safety_critical: !!safety };
-    if (!channel) return submitChange(`Add channel ${name}`, [{ op: "add_channel", ...values }]);
-    /** @type {Record<string, unknown>} */
+    if (!channel)
+      return submitFromDialog({ summary: `Add channel ${name}` }, [{ op: "add_channel", ...values }]);
     const previous = { ...channel, site: getSiteName(channel), safety_critical: channel.safetyCritical };
-    // Unedited fields are omitted, so that they don't overwrite a concurrent change.
-    const edited = Object.fromEntries(
-      Object.entries(values).filter(([key, value]) => value !== previous[key]),
-    );
-    return submitChange(`Edit channel ${name}`, [{ op: "update_channel", channel: channel.name, ...edited }]);
+    const edited = selectEditedValues(values, previous);
+    const operation = { op: "update_channel", channel: channel.name, ...edited };
+    return edited && submitFromDialog({ summary: `Edit channel ${name}` }, [operation]);
   });
 }
 
 /** @param {import("../store.js").User} [user] Absent for a new user. */
 export async function showUserDialog(user) {
-  const baseVersion = store.version;
-  const title = user ? "Edit user" : "Add user";
-  const target = user ? { op: "update_user", user: user.name } : { op: "add_user" };
+  const submitFromDialog = createDialogSubmitter(store.version);
+  // The store updates `user` in place.
+  const previous = user && { ...user, site: getSiteName(user) };
   const fields = [
     ...createCommonFields(user),
     createCheckbox("Receives the site's emergency alerts", "dispatcher", user?.dispatcher),
-    ...(user ? await createUserActions(user.name) : []),
+    ...(user ? await createUserActions(user.name, submitFromDialog) : []),
   ];
-  showDialog(title, fields, "Save", ({ name, site, dispatcher }) =>
-    submitChange(`${title} ${name}`, [{ ...target, name, site, dispatcher: !!dispatcher }], baseVersion),
-  );
+  showDialog(user ? "Edit user" : "Add user", fields, "Save", ({ name, site, dispatcher }) => {
+    const values = { name, site, dispatcher: !!dispatcher };
+    if (!previous) return submitFromDialog({ summary: `Add user ${name}` }, [{ op: "add_user", ...values }]);
+    const edited = selectEditedValues(values, previous);
+    const operation = { op: "update_user", user: previous.name, ...edited };
+    return edited && submitFromDialog({ summary: `Edit user ${name}` }, [operation]);
+  });
 }
 
-/** @param {string} user */
-async function createUserActions(user) {
+/**
+ * @param {string} user
+ * @param {Submitter} submitFromDialog
+ */
+async function createUserActions(user, submitFromDialog) {
   /** @type {{headsets: number[]}} */
   const { headsets } = await getJson("/v1/user", { name: user, stale: true });
   const rows = headsets.map((headset) => [
     String(headset),
-    createRemovalButton(
-      "Revoke headset",
-      `${headset} of ${user}`,
-      "It stops sending and receiving audio at once.",
-      { op: "revoke_headset", user, headset },
-    ),
+    createRemovalButton(submitFromDialog, {
+      label: "Revoke headset",
+      subject: `${headset} of ${user}`,
+      consequence: "It stops sending and receiving audio at once.",
+      operation: { op: "revoke_headset", user, headset },
+      isPermanent: true,
+    }),
   ]);
   const enrolButton = createButton("Enrol a headset", async () => {
     const { token, expires_at } = await postJson("/v1/enrolment-tokens", { user });
@@ -105,9 +137,12 @@ async function createUserActions(user) {
       `quayvox headset enrol ${token} --credentials headset.json`,
     );
   });
-  const removeButton = createRemovalButton("Remove user", user, "This also revokes the user's headsets.", {
-    op: "remove_user",
-    user,
+  const removeButton = createRemovalButton(submitFromDialog, {
+    label: "Remove user",
+    subject: user,
+    consequence: `${user} leaves every channel${headsets.length ? ", and their headsets are revoked" : ""}.`,
+    operation: { op: "remove_user", user },
+    isPermanent: headsets.length > 0,
   });
   return [
     createTable(["Headset", ""], rows, "No headset is enrolled."),

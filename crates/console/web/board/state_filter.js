@@ -3,14 +3,20 @@
 import { createButton, createElement, setText } from "../dom.js";
 import { store } from "../store.js";
 
-/** @typedef {(user: import("../store.js").User, presence?: import("../store.js").Presence) => unknown} Predicate */
+/** @typedef {(user: import("../store.js").User, presence?: import("../store.js").Presence, channelId?: number) => unknown} Predicate */
 
-/** @type {{name: string, tone?: string, hasState: Predicate}[]} */
+/** @type {{name: string, tone?: string, isTransient?: boolean, hasState: Predicate}[]} */
 const STATES = [
   { name: "Everyone", hasState: () => true },
   { name: "Online", hasState: (_, presence) => presence },
   { name: "Offline", hasState: (_, presence) => !presence },
-  { name: "Talking", tone: "success", hasState: (user, presence) => !user.muted && presence?.talkChannel },
+  {
+    name: "Talking",
+    tone: "success",
+    isTransient: true,
+    hasState: (user, presence, channelId) =>
+      !user.muted && presence?.talkChannel && presence.talkChannel === (channelId ?? presence.talkChannel),
+  },
   { name: "Muted", tone: "danger", hasState: (user) => user.muted },
   { name: "Poor link", tone: "warning", hasState: (_, presence) => presence?.poorLink },
   { name: "Device fault", tone: "danger", hasState: (_, presence) => presence?.deviceFault },
@@ -38,6 +44,10 @@ export class StateFilter {
     return this.#selected !== STATES[0];
   }
 
+  get isTransient() {
+    return !!this.#selected.isTransient;
+  }
+
   /**
    * Dispatches an `input` event, as a form control does.
    * @param {number} selectedIndex
@@ -48,9 +58,12 @@ export class StateFilter {
     this.element.dispatchEvent(new Event("input", { bubbles: true }));
   }
 
-  /** @param {import("../store.js").User} user */
-  includesUser(user) {
-    return !this.isActive || this.#selected.hasState(user, store.presence.get(user.id));
+  /**
+   * @param {import("../store.js").User} user
+   * @param {import("../store.js").Channel} channel
+   */
+  includesUser(user, channel) {
+    return !this.isActive || !!this.#selected.hasState(user, store.presence.get(user.id), channel.id);
   }
 
   renderCounts() {

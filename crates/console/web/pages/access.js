@@ -1,83 +1,156 @@
-// Accounts, sessions and API tokens.
+// Accounts, sessions, API tokens and enrolment tokens.
 
 import { getJson, postJson } from "../api.js";
 import {
+  createBadge,
   createButton,
   createElement,
   createField,
   createPanel,
   createRow,
   createSelectField,
-  createTable,
   createTime,
 } from "../dom.js";
-import { showConfirmation, showDialog, showSecret } from "../forms.js";
+import { showDialog, showSecret } from "../forms.js";
+import { LiveTable } from "../live_list.js";
+import { Poller } from "../poller.js";
 import { store } from "../store.js";
 
-/** @typedef {{name: string, role: string, sites: string[], expires_at: string | null}} Principal */
+/** @typedef {{creator: string | null, creator_removed: boolean}} Origin */
+/** @typedef {Origin & {name: string, role: string, sites: string[], expires_at: string | null, version: number}} Principal */
 
-export function createAccessPage() {
-  const history = createElement("div", {});
-  async function loadHistory() {
-    /** @type {{time: string, actor: string, summary: string}[]} */
-    const records = await getJson("/v1/administration-log", { stale: true });
-    const rows = records.map(({ time, actor, summary }) => [createTime(time), actor, summary]);
-    history.replaceChildren(createTable(["Time", "By", "Change"], rows, "There is no record yet."));
-  }
-  loadHistory();
-  return [
-    createAccountPanel(loadHistory),
-    createSessionPanel(loadHistory),
-    createTokenPanel(loadHistory),
-    createPanel("Recent administration", history),
-  ];
-}
+/** Dispatches `change` after each write, because one can alter every list. */
+const writes = new EventTarget();
 
-/** A table of the accounts, sessions or tokens, each with a button that removes it. */
-class AccessList {
-  element = createElement("div", {});
+/** @type {(path: string, body: object) => Promise<any>} */
+const postChange = (path, body) =>
+  postJson(path, body).finally(() => writes.dispatchEvent(new Event("change")));
 
-  /**
-   * @param {object} options
-   * @param {string} options.kind
-   * @param {string} options.removalVerb
-   * @param {string[]} options.headings
-   * @param {(item: any) => import("../dom.js").Child[]} options.createCells
-   * @param {() => Promise<void>} options.loadHistory
-   */
-  constructor(options) {
-    this.options = options;
-    this.#loadItems().catch((error) => this.element.append(createElement("p", "error", error.message)));
-  }
+/**
+ * @typedef {object} ListDefinition
+ * @property {string} title
+ * @property {string} path
+ * @property {string[]} headings
+ * @property {(item: any) => import("../dom.js").Child[]} createCells
+ * @property {[string, () => unknown]} [addition] The label and handler of a button below the table.
+ */
 
-  /** @type {(body: object, pathSuffix?: string) => Promise<any>} */
-  async postChange(body, pathSuffix = "") {
-    const result = await postJson(`/v1/${this.options.kind}s${pathSuffix}`, body);
-    await Promise.allSettled([this.#loadItems(), this.options.loadHistory()]);
-    return result;
-  }
-
-  async #loadItems() {
-    const { kind, headings, createCells } = this.options;
-    /** @type {object[]} */
-    const items = await getJson(`/v1/${kind}s`);
-    const rows = items.map((item) => [...createCells(item), this.#createRemovalButton(item)]);
-    this.element.replaceChildren(createTable([...headings, ""], rows, `There is no ${kind}.`));
-  }
-
-  /** @param {{name?: string, id?: string, account?: string}} item */
-  #createRemovalButton({ name, id, account }) {
-    const { kind, removalVerb } = this.options;
-    const title = `${removalVerb} ${kind} ${name ?? `of ${account}`}`;
-    const removeItem = async () =>
-      (await showConfirmation(title, "It stops working at once.")) &&
-      this.postChange({ name, id }, `/${removalVerb.toLowerCase()}`);
-    return createButton(removalVerb, removeItem, "danger");
-  }
-}
+/** @type {(verb: string, subject: string, path: string, body: object, consequence?: string) => HTMLElement} */
+const createRemovalButton = (verb, subject, path, body, consequence = "It stops working at once.") =>
+  createButton(
+    verb,
+    () =>
+      showDialog(`${verb} ${subject}`, [createElement("p", {}, consequence)], "Confirm", () =>
+        postChange(path, body),
+      ),
+    "danger",
+  );
 
 /** @type {(principal: Principal) => string[]} */
 const createPrincipalCells = ({ name, role, sites }) => [name, role, sites.join(", ") || "All"];
+
+/** @type {(origin: Origin) => HTMLElement} */
+const createCreatorCell = ({ creator, creator_removed }) =>
+  createRow(creator ?? "Not recorded", creator_removed && createBadge("removed", "warning"));
+
+/** @type {ListDefinition[]} */
+const LISTS = [
+  {
+    title: "Accounts",
+    path: "/v1/accounts",
+    headings: ["Name", "Role", "Sites", ""],
+    createCells: (account) => [
+      ...createPrincipalCells(account),
+      createRow(
+        createButton("Edit", () => showAccountEditor(account)),
+        createRemovalButton(
+          "End sessions",
+          `of ${account.name}`,
+          "/v1/sessions/revoke",
+          { account: account.name },
+          `${account.name} is signed out everywhere, and can sign in again.`,
+        ),
+        createRemovalButton(
+          "Remove",
+          `account ${account.name}`,
+          "/v1/accounts/remove",
+          { name: account.name, base_version: account.version },
+          "Its sessions and unused enrolment tokens end. Its scheduled changes wait on the Rosters page, to keep or cancel.",
+        ),
+      ),
+    ],
+    addition: ["Add account", showNewAccountDialog],
+  },
+  {
+    title: "Sessions",
+    path: "/v1/sessions",
+    headings: ["Account", "Address", "Signed in", ""],
+    createCells: ({ id, account, address, started_at }) => [
+      account,
+      address,
+      createTime(started_at),
+      createRemovalButton("Revoke", `session of ${account}`, "/v1/sessions/revoke", { id }),
+    ],
+  },
+  {
+    title: "API tokens",
+    path: "/v1/tokens",
+    headings: ["Name", "Role", "Sites", "Created by", "Expires", ""],
+    createCells: (token) => [
+      ...createPrincipalCells(token),
+      createCreatorCell(token),
+      token.expires_at ? createTime(token.expires_at) : "Never",
+      createRemovalButton("Revoke", `token ${token.name}`, "/v1/tokens/revoke", { name: token.name }),
+    ],
+    addition: ["Add token", showNewTokenDialog],
+  },
+  {
+    title: "Unused enrolment tokens",
+    path: "/v1/enrolment-tokens",
+    headings: ["For", "Created by", "Expires", ""],
+    createCells: (token) => [
+      token.user ?? token.node,
+      createCreatorCell(token),
+      createTime(token.expires_at),
+      createRemovalButton(
+        "Revoke",
+        `enrolment of ${token.user ?? token.node}`,
+        "/v1/enrolment-tokens/revoke",
+        { id: token.id },
+      ),
+    ],
+  },
+  {
+    title: "Recent administration",
+    path: "/v1/administration-log",
+    headings: ["Time", "By", "Change"],
+    createCells: ({ time, time_unknown, actor, summary }) => [createTime(time, time_unknown), actor, summary],
+  },
+];
+
+/** @param {AbortSignal} signal */
+export const createAccessPage = (signal) =>
+  LISTS.map(({ title, path, headings, createCells, addition }) => {
+    const table = new LiveTable(
+      headings,
+      (item) => item.id ?? item.name ?? JSON.stringify(item),
+      createCells,
+      "None.",
+    );
+    const poller = new Poller({
+      fetchData: () => getJson(path),
+      renderData: (items) => table.renderItems(items),
+      signal,
+    });
+    writes.addEventListener("change", () => poller.refreshData(), { signal });
+    poller.refreshData();
+    return createPanel(
+      title,
+      poller.notice,
+      table.element,
+      addition && createRow(createButton(...addition, "primary")),
+    );
+  });
 
 /** @type {(principal?: Principal) => HTMLElement[]} */
 const createPrincipalFields = (principal) => [
@@ -88,81 +161,53 @@ const createPrincipalFields = (principal) => [
   createElement(
     "fieldset",
     {},
-    createElement("legend", {}, "Limit a dispatcher to these sites"),
-    ...Object.values(store.sites).map((value) =>
+    createElement("legend", {}, "Limit a dispatcher to these sites (none: all sites)"),
+    // An account stays limited to a site that has been removed.
+    ...[...new Set([...Object.values(store.sites), ...(principal?.sites ?? [])])].map((value) =>
       createField(value, "sites", { type: "checkbox", value, checked: !!principal?.sites.includes(value) }),
     ),
   ),
 ];
 
-/** @param {() => Promise<void>} loadHistory */
-function createAccountPanel(loadHistory) {
-  const list = new AccessList({
-    kind: "account",
-    removalVerb: "Remove",
-    headings: ["Name", "Role", "Sites", ""],
-    createCells: (account) => [
-      ...createPrincipalCells(account),
-      createButton("Edit", () => showAccountDialog(account), "link"),
-    ],
-    loadHistory,
-  });
+/** @type {(label: string, required: boolean) => HTMLElement} */
+const createPasswordField = (label, required) =>
+  createField(label, "password", { required, type: "password", minLength: 8, autocomplete: "new-password" });
 
-  /** @param {Principal} [account] Absent for a new account. */
-  function showAccountDialog(account) {
-    const passwordField = createField(account ? "New password (optional)" : "Password", "password", {
-      required: !account,
-      type: "password",
-      minLength: 8,
-      autocomplete: "new-password",
-    });
-    showDialog(
-      account ? "Edit account" : "Add account",
-      [...createPrincipalFields(account), passwordField],
-      "Save",
-      (values, data) =>
-        list.postChange({ ...values, password: values.password || null, sites: data.getAll("sites") }),
-    );
-  }
-  return createPanel(
-    "Accounts",
-    list.element,
-    createRow(createButton("Add account", () => showAccountDialog(), "primary")),
+function showNewAccountDialog() {
+  showDialog(
+    "Add account",
+    [...createPrincipalFields(), createPasswordField("Password", true)],
+    "Save",
+    (values, data) => postChange("/v1/accounts/create", { ...values, sites: data.getAll("sites") }),
   );
 }
 
-/** @param {() => Promise<void>} loadHistory */
-function createSessionPanel(loadHistory) {
-  const list = new AccessList({
-    kind: "session",
-    removalVerb: "Revoke",
-    headings: ["Account", "Address", "Signed in"],
-    createCells: ({ account, address, started_at }) => [account, address, createTime(started_at)],
-    loadHistory,
+/**
+ * Sends only the edited fields, so that a password reset from an old row restores no right.
+ * @param {Principal} account
+ */
+function showAccountEditor(account) {
+  const fields = [...createPrincipalFields(account), createPasswordField("New password (optional)", false)];
+  showDialog("Edit account", fields, "Save", async ({ name, role, password }, data) => {
+    const sites = data.getAll("sites");
+    const rights = {
+      ...(role !== account.role && { role }),
+      ...(String(sites.toSorted()) !== String(account.sites.toSorted()) && { sites }),
+    };
+    const precondition = Object.keys(rights).length > 0 && { base_version: account.version };
+    if (precondition || password)
+      await postChange("/v1/accounts/update", {
+        name,
+        password: password || null,
+        ...rights,
+        ...precondition,
+      });
   });
-  return createPanel("Sessions", list.element);
 }
 
-/** @param {() => Promise<void>} loadHistory */
-function createTokenPanel(loadHistory) {
-  const list = new AccessList({
-    kind: "token",
-    removalVerb: "Revoke",
-    headings: ["Name", "Role", "Sites", "Expires"],
-    createCells: (token) => [
-      ...createPrincipalCells(token),
-      token.expires_at ? createTime(token.expires_at) : "Never",
-    ],
-    loadHistory,
+function showNewTokenDialog() {
+  showDialog("Add token", createPrincipalFields(), "Save", async (values, data) => {
+    const { token } = await postChange("/v1/tokens", { ...values, sites: data.getAll("sites") });
+    showSecret("New API token", "Copy it now; it cannot be shown again.", token);
   });
-  const showTokenDialog = () =>
-    showDialog("Add token", createPrincipalFields(), "Save", async (values, data) => {
-      const { token } = await list.postChange({ ...values, sites: data.getAll("sites") });
-      showSecret("New API token", "Copy it now; it cannot be shown again.", token);
-    });
-  return createPanel(
-    "API tokens",
-    list.element,
-    createRow(createButton("Add token", showTokenDialog, "primary")),
-  );
 }

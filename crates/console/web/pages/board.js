@@ -3,18 +3,23 @@
 import { canChange } from "../api.js";
 import { Card } from "../board/card.js";
 import { showChannelDialog, showUserDialog } from "../board/editors.js";
-import { Selection } from "../board/selection.js";
+import { getMembershipKey, Selection } from "../board/selection.js";
 import { StateFilter } from "../board/state_filter.js";
-import { createButton, createElement, createRow, reconcileChildren } from "../dom.js";
+import { createButton, createElement, createRow, moveFocus } from "../dom.js";
+import { LiveList } from "../live_list.js";
 import { foldCase, hasExactName, store, subscribeTo, unassigned } from "../store.js";
+
+/** @typedef {import("../board/card.js").Group} Group */
 
 /** Cards are rendered as the page scrolls, this many at a time. */
 const CARD_PAGE_SIZE = 12;
+/** Hundreds of tiles are too many to render for each presence update. */
+const TILE_INTERVAL_MS = 200;
 
 // The filters keep their values while another page is open.
 const search = createElement("input", {
   type: "search",
-  placeholder: "Search people and channels  ( / )",
+  placeholder: `Search people and channels${matchMedia("(pointer: coarse)").matches ? "" : "  ( / )"}`,
   ariaLabel: "Search",
 });
 const siteFilter = createElement("select", { ariaLabel: "Site" });
@@ -28,71 +33,94 @@ export function showOnBoard(text) {
   location.hash = "board";
 }
 
+/**
+ * Applies the search text and the site filter to `channel`.
+ * @param {import("../store.js").Channel} channel
+ */
+function matchChannel(channel, text = foldCase(search.value), siteId = siteFilter.value) {
+  const site = siteId ? Number(siteId) : null;
+  const hasText = channel.searchText.includes(text);
+  const hasSite = site === null || channel.site === site;
+  /** @type {(user: import("../store.js").User) => boolean} */
+  const includesUser = (user) =>
+    (hasText || user.searchText.includes(text)) &&
+    (hasSite || (store.presence.get(user.id)?.site ?? user.site) === site);
+  return { isMatch: hasText && hasSite, includesUser };
+}
+
+/** @param {number} limit */
+function findGroups(limit) {
+  const [text, siteId] = [foldCase(search.value), siteFilter.value];
+  const groups = [];
+  for (const channel of [...store.sortedChannels, unassigned]) {
+    const { isMatch, includesUser } = matchChannel(channel, text, siteId);
+    const users = [...channel.members].filter(
+      (user) => includesUser(user) && stateFilter.includesUser(user, channel),
+    );
+    if (users.length > 0 || (isMatch && !stateFilter.isActive && channel !== unassigned))
+      groups.push({ channel, users });
+    if (groups.length === limit) break;
+  }
+  return groups;
+}
+
+function renderSites() {
+  const sites = [["", "All sites"], ...Object.entries(store.sites)];
+  const { options, value } = siteFilter;
+  if (String([...options].map((option) => [option.value, option.textContent])) !== String(sites))
+    siteFilter.replaceChildren(...sites.map(([id, name]) => new Option(name, id, false, id === value)));
+}
+
 /** @param {AbortSignal} signal */
 export function createBoardPage(signal) {
-  const grid = createElement("div", "cards");
   const end = createElement("p", "secondary end");
-  /** @type {Map<number, Card>} */
-  let cards = new Map();
   let cardLimit = CARD_PAGE_SIZE;
-  const selection = new Selection(renderPresence);
-
-  /** @param {number} limit */
-  function findGroups(limit) {
-    const text = foldCase(search.value);
-    const site = siteFilter.value ? Number(siteFilter.value) : null;
-    const groups = [];
-    for (const channel of [...store.sortedChannels, unassigned]) {
-      const hasText = channel.searchText.includes(text);
-      const hasSite = site === null || channel.site === site;
-      const users = [...channel.members].filter(
-        (user) =>
-          (hasText || user.searchText.includes(text)) &&
-          (hasSite || (store.presence.get(user.id)?.site ?? user.site) === site) &&
-          stateFilter.includesUser(user),
-      );
-      if (users.length > 0 || (hasText && hasSite && !stateFilter.isActive && channel !== unassigned))
-        groups.push({ channel, users });
-      if (groups.length === limit) break;
-    }
-    return groups;
-  }
+  const selection = new Selection(
+    renderPresence,
+    ({ user, channel }) =>
+      matchChannel(channel).includesUser(user) &&
+      (stateFilter.isTransient || stateFilter.includesUser(user, channel)),
+  );
+  const cards = new LiveList(createElement("div", "cards"), {
+    getKey: (/** @type {Group} */ { channel }) => channel.id,
+    createRow: () => new Card(selection),
+  });
+  // One card per person, for a state that lasts only seconds.
+  const tiles = new LiveList(createElement("div", "cards tiles"), {
+    getKey: (/** @type {Group} */ { channel, users: [user] }) => getMembershipKey({ channel, user }),
+    createRow: () => new Card(selection),
+    hasFixedSlots: true,
+  });
 
   function renderCards() {
-    cards = new Map(
-      findGroups(cardLimit).map(({ channel, users }) => {
-        const card = cards.get(channel.id) ?? new Card(selection);
-        card.renderRoutes(channel, users);
-        return [channel.id, card];
-      }),
-    );
-    reconcileChildren(
-      grid,
-      [...cards.values()].map((card) => card.element),
-    );
+    const { isTransient } = stateFilter;
+    const groups = findGroups(isTransient ? Infinity : cardLimit);
+    if (isTransient)
+      tiles.renderItems(
+        groups.flatMap(({ channel, users }) => users.map((user) => ({ channel, users: [user] }))),
+      );
+    else cards.renderItems(groups);
     const emptyText =
       store.users.size + store.channels.size
         ? "Nothing matches."
         : "No users or channels yet. Add them here, or import a roster.";
-    end.textContent = cards.size === 0 && store.isLive ? emptyText : "";
+    end.textContent = groups.length === 0 && store.isLive ? emptyText : "";
     // Observing again reports the current intersection, so the cards fill a tall screen.
     observer.disconnect();
-    if (cards.size === cardLimit) observer.observe(end);
+    if (groups.length === cardLimit) observer.observe(end);
   }
 
   function renderRoutes() {
-    const sites = [["", "All sites"], ...Object.entries(store.sites)];
-    if (siteFilter.length !== sites.length)
-      siteFilter.replaceChildren(...sites.map(([id, name]) => new Option(name, id)));
+    renderSites();
     renderCards();
   }
 
   function renderPresence() {
-    if (stateFilter.isActive) renderCards();
-    else cards.forEach((card) => card.renderPresence());
+    if (stateFilter.isActive || siteFilter.value) renderCards();
+    else cards.renderRows();
   }
 
-  /** An exact name excludes partial matches, so "Crane 1" does not also select Crane 10. */
+  /** Replaces the selection. An exact name excludes partial matches, so "Crane 1" does not select Crane 10. */
   function selectMatches() {
     const text = foldCase(search.value);
     const matches = findGroups(Infinity).flatMap(({ channel, users }) =>
@@ -101,6 +129,7 @@ export function createBoardPage(signal) {
     const exactMatches = matches.filter(({ user, channel }) =>
       [user, channel].some((entity) => hasExactName(entity, text)),
     );
+    selection.clearAll();
     selection.toggleAll(exactMatches.length ? exactMatches : matches);
   }
 
@@ -110,19 +139,14 @@ export function createBoardPage(signal) {
       event.ctrlKey ||
       event.metaKey ||
       event.altKey ||
-      document.querySelector("dialog") ||
+      document.querySelector("dialog[open]") ||
       event.target instanceof HTMLSelectElement
     )
       return;
     const shortcut = event.key.length === 1 ? event.key.toLowerCase() : event.key;
     const isSearching = event.target === search;
     if (event.key === "ArrowDown" || event.key === "ArrowUp") {
-      /** @type {HTMLElement[]} */
-      const stops = [
-        search,
-        .../** @type {NodeListOf<HTMLElement>} */ (grid.querySelectorAll(".title, .member")),
-      ];
-      stops[stops.findIndex((stop) => stop === event.target) + (event.key === "ArrowDown" ? 1 : -1)]?.focus();
+      moveFocus(event, [search, ...scroller.querySelectorAll(".title, .member, .more:not([hidden])")]);
     } else if (isSearching && event.key === "Enter" && search.value.trim() && canChange()) {
       selectMatches();
       search.blur();
@@ -142,25 +166,37 @@ export function createBoardPage(signal) {
     cardLimit += CARD_PAGE_SIZE;
     renderCards();
   });
-  const scroller = createElement("div", "scroller", grid, end);
-  const filters = createRow(
-    search,
-    siteFilter,
-    canChange() && createButton("Add user", () => showUserDialog()),
-    canChange() && createButton("Add channel", () => showChannelDialog()),
-    stateFilter.element,
+  const scroller = createElement("div", "scroller", cards.element, tiles.element, end);
+  const filters = createElement(
+    "div",
+    "filters",
+    createRow(search, siteFilter),
+    createRow(
+      stateFilter.element,
+      canChange() && createButton("Add user", () => showUserDialog()),
+      canChange() && createButton("Add channel", () => showChannelDialog()),
+    ),
   );
   filters.oninput = () => {
     scroller.scrollTop = 0;
     cardLimit = CARD_PAGE_SIZE;
+    tiles.clearRows();
+    if (stateFilter.isTransient) cards.clearRows();
     renderCards();
+    selection.renderToolbar();
   };
   document.addEventListener("keydown", handleKey, { signal });
   subscribeTo("routes", renderRoutes, signal);
-  subscribeTo("presence", renderPresence, signal);
+  subscribeTo("presence", () => stateFilter.isTransient || renderPresence(), signal);
+  const tileTimer = setInterval(() => stateFilter.isTransient && renderCards(), TILE_INTERVAL_MS);
+  signal.addEventListener("abort", () => clearInterval(tileTimer));
   // Counting visits every user, so it follows the status, which comes once a second.
   subscribeTo("status", () => stateFilter.renderCounts(), signal);
+  subscribeTo("status", () => cards.renderRows(), signal);
   renderRoutes();
   stateFilter.renderCounts();
-  return [filters, scroller, selection.toolbar];
+  // The toolbar has its own area of the frame, at the bottom edge.
+  document.body.append(selection.toolbar);
+  signal.addEventListener("abort", () => selection.toolbar.remove());
+  return [filters, scroller];
 }

@@ -1,8 +1,17 @@
 // Each node's health, and the on-time share per site.
 
 import { getJson } from "../api.js";
-import { createBadge, createElement, createPanel, createRow, createTable } from "../dom.js";
+import {
+  createBadge,
+  createElement,
+  createPanel,
+  createRow,
+  createTable,
+  formatClockTime,
+  formatCount,
+} from "../dom.js";
 import { createPlot } from "../plot.js";
+import { Poller } from "../poller.js";
 import { store, subscribeTo } from "../store.js";
 
 /**
@@ -17,13 +26,27 @@ import { store, subscribeTo } from "../store.js";
  * @property {number | null} version_lag
  * @property {{headset_count: number, listener_count: number, sent_datagrams_per_s: number, requests_per_s: number} | null} load
  */
-/** @typedef {{node: string, has_majority: boolean, nodes: NodeStatus[]}} ClusterStatus */
+/** @typedef {{kind: string, severity: string, subject: string, message: string}} Problem */
+/**
+ * @typedef {object} ClusterStatus
+ * @property {string} node
+ * @property {string | null} leader
+ * @property {boolean} has_majority
+ * @property {string} message
+ * @property {number} lineage
+ * @property {number} online_user_count
+ * @property {NodeStatus[]} nodes
+ * @property {Problem[]} problems
+ */
+/** @typedef {import("../plot.js").Period} Period */
+/** @typedef {{site: string, samples: import("../plot.js").Sample[], late_periods: (Period & {on_time_percent: number})[]}} SiteQuality */
+/** @typedef {{interval_s: number, sites: SiteQuality[], gaps: Period[]}} Quality */
 
-const QUALITY_POLL_MS = 5000;
+const MAX_PERIOD_COUNT = 3;
 /** @type {Record<string, number>} */
 const WINDOWS_S = { "Last 10 minutes": 600, "Last hour": 3600, "Last 12 hours": 43_200 };
 /** @type {Record<string, string>} */
-const HEALTH_KINDS = { healthy: "success", unreachable: "danger" };
+const HEALTH_KINDS = { healthy: "success", unreachable: "danger", degraded: "danger", forked: "danger" };
 
 /**
  * @param {string} role
@@ -44,20 +67,97 @@ function createNodeTable(role, heading, loadColumns) {
   return createTable(headings, rows, `There is no ${heading.toLowerCase()}.`);
 }
 
+/** @param {ClusterStatus} status */
+function createSummary({ node, nodes, problems, online_user_count }) {
+  const healthyCount = nodes.filter(({ health }) => health === "healthy").length;
+  const counts = `${healthyCount} of ${formatCount(nodes.length, "node")} healthy, ${formatCount(online_user_count, "user")} online`;
+  return [
+    createRow(
+      problems.length === 0 && createBadge("No problems", "success"),
+      `${counts}, as ${node} sees it.`,
+    ),
+    ...problems.map(({ severity, message }) =>
+      createElement("p", `banner ${severity === "critical" ? "danger" : "warning"}`, message),
+    ),
+  ];
+}
+
+/** @type {(period: Period) => string} */
+const formatPeriod = ({ from, until }) =>
+  `from ${formatClockTime(Date.parse(from))} to ${formatClockTime(Date.parse(until))}`;
+
+/**
+ * @param {SiteQuality} siteQuality
+ * @param {Quality} quality
+ * @param {number} windowS
+ */
+function createSiteFigure({ site, samples, late_periods }, { interval_s, gaps }, windowS) {
+  const frameCount = samples.reduce((sum, sample) => sum + sample.frame_count, 0);
+  const percent =
+    samples.reduce((sum, sample) => sum + sample.frame_count * sample.on_time_percent, 0) / frameCount;
+  const periods = late_periods
+    .slice(-MAX_PERIOD_COUNT)
+    .map((period) => `${formatPeriod(period)} (${period.on_time_percent.toFixed(2)}%)`);
+  const prefix = late_periods.length > periods.length ? `${late_periods.length} times, most recently ` : "";
+  return createElement(
+    "figure",
+    {},
+    createElement(
+      "h3",
+      {},
+      `${site}: ${frameCount ? `${percent.toFixed(2)}% on time` : "no speech reported"}`,
+    ),
+    ...createPlot({
+      samples,
+      gaps,
+      intervalMs: interval_s * 1000,
+      windowMs: windowS * 1000,
+      endMs: Date.now(),
+    }),
+    createElement("p", "error", periods.length > 0 && `Under 99% ${prefix}${periods.join(", ")}.`),
+  );
+}
+
 /** @param {AbortSignal} signal */
-export function createClusterPage(signal) {
-  const nodes = createElement("div", "stack nodes");
+function createQualityPanel(signal) {
   const plots = createElement("div", "plots");
+  const gapNote = createElement("p", "secondary");
   const windowSelect = createElement(
     "select",
-    { ariaLabel: "Period", onchange: loadQuality },
+    { ariaLabel: "Period", onchange: () => poller.refreshData() },
     ...Object.keys(WINDOWS_S).map((name) => new Option(name)),
   );
+  /** @param {Quality} quality */
+  function renderQuality(quality) {
+    plots.replaceChildren(
+      ...quality.sites.map((site) => createSiteFigure(site, quality, WINDOWS_S[windowSelect.value])),
+    );
+    const gaps = quality.gaps.map(formatPeriod).join(", ");
+    gapNote.textContent = gaps && `Shaded: no record ${gaps}, when this control node was not running.`;
+  }
+  /** @type {Poller} */
+  const poller = new Poller({
+    fetchData: () => getJson("/v1/quality", { window_s: WINDOWS_S[windowSelect.value] }),
+    renderData: renderQuality,
+    signal,
+  });
+  poller.refreshData();
+  return createPanel(
+    "On-time share that listeners report",
+    poller.notice,
+    createRow(windowSelect, gapNote),
+    plots,
+  );
+}
 
-  function renderNodes() {
+/** @param {AbortSignal} signal */
+export function createClusterPage(signal) {
+  const summary = createElement("div", "notices");
+  const nodes = createElement("div", "stack nodes");
+  function renderStatus() {
     if (!store.status) return;
+    summary.replaceChildren(...createSummary(store.status));
     nodes.replaceChildren(
-      createElement("p", "secondary", `As ${store.status.node} sees them.`),
       createNodeTable("control", "Control node", { "Requests/s": "requests_per_s" }),
       createNodeTable("relay", "Relay", {
         Listeners: "listener_count",
@@ -66,39 +166,7 @@ export function createClusterPage(signal) {
       }),
     );
   }
-
-  async function loadQuality() {
-    const windowS = WINDOWS_S[windowSelect.value];
-    /** @type {{interval_s: number, sites: {site: string, samples: import("../plot.js").Sample[]}[]} | null} */
-    const quality = await getJson("/v1/quality", { window_s: windowS }).catch(() => null);
-    // The connection banner reports a failure.
-    if (!quality) return;
-    plots.replaceChildren(
-      ...quality.sites.map(({ site, samples }) => {
-        const frameCount = samples.reduce((sum, sample) => sum + sample.frame_count, 0);
-        const percent =
-          samples.reduce((sum, sample) => sum + sample.frame_count * sample.on_time_percent, 0) / frameCount;
-        return createElement(
-          "figure",
-          {},
-          createElement(
-            "h3",
-            {},
-            `${site}: ${frameCount ? `${percent.toFixed(2)}% on time` : "no speech reported"}`,
-          ),
-          createPlot(samples, quality.interval_s * 1000, windowS * 1000, Date.now()),
-        );
-      }),
-    );
-  }
-
-  const interval = setInterval(loadQuality, QUALITY_POLL_MS);
-  signal.addEventListener("abort", () => clearInterval(interval));
-  subscribeTo("status", renderNodes, signal);
-  renderNodes();
-  loadQuality();
-  return [
-    createPanel("On-time share that listeners report", createRow(windowSelect), plots),
-    createPanel("Nodes", nodes),
-  ];
+  subscribeTo("status", renderStatus, signal);
+  renderStatus();
+  return [createPanel("Summary", summary), createQualityPanel(signal), createPanel("Nodes", nodes)];
 }

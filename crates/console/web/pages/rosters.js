@@ -12,9 +12,10 @@ import {
   createRow,
   createTable,
   formatCount,
+  TIME_ZONE,
 } from "../dom.js";
 import { createForm, showDialog } from "../forms.js";
-import { createSchedulePanel, loadSchedules } from "../schedules.js";
+import { createSchedulePanel, schedulePoller } from "../schedules.js";
 
 /** @typedef {{channel: string, listen_only: boolean}} Assignment */
 /**
@@ -23,6 +24,8 @@ import { createSchedulePanel, loadSchedules } from "../schedules.js";
  * @property {number} row_count
  * @property {string[]} new_channels
  * @property {string[]} ignored_columns
+ * @property {string[]} hidden_columns
+ * @property {number} hidden_row_count
  * @property {{row: number, user: string, is_new: boolean, site: string | null, before: Assignment[], after: Assignment[], needs_confirmation: boolean}[]} changes
  * @property {number} issue_count
  * @property {{row: number, message: string, suggestion: string | null}[]} issues
@@ -57,7 +60,9 @@ function createImportPanel() {
     result.replaceChildren();
     const file = /** @type {File} */ (data.get("file"));
     // Read once, so that the previewed bytes are the ones applied.
-    const body = await file.arrayBuffer();
+    const body = await file.arrayBuffer().catch(() => {
+      throw new Error(`${file.name} has changed since you chose it. Choose it again.`);
+    });
     /** @type {(action: string, query?: import("../api.js").Query) => Promise<any>} */
     const sendRoster = async (action, query) => {
       const path = appendQuery(`/v1/rosters/${action}`, {
@@ -79,22 +84,22 @@ function createImportPanel() {
       });
       const query = { base_version: preview.version, skip_conflicts: skipsConflicts };
       trackChange(
-        `Apply roster ${file.name}`,
+        { summary: `Apply roster ${file.name}`, names: preview.changes.map((change) => change.user) },
         (options) => sendRoster("apply", { ...options, ...query }),
         skipButton,
       );
     }
     const applyButton = createButton("Apply now", () => applyRoster(false), "primary");
     const scheduleButton = createButton("Schedule", () => {
-      const [key, timeZone] = [crypto.randomUUID(), Intl.DateTimeFormat().resolvedOptions().timeZone];
-      const field = createField(`Apply at (${timeZone})`, "at", {
+      const key = crypto.randomUUID();
+      const field = createField(`Apply at (${TIME_ZONE})`, "at", {
         type: "datetime-local",
         step: "1",
         required: true,
       });
       showDialog(`Schedule ${file.name}`, [field], "Schedule roster", async ({ at }) => {
-        await sendRoster("schedule", { key, at, time_zone: timeZone });
-        await loadSchedules();
+        await sendRoster("schedule", { key, at, time_zone: TIME_ZONE, file_name: file.name });
+        await schedulePoller.refreshData();
         result.replaceChildren();
       });
     });
@@ -106,6 +111,10 @@ function createImportPanel() {
     );
   });
   form.onchange = () => result.replaceChildren();
+  // Otherwise a browser keeps its old copy when the same path is chosen again.
+  fields[0].onclick = ({ target }) => {
+    if (target instanceof HTMLInputElement) target.value = "";
+  };
   const help =
     "One row per user, with the columns Name and Channel, and optionally Site and Listen. Users who are not in the file keep their channels.";
   return createPanel("Import", createElement("p", "secondary", help), form, result);
@@ -117,7 +126,7 @@ function describeIssues({ issue_count, issues }) {
     createElement(
       "p",
       "banner danger",
-      `${formatCount(issue_count, "error")}. Nothing was applied; correct the file, and preview it again.`,
+      `${formatCount(issue_count, "error")}. Nothing was applied; correct the file, choose it again, and preview it.`,
     ),
     createTable(
       ["Row", "Error", "Suggestion"],
@@ -136,7 +145,10 @@ const formatAssignments = (assignments) =>
  * @param {Preview} preview
  * @param {HTMLElement} buttons
  */
-function describeChanges({ row_count, changes, new_channels, ignored_columns }, buttons) {
+function describeChanges(
+  { row_count, changes, new_channels, ignored_columns, hidden_columns, hidden_row_count },
+  buttons,
+) {
   const sorted = changes.toSorted(
     (left, right) => Number(right.needs_confirmation) - Number(left.needs_confirmation),
   );
@@ -169,6 +181,17 @@ function describeChanges({ row_count, changes, new_channels, ignored_columns }, 
       "p",
       "secondary",
       ignored_columns.length > 0 && `Ignored columns: ${ignored_columns.join(", ")}`,
+    ),
+    createElement(
+      "p",
+      "banner warning",
+      hidden_columns.length > 0 && `Hidden columns are ignored: ${hidden_columns.join(", ")}`,
+    ),
+    createElement(
+      "p",
+      "banner warning",
+      hidden_row_count > 0 &&
+        `This includes ${formatCount(hidden_row_count, "row")} that the file hides or filters out.`,
     ),
     buttons,
     table,

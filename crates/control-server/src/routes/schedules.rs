@@ -7,7 +7,9 @@ use quayvox_api::types::*;
 use quayvox_control::{
     ChangeCommand, Command, ConflictRule, ScheduledChange, describe_change_error,
 };
-use quayvox_routing::{Change, NameResolver, Version, describe_operation, summarize_operations};
+use quayvox_routing::{
+    Change, NameResolver, SiteId, Version, describe_operation, summarize_operations,
+};
 use tokio::task::block_in_place;
 
 use super::changes::submit_change;
@@ -214,6 +216,7 @@ fn describe_schedule(state: &NodeState, schedule: &ScheduledChange) -> Schedule 
         at: to_timestamp(schedule.due_at_ms),
         description: schedule.description.clone(),
         actor: schedule.actor.clone(),
+        sites: schedule.sites.iter().map(|id| state.get_site_name(SiteId(*id))).collect(),
         state: match result {
             None if schedule.is_suspended(&state.principals) => ScheduleState::Suspended,
             None => ScheduleState::Pending,

@@ -1,0 +1,63 @@
+"""Network and disk faults. Packets are filtered only in this process's own network namespace."""
+
+import ctypes
+import os
+import resource
+import subprocess
+from contextlib import contextmanager
+from pathlib import Path
+
+import pytest
+
+CLONE_NEWUSER = 0x10000000
+CLONE_NEWNET = 0x40000000
+
+namespace_error = "enter_network_namespace was not called"
+
+
+def enter_network_namespace():
+    """Must run before any thread or child process starts."""
+    global namespace_error
+    user_id, group_id = os.geteuid(), os.getegid()
+    if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNET | (CLONE_NEWUSER if user_id else 0)):
+        namespace_error = os.strerror(ctypes.get_errno())
+        return
+    if user_id:
+        Path("/proc/self/setgroups").write_text("deny")
+        Path("/proc/self/uid_map").write_text(f"0 {user_id} 1")
+        Path("/proc/self/gid_map").write_text(f"0 {group_id} 1")
+    os.environ["PATH"] += ":/usr/sbin"
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    namespace_error = ""
+
+
+def format_ports(nodes):
+    return "{" + ",".join(node["address"].rsplit(":", 1)[1] for node in nodes) + "}"
+
+
+@contextmanager
+def block_udp(nodes, peers, invert_peers=False):
+    """Drops datagrams between `nodes` and `peers`, or with `invert_peers` everyone but `peers`."""
+    if namespace_error:
+        pytest.skip(f"cannot create a network namespace: {namespace_error}")
+    sides = [format_ports(nodes), ("!= " if invert_peers else "") + format_ports(peers)]
+    rules = [
+        f"udp sport {source} udp dport {target} drop" for source, target in [sides, sides[::-1]]
+    ]
+    chain = "; ".join(["type filter hook input priority 0", *rules])
+    subprocess.run(["nft", f"table inet faults {{ chain input {{ {chain}; }}; }}"], check=True)
+    try:
+        yield
+    finally:
+        subprocess.run(["nft", "delete table inet faults"], check=True)
+
+
+@contextmanager
+def fail_disk_writes(node):
+    """The node must ignore SIGXFSZ."""
+    limits = resource.prlimit(node["pid"], resource.RLIMIT_FSIZE)
+    resource.prlimit(node["pid"], resource.RLIMIT_FSIZE, (0, limits[1]))
+    try:
+        yield
+    finally:
+        resource.prlimit(node["pid"], resource.RLIMIT_FSIZE, limits)

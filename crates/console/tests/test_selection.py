@@ -1,0 +1,129 @@
+"""An action names everyone whom it affects, and applies only to what the dispatcher saw."""
+
+import pytest
+from playwright.sync_api import expect
+
+
+def fill_channel(cluster, channel, user_count):
+    names = [f"{channel} worker {index:02}" for index in range(user_count)]
+    cluster.apply_operations(
+        *({"op": "add_user", "name": name} for name in names),
+        *({"op": "join", "user": name, "channel": channel} for name in names),
+    )
+    return names
+
+
+def list_muted_users(cluster, crew):
+    users = cluster.run_ctl("user", "list", f"--search={crew.suffix}")
+    return sorted(user["name"] for user in users if user["muted"])
+
+
+def test_enter_replaces_the_selection(console, cluster, crew):
+    names = fill_channel(cluster, crew.other_channel, 5)
+    expect(console.page.locator(".member")).to_have_count(7)
+    console.page.get_by_role("searchbox").blur()
+    console.page.keyboard.type(f"/{crew.channel}\n/{crew.other_channel}\nx")
+    console.expect_change(", ".join(names))
+    assert list_muted_users(cluster, crew) == names
+
+
+def test_action_on_hidden_selection_names_everyone_first(console, cluster, crew):
+    console.find_member(crew.channel, crew.talker).click()
+    console.search_board(crew.listener)
+    console.find_member(crew.channel, crew.listener).click()
+    expect(console.toolbar).to_contain_text("2 selected, 1 not shown")
+    console.click_button("Mute")
+    expect(console.dialog).to_contain_text(f"This affects {crew.talker}, {crew.listener}")
+    assert console.write_paths == []
+    console.click_button("Confirm")
+    console.expect_change("Mute")
+    assert list_muted_users(cluster, crew) == [crew.listener, crew.talker]
+
+
+def test_omitted_names_can_be_opened(console, cluster, crew):
+    names = fill_channel(cluster, crew.other_channel, 20)
+    expect(console.find_region(crew.other_channel)).to_contain_text("0 of 20")
+    console.click_button(crew.other_channel)
+    console.click_button("and 4 more")
+    expect(console.dialog).to_contain_text(" ".join(names))
+
+
+def test_arrow_keys_reach_more_members_and_channel_matches(console, cluster, crew):
+    names = fill_channel(cluster, crew.other_channel, 10)
+    console.search_board(crew.other_channel)
+    expect(console.page.locator(".member")).to_have_count(8)
+    for key in ["ArrowDown"] * 10 + ["Enter", "Space", "m"]:
+        console.page.keyboard.press(key)
+    console.page.keyboard.type(crew.suffix)
+    for key in ["ArrowDown", "Enter", "Enter"]:
+        console.page.keyboard.press(key)
+    console.expect_change(f"Move {names[8]} to {crew.channel}")
+
+
+def test_changes_survive_a_reload_and_undo_has_a_key(console, cluster, crew):
+    console.find_member(crew.channel, crew.talker).click()
+    console.click_button("Mute")
+    console.expect_change(f"Mute {crew.talker}")
+    console.page.reload()
+    console.expect_change(f"Mute {crew.talker}")
+    console.page.keyboard.type("z\n")
+    console.expect_change(f"Undo: Mute {crew.talker}")
+    assert list_muted_users(cluster, crew) == []
+
+
+def test_dialog_keeps_its_values_after_an_error(console, crew):
+    console.click_button("Add channel")
+    console.dialog.get_by_label("Priority").check()
+    console.submit_dialog(name=crew.channel)
+    expect(console.dialog.get_by_role("alert")).to_contain_text("already exists")
+    expect(console.page.locator("body")).not_to_contain_text("operations[")
+    expect(console.dialog.get_by_label("Name")).to_have_value(crew.channel)
+    expect(console.dialog.get_by_label("Priority")).to_be_checked()
+
+
+def test_removing_a_changed_user_is_a_conflict_that_names_its_author(console, cluster, crew):
+    console.find_member(crew.channel, crew.talker).click()
+    console.click_button("Details")
+    console.click_button("Remove user")
+    cluster.run_ctl("join", crew.talker, crew.other_channel)
+    console.click_button("Confirm")
+    console.expect_change("Remove user", "Conflict")
+    for text in ["admin", crew.talker, crew.other_channel]:
+        expect(console.dialog.get_by_role("alert")).to_contain_text(text)
+    expect(console.page.locator("body")).not_to_contain_text("base_version")
+    assert len(cluster.run_ctl("user", "show", crew.talker)["channels"]) == 2
+
+
+@pytest.mark.parametrize("button_names", [["Save"], ["Remove channel", "Confirm"]])
+def test_writing_a_changed_channel_is_a_conflict(console, cluster, crew, button_names):
+    console.find_region(crew.channel).get_by_role("button", name="Edit").click()
+    console.dialog.get_by_label("Site").select_option(label="None")
+    cluster.run_ctl("channel", "update", crew.channel, "--site=site-1")
+    for name in button_names:
+        console.click_button(name)
+    console.expect_change(crew.channel, "Conflict")
+    assert cluster.run_ctl("channel", "show", crew.channel)["site"] == "site-1"
+
+
+@pytest.mark.parametrize("button_name", ["Revoke headset", "Remove user"])
+@pytest.mark.usefixtures("talker")
+def test_permanent_change_says_so_and_has_no_undo(console, crew, button_name):
+    console.find_member(crew.channel, crew.talker).click()
+    console.click_button("Details")
+    console.click_button(button_name)
+    expect(console.dialog).to_contain_text("permanent")
+    console.click_button("Confirm")
+    console.expect_change(button_name)
+    expect(console.page.get_by_role("button", name="Undo")).to_have_count(0)
+    console.open_page("Audit")
+    row = console.find_row(button_name.lower()).filter(has_text=crew.talker)
+    expect(row).to_be_visible()
+    expect(row.get_by_role("button", name="Undo")).to_have_count(0)
+
+
+def test_restore_discards_the_selection(console, cluster, crew, tmp_path):
+    console.find_member(crew.channel, crew.talker).click()
+    cluster.capture_ctl_output("backup", f"--output={tmp_path}/port.backup")
+    cluster.run_ctl("restore", f"{tmp_path}/port.backup", "--confirm")
+    expect(console.toast).to_contain_text("restored")
+    expect(console.toolbar).to_be_hidden()

@@ -1,0 +1,155 @@
+// What needs a dispatcher, on every page. It has a pane of its own, so a new item moves nothing else.
+
+import { createEmergencyContent, listEmergencies } from "./alerts.js";
+import { describeRisk, listMembersAtRisk } from "./board/risk.js";
+import { createBadge, createButton, createElement, createRow, formatClockTime, formatCount } from "./dom.js";
+import { createValueRow, LiveList } from "./live_list.js";
+import { showOnBoard } from "./pages/board.js";
+import { describeScheduleProblem } from "./schedules.js";
+import { store, subscribeTo } from "./store.js";
+
+/** Of cluster problems, and of schedules. One more row counts the rest. */
+const MAX_LINK_COUNT = 2;
+const MAX_MEMBER_COUNT = 3;
+/** The connection banner shows these. */
+const CONNECTION_PROBLEMS = new Set(["changes_refused", "site_unreachable"]);
+
+/** @typedef {import("./store.js").User} User */
+/** @typedef {{key: string, tone: string, text: string, href?: string, channelName?: string, lines?: string[]}} Notice */
+
+/** @type {(user: User) => number} */
+const getFaultTime = (user) => store.faultTimes.get(user.id) ?? 0;
+
+/** @type {(user: User) => boolean} */
+const hasOnlyPoorLink = (user) => describeRisk(user) === "poor link";
+
+/**
+ * Orders lost members before poor links, and then the most recent first.
+ * @type {(left: User, right: User) => number}
+ */
+const compareUrgency = (left, right) =>
+  Number(hasOnlyPoorLink(left)) - Number(hasOnlyPoorLink(right)) || getFaultTime(right) - getFaultTime(left);
+
+/** @returns {Notice[]} */
+function listCrewNotices() {
+  const crews = store.sortedChannels.flatMap((channel) => {
+    const users = listMembersAtRisk(channel).sort(compareUrgency);
+    return users.length ? { channel, users } : [];
+  });
+  crews.sort((left, right) => compareUrgency(left.users[0], right.users[0]));
+  return crews.map(({ channel, users }) => {
+    const lines = users.slice(0, MAX_MEMBER_COUNT).map((user) => {
+      const time = getFaultTime(user);
+      return `${user.name}: ${describeRisk(user)}${time ? ` since ${formatClockTime(time)}` : ""}`;
+    });
+    if (users.length > lines.length) lines.push(`${users.length - lines.length} more on the board`);
+    const tone = hasOnlyPoorLink(users[0]) ? "warning" : "danger";
+    return {
+      key: `crew ${channel.id}`,
+      tone,
+      channelName: channel.name,
+      text: `${channel.name} is at risk`,
+      lines,
+    };
+  });
+}
+
+/** @returns {Notice[]} */
+const listScheduleNotices = () =>
+  store.schedules.toReversed().flatMap((schedule) => {
+    const text = describeScheduleProblem(schedule);
+    const tone = schedule.state === "failed" ? "danger" : "warning";
+    return text ? { key: `schedule ${schedule.id}`, tone, text, href: "#rosters" } : [];
+  });
+
+/** @returns {Notice[]} */
+const listClusterNotices = () =>
+  (store.status?.problems ?? [])
+    .filter(({ kind }) => !CONNECTION_PROBLEMS.has(kind))
+    .map(({ kind, subject, severity, message }) => ({
+      key: `${kind} ${subject}`,
+      tone: severity === "critical" ? "danger" : "warning",
+      text: message,
+      href: "#cluster",
+    }));
+
+/** @type {(notices: Notice[], noun: string) => Notice[]} */
+const truncateNotices = (notices, noun) => {
+  const omitted = notices.slice(MAX_LINK_COUNT);
+  const summary = { ...omitted[0], key: noun, text: formatCount(omitted.length, `more ${noun}`) };
+  return omitted.length ? [...notices.slice(0, MAX_LINK_COUNT), summary] : notices;
+};
+
+/** @type {(notice: Notice, row: HTMLElement) => HTMLElement[]} */
+const createNoticeContent = ({ tone, text, href, channelName = "", lines = [] }, row) => {
+  row.className = `banner ${tone}`;
+  return [
+    href ? createElement("a", { href }, text) : createButton(text, () => showOnBoard(channelName), "link"),
+    ...lines.map((line) => createElement("p", {}, line)),
+  ];
+};
+
+/**
+ * @param {HTMLElement} connectionBanner
+ * @param {AbortSignal} signal
+ */
+export function createAttentionPane(connectionBanner, signal) {
+  /** @type {LiveList<Notice | import("./alerts.js").Emergency>} */
+  const list = new LiveList(createElement("div", "alerts"), {
+    getKey: (item) => item.key,
+    createRow: () =>
+      createValueRow(createElement("div", {}), (item, row) =>
+        "alerts" in item ? createEmergencyContent(item, row) : createNoticeContent(item, row),
+      ),
+    isUrgent: (item) => "alerts" in item && item.isOpen,
+  });
+  // The counts stay in view when the rows overflow the pane.
+  const heading = createValueRow(createElement("div", "pane-heading"), (/** @type {string[][]} */ badges) => [
+    createElement("h2", {}, "Needs attention"),
+    createRow(...badges.map(([text, tone]) => createBadge(text, tone))),
+  ]);
+  const pane = createElement(
+    "section",
+    { className: "attention", ariaLabel: "Needs attention" },
+    heading.element,
+    connectionBanner,
+    list.element,
+  );
+  let openCount = 0;
+  function renderNotices() {
+    const [crews, schedules, problems] = [listCrewNotices(), listScheduleNotices(), listClusterNotices()];
+    const links = [
+      ...truncateNotices(schedules, "roster problem"),
+      ...truncateNotices(problems, "cluster problem"),
+    ];
+    const emergencies = listEmergencies();
+    const open = emergencies.filter(({ isOpen }) => isOpen);
+    list.renderItems([
+      ...open,
+      ...crews.slice(0, MAX_LINK_COUNT),
+      ...links,
+      ...crews.slice(MAX_LINK_COUNT),
+      ...emergencies.slice(open.length),
+    ]);
+    if (open.length > openCount) pane.scrollTo(0, 0);
+    openCount = open.length;
+    document.body.classList.toggle("emergency", openCount > 0);
+    const groups = {
+      alert: open.map(() => ({ tone: "danger" })),
+      crew: crews,
+      roster: schedules,
+      problem: problems,
+    };
+    const badges = Object.entries(groups)
+      .filter(([, items]) => items.length > 0)
+      .map(([noun, items]) => [formatCount(items.length, noun), items[0].tone]);
+    const isClear = badges.length === 0 && store.isLive && connectionBanner.hidden;
+    heading.renderItem(isClear ? [["Nothing at present", "success"]] : badges);
+  }
+  // The status comes once a second, which also picks up changes of presence and routes.
+  subscribeTo("status", renderNotices, signal);
+  subscribeTo("alerts", renderNotices, signal);
+  subscribeTo("schedules", renderNotices, signal);
+  renderNotices();
+  return pane;
+}

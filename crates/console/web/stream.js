@@ -1,0 +1,118 @@
+// Follows the board stream of one control node, and fails over to another.
+
+import { sendRequest, server } from "./api.js";
+import { applyMessage, publishUpdate, store } from "./store.js";
+
+/** @typedef {import("./pages/cluster.js").ClusterStatus} ClusterStatus */
+
+/** The stream carries a status each second. */
+const STREAM_TIMEOUT_MS = 2500;
+const RECONNECT_DELAY_MS = 500;
+const PROBE_INTERVAL_MS = 1000;
+/** Another node takes 3 s to notice the relays that it has lost, and looks better until then. */
+const MIN_LIMITED_PROBE_COUNT = 4;
+
+/** @type {Set<string>} The origins that accepted changes when they were last probed. */
+const readyOrigins = new Set();
+
+/** Returns the control nodes other than the connected one, the healthy ones first. */
+const listOtherControlNodes = () =>
+  (store.status?.nodes ?? [])
+    .filter((node) => node.api_address && node.name !== store.status?.node)
+    .toSorted((left, right) => Number(right.health === "healthy") - Number(left.health === "healthy"))
+    .map(({ name, health, api_address }) => ({
+      name,
+      health,
+      origin: new URL(`https://${api_address}`).origin,
+    }));
+
+/** A probe also fails if the browser does not trust the node's certificate, so a healthy node counts. */
+export const listUsableControlNodes = () =>
+  listOtherControlNodes().filter(({ health, origin }) => health === "healthy" || readyOrigins.has(origin));
+
+/**
+ * Returns what the node of `status` lacks: a majority, and each site whose relays it does not reach.
+ * @type {(status: ClusterStatus) => string[]}
+ */
+const listLimitations = ({ problems }) =>
+  problems.flatMap(({ kind, subject }) => {
+    if (kind === "site_unreachable") return `${kind} ${subject}`;
+    return kind === "changes_refused" ? kind : [];
+  });
+
+/**
+ * Resolves to the origin of a node that has fewer limitations and no new one. A node without a majority
+ * may be the only one that receives its own site's emergencies.
+ * @param {string[]} limitations
+ */
+function findBetterOrigin(limitations) {
+  const probes = listOtherControlNodes().map(async ({ origin }) => {
+    const signal = AbortSignal.timeout(STREAM_TIMEOUT_MS);
+    /** @type {ClusterStatus | null} */
+    const status = await sendRequest(`${origin}/v1/status`, { signal })
+      .then((response) => response.json())
+      .catch(() => null);
+    if (status?.has_majority) readyOrigins.add(origin);
+    else readyOrigins.delete(origin);
+    const remaining = status ? listLimitations(status) : limitations;
+    if (remaining.length < limitations.length && remaining.every((item) => limitations.includes(item)))
+      return origin;
+    throw new Error(`${origin} is no better than the connected node`);
+  });
+  return Promise.any(probes).catch(() => null);
+}
+
+/**
+ * Resolves when the stream ends, to the origin of a better node if that was the cause.
+ * @param {string} origin
+ */
+async function readStream(origin) {
+  const controller = new AbortController();
+  const startWatchdog = () => setTimeout(() => controller.abort(), STREAM_TIMEOUT_MS);
+  let watchdog = startWatchdog();
+  let betterOrigin = /** @type {string | null} */ (null);
+  let limitedProbeCount = 0;
+  const probeTimer = setInterval(async () => {
+    const limitations = store.isLive && store.status ? listLimitations(store.status) : [];
+    limitedProbeCount = limitations.length ? limitedProbeCount + 1 : 0;
+    if (limitedProbeCount < MIN_LIMITED_PROBE_COUNT) return;
+    const candidate = await findBetterOrigin(limitations);
+    betterOrigin ??= candidate;
+    if (candidate) controller.abort();
+  }, PROBE_INTERVAL_MS);
+  try {
+    const response = await sendRequest(`${origin}/v1/board`, { signal: controller.signal });
+    server.origin = origin;
+    const reader = response.body?.pipeThrough(new TextDecoderStream()).getReader();
+    let partialLine = "";
+    for (let chunk; (chunk = (await reader?.read())?.value);) {
+      clearTimeout(watchdog);
+      const lines = chunk.split("\n");
+      lines[0] = partialLine + lines[0];
+      partialLine = lines.pop() ?? "";
+      lines.forEach((line) => applyMessage(JSON.parse(line)));
+      watchdog = startWatchdog();
+    }
+  } catch (error) {
+    console.warn(`board stream from ${origin} ended:`, error);
+  }
+  clearInterval(probeTimer);
+  return betterOrigin;
+}
+
+/** Never returns. When a stream ends, it tries the other control nodes, and then the same one again. */
+export async function followStream() {
+  let origins = [location.origin];
+  for (;;) {
+    const [origin, ...untried] = origins;
+    const betterOrigin = await readStream(origin);
+    const others = store.isLive
+      ? [betterOrigin ?? location.origin, ...listOtherControlNodes().map((node) => node.origin)]
+      : untried;
+    origins = [...new Set(others.filter((other) => other !== origin)), origin];
+    store.isLive = false;
+    readyOrigins.clear();
+    publishUpdate("status");
+    if (!betterOrigin) await new Promise((resolve) => setTimeout(resolve, RECONNECT_DELAY_MS));
+  }
+}

@@ -9,7 +9,8 @@ use quayvox_node::disk::set_file_aside;
 
 /// Moves each damaged file of `archive_directory` to `data_directory`. Returns how many it moved.
 pub fn set_damaged_files_aside(archive_directory: &Path, data_directory: &Path) -> usize {
-    let paths = archive_directory.read_dir().into_iter().flatten().flatten().map(|entry| entry.path());
+    let paths =
+        archive_directory.read_dir().into_iter().flatten().flatten().map(|entry| entry.path());
     let mut moved_count = 0;
     for path in paths.filter(|path| path.extension().is_some_and(|extension| extension == "gz")) {
         // An operator may move old files away at any time.

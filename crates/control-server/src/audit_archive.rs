@@ -5,7 +5,7 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use flate2::Compression;
 use flate2::write::GzEncoder;
@@ -17,11 +17,13 @@ use quayvox_routing::Revision;
 
 use crate::Server;
 use crate::analysis::audit_format::{describe_record, write_csv};
+use crate::archive_verification::set_damaged_files_aside;
 use crate::handle::Input;
 
 pub const OVERDUE_MESSAGE: &str = "the control node cannot write to data_dir/audit-archive, and further \
                                    changes would lose audit records; free some space";
 const DIRECTORY_NAME: &str = "audit-archive";
+const VERIFICATION_INTERVAL: Duration = Duration::from_hours(24);
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// In bytes. A segment is archived once it precedes this much of the log.
 const ARCHIVAL_THRESHOLD: usize = MAX_AUDIT_SIZE / 2;
@@ -81,7 +83,12 @@ impl ArchiveProgress {
 
 pub fn archive_old_records(server: Arc<Server>) {
     let mut archive = Archive::new(server.data_directory.join(DIRECTORY_NAME), ARCHIVAL_THRESHOLD);
+    let mut next_verification_at = Instant::now();
     loop {
+        if Instant::now() >= next_verification_at {
+            next_verification_at += VERIFICATION_INTERVAL;
+            archive.verify_files(&server.data_directory);
+        }
         let audit = server.control.get_state().audit.clone();
         let status = archive.archive_log(&audit);
         if status == ArchiveStatus::Healthy {
@@ -106,6 +113,13 @@ struct Archive {
 impl Archive {
     fn new(directory: PathBuf, threshold: usize) -> Self {
         Self { directory, threshold, ..Self::default() }
+    }
+
+    /// The next `archive_log` writes a damaged file again, if the state still holds its records.
+    fn verify_files(&mut self, data_directory: &Path) {
+        if set_damaged_files_aside(&self.directory, data_directory) > 0 {
+            self.archived_digests.clear();
+        }
     }
 
     fn archive_log(&mut self, audit: &AuditLog) -> ArchiveStatus {
@@ -253,6 +267,10 @@ mod tests {
         add_users(&mut state, 0..change_count);
         let recent_size = state.audit.get_size() / 2;
         let mut archive = Archive::new(directory.path().into(), recent_size);
+        assert_eq!(archive.archive_log(&state.audit), ArchiveStatus::Healthy);
+        let first_file = directory.path().read_dir().unwrap().next().unwrap().unwrap().path();
+        std::fs::write(first_file, "damaged").unwrap();
+        archive.verify_files(tempfile::tempdir().unwrap().path());
         assert_eq!(archive.archive_log(&state.audit), ArchiveStatus::Healthy);
         state.trim_audit(recent_size);
         assert!(count_archived_changes(directory.path()) > 0);

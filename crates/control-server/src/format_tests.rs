@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 use quayvox_control::{Config, Control, State};
-use quayvox_node::disk::{DATABASE_FILE_NAME, DiskOwner};
+use quayvox_node::disk::{DATABASE_FILE_NAME, DiskOwner, OpenDiskError};
 use quayvox_node::{Credentials, Disk};
 use quayvox_protocol::machine::{Persistent, Timed};
 use quayvox_protocol::signing::{Signer, SimulatedKeyring};
@@ -13,12 +13,13 @@ use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::Identity;
 use quayvox_relay::{Relay, RelayConfig};
 use quayvox_routing::{NodeId, Operation, Revision, Version};
+use tempfile::TempDir;
 
 use crate::scheduled_work::ScheduledWork;
 use crate::secrets::verify_password;
 
 const FORMAT_VERSIONS: [u32; 2] = [1, 2];
-const USER_NAME: &str = "Søren Ågård";
+pub const USER_NAME: &str = "Søren Ågård";
 const LAST_REVISION: Revision = Revision::new(1, 6);
 
 fn get_path(format_version: u32, file_name: &str) -> PathBuf {
@@ -26,7 +27,7 @@ fn get_path(format_version: u32, file_name: &str) -> PathBuf {
         .join(format!("fixtures/format-{format_version}/{file_name}"))
 }
 
-fn load_credentials(format_version: u32) -> Credentials {
+pub fn load_credentials(format_version: u32) -> Credentials {
     Credentials::load(&get_path(format_version, "credentials.json")).unwrap()
 }
 
@@ -34,19 +35,32 @@ fn find_node_id(format_version: u32, name: &str) -> NodeId {
     load_credentials(format_version).topology.find_node(name).unwrap().id
 }
 
-fn open_data_directory(format_version: u32, file_name: &str) -> DiskState {
+pub fn unpack_data_directory(format_version: u32, file_name: &str) -> TempDir {
     let directory = tempfile::tempdir().unwrap();
     let mut contents =
         flate2::read::GzDecoder::new(File::open(get_path(format_version, file_name)).unwrap());
     let mut database = File::create(directory.path().join(DATABASE_FILE_NAME)).unwrap();
     std::io::copy(&mut contents, &mut database).unwrap();
+    directory
+}
+
+pub fn open_as_owner(
+    directory: &TempDir,
+    credentials: &Credentials,
+) -> Result<(Disk, DiskState), OpenDiskError> {
     let read_topology = |entries: &_| {
         quayvox_control::read_stored_topology(entries)
             .or_else(|| quayvox_relay::read_stored_topology(entries))
     };
-    let owner = DiskOwner::new(&load_credentials(format_version), read_topology).unwrap();
-    let open_disk = || Disk::open(directory.path(), &directory.path().join("run"), &owner).unwrap();
+    let owner = DiskOwner::new(credentials, read_topology).unwrap();
+    Disk::open(directory.path(), &directory.path().join("run"), &owner)
+}
+
+fn open_data_directory(format_version: u32, file_name: &str) -> DiskState {
+    let directory = unpack_data_directory(format_version, file_name);
+    let open_disk = || open_as_owner(&directory, &load_credentials(format_version)).unwrap();
     let (mut disk, state) = open_disk();
+    assert!(!state.is_damaged);
 
     // A large value causes a compaction, which must keep each entry.
     let operation = WriteOperation::Put { key: vec![0], value: vec![1; 1 << 20].into() };

@@ -2,6 +2,7 @@
 //! copies of its state; a Tokio runtime serves the HTTPS API from those copies.
 
 mod analysis;
+mod archive_verification;
 mod audit_archive;
 mod backup;
 mod board;
@@ -15,6 +16,8 @@ mod job_pool;
 mod monitor;
 mod previews;
 mod quality_store;
+#[cfg(test)]
+mod released_directory_tests;
 mod routes;
 mod scheduled_work;
 mod scheduler;
@@ -94,7 +97,8 @@ pub fn run_control_node(config: &NodeConfig, mut api_hosts: Vec<String>) -> anyh
     let control_config = Config::new(node.id, credentials.topology.clone(), keyring);
     let control = Control::new(control_config, disk_state, rand::random(), clock.now())
         .with_context(|| format!("cannot use data_dir {}", config.data_dir.display()))?;
-    let socket = bind_server_socket(config.listen.unwrap_or(node.address))?;
+    let (address, api_address) = control.get_addresses().unwrap_or((node.address, api_address));
+    let socket = bind_server_socket(config.listen.unwrap_or(address))?;
     let transport = QuicTransport::new(&credentials.tls, clock.now())?;
     let event_loop = EventLoop::new(clock, socket, transport, disk)?;
     let renewal = Renewal::spawn(config.credentials.clone(), credentials.clone())?;

@@ -22,6 +22,7 @@ impl Monitor for Server {
         metrics.extend(read_available_space(&self.data_directory).ok().map(|size| {
             Metric::new_gauge("control_disk_available_bytes", "Free space in data_dir", size as f64)
         }));
+        metrics.push(quayvox_node::disk::build_damage_metric(&self.data_directory));
         let counts = &self.control.outcome_counts;
         for (outcome, count) in [
             ("acknowledged", &counts.acknowledged),

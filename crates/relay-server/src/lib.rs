@@ -68,7 +68,12 @@ pub fn run_relay(config: &NodeConfig) -> anyhow::Result<()> {
     }
     if let Some(address) = config.monitoring_listen {
         let name = credentials.name.clone();
-        let monitor = RelayMonitor { name, coordinator: mailbox, workers: workers.clone() };
+        let monitor = RelayMonitor {
+            name,
+            data_directory: config.data_dir.clone(),
+            coordinator: mailbox,
+            workers: workers.clone(),
+        };
         spawn_monitoring_server(address, Arc::new(monitor))?;
     }
     tracing::info!(

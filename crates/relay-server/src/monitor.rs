@@ -16,6 +16,7 @@ const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(crate) struct RelayMonitor {
     pub name: String,
+    pub data_directory: std::path::PathBuf,
     pub coordinator: Mailbox<CoordinatorInput>,
     pub workers: Vec<Mailbox<WorkerInput>>,
 }
@@ -60,6 +61,7 @@ impl Monitor for RelayMonitor {
     fn collect_metrics(&self) -> Vec<Metric> {
         let Ok(report) = self.collect_report() else { return Vec::new() };
         let mut metrics = report.coordinator.transport.to_metrics();
+        metrics.push(quayvox_node::disk::build_damage_metric(&self.data_directory));
         metrics.extend(convert_status(&report.coordinator.status));
         metrics.extend(report.totals.into_iter().map(|(event, count)| {
             Metric::new_counter("relay_events", "Datagrams, frames, repairs and takeovers", count)

@@ -69,6 +69,11 @@ fn get_disk_health(state: &NodeState, node: NodeId) -> DiskHealth {
         _ if node == state.status.node => state.status.disk_health,
         (Some(peer), _) => peer.disk_health,
         (_, Some(health)) if health.is_disk_failing => DiskHealth::Failing,
+        (_, Some(health)) if health.has_found_disk_damage => {
+            let is_current =
+                state.soft.get_relay_report(node).is_some_and(|report| report.is_current);
+            if is_current { DiskHealth::Repaired } else { DiskHealth::Damaged }
+        }
         _ => DiskHealth::Healthy,
     }
 }

@@ -10,11 +10,12 @@ use quayvox_protocol::storage::Manifest;
 use redb::Database;
 
 use super::{CACHE_SIZE, DATABASE_FILE_NAME, OpenDiskError, create_private_directory};
+use crate::monitoring::Metric;
 
 /// A copy of the last committed manifest. It is never synced, so it may be old or missing.
 const MANIFEST_FILE_NAME: &str = "manifest";
-/// Followed by a number.
-const DAMAGED_FILE_PREFIX: &str = "state.redb.damaged-";
+/// In a file name, between the original name and a number.
+const DAMAGED_FILE_INFIX: &str = ".damaged-";
 
 /// Where a [`super::Disk`] keeps its database.
 pub(super) trait DatabaseFiles: Send {
@@ -80,12 +81,7 @@ impl DatabaseFiles for DataDirectory {
     }
 
     fn set_database_aside(&self) -> io::Result<PathBuf> {
-        let mut paths =
-            (1u64..).map(|number| self.path.join(format!("{DAMAGED_FILE_PREFIX}{number}")));
-        let path = paths.find(|path| !path.exists()).expect("the range has no end");
-        fs::rename(self.path.join(DATABASE_FILE_NAME), &path)?;
-        self.handle.sync_all()?;
-        Ok(path)
+        set_file_aside(&self.path.join(DATABASE_FILE_NAME), &self.path)
     }
 
     fn read_manifest_copy(&self) -> Option<Manifest> {
@@ -99,10 +95,24 @@ impl DatabaseFiles for DataDirectory {
     }
 }
 
-/// Returns how many damaged databases were set aside in `data_directory`, and are still there.
+/// Moves the damaged file at `path` to an unused name in `data_directory`, and returns its new path.
+pub fn set_file_aside(path: &Path, data_directory: &Path) -> io::Result<PathBuf> {
+    let name = path.file_name().unwrap_or_default().display();
+    let mut paths =
+        (1u64..).map(|number| data_directory.join(format!("{name}{DAMAGED_FILE_INFIX}{number}")));
+    let new_path = paths.find(|path| !path.exists()).expect("the range has no end");
+    fs::rename(path, &new_path)?;
+    File::open(data_directory)?.sync_all()?;
+    Ok(new_path)
+}
+
+/// Returns how many files were set aside in `data_directory`, and are still there.
 pub fn count_damaged_files(data_directory: &Path) -> usize {
-    let names = fs::read_dir(data_directory).into_iter().flatten().flatten();
-    names
-        .filter(|entry| entry.file_name().to_string_lossy().starts_with(DAMAGED_FILE_PREFIX))
-        .count()
+    let entries = fs::read_dir(data_directory).into_iter().flatten().flatten();
+    entries.filter(|entry| entry.file_name().to_string_lossy().contains(DAMAGED_FILE_INFIX)).count()
+}
+
+pub fn build_damage_metric(data_directory: &Path) -> Metric {
+    let file_count = count_damaged_files(data_directory) as f64;
+    Metric::new_gauge("damaged_files", "Damaged files that were set aside in data_dir", file_count)
 }

@@ -20,8 +20,8 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use contents::{Contents, read_contents};
-pub use directory::count_damaged_files;
 use directory::{DataDirectory, DatabaseFiles};
+pub use directory::{build_damage_metric, count_damaged_files, set_file_aside};
 pub use image::read_stored_records;
 pub use owner::{DiskOwner, ReadTopology};
 use quayvox_protocol::storage::{

@@ -63,7 +63,15 @@ fn check_random_damage(seed_count: u64) {
         wait_until_converged(&cluster, &cluster.run_line(&format!("user add {user}"))["version"]);
         expected_users.push(user);
         let damaged_path = get_database_path(&cluster, name).with_extension("redb.damaged-1");
-        detected_count += u64::from(fs::remove_file(damaged_path).is_ok());
+        if fs::remove_file(damaged_path).is_ok() {
+            detected_count += 1;
+            cluster.wait_for_result("status", |status| {
+                let mut problems = status["problems"].as_array().unwrap().iter();
+                problems.any(|problem| {
+                    problem["kind"] == "disk_repaired" && problem["subject"] == *name
+                })
+            });
+        }
     }
     println!("{detected_count} of {seed_count} databases were set aside");
     assert!(detected_count >= seed_count / 3);

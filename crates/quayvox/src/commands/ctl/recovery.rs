@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context as _, ensure};
-use quayvox_api::types::{Acknowledgement, RecoveryStatus, RestoreQuery};
+use quayvox_api::types::{Acknowledgement, ClusterStatus, RecoveryStatus, RestoreQuery};
 use quayvox_api::{Client, ClientConfig, Request, RequestError};
 use quayvox_node::Credentials;
 
@@ -110,17 +110,20 @@ async fn recover_cluster(client: &Client, context: &Context) -> anyhow::Result<(
     }
     ensure!(
         context.options.confirm,
-        "forcing recovery loses the acknowledged changes that only unreachable nodes hold; \
-         start those nodes, or make sure that they stay down and pass --confirm"
+        "forcing recovery loses the acknowledged changes that only unreachable nodes or damaged \
+         disks hold, and removes the unreachable control nodes if the rest are no majority; start \
+         those nodes, or make sure that they stay down and pass --confirm"
     );
     let force_recovery = async || {
         let statuses = collect_statuses(client, Request::post_json("/v1/recovery", &())).await;
         statuses.is_ok_and(|statuses| is_any_ready(&statuses))
     };
     if !context.wait_until(force_recovery).await {
-        let message = "recovery was forced, but changes are still refused; check that a majority \
-                       of control nodes runs, with empty disks if need be, and repeat the command";
-        return Err(CommandError::NotInEffect(message.into()).into());
+        let statuses = collect_statuses(client, Request::get("/v1/recovery")).await?;
+        let ClusterStatus { node, message, .. } = &statuses[0].status;
+        let message =
+            format!("changes are still refused; repeat the command. {node} reports: {message}");
+        return Err(CommandError::NotInEffect(message).into());
     }
     eprintln!("The cluster accepts changes again.");
     Ok(())

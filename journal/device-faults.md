@@ -20,8 +20,21 @@ Between two sites on the reference link, after killing or pausing the sound serv
 0.67 to 0.89 s through ALSA and 0.47 to 0.50 s natively.
 
 By default, PulseAudio moves a stream to another device when its own is removed, and the samples keep
-coming. Native streams forbid that, and `default` is resolved only once. Digital silence is not
+coming. Native streams forbid that, and `default` is resolved only once. Digital silence was at first not
 treated as a fault, because a hardware mute switch or a noise gate produces it too.
+
+## Devices that run and carry nothing
+
+That was wrong: a mute switch that is left on silences a signaller as well as a broken cable does.
+
+| Case | Detection |
+| --- | --- |
+| Constant samples | 1.2 s, which leaves 0.8 s for the warning. Programs and files are silent between words, so for them it counts only on a safety-critical channel or while the button is down. A headset with a noise gate will alarm there |
+| Muted device or stream, or a volume under -60 dB | A thread polls the server every 300 ms on its own connection. A sink's mute shows in no sample |
+| A stream that the server moved | The same poll compares the stream's device. Opening first looks the device up by name, and sets `node.dont-fallback` |
+| `auto_null` | The default device starts as lost, and is resolved when a card appears |
+| Opposite polarity | The client records the device's own channels, and inverts one whose correlation with the first is under -0.5. Taking only the first channel was rejected: some jacks put the microphone on the second |
+| The last talk button | A fault in push-to-talk mode. After `SYN_DROPPED` the key's state comes from the kernel; if that fails, it is released |
 
 ## A fault that precedes the join
 

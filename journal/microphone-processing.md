@@ -81,3 +81,56 @@ At 40 dB SNR the -56 dBFS floor clipped 72 ms once, so it is now -60 dBFS.
 Gain adapts only on frames that the detector calls speech, and leaves -26 to -16 dBFS alone, so a
 well-set microphone is untouched. Inputs of -44, -24 and -14 dBFS leave at -28.3, -24.4 and
 -16.4 dBFS, with PESQ 4.56, 4.64 (the scale's maximum) and 4.56.
+
+### Only the wearer
+
+A mean over frames followed anything that the detector passed: +13 dB after a step in the noise, +8 dB for
+a neighbour, and 12 dB too low for seconds after a horn. The level now comes from 500 ms segments.
+
+| Rule | Removes |
+| --- | --- |
+| A segment must rise and fall by 6 dB, and have the shape of speech | Steps and gusts. With gusts discounted only up to 20 dB, the gain still rose by 16 dB |
+| One in 24 segments that are 6 dB below the wearer counts, but all in the 2 s after a press | A neighbour: under 2 dB in 30 s. No level tells a neighbour from a slipped microphone, so the gain must follow in the end |
+| The middle half of 40 segments, without those 12 dB above the last five | A horn. A median was tried first, and moved by 3.4 to 4.2 dB on a recording of few, unequal words |
+
+Through the codec, inputs of -44, -24 and -14 dBFS give PESQ 4.32, 4.37 and 3.97, against 4.29, 4.37 and 3.98
+before. The last input is clipped.
+
+## Voice activation in gusts
+
+Anything above -23 dBFS counted as speech, so loud noise held the microphone open; that rule is gone. Gusts
+still opened it. Candidates in NumPy, on synthetic diesel and wind at 0 dB SNR:
+
+| Detector | Open in noise alone | Speech missed | Other cost |
+| --- | --- | --- | --- |
+| Level against the noise floor | 100% | 0% | |
+| Level against the last 100 ms | 99% | 0% | |
+| RNNoise's probability over 0.5 as a veto | 2% | 8% | Clips 80 ms of each onset at 10 dB, against 8 |
+| A threshold from recent scores | 2% | 3% | Misses 48% of a monologue at 10 dB, which it takes for noise |
+| Shape: discount each frame's level and tilt | 0% | 4% | Clips 52 ms in steady noise |
+| **Shape, and level too while noise is steady** | 3% | 4% | |
+
+The threshold from recent scores looked best until continuous speech was tried. In the harshest test noise, whose gusts
+span ±12 dB and reach 800 Hz, the share of speech sent was:
+
+| Change | Sent |
+| --- | --- |
+| Shape, also averaged over three frames | 72% |
+| Count a tilt that rises 3 dB above recent frames | 79%, but open 28% of the time in place of 14%; rejected |
+| Take the noise's shape from its quietest fifth, not only from windows near the floor | 80%; kept |
+
+A longer confirmation period gained nothing. The Rust version, on voices and noise that played no part in choosing
+the rule. Cells are percent open in noise alone / percent of speech missed at 0 dB / ms clipped at 10 dB:
+
+| Noise | Before | After |
+| --- | --- | --- |
+| Steady | 0 / 4 / 36 | 0 / 2 / 31 |
+| Swelling by ±5 dB | 76 / 0 / 0 | 2 / 2 / 16 |
+| Diesel and wind | 100 / 0 / 0 | 3 / 2 / 49 |
+| Faster diesel, stronger gusts | 31 / 1 / 9 | 4 / 3 / 65 |
+| Buffeting | 98 / 0 / 0 | 5 / 1 / 0 |
+| Traffic, a power plant, a mine, a turbine (sound effects of LinCity-NG) | 77 to 99 / 0 / 0 | 42 to 76 / 0 / 0 |
+| A harbour, a train, water (the same) | 99 to 100 / 0 / 0 | 100 / 0 / 0 |
+
+Noise whose shape keeps changing still opens it, so the headset warns once it has been open 30 s longer than closed. It
+does not close, because a monologue looks the same.

@@ -47,6 +47,8 @@ acceptance-faults:
 	$(PYTHON) -m tools.promise_check --binary $(QUAYVOX) --duration-s 100
 	$(PYTHON) -m tools.promise_check.storage --binary $(QUAYVOX)
 	cargo test --locked --release --package quayvox-control -- --ignored
+	cargo test --locked --release --package quayvox-node --lib disk:: -- --ignored
+	cargo test --locked --release --package quayvox --test ctl disks:: -- --ignored
 	tools/fuzz.sh
 
 acceptance-audio: .venv/acceptance.installed

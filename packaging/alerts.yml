@@ -53,6 +53,12 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} cannot write to its data_dir. Free space or replace the disk."
+      - alert: QuayvoxDamagedFiles
+        expr: quayvox_damaged_files > 0
+        for: 0m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} set damaged files aside. Check its disk, then remove data_dir/*.damaged-*."
       - alert: QuayvoxDiskSpaceLow
         expr: quayvox_control_disk_available_bytes < 1e9
         for: 10m

@@ -140,6 +140,21 @@ class Faults:
                 time.sleep(self.rng.uniform(0, 2))
                 if is_majority:
                     self.history.majority_outages.append(Interval(state, start, time.time()))
+        if is_majority and state == "empty":
+            self.confirm_recovery()
+
+    def confirm_recovery(self) -> None:
+        """Check that each control node waits for an operator, and then confirm."""
+        credentials = self.cluster.controls[0].data_directory.with_name("credentials.json")
+        command = ("recover", f"--node-credentials={credentials}")
+
+        def is_each_node_waiting() -> bool:
+            statuses = str(self.cluster.run_ctl(*command)[1])
+            return all(f"{node.name} refuses changes" in statuses for node in self.cluster.controls)
+
+        time.sleep(3)
+        wait_until(is_each_node_waiting, "each control node to wait for an operator")
+        self.cluster.retry_ctl(*command, "--confirm")
 
     def use_revoked_token(self) -> None:
         """Send a change to a node that was paused while the change's token was revoked."""

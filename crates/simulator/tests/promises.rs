@@ -1,6 +1,6 @@
 use quayvox_harness::scenario::generate_small_scenario;
-use quayvox_harness::{Scenario, analyze};
-use quayvox_simulator::{check_seeds, simulate_scenario};
+use quayvox_harness::{Population, RunArgs, Scenario, analyze};
+use quayvox_simulator::{Simulation, check_seeds, simulate_scenario};
 
 #[test]
 fn keeps_each_promise_under_300_random_fault_schedules() {
@@ -50,4 +50,22 @@ fn plays_on_time_between_sites_over_a_long_wan_with_jitter() {
     let scenario = Scenario::parse(text, &overrides.map(String::from)).unwrap();
     let report = analyze(&simulate_scenario(&scenario).unwrap());
     assert!(report.on_time_percent.cross_site.unwrap() >= 99.9, "{}", report.format_summary());
+}
+
+#[test]
+fn decoded_audio_agrees_with_the_record_under_ducking_and_device_failures() {
+    let overrides = [
+        "duration_s=6",
+        "channel_groups.dispatch.priority=true",
+        "population.second_headset_percent=10",
+        "events=[{at_s=1, action='fail_devices', count=30, over_s=3, for_s=1.5}]",
+    ];
+    let text = include_str!("../../../scenarios/demo.toml");
+    let scenario = Scenario::parse(text, &overrides.map(String::from)).unwrap();
+    let population = Population::new(&scenario);
+    let agents = RunArgs::default().build_agent_configs(&scenario, &population, 50.0).unwrap();
+    let report =
+        analyze(&Simulation::start(&scenario, population, &agents).unwrap().into_history());
+    assert!(report.is_success(), "{}", report.format_summary());
+    assert!(report.audio_check.checked_tone_count > 100 && report.unreachable_pair_count > 0);
 }

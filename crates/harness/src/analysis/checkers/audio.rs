@@ -17,6 +17,8 @@ use crate::tone::{
 /// Concealment can be audible, and a decoder can need to converge, for this long after a frame.
 const SETTLING_TIME: Duration = Duration::from_millis(200);
 const SETTLING_FRAME_COUNT: usize = 10;
+/// The mixer's gain for other talkers is back to normal this long after a priority frame.
+const DUCKING_TIME: Duration = Duration::from_millis(700);
 
 #[derive(Default)]
 pub struct ToneTotals {
@@ -44,7 +46,11 @@ pub fn check_tones(
         let audible: Vec<_> = routes
             .iter()
             .map(|route| {
-                (get_carrier_index(route.talker.spec.id), route, find_frames(route, window))
+                (
+                    get_carrier_index(route.talker.spec.id),
+                    route,
+                    find_frames(route, window, SETTLING_TIME),
+                )
             })
             .filter(|(_, _, frames)| !frames.is_empty())
             .collect();
@@ -59,10 +65,24 @@ pub fn check_tones(
                 )
             });
         }
+        let is_priority = |route: &Route, frame: &PlayedFrame| {
+            let channel =
+                index.channels.get(&route.talker.get_burst(frame.key.burst_index).channel);
+            channel.is_none_or(|channel| {
+                index.history.scenario.channel_groups[channel.group_index].priority
+            })
+        };
+        let is_ducking = routes.iter().any(|route| {
+            find_frames(route, window, DUCKING_TIME).iter().any(|frame| is_priority(route, frame))
+        });
         for &(carrier, route, frames) in
             audible.iter().filter(|(carrier, ..)| count_talkers(*carrier) == 1)
         {
             let Some(expected_us) = predict_phase(route, frames, window) else { continue };
+            // A ducked tone is at the detector's threshold, and gain ramps shift its phase.
+            if is_ducking && !is_priority(route, &frames[0]) {
+                continue;
+            }
             let tone = window.tones.iter().find(|tone| tone.carrier_index == carrier);
             let error_us = tone.map(|tone| compute_phase_error_us(expected_us, tone.phase_us));
             totals.checked_count += 1;
@@ -73,10 +93,13 @@ pub fn check_tones(
     }
 }
 
-/// Returns the frames that were played from `SETTLING_TIME` before the window until its end.
-fn find_frames<'a>(route: &'a Route, window: &ToneWindow) -> &'a [PlayedFrame] {
-    let first =
-        route.played.partition_point(|frame| frame.played_at < window.start - SETTLING_TIME);
+/// Returns the frames that were played from `lead_time` before the window until its end.
+fn find_frames<'a>(
+    route: &'a Route,
+    window: &ToneWindow,
+    lead_time: Duration,
+) -> &'a [PlayedFrame] {
+    let first = route.played.partition_point(|frame| frame.played_at < window.start - lead_time);
     let frames = &route.played[first..];
     &frames[..frames.partition_point(|frame| frame.played_at.0 < window.start.0 + CYCLE_US)]
 }

@@ -297,7 +297,7 @@ impl<T> Medium<T> {
     }
 
     /// A PPDU reserves its whole TXOP at the stations that decode it, and a CF-End cancels that, so a
-    /// hidden station misses the cancellation. See `journal/wifi-model.md` for `is_exchange_only`.
+    /// hidden station misses the cancellation.
     fn update_reservations(&mut self, now: u64, transmission: &Transmission) {
         let Transmission { sender, kind, interference_mask } = *transmission;
         let (holder, exchange_end) = match kind {
@@ -305,14 +305,14 @@ impl<T> Medium<T> {
             PpduKind::Ack { receiver } => (receiver, now),
             PpduKind::CfEnd => (sender, now),
         };
-        let txop_end = self.nodes[holder].txop_end.unwrap_or(now).max(exchange_end);
+        let end = self.nodes[holder].txop_end.unwrap_or(now).max(exchange_end);
         let decoding_mask = self.get_carrier(sender).group_mask & !interference_mask;
-        // The access point sends or receives each PPDU, so it never defers to a reservation.
-        for (index, carrier) in self.carriers.iter_mut().enumerate().skip(1) {
-            let is_exchange_only = matches!(kind, PpduKind::Data { .. })
-                && (index, self.config.hidden_groups) == (1, 1);
-            let end = if is_exchange_only { exchange_end } else { txop_end };
-            let is_cancelled = matches!(kind, PpduKind::CfEnd);
+        // The access point sends or receives each PPDU, so it never defers to a reservation. Headsets
+        // that all hear each other defer only once the holder has been acknowledged.
+        let skips_headsets =
+            matches!(kind, PpduKind::Data { .. }) && self.config.hidden_groups == 1;
+        let is_cancelled = matches!(kind, PpduKind::CfEnd);
+        for carrier in &mut self.carriers[1 + usize::from(skips_headsets)..] {
             if carrier.group_mask & decoding_mask != 0 && (is_cancelled || end > carrier.nav_end) {
                 (carrier.nav_end, carrier.nav_holder) =
                     (if is_cancelled { now } else { end }, holder);

@@ -41,6 +41,9 @@ pub struct History {
     pub headsets: Vec<HeadsetRecord>,
     /// In the order in which each relay applied them.
     pub relay_revisions: Vec<RelayRevision>,
+    /// When each control node first reported a change as in effect. Only the simulator asks.
+    #[serde(default)]
+    pub effects: Vec<EffectRecord>,
     /// A linearizable read after the run; `None` without a control majority.
     pub final_state: Option<FinalState>,
     /// The ids of the emergencies whose acknowledgement the audit log has, at the same read.
@@ -68,6 +71,7 @@ impl History {
             events: Vec::new(),
             headsets: Vec::new(),
             relay_revisions: Vec::new(),
+            effects: Vec::new(),
             final_state: None,
             closed_alerts: Vec::new(),
             resources: Resources::default(),
@@ -190,6 +194,12 @@ pub struct RelayRevision {
     pub revision: Revision,
     /// `ChainHash::get_prefix` of the snapshot.
     pub hash: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EffectRecord {
+    pub revision: Revision,
+    pub reported_at: HarnessTime,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

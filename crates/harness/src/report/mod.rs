@@ -124,6 +124,8 @@ pub enum ViolationKind {
     LostChange,
     VersionOrder,
     RefusedButApplied,
+    /// A frame played under a right whose end a control node had reported as in effect.
+    FalseEffect,
     /// The decoded output has a talker that the record of played frames lacks.
     UnrecordedAudio,
     /// On a safety-critical channel, an end of a route that carried no speech had no alarm in time.

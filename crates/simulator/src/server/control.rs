@@ -26,6 +26,7 @@ pub struct ControlProgram {
     callers: BTreeMap<RequestId, (std::net::SocketAddr, u64)>,
     wall_clock_offset_us: i64,
     is_terminating: bool,
+    effects: effects::EffectPoller,
 }
 
 impl ControlProgram {
@@ -74,6 +75,7 @@ impl Program for ControlProgram {
             callers: BTreeMap::new(),
             wall_clock_offset_us: 0,
             is_terminating: false,
+            effects: Default::default(),
         }
     }
 
@@ -117,6 +119,7 @@ impl Program for ControlProgram {
             }
         }
         self.alerts.synchronize(&mut self.control, shell.clock.to_local(now), time_ms);
+        self.effects.poll_effects(now, &self.control, &mut environment.effects);
         while let Some(response) = self.control.poll_response() {
             if self.alerts.handle_response(response.id) {
                 continue;

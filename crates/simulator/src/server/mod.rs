@@ -1,13 +1,14 @@
 //! A server's machine: its process, its disk, and the faults that act on them.
 
 mod control;
+mod effects;
 mod relay;
 
 use std::sync::Arc;
 
 pub use control::{ControlProgram, create_genesis};
 use quayvox_harness::HarnessTime;
-use quayvox_harness::history::{RelayRevision, Traffic};
+use quayvox_harness::history::{EffectRecord, RelayRevision, Traffic};
 use quayvox_harness::random::{SeededRng, create_rng};
 use quayvox_harness::scenario::DiskMode;
 use quayvox_harness::scheduler::NodeCommand;
@@ -56,6 +57,7 @@ pub struct Environment {
     incarnation: u32,
     wall_clock_offset_us: i64,
     pub revisions: Vec<RelayRevision>,
+    pub effects: Vec<EffectRecord>,
 }
 
 pub struct Server<P> {
@@ -91,6 +93,7 @@ impl<P: Program> Server<P> {
                 incarnation: 0,
                 wall_clock_offset_us: 0,
                 revisions: Vec::new(),
+                effects: Vec::new(),
             },
             disk: Disk::new(create_rng(seed, "disk", host.0 as u64), genesis),
             sent: Traffic::default(),

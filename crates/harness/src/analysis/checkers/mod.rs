@@ -3,6 +3,7 @@
 pub mod alerts;
 pub mod audio;
 pub mod durability;
+pub mod effect;
 pub mod liveness;
 pub mod playout;
 pub mod routing;

@@ -22,14 +22,20 @@ pub fn get_min_lineage() -> u32 {
     jiff::Timestamp::now().as_second().try_into().unwrap_or_default()
 }
 
-/// Validates `backup`. If it exceeds one log entry, its oldest audit records are dropped.
-pub fn fit_into_request(backup: Bytes) -> anyhow::Result<Bytes> {
+/// Validates `backup`. If it exceeds one log entry, audit records are dropped, the oldest first.
+pub fn fit_into_request(mut backup: Bytes) -> anyhow::Result<Bytes> {
     let mut state = decode_backup(&backup)?;
-    if backup.len() + REQUEST_OVERHEAD <= MAX_REQUEST_SIZE {
-        return Ok(backup);
+    let max_size = MAX_REQUEST_SIZE - REQUEST_OVERHEAD;
+    if backup.len() > max_size {
+        state.trim_audit(MAX_REQUEST_SIZE / 2);
+        backup = state.encode().into();
     }
-    state.trim_audit(MAX_REQUEST_SIZE / 2);
-    Ok(state.encode().into())
+    if backup.len() > max_size {
+        // The log also holds the snapshot from which it replays.
+        state.audit = Default::default();
+        backup = state.encode().into();
+    }
+    Ok(backup)
 }
 
 fn resolve_new_addresses(

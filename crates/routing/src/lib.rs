@@ -22,6 +22,7 @@ mod restore;
 mod snapshot;
 mod spelling;
 mod topology;
+mod usage;
 mod user_rights;
 mod view;
 
@@ -41,5 +42,6 @@ pub use recovery::{RecoveryData, RecoveryUpdate};
 pub use snapshot::{Affected, ChainHash, Snapshot};
 pub use spelling::{NameResolver, TextSearch, normalize_spacing, transliterate_name};
 pub use topology::{Node, Role, Site, Topology, compute_rendezvous_score};
+pub use usage::*;
 pub use user_rights::UserRights;
 pub use view::{ApplyViewError, View, ViewUpdate};

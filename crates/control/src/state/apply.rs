@@ -177,6 +177,11 @@ impl State {
         }
         let recovery = build_recovery_update(self, request, is_revocation);
         let applied = prepare_change(self, request, command, recovery)?;
+        if request.has_format_3_rules() {
+            self.usage
+                .admit_change(&self.snapshot, &applied)
+                .map_err(|error| RejectionKind::Invalid.with_message(error))?;
+        }
         if let Some(mut origin) = request.build_origin() {
             if let Some(Command::RedeemEnrolmentToken(redemption)) = &request.command
                 && let Some(token_origin) = &self.enrolments.tokens[&redemption.hash].origin

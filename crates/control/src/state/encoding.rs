@@ -170,6 +170,7 @@ impl State {
             },
             audit: AuditLog::new(segments, record.audit_tail),
             results: record.keys.into(),
+            usage: Default::default(),
             administration_log: AdministrationLog::new(record.administration_log),
             alerts: record.alerts.iter().collect(),
             removed_nodes: record.removed_nodes.into_iter().map(NodeId).collect(),

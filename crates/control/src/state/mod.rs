@@ -11,6 +11,7 @@ mod encoding;
 mod enrolments;
 mod inverse;
 mod keys;
+mod limits;
 mod merge;
 mod node_rules;
 mod principals;
@@ -60,6 +61,7 @@ pub struct State {
     /// Their certificates are no longer accepted.
     pub removed_nodes: OrdSet<NodeId>,
     pub(crate) results: keys::KeyResults,
+    usage: limits::UsageCache,
 }
 
 impl State {

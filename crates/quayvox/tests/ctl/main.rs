@@ -12,6 +12,8 @@ mod fixture;
 mod http;
 mod identity;
 #[cfg(feature = "sound")]
+mod limits;
+#[cfg(feature = "sound")]
 mod live;
 mod measurements;
 mod operations;

@@ -43,7 +43,7 @@ fn wait_until_applied(cluster: &DevCluster, version: &Value) {
     });
 }
 
-fn erase_disk(cluster: &DevCluster, name: &str) {
+pub fn erase_disk(cluster: &DevCluster, name: &str) {
     let node = cluster.get_node(name);
     for directory in [&node.data_dir, &node.runtime_dir] {
         std::fs::remove_dir_all(directory).unwrap();

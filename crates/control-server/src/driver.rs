@@ -123,6 +123,7 @@ impl Driver {
         self.state.status = self.control.get_status();
         self.state.replicated = self.control.get_state().clone();
         self.update_clock();
+        self.state.evidence = self.control.capture_evidence();
         self.state.accepts_requests = self.control.is_ready();
         self.published_state.store(Arc::new(self.state.clone()));
         for response in responses {
@@ -146,14 +147,7 @@ impl Driver {
             Event::RelayMessage { relay, message } => {
                 let time_ms = self.state.clock.get_time().as_millisecond();
                 self.alerts.handle_relay_message(&mut self.control, time_ms, relay, &message);
-                let snapshot = &self.control.get_state().snapshot;
-                self.state.soft.handle_message(
-                    Instant::now(),
-                    Timestamp::now(),
-                    relay,
-                    message,
-                    snapshot,
-                );
+                self.state.soft.handle_message(Instant::now(), Timestamp::now(), relay, message);
             }
             Event::RelayLost { relay } => self.state.soft.mark_unreachable(relay),
             _ => {}

@@ -7,7 +7,7 @@ mod tests;
 use std::sync::Arc;
 
 use quayvox_api::types::{Alert, ClusterStatus, Health, NodeHealth, NodeLoad, NodeStatus};
-use quayvox_control::{Refusal, State, Status};
+use quayvox_control::{Evidence, Refusal, State, Status};
 use quayvox_node::quic::Statistics;
 use quayvox_routing::{Node, NodeId, Revision, Role, SiteId, Topology};
 
@@ -22,6 +22,7 @@ pub struct NodeState {
     pub replicated: State,
     pub status: Status,
     pub soft: SoftState,
+    pub evidence: Evidence,
     pub clock: crate::cluster_clock::ClusterClock,
     pub unlogged_alerts: quayvox_control::UnloggedAlerts,
     pub snapshot_cache: SnapshotCache,

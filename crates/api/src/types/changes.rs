@@ -89,11 +89,14 @@ pub struct EffectQuery {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Effect {
     pub version: Version,
-    /// Each affected online headset has applied the change.
+    /// No headset can still play or send under the old routes.
     pub in_effect: bool,
     pub lagging_headset_count: usize,
     /// The first 100 headsets that lag.
     pub lagging_headsets: Vec<LaggingHeadset>,
+    /// The first 100 relays that have not confirmed the change.
+    #[serde(default)]
+    pub lagging_relays: Vec<String>,
     /// Sites with no reachable relay. Each affected headset that may be there counts as lagging.
     pub unreachable_sites: Vec<String>,
 }
@@ -102,6 +105,17 @@ pub struct Effect {
 pub struct LaggingHeadset {
     pub user: String,
     pub headset: HeadsetId,
+    /// Null if no relay has reported the headset since the answering node started.
+    pub last_seen: Option<LastSeen>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct LastSeen {
+    #[schema(value_type = String, format = DateTime)]
+    pub time: Timestamp,
+    pub site: String,
+    /// Null if the relay was removed.
+    pub relay: Option<String>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]

@@ -12,7 +12,7 @@ use tokio::task::block_in_place;
 
 use super::directory::require_user;
 use super::prelude::*;
-use crate::analysis::effect::EffectTracker;
+use crate::analysis::effect::{build_effect, create_tracker};
 use crate::analysis::safety::{SafetyRisks, has_safety_critical_channel};
 use crate::analysis::undo::find_undo_conflict;
 
@@ -104,11 +104,14 @@ async fn get_effect(
     }
     let is_applied = caller.get_state().snapshot.revision.version >= version;
     let state = caller.read_state_allowing_stale(is_applied).await?;
-    let tracker = block_in_place(|| EffectTracker::new(&state, version));
+    let tracker = block_in_place(|| create_tracker(&state, version));
     let mut tracker = tracker.ok_or_else(|| reject_unknown_version(&state, version))?;
-    let wait = caller.server.control.wait_until(|state| tracker.update_lagging(state));
+    let wait = caller
+        .server
+        .control
+        .wait_until(|state| tracker.check_effect(&state.evidence, &state.snapshot.topology));
     let _ = tokio::time::timeout(Duration::from_millis(wait_ms), wait).await;
-    Ok(Json(tracker.build_effect(&caller.get_state())))
+    Ok(Json(build_effect(&caller.get_state(), version, tracker)))
 }
 
 /// Get what reverting a change would do

@@ -4,7 +4,6 @@ mod quality;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -15,9 +14,7 @@ use quayvox_protocol::access::DeviceFaults;
 use quayvox_protocol::distribution::{
     RelayHealth, RelayReport, RelayToControl, STATUS_TIMEOUT, SessionReport,
 };
-use quayvox_routing::{
-    ChannelId, HeadsetId, NodeId, Revision, Role, SiteId, Snapshot, Topology, UserId, View,
-};
+use quayvox_routing::{ChannelId, HeadsetId, NodeId, Revision, SiteId, Topology, UserId};
 
 pub use quality::{HISTORY_DURATION_S, QualityHistory};
 
@@ -28,10 +25,6 @@ pub struct Session {
     pub headset: HeadsetId,
     pub relay: NodeId,
     pub site: SiteId,
-    /// The revision of the headset's view.
-    pub applied: Option<Revision>,
-    /// That view, unless this node held another version of it when the report arrived.
-    pub view: Option<Arc<View>>,
     pub talk_channel: Option<ChannelId>,
     pub has_poor_link: bool,
     pub device_faults: DeviceFaults,
@@ -57,7 +50,6 @@ impl SoftState {
         wall_time: Timestamp,
         relay: NodeId,
         message: RelayToControl,
-        snapshot: &Snapshot,
     ) {
         match message {
             RelayToControl::Status(report) => drop(self.relays.insert(relay, (report, now))),
@@ -67,20 +59,14 @@ impl SoftState {
                     self.remove_sessions(|session| session.relay == relay);
                 }
                 for report in reports.sessions {
-                    self.update_session(wall_time, relay, &report, snapshot);
+                    self.update_session(wall_time, relay, &report);
                 }
             }
             _ => {}
         }
     }
 
-    fn update_session(
-        &mut self,
-        wall_time: Timestamp,
-        relay: NodeId,
-        report: &SessionReport,
-        snapshot: &Snapshot,
-    ) {
+    fn update_session(&mut self, wall_time: Timestamp, relay: NodeId, report: &SessionReport) {
         let (user, headset, site) =
             (UserId(report.user), HeadsetId(report.headset), SiteId(report.site));
         if let Some(statistics) = &report.statistics {
@@ -104,16 +90,11 @@ impl SoftState {
             self.sessions.remove(&(user, headset, relay));
             return;
         }
-        let applied = report.applied.map(Revision::from);
-        let is_applied = |view: &Arc<View>| Some(view.revision) == applied;
-        let known_view = sessions.into_iter().filter_map(|session| session.view).find(is_applied);
         let session = Session {
             user,
             headset,
             relay,
             site,
-            applied,
-            view: known_view.or_else(|| snapshot.build_view(user).map(Arc::new).filter(is_applied)),
             talk_channel: report.talk_channel.map(ChannelId),
             has_poor_link,
             device_faults: report.device_faults.unwrap_or_default(),
@@ -154,21 +135,6 @@ impl SoftState {
     /// Returns `None` for an unreachable relay.
     pub fn get_relay_health(&self, relay: NodeId) -> Option<&RelayHealth> {
         self.get_relay_report(relay).and(self.relay_health.get(&relay).map(Arc::as_ref))
-    }
-
-    /// Returns the sites that have relays, none of them reachable.
-    pub fn collect_unreachable_sites(&self, topology: &Topology) -> BTreeSet<SiteId> {
-        let mut sites: BTreeSet<_> =
-            topology.iter_nodes(Role::Relay).map(|node| node.site).collect();
-        for relay in self.relays.keys().filter_map(|id| topology.nodes.get(id)) {
-            sites.remove(&relay.site);
-        }
-        sites
-    }
-
-    /// Includes the last sessions of unreachable relays.
-    pub fn iter_all_sessions(&self) -> impl Iterator<Item = &Session> {
-        self.sessions.values()
     }
 
     fn iter_last_sessions(&self, user: UserId) -> impl Iterator<Item = &Session> {

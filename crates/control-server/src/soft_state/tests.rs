@@ -6,7 +6,6 @@ use quayvox_routing::operation::{AddHeadset, AddNode};
 use quayvox_routing::{Lineage, Operation, Snapshot};
 
 use super::*;
-use crate::analysis::effect::EffectTracker;
 use crate::state::NodeState;
 
 const ANNA: UserId = UserId(1);
@@ -14,7 +13,6 @@ const ANNA: UserId = UserId(1);
 /// One site with three relays. Anna's headset is at version 1 on relays 1 and 2; version 2 mutes her.
 struct Fixture {
     state: NodeState,
-    before_mute: Snapshot,
     wall_time: Timestamp,
 }
 
@@ -47,7 +45,7 @@ impl Fixture {
         let mut state = NodeState::default();
         state.replicated.snapshot =
             before_mute.apply_change(&Operation::mute_user("Anna").into()).unwrap().snapshot;
-        let mut fixture = Self { state, before_mute, wall_time: Timestamp::UNIX_EPOCH };
+        let mut fixture = Self { state, wall_time: Timestamp::UNIX_EPOCH };
         (1..=3).for_each(|relay| {
             fixture.send_message(relay, RelayToControl::Status(RelayReport::default()))
         });
@@ -56,13 +54,7 @@ impl Fixture {
     }
 
     fn send_message(&mut self, relay: u32, message: RelayToControl) {
-        self.state.soft.handle_message(
-            Instant::now(),
-            self.wall_time,
-            NodeId(relay),
-            message,
-            &self.state.replicated.snapshot,
-        );
+        self.state.soft.handle_message(Instant::now(), self.wall_time, NodeId(relay), message);
     }
 
     fn send_report(&mut self, relay: u32, report: SessionReport) {
@@ -78,59 +70,6 @@ impl Fixture {
         });
         self.send_report(relay, SessionReport { statistics, ..build_report(1) });
     }
-
-    fn is_mute_in_effect(&self) -> bool {
-        let (state, change) = (&self.state, Operation::mute_user("Anna").into());
-        EffectTracker::from_snapshots(state, &self.before_mute, &state.snapshot, &change)
-            .update_lagging(state)
-    }
-
-    /// Applies `operations`, and returns whether they are in effect at once.
-    fn apply_operations(&mut self, operations: &[Operation]) -> bool {
-        let (before, change) = (self.state.snapshot.clone(), operations.iter().cloned().collect());
-        self.state.replicated.snapshot = before.apply_change(&change).unwrap().snapshot;
-        EffectTracker::from_snapshots(&self.state, &before, &self.state.snapshot, &change)
-            .update_lagging(&self.state)
-    }
-}
-
-#[test]
-fn one_relays_report_puts_a_change_in_effect() {
-    let mut fixture = Fixture::new();
-    assert!(!fixture.is_mute_in_effect());
-    fixture.send_report(2, build_report(2));
-    assert!(fixture.is_mute_in_effect());
-}
-
-#[test]
-fn change_waits_for_earlier_changes_to_the_same_user_only() {
-    let mut fixture = Fixture::new();
-    let [join_anna, join_bo] =
-        ["Anna", "Bo"].map(|user| Operation::join_channel(user, "Crane", false));
-    let [add_bo, add_carl] = ["Bo", "Carl"].map(Operation::add_user);
-    fixture.apply_operations(&[
-        Operation::add_channel("Crane"),
-        add_bo,
-        add_carl,
-        join_anna,
-        join_bo,
-    ]);
-    (1..=2).for_each(|relay| fixture.send_report(relay, build_report(3)));
-
-    // Anna's headset stays at version 3, where she hears Bo.
-    assert!(!fixture.apply_operations(&[Operation::leave_channel("Bo", "Crane")]));
-    assert!(!fixture.apply_operations(&[Operation::mute_user("Bo")]));
-    assert!(!fixture.apply_operations(&[Operation::mute_user("Bo")]));
-    assert!(fixture.apply_operations(&[Operation::mute_user("Carl")]));
-    fixture.send_report(1, build_report(4));
-    assert!(fixture.apply_operations(&[Operation::mute_user("Bo")]));
-}
-
-#[test]
-fn headset_lags_while_both_of_its_relays_are_unreachable() {
-    let mut fixture = Fixture::new();
-    (1..=2).for_each(|relay| fixture.state.soft.mark_unreachable(NodeId(relay)));
-    assert!(!fixture.state.soft.is_online(ANNA) && !fixture.is_mute_in_effect());
 }
 
 #[test]
@@ -144,22 +83,6 @@ fn presence_flags_follow_device_faults() {
         fixture.send_report(2, SessionReport { device_faults, ..build_report(1) });
         assert_eq!(fixture.state.soft.collect_presence()[0].2, expected);
     }
-}
-
-#[test]
-fn crashed_relay_does_not_keep_a_stopped_headset_lagging() {
-    let mut fixture = Fixture::new();
-    fixture.send_report(2, SessionReport { is_reachable: false, ..build_report(1) });
-    assert!(fixture.state.soft.is_online(ANNA) && !fixture.is_mute_in_effect());
-    fixture.state.soft.mark_unreachable(NodeId(1));
-    assert!(fixture.is_mute_in_effect());
-}
-
-#[test]
-fn restarted_control_node_claims_no_effect_at_an_unreachable_site() {
-    let mut fixture = Fixture::new();
-    fixture.state.soft = SoftState::default();
-    assert!(!fixture.is_mute_in_effect());
 }
 
 #[test]

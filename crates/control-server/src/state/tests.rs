@@ -30,8 +30,7 @@ fn create_state() -> NodeState {
 }
 
 fn send_message(state: &mut NodeState, relay: u32, message: RelayToControl) {
-    let snapshot = &state.replicated.snapshot;
-    state.soft.handle_message(Instant::now(), Timestamp::now(), NodeId(relay), message, snapshot);
+    state.soft.handle_message(Instant::now(), Timestamp::now(), NodeId(relay), message);
 }
 
 fn send_health(state: &mut NodeState, relay: u32, set_fields: impl Fn(&mut RelayHealth)) {

@@ -87,6 +87,8 @@ fn change_is_not_in_effect_while_the_headsets_site_is_unreachable() {
         effect["unreachable_sites"] == json!(["site-0"])
     });
     assert_eq!(collect_field(&effect["lagging_headsets"], "user"), ["Anna", "Bo"]);
+    assert_eq!(effect["lagging_headsets"][0]["last_seen"]["site"], "site-0");
+    assert_eq!(effect["lagging_relays"], json!(relays));
     cluster.expect_failure("mute Anna --wait --timeout-ms 4500", 5, "not in effect");
     relays.iter().for_each(|name| cluster.signal_node(name, libc::SIGCONT));
     assert_eq!(cluster.run_line(&format!("effect {version} --wait"))["in_effect"], true);
@@ -215,4 +217,19 @@ fn headsets_move_to_an_added_relay_when_theirs_is_drained() {
     cluster.kill_node("relay-0-0");
     cluster.run_line("join Anna Yard --wait");
     cluster.wait_for_headset_event("Anna", "Yard");
+}
+
+#[test]
+fn with_one_relay_unreachable_a_mute_needs_each_headset_of_its_user() {
+    let (cluster, headsets) = start_crane_crew(&[]);
+    cluster.signal_node("relay-0-0", libc::SIGSTOP);
+    let version = cluster.run_line("mute Anna --confirm --wait")["version"].clone();
+    assert_eq!(
+        cluster.run_line(&format!("effect {version}"))["lagging_relays"],
+        json!(["relay-0-0"])
+    );
+    drop(headsets);
+    cluster.expect_failure("mute Bo --confirm --wait --timeout-ms 4500", 5, "Bo (last seen");
+    cluster.signal_node("relay-0-0", libc::SIGCONT);
+    cluster.run_line("mute Bo --confirm --wait");
 }

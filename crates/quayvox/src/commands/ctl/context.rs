@@ -172,9 +172,17 @@ impl Context {
 pub fn format_effect(effect: &Effect) -> String {
     let state = if effect.in_effect { "in effect" } else { "acknowledged, but not in effect yet" };
     let mut text = format!("version {} is {state}", effect.version);
-    let headsets = effect.lagging_headsets.iter().map(|headset| headset.user.clone()).collect();
+    let headsets = effect
+        .lagging_headsets
+        .iter()
+        .map(|headset| match &headset.last_seen {
+            Some(seen) => format!("{} (last seen {:.0} at {})", headset.user, seen.time, seen.site),
+            None => format!("{} (headset {}, not seen)", headset.user, headset.headset),
+        })
+        .collect();
     let lists = [
         (format!("lagging headsets ({})", effect.lagging_headset_count), &headsets),
+        ("lagging relays".into(), &effect.lagging_relays),
         ("unreachable sites".into(), &effect.unreachable_sites),
     ];
     for (label, names) in lists.into_iter().filter(|(_, names)| !names.is_empty()) {

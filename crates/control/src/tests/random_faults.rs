@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use quayvox_protocol::storage::Entries;
 use rand::rngs::SmallRng;
+use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
 
 use super::cluster::{Cluster, build_request};
@@ -68,6 +69,47 @@ fn run_seed(seed: u64) {
             assert_eq!(result, None, "refused {name} applied");
         }
     }
+}
+
+/// Damages random records on any number of nodes, and never confirms.
+#[test]
+fn random_damage_loses_no_acknowledged_change() {
+    let mut waiting_count = 0;
+    for seed in 0..60 {
+        let (mut rng, count) = (SmallRng::seed_from_u64(seed), 2 + seed as u32 % 4);
+        let (mut cluster, mut requests) = (Cluster::start(count, seed), Vec::new());
+        for step in 0..60 {
+            let node = rng.random_range(1..=count);
+            match rng.random_range(0..12) {
+                0 => cluster.crash_node(node),
+                1 => cluster.reboot_node(node),
+                2 => {
+                    let key = cluster.copy_disk(node).into_keys().choose(&mut rng);
+                    cluster.damage_record(node, &key.unwrap_or_default());
+                }
+                3 | 4 => heal_faults(&mut cluster),
+                _ if cluster.hosts[&node].control.is_some() => {
+                    let name = format!("user{step}");
+                    requests.push((cluster.submit_request(node, build_request(&name)), name));
+                }
+                _ => {}
+            }
+            cluster.advance_ms(rng.random_range(0..500));
+        }
+        heal_faults(&mut cluster);
+        cluster.advance_ms(5000);
+        if (1..=count).any(|node| cluster.get_node(node).get_status().needs_confirmation) {
+            waiting_count += 1;
+            continue;
+        }
+        let leader = cluster.wait_until_converged()[0];
+        for (id, name) in &requests {
+            let is_acknowledged =
+                matches!(cluster.outcomes.get(id), Some(Outcome::Acknowledged(_)));
+            assert!(!is_acknowledged || cluster.has_user(leader, name), "seed {seed}: {name}");
+        }
+    }
+    assert!((1..50).contains(&waiting_count), "{waiting_count} of 60 groups wait");
 }
 
 fn heal_faults(cluster: &mut Cluster) {

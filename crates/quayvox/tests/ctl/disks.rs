@@ -1,9 +1,11 @@
 //! Real nodes on damaged, empty and foreign data directories.
 
 use std::fs;
+use std::ops::Range;
 use std::path::PathBuf;
 
-use quayvox_node::disk::{DATABASE_FILE_NAME, count_damaged_files};
+use quayvox_node::disk::{DATABASE_FILE_NAME, count_damaged_files, read_stored_records};
+use quayvox_protocol::storage::{MANIFEST_KEY, Manifest, verify_records};
 use quayvox_routing::Role;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -40,11 +42,12 @@ fn wait_until_confirmation_is_needed(cluster: &DevCluster) {
     cluster.expect_failure("user add Refused --timeout-ms 4500", 3, "refused");
 }
 
-fn check_random_damage(seed_count: u64) {
+fn check_random_damage(seeds: Range<u64>) {
+    let seed_count = seeds.end - seeds.start;
     let mut cluster = DevCluster::start(&[]);
     let names = [Role::Control, Role::Relay].map(|role| cluster.list_node_names(role)).concat();
     let (mut expected_users, mut detected_count) = (Vec::new(), 0);
-    for seed in 0..seed_count {
+    for seed in seeds {
         let mut random = SmallRng::seed_from_u64(seed);
         let name = &names[seed as usize % names.len()];
         cluster.signal_node(name, [libc::SIGKILL, libc::SIGTERM][seed as usize % 2]);
@@ -80,13 +83,17 @@ fn check_random_damage(seed_count: u64) {
 
 #[test]
 fn nodes_recover_from_random_damage() {
-    check_random_damage(10);
+    check_random_damage(0..10);
 }
 
 #[test]
-#[ignore = "takes 20 minutes"]
+#[ignore = "takes several minutes"]
 fn nodes_recover_from_much_random_damage() {
-    check_random_damage(1000);
+    std::thread::scope(|scope| {
+        for part in 0..5 {
+            scope.spawn(move || check_random_damage(part * 200..(part + 1) * 200));
+        }
+    });
 }
 
 #[test]
@@ -149,5 +156,47 @@ fn node_refuses_the_database_of_another_cluster() {
         let output = create_command(&[]).args(&cluster.get_node(name).command[1..]).output();
         assert_failure(output.unwrap(), 1, "another cluster");
         assert!(fs::read(get_database_path(&cluster, name)).unwrap() == foreign);
+    }
+}
+
+#[test]
+fn flip_in_each_byte_of_each_stored_record_is_detected() {
+    let mut cluster = DevCluster::start(&[]);
+    let operations = ["mute", "unmute"].map(|op| json!({ "op": op, "user": "Anna" }));
+    cluster.write_batch("batch.json", Vec::from_iter(operations.into_iter().cycle().take(10_000)));
+    cluster.run_lines(&["user add Anna", "apply batch.json", "user add Bo"]);
+    // An admission writes a checkpoint, and with it the audit segment.
+    cluster.kill_node("control-0");
+    fs::remove_file(get_database_path(&cluster, "control-0")).unwrap();
+    cluster.restart_node("control-0");
+    wait_until_converged(&cluster, &cluster.run_line("user add Carl")["version"]);
+    cluster.expect_failure("mute Nobody", 1, "does not exist");
+    wait_until_converged(&cluster, &cluster.run_line("user add Dora")["version"]);
+    for (name, expected_prefixes) in [
+        ("control-0", ["control/audit/", "control/checkpoint", "control/log/", "control/metadata"]),
+        ("relay-0-0", ["delta/", "format", "rejections", "snapshot"]),
+    ] {
+        cluster.kill_node(name);
+        let records =
+            read_stored_records(&fs::read(get_database_path(&cluster, name)).unwrap()).unwrap();
+        let cluster_id = Manifest::from_record(&records[MANIFEST_KEY]).unwrap().get_cluster();
+        let intact = verify_records(cluster_id, records.clone());
+        assert!(!intact.has_damage);
+        for prefix in expected_prefixes {
+            assert!(records.keys().any(|key| key.starts_with(prefix.as_bytes())), "{prefix}");
+        }
+        for (key, record) in &records {
+            let (mut others, mut expected) = (records.clone(), intact.entries.clone());
+            others.remove(key);
+            expected.remove(key);
+            for index in 0..key.len() + record.len() {
+                let (mut bytes, mut damaged) = ([&key[..], record].concat(), others.clone());
+                bytes[index] ^= 1 << (index % 8);
+                let record = bytes.split_off(key.len());
+                damaged.entry(bytes).or_insert(record.into());
+                let verified = verify_records(cluster_id, damaged);
+                assert!(verified.has_damage && verified.entries == expected, "{key:?} at {index}");
+            }
+        }
     }
 }

@@ -1,4 +1,4 @@
-//! Renders one output block: the gate at playout, the talker limit, and the mix.
+//! Renders one output block: the gate at playout, and the mix.
 
 use std::time::Duration;
 
@@ -12,10 +12,6 @@ use quayvox_routing::{SiteId, View};
 use super::{Listener, report_silence};
 use crate::Event;
 use crate::outputs::Outputs;
-
-/// Once this many talkers play, an ordinary talker who starts later is not mixed. Talkers on
-/// priority and safety-critical channels are always mixed, and displace ordinary ones.
-pub const MAX_MIXED_TALKERS: usize = 16;
 
 /// Below one step of 16-bit PCM.
 const SILENCE_LEVEL: f32 = 1e-5;
@@ -39,12 +35,6 @@ impl Listener {
         if self.is_decoding {
             self.mixer.begin_block(output.len());
         }
-        let reserved_count = self
-            .active
-            .iter()
-            .filter(|talker| talker.gate.bus != Bus::Normal && !talker.playout.is_idle())
-            .count();
-        let mut free_count = MAX_MIXED_TALKERS.saturating_sub(reserved_count);
         for talker in self.active.iter_mut().filter(|talker| !talker.playout.is_idle()) {
             // A stalled caller renders blocks that are overdue, whose frames are older than scheduled.
             if self.input_at > start_time {
@@ -53,7 +43,7 @@ impl Listener {
                     .playout
                     .discard_expired_frames(AudioTime::from_micros(block_end.as_micros()));
             }
-            let is_mixed = talker.gate.bus != Bus::Normal || free_count > 0;
+            let is_mixed = !talker.is_left_out;
             let record_frame = |frame: PlayedFrame<Stamp>| {
                 let played_at = LocalTime::from_micros(frame.play_time.as_micros());
                 let delay = played_at - LocalTime::from_micros(frame.capture_time.as_micros())
@@ -80,8 +70,6 @@ impl Listener {
             outputs.counters.missed_frame_count += u64::from(counters.expired_frame_count);
             if talker.playout.get_playing_tag().is_none() {
                 report_silence(talker, outputs);
-            } else if talker.gate.bus == Bus::Normal {
-                free_count = free_count.saturating_sub(1);
             }
         }
         if !self.is_decoding {

@@ -12,7 +12,8 @@ use std::time::Duration;
 
 use quayvox_audio::{Bus, CodecMode, Mixer};
 use quayvox_protocol::datagram::{
-    CaptureTime, Deadline, FRAME_DURATION, Frame, FrameId, MAX_FRAME_AGE, Stamp,
+    CaptureTime, Deadline, FRAME_DURATION, Frame, FrameId, MAX_FRAME_AGE, MAX_MIXED_TALKERS, Stamp,
+    TalkerLimiter,
 };
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{UserId, Verdict, View};
@@ -23,7 +24,6 @@ use crate::{Event, HeadsetConfig, TalkerStatus};
 use arrivals::{ArrivalEstimator, Budget};
 use gate::select_bus;
 use missed_frames::MissedFrameCounter;
-pub use mix::MAX_MIXED_TALKERS;
 use talker::Talker;
 
 /// The bound on the clock error is far above the usual error, so the margin for it is capped.
@@ -46,6 +46,7 @@ pub(crate) struct Listener {
     /// In the order in which they started.
     active: Vec<Talker>,
     idle: BTreeMap<TalkerKey, Box<Talker>>,
+    limiter: TalkerLimiter,
     mixer: Mixer,
     is_decoding: bool,
     pub device_delay: Duration,
@@ -76,6 +77,7 @@ impl Listener {
         Self {
             active: Vec::new(),
             idle: BTreeMap::new(),
+            limiter: TalkerLimiter::default(),
             mixer: Mixer::default(),
             is_decoding: config.is_decoding,
             device_delay: config.device_delay,
@@ -96,6 +98,11 @@ impl Listener {
         connections: &Connections,
     ) {
         let stamp = frame.stamp;
+        if view.is_some_and(|view| !self.admit_frame(now, &stamp, capture, view)) {
+            let is_sender = |talker: &&mut Talker| talker.stamp.stream == stamp.stream;
+            self.active.iter_mut().filter(is_sender).for_each(|talker| talker.is_left_out = true);
+            return;
+        }
         let budget = self.compute_budget(
             Deadline::from_sites(stamp.site, connections.get_local_site()),
             capture,
@@ -109,10 +116,34 @@ impl Listener {
             let replacement = Talker::new(now, stamp, capture, talker.arrivals.clone());
             talker.played_delay = std::mem::replace(talker, replacement).played_delay;
         }
+        talker.is_left_out = false;
         let is_routed = talker.gate.is_open(view, &stamp.route);
         if talker.insert_frame(now, (frame, capture), budget, connections.get_plan(), is_routed) {
             self.missed_frames.record_received_frame();
         }
+    }
+
+    /// Applies the talker limit across channels. Talkers on priority and safety-critical channels
+    /// always pass, and displace ordinary ones. An unrouted talker displaces no one.
+    fn admit_frame(
+        &mut self,
+        now: LocalTime,
+        stamp: &Stamp,
+        capture: CaptureTime,
+        view: &View,
+    ) -> bool {
+        if self.active.len() < MAX_MIXED_TALKERS
+            || select_bus(view, &stamp.route) != Bus::Normal
+            || view.check_gate(&stamp.route) != Verdict::Pass
+        {
+            return true;
+        }
+        let is_reserved =
+            |talker: &&Talker| talker.gate.bus != Bus::Normal && !talker.playout.is_idle();
+        let capacity =
+            MAX_MIXED_TALKERS.saturating_sub(self.active.iter().filter(is_reserved).count());
+        self.limiter.set_capacity(capacity);
+        self.limiter.admit_frame(now, stamp, capture.estimate)
     }
 
     /// Returns the time that the on-site deadline leaves for the network and the jitter buffer.

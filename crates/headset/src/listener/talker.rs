@@ -26,6 +26,8 @@ pub(super) struct Talker {
     pub received_at: LocalTime,
     pub playout: Playout<Stamp>,
     pub gate: Gate,
+    /// The talker limit rejected the latest frame.
+    pub is_left_out: bool,
     pub arrivals: ArrivalEstimator,
     pub nacks: NackTracker,
     pub delay: DelayTarget,
@@ -48,6 +50,7 @@ impl Talker {
             playout: Playout::new(CodecMode::default(), None),
             arrivals,
             gate: Gate::default(),
+            is_left_out: false,
             nacks: NackTracker::default(),
             delay: DelayTarget::default(),
             nack_schedule: NackSchedule::default(),

@@ -5,6 +5,7 @@ mod alert_table;
 mod devices;
 mod emergency;
 mod link_monitor;
+mod not_heard;
 mod presence;
 mod supervision;
 
@@ -20,6 +21,7 @@ use crate::{Event, Headset, TalkMode};
 pub(crate) use alarms::Alarms;
 pub(crate) use alert_table::{Emergencies, StoredAlert};
 pub(crate) use link_monitor::LinkMonitor;
+pub(crate) use not_heard::NotHeardWarning;
 pub(crate) use presence::Presence;
 use supervision::{LocalState, MemberChange};
 pub(crate) use supervision::{MemberRecord, Supervision};
@@ -144,7 +146,7 @@ impl Headset {
             }
         });
         if needs_ping {
-            self.connections.announce_change(now);
+            self.connections.request_ping(now);
         }
         let has_lost_members = self.iter_lost_members().next().is_some();
         self.alarms.set_active(now, Cue::MemberDropped, has_lost_members, &mut self.outputs);

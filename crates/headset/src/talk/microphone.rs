@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use quayvox_audio::{
     Encoder, EncoderConfig, FRAME_SAMPLE_COUNT, FrameSamples, GainControl, Payload, VoiceDetector,
-    apply_fade_in, apply_fade_out, clamp_sample, convert_samples_to_duration,
+    apply_fade_in, apply_fade_out, clamp_sample, convert_samples_to_duration, measure_rms,
 };
+use quayvox_protocol::datagram::SpeechLevel;
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::ChannelId;
 
@@ -21,11 +22,18 @@ pub(super) struct PcmFrame {
     pub captured_at: LocalTime,
     /// `VoiceDetector::get_score`; 0 until `Microphone::detect_voice` sets it.
     speech_score: f32,
+    /// Set by `Microphone::detect_voice`.
+    pub level: SpeechLevel,
 }
 
 impl PcmFrame {
     pub fn create_silence(captured_at: LocalTime) -> Self {
-        Self { samples: [0.0; FRAME_SAMPLE_COUNT], captured_at, speech_score: 0.0 }
+        Self {
+            samples: [0.0; FRAME_SAMPLE_COUNT],
+            captured_at,
+            speech_score: 0.0,
+            level: SpeechLevel::SILENT,
+        }
     }
 }
 
@@ -111,6 +119,7 @@ impl Microphone {
     pub fn detect_voice(&mut self, frame: &mut PcmFrame) -> bool {
         let is_speech = self.voice_detector.process_frame(&frame.samples);
         frame.speech_score = self.voice_detector.get_score();
+        frame.level = SpeechLevel::new(20.0 * measure_rms(&frame.samples).log10(), is_speech);
         is_speech
     }
 

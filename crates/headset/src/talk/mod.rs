@@ -8,7 +8,7 @@ mod uplink;
 use std::time::Duration;
 
 use quayvox_audio::{CodecMode, Cue, Payload, measure_peak};
-use quayvox_protocol::datagram::FRAME_DURATION;
+use quayvox_protocol::datagram::{FRAME_DURATION, SpeechLevel};
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{ChannelId, Route, View};
 
@@ -99,6 +99,7 @@ impl Headset {
     /// `is_last` ends the burst. An oversized `payload` is sent as an empty one.
     pub fn capture_encoded(&mut self, end_time: LocalTime, payload: &[u8], is_last: bool) {
         let payload = Payload::from_bytes(payload).unwrap_or(Payload::EMPTY);
+        self.uplink.level = SpeechLevel::UNKNOWN;
         self.send_frame(end_time - FRAME_DURATION, payload, is_last);
     }
 
@@ -245,6 +246,7 @@ impl Headset {
 
     fn send_pcm_frame(&mut self, mut frame: PcmFrame, is_last: bool) {
         if self.is_talking() {
+            self.uplink.level = frame.level;
             let payload = self.get_microphone().encode_frame(&mut frame);
             self.send_frame(frame.captured_at, payload, is_last);
         }
@@ -260,6 +262,7 @@ impl Headset {
             &mut self.connections,
         );
         self.outputs.counters.captured_frame_count += 1;
+        self.not_heard.record_sent(&stamp);
         self.supervision.record_sent(captured_at, &stamp);
         if let Some(check) = &mut self.talk.radio_check {
             check.record_sent(&stamp);

@@ -10,4 +10,5 @@ mod safety;
 mod stored_view;
 mod supervision;
 mod talk;
+mod talker_limit;
 mod testbed;

@@ -48,19 +48,19 @@ impl SpeechLevel {
 
 /// One burst's position among simultaneous bursts.
 #[derive(Clone, Copy, Debug)]
-pub struct TalkerRank {
+struct TalkerRank {
     level: SpeechLevel,
     level_at: LocalTime,
     started_at: LocalTime,
 }
 
 impl TalkerRank {
-    pub fn new(stamp: &Stamp, captured_at: LocalTime) -> Self {
+    fn new(stamp: &Stamp, captured_at: LocalTime) -> Self {
         let started_at = captured_at - FRAME_DURATION * stamp.burst_index.into();
         Self { level: stamp.level, level_at: captured_at, started_at }
     }
 
-    pub fn record_frame(&mut self, stamp: &Stamp, captured_at: LocalTime) {
+    fn record_frame(&mut self, stamp: &Stamp, captured_at: LocalTime) {
         if stamp.level.get_order() >= self.level.get_order()
             || captured_at - self.level_at > LEVEL_HOLD_TIME
         {
@@ -70,7 +70,7 @@ impl TalkerRank {
 
     /// The greater key wins: the louder burst, and then the earlier one. It does not depend on the
     /// order of arrival, so that nodes choose the same talkers.
-    pub fn get_key(&self) -> (u8, Reverse<LocalTime>) {
+    fn get_key(&self) -> (u8, Reverse<LocalTime>) {
         (self.level.get_order(), Reverse(self.started_at))
     }
 }
@@ -81,25 +81,39 @@ struct Slot {
     expires_at: LocalTime,
 }
 
-/// The `MAX_MIXED_TALKERS` highest ranks among the current bursts.
-#[derive(Default)]
+/// The highest ranks among the current bursts; by default, `MAX_MIXED_TALKERS` of them.
 pub struct TalkerLimiter {
     slots: Vec<Slot>,
+    capacity: usize,
+}
+
+impl Default for TalkerLimiter {
+    fn default() -> Self {
+        Self { slots: Vec::new(), capacity: MAX_MIXED_TALKERS }
+    }
 }
 
 impl TalkerLimiter {
+    pub fn set_capacity(&mut self, capacity: usize) {
+        self.capacity = capacity;
+    }
+
     /// Returns false if the frame's talker is left out.
     pub fn admit_frame(&mut self, now: LocalTime, stamp: &Stamp, captured_at: LocalTime) -> bool {
         let stream = (stamp.route.talker, stamp.stream);
         let expires_at = if stamp.is_last { now } else { now + TALKER_TIMEOUT };
         self.slots.retain(|slot| slot.expires_at > now);
+        if self.slots.len() > self.capacity {
+            self.slots.sort_by_key(|slot| Reverse(slot.rank.get_key()));
+            self.slots.truncate(self.capacity);
+        }
         if let Some(slot) = self.slots.iter_mut().find(|slot| slot.stream == stream) {
             slot.rank.record_frame(stamp, captured_at);
             slot.expires_at = expires_at;
             return true;
         }
         let slot = Slot { stream, rank: TalkerRank::new(stamp, captured_at), expires_at };
-        if self.slots.len() < MAX_MIXED_TALKERS {
+        if self.slots.len() < self.capacity {
             self.slots.push(slot);
             return true;
         }

@@ -72,6 +72,11 @@ impl NodeState {
             "ready".into()
         } else if disk_error.is_some() {
             Refusal::DiskFailure.to_string()
+        } else if self.status.is_expelled {
+            "the control group was rebuilt without this node; stop it".into()
+        } else if self.status.needs_backup {
+            "no control node has a usable state; run `quayvox control --restore-disk` on each"
+                .into()
         } else if self.status.needs_confirmation {
             "a majority of control disks is empty or damaged, so acknowledged changes may be lost; \
              `quayvox ctl recover --confirm` continues from what remains"
@@ -81,8 +86,13 @@ impl NodeState {
         } else if !awaited_sites.is_empty() {
             Refusal::AwaitingRelays.to_string()
         } else {
-            Refusal::NoMajority.to_string()
+            self.status.refusal.unwrap_or(Refusal::NoMajority).to_string()
         };
+        let partitioned =
+            self.status.partitioned_nodes.iter().map(|node| self.get_node_name(*node));
+        if partitioned.len() > 0 {
+            message += &format!("; relays still hear {}", Vec::from_iter(partitioned).join(", "));
+        }
         if !awaited.is_empty() {
             message += &format!("; waiting for {}", awaited.join(", "));
         }

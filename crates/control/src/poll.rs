@@ -64,6 +64,10 @@ impl Poller {
         }
     }
 
+    pub fn forget_reply(&mut self, node: NodeId) {
+        self.replies.remove(&node);
+    }
+
     pub fn has_reply(&self, node: NodeId) -> bool {
         self.replies.contains_key(&node)
     }

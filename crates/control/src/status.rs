@@ -35,6 +35,8 @@ pub struct Status {
     pub disk_health: DiskHealth,
     /// A majority of the disks is empty or damaged, so only a forced recovery continues.
     pub needs_confirmation: bool,
+    /// No control node has a usable state.
+    pub needs_backup: bool,
     /// Why the node serves no request, whether or not there is a leader.
     pub refusal: Option<Refusal>,
 }

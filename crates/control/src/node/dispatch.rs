@@ -239,6 +239,7 @@ impl Control {
         if self.get_leader() == Some(node) {
             self.requests.repeat_attempts();
         }
+        self.recovery.forget_reply(node);
         self.send_polls();
     }
 

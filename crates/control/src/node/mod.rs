@@ -274,6 +274,7 @@ impl Control {
             disk_health: self.get_disk_health(),
             needs_confirmation: self.recovery.needs_confirmation
                 || verification.needs_confirmation(revision),
+            needs_backup: self.recovery.needs_backup(node, &self.peers),
             refusal: self.find_refusal(),
         }
     }

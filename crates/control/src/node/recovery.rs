@@ -72,6 +72,17 @@ impl Recovery {
         self.poller.collect_voters()
     }
 
+    /// Returns whether every node has answered, and none has a checkpoint.
+    pub fn needs_backup(&self, local: NodeId, peers: &Peers) -> bool {
+        peers.iter_nodes().chain([local]).all(|node| self.poller.has_reply(node))
+            && self.collect_polled_voters().is_empty()
+    }
+
+    /// Polls `node` again, because it may have restarted on another disk.
+    pub fn forget_reply(&mut self, node: NodeId) {
+        self.poller.forget_reply(node);
+    }
+
     fn set_participation(&mut self, participation: Participation) {
         self.participation = participation;
         self.poller.restart_polls();

@@ -141,6 +141,22 @@ fn backup_with_a_damaged_audit_segment_opens_and_records_the_loss() {
     assert!(decoded.snapshot == state.snapshot && has_audit_loss_record(&decoded));
 }
 
+#[test]
+fn group_with_no_checkpoint_asks_for_a_backup_and_continues_from_one_restored_node() {
+    let mut cluster = start_with_each_record_kind(3);
+    let mut restored = Entries::new();
+    crate::create_genesis_from_backup(cluster.get_node(1).get_state().clone(), &[])
+        .apply_to(&mut restored);
+    (1..=3).for_each(|node| cluster.damage_record(node, b"control/checkpoint"));
+    cluster
+        .wait_until(|cluster| (1..=3).all(|node| cluster.get_node(node).get_status().needs_backup));
+    cluster.replace_disk(2, restored);
+    assert_waits_for_confirmation(&mut cluster);
+    cluster.force_recovery();
+    cluster.wait_until_converged();
+    assert!(cluster.has_user(1, "anna"));
+}
+
 fn has_audit_loss_record(state: &State) -> bool {
     state.administration_log.iter().any(|record| record.summary.contains("damaged audit records"))
 }

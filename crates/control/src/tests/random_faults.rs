@@ -98,7 +98,8 @@ fn random_damage_loses_no_acknowledged_change() {
         }
         heal_faults(&mut cluster);
         cluster.advance_ms(5000);
-        if (1..=count).any(|node| cluster.get_node(node).get_status().needs_confirmation) {
+        let mut statuses = (1..=count).map(|node| cluster.get_node(node).get_status());
+        if statuses.any(|status| status.needs_confirmation || status.needs_backup) {
             waiting_count += 1;
             continue;
         }

@@ -164,7 +164,12 @@ fn flip_in_each_byte_of_each_stored_record_is_detected() {
     let mut cluster = DevCluster::start(&[]);
     let operations = ["mute", "unmute"].map(|op| json!({ "op": op, "user": "Anna" }));
     cluster.write_batch("batch.json", Vec::from_iter(operations.into_iter().cycle().take(10_000)));
-    cluster.run_lines(&["user add Anna", "apply batch.json", "user add Bo"]);
+    cluster.run_lines(&[
+        "user add Anna",
+        "apply batch.json",
+        "apply batch.json",
+        "apply batch.json",
+    ]);
     // An admission writes a checkpoint, and with it the audit segment.
     cluster.kill_node("control-0");
     fs::remove_file(get_database_path(&cluster, "control-0")).unwrap();

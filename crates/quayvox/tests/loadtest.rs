@@ -79,6 +79,24 @@ fn injects_delay_and_faults_on_one_machine() {
 }
 
 #[test]
+fn injects_a_flood_a_full_line_and_device_failures() {
+    let directory = tempfile::tempdir().unwrap();
+    let events = r#"
+    { at_s = 0, action = "apply_batch", count = 4 },
+    { at_s = 0, action = "fail_devices", count = 12, for_s = 1 },
+    { at_s = 3, action = "flood_access_points", site = 0, for_s = 2 },
+    { at_s = 2, action = "set_network", link = "wan", capacity_mbit_s = 0.001, for_s = 1 },
+    "#;
+    let mut command = create_loadtest(directory.path(), &[events]);
+    command.args(["--set", "network.access_points.headsets_per_access_point=4"]);
+    let report = run_loadtest(command.args(["--set", "population.second_headset_percent=25"]));
+    assert_eq!(report["machines"][0]["headset_count"], 20);
+    assert!(report["unreachable_pair_count"].as_u64() > Some(0));
+    assert!(report["timeline"][2]["played_percent"].as_f64().unwrap() < 80.0);
+    assert!(report["airtime_percent"]["max"].as_f64() > Some(35.0));
+}
+
+#[test]
 fn merges_the_records_of_workers_and_refuses_a_wrong_secret() {
     let directory = tempfile::tempdir().unwrap();
     let mut ports = PortAllocator::new([127, 0, 0, 1].into(), DEFAULT_PORT_RANGE);

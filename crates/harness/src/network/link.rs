@@ -88,29 +88,16 @@ struct OutageState {
 pub struct Link {
     rng: SeededRng,
     outage: Option<OutageState>,
-    dead_until: HarnessTime,
-    /// Every packet passed to `transmit_packet`, lost ones too.
-    pub traffic: Traffic,
 }
 
 impl Link {
     pub fn new(rng: SeededRng) -> Self {
-        Self { rng, outage: None, dead_until: HarnessTime(0), traffic: Traffic::default() }
+        Self { rng, outage: None }
     }
 
-    /// Draws the arrival times of a packet of `byte_count` bytes that is sent at `now`.
-    pub fn transmit_packet(
-        &mut self,
-        now: HarnessTime,
-        profile: &LinkProfile,
-        byte_count: usize,
-    ) -> Arrivals {
-        self.traffic += Traffic { datagram_count: 1, byte_count: byte_count as u64 };
-        self.draw_arrivals(now, profile)
-    }
-
-    pub(super) fn draw_arrivals(&mut self, now: HarnessTime, profile: &LinkProfile) -> Arrivals {
-        if now < self.dead_until || self.draw_loss(now, &profile.config) {
+    /// Draws the arrival times of a packet that is sent at `now`.
+    pub fn transmit_packet(&mut self, now: HarnessTime, profile: &LinkProfile) -> Arrivals {
+        if self.draw_loss(now, &profile.config) {
             return Arrivals::default();
         }
         let original = self.draw_arrival(now, profile);
@@ -155,7 +142,7 @@ impl Link {
     }
 }
 
-/// Both directions of one headset's link, shared by its relay connections.
+/// Both directions of one headset's link, for tests that need no access point.
 #[derive(Clone, Debug)]
 pub struct WifiLink {
     pub uplink: Link,
@@ -166,18 +153,5 @@ impl WifiLink {
     pub fn new(seed: u64, user_index: usize) -> Self {
         let create_link = |purpose| Link::new(create_rng(seed, purpose, user_index as u64));
         Self { uplink: create_link("uplink"), downlink: create_link("downlink") }
-    }
-
-    /// Drops every packet that is sent before `until`.
-    pub fn start_roam(&mut self, until: HarnessTime) {
-        self.uplink.dead_until = until;
-        self.downlink.dead_until = until;
-    }
-
-    /// Returns the traffic of both directions since the previous call.
-    pub fn take_traffic(&mut self) -> Traffic {
-        let mut traffic = std::mem::take(&mut self.uplink.traffic);
-        traffic += std::mem::take(&mut self.downlink.traffic);
-        traffic
     }
 }

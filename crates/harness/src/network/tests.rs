@@ -12,7 +12,7 @@ const PACKET_COUNT: u64 = 1_000_000;
 fn transmit_packets(config: LinkConfig) -> Vec<Vec<f64>> {
     let (mut link, profile) = (Link::new(create_rng(1, "test", 0)), LinkProfile::new(config));
     let transmit = |now| {
-        link.transmit_packet(now, &profile, 100).map(|time| (time.0 - now.0) as f64 / 1e3).collect()
+        link.transmit_packet(now, &profile).map(|time| (time.0 - now.0) as f64 / 1e3).collect()
     };
     (0..PACKET_COUNT).map(|index| HarnessTime(index * 1000)).map(transmit).collect()
 }
@@ -63,12 +63,24 @@ fn injects_outages_of_mean_length() {
 
 #[test]
 fn drops_and_counts_packets_during_roam() {
-    let (mut wifi, profile) = (WifiLink::new(1, 0), LinkProfile::new(LinkConfig::default()));
-    wifi.start_roam(HarnessTime(80));
-    assert_eq!(wifi.uplink.transmit_packet(HarnessTime(79), &profile, 10).count(), 0);
-    assert_eq!(wifi.downlink.transmit_packet(HarnessTime(79), &profile, 10).count(), 0);
-    assert_eq!(wifi.downlink.transmit_packet(HarnessTime(80), &profile, 10).count(), 1);
-    assert_eq!(wifi.take_traffic().byte_count, 30);
+    let mut network = create_wireless_network(&load_scenario("demo", &["network.wifi={}"]));
+    network.start_roam(0, HarnessTime(80));
+    for (time, direction, expected) in [
+        (79, Direction::Uplink, false),
+        (79, Direction::Downlink, false),
+        (80, Direction::Downlink, true),
+    ] {
+        let datagram = WirelessDatagram {
+            station_index: 0,
+            interface: Interface::Wifi,
+            direction,
+            byte_count: 10,
+            payload: (),
+        };
+        network.send_datagram(HarnessTime(time), datagram);
+        assert_eq!(network.poll_arrival(HarnessTime(time)).is_some(), expected);
+    }
+    assert_eq!(network.take_usage().wifi.byte_count, 30);
 }
 
 #[test]

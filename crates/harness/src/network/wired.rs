@@ -87,6 +87,6 @@ impl WiredNetwork {
             return Arrivals::default();
         };
         let create_link = || Link::new(create_rng(self.seed, "wan", index as u64));
-        self.links.entry(index).or_insert_with(create_link).draw_arrivals(sent_at, profile)
+        self.links.entry(index).or_insert_with(create_link).transmit_packet(sent_at, profile)
     }
 }

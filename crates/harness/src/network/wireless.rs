@@ -235,7 +235,7 @@ impl<T: Clone> WirelessNetwork<T> {
             }
             _ => return,
         };
-        let arrivals = link[datagram.direction as usize].draw_arrivals(now, profile);
+        let arrivals = link[datagram.direction as usize].transmit_packet(now, profile);
         self.arrivals.extend(arrivals.pair_with_copies(datagram));
     }
 }

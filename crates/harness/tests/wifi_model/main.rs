@@ -129,25 +129,37 @@ fn loses_as_much_uplink_as_ns3_in_hidden_groups() {
     assert_eq!(find_mismatches(rows, 0.25), []);
 }
 
-fn compare_capacities(get_expected: impl Fn(&str, f64, usize) -> usize) {
-    let rows = CAPACITIES.into_iter().map(|(keys, talkers, recorded_count)| {
+fn compare_capacities(cases: &[(&str, f64, usize)], runs_ns3: bool) {
+    let compare = |&(keys, talkers, recorded_count): &(&str, f64, usize)| {
         let actual = find_capacity(recorded_count, talkers, |count| create_model(keys, count));
-        let expected = get_expected(keys, talkers, recorded_count);
+        let expected = if runs_ns3 {
+            find_capacity(recorded_count, talkers, |count| spawn_ns3(keys, count))
+        } else {
+            recorded_count
+        };
         (format!("{talkers} dispatch talkers {keys}"), actual as f64, expected as f64)
-    });
-    assert_eq!(find_mismatches(rows, 0.1), []);
+    };
+    assert_eq!(find_mismatches(cases.iter().map(compare), 0.1), []);
 }
 
 #[test]
 fn carries_as_many_headsets_as_recorded_for_ns3() {
-    compare_capacities(|_, _, recorded_count| recorded_count);
+    compare_capacities(&CAPACITIES, false);
 }
 
 #[test]
 #[ignore = "needs libns3-dev, and takes minutes"]
-fn carries_as_many_headsets_as_ns3() {
-    compare_capacities(|keys, talkers, count| {
-        find_capacity(count, talkers, |count| spawn_ns3(keys, count))
+fn carries_as_many_crews_as_ns3() {
+    compare_capacities(&CAPACITIES[..1], true);
+}
+
+#[test]
+#[ignore = "needs libns3-dev, and takes minutes"]
+fn carries_as_many_dispatch_listeners_as_ns3() {
+    std::thread::scope(|scope| {
+        for cases in CAPACITIES[1..].chunks(2) {
+            scope.spawn(|| compare_capacities(cases, true));
+        }
     });
 }
 

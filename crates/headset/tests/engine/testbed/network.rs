@@ -207,7 +207,7 @@ impl Testbed {
             LinkState::Down => return,
             LinkState::StalledUntil(time) => sent_at = sent_at.max(HarnessTime(time.as_micros())),
         }
-        for arrival in link.transmit_packet(sent_at, &client.profile, datagram.len()) {
+        for arrival in link.transmit_packet(sent_at, &client.profile) {
             self.network.datagrams.push(arrival, (source, destination, datagram.to_vec()));
         }
     }

@@ -4,7 +4,7 @@ TEST_PACKAGES := libnss3-tools nftables prometheus \
 	openssl python3-dev python3-venv shellcheck tmux
 QUAYVOX := target/release/quayvox
 PYTHON := .venv/bin/python
-ACCEPTANCE_TARGETS := $(addprefix acceptance-,scenarios faults audio console sweeps)
+ACCEPTANCE_TARGETS := $(addprefix acceptance-,scenarios faults wifi audio console sweeps)
 
 .PHONY: $(ACCEPTANCE_TARGETS) build demo test lint acceptance bench package build-packages test-packages
 .NOTPARALLEL:
@@ -50,6 +50,10 @@ acceptance-faults:
 	cargo test --locked --release --package quayvox-node --lib disk:: -- --ignored
 	cargo test --locked --release --package quayvox --test ctl disks:: -- --ignored
 	tools/fuzz.sh
+
+acceptance-wifi:
+	@tools/install-packages.sh libgsl-dev libns3-dev libsqlite3-dev
+	cargo test --locked --release --package quayvox-harness --test wifi_model -- --ignored --nocapture
 
 acceptance-audio: .venv/acceptance.installed
 	cargo test --locked --release --package quayvox --test headset -- --ignored --test-threads 1

@@ -134,3 +134,20 @@ Placement needed two corrections, each found by one full run:
 | --- | --- | --- | --- | --- |
 | A relay weighs 500 pairs a second (`52bccb1`) | 46 | 76.1 | 60 | Up to six relays on a worker; with 40 sites, each needs a third of a core |
 | It weighs 200 more for each site (`d908a93`; 50 s) | 52 | 98.1 | 1,680 | The largest site's relays could share a worker with another server |
+
+## Sizing from the warm-up
+
+The expected load gave `peak` 13 threads. On a 32-core machine with costly wake-ups those runs were invalid, and 20 threads
+were valid. A larger constant would waste small machines, where each polling thread costs a fifth of a core.
+
+Headsets now run in shards, about three per core, each with its own sockets and timers. Twice a second during the warm-up, a
+worker reads each shard's elapsed busy time, the proxy's, and the servers' CPU time. It divides the cores in that proportion,
+starts a thread for each third of a busy core, and deals the shards out again. Moving single headsets was rejected: their sockets,
+queued datagrams and access point would have to move too. The plan is frozen for measured time. Servers keep a third of the
+cores, or one each if that is fewer, because the warm-up does not show a failover's handshakes.
+
+With 400 headsets on a host whose load average was 68, it chose 6 threads; the run was still invalid (2.6% late). `peak` on an
+idle machine, and runs on several machines, have not been measured with it.
+
+Among hundreds of servers the proxy had starved and queued 430 MB. It now gets its cores before the servers start, and drops
+datagrams past 32 MiB or 500 ms for each thread.

@@ -138,6 +138,25 @@ def read_delay_change(report: Report) -> float:
     return abs(last - first)
 
 
+def limit_group(name: str, key: str, limit: float) -> Target:
+    """Return a lower limit for `key` of the channel group `name`."""
+
+    def read_figure(report: Report) -> float | None:
+        return read_field(next(group for group in report["groups"] if group["name"] == name), key)
+
+    return Target(f"`{key}`, group {name}", read_figure, "at least", limit)
+
+
+def limit_each_second(from_s: int, limit: float) -> Target:
+    """Return a lower limit for the on-time percentage of each second from `from_s` on."""
+
+    def read_minimum(report: Report) -> float:
+        return min(float(entry["on_time_percent"] or 0) for entry in report["timeline"][from_s:])
+
+    return Target(f"worst second from {from_s} s", read_minimum, "at least", limit)
+
+
+NO_FALSE_ALARM = limit_field("false_alarm_count", "at most", 0)
 COMMON_TARGETS = [
     Target("violations", lambda report: sum(report["violations"].values()), "at most", 0)
 ]
@@ -186,6 +205,32 @@ SUITES = {
             limit_control_outage("majority's return", {35, 85}, "ack_after_end_ms", 3000),
         ],
         seed_count=5,
+    ),
+    "cell-crews": Suite(limit_on_time(99, "all")),
+    "cell-dispatch": Suite(limit_on_time(99, "all")),
+    "cell-crews-lossy": Suite(limit_on_time(99, "all")),
+    "cell-dispatch-lossy": Suite(limit_on_time(99, "all")),
+    "cell-hidden": Suite([*limit_on_time(99, "all"), NO_FALSE_ALARM]),
+    "cell-lifts": Suite([*limit_on_time(99, "all"), NO_FALSE_ALARM]),
+    "cell-power-save": Suite(limit_on_time(99.9, "all", "first_frame")),
+    "cell-flood": Suite([limit_each_second(13, 99)]),
+    "cell-overload": Suite(
+        [
+            limit_field("played_percent", "at least", 99),
+            limit_field("delay_ms.on_site.p99", "at most", 150),
+            limit_group("lift", "on_time_percent", 99),
+        ]
+    ),
+    "peak-cells": Suite([*limit_on_time(99.9, "all"), limit_gap("p99", 60)]),
+    "wan-limited": Suite([*limit_on_time(99, "cross_site"), *limit_on_time(99.9, "on_site")]),
+    "wan-fallback": Suite(
+        [limit_group("lift", "played_percent", 97), limit_group("team", "played_percent", 60)]
+    ),
+    "wan-detour": Suite(
+        [
+            limit_field("played_percent", "at least", 99),
+            limit_field("silence_ms.max", "at most", 1000),
+        ]
     ),
     "maintenance": Suite(limit_on_time(99.9, "all")),
     "full-shift": Suite(

@@ -8,7 +8,7 @@ use quayvox_protocol::time::LocalTime;
 use quayvox_routing::ChannelId;
 
 use super::devices::Devices;
-use crate::history::{BurstRecord, DeviceKind, HeadsetRecord};
+use crate::history::{BurstRecord, DeviceKind, HeadsetRecord, TalkEvent};
 use crate::time::{DriftingClock, FRAME, FRAME_US, HarnessTime};
 use crate::tone;
 
@@ -28,8 +28,17 @@ struct PendingBurst {
 
 impl PendingBurst {
     /// An open microphone's burst starts with the next PCM frame.
-    fn start_burst(&self, now: LocalTime, headset: &mut Headset) -> Result<(), TalkError> {
-        headset.select_channel(self.channel)?;
+    fn start_burst(
+        &self,
+        now: LocalTime,
+        headset: &mut Headset,
+        record: &mut HeadsetRecord,
+    ) -> Result<(), TalkError> {
+        // The wearer relies on the last announcement, even one from before a restart.
+        if record.get_announced_channel() != Some(self.channel) {
+            headset.select_channel(self.channel)?;
+            record.talk_events.push(TalkEvent::Selected { channel: self.channel });
+        }
         if self.is_open_microphone {
             headset.set_talk_mode(now, TalkMode::OpenMicrophone);
         } else {
@@ -106,13 +115,15 @@ impl Microphone {
             [tone::get_cycle_index(burst_record, burst_record.frame_count)];
         burst_record.frame_count += 1;
         burst_record.overrun_frame_count += u32::from(burst.is_cancelled);
+        let next_deadline = burst_record.get_capture_time(burst_record.frame_count + 1);
         burst.remaining_frame_count -= 1;
         let is_last = burst.remaining_frame_count == 0;
         let has_button = devices.is_working(self.deadline, DeviceKind::TalkButton);
         // The wearer presses again once the button works.
         burst.has_started_burst &= has_button || headset.is_talking();
-        let is_first =
-            has_button && !burst.has_started_burst && burst.start_burst(end_time, headset).is_ok();
+        let is_first = has_button
+            && !burst.has_started_burst
+            && burst.start_burst(end_time, headset, record).is_ok();
         if !devices.is_working(self.deadline, DeviceKind::Microphone) {
             // The engine gets no samples.
         } else if headset.is_talking() && !record.is_decoding {
@@ -125,7 +136,7 @@ impl Microphone {
         }
         burst.has_started_burst |= headset.is_talking();
         self.captured_until = self.deadline;
-        self.deadline = burst_record.get_capture_time(burst_record.frame_count + 1);
+        self.deadline = next_deadline;
         if is_last {
             self.finish_burst(end_time, headset);
         }

@@ -7,7 +7,9 @@ use quayvox_protocol::datagram::Stamp;
 use quayvox_routing::{Revision, UserId};
 use rustc_hash::FxHashMap;
 
-use crate::history::{CaptureRun, DeviceKind, FrameStamp, HeadsetRecord, PlayRun, ViewRecord};
+use crate::history::{
+    CaptureRun, DeviceKind, FrameStamp, HeadsetRecord, PlayRun, TalkEvent, ViewRecord,
+};
 use crate::time::{DriftingClock, FRAME, HarnessTime, Interval};
 
 pub(crate) struct Recorder {
@@ -46,7 +48,16 @@ impl Recorder {
             Event::FramePlayed { stamp, played_at } => {
                 self.record_play(stamp.into(), clock.to_harness(played_at) + lateness);
             }
+            Event::TalkChannelChanged { channel } => {
+                let view_index = self.record.views.len().saturating_sub(1);
+                self.record.talk_events.push(TalkEvent::Announced { channel, view_index });
+            }
+            Event::BurstStarted { .. } => self.record.talk_events.push(TalkEvent::BurstStarted),
             Event::FrameCaptured { stamp, captured_at } => {
+                let event = TalkEvent::Sent { channel: stamp.route.channel };
+                if self.record.talk_events.last() != Some(&event) {
+                    self.record.talk_events.push(event);
+                }
                 self.record_capture(stamp.into(), clock.to_harness(captured_at));
             }
             Event::ViewApplied(view) => self.record.views.push(ViewRecord {

@@ -22,6 +22,9 @@ pub struct HeadsetRecord {
     pub views: Vec<ViewRecord>,
     #[serde(rename = "spurts")]
     pub bursts: Vec<BurstRecord>,
+    /// In the order in which they happened.
+    #[serde(default)]
+    pub talk_events: Vec<super::TalkEvent>,
     /// The runs of one talker are in playout order.
     pub plays: Vec<PlayRun>,
     /// Changes of the primary relay.
@@ -60,6 +63,14 @@ pub struct AlarmRecord {
 }
 
 impl HeadsetRecord {
+    /// Returns the talk channel that the headset announced last.
+    pub fn get_announced_channel(&self) -> Option<ChannelId> {
+        self.talk_events.iter().rev().find_map(|event| match event {
+            super::TalkEvent::Announced { channel, .. } => Some(*channel),
+            _ => None,
+        })?
+    }
+
     pub fn iter_device_failures(&self, device: DeviceKind) -> impl Iterator<Item = Interval> {
         let failures = self.device_failures.iter().filter(move |failure| failure.device == device);
         failures.map(|failure| failure.interval)

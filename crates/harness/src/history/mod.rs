@@ -4,6 +4,7 @@ mod emergencies;
 mod files;
 mod headset;
 mod merge;
+mod talk;
 
 use std::ops::AddAssign;
 use std::sync::Arc;
@@ -19,6 +20,7 @@ pub use headset::{
     HeadsetRecord, PlayRun, Tone, ToneWindow, ViewRecord,
 };
 pub use merge::LoadRecord;
+pub use talk::TalkEvent;
 
 pub use crate::network::Traffic;
 use crate::network::WirelessUsage;

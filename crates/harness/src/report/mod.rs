@@ -130,6 +130,8 @@ pub enum ViolationKind {
     UnrecordedAudio,
     /// On a safety-critical channel, an end of a route that carried no speech had no alarm in time.
     Unwarned,
+    /// Speech went, or the talk channel changed, to a channel that the talker did not mean.
+    WrongChannel,
     /// Something still failed in the liveness phase.
     Liveness,
     /// An emergency was lost, ended with no acknowledgement, outlived one, or is not on record.

@@ -7,5 +7,6 @@ pub mod effect;
 pub mod liveness;
 pub mod playout;
 pub mod routing;
+pub mod talk_channel;
 pub mod versions;
 pub mod warnings;

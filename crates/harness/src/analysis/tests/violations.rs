@@ -196,3 +196,15 @@ fn detects_unfinished_change_in_liveness_phase() {
         assert_violations(&history, &[(Liveness, 1)]);
     }
 }
+
+#[test]
+fn detects_speech_on_a_channel_that_was_announced_after_its_burst_began() {
+    use crate::history::TalkEvent::*;
+    let mut history = build_flawless_history();
+    let channel = history.get_headset(TALKER).bursts[0].channel;
+    let announcement = Announced { channel: Some(channel), view_index: 0 };
+    history.get_headset(TALKER).talk_events = vec![announcement, BurstStarted, Sent { channel }];
+    assert_violations(&history, &[]);
+    history.get_headset(TALKER).talk_events.swap(0, 1);
+    assert_violations(&history, &[(WrongChannel, 1)]);
+}

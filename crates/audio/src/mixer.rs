@@ -27,6 +27,7 @@ pub enum Bus {
 #[derive(Debug, Default)]
 pub struct Mixer {
     buses: [Vec<f32>; 3],
+    source_samples: Vec<f32>,
     /// 1 minus the gain of the normal bus.
     attenuation: f32,
     remaining_hold_samples: usize,
@@ -46,6 +47,24 @@ impl Mixer {
     /// Returns the samples of `bus`, for sources to add to.
     pub fn get_bus(&mut self, bus: Bus) -> &mut [f32] {
         &mut self.buses[bus as usize]
+    }
+
+    /// Adds to `bus` the samples that `render` adds to its argument, multiplied by `gain`.
+    pub fn add_source<T>(
+        &mut self,
+        bus: Bus,
+        gain: f32,
+        render: impl FnOnce(&mut [f32]) -> T,
+    ) -> T {
+        let sums = &mut self.buses[bus as usize];
+        if gain == 1.0 {
+            return render(sums);
+        }
+        self.source_samples.clear();
+        self.source_samples.resize(sums.len(), 0.0);
+        let result = render(&mut self.source_samples);
+        sums.iter_mut().zip(&self.source_samples).for_each(|(sum, sample)| *sum += gain * sample);
+        result
     }
 
     /// Smooths the start of the next block, after a source was cut short.

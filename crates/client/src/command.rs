@@ -3,7 +3,7 @@
 use std::str::FromStr;
 
 use clap::ValueEnum;
-use quayvox_headset::TalkMode;
+use quayvox_headset::{TalkMode, Volume};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, serde::Serialize)]
 #[serde(rename_all = "lowercase")]
@@ -36,6 +36,10 @@ pub enum Command {
     SelectChannel(String),
     SelectNextChannel,
     SetTalkMode(TalkOption),
+    /// Sets the volume of the named channel, or else the master volume, in percent.
+    SetVolume(Option<String>, u32),
+    /// Changes the master volume by this many percentage points.
+    ChangeVolume(i32),
     RaiseEmergency,
     AcknowledgeAlarms,
     /// Acknowledges the named user's emergency alert, or else the first alert of another user.
@@ -46,6 +50,9 @@ pub enum Command {
 }
 
 impl Command {
+    pub(crate) const VOLUME_UP: Self = Self::ChangeVolume(10);
+    pub(crate) const VOLUME_DOWN: Self = Self::ChangeVolume(-10);
+
     /// Returns whether the command changes where captured audio goes.
     pub(crate) fn affects_talk(&self) -> bool {
         use Command::*;
@@ -64,6 +71,7 @@ impl Command {
 #[derive(Debug, thiserror::Error)]
 #[error(
     "unknown command {0:?}; use press, release, channel NAME, next-channel, mode ptt|vox|open|off, \
+     volume up|down, volume 0-200 [CHANNEL], \
      emergency, acknowledge, acknowledge-emergency [USER], radio-check, status or quit"
 )]
 pub struct ParseCommandError(String);
@@ -83,6 +91,16 @@ impl FromStr for Command {
             ("next-channel", "") => Self::SelectNextChannel,
             ("mode", mode) => {
                 Self::SetTalkMode(TalkOption::from_str(mode, true).map_err(|_| create_error())?)
+            }
+            ("volume", step) if step.eq_ignore_ascii_case("up") => Self::VOLUME_UP,
+            ("volume", step) if step.eq_ignore_ascii_case("down") => Self::VOLUME_DOWN,
+            ("volume", text) => {
+                let (percent, channel) = text.split_once(char::is_whitespace).unwrap_or((text, ""));
+                let percent = percent.trim_end_matches('%').parse().ok();
+                let percent = percent
+                    .filter(|percent| *percent <= Volume::MAX_PERCENT && !text.starts_with('+'));
+                let channel = (!channel.is_empty()).then(|| channel.trim().into());
+                Self::SetVolume(channel, percent.ok_or_else(create_error)?)
             }
             ("emergency", "") => Self::RaiseEmergency,
             ("acknowledge", "") => Self::AcknowledgeAlarms,

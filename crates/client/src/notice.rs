@@ -132,6 +132,7 @@ pub struct ClientStatus {
     pub talk_mode: TalkOption,
     pub is_talking: bool,
     pub channels: Vec<ChannelStatus>,
+    pub volume_percent: u32,
     pub input_level: f32,
     pub output_level: f32,
     #[serde(flatten)]
@@ -158,6 +159,7 @@ pub struct ChannelStatus {
     pub name: Name,
     pub can_speak: bool,
     pub is_selected: bool,
+    pub volume_percent: u32,
     pub priority: bool,
     pub safety_critical: bool,
     pub talkers: Vec<TalkerFigures>,

@@ -18,6 +18,7 @@ mod status;
 mod stored_state;
 mod talk;
 mod view_store;
+mod volume;
 
 pub use config::{HeadsetConfig, RepairConfig, TalkMode};
 pub use engine::Headset;
@@ -29,3 +30,4 @@ pub use repair::CongestionLevel;
 pub use status::{Counters, LinkQuality, Status, TalkerStatus};
 pub use stored_state::{DecodeStateError, StoredState};
 pub use talk::TalkError;
+pub use volume::Volume;

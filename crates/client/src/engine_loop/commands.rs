@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context as _, ensure};
 use crossbeam_channel::Sender;
-use quayvox_headset::{Headset, Status, TalkError};
+use quayvox_headset::{Headset, Status, TalkError, Volume};
 use quayvox_node::Credentials;
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{ChannelId, ChannelSlice, View, fold_name};
@@ -113,6 +113,14 @@ impl Controls {
                     engine.set_talk_mode(now, mode.into());
                 }
             }
+            Command::SetVolume(name, percent) => {
+                let channel = name.map(|name| find_heard_channel(engine, &name)).transpose()?;
+                engine.set_volume(channel, percent);
+            }
+            Command::ChangeVolume(step) => engine.set_volume(
+                None,
+                engine.get_volume().get_percent(None).saturating_add_signed(step),
+            ),
             Command::RaiseEmergency => engine.raise_emergency(now),
             Command::AcknowledgeAlarms => engine.acknowledge_alarms(),
             Command::AcknowledgeEmergency(user) => {
@@ -178,7 +186,9 @@ impl Controls {
         let status = engine.get_status(now);
         let view = get_view(engine).ok();
         let channels = view.iter().flat_map(|view| {
-            view.channels.iter().map(|channel| self.describe_channel(view, channel, &status))
+            view.channels
+                .iter()
+                .map(|channel| self.describe_channel(view, channel, &status, engine.get_volume()))
         });
         ClientStatus {
             channels: channels.collect(),
@@ -193,6 +203,7 @@ impl Controls {
             muted: view.is_some_and(|view| view.user.muted),
             talk_mode: self.talk_mode,
             is_talking: status.is_talking,
+            volume_percent: engine.get_volume().get_percent(None),
             input_level: status.input_level,
             output_level: status.output_level,
             devices,
@@ -212,6 +223,7 @@ impl Controls {
         view: &View,
         channel: &ChannelSlice,
         status: &Status,
+        volume: &Volume,
     ) -> ChannelStatus {
         let talkers =
             status.talkers.iter().filter(|talker| talker.channel == channel.id).map(|talker| {
@@ -224,6 +236,7 @@ impl Controls {
             name: channel.name.clone(),
             can_speak: channel.speakers.contains_key(&view.user.id),
             is_selected: status.talk_channel == Some(channel.id),
+            volume_percent: volume.get_percent(Some(channel.id)),
             priority: channel.priority,
             safety_critical: channel.safety_critical,
             talkers: talkers.collect(),
@@ -243,4 +256,10 @@ fn find_channel(engine: &Headset, name: &str) -> anyhow::Result<ChannelId> {
         let names: Vec<_> = view.iter_talk_channels().map(|channel| &channel.name).collect();
         format!("the user has no speak right on {name:?}, only on {names:?}")
     })
+}
+
+fn find_heard_channel(engine: &Headset, name: &str) -> anyhow::Result<ChannelId> {
+    let mut channels = get_view(engine)?.channels.iter();
+    let channel = channels.find(|channel| fold_name(&channel.name) == fold_name(name));
+    Ok(channel.with_context(|| format!("the user is in no channel named {name:?}"))?.id)
 }

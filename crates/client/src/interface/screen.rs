@@ -16,7 +16,7 @@ use crate::notice::{ChannelStatus, ClientStatus, LinkFigures, Notice};
 const MAX_LOG_LENGTH: usize = 50;
 const METER_RANGE_DB: f32 = 60.0;
 const KEY_HELP: &str = "Space talk (hold, or tap twice)   Tab next channel   R radio check   Q quit\n\
-                        E emergency   A acknowledge alarms   D acknowledge an emergency (dispatcher)";
+                        E emergency   A acknowledge alarms   D acknowledge emergency   +/- volume";
 
 #[derive(Default)]
 pub struct Screen {
@@ -61,7 +61,8 @@ impl Screen {
             );
         }
         frame.render_widget(create_meter("Microphone", status.input_level), input);
-        frame.render_widget(create_meter("Earpiece  ", status.output_level), output);
+        let output_label = format!("Volume {:<3}", status.volume_percent);
+        frame.render_widget(create_meter(&output_label, status.output_level), output);
         let lines: Vec<_> = self
             .log
             .iter()
@@ -137,6 +138,7 @@ fn create_channel_row(channel: &ChannelStatus) -> Row<'_> {
     let flags = [
         (channel.safety_critical, "safety"),
         (channel.priority, "priority"),
+        (channel.volume_percent != 100, &format!("{}%", channel.volume_percent)),
         (!channel.can_speak, "listen-only"),
     ];
     let flags: Vec<_> =

@@ -86,6 +86,8 @@ fn convert_key(key: KeyEvent, talk_key: Option<&mut TalkKey>) -> Option<Command>
         'a' => Some(Command::AcknowledgeAlarms),
         'd' => Some(Command::AcknowledgeEmergency(None)),
         'r' => Some(Command::StartRadioCheck),
+        '+' | '=' => Some(Command::VOLUME_UP),
+        '-' => Some(Command::VOLUME_DOWN),
         'q' => Some(Command::Quit),
         'c' if key.modifiers.contains(KeyModifiers::CONTROL) => Some(Command::Quit),
         _ => None,

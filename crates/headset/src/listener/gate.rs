@@ -1,7 +1,7 @@
 //! The listener's gate, memoized because it runs for each talker on each mix tick.
 
 use quayvox_audio::Bus;
-use quayvox_routing::{Revision, Route, Verdict, View};
+use quayvox_routing::{ChannelId, Revision, Route, Verdict, View};
 
 pub(super) fn select_bus(view: &View, route: &Route) -> Bus {
     match view.get_channel(route.channel) {
@@ -25,6 +25,11 @@ impl Default for Gate {
 }
 
 impl Gate {
+    /// Returns the channel of the latest route that passed.
+    pub fn get_channel(&self) -> Option<ChannelId> {
+        self.passed.map(|(_, route)| route.channel)
+    }
+
     pub fn is_open(&mut self, view: Option<&View>, route: &Route) -> bool {
         let Some(view) = view else { return false };
         let key = Some((view.revision, *route));

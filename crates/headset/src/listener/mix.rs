@@ -63,9 +63,17 @@ impl Listener {
                 counters.total_delay_micros += delay.as_micros() as u64;
                 on_played(frame.tag, played_at, delay, outputs);
             };
-            let samples = self.is_decoding.then(|| self.mixer.get_bus(talker.gate.bus));
+            let (channel, bus) = (talker.gate.get_channel(), talker.gate.bus);
             let gate = |stamp: &Stamp| is_mixed && talker.gate.is_open(view, &stamp.route);
-            let counters = talker.playout.render(block, talker.delay, samples, gate, record_frame);
+            let render = |samples: Option<&mut [f32]>| {
+                talker.playout.render(block, talker.delay, samples, gate, record_frame)
+            };
+            let counters = if self.is_decoding {
+                let gain = self.volume.compute_gain(channel, bus);
+                self.mixer.add_source(bus, gain, |samples| render(Some(samples)))
+            } else {
+                render(None)
+            };
             outputs.counters.concealed_frame_count += u64::from(counters.concealed_frame_count);
             outputs.counters.missed_frame_count += u64::from(counters.expired_frame_count);
             if talker.playout.get_playing_tag().is_none() {
@@ -76,7 +84,8 @@ impl Listener {
             return output.fill(0.0);
         }
         if let Some(player) = &mut outputs.cue_player {
-            player.render(self.mixer.get_bus(Bus::Protected));
+            let gain = self.volume.compute_gain(None, Bus::Protected);
+            self.mixer.add_source(Bus::Protected, gain, |samples| player.render(samples));
         }
         self.mixer.finish_block(output);
         self.output_level = measure_peak(output);

@@ -20,6 +20,7 @@ use quayvox_routing::{UserId, Verdict, View};
 
 use crate::connection::Connections;
 use crate::outputs::Outputs;
+use crate::volume::Volume;
 use crate::{Event, HeadsetConfig, TalkerStatus};
 use arrivals::{ArrivalEstimator, Budget};
 use gate::select_bus;
@@ -48,6 +49,7 @@ pub(crate) struct Listener {
     idle: BTreeMap<TalkerKey, Box<Talker>>,
     limiter: TalkerLimiter,
     mixer: Mixer,
+    pub volume: Volume,
     is_decoding: bool,
     pub device_delay: Duration,
     block_duration: Duration,
@@ -73,12 +75,13 @@ fn report_silence(talker: &mut Talker, outputs: &mut Outputs) {
 }
 
 impl Listener {
-    pub fn new(config: &HeadsetConfig, now: LocalTime) -> Self {
+    pub fn new(config: &HeadsetConfig, volume: Volume, now: LocalTime) -> Self {
         Self {
             active: Vec::new(),
             idle: BTreeMap::new(),
             limiter: TalkerLimiter::default(),
             mixer: Mixer::default(),
+            volume,
             is_decoding: config.is_decoding,
             device_delay: config.device_delay,
             block_duration: Duration::ZERO,

@@ -7,6 +7,7 @@ use crate::own_rights::ViewRecord;
 use crate::safety::MemberRecord;
 use crate::safety::StoredAlert;
 use crate::talk::SelectionRecord;
+use crate::volume::Volume;
 
 const FORMAT_VERSION: u8 = 3;
 
@@ -19,6 +20,8 @@ pub(crate) struct StateRecord {
     pub(super) headset: u32,
     #[prost(message, optional, tag = 3)]
     pub talk_selection: Option<SelectionRecord>,
+    #[prost(message, required, tag = 20)]
+    pub volume: Volume,
     #[prost(message, optional, tag = 14)]
     pub view: Option<ViewRecord>,
     #[prost(message, repeated, tag = 10)]

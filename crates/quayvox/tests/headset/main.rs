@@ -16,3 +16,4 @@ mod selection;
 mod speech;
 mod talking;
 mod terminal;
+mod volume;

@@ -1,7 +1,7 @@
 BUILD_PACKAGES := build-essential cmake pkg-config libasound2-dev
 TEST_PACKAGES := libnss3-tools nftables prometheus \
 	chromium faketime iproute2 libasound2-plugins pocketsphinx-testdata pulseaudio pulseaudio-utils \
-	openssl python3-dev python3-venv shellcheck tmux
+	openssl python3-dev python3-venv shellcheck tmux dbus-daemon pipewire-pulse wireplumber
 QUAYVOX := target/release/quayvox
 PYTHON := .venv/bin/python
 ACCEPTANCE_TARGETS := $(addprefix acceptance-,scenarios faults wifi audio console sweeps)

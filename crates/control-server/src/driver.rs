@@ -140,6 +140,7 @@ impl Driver {
         let min_time_ms = replicated.audit.last().map_or(0, |record| record.time_ms);
         clock.record_sample(now, status.node, time_ms);
         clock.update_estimate(now, status.node, status.voters.len(), min_time_ms);
+        self.control.set_wall_clock(time_ms);
     }
 
     fn handle_event(&mut self, event: Event) {
@@ -148,6 +149,9 @@ impl Driver {
                 let time_ms = self.state.clock.get_time().as_millisecond();
                 self.alerts.handle_relay_message(&mut self.control, time_ms, relay, &message);
                 self.state.soft.handle_message(Instant::now(), Timestamp::now(), relay, message);
+            }
+            Event::PeerClock { node, time_ms } => {
+                self.state.clock.record_sample(Instant::now(), node, time_ms)
             }
             Event::RelayLost { relay } => self.state.soft.mark_unreachable(relay),
             _ => {}

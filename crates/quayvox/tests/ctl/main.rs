@@ -4,6 +4,7 @@
 mod support;
 
 mod access;
+mod clocks;
 mod disks;
 #[cfg(feature = "sound")]
 mod emergencies;

@@ -55,3 +55,6 @@ Wrong guess: that a formula with no result has no `<v>`. rust_xlsxwriter writes 
 
 LibreOffice Calc in a Danish locale rewrote our CSV export's `007`, `07` and `1-2` as `7`, `7` and `01-02-27`. Channel `7` existed, so such names now get
 the apostrophe too. The XLSX export came back unchanged.
+
+A roster of 90,000 users in 20 channels each took 13 s to fail, with a message about the key. Planning now stops at the operation limit: 4.9 s (one run).
+Detecting the encoding from 256 KiB instead of the whole file then gave 1.4 to 2.0 s (three runs). Both are from the dev profile on an overloaded machine.

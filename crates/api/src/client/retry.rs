@@ -142,12 +142,14 @@ impl Client {
             if let Some(delay) = delay {
                 sleep(delay).await;
             }
-            let body = self.connections[index].send_request(probe).await.ok();
-            (index, body.and_then(|body| serde_json::from_slice::<Health>(&body).ok()))
+            let body = self.connections[index].send_request(probe).await;
+            (index, body.map(|body| serde_json::from_slice::<Health>(&body).ok()))
         };
         // A responsive node answers by itself. A second attempt would only delay a refusal.
         if let Some(&index) = pending_indexes.last() {
-            while let Ok((_, Some(_))) = timeout(LIVENESS_TIMEOUT, probe_node(index, None)).await {
+            while let Ok((_, Ok(Some(_)))) =
+                timeout(LIVENESS_TIMEOUT, probe_node(index, None)).await
+            {
                 sleep(LIVENESS_TIMEOUT).await;
             }
         }
@@ -165,7 +167,7 @@ impl Client {
                 None => probes.next().await,
             };
             let Some((index, health)) = answer else { return std::future::pending().await };
-            if let Some(health) = health {
+            if let Ok(Some(health)) = health {
                 if health.ready || health.read_only && request.kind != RequestKind::Write {
                     return index;
                 }
@@ -173,6 +175,10 @@ impl Client {
                     fallback.get_or_insert((index, Instant::now() + PROBE_GRACE_PERIOD));
                 }
                 *refusal_reason = health.message;
+            } else if let Err(RequestError::Refused(cause)) = health
+                && refusal_reason == UNREACHABLE_MESSAGE
+            {
+                *refusal_reason += &format!(" ({cause})");
             }
             probes.push(probe_node(index, Some(RETRY_DELAY)));
         }

@@ -153,6 +153,9 @@ impl Driver {
             Event::PeerClock { node, time_ms } => {
                 self.state.clock.record_sample(Instant::now(), node, time_ms)
             }
+            Event::DuplicateRelay { relay, address } => {
+                self.state.soft.duplicate_relays.insert(relay, (address, Instant::now()));
+            }
             Event::RelayLost { relay } => self.state.soft.mark_unreachable(relay),
             _ => {}
         }

@@ -1,6 +1,7 @@
 //! Connections from relays, and the distribution of committed deltas and rejections to them.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use imbl::Vector;
@@ -41,7 +42,7 @@ struct RelayLink {
 #[derive(Default)]
 pub(crate) struct Relays {
     links: BTreeMap<NodeId, RelayLink>,
-    connections: BTreeMap<ConnectionId, NodeId>,
+    connections: BTreeMap<ConnectionId, (NodeId, SocketAddr)>,
     /// When to close each connection of a removed relay.
     removed_connections: VecDeque<(LocalTime, ConnectionId)>,
     pub deltas: DeltaLog,
@@ -67,9 +68,10 @@ impl Relays {
         &mut self,
         relay: NodeId,
         connection: ConnectionId,
+        address: SocketAddr,
         status: ControlStatus,
     ) {
-        self.connections.insert(connection, relay);
+        self.connections.insert(connection, (relay, address));
         let message = ControlToRelay::Status(status).into_bytes();
         self.commands.push_back(TransportCommand::Send { connection, message });
     }
@@ -92,6 +94,13 @@ impl Relays {
         self.connections.contains_key(&connection)
     }
 
+    /// Returns the address from which a reachable `relay` reports.
+    pub fn get_source(&self, now: LocalTime, relay: NodeId) -> Option<SocketAddr> {
+        let link = self.links.get(&relay)?;
+        link.report.filter(|(_, received_at)| now - *received_at < STATUS_TIMEOUT)?;
+        Some(self.connections.get(&link.connection)?.1)
+    }
+
     pub fn has_link(&self, relay: NodeId) -> bool {
         self.links.contains_key(&relay)
     }
@@ -102,12 +111,12 @@ impl Relays {
     }
 
     pub fn iter_connections(&self) -> impl Iterator<Item = (ConnectionId, NodeId)> {
-        self.connections.iter().map(|(connection, relay)| (*connection, *relay))
+        self.connections.iter().map(|(connection, (relay, _))| (*connection, *relay))
     }
 
     /// Returns the relay whose active connection it was.
     pub fn remove_connection(&mut self, connection: ConnectionId) -> Option<NodeId> {
-        let relay = self.connections.remove(&connection)?;
+        let (relay, _) = self.connections.remove(&connection)?;
         self.links.get(&relay).filter(|link| link.connection == connection)?;
         self.evidence.mark_unreachable(relay);
         self.links.remove(&relay).map(|_| relay)
@@ -119,7 +128,7 @@ impl Relays {
         connection: ConnectionId,
         bytes: &[u8],
     ) -> Option<(NodeId, RelayToControl)> {
-        let relay = *self.connections.get(&connection)?;
+        let (relay, _) = *self.connections.get(&connection)?;
         if self.links.get(&relay).is_none_or(|link| link.connection != connection) {
             let link = RelayLink {
                 connection,

@@ -86,6 +86,11 @@ pub enum Event {
         relay: NodeId,
         message: RelayToControl,
     },
+    /// A second process with a running relay's credentials was refused.
+    DuplicateRelay {
+        relay: NodeId,
+        address: std::net::SocketAddr,
+    },
     /// The relay's connection has closed.
     RelayLost {
         relay: NodeId,

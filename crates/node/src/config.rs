@@ -85,6 +85,18 @@ fn is_default<T: Default + PartialEq>(value: &T) -> bool {
 }
 
 impl NodeConfig {
+    /// Returns the UDP address to bind. A wildcard socket may reply from any of the host's addresses,
+    /// which peers ignore, so it is replaced by `advertised`'s IP address if the host has that.
+    pub fn resolve_listen_address(&self, advertised: SocketAddr) -> SocketAddr {
+        let is_local = || std::net::UdpSocket::bind((advertised.ip(), 0)).is_ok();
+        match self.listen {
+            Some(listen) if listen.ip().is_unspecified() && is_local() => {
+                (advertised.ip(), listen.port()).into()
+            }
+            listen => listen.unwrap_or(advertised),
+        }
+    }
+
     pub fn new(credentials: PathBuf, data_dir: PathBuf, runtime_dir: PathBuf) -> Self {
         Self { credentials, data_dir, runtime_dir, ..Self::default() }
     }

@@ -49,10 +49,11 @@ impl Settings {
             interval_us <= MAX_BATCH_INTERVAL_US,
             "relay.batch_interval_us must be in 0..={MAX_BATCH_INTERVAL_US}, got {interval_us}"
         );
-        let listen = (config.listen.or_else(|| Some(topology.nodes.get(&node)?.address)))
-            .with_context(|| {
-                format!("the credentials list no address of node {node}; set listen")
-            })?;
+        let listed = topology.nodes.get(&node);
+        let listen = (listed
+            .map(|node| config.resolve_listen_address(node.address))
+            .or(config.listen))
+        .with_context(|| format!("the credentials list no address of node {node}; set listen"))?;
         Ok(Self {
             relay,
             listen,

@@ -67,6 +67,14 @@ pub struct Topology {
     pub nodes: BTreeMap<NodeId, Node>,
 }
 
+impl Node {
+    /// Returns whether a connection from `source` comes from a copy of this node, given a working
+    /// one from `established`. Address translation may change a port, but not an IP address.
+    pub fn is_duplicate_source(&self, established: SocketAddr, source: SocketAddr) -> bool {
+        source != self.address && (established == self.address || established.ip() != source.ip())
+    }
+}
+
 impl Topology {
     pub fn find_site(&self, name: &str) -> Option<&Site> {
         let key = fold_name(name);

@@ -91,6 +91,8 @@ pub enum ProblemKind {
     ChangesRefused,
     /// A safety-critical channel has too many headsets online for each pair to be supervised.
     Unsupervised,
+    /// A second process runs with a relay's credentials, and is refused.
+    DuplicateRelay,
     NodeUnreachable,
     LateSpeech,
     NodeRecovering,

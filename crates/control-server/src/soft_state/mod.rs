@@ -4,8 +4,9 @@ mod quality;
 #[cfg(test)]
 mod tests;
 
+use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use imbl::OrdMap;
 use jiff::Timestamp;
@@ -39,6 +40,8 @@ pub struct SoftState {
     relay_health: OrdMap<NodeId, Arc<RelayHealth>>,
     /// An unreachable relay's sessions stay, as the last known location of its headsets.
     sessions: OrdMap<(UserId, HeadsetId, NodeId), Session>,
+    /// The source and time of the last refused copy of each relay.
+    pub duplicate_relays: OrdMap<NodeId, (SocketAddr, Instant)>,
     topology_revision: Revision,
     pub quality: quality::QualityHistory,
 }
@@ -107,6 +110,13 @@ impl SoftState {
         for (key, _) in self.sessions.clone().iter().filter(|(_, session)| should_remove(session)) {
             self.sessions.remove(key);
         }
+    }
+
+    /// Returns the address of a copy of `relay` that still dials.
+    pub fn find_duplicate(&self, relay: NodeId) -> Option<SocketAddr> {
+        const DUPLICATE_TIMEOUT: Duration = Duration::from_secs(30);
+        let (address, refused_at) = self.duplicate_relays.get(&relay)?;
+        (refused_at.elapsed() < DUPLICATE_TIMEOUT).then_some(*address)
     }
 
     pub fn mark_unreachable(&mut self, relay: NodeId) {

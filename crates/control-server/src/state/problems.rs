@@ -115,6 +115,12 @@ fn check_node(state: &NodeState, node: &NodeStatus, problems: &mut Vec<Problem>)
             add_problem(Kind::DiskFailing, &format!("cannot write its disk{cause}"));
         }
     }
+    if let Some(address) = state.soft.find_duplicate(node.id) {
+        add_problem(
+            Kind::DuplicateRelay,
+            &format!("has a copy at {address}, which is refused; stop that process"),
+        );
+    }
     if let Some(skew_ms) = state.clock.get_skew_ms(node.id) {
         let skew = jiff::SignedDuration::from_secs((skew_ms.saturating_abs() / 500 + 1) / 2);
         let direction = if skew_ms > 0 { "ahead of" } else { "behind" };

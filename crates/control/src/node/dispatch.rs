@@ -63,14 +63,31 @@ impl MessageEndpoint for Control {
         self.now = now;
         let (local, store) = (self.consensus.get_node(), self.consensus.get_store());
         match event {
-            TransportEvent::Connected { connection, peer, is_initiator, .. } => match peer {
+            TransportEvent::Connected { connection, peer, address, is_initiator, .. } => match peer
+            {
                 Identity::Control(node) if node != local && !store.is_removed(node) => {
                     if self.peers.add_connection(now, node, connection, is_initiator) {
                         self.peers.send_envelope(connection, self.build_heartbeat());
                     }
                 }
                 Identity::Relay(node) if !store.is_removed(node) => {
-                    self.relays.add_connection(node, connection, self.build_relay_status());
+                    let listed = self.addresses.get_topology().nodes.get(&node);
+                    let running = listed.zip(self.relays.get_source(now, node));
+                    if running
+                        .is_some_and(|(listed, source)| listed.is_duplicate_source(source, address))
+                    {
+                        self.peers.close_connection(connection);
+                        self.announcer
+                            .events
+                            .push_back(Event::DuplicateRelay { relay: node, address });
+                    } else {
+                        self.relays.add_connection(
+                            node,
+                            connection,
+                            address,
+                            self.build_relay_status(),
+                        );
+                    }
                 }
                 Identity::Relay(_) => {
                     self.relays.report_removal(now, connection, store.state.snapshot.revision)

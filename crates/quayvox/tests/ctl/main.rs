@@ -18,5 +18,7 @@ mod limits;
 mod live;
 mod measurements;
 mod operations;
+#[cfg(feature = "sound")]
+mod relay_addresses;
 mod rights;
 mod routing;

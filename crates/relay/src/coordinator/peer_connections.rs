@@ -129,6 +129,17 @@ impl Coordinator {
             return self.outbox.close_connection(connection);
         }
         if let Some(existing) = &self.peers.by_node[&node].connection {
+            let listed =
+                self.snapshot.as_ref().and_then(|snapshot| snapshot.topology.nodes.get(&node));
+            if existing.hello.incarnation != hello.incarnation
+                && self.peers.by_node[&node].state.is_up
+                && listed.is_some_and(|listed| {
+                    listed.is_duplicate_source(existing.handshake.address, handshake.address)
+                })
+            {
+                tracing::debug!(%node, address = %handshake.address, "refusing a copy of a running relay");
+                return self.outbox.close_connection(connection);
+            }
             // Of two duplicates, both ends keep the one with the greater combined nonce.
             let combine_nonces =
                 |handshake, hello: &Hello| self.create_hello(node, handshake).nonce ^ hello.nonce;

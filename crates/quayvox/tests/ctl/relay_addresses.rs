@@ -1,0 +1,39 @@
+//! Relays on wildcard addresses, and copies of a relay.
+
+use quayvox_cluster::NodeDirectory;
+use quayvox_node::NodeConfig;
+
+use crate::fixture::*;
+
+#[test]
+fn a_copy_of_a_running_relay_is_named_and_refused() {
+    let cluster = DevCluster::start(&["--control-nodes", "1"]);
+    let mut config =
+        NodeConfig::load(&cluster.get_path("nodes/relay-0-0").join(NodeDirectory::CONFIG)).unwrap();
+    (config.data_dir, config.runtime_dir) = (cluster.get_path("data"), cluster.get_path("run"));
+    (config.listen, config.monitoring_listen) = (Some("127.0.0.2:0".parse().unwrap()), None);
+    let (path, revision_log) = (cluster.get_path("copy.toml"), cluster.get_path("revisions"));
+    config.relay.revision_log = Some(revision_log.clone());
+    config.save(&path).unwrap();
+    let _copy = ChildGuard::spawn(create_command(&["relay", "--config"]).arg(path));
+    cluster.wait_for_result("status", |status| {
+        let problem = status["problems"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .find(|problem| problem["kind"] == "duplicate_relay");
+        problem.is_some_and(|problem| get_text(&problem["message"]).contains("127.0.0.2"))
+    });
+    cluster.run_line("user add Anna");
+    let _headset = cluster.start_headset("Anna");
+    assert_eq!(std::fs::read_to_string(revision_log).unwrap(), "", "the copy got routes");
+}
+
+#[test]
+fn a_wildcard_listener_replies_from_its_advertised_address() {
+    let config = NodeConfig { listen: Some("0.0.0.0:7400".parse().unwrap()), ..Default::default() };
+    let resolve_address =
+        |text: &str| config.resolve_listen_address(text.parse().unwrap()).to_string();
+    assert_eq!(resolve_address("127.0.0.2:7400"), "127.0.0.2:7400");
+    assert_eq!(resolve_address("192.0.2.1:7400"), "0.0.0.0:7400");
+}

@@ -3,6 +3,7 @@
 mod figures;
 mod scale;
 mod violations;
+mod warnings;
 
 use std::ops::Range;
 use std::sync::Arc;

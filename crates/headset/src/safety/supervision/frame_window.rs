@@ -48,8 +48,8 @@ pub(super) struct FrameWindow {
     played: SequenceSet,
     /// The previous record's `last_sequence`. Frames before the first record do not count.
     reported_sequence: Option<u32>,
-    /// The previous record reported frames that the one before it did not.
-    has_new_frames: bool,
+    /// The newest record was sent during a burst, or reported its end.
+    is_speech_reported: bool,
     withdrawn_until: Option<LocalTime>,
 }
 
@@ -66,13 +66,14 @@ impl FrameWindow {
     }
 
     /// Checks the window that ends at each newly reported frame.
-    pub fn record_sent(&mut self, now: LocalTime, last_sequence: u32, sent_mask: u64) {
+    pub fn record_sent(&mut self, now: LocalTime, record: &SupervisionRecord) {
+        let SupervisionRecord { last_sequence, sent_mask, .. } = *record;
         if self.withdrawn_until.take_if(|until| *until <= now).is_some() {
             self.sent = SequenceSet::default();
         }
         let previous = self.reported_sequence.replace(last_sequence).unwrap_or(last_sequence);
         let new_count = last_sequence.wrapping_sub(previous).min(u64::BITS);
-        self.has_new_frames = new_count > 0;
+        self.is_speech_reported = new_count > 0 || record.is_talking;
         self.sent.insert_mask(last_sequence, sent_mask & !u64::MAX.unbounded_shl(new_count));
         let missed = self.sent.get_mask(last_sequence) & !self.played.get_mask(last_sequence);
         if (0..new_count).any(|end| ((missed >> end) as u64).count_ones() >= MISSED_FRAME_LIMIT) {
@@ -83,7 +84,7 @@ impl FrameWindow {
     /// Returns whether the newest record was sent in silence, or just after speech that was played.
     pub fn is_record_confirmed(&self) -> bool {
         let played = self.played.get_mask(self.reported_sequence.unwrap_or_default());
-        !self.has_new_frames || played.trailing_zeros() < CONFIRMING_FRAME_COUNT
+        !self.is_speech_reported || played.trailing_zeros() < CONFIRMING_FRAME_COUNT
     }
 
     pub fn is_missing_speech(&self) -> bool {

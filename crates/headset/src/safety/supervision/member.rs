@@ -94,7 +94,7 @@ impl Member {
             self.is_burst_open = false;
         }
         let was_missing_speech = self.frames.is_missing_speech();
-        self.frames.record_sent(now, record.last_sequence, record.sent_mask);
+        self.frames.record_sent(now, record);
         self.confirm_record();
         is_new_contact || was_missing_speech != self.frames.is_missing_speech()
     }

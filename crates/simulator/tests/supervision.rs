@@ -1,0 +1,50 @@
+//! Safety-critical crews get an alarm whenever speech cannot pass, and at no other time.
+
+use std::ops::Range;
+
+use quayvox_harness::{Scenario, analyze};
+use quayvox_simulator::simulate_scenario;
+
+/// Returns the number of alarms. Panics on a violation or a false alarm.
+fn count_alarms(seeds: Range<u64>, create_scenario: impl Fn(u64) -> Scenario) -> usize {
+    let count_seed = |seed| {
+        let history = simulate_scenario(&create_scenario(seed)).unwrap();
+        let report = analyze(&history);
+        assert!(report.is_success(), "{}", report.format_summary());
+        assert_eq!(report.false_alarm_examples, [""; 0], "seed {seed}");
+        history.headsets.iter().map(|headset| headset.alarms.len()).sum::<usize>()
+    };
+    seeds.map(count_seed).sum()
+}
+
+fn parse_scenario(seed: u64, overrides: &[&str]) -> Scenario {
+    let overrides = Vec::from_iter(overrides.iter().map(|text| text.to_string()));
+    Scenario { seed, ..Scenario::parse(include_str!("lift_faults.toml"), &overrides).unwrap() }
+}
+
+#[test]
+fn long_faults_are_warned_of() {
+    assert!(count_alarms(0..3, |seed| parse_scenario(seed, &[])) > 100);
+}
+
+#[test]
+fn a_relay_crash_causes_no_alarm() {
+    let events = "events=[{at_s=2, repeat_every_s=6, action='kill_relay', site=0, for_s=2}]";
+    let create_scenario = |seed| {
+        let relays = format!("cluster.relays_per_site={}", 2 + seed % 2);
+        Scenario {
+            random_faults: None,
+            ..parse_scenario(seed, &["duration_s=20", events, &relays])
+        }
+    };
+    assert_eq!(count_alarms(0..6, create_scenario), 0);
+}
+
+#[test]
+fn a_shift_change_causes_no_false_alarm() {
+    let events = "events=[{at_s=1, action='move_users', group='team', count=60, over_s=15}]";
+    let create_scenario =
+        |seed| Scenario { random_faults: None, ..parse_scenario(seed, &["duration_s=20", events]) };
+    // Some of the moves cut a burst.
+    assert!(count_alarms(0..4, create_scenario) > 0);
+}

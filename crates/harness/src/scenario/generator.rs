@@ -130,6 +130,15 @@ pub fn generate_small_scenario(seed: u64) -> Scenario {
         }),
         events: user_actions.map(|action| Event { at_s: 0.0, repeat_every_s: None, action }).into(),
     };
+    if scenario.channel_groups[0].safety_critical {
+        // A random fault of a headset is too short to need an alarm.
+        let create_action = choose_one(
+            rng,
+            [EventAction::RestartHeadsets, EventAction::RoamHeadsets, EventAction::FailDevices],
+        );
+        let action = create_action(UserEvent { count: 2, over_s: 3.0, for_s: 3.0 });
+        scenario.events.push(Event { at_s: 1.0, repeat_every_s: None, action });
+    }
     // Explicit events can be printed, and deleted one by one to minimize a failure.
     scenario.events = scenario.expand_events();
     scenario.random_faults = None;

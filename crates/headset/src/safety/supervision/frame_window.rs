@@ -65,6 +65,11 @@ impl FrameWindow {
                 || get_sequence_distance(self.played.newest, record.last_sequence) > 0)
     }
 
+    /// The frames up to the next record will not count as missed.
+    pub fn skip_unreported_frames(&mut self) {
+        self.reported_sequence = None;
+    }
+
     /// Checks the window that ends at each newly reported frame.
     pub fn record_sent(&mut self, now: LocalTime, record: &SupervisionRecord) {
         let SupervisionRecord { last_sequence, sent_mask, .. } = *record;

@@ -86,6 +86,10 @@ impl Member {
         if self.role == MemberRole::Departed {
             self.confirmed_at = now;
         }
+        if self.echo.is_none() {
+            // The previous record may have waited in a relay since before this headset joined.
+            self.frames.skip_unreported_frames();
+        }
         self.echo = record.echoes.find_echo(own_stream);
         self.has_device_fault = record.has_device_fault;
         (self.stream, self.role) = (Some(record.stream), record.role);

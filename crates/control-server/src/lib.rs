@@ -98,7 +98,7 @@ pub fn run_control_node(config: &NodeConfig, mut api_hosts: Vec<String>) -> anyh
     let control = Control::new(control_config, disk_state, rand::random(), clock.now())
         .with_context(|| format!("cannot use data_dir {}", config.data_dir.display()))?;
     let (address, api_address) = control.get_addresses().unwrap_or((node.address, api_address));
-    let socket = bind_server_socket(config.listen.unwrap_or(address))?;
+    let socket = bind_server_socket(config.resolve_listen_address(address))?;
     let transport = QuicTransport::new(&credentials.tls, clock.now())?;
     let event_loop = EventLoop::new(clock, socket, transport, disk)?;
     let renewal = Renewal::spawn(config.credentials.clone(), credentials.clone())?;

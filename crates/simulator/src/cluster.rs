@@ -22,8 +22,12 @@ use crate::server::{ControlProgram, Server, create_genesis};
 use crate::site::{Site, Slot};
 
 const MAX_TIME_STEP: Duration = Duration::from_millis(5);
-/// Headsets are switched on at random times in this range, so their timers have random phases.
-const POWER_ON_US: std::ops::Range<u64> = 0..1_000_000;
+/// Headsets are switched on at random times up to this, so their timers have random phases.
+const POWER_ON_US: u64 = 1_000_000;
+/// Extends that range for each headset of the fullest access point, so that set-up does not fill it
+/// with handshakes. `restart_headsets` tests a whole cell that switches on at once.
+const POWER_ON_US_PER_HEADSET: u64 = 100_000;
+const MAX_POWER_ON_US: u64 = 40_000_000;
 /// With fewer headsets, synchronizing threads at each time step costs more than it gains.
 const MIN_PARALLEL_HEADSET_COUNT: usize = 500;
 
@@ -95,12 +99,15 @@ impl Cluster {
             );
         }
         let mut rng = create_rng(scenario.seed, "power-on", 0);
+        let cell_sizes = population.iter_access_points().map(|users| users.len() as u64);
+        let max_cell_size = scenario.network.access_points.and(cell_sizes.max()).unwrap_or(0);
+        let power_on_us = POWER_ON_US + POWER_ON_US_PER_HEADSET * max_cell_size;
         for agent in agents {
             let host = cluster.get_headset_id(agent.station.headset_index);
             let headsets = &mut cluster.sites[agent.site].headsets;
             cluster.slots.push(Slot::Headset(headsets.len()));
             headsets.push(HeadsetHost::new(host, headsets.len(), *agent, &snapshot));
-            let time = HarnessTime(rng.random_range(POWER_ON_US));
+            let time = HarnessTime(rng.random_range(0..power_on_us.min(MAX_POWER_ON_US)));
             cluster.schedule_event(time, host, HostEvent::Headset(HeadsetCommand::PowerOn.into()));
         }
         cluster.slots.resize(cluster.endpoints.len(), Slot::ApiClient);

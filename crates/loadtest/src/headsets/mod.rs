@@ -35,6 +35,8 @@ const DESCRIPTORS_PER_NODE: usize = 3;
 const RESERVED_DESCRIPTOR_COUNT: usize = 512;
 /// The headsets that make their first connections at one time.
 const MAX_CONNECTING_PER_THREAD: usize = 48;
+/// Replaces that limit with access points, which more handshakes would fill.
+const MAX_CONNECTING_PER_CELL_SHARD: usize = 4;
 /// A decoded pair costs as much CPU time as this many others.
 const DECODED_PAIR_WEIGHT: f64 = 7.0;
 
@@ -122,11 +124,14 @@ impl HeadsetPool {
             statuses: Vec::new(),
             active_thread_count: 0,
         };
-        let shard_specs =
-            divide_headsets(specs, max_shard_count, environment.conditions.access_points.is_some());
+        let has_access_points = environment.conditions.access_points.is_some();
+        let shard_specs = divide_headsets(specs, max_shard_count, has_access_points);
         let shard_count = shard_specs.len();
-        let max_connecting_count =
-            (MAX_CONNECTING_PER_THREAD * thread_count.min(shard_count)).div_ceil(shard_count);
+        let max_connecting_count = if has_access_points {
+            MAX_CONNECTING_PER_CELL_SHARD
+        } else {
+            (MAX_CONNECTING_PER_THREAD * thread_count.min(shard_count)).div_ceil(shard_count)
+        };
         for (shard_index, specs) in shard_specs.into_iter().enumerate() {
             let (weight, mut devices) =
                 (specs.iter().map(HeadsetSpec::compute_weight).sum(), Vec::new());

@@ -36,6 +36,7 @@ pub struct Connection {
     next_receive_sequence: u64,
     reordered: BTreeMap<u64, Chunk>,
     round_trip: Option<Duration>,
+    round_trip_deviation: Duration,
     probe_count: u32,
     probe_deadline: Option<HarnessTime>,
     /// The last acknowledgement, or when data became outstanding.
@@ -56,6 +57,7 @@ impl Connection {
             next_receive_sequence: 0,
             reordered: BTreeMap::new(),
             round_trip: None,
+            round_trip_deviation: Duration::ZERO,
             probe_count: 0,
             probe_deadline: None,
             progressed_at: now,
@@ -126,6 +128,9 @@ impl Connection {
         }
         let sample = now - sent_at;
         self.window.handle_acknowledgement(byte_count, sample);
+        self.round_trip_deviation = self
+            .round_trip
+            .map_or(sample / 2, |time| (self.round_trip_deviation * 3 + time.abs_diff(sample)) / 4);
         self.round_trip = Some((self.round_trip.unwrap_or(sample) * 7 + sample) / 8);
         (self.progressed_at, self.probe_count) = (now, 0);
         self.schedule_probe(now);
@@ -174,8 +179,15 @@ impl Connection {
     }
 
     fn schedule_probe(&mut self, now: HarnessTime) {
-        let interval = self.round_trip.unwrap_or(INITIAL_ROUND_TRIP) * 2 + MAX_ACK_DELAY;
-        let interval = (interval * (1 << self.probe_count)).min(MAX_PROBE_INTERVAL);
+        let timeout = self.round_trip.map_or(INITIAL_ROUND_TRIP * 3, |time| {
+            time + self.round_trip_deviation * 4 + MAX_ACK_DELAY
+        });
+        let mut interval = timeout * (1 << self.probe_count);
+        // The real transport adds probes to QUIC's backoff, but not in an answered handshake.
+        if self.is_established || self.dialed_peer.is_some() && self.round_trip.is_none() {
+            interval =
+                interval.min(MAX_PROBE_INTERVAL.max(self.round_trip.unwrap_or_default() * 4));
+        }
         let is_waiting = !self.unacknowledged.is_empty() || !self.is_established;
         self.probe_deadline = is_waiting.then_some(now + interval);
     }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::analysis::statistics::Violations;
-use crate::history::{AlertEvent, FaultTarget, HeadsetRecord, History};
+use crate::history::{AlarmKind, AlertEvent, FaultTarget, HeadsetRecord, History};
 use crate::report::ViolationKind;
 use crate::scenario::NodeRole;
 use crate::time::HarnessTime;
@@ -39,8 +39,15 @@ pub fn check_alerts(history: &History, violations: &mut Violations) {
     if !has_path_since(history, cutoff) {
         return;
     }
-    let is_on =
-        |headset: &&HeadsetRecord| headset.power_offs.last().is_none_or(|off| off.end <= cutoff);
+    let is_reachable = |headset: &&HeadsetRecord| {
+        // With no majority, relays that lost their disks cannot serve, and the link alarm says so.
+        let is_unserved = history.final_state.is_none()
+            && headset
+                .alarms
+                .iter()
+                .any(|alarm| alarm.kind == AlarmKind::Link && alarm.interval.end > cutoff);
+        !is_unserved && headset.power_offs.last().is_none_or(|off| off.end <= cutoff)
+    };
     let dispatcher_ids: Vec<_> = history
         .population
         .users
@@ -50,10 +57,12 @@ pub fn check_alerts(history: &History, violations: &mut Violations) {
         .collect();
     let dispatchers: Vec<_> =
         history.headsets.iter().filter(|headset| dispatcher_ids.contains(&headset.user)).collect();
-    for headset in history.headsets.iter().filter(is_on) {
+    for headset in history.headsets.iter().filter(is_reachable) {
         let (user, record) = (headset.user, &headset.emergencies);
-        for time in
-            record.presses.iter().filter(|time| **time <= cutoff && dispatchers.iter().all(is_on))
+        for time in record
+            .presses
+            .iter()
+            .filter(|time| **time <= cutoff && dispatchers.iter().all(is_reachable))
         {
             let mut starts =
                 dispatchers.iter().flat_map(|dispatcher| &dispatcher.emergencies.starts);

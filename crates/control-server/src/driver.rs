@@ -162,12 +162,15 @@ impl Driver {
     }
 
     fn run_housekeeping(&mut self) {
-        let NodeState { replicated, soft, snapshot_cache, transport, .. } = &mut self.state;
+        let NodeState { replicated, status, soft, snapshot_cache, transport, .. } = &mut self.state;
         let topology = &replicated.snapshot.topology;
         soft.remove_expired(Instant::now(), topology);
         soft.quality.mark_running(Timestamp::now());
         snapshot_cache.record_snapshot(Instant::now(), &replicated.snapshot);
-        self.renewal.synchronize(topology, self.event_loop.get_transport());
+        // A removed node may stay a voter for a while, and restarts only if its credentials list it.
+        if topology.nodes.contains_key(&status.node) || !status.voters.contains(&status.node) {
+            self.renewal.synchronize(topology, self.event_loop.get_transport());
+        }
         *transport = self.event_loop.get_transport().get_statistics();
     }
 }

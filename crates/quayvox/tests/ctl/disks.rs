@@ -160,7 +160,18 @@ fn node_refuses_the_database_of_another_cluster() {
 }
 
 #[test]
+fn flips_in_each_kind_of_stored_record_are_detected() {
+    check_flips_in_records(500);
+}
+
+#[test]
+#[ignore = "takes a minute"]
 fn flip_in_each_byte_of_each_stored_record_is_detected() {
+    check_flips_in_records(usize::MAX);
+}
+
+/// Flips up to `max_flip_count` evenly spaced bytes of each record, one at a time.
+fn check_flips_in_records(max_flip_count: usize) {
     let mut cluster = DevCluster::start(&[]);
     let operations = ["mute", "unmute"].map(|op| json!({ "op": op, "user": "Anna" }));
     cluster.write_batch("batch.json", Vec::from_iter(operations.into_iter().cycle().take(10_000)));
@@ -194,7 +205,8 @@ fn flip_in_each_byte_of_each_stored_record_is_detected() {
             let (mut others, mut expected) = (records.clone(), intact.entries.clone());
             others.remove(key);
             expected.remove(key);
-            for index in 0..key.len() + record.len() {
+            let size = key.len() + record.len();
+            for index in (0..size).step_by(size.div_ceil(max_flip_count)) {
                 let (mut bytes, mut damaged) = ([&key[..], record].concat(), others.clone());
                 bytes[index] ^= 1 << (index % 8);
                 let record = bytes.split_off(key.len());

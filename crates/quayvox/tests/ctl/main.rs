@@ -18,6 +18,7 @@ mod limits;
 mod live;
 mod measurements;
 mod operations;
+mod rebuild;
 #[cfg(feature = "sound")]
 mod relay_addresses;
 mod rights;

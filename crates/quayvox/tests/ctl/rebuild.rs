@@ -74,7 +74,10 @@ fn backup_rebuilds_the_group_at_new_addresses() {
         }
         add_user(&cluster, "Carl");
         let listed = collect_field(&cluster.run_line("status")["nodes"], "address");
-        assert_eq!(listed[..restored_count], Vec::from_iter(addresses.iter().map(SocketAddr::to_string)));
+        assert_eq!(
+            listed[..restored_count],
+            Vec::from_iter(addresses.iter().map(SocketAddr::to_string))
+        );
 
         for name in [&names[..restored_count], &cluster.list_node_names(Role::Relay)].concat() {
             cluster.kill_node(&name);

@@ -48,7 +48,7 @@ acceptance-faults:
 	$(PYTHON) -m tools.promise_check.storage --binary $(QUAYVOX)
 	cargo test --locked --release --package quayvox-control -- --ignored
 	cargo test --locked --release --package quayvox-node --lib disk:: -- --ignored
-	cargo test --locked --release --package quayvox --test ctl disks:: -- --ignored
+	cargo test --locked --release --package quayvox --test ctl -- --ignored disks:: limits::
 	tools/fuzz.sh
 
 acceptance-wifi:

@@ -1,0 +1,40 @@
+# When a change is in effect
+
+## Problem
+
+With one relay cut off from all servers, and its headsets from the other relay, `ctl mute --wait` said "in effect" while they played the talker.
+The other relay had reported the headsets as lost, and the rule took that to mean that they were off. No rule can tell these cases apart. Each wait
+also built a view for every session, and each session report built one on the Raft thread.
+
+## Rule
+
+A lost right is enforced by every relay having stored the version, or by every headset of its user having stored the loss. Frames in flight live
+for 300 ms more. That wait is skipped when all relays have the version and each affected headset that was heard lately has applied it.
+
+- A relay reports its *synced* revision, in its batched session reports. Its applied revision could roll back at a restart.
+- A headset stores a view only when its own rights change, and confirms that in a message of its own. Delaying `ViewApplied` for the write was the
+  alternative: every listener would write for each speaker's mute, and a headset with a failing disk would be sent a whole view each second.
+- After a restart, the stored view applies only in place of an older one from a relay. Applying it at once would use a view that may be days old.
+- A headset that stores nothing never confirms, because it could restart on the cut-off relay with its old right.
+
+The logic is in the `control` crate, without I/O, so that the simulator runs it. One old test required a mute to be in effect once a headset had
+been lost by one relay and its other relay was unreachable. That was the defect, and the test now requires the opposite.
+
+## Checks
+
+Each simulated control node judges each change, and `false_effect` reports a frame that plays later under a right that the change ended.
+It reported none in 1,200 random seeds. With the seeded bug that counts an unreachable relay as dead, it fails 45 of 600.
+
+On real processes, with the cut above made by packet filters, `mute --wait` exits with 5, and names both headsets and the relay. It succeeds
+0.3 s after the filters are removed.
+
+## Cost
+
+From the acknowledgement to "in effect", in ms; four sites, two headsets, 12 mutes each, on a busy machine:
+
+| | Before | After |
+| --- | --- | --- |
+| No other changes | 55-92 | 57-88 |
+| About 20 other changes a second | 46-71 | 83-289 |
+
+The answer now waits for the relays of other sites, which batch deltas that do not concern them for up to 250 ms. Speech stops as soon as before.

@@ -2,13 +2,17 @@
 
 use std::net::SocketAddr;
 use std::path::Path;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use quayvox_control::{MAX_REQUEST_SIZE, State, create_genesis_from_backup};
+use quayvox_node::pki::{CertificateAuthority, Subject};
 use quayvox_node::{Credentials, NodeConfig};
 use quayvox_routing::{Node, NodeId, Role, Topology};
 
+/// A restored node gets a new certificate if less than this remains of its own.
+const MIN_CERTIFICATE_LIFETIME: Duration = Duration::from_hours(30 * 24);
 /// The bytes that a restore request needs besides the backup.
 const REQUEST_OVERHEAD: usize = 64 * 1024;
 
@@ -67,7 +71,7 @@ pub fn restore_disk(
     let backup =
         std::fs::read(backup_path).with_context(|| format!("cannot read {backup_path:?}"))?;
     let state = decode_backup(&backup)?;
-    let credentials = Credentials::load(&config.credentials)?;
+    let mut credentials = Credentials::load(&config.credentials)?;
     let (node, _) = crate::find_own_node(&credentials)?;
     ensure!(
         state.snapshot.topology.nodes.get(&node.id).is_some_and(|listed| listed.name == node.name),
@@ -81,5 +85,13 @@ pub fn restore_disk(
         "data_dir {:?} is not empty; use `quayvox ctl restore`",
         config.data_dir
     );
+    // The saved certificate may have expired, and no node is left to renew it.
+    let ca_key = config.control.ca_key.as_ref().context("control.ca_key must name the CA's key")?;
+    let authority = CertificateAuthority::load(&credentials.tls.ca_certificate, ca_key)?;
+    if credentials.tls.parse_subject()?.expires_at < SystemTime::now() + MIN_CERTIFICATE_LIFETIME {
+        credentials.tls =
+            authority.issue_credentials(&Subject::new(credentials.parse_identity()?))?;
+        credentials.save(&config.credentials)?;
+    }
     Ok(disk.write(&create_genesis_from_backup(state, &new_addresses))?)
 }

@@ -2,8 +2,13 @@
 
 use std::fs;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::path::Path;
+use std::time::SystemTime;
 
+use quayvox_cluster::NodeDirectory;
 use quayvox_cluster::ports::{DEFAULT_PORT_RANGE, PortAllocator};
+use quayvox_node::Credentials;
+use quayvox_node::pki::{CertificateAuthority, Subject};
 use quayvox_routing::Role;
 
 use crate::fixture::*;
@@ -18,6 +23,17 @@ fn add_user(cluster: &DevCluster, name: &str) {
     });
 }
 
+fn expire_certificate(node_directory: &Path) {
+    let path = node_directory.join(NodeDirectory::CREDENTIALS);
+    let mut credentials = Credentials::load(&path).unwrap();
+    let key_path = node_directory.join(NodeDirectory::CA_KEY);
+    let authority = CertificateAuthority::load(&credentials.tls.ca_certificate, &key_path).unwrap();
+    let subject =
+        Subject { expires_at: SystemTime::UNIX_EPOCH, ..credentials.tls.parse_subject().unwrap() };
+    credentials.tls = authority.issue_credentials(&subject).unwrap();
+    credentials.save(&path).unwrap();
+}
+
 /// Restores `port.backup` on the stopped nodes `names`, and starts them at new addresses.
 fn restore_at_new_addresses(cluster: &mut DevCluster, names: &[String]) -> Vec<SocketAddr> {
     let mut ports = PortAllocator::new(Ipv4Addr::LOCALHOST.into(), DEFAULT_PORT_RANGE);
@@ -26,6 +42,7 @@ fn restore_at_new_addresses(cluster: &mut DevCluster, names: &[String]) -> Vec<S
         let node = cluster.file.nodes.iter_mut().find(|node| node.name == *name).unwrap();
         node.api_address = Some(*address);
         fs::remove_dir_all(&node.data_dir).unwrap();
+        expire_certificate(node.data_dir.parent().unwrap());
         let mut command = create_command(&[]);
         command.args(&node.command[1..]).arg("--restore-disk").arg(cluster.get_path("port.backup"));
         for (name, address) in names.iter().zip(&addresses) {

@@ -8,31 +8,13 @@ use std::time::Duration;
 use quayvox_harness::HarnessTime;
 use quayvox_harness::scheduler::{ChangeOutcome, ChangeRequest};
 
-use crate::network::{HostEvent, HostId, Network, Packet, Payload, Timer};
+use crate::network::{ApiPacket, HostEvent, HostId, Network, Packet, Payload, Timer};
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(50);
 /// An attempt stays open after this, while the next one starts.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_millis(750);
 const REFUSAL_TIMEOUT: Duration = Duration::from_millis(1700);
 const CALL_TIMEOUT: Duration = Duration::from_millis(4500);
-
-#[derive(Clone)]
-pub enum ApiPacket {
-    Probe,
-    Ready,
-    Request { call_id: u64, request: Arc<ChangeRequest> },
-    Response { call_id: u64, outcome: ChangeOutcome },
-}
-
-impl ApiPacket {
-    pub fn send(self, now: HarnessTime, from: HostId, to: HostId, network: &mut Network) {
-        let (source, destination) = (from.to_address(), to.to_address());
-        network.send_packet(
-            now,
-            Box::new(Packet { source, destination, payload: Payload::Api(self.into()) }),
-        );
-    }
-}
 
 struct Call {
     request: Arc<ChangeRequest>,

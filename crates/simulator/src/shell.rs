@@ -20,7 +20,12 @@ pub struct Shell {
 
 impl Shell {
     pub fn new(host: HostId, incarnation: u32, identity: Identity, clock: DriftingClock) -> Self {
-        Self { identity, clock, transport: Transport::new(host, incarnation), outgoing: Vec::new() }
+        Self {
+            identity,
+            clock,
+            transport: Transport::new(host.0, incarnation),
+            outgoing: Vec::new(),
+        }
     }
 
     pub fn handle_segment(&mut self, now: HarnessTime, source: SocketAddr, segment: Segment) {

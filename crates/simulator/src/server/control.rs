@@ -8,7 +8,7 @@ use quayvox_protocol::signing::{Signer, SimulatedKeyring};
 use quayvox_routing::Snapshot;
 
 use super::*;
-use crate::api_client::ApiPacket;
+use crate::network::ApiPacket;
 
 /// Small, so that short runs compact the log and transfer snapshots.
 const COMPACTION_ENTRY_COUNTS: [u64; 3] = [8, 64, 10_000];

@@ -12,8 +12,6 @@ use quayvox_harness::HarnessTime;
 use quayvox_protocol::transport::*;
 use stream::{Chunk, Item, OVERHEAD_SIZE};
 
-use crate::network::HostId;
-
 #[derive(Clone)]
 pub struct Segment {
     /// Both ends use the initiator's id.
@@ -52,9 +50,9 @@ pub struct Transport {
 }
 
 impl Transport {
-    pub fn new(host: HostId, incarnation: u32) -> Self {
+    pub fn new(host_index: usize, incarnation: u32) -> Self {
         Self {
-            next_connection: (host.0 as u64) << 44 | u64::from(incarnation) << 28,
+            next_connection: (host_index as u64) << 44 | u64::from(incarnation) << 28,
             connections: BTreeMap::new(),
             accepted: BTreeSet::new(),
             deadlines: BTreeSet::new(),

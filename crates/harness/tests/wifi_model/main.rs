@@ -25,13 +25,13 @@ const SIGNATURES: [(&str, usize, f64); 5] = [
 ];
 /// Access point keys, dispatch talkers, and the headsets that ns-3 carries at 99% on time.
 const CAPACITIES: [(&str, f64, usize); 7] = [
-    ("", 0.0, 96),
-    ("", 1.33, 36),
+    ("", 0.0, 104),
+    ("", 1.33, 34),
     ("access_category=video", 1.33, 36),
     ("access_category=best_effort", 1.33, 24),
-    ("mcs=[1,1]", 1.33, 26),
+    ("mcs=[1,1]", 1.33, 24),
+    ("bulk_upload_percent=100", 1.33, 26),
     ("mcs=[7,7]", 1.33, 44),
-    ("bulk_upload_percent=100", 1.33, 24),
 ];
 
 fn create_conditions(keys: &str) -> Arc<NetworkConditions> {

@@ -13,6 +13,9 @@ use crate::command::TalkOption;
 
 type Name = Arc<str>;
 
+pub const REPLACED_MESSAGE: &str = "Offline: another client has started with the same credentials; \
+                                    enrol this headset separately, or restart it to take over";
+
 #[derive(Debug, Serialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
 pub enum Notice {
@@ -49,6 +52,10 @@ pub enum Notice {
     RelayUnavailable {
         relay: Name,
         reason: String,
+    },
+    /// The client stays offline until it is restarted.
+    Replaced {
+        message: &'static str,
     },
     SiteChanged {
         site: Name,
@@ -124,6 +131,7 @@ pub struct ClientStatus {
     pub site: Name,
     pub is_fallback: bool,
     pub is_link_up: bool,
+    pub is_replaced: bool,
     pub primary: Option<Name>,
     pub standby: Option<Name>,
     pub link: LinkFigures,
@@ -285,6 +293,7 @@ impl Directory {
                 relay: self.get_relay_name(relay),
                 reason: describe_refusal(reason).into(),
             },
+            Event::Replaced => Notice::Replaced { message: REPLACED_MESSAGE },
             Event::ConnectFailed { relay, reason } => {
                 Notice::RelayUnavailable { relay: self.get_relay_name(relay), reason }
             }

@@ -56,6 +56,9 @@ pub enum Event {
         relay: NodeId,
         reason: RefusalReason,
     },
+    /// A program that started later uses the same credentials. This engine stays offline, with its
+    /// link alarm.
+    Replaced,
     ConnectFailed {
         relay: NodeId,
         reason: String,

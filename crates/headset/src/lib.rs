@@ -7,6 +7,7 @@ mod connection;
 mod datagrams;
 mod engine;
 mod event;
+mod instance;
 mod listener;
 mod messages;
 mod outputs;

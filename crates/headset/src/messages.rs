@@ -16,6 +16,12 @@ impl MessageEndpoint for Headset {
         self.listener.input_at = now;
         let (connections, outputs) = (&mut self.connections, &mut self.outputs);
         match event {
+            TransportEvent::Connected { connection, .. }
+            | TransportEvent::Message { connection, .. }
+                if self.instance.is_replaced() =>
+            {
+                outputs.commands.push_back(TransportCommand::Close { connection });
+            }
             TransportEvent::Connected { connection, peer, address, keys, .. } => {
                 let applied = self.views.get_revision();
                 connections.handle_connected(
@@ -55,6 +61,11 @@ impl Headset {
         match message {
             RelayMessage::Attached(attached) => {
                 connections.handle_attached(now, connection, attached, outputs);
+                send_message(
+                    connection,
+                    HeadsetMessage::Instance(self.instance.build_message(now)),
+                    outputs,
+                );
                 self.link_monitor.record_attachment(attached.answers_probes);
                 self.report_device_faults(connection);
                 if let Some(confirmation) = self.rights.build_confirmation() {
@@ -71,6 +82,19 @@ impl Headset {
                     self.listener.discard_audio(|_| true, outputs);
                 }
                 connections.handle_refused(now, connection, refused.reason(), outputs)
+            }
+            RelayMessage::Replaced(successor) => {
+                self.instance.record_replacement(now, successor);
+                let mut ended = vec![connection];
+                if self.instance.is_replaced() {
+                    ended.extend(connections.sessions.iter().map(|session| session.connection));
+                    outputs.emit_event(Event::Replaced);
+                }
+                for connection in ended {
+                    if connections.handle_closed(now, connection).is_some() {
+                        outputs.commands.push_back(TransportCommand::Close { connection });
+                    }
+                }
             }
             RelayMessage::Drain(()) => connections.handle_drain(now, connection),
             RelayMessage::Topology(bytes) => match Topology::decode(&bytes).map(Arc::new) {

@@ -17,6 +17,8 @@ pub struct Status {
     pub standby: Option<NodeId>,
     /// The link can carry speech and messages, and a view is applied.
     pub is_link_up: bool,
+    /// See `Event::Replaced`.
+    pub is_replaced: bool,
     pub link: LinkQuality,
     pub applied: Option<Revision>,
     /// The channel of the current burst, or else of the next one.

@@ -195,6 +195,7 @@ impl Controls {
             user: view.map_or(&self.user_name, |view| &view.user.name).clone(),
             site: self.directory.get_site_name(status.site),
             is_fallback: status.is_fallback,
+            is_replaced: status.is_replaced,
             is_link_up: status.is_link_up,
             primary: status.primary.map(|relay| self.directory.get_relay_name(relay)),
             standby: status.standby.map(|relay| self.directory.get_relay_name(relay)),

@@ -118,6 +118,7 @@ fn create_banners(status: &ClientStatus) -> Vec<Line<'_>> {
     };
     let emergencies = status.emergencies.iter().map(|user| format!("EMERGENCY: {user}"));
     let alarms = status.alarms.iter().filter(|cue| **cue != Cue::Emergency).map(|cue| match cue {
+        Cue::LinkLost if status.is_replaced => crate::notice::REPLACED_MESSAGE.into(),
         Cue::MemberDropped => format!(
             "No speech to or from {}",
             Vec::from_iter(status.lost_members.iter().cloned()).join(", ")

@@ -34,6 +34,9 @@ pub enum HeadsetMessage {
     /// Checks that reliable messages pass. The relay answers `ProbeReply`.
     #[prost(message, tag = "14")]
     Probe(()),
+    /// Sent after `Attached`, so that a delayed `Attach` of a dead program replaces no one for good.
+    #[prost(message, tag = "13")]
+    Instance(Instance),
     /// An alert that the headset holds. The relay adopts it if it is unknown, answers with its
     /// current state, and sends each later change.
     #[prost(message, tag = "15")]
@@ -49,7 +52,7 @@ pub enum HeadsetMessage {
 
 #[derive(Clone, PartialEq, prost::Message)]
 struct Envelope {
-    #[prost(oneof = "HeadsetMessage", tags = "1, 2, 3, 4, 5, 6, 7, 14, 15, 20, 21")]
+    #[prost(oneof = "HeadsetMessage", tags = "1, 2, 3, 4, 5, 6, 7, 13, 14, 15, 20, 21")]
     message: Option<HeadsetMessage>,
 }
 
@@ -63,6 +66,16 @@ impl HeadsetMessage {
             .message
             .ok_or(DecodeMessageError::UnknownKind)
     }
+}
+
+/// One run of a headset's program. Two runs at once have a copy of the same credentials.
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub struct Instance {
+    /// Drawn at random at each start.
+    #[prost(fixed64, tag = "1")]
+    pub id: u64,
+    #[prost(uint64, tag = "2")]
+    pub uptime_ms: u64,
 }
 
 /// The first message. It replaces any older session of the same headset at this relay.

@@ -18,7 +18,7 @@ pub use alert::{
     Alert, AlertId, AlertProgress, HeldAlert, MAX_OPEN_ALERTS_PER_USER, OfferTimer,
     STALE_ALERT_AGE_MS,
 };
-pub use headset::{Attach, DeviceFaults, HeadsetMessage, ListenerStatistics};
+pub use headset::{Attach, DeviceFaults, HeadsetMessage, Instance, ListenerStatistics};
 pub use relay::{Attached, Reachability, RefusalReason, Refused, RelayMessage};
 
 /// The first byte of each message.

@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use quayvox_routing::ViewUpdate;
 
-use super::{ACCESS_VERSION, Alert, DecodeMessageError, decode_envelope, encode_envelope};
+use super::{
+    ACCESS_VERSION, Alert, DecodeMessageError, Instance, decode_envelope, encode_envelope,
+};
 use crate::signing::SignedRights;
 
 #[derive(Clone, PartialEq, prost::Oneof)]
@@ -34,6 +36,9 @@ pub enum RelayMessage {
     Reachability(Reachability),
     #[prost(message, tag = "15")]
     ProbeReply(()),
+    /// This instance has attached with the same credentials, which has ended the session.
+    #[prost(message, tag = "13")]
+    Replaced(Instance),
     /// Precedes each view in which the user's own rights have changed.
     #[prost(message, tag = "14")]
     Rights(SignedRights),
@@ -44,7 +49,7 @@ pub enum RelayMessage {
 
 #[derive(Clone, PartialEq, prost::Message)]
 struct Envelope {
-    #[prost(oneof = "RelayMessage", tags = "1, 2, 3, 4, 5, 6, 7, 15, 14, 21")]
+    #[prost(oneof = "RelayMessage", tags = "1, 2, 3, 4, 5, 6, 7, 13, 14, 15, 21")]
     message: Option<RelayMessage>,
 }
 

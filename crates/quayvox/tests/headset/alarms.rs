@@ -165,6 +165,22 @@ fn a_listeners_power_off_gives_a_cue_and_a_talkers_mute_the_alarm() {
     assert_eq!(driver.get_status()["lost_members"], json!(["sam"]));
 }
 
+#[test]
+fn a_client_on_copied_credentials_replaces_the_running_one() {
+    let (cluster, [anna, ben]) = start_crew(1, ["anna", "ben"]);
+    let copy = cluster.get_path("copy.json");
+    std::fs::copy(&ben, &copy).unwrap();
+    let _talker = HeadsetProcess::start_with_tone(&anna, 400, "--talk open");
+    let mut first = HeadsetProcess::start(&ben, "none", "");
+    first.record_audio(1000);
+    let second = HeadsetProcess::start(&copy, "none", "");
+    first.wait_for_event(json!({"event": "replaced"}));
+    first.wait_for_cue("link_lost");
+    first.wait_for_cue("link_lost");
+    assert_eq!(first.get_status()["is_replaced"], true);
+    second.wait_for_tone(400, 1.0);
+}
+
 fn kill_relays(cluster: &DevCluster, headset: &mut HeadsetProcess) -> [String; 2] {
     let status = headset.get_status();
     let names = ["primary", "standby"].map(|role| status[role].as_str().unwrap().to_owned());

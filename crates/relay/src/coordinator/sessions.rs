@@ -43,6 +43,8 @@ pub(super) struct Session {
     pub stored_rights: Option<Revision>,
     pub statistics: Option<ListenerStatistics>,
     pub device_faults: DeviceFaults,
+    /// The headset's previous connection, until it is told which instance has replaced it.
+    replaced_connection: Option<ConnectionId>,
     probe_limiter: RateLimiter<10, 20>,
     request_limiter: RateLimiter<20, 40>,
     /// Limits the new emergency alerts.
@@ -168,8 +170,10 @@ impl Coordinator {
         } else if self.sessions.by_connection.len() >= MAX_SESSION_COUNT {
             return Err(RefusalReason::Overloaded);
         }
-        if let Some(replaced) = self.sessions.find_connection(user, headset) {
-            self.close_connection(now, replaced);
+        let replaced_connection = self.sessions.find_connection(user, headset);
+        if let Some(replaced) = replaced_connection {
+            self.remove_session(now, replaced);
+            self.close_deadlines.insert(replaced, now + REFUSAL_TIMEOUT);
         }
 
         let connection = handshake.connection;
@@ -188,6 +192,7 @@ impl Coordinator {
             sent_topology: attach.topology.into(),
             statistics: None,
             device_faults: DeviceFaults::default(),
+            replaced_connection,
             probe_limiter: RateLimiter::default(),
             request_limiter: RateLimiter::default(),
             alert_limiter: RateLimiter::default(),
@@ -294,6 +299,11 @@ impl Coordinator {
                 self.accept_offered_alert(now, connection, alert)
             }
             Ok(HeadsetMessage::AcknowledgeAlert(id)) => self.acknowledge_alert_as(now, user, id),
+            Ok(HeadsetMessage::Instance(instance)) => {
+                if let Some(replaced) = session.replaced_connection.take() {
+                    self.send_to_headset(replaced, RelayMessage::Replaced(instance));
+                }
+            }
             Ok(HeadsetMessage::Probe(())) => {
                 if session.probe_limiter.try_acquire(now) {
                     self.send_to_headset(connection, RelayMessage::ProbeReply(()));

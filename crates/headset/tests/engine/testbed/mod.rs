@@ -213,6 +213,11 @@ impl Testbed {
         self.advance_millis(2000);
     }
 
+    /// Appends a client with a copy of the credentials of `client_index`.
+    pub fn start_duplicate_client(&mut self, client_index: usize) {
+        self.clients.push(self.create_client(client_index, HEADSET_ID, SiteId(0)));
+    }
+
     pub fn restart_client(&mut self, index: usize) {
         let config = self.build_config(index, HEADSET_ID, self.clients[index].site);
         self.clients[index] =

@@ -30,7 +30,8 @@ row is one run of 20 clicks.
 
 With 400 synthetic talkers among 9,000 users, rendering about 560 tiles took 40 ms per presence update (median, on a
 busy machine), against 1.4 ms for the 12 cards of the normal board. Updates come 20 times a second, so tiles now render 5 times a
-second, and only those on the screen are laid out.
+second, and only those on the screen are laid out. The page then uses 37% of a core, against 9% for the normal board. The two
+changes were not measured separately.
 
 ## Wrong guesses
 

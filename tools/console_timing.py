@@ -118,7 +118,10 @@ class Benchmark:
             )
             page.get_by_label("Create unknown channels").check()
             for _ in range(REPEAT_COUNT):
-                self.record_sample("roster_preview_ms", *self.time_click(page, "Preview", "table"))
+                self.record_sample(
+                    "roster_preview_ms",
+                    *self.time_click(page, "Preview", "[aria-label=Import] table"),
+                )
             self.time_change(page, "Apply now", "roster")
             if page.locator("button", has_text="Apply other rows").count():
                 self.time_change(page, "Apply other rows", "roster")
@@ -134,7 +137,7 @@ class Benchmark:
                 self.record_sample(f"{name.lower()}_page_ms", elapsed_ms)
             page.get_by_label("Talker").fill("user-1")
             page.get_by_label("Listener").fill("user-2")
-            self.record_sample("explain_ms", *self.time_click(page, "Explain", "main .badge"))
+            self.record_sample("explain_ms", *self.time_click(page, "Explain", "main .row .badge"))
 
     def time_call(self, name: str, call: Callable[[], object]) -> None:
         start_time = time.monotonic()

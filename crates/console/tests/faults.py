@@ -1,6 +1,7 @@
 """Network and disk faults. Packets are filtered only in this process's own network namespace."""
 
 import ctypes
+import itertools
 import os
 import resource
 import subprocess
@@ -11,6 +12,7 @@ import pytest
 
 CLONE_NEWUSER = 0x10000000
 CLONE_NEWNET = 0x40000000
+TABLE_NUMBERS = itertools.count()
 
 namespace_error = "enter_network_namespace was not called"
 
@@ -45,11 +47,12 @@ def block_udp(nodes, peers, invert_peers=False):
         f"udp sport {source} udp dport {target} drop" for source, target in [sides, sides[::-1]]
     ]
     chain = "; ".join(["type filter hook input priority 0", *rules])
-    subprocess.run(["nft", f"table inet faults {{ chain input {{ {chain}; }}; }}"], check=True)
+    table = f"table inet faults_{next(TABLE_NUMBERS)}"
+    subprocess.run(["nft", f"{table} {{ chain input {{ {chain}; }}; }}"], check=True)
     try:
         yield
     finally:
-        subprocess.run(["nft", "delete table inet faults"], check=True)
+        subprocess.run(["nft", f"delete {table}"], check=True)
 
 
 @contextmanager

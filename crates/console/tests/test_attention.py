@@ -6,7 +6,7 @@ from datetime import UTC, datetime
 
 import pytest
 from faults import block_udp, fail_disk_writes
-from local_cluster import QUAYVOX, REPOSITORY, pause_processes, wait_until
+from local_cluster import QUAYVOX, REPOSITORY, pause_processes, run_cluster, wait_until
 from playwright.sync_api import expect
 
 # Measures the signal that reaches the page's audio output.
@@ -126,3 +126,24 @@ def test_repeated_presses_are_one_row_that_follows_the_sender(console, cluster, 
     expect(row).to_contain_text(crew.other_channel)
     wait_until(lambda: talker.send_command("emergency") or "pressed" in row.inner_text())
     expect(row).to_have_count(1)
+
+
+@pytest.mark.usefixtures("safety_channel_in_use")
+def test_loss_of_a_whole_crew_is_shown(console, crew, talker, listener):
+    with pause_processes(talker.process.pid, listener.process.pid):
+        for name in [crew.talker, crew.listener]:
+            expect(console.attention.get_by_text(f"{name}: offline")).to_be_in_viewport()
+
+
+def test_safety_critical_channel_with_over_32_headsets_is_marked(browser, tmp_path):
+    with (
+        run_cluster(tmp_path / "cluster", "--sites=2", "--demo") as cluster,
+        browser.new_page(ignore_https_errors=True) as page,
+    ):
+        names = [user["name"] for user in cluster.run_ctl("user", "list") if user["headsets"]]
+        cluster.apply_operations(
+            {"op": "add_channel", "name": "All cranes", "safety_critical": True},
+            *({"op": "join", "user": name, "channel": "All cranes"} for name in names[:33]),
+        )
+        page.goto(f"{cluster.url}/#token={cluster.token}")
+        expect(page.get_by_role("region", name="All cranes")).to_contain_text("Not supervised")

@@ -90,3 +90,11 @@ def test_explanation_is_exported_and_cleared_by_an_error(console, cluster, crew)
     console.click_button("Explain")
     expect(panel.get_by_role("alert")).to_contain_text("Nobody")
     expect(panel.locator(".badge")).to_have_count(0)
+
+
+def test_lost_time_is_marked_as_unknown(console, cluster):
+    page = cluster.call_api("/v1/changes?limit=1")
+    page["records"][0]["time_unknown"] = True
+    console.page.route("**/v1/changes?*", lambda route: route.fulfill(json=page))
+    console.open_page("Audit")
+    expect(console.find_region("Audit log").locator("time")).to_contain_text("Unknown, after")

@@ -178,3 +178,18 @@ def test_quality_survives_a_restart(tmp_path):
         )
     with run_cluster(directory) as cluster:
         assert get_samples()[0]["time"] == expected_time
+
+
+def test_headsets_behind_a_partitioned_relay_are_named(
+    console, cluster, crew, talker, listener, relays
+):
+    expect(console.find_region(crew.channel)).to_contain_text("2 of 2 online")
+    console.find_member(crew.channel, crew.talker).click()
+    with (
+        block_udp(relays[:1], cluster.nodes),
+        block_udp(relays[1:], cluster.nodes, invert_peers=True),
+    ):
+        expect(console.attention).to_contain_text(f"{relays[0]['name']} at site-0 is unreachable")
+        console.click_button("Mute")
+        console.expect_change(f"{crew.talker} (last seen", "Acknowledged")
+    console.expect_change("Mute")

@@ -60,7 +60,7 @@ export function createEmergencyContent({ isOpen, alerts, mayAcknowledge }, row) 
       alerts.length > 1 && ` · pressed ${alerts.length} times`,
     ),
     createRow(
-      createButton("Show on board", () => showOnBoard(user_name), "link"),
+      isOpen && createButton("Show on board", () => showOnBoard(user_name), "link"),
       isOpen ? mayAcknowledge && createAcknowledgeButton(id) : createButton("Dismiss", dismissAlerts, "link"),
     ),
   ];

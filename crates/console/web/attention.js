@@ -2,7 +2,7 @@
 
 import { createEmergencyContent, listEmergencies } from "./alerts.js";
 import { describeRisk, listMembersAtRisk } from "./board/risk.js";
-import { createBadge, createButton, createElement, createRow, formatClockTime, formatCount } from "./dom.js";
+import { createBadge, createButton, createElement, createRow, formatShortTime, formatCount } from "./dom.js";
 import { createValueRow, LiveList } from "./live_list.js";
 import { showOnBoard } from "./pages/board.js";
 import { describeScheduleProblem } from "./schedules.js";
@@ -11,8 +11,8 @@ import { store, subscribeTo } from "./store.js";
 /** Of cluster problems, and of schedules. One more row counts the rest. */
 const MAX_LINK_COUNT = 2;
 const MAX_MEMBER_COUNT = 3;
-/** The connection banner shows these. */
-const CONNECTION_PROBLEMS = new Set(["changes_refused", "site_unreachable"]);
+/** The connection banner, or the schedule's own row, shows these. */
+const OMITTED_PROBLEMS = new Set(["changes_refused", "site_unreachable", "schedule_suspended"]);
 
 /** @typedef {import("./store.js").User} User */
 /** @typedef {{key: string, tone: string, text: string, href?: string, channelName?: string, lines?: string[]}} Notice */
@@ -40,7 +40,7 @@ function listCrewNotices() {
   return crews.map(({ channel, users }) => {
     const lines = users.slice(0, MAX_MEMBER_COUNT).map((user) => {
       const time = getFaultTime(user);
-      return `${user.name}: ${describeRisk(user)}${time ? ` since ${formatClockTime(time)}` : ""}`;
+      return `${user.name}: ${describeRisk(user)}${time ? ` since ${formatShortTime(time)}` : ""}`;
     });
     if (users.length > lines.length) lines.push(`${users.length - lines.length} more on the board`);
     const tone = hasOnlyPoorLink(users[0]) ? "warning" : "danger";
@@ -65,7 +65,7 @@ const listScheduleNotices = () =>
 /** @returns {Notice[]} */
 const listClusterNotices = () =>
   (store.status?.problems ?? [])
-    .filter(({ kind }) => !CONNECTION_PROBLEMS.has(kind))
+    .filter(({ kind }) => !OMITTED_PROBLEMS.has(kind))
     .map(({ kind, subject, severity, message }) => ({
       key: `${kind} ${subject}`,
       tone: severity === "critical" ? "danger" : "warning",

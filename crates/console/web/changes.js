@@ -6,7 +6,7 @@ import {
   createButton,
   createElement,
   createRow,
-  formatClockTime,
+  formatShortTime,
   formatCount,
   formatError,
 } from "./dom.js";
@@ -81,7 +81,7 @@ const findSender = (entry) => {
 function createEntryContent({ entry, isUndoable }) {
   const { summary, names, time, state, detail, version, skippedNames, laggingNames } = entry;
   return [
-    createElement("p", {}, createElement("time", "secondary", formatClockTime(time)), summary),
+    createElement("p", {}, createElement("time", "secondary", formatShortTime(time)), summary),
     names && createNameList(names),
     createRow(
       createBadge(state, STATE_TONES[state] ?? "danger"),
@@ -164,7 +164,7 @@ const undoEntry = async (entry) => canUndo(entry) && undoChange(entry);
 export async function confirmLastUndo() {
   const entry = entries.find((candidate) => canUndo(candidate) && !candidate.revertedVersion);
   if (!entry) return;
-  const text = createElement("p", {}, `${entry.summary}, at ${formatClockTime(entry.time)}`);
+  const text = createElement("p", {}, `${entry.summary}, at ${formatShortTime(entry.time)}`);
   const isConfirmed = showDialog(
     "Undo your last change",
     [text, entry.names && createNameList(entry.names)],
@@ -234,19 +234,33 @@ async function sendAttempt(entry, mayHaveApplied = entry.state === "Outcome unkn
   }
 }
 
+/**
+ * @typedef {object} Effect
+ * @property {boolean} in_effect
+ * @property {number} lagging_headset_count
+ * @property {{user: string, last_seen: {time: string, site: string} | null}[]} lagging_headsets
+ * @property {string[]} lagging_relays
+ * @property {string[]} unreachable_sites
+ */
+
+/** @type {(headset: Effect["lagging_headsets"][number]) => string} */
+const describeLaggingHeadset = ({ user, last_seen }) =>
+  `${user} (${last_seen ? `last seen ${formatShortTime(Date.parse(last_seen.time))} at ${last_seen.site}` : "not seen"})`;
+
 /** @param {Entry} entry */
 async function followEffect(entry) {
   while (entries.includes(entry)) {
-    /** @type {{in_effect: boolean, lagging_headset_count: number, lagging_headsets: {user: string}[], unreachable_sites: string[]} | undefined} */
+    /** @type {Effect | undefined} */
     const effect = await getJson(`/v1/changes/${entry.version}/effect`, { wait_ms: EFFECT_POLL_MS }).catch(
       () => new Promise((resolve) => setTimeout(resolve, EFFECT_POLL_MS)),
     );
     if (!effect) continue;
     if (effect.in_effect) return updateEntry(entry, { state: "In effect" });
-    const laggingNames = effect.lagging_headsets.map((headset) => headset.user);
+    const laggingNames = effect.lagging_headsets.map(describeLaggingHeadset);
     const sentences = [
       effect.lagging_headset_count > laggingNames.length &&
         `${effect.lagging_headset_count} headsets lag in all.`,
+      effect.lagging_relays.length && `Not confirmed by ${effect.lagging_relays.join(", ")}.`,
       effect.unreachable_sites.length && `Unreachable: ${effect.unreachable_sites.join(", ")}.`,
     ];
     updateEntry(entry, { laggingNames, detail: sentences.filter(Boolean).join(" ") });

@@ -117,6 +117,13 @@ export const formatTime = (time) =>
 export const formatClockTime = (time) =>
   new Date(time).toLocaleTimeString([], { timeStyle: "short", hourCycle: "h23" });
 
+/**
+ * Omits the date only if it is today's.
+ * @type {(time: number) => string}
+ */
+export const formatShortTime = (time) =>
+  new Date(time).toDateString() === new Date().toDateString() ? formatClockTime(time) : formatTime(time);
+
 /** @type {(time: string, isLowerBound?: boolean) => HTMLElement} */
 export const createTime = (time, isLowerBound) =>
   createElement("time", { dateTime: time }, isLowerBound && "Unknown, after ", formatTime(time));

@@ -9,7 +9,7 @@ import {
   createPanel,
   createRow,
   createTime,
-  formatClockTime,
+  formatShortTime,
   formatCount,
   showToast,
 } from "./dom.js";
@@ -56,7 +56,7 @@ export function describeScheduleProblem({ at, description, actor, state, held_ba
     skipped.length && `skipped ${formatCount(skipped.length, "row")}`,
   ].filter(Boolean);
   return problems.length
-    ? `The ${formatClockTime(Date.parse(at))} change ${problems.join(" and ")}: ${description}`
+    ? `The change due ${formatShortTime(Date.parse(at))} ${problems.join(" and ")}: ${description}`
     : "";
 }
 

@@ -2,6 +2,9 @@
 
 import { store } from "../store.js";
 
+/** After its last member goes offline, so that the loss of a whole crew is shown too. */
+const IN_USE_DURATION_MS = 60_000;
+
 /**
  * Returns an empty string for a user whose headset works.
  * @type {(user: import("../store.js").User) => string}
@@ -12,10 +15,13 @@ export const describeRisk = ({ id }) => {
 };
 
 /**
- * A channel with nobody online is not in use, and so not at risk.
+ * A channel that is not in use is not at risk.
  * @param {import("../store.js").Channel} channel
  */
 export function listMembersAtRisk({ safetyCritical, members }) {
   const users = safetyCritical ? [...members] : [];
-  return users.some(({ id }) => store.presence.has(id)) ? users.filter(describeRisk) : [];
+  const isInUse = users.some(
+    ({ id }) => store.presence.has(id) || Date.now() - (store.faultTimes.get(id) ?? 0) < IN_USE_DURATION_MS,
+  );
+  return isInUse ? users.filter(describeRisk) : [];
 }

@@ -18,7 +18,8 @@ const JOIN_TOLERANCE_SAMPLES: f64 = 144.0;
 /// A block that starts within 250 µs of the previous block's end continues it sample by sample.
 const CLOCK_TOLERANCE_SAMPLES: f64 = 12.0;
 const MAX_CONCEALED_RUN: u8 = 5;
-/// How fast a lowered limit takes effect within a burst: about one frame in six is dropped.
+/// How fast a lowered limit takes effect within a burst: about one frame in six is dropped, or more
+/// while the excess is over 64 ms.
 const LIMIT_DECREASE_PER_FRAME: Duration = Duration::from_millis(4);
 
 /// Delays from capture until the sample leaves the mixer.
@@ -26,8 +27,17 @@ const LIMIT_DECREASE_PER_FRAME: Duration = Duration::from_millis(4);
 pub struct DelayTarget {
     /// The delay that playout steers to; at most `limit`.
     pub target: Duration,
-    /// A frame that cannot play within this delay is dropped.
+    /// A frame that cannot play within this delay is dropped, unless `grace` covers the excess.
     pub limit: Duration,
+    /// A frame that misses `limit` by at most this plays without its overdue samples, which
+    /// concealment has replaced. The following frames then keep their schedule.
+    pub grace: Duration,
+}
+
+impl DelayTarget {
+    fn get_grace_samples(self) -> f64 {
+        self.grace.as_secs_f64() * f64::from(crate::SAMPLE_RATE)
+    }
 }
 
 /// One block of output.
@@ -252,6 +262,7 @@ impl<T: Copy> Playout<T> {
             let frame = self.queue.frames.front()?;
             let start = self.compute_start_offset(frame, delay, origin).max(cursor);
             let tolerance = if self.is_segment_end(start) { JOIN_TOLERANCE_SAMPLES } else { 0.0 };
+            let tolerance = tolerance.max(delay.get_grace_samples());
             if !self.queue.is_first_frame_overtaken()
                 && origin.add_samples(start) + self.pipeline_delay <= frame.expiry_time
                 && start
@@ -290,20 +301,30 @@ impl<T: Copy> Playout<T> {
                 synthesizer.declicker.mark_discontinuity();
             }
         }
+        let play_time = origin.add_samples(start) + self.pipeline_delay;
+        let latest_start = self.convert_delay_to_offset(frame, self.get_limit(delay), origin);
+        let is_joined =
+            self.is_segment_end(start) && start <= latest_start + JOIN_TOLERANCE_SAMPLES;
+        let start = if is_joined {
+            start
+        } else {
+            latest_start.clamp(start - delay.get_grace_samples(), start)
+        };
         let early_samples = self.convert_delay_to_offset(frame, delay.target, origin) - start;
         let headroom_samples = self.convert_delay_to_offset(frame, delay.limit, origin) - start;
+        let excess = self.get_limit(delay) - delay.limit;
         self.segment = Some(Segment {
             tag: frame.tag,
             span: start..start + compute_frame_length(early_samples, headroom_samples),
             is_concealment: false,
             concealment_budget: if frame.ends_burst { 0 } else { MAX_CONCEALED_RUN },
-            limit: delay.limit.max(self.get_limit(delay).saturating_sub(LIMIT_DECREASE_PER_FRAME)),
+            limit: delay.limit + excess.saturating_sub(LIMIT_DECREASE_PER_FRAME.max(excess / 16)),
         });
         PlayedFrame {
             tag: frame.tag,
             sequence: frame.sequence,
             capture_time: frame.capture_time,
-            play_time: origin.add_samples(start) + self.pipeline_delay,
+            play_time,
         }
     }
 

@@ -196,7 +196,11 @@ fn one_payload_far_past_full_scale_lowers_another_talker_for_at_most_200_ms() {
             mixer.begin_block(FRAME_SAMPLE_COUNT);
             mixer.get_bus(Bus::Protected).fill(0.2);
             let block = Block { start_time, sample_count: FRAME_SAMPLE_COUNT };
-            let delay = DelayTarget { target: FRAME_DURATION / 2, limit: FRAME_DURATION };
+            let delay = DelayTarget {
+                target: FRAME_DURATION / 2,
+                limit: FRAME_DURATION,
+                ..DelayTarget::default()
+            };
             playout.render(block, delay, Some(mixer.get_bus(Bus::Normal)), |()| true, |_| {});
             mixer.finish_block(&mut output);
             assert!(sequence < 10 || (measure_rms(&output) - 0.2).abs() < 0.01, "{bytes:?}");

@@ -28,7 +28,11 @@ fn encode_frames(frame_count: usize, compute_sample: impl Fn(usize) -> f32) -> V
 }
 
 const fn create_delay(target_ms: u64, limit_ms: u64) -> DelayTarget {
-    DelayTarget { target: Duration::from_millis(target_ms), limit: Duration::from_millis(limit_ms) }
+    DelayTarget {
+        target: Duration::from_millis(target_ms),
+        limit: Duration::from_millis(limit_ms),
+        grace: Duration::ZERO,
+    }
 }
 
 /// An arrival time in microseconds, and a frame tagged with its index.

@@ -5,6 +5,7 @@ use std::time::Duration;
 use quayvox_protocol::access::{HeadsetMessage, ListenerStatistics};
 use quayvox_protocol::datagram::PeerTime;
 use quayvox_protocol::time::LocalTime;
+use rand::RngExt;
 
 use crate::Headset;
 use crate::connection::send_message;
@@ -20,11 +21,19 @@ impl Headset {
         if now < self.next_statistics_at {
             return;
         }
+        // The transport would retransmit the report into a cell that may have collapsed.
+        if !self.connections.is_responsive() {
+            self.next_statistics_at = now + STATISTICS_INTERVAL / 10;
+            return;
+        }
         let slot_offset = (self.connections.get_primary())
             .and_then(|primary| primary.link.clock.convert_to_local(now, PeerTime(0)))
             .map_or(0, |origin| now.as_micros().wrapping_sub(origin.as_micros()) % SLOT_MICROS);
         if slot_offset > MAX_SLOT_OFFSET_MICROS {
-            self.next_statistics_at = now + Duration::from_micros(SLOT_MICROS - slot_offset);
+            // Reports that left at the same instant would collide.
+            let jitter = self.rng.random_range(0..MAX_SLOT_OFFSET_MICROS * 3 / 4);
+            self.next_statistics_at =
+                now + Duration::from_micros(SLOT_MICROS - slot_offset + jitter);
         } else {
             self.next_statistics_at =
                 now + STATISTICS_INTERVAL - Duration::from_micros(SLOT_MICROS / 2);

@@ -14,6 +14,7 @@ use quayvox_protocol::transport::{
 use quayvox_routing::{NodeId, Revision, SiteId};
 use rand::RngExt;
 
+use super::handshake_pacer::{HandshakePacer, Service};
 use super::path::{PING_INTERVAL, Path};
 use super::{Connections, RelaySession, send_message};
 use crate::Event;
@@ -32,7 +33,11 @@ const RECONNECT_DELAY: Duration = Duration::from_millis(700);
 const URGENT_RECONNECT_DELAY: Duration = Duration::from_millis(300);
 /// A completed handshake shows that the link is back. A silent session then has this long to answer
 /// before it is replaced.
-const REPLACEMENT_DELAY: Duration = Duration::from_millis(80);
+const REPLACEMENT_DELAY: Duration = Duration::from_millis(60);
+/// The attachments to a restarted relay are spread over this time.
+const MAX_ATTACH_DELAY: Duration = Duration::from_millis(2500);
+/// While relays are tried one at a time, one turn in this many also tries another site.
+const REMOTE_TURN_PERIOD: usize = 3;
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// Replaces `RETRY_DELAY` while no session is live, after a timeout or the end of a session.
 const URGENT_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -66,8 +71,9 @@ struct Handshake {
     keys: VoiceKeys,
     local_index: u32,
     expires_at: LocalTime,
-    /// The message and its due time, until it is sent.
-    pending_attach: Option<(LocalTime, Attach)>,
+    attach_at: LocalTime,
+    /// The message, until it is sent at `attach_at`.
+    pending_attach: Option<Attach>,
 }
 
 #[derive(Default)]
@@ -78,7 +84,11 @@ pub(super) struct Dialer {
     /// A relay that is draining, and until when it is not dialled while the site has another.
     draining_relay: Option<(NodeId, LocalTime)>,
     next_local_index: u32,
+    /// A session was live at the previous update.
     was_live: bool,
+    /// The calls of `connect_next_relay` that started attempts.
+    turn_count: usize,
+    pacer: HandshakePacer,
     /// Set by the first refusal, if the headset has never had a primary.
     enrolment_deadline: Option<LocalTime>,
 }
@@ -121,6 +131,13 @@ impl Connections {
         }
     }
 
+    /// Returns whether the primary works, so that a further session is not urgent.
+    fn is_served(&self, now: LocalTime) -> bool {
+        self.get_primary().is_some_and(|primary| {
+            primary.site == self.sites.site && !primary.is_draining && primary.path.is_live(now)
+        })
+    }
+
     fn has_live_session(&self, now: LocalTime) -> bool {
         self.sessions.iter().any(|session| session.path.is_live(now))
     }
@@ -139,6 +156,9 @@ impl Connections {
     /// Starts the connections that are missing, and returns when to call it again.
     pub(super) fn start_connections(&mut self, now: LocalTime, outputs: &mut Outputs) -> LocalTime {
         self.send_due_attaches(now, outputs);
+        if let Some(first) = self.sessions.iter().find(|session| session.path.is_synchronized()) {
+            self.dialer.pacer.record_synchronized(now, first.attached_at);
+        }
         // A relay that refused a moment ago may have restarted, and is nearer than another site.
         let is_live = self.has_live_session(now);
         let has_lost_last_session =
@@ -150,6 +170,7 @@ impl Connections {
         {
             let connection = expired.connection;
             outputs.commands.push_back(TransportCommand::Close { connection });
+            self.dialer.pacer.record_timeout();
             self.handle_closed(now, connection);
         }
         if self.dialer.attempts.is_empty()
@@ -162,7 +183,7 @@ impl Connections {
         let live_count = self.count_live_sessions(now, self.sites.site);
         let is_complete = live_count >= self.sites.ranked_relays.len().clamp(1, SESSION_COUNT);
         if !is_complete {
-            if !self.defers_standby_replacement(now) && !self.defers_handshakes(now) {
+            if !self.defers_standby_replacement(now) {
                 self.replace_missing_relays(now, outputs);
             }
             self.postpone_rebalance(now);
@@ -173,9 +194,14 @@ impl Connections {
                 self.postpone_rebalance(now);
             }
         }
+        if is_complete {
+            self.dialer.pacer.reset_backoff();
+        }
         let is_settled = is_complete && self.dialer.attempts.is_empty();
-        let get_attach_time =
-            |attempt: &Attempt| Some(attempt.handshake.as_ref()?.pending_attach.as_ref()?.0);
+        let get_attach_time = |attempt: &Attempt| {
+            let handshake = attempt.handshake.as_ref()?;
+            handshake.pending_attach.map(|_| handshake.attach_at)
+        };
         let poll_time = now + if is_settled { PING_INTERVAL } else { POLL_INTERVAL };
         self.dialer.attempts.iter().filter_map(get_attach_time).fold(poll_time, Ord::min)
     }
@@ -195,20 +221,29 @@ impl Connections {
             && self.sessions.iter().any(has_just_failed)
     }
 
-    /// Returns whether a queue, which handshakes would lengthen, explains the sessions' silence.
-    fn defers_handshakes(&self, now: LocalTime) -> bool {
-        let timeout = ATTEMPT_DELAY + Duration::from_micros(self.ping_phase_micros) * 2;
-        let is_queued = |session: &RelaySession| {
-            session.path.is_silent(now) && session.path.get_unanswered_duration(now) < timeout
-        };
-        self.get_plan().level >= CongestionLevel::Congested && self.sessions.iter().any(is_queued)
+    fn get_service(&self, now: LocalTime) -> Service {
+        let paths = self.sessions.iter().map(|session| &session.path);
+        let silent_paths = paths.filter(|path| path.is_silent(now));
+        Service {
+            is_served: self.is_served(now),
+            is_contended: self.get_plan().level > CongestionLevel::Clear,
+            is_congested: self.link.is_congested(),
+            silence: silent_paths.map(|path| path.get_unanswered_duration(now)).max(),
+            last_pong_at: self.last_pong_at,
+        }
     }
 
     fn replace_missing_relays(&mut self, now: LocalTime, outputs: &mut Outputs) {
+        if self.sessions.iter().all(|session| session.path.is_silent(now))
+            && self.dialer.pacer.needs_single_attempts(now, self.get_service(now))
+        {
+            return self.connect_next_relay(now, outputs);
+        }
         let available_count = self.connect_site(now, &self.sites.ranked_relays.clone(), outputs);
         if self.get_local_site().is_none() && self.has_live_session(now) {
             self.connect_site(now, &self.sites.rank_serving_relays(), outputs);
-        } else if available_count == 0
+        } else if (available_count == 0
+            || self.sessions.iter().any(|session| session.path.is_last_of_site))
             && !self.has_live_session(now)
             && !self.dialer.awaits_enrolment(now)
         {
@@ -223,10 +258,36 @@ impl Connections {
         // On a slow link, one lost ping leaves a session unanswered for several round trips.
         let reconnect_delay = min_delay.max(self.get_plan().round_trip.p50 * 6);
         for index in 0..self.sessions.len() {
-            if self.sessions[index].path.get_unanswered_duration(now) > reconnect_delay {
+            let path = &self.sessions[index].path;
+            if path.get_unanswered_duration(now).min(now - path.datagram_at) > reconnect_delay {
                 self.connect_relay(now, self.sessions[index].node, false, outputs);
             }
         }
+    }
+
+    /// Tries the site's relays one at a time, and at times one of another site. If a whole cell dialled
+    /// all of them at once, the handshakes alone would keep it collapsed.
+    fn connect_next_relay(&mut self, now: LocalTime, outputs: &mut Outputs) {
+        let turn = self.dialer.turn_count;
+        let select_relay =
+            |relays: &[NodeId], index: usize| relays.get(index % relays.len().max(1)).copied();
+        if !self.dialer.attempts.is_empty() || !self.is_handshake_due(now) {
+            return;
+        }
+        let local = select_relay(&self.sites.ranked_relays, turn);
+        let remote = select_relay(
+            &self.sites.iter_other_sites().flatten().collect::<Vec<_>>(),
+            turn / REMOTE_TURN_PERIOD,
+        )
+        .filter(|_| turn.is_multiple_of(REMOTE_TURN_PERIOD));
+        for node in local.into_iter().chain(remote) {
+            self.connect_relay(now, node, false, outputs);
+        }
+        self.dialer.turn_count += 1;
+    }
+
+    fn is_handshake_due(&self, now: LocalTime) -> bool {
+        self.dialer.pacer.is_handshake_due(now, self.get_service(now))
     }
 
     /// Connects to the first of `relays` until two are live or pending, and returns how many are.
@@ -234,9 +295,11 @@ impl Connections {
         let is_available = |node: &&NodeId| {
             matches!(self.get_availability(now, **node), Availability::Live | Availability::Pending)
         };
+        let required_count =
+            if self.dialer.pacer.allows_second_session(now) { SESSION_COUNT } else { 1 };
         let mut available_count = relays.iter().filter(is_available).count();
         for node in relays {
-            if available_count < SESSION_COUNT
+            if available_count < required_count
                 && self.get_availability(now, *node) == Availability::Untried
             {
                 available_count += usize::from(self.connect_relay(now, *node, false, outputs));
@@ -258,6 +321,9 @@ impl Connections {
             self.dialer.draining_relay.is_some_and(|(other, until)| other == node && now < until);
         let is_alternative = |session: &RelaySession| session.can_serve_site(now, relay.site);
         if is_draining && self.sessions.iter().any(is_alternative) {
+            return false;
+        }
+        if !self.is_handshake_due(now) {
             return false;
         }
         let attempts = &mut self.dialer.attempts;
@@ -288,19 +354,24 @@ impl Connections {
     fn send_due_attaches(&mut self, now: LocalTime, outputs: &mut Outputs) {
         let mut attempts = std::mem::take(&mut self.dialer.attempts);
         attempts.retain_mut(|attempt| {
-            let Some(Handshake { connection, pending_attach, .. }) = &mut attempt.handshake else {
+            let Some(Handshake { connection, attach_at, pending_attach, .. }) =
+                &mut attempt.handshake
+            else {
                 return true;
             };
-            let Some((_, attach)) = pending_attach.take_if(|(due_at, _)| *due_at <= now) else {
+            if !self.is_served(now) {
+                *attach_at = (*attach_at).min(now + REPLACEMENT_DELAY);
+            }
+            let Some(attach) = pending_attach.take_if(|_| *attach_at <= now) else {
                 return true;
             };
             let is_site_needed = attempt.is_discovery
                 || attempt.site == self.sites.site
                 || self.count_live_sessions(now, self.sites.site) == 0;
             let is_needed = is_site_needed
-                && self
-                    .find_session(attempt.node)
-                    .is_none_or(|session| session.path.is_silent(now));
+                && self.find_session(attempt.node).is_none_or(|session| {
+                    session.path.is_silent(now) && session.path.datagram_at < attempt.started_at
+                });
             if is_needed {
                 send_message(*connection, HeadsetMessage::Attach(attach), outputs);
             } else {
@@ -335,16 +406,45 @@ impl Connections {
             site: self.sites.site.0,
             topology: self.sites.topology.revision.into(),
         };
-        let is_outage =
-            |session: &RelaySession| session.path.is_silent(now) && !session.path.has_failed();
-        let delay = REPLACEMENT_DELAY * self.sessions.iter().any(is_outage).into();
-        self.record_link_activity(now);
-        let pending_attach = Some((now + delay, attach));
-        let expires_at = now + CONNECT_TIMEOUT;
-        attempt.handshake =
-            Some(Handshake { connection, address, keys, local_index, expires_at, pending_attach });
+        self.dialer.pacer.record_progress(now, &mut self.rng);
+        let delay = self.choose_attach_delay(now, &attempt);
+        let (attach_at, pending_attach) = (now + delay, Some(attach));
+        let expires_at = attach_at + CONNECT_TIMEOUT;
+        attempt.handshake = Some(Handshake {
+            connection,
+            address,
+            keys,
+            local_index,
+            expires_at,
+            attach_at,
+            pending_attach,
+        });
         self.dialer.attempts.push(attempt);
         self.send_due_attaches(now, outputs);
+    }
+
+    /// Returns how long `attempt` waits after its handshake, and probes silent sessions meanwhile.
+    fn choose_attach_delay(&mut self, now: LocalTime, attempt: &Attempt) -> Duration {
+        let mut delay = Duration::ZERO;
+        if self.is_served(now) {
+            // A restarted relay's handshakes all complete at once, and each attachment costs airtime.
+            let is_return = self.find_session(attempt.node).is_some()
+                || now - attempt.started_at > URGENT_ATTEMPT_DELAY;
+            if is_return {
+                delay = self.rng.random_range(delay..=MAX_ATTACH_DELAY);
+            }
+        } else {
+            let is_congested = self.link.is_congested();
+            for RelaySession { path, .. } in &mut self.sessions {
+                if path.is_silent(now) && !path.has_failed() {
+                    delay = REPLACEMENT_DELAY;
+                    if !is_congested && path.is_synchronized() {
+                        (path.next_ping_at, path.verified_until) = (now, now + delay);
+                    }
+                }
+            }
+        }
+        delay
     }
 
     pub fn handle_connect_failed(
@@ -357,6 +457,9 @@ impl Connections {
         let attempt = self.dialer.attempts.extract_if(.., |attempt| attempt.node == relay).next();
         let has_timed_out =
             attempt.is_some_and(|attempt| now - attempt.started_at >= CONNECT_TIMEOUT);
+        if has_timed_out {
+            self.dialer.pacer.record_timeout();
+        }
         self.delay_retry(now, relay, self.choose_retry_delay(now, has_timed_out));
         outputs.emit_event(Event::ConnectFailed { relay, reason });
     }
@@ -373,6 +476,12 @@ impl Connections {
         else {
             return;
         };
+        if site == self.sites.site {
+            self.link.latest_round_trip = now - handshake.attach_at;
+        }
+        self.dialer.pacer.record_progress(now, &mut self.rng);
+        // The handshake and the attachment were three round trips.
+        (0..3).for_each(|_| self.link.controller.record_answer());
         for replaced in self.sessions.extract_if(.., |session| session.node == node) {
             outputs.commands.push_back(TransportCommand::Close { connection: replaced.connection });
         }
@@ -390,6 +499,7 @@ impl Connections {
             attached_at: now,
             standby_delay: Duration::from_millis(attached.standby_delay_ms.into()),
             warning: Default::default(),
+            warned_at: now,
             overloaded_until: LocalTime::default(),
             closes_at: None,
             routed_frame_count: 0,
@@ -455,6 +565,7 @@ impl Connections {
     fn delay_retry(&mut self, now: LocalTime, node: NodeId, mean_delay: Duration) {
         let retry_time = self.draw_retry_time(now, mean_delay);
         self.dialer.retry_times.insert(node, retry_time);
+        self.dialer.pacer.record_progress(now, &mut self.rng);
         self.next_timeout = now;
     }
 

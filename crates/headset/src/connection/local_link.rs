@@ -2,25 +2,24 @@
 
 use std::time::Duration;
 
-use quayvox_protocol::datagram::RepairPolicy;
 use quayvox_protocol::datagram::estimator::LinkEstimator;
+use quayvox_protocol::datagram::{Pong, RepairPolicy};
 use quayvox_protocol::time::LocalTime;
 use rand::RngExt;
 use rand::rngs::SmallRng;
 
-use super::path::{PING_INTERVAL, PROBE_INTERVAL};
+use super::path::{PING_INTERVAL, PROBE_INTERVAL, Path};
 use super::session::RelaySession;
-use crate::repair::{Expense, RepairController};
+use crate::repair::{CongestionLevel, Observation, RepairController};
 use crate::{LinkQuality, RepairConfig};
 
-/// The limit of the backoff on a silent link, and the interval for an overloaded relay.
+/// For an overloaded relay, and on a lossy link once the budget has run out.
 const SLOW_PROBE_INTERVAL: Duration = Duration::from_millis(100);
-const SLOW_PING_FACTOR: f32 = 2.0;
-const UNFUNDED_PROBE_INTERVAL: Duration = Duration::from_millis(250);
+const LEVEL_PROBE: f32 = 1.5;
 /// Below the 100 ms of idle time after which a Linux radio dozes.
 const KEEP_ALIVE_MILLIS: u8 = 84;
 
-pub(super) struct LocalLink {
+pub(crate) struct LocalLink {
     pub estimator: LinkEstimator,
     pub controller: RepairController,
     /// The radio dozes when it is idle.
@@ -28,49 +27,127 @@ pub(super) struct LocalLink {
     /// Pings carry supervision records, so they come before the budget.
     pub is_supervised: bool,
     pub datagram_at: LocalTime,
+    /// Of the latest pong or attachment at this site. It needs no synchronized clock.
+    pub latest_round_trip: Duration,
 }
 
 impl LocalLink {
-    pub fn new(config: RepairConfig) -> Self {
+    pub fn new(config: RepairConfig, seed: u64) -> Self {
         Self {
             estimator: LinkEstimator::default(),
-            controller: RepairController::new(config),
+            controller: RepairController::new(config, seed),
             has_power_save: false,
             is_supervised: false,
             datagram_at: LocalTime::default(),
+            latest_round_trip: Duration::ZERO,
         }
     }
 
     /// Returns the interval between the regular pings of one path.
     pub fn get_ping_interval(&self) -> Duration {
         let is_contended = self.controller.get_plan().policy.has_slow_pings;
-        PING_INTERVAL
-            * if is_contended && !self.is_supervised { SLOW_PING_FACTOR as u32 } else { 1 }
+        PING_INTERVAL * if is_contended && !self.is_supervised { 2 } else { 1 }
     }
 
-    /// Charges the ping that `session` sends at `now`, and returns when to repeat it.
-    pub fn plan_probe(
+    /// Returns how long after its previous ping a path may ping with no charge to the budget.
+    pub(super) fn get_free_ping_interval(&self, path: &Path) -> Duration {
+        let plan = self.controller.get_plan();
+        if plan.has_measured_loss && !plan.is_fast && plan.level == CongestionLevel::Clear {
+            SLOW_PROBE_INTERVAL
+        } else if self.is_supervised || !path.is_probing() {
+            PING_INTERVAL / 3
+        } else {
+            PING_INTERVAL
+        }
+    }
+
+    pub fn record_observation(&mut self, now: LocalTime, observation: Observation) {
+        self.controller.record_observation(now, observation, &self.estimator);
+    }
+
+    /// Adds the datagram counts of `session`'s newest `pong` to the estimates.
+    pub(super) fn record_loss(&mut self, now: LocalTime, session: &mut RelaySession, pong: &Pong) {
+        let RelaySession { path, link, overloaded_until, .. } = session;
+        let uplink = path.uplink_loss.record_totals(pong.received_count, pong.expected_count);
+        let downlink = (path.downlink_loss)
+            .record_totals(link.get_received_count() as u32, link.get_expected_count() as u32);
+        // Datagrams lost at attachment, to a relay's fault or overload, to a queue or in a long
+        // roam are not link loss.
+        if !path.is_live(now)
+            || *overloaded_until > path.pong_at
+            || self.estimator.has_recent_queue(now)
+            || self.controller.is_disturbed(now)
+        {
+            path.uplink_loss.discard_unconfirmed();
+            path.downlink_loss.discard_unconfirmed();
+            return;
+        }
+        self.estimator.outbound_loss.record_counts(uplink);
+        self.estimator.inbound_loss.record_counts(downlink);
+        // A weak signal loses datagrams in both directions, but collisions mostly on the uplink.
+        if uplink.lost > 0 && !self.controller.get_plan().is_lossy {
+            self.record_observation(now, Observation::Collision);
+        }
+    }
+
+    /// Returns whether to answer the NACK that has just arrived. If it was queued, on a link that
+    /// loses nothing otherwise, the cell is full and a repair would collide too.
+    pub fn allows_uplink_repair(&self) -> bool {
+        let link = &self.estimator;
+        self.controller.get_plan().is_lossy
+            || link.get_latest_excess_delay() < link.get_unloaded_round_trip() * 3 / 2
+    }
+
+    /// Returns whether the link showed congestion when it was last heard.
+    pub(super) fn is_congested(&self) -> bool {
+        self.controller.get_plan().level >= CongestionLevel::Congested
+            || self.get_reply_delay() > SLOW_PROBE_INTERVAL
+    }
+
+    /// Returns how long a request now waits for its reply.
+    fn get_reply_delay(&self) -> Duration {
+        self.latest_round_trip.max(self.estimator.get_latest_excess_delay())
+    }
+
+    /// Returns when to repeat the ping that `session` sends at `now`.
+    pub(super) fn plan_probe(
         &mut self,
         now: LocalTime,
         session: &RelaySession,
+        is_reported_failed: bool,
         rng: &mut SmallRng,
     ) -> Duration {
+        if now < session.path.verified_until {
+            return PROBE_INTERVAL / 2;
+        }
         let unanswered_duration = session.path.get_unanswered_duration(now);
         let silence = unanswered_duration.min(now - self.datagram_at);
-        self.controller.record_silence(now, silence, rng);
+        if session.path.is_synchronized()
+            && session.path.is_probing()
+            && !session.path.has_failed()
+            && !is_reported_failed
+        {
+            let is_link_silent = silence == unanswered_duration;
+            self.record_observation(now, Observation::PingLost { is_link_silent });
+        }
+        // Only a link that loses datagrams anyway, or a supervised one, needs quick retries.
+        let is_eager = self.is_supervised || self.controller.get_plan().is_lossy;
+        let min_interval = if is_eager {
+            PROBE_INTERVAL
+        } else {
+            (PROBE_INTERVAL * 2)
+                .mul_f32(1.0 + LEVEL_PROBE * self.controller.get_plan().level as u8 as f32)
+        };
         let interval = if !session.path.is_probing() {
             self.controller.get_plan().round_trip.p98
         } else if session.path.has_failed() && silence < self.get_ping_interval() {
-            unanswered_duration
+            return (unanswered_duration * 2).clamp(SLOW_PROBE_INTERVAL, self.get_ping_interval());
         } else if now < session.overloaded_until {
             SLOW_PROBE_INTERVAL
-        } else if self.controller.try_spend(now, Expense::Request) || self.is_supervised {
-            (silence / 4).min(SLOW_PROBE_INTERVAL)
         } else {
-            UNFUNDED_PROBE_INTERVAL
+            silence / if is_eager { 3 } else { 1 }
         };
-        let queueing_delay = self.estimator.get_queueing_delay();
-        let interval = interval.max(queueing_delay * 2).clamp(PROBE_INTERVAL, PING_INTERVAL);
+        let interval = interval.max(self.get_reply_delay() * 3).clamp(min_interval, PING_INTERVAL);
         // Pings that have collided must not meet again.
         interval.mul_f32(rng.random_range(0.9..1.1))
     }
@@ -84,14 +161,16 @@ impl LocalLink {
         };
         let has_slow_pings = self.get_ping_interval() > PING_INTERVAL;
         // The standby's NACK tells a talker with a single copy that its primary has failed.
-        let nack_count =
-            plan.policy.nack_count.max((!is_primary && plan.policy.has_single_copy).into());
+        let nack_count = plan
+            .policy
+            .nack_count
+            .max((!is_primary && plan.policy.has_single_copy || self.is_supervised).into());
         RepairPolicy { keep_alive_millis, has_slow_pings, nack_count, ..plan.policy }
     }
 
     pub fn get_quality(&self) -> LinkQuality {
         LinkQuality {
-            round_trip: self.estimator.round_trips.get_quantiles(1).map(|quantiles| quantiles.p50),
+            round_trip: self.estimator.get_round_trip().map(|quantiles| quantiles.p50),
             uplink_loss_percent: 100.0 * self.estimator.outbound_loss.get_ratio(),
             downlink_loss_percent: 100.0 * self.estimator.inbound_loss.get_ratio(),
             congestion: self.controller.get_plan().level,

@@ -18,8 +18,8 @@ const INITIAL_PONG_COUNT: u32 = 8;
 /// The *misses* that make a path failed if they are consecutive, or else slow. A miss is a ping
 /// that is unanswered or late while another path answers in time, so a link outage causes none.
 const MAX_MISS_COUNT: u32 = 8;
-/// The weight of a miss while the other relay reports that this one has failed.
-const CORROBORATED_MISS_WEIGHT: u32 = 3;
+/// The unanswered pings that suffice once the other relay reports that this one has failed.
+const MAX_CORROBORATED_MISS_COUNT: u32 = 3;
 const MAX_QUEUED_RECORDS: usize = 256;
 
 /// A record to send. Frames are named by sequence, and read from the uplink cache when sent.
@@ -40,8 +40,10 @@ pub(crate) enum Outgoing {
 #[derive(Clone, Copy, Default)]
 pub(super) struct Comparison {
     pub pong_at: LocalTime,
-    /// When the other relay last reported that this one has failed.
-    pub failure_reported_at: LocalTime,
+    /// The other relay has reported that this one has failed, since it was last heard.
+    pub is_failure_reported: bool,
+    /// When the oldest ping was sent that is unanswered on a link with no datagram since.
+    pub link_silent_since: Option<LocalTime>,
     /// The best current round trip to the same site.
     pub round_trip: Option<Duration>,
 }
@@ -56,10 +58,13 @@ pub(crate) struct Path {
     pub(super) uplink_loss: LossCounter,
     pub(super) downlink_loss: LossCounter,
     /// When the oldest unanswered ping was sent.
-    unanswered_since: Option<LocalTime>,
+    pub(super) unanswered_since: Option<LocalTime>,
     /// Only a reply to a ping sent at or after this time ends the probing.
     min_ping_time: LocalTime,
+    unanswered_count: u32,
     pong_count: u32,
+    /// Until this time, probes follow each other quickly and whatever the budget.
+    pub(super) verified_until: LocalTime,
     /// Of the two latest replies, the newest first.
     round_trips: [Duration; 2],
     consecutive_miss_count: u32,
@@ -79,7 +84,9 @@ impl Path {
 
     /// Pings at once, and probes until that ping or a later one is answered.
     pub(super) fn announce_change(&mut self, now: LocalTime) {
-        self.next_ping_at = now;
+        if !self.has_failed() {
+            self.next_ping_at = now;
+        }
         self.min_ping_time = now;
     }
 
@@ -95,17 +102,23 @@ impl Path {
         self.next_ping_at = self.next_ping_at.min(time.max(self.last_ping_at + PROBE_INTERVAL));
     }
 
-    /// Records a ping, which is repeated after `timeout` unless it is answered.
-    pub(super) fn record_ping(&mut self, now: LocalTime, timeout: Duration, others: Comparison) {
-        if !self.is_probing() {
-            self.unanswered_since = Some(now);
-        } else if others.failure_reported_at > self.last_ping_at.max(self.datagram_at) {
-            self.consecutive_miss_count += CORROBORATED_MISS_WEIGHT;
-        } else if others.pong_at > self.last_ping_at {
+    /// Records that the latest ping, if it is unanswered, has timed out.
+    pub(super) fn record_timeout(&mut self, others: Comparison) {
+        if others.is_failure_reported && self.unanswered_count >= MAX_CORROBORATED_MISS_COUNT {
+            self.consecutive_miss_count = MAX_MISS_COUNT;
+        } else if self.is_probing() && others.pong_at > self.last_ping_at {
             self.consecutive_miss_count += 1;
             self.record_timeliness(false);
         }
+    }
+
+    /// Records a ping, which is repeated after `timeout` unless it is answered.
+    pub(super) fn record_ping(&mut self, now: LocalTime, timeout: Duration, others: Comparison) {
+        self.unanswered_since.get_or_insert(
+            others.link_silent_since.map_or(now, |since| since.max(now - SILENCE_TIMEOUT / 2)),
+        );
         self.last_ping_at = now;
+        self.unanswered_count += 1;
         let round_trip = self.round_trips[0].min(self.round_trips[1]);
         self.next_ping_at = now + timeout.max(round_trip.min(SILENCE_TIMEOUT / 3));
     }
@@ -127,13 +140,16 @@ impl Path {
         }
         self.pong_at = now;
         self.round_trips = [round_trip, self.round_trips[0]];
-        self.consecutive_miss_count = 0;
+        (self.unanswered_count, self.consecutive_miss_count) = (0, 0);
         self.pong_count = self.pong_count.saturating_add(1);
         if ping_sent_at >= self.min_ping_time {
             self.unanswered_since = None;
-            let needs_samples = !self.is_synchronized() || !is_timely && self.is_suspect(now);
-            self.next_ping_at =
-                if needs_samples { now + PROBE_INTERVAL / 2 } else { next_regular_ping };
+            let needs_samples = !self.is_synchronized() || !is_timely && self.is_suspect();
+            self.next_ping_at = if needs_samples {
+                now + (round_trip * 2).clamp(PROBE_INTERVAL / 2, PING_INTERVAL / 2)
+            } else {
+                next_regular_ping
+            };
         } else if self.is_probing() {
             self.unanswered_since = Some(self.min_ping_time);
         }
@@ -146,10 +162,9 @@ impl Path {
     }
 
     /// Returns whether the other paths must be pinged too, to show whether the fault is this one's.
-    pub(super) fn is_suspect(&self, now: LocalTime) -> bool {
+    pub(super) fn is_suspect(&self) -> bool {
         !self.has_failed()
-            && (self.get_unanswered_duration(now) >= 2 * PROBE_INTERVAL
-                || !self.is_slow && self.recent_miss_count >= 2)
+            && (self.unanswered_count > 2 || !self.is_slow && self.recent_miss_count >= 2)
     }
 
     /// Returns the latest round trip, unless the path has stopped answering.
@@ -179,8 +194,16 @@ impl Path {
     }
 
     pub(super) fn is_silent(&self, now: LocalTime) -> bool {
-        let timeout = SILENCE_TIMEOUT / (1 + u32::from(self.is_last_of_site));
-        self.has_failed() || self.get_unanswered_duration(now) > timeout
+        self.has_failed() || self.get_silence_deadline().is_some_and(|deadline| deadline <= now)
+    }
+
+    fn get_silence_deadline(&self) -> Option<LocalTime> {
+        Some(self.unanswered_since? + SILENCE_TIMEOUT / (1 + u32::from(self.is_last_of_site)))
+    }
+
+    pub(super) fn poll_timeout(&self, now: LocalTime) -> LocalTime {
+        let deadline = self.get_silence_deadline().filter(|deadline| *deadline > now);
+        deadline.map_or(self.next_ping_at, |deadline| deadline.min(self.next_ping_at))
     }
 
     pub(super) fn has_failed(&self) -> bool {

@@ -91,7 +91,7 @@ impl Connections {
             .filter(|standby| standby.site == site && !standby.path.has_failed())
             .filter(|standby| !standby.is_draining || primary.is_draining)
             .map(|standby| standby.node);
-        if (Some(node), standby) != (self.primary, self.standby) {
+        if Some(node) != self.primary || standby.is_some() && standby != self.standby {
             self.announce_change(now);
         }
         if self.primary != Some(node) {
@@ -105,7 +105,7 @@ impl Connections {
                 is_alone && (had_standby || session.path.is_last_of_site);
         }
         if self.sites.set_serving_site(site, outputs) {
-            self.link.estimator.round_trips = Default::default();
+            self.link.estimator.reset_round_trip();
         }
 
         let mut roles = self.sites.ranked_relays.iter().zip([self.primary, self.standby]);

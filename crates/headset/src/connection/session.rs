@@ -31,6 +31,7 @@ pub(crate) struct RelaySession {
     pub(super) expects_slow_pings: bool,
     /// From the relay's newest datagram.
     pub(super) warning: RelayWarning,
+    pub(super) warned_at: LocalTime,
     pub(super) overloaded_until: LocalTime,
     pub(super) attached_at: LocalTime,
     /// See `Attached::standby_delay_ms`.

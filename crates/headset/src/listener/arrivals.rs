@@ -12,7 +12,10 @@ use crate::repair::{NackSchedule, RepairPlan};
 
 const MIN_SAMPLE_COUNT: u64 = 16;
 const OVERDUE_FACTOR: f32 = 0.75;
-const LATE_BATCH_LIMIT: Duration = Duration::from_millis(60);
+const BATCH_GRACE: Duration = Duration::from_millis(10);
+const RECENT_DECAY: Duration = Duration::from_millis(1);
+const RECENT_MARGIN: Duration = Duration::from_millis(2);
+const BATCH_LATE: f32 = 2.0;
 const MIN_SPREAD: Duration = Duration::from_millis(1);
 /// Keeps the schedule clear of `Budget::max_delay`, which varies from frame to frame.
 const EXPIRY_MARGIN: Duration = Duration::from_millis(10);
@@ -51,6 +54,7 @@ pub(super) struct ArrivalEstimator {
     /// Not 0 while the talker or the relay sends several frames in a datagram.
     remaining_batched_frames: u8,
     last_arrival_at: LocalTime,
+    recent_age: Duration,
     /// Bit `n` is set if the `n`th latest arrival was late. Frames that arrive together count once,
     /// so the backlog of a stall never extends the delay.
     late_bitmap: u128,
@@ -77,6 +81,8 @@ impl ArrivalEstimator {
             self.remaining_lossy_frames = LOSSY_FRAME_COUNT;
         } else if matches!(delivery, Delivery::First | Delivery::Takeover) {
             self.remaining_lossy_frames = self.remaining_lossy_frames.saturating_sub(1);
+            self.recent_age =
+                age.min(budget.deadline).max(self.recent_age.saturating_sub(RECENT_DECAY));
             // One backlog would raise the quantiles, and postpone NACKs past their last useful time.
             if self.is_extended || !budget.is_late(age) {
                 self.transits.record_sample(age.saturating_sub(FRAME_DURATION));
@@ -89,9 +95,17 @@ impl ArrivalEstimator {
         if now - self.last_arrival_at < FRAME_DURATION / 2 {
             return;
         }
-        self.last_arrival_at = now;
-        let is_late = budget.is_late(age);
-        self.late_bitmap = self.late_bitmap << 1 | u128::from(is_late);
+        let period_count = (now - std::mem::replace(&mut self.last_arrival_at, now))
+            .div_duration_f32(FRAME_DURATION)
+            .round() as u8;
+        let is_late = budget.is_late(age.saturating_sub(self.get_grace()));
+        self.late_bitmap = self.late_bitmap
+            << if is_late {
+                1
+            } else {
+                period_count.clamp(1, RepairPolicy::MAX_FRAMES_PER_DATAGRAM)
+            }
+            | u128::from(is_late);
         // One stall raises the peak by at most three frames.
         self.peak_age = age
             .min(self.peak_age.max(budget.deadline) + FRAME_DURATION * 3)
@@ -100,10 +114,17 @@ impl ArrivalEstimator {
             (self.late_bitmap & ((1 << arrival_count) - 1)).count_ones() >= late_count
         };
         if is_late {
-            self.is_extended |= EXTENSION_THRESHOLDS.into_iter().any(is_reached);
+            self.is_extended |= EXTENSION_THRESHOLDS.into_iter().any(is_reached)
+                || self.remaining_batched_frames > 0
+                    && is_reached((BATCH_LATE as u32, RESTORATION_COUNT));
         } else if self.late_bitmap.trailing_zeros() >= RESTORATION_COUNT {
             (self.is_extended, self.peak_age) = (false, age);
         }
+    }
+
+    /// A batch has little slack, and most of a frame is better than none.
+    fn get_grace(&self) -> Duration {
+        BATCH_GRACE * (self.remaining_batched_frames > 0).into()
     }
 
     pub fn record_batching(&mut self, is_batched: bool) {
@@ -136,16 +157,18 @@ impl ArrivalEstimator {
         let limit = budget.deadline.max(extended_delay * self.is_extended.into()).min(max_limit);
         let max_age = limit.saturating_sub(budget.lead_time);
         let nacks = plan.schedule_nacks(
-            median_age + spread.min(round_trip.p90).mul_f32(OVERDUE_FACTOR),
+            (median_age + spread.min(round_trip.p90).mul_f32(OVERDUE_FACTOR)).max(
+                if plan.uplink_copy_count == 1 {
+                    self.recent_age + RECENT_MARGIN
+                } else {
+                    Duration::ZERO
+                },
+            ),
             max_age,
         );
-        if self.is_extended {
-            return (DelayTarget { target: limit, limit }, nacks);
-        }
-        if self.remaining_batched_frames > 0 && budget.kind == Deadline::OnSite {
-            // Late speech is better than none, so a batch that misses the deadline still plays.
-            let late_limit = limit + LATE_BATCH_LIMIT;
-            return (DelayTarget { target: limit, limit: late_limit.min(max_limit) }, nacks);
+        let grace = self.get_grace();
+        if self.is_extended || !grace.is_zero() && budget.kind == Deadline::OnSite {
+            return (DelayTarget { target: limit, limit, grace }, nacks);
         }
 
         let held_age = match budget.kind {
@@ -153,13 +176,13 @@ impl ArrivalEstimator {
             Deadline::CrossSite => FRAME_DURATION * 2 + transits.p10,
         };
         // A lossy path leaves time for a repair on each leg, so that speech does not stall mid-word.
-        let is_lossy = plan.is_lossy || self.remaining_lossy_frames > 0;
+        let is_lossy = plan.has_measured_loss || self.remaining_lossy_frames > 0;
         let repair_duration =
             if is_lossy { round_trip.p90 * 3 + FRAME_DURATION } else { round_trip.p50 };
         let target = held_age.max(median_age + spread * 2) + repair_duration + budget.lead_time;
         // The clock error grows with the path's jitter, so spare time widens the margin for it.
         let clock_margin = spread.min(max_age.saturating_sub(nacks.first_age + FRAME_DURATION));
-        (DelayTarget { target: target.min(limit - clock_margin), limit }, nacks)
+        (DelayTarget { target: target.min(limit - clock_margin), limit, grace }, nacks)
     }
 }
 
@@ -197,7 +220,7 @@ mod tests {
         }
 
         fn compute_timing(&self) -> (DelayTarget, NackSchedule) {
-            let controller = RepairController::new(RepairConfig::default());
+            let controller = RepairController::new(RepairConfig::default(), 0);
             self.arrivals.compute_timing(BUDGET, controller.get_plan())
         }
     }

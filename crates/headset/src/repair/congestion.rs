@@ -5,27 +5,24 @@ use std::time::Duration;
 use quayvox_protocol::datagram::FRAME_DURATION;
 use quayvox_protocol::datagram::estimator::LinkEstimator;
 use quayvox_protocol::time::LocalTime;
-use rand::RngExt;
 use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
 use serde::Serialize;
 
-/// A level outlasts its last sign by a hold time in this range.
-const MIN_HOLD_TIME: Duration = Duration::from_millis(500);
-const MAX_HOLD_TIME: Duration = Duration::from_secs(30);
-/// A level that returns this soon after it ended has `HOLD_FACTOR` times its previous hold time.
-const RECURRENCE_WINDOW: Duration = Duration::from_secs(10);
-const HOLD_FACTOR: f32 = 4.0;
-const SATURATION_DELAY: Duration = Duration::from_secs(2);
-const COLLAPSE_SILENCE: Duration = Duration::from_millis(200);
-const CLEAR_RATE: f32 = 250.0;
-const CLEAR_CAPACITY: f32 = 40.0;
-const CONTENDED_RATE: f32 = 30.0;
-const CONTENDED_CAPACITY: f32 = 10.0;
-const CONGESTED_RATE: f32 = 2.0;
-const MIN_JITTER: Duration = Duration::from_millis(1);
-const JITTER_FACTOR: f32 = 2.5;
-const RECURRENCE_WEIGHT: f32 = 1.0;
-const CONGESTION_DELAY: Duration = Duration::from_millis(20);
+use super::plan::is_fast;
+
+/// How long a level outlasts its last sign, if it makes frames late, and if it does not.
+const SHORT_HOLD_TIME: Duration = Duration::from_millis(400);
+const LONG_HOLD_TIME: Duration = Duration::from_secs(30);
+/// A collapse whose signs stop is over within this time.
+const RECOVERY_TIME: Duration = Duration::from_secs(2);
+/// The uplink loss that shows a collapse if there is also a queue. With no sample, it takes twice this.
+const COLLAPSE_LOSS: f32 = 0.35;
+/// After this delay on the downlink, the first of two frames in a datagram is late.
+const MAX_BATCH_DELAY: Duration = Duration::from_millis(3);
+const MAX_LATE_BATCH_SHARE: f32 = 0.4;
+const PERSISTENCE_DELAY: Duration = Duration::from_millis(900);
+const SILENCE_LOSS: f32 = 0.7;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -35,102 +32,172 @@ pub enum CongestionLevel {
     Clear,
     /// Datagrams queue or collide, and still arrive in time. Copies stop.
     Contended,
-    /// The queue makes frames late. NACKs stop, and a datagram carries two frames.
+    /// The cell has collapsed. NACKs stop, and a datagram carries two frames.
     Congested,
-    /// That has not drained the queue, so a datagram carries three frames.
+    /// That has not ended the collapse, so a datagram carries three frames.
     Saturated,
 }
 
 impl CongestionLevel {
     const ALL: [Self; 4] = [Self::Clear, Self::Contended, Self::Congested, Self::Saturated];
-
-    /// Returns the budget's datagrams per second, and the most that it accumulates.
-    pub(super) fn get_budget(self) -> (f32, f32) {
-        match self {
-            Self::Clear => (CLEAR_RATE, CLEAR_CAPACITY),
-            Self::Contended => (CONTENDED_RATE, CONTENDED_CAPACITY),
-            Self::Congested | Self::Saturated => (CONGESTED_RATE, 2.0),
-        }
-    }
 }
 
-#[derive(Clone, Copy, Default)]
-struct Hold {
-    duration: Duration,
-    started_at: LocalTime,
-    /// When the level may end, or when it last ended.
-    ends_at: LocalTime,
+/// What a headset learns about its link.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Observation {
+    /// A datagram has given the estimator a delay sample.
+    Delay,
+    FrameSent,
+    /// A relay has requested a frame again.
+    FrameLost,
+    PingAnswered,
+    PingLost {
+        is_link_silent: bool,
+    },
+    /// A pong shows uplink loss, on a link with no downlink loss.
+    Collision,
 }
 
-#[derive(Default)]
 pub(super) struct CongestionDetector {
     level: CongestionLevel,
-    /// By level.
-    holds: [Hold; CongestionLevel::ALL.len()],
-}
-
-/// Returns the queueing delay that the link's own jitter explains, which grows with its round trip.
-fn compute_jitter_allowance(link: &LinkEstimator) -> Duration {
-    let unloaded_round_trip = link.round_trips.get_quantiles(1).unwrap_or_default().p10;
-    (MIN_JITTER + unloaded_round_trip.mul_f32(JITTER_FACTOR)).min(FRAME_DURATION)
+    /// The latest sign of each level.
+    sign_times: [LocalTime; CongestionLevel::ALL.len()],
+    /// In `1.0..2.0`, so that the headsets of a cell do not all resume at once.
+    hold_factor: f32,
+    /// The first and the latest sign of the latest collapse.
+    collapse_started_at: LocalTime,
+    collapsed_at: LocalTime,
+    /// A leaky sum of the time in collapse.
+    collapsed_duration: Duration,
+    /// The share of recent datagrams that were delayed by over `MAX_BATCH_DELAY`.
+    late_batch_share: f32,
+    /// The share of about the latest 4 pings, or 16 frames, that the uplink lost.
+    uplink_loss: f32,
+    rng: SmallRng,
 }
 
 impl CongestionDetector {
-    pub fn record_delay(&mut self, now: LocalTime, link: &LinkEstimator, rng: &mut SmallRng) {
-        let delay = link.get_queueing_delay();
-        if delay <= compute_jitter_allowance(link) {
-            return;
+    pub fn new(seed: u64) -> Self {
+        Self {
+            level: CongestionLevel::Clear,
+            sign_times: Default::default(),
+            hold_factor: 1.0,
+            collapse_started_at: LocalTime::default(),
+            collapsed_at: LocalTime::default(),
+            collapsed_duration: Duration::ZERO,
+            late_batch_share: 0.0,
+            uplink_loss: 0.0,
+            rng: SmallRng::seed_from_u64(seed),
         }
-        let hold = &self.holds[CongestionLevel::Congested as usize];
-        let is_congested = self.level >= CongestionLevel::Congested;
-        // Where congestion keeps recurring, it is averted at the first sign of a queue.
-        let is_recurrent = hold.duration > MIN_HOLD_TIME
-            && now - hold.ends_at < RECURRENCE_WINDOW
-            && RECURRENCE_WEIGHT > 0.0;
-        let level = match delay > CONGESTION_DELAY {
-            true if is_congested && now - hold.started_at > SATURATION_DELAY => {
-                CongestionLevel::Saturated
-            }
-            true => CongestionLevel::Congested,
-            false if is_recurrent => CongestionLevel::Congested,
-            false => CongestionLevel::Contended,
+    }
+
+    pub fn record_observation(
+        &mut self,
+        now: LocalTime,
+        observation: Observation,
+        link: &LinkEstimator,
+    ) {
+        let (decay, increase) = match observation {
+            Observation::Delay => return self.record_delay(now, link),
+            Observation::Collision => return self.record_contention(now, link),
+            Observation::FrameSent => (1.0 / 16.0, 0.0),
+            Observation::FrameLost => (0.0, 1.0 / 16.0),
+            Observation::PingAnswered => (0.25, 0.0),
+            Observation::PingLost { .. } => (0.25, 0.25),
         };
-        self.raise_level(now, level, rng);
-    }
-
-    /// A collapsed cell delivers no delay samples. On a clear link, silence is an outage.
-    pub fn record_silence(&mut self, now: LocalTime, silence: Duration, rng: &mut SmallRng) {
-        if self.level == CongestionLevel::Contended && silence > COLLAPSE_SILENCE {
-            self.raise_level(now, CongestionLevel::Congested, rng);
+        self.uplink_loss = (self.uplink_loss * (1.0 - decay) + increase).min(1.0);
+        let excess_loss = self.uplink_loss - 4.0 * link.inbound_loss.get_ratio();
+        // A collapsed cell may deliver no delay sample. On a clear link, silence is an outage.
+        let is_silent = observation == Observation::PingLost { is_link_silent: true }
+            && self.level > CongestionLevel::Clear;
+        let is_collapsed = link.is_latest_delayed() && excess_loss > COLLAPSE_LOSS
+            || is_silent && excess_loss > SILENCE_LOSS;
+        if increase > 0.0 && is_collapsed && is_fast(link) {
+            self.record_collapse(now);
         }
     }
 
-    pub fn raise_level(&mut self, now: LocalTime, level: CongestionLevel, rng: &mut SmallRng) {
-        for (index, hold) in self.holds.iter_mut().enumerate().take(level as usize + 1) {
-            if index > self.level as usize {
-                let is_recurrence = now - hold.ends_at < RECURRENCE_WINDOW;
-                let factor = if is_recurrence { HOLD_FACTOR } else { 0.0 };
-                hold.duration = hold.duration.mul_f32(factor).clamp(MIN_HOLD_TIME, MAX_HOLD_TIME);
-                hold.started_at = now;
-            }
-            // The headsets of a cell must not all resume at once.
-            hold.ends_at = now + hold.duration.mul_f32(rng.random_range(1.0..1.5));
+    fn record_delay(&mut self, now: LocalTime, link: &LinkEstimator) {
+        let is_late_for_batch = link.get_latest_excess_delay() > MAX_BATCH_DELAY;
+        if !self.is_collapsed(now) {
+            let sample = f32::from(u8::from(is_late_for_batch));
+            self.late_batch_share += (sample - self.late_batch_share) / 500.0;
         }
-        self.level = self.level.max(level);
-    }
-
-    /// Ends each level whose hold time is over, unless the latest datagram was still delayed.
-    pub fn update_level(&mut self, now: LocalTime, link: &LinkEstimator) -> CongestionLevel {
-        while self.get_hold_end().is_some_and(|time| time <= now)
-            && link.get_latest_excess_delay() <= compute_jitter_allowance(link)
+        if link.get_queueing_delay() > FRAME_DURATION {
+            self.record_collapse(now);
+        } else if link.get_queueing_delay() > link.get_jitter_allowance()
+            || self.is_persistent(now) && is_late_for_batch && link.is_latest_delayed()
         {
-            self.holds[self.level as usize].ends_at = now;
+            self.record_contention(now, link);
+        }
+    }
+
+    /// Records a short queue or a collision. In a cell that keeps collapsing, it is the warning.
+    fn record_contention(&mut self, now: LocalTime, link: &LinkEstimator) {
+        let level = if self.needs_lasting_batches(now, link) {
+            CongestionLevel::Congested
+        } else {
+            CongestionLevel::Contended
+        };
+        self.raise_level(now, level);
+    }
+
+    fn record_collapse(&mut self, now: LocalTime) {
+        let elapsed = now - std::mem::replace(&mut self.collapsed_at, now);
+        if !self.is_persistent(now) {
+            self.collapsed_duration = self.collapsed_duration.saturating_sub(elapsed / 10)
+                + elapsed.min(SHORT_HOLD_TIME * 2);
+        }
+        if elapsed > SHORT_HOLD_TIME * 2 {
+            self.collapse_started_at = now;
+        }
+        let is_unrelieved = now - self.collapse_started_at > RECOVERY_TIME;
+        self.raise_level(
+            now,
+            if is_unrelieved { CongestionLevel::Saturated } else { CongestionLevel::Congested },
+        );
+    }
+
+    pub fn is_collapsed(&self, now: LocalTime) -> bool {
+        now - self.collapsed_at < RECOVERY_TIME
+    }
+
+    fn is_persistent(&self, now: LocalTime) -> bool {
+        self.collapsed_duration > PERSISTENCE_DELAY
+            && now - self.sign_times[CongestionLevel::Congested as usize] <= LONG_HOLD_TIME * 4
+    }
+
+    /// Returns whether the cell keeps collapsing, and batches of two frames meet the deadline.
+    fn needs_lasting_batches(&self, now: LocalTime, link: &LinkEstimator) -> bool {
+        self.is_persistent(now) && self.late_batch_share < MAX_LATE_BATCH_SHARE && is_fast(link)
+    }
+
+    fn raise_level(&mut self, now: LocalTime, level: CongestionLevel) {
+        self.sign_times[..=level as usize].fill(now);
+        if level > self.level {
+            (self.level, self.hold_factor) = (level, self.rng.random_range(1.0..2.0));
+        }
+    }
+
+    /// Ends each level whose hold time is over, unless the latest datagram was still late.
+    pub fn update_level(&mut self, now: LocalTime, link: &LinkEstimator) -> CongestionLevel {
+        while self.get_hold_end(now, link).is_some_and(|time| time <= now)
+            && link.get_latest_excess_delay() <= FRAME_DURATION
+        {
             self.level = CongestionLevel::ALL[self.level as usize - 1];
         }
         self.level
     }
 
-    pub fn get_hold_end(&self) -> Option<LocalTime> {
-        (self.level > CongestionLevel::Clear).then(|| self.holds[self.level as usize].ends_at)
+    pub fn get_hold_end(&self, now: LocalTime, link: &LinkEstimator) -> Option<LocalTime> {
+        let is_harmless = match self.level {
+            CongestionLevel::Clear => return None,
+            // A slower link needs its copies.
+            CongestionLevel::Contended => is_fast(link),
+            CongestionLevel::Congested => self.needs_lasting_batches(now, link),
+            CongestionLevel::Saturated => false,
+        };
+        let hold_time = if is_harmless { LONG_HOLD_TIME } else { SHORT_HOLD_TIME };
+        Some(self.sign_times[self.level as usize] + hold_time.mul_f32(self.hold_factor))
     }
 }

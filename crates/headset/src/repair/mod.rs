@@ -1,6 +1,7 @@
 //! Decides what one local link may spend on repair, from its estimates and the deadline.
 //! `docs/loss-repair.md` explains the rules, and `journal/repair-controller.md` has their gains.
 
+mod budget;
 mod congestion;
 mod plan;
 
@@ -9,29 +10,22 @@ use std::time::Duration;
 use quayvox_protocol::datagram::Deadline;
 use quayvox_protocol::datagram::estimator::LinkEstimator;
 use quayvox_protocol::time::LocalTime;
-use rand::rngs::SmallRng;
 
+pub(crate) use budget::Request;
 pub use congestion::CongestionLevel;
+pub(crate) use congestion::Observation;
 pub(crate) use plan::{NackSchedule, RepairPlan};
 
 use crate::RepairConfig;
+use budget::Budget;
 use congestion::CongestionDetector;
-
-/// A datagram beyond speech and regular pings. The value is its cost, with that of its answer.
-#[derive(Clone, Copy)]
-pub(crate) enum Expense {
-    Copy = 1,
-    Request = 2,
-}
 
 pub(crate) struct RepairController {
     config: RepairConfig,
     /// The on-site transit that this headset's sound devices leave.
     pub max_transit: Duration,
     congestion: CongestionDetector,
-    /// The budget: a token bucket, in datagrams.
-    token_count: f32,
-    refilled_at: LocalTime,
+    budget: Budget,
     plan: RepairPlan,
     /// The time at each level since `take_congestion_percents`, up to `planned_at`.
     level_durations: [Duration; 4],
@@ -39,16 +33,15 @@ pub(crate) struct RepairController {
 }
 
 impl RepairController {
-    pub fn new(config: RepairConfig) -> Self {
+    pub fn new(config: RepairConfig, seed: u64) -> Self {
         let (link, max_transit) = (LinkEstimator::default(), Deadline::OnSite.get_max_transit());
         Self {
             config,
             max_transit,
-            congestion: CongestionDetector::default(),
-            token_count: 0.0,
+            congestion: CongestionDetector::new(seed),
+            budget: Budget::default(),
             level_durations: Default::default(),
             planned_at: None,
-            refilled_at: LocalTime::default(),
             plan: RepairPlan::new(&config, &link, CongestionLevel::Clear, max_transit),
         }
     }
@@ -57,21 +50,21 @@ impl RepairController {
         &self.plan
     }
 
-    /// Call it after each delay sample in `link`.
-    pub fn record_delay(&mut self, now: LocalTime, link: &LinkEstimator, rng: &mut SmallRng) {
-        self.congestion.record_delay(now, link, rng);
-    }
-
-    /// A weak signal loses datagrams in both directions, but collisions mostly on the uplink.
-    pub fn record_uplink_loss(&mut self, now: LocalTime, rng: &mut SmallRng) {
-        if !self.plan.is_lossy {
-            self.congestion.raise_level(now, CongestionLevel::Contended, rng);
+    pub fn record_observation(
+        &mut self,
+        now: LocalTime,
+        observation: Observation,
+        link: &LinkEstimator,
+    ) {
+        self.congestion.record_observation(now, observation, link);
+        if observation == Observation::Delay && !link.is_latest_delayed() {
+            self.budget.record_timely_datagram();
         }
     }
 
-    /// Call it at each probe, with the time for which the link has answered nothing.
-    pub fn record_silence(&mut self, now: LocalTime, silence: Duration, rng: &mut SmallRng) {
-        self.congestion.record_silence(now, silence, rng);
+    /// Returns whether delay and loss are now those of a collapse or an outage, and not the link's own.
+    pub fn is_disturbed(&self, now: LocalTime) -> bool {
+        self.congestion.is_collapsed(now) || self.budget.is_exhausted()
     }
 
     /// Recomputes the plan if the level has changed, or if `has_new_estimates`. Returns whether
@@ -104,21 +97,22 @@ impl RepairController {
     }
 
     /// Returns when `update_plan` may lower the level.
-    pub fn poll_timeout(&self, now: LocalTime) -> Option<LocalTime> {
-        self.congestion.get_hold_end().filter(|time| *time > now)
+    pub fn poll_timeout(&self, now: LocalTime, link: &LinkEstimator) -> Option<LocalTime> {
+        self.congestion.get_hold_end(now, link).filter(|time| *time > now)
     }
 
-    /// Returns whether the budget covers `expense`, and if so charges it.
-    pub fn try_spend(&mut self, now: LocalTime, expense: Expense) -> bool {
-        let (rate, capacity) = self.plan.level.get_budget();
-        let elapsed = now - self.refilled_at;
-        self.refilled_at += elapsed;
-        self.token_count = (self.token_count + rate * elapsed.as_secs_f32()).min(capacity);
-        let cost = f32::from(expense as u8);
-        let is_covered = self.token_count >= cost;
-        if is_covered {
-            self.token_count -= cost;
-        }
-        is_covered
+    /// Returns whether the budget covers `request`, and if so charges it.
+    pub fn try_spend(&mut self, now: LocalTime, request: Request) -> bool {
+        self.budget.try_spend(now, request, self.plan.request_capacity)
+    }
+
+    /// Call it for each pong or repair.
+    pub fn record_answer(&mut self) {
+        self.budget.record_answer();
+    }
+
+    /// Returns whether so many requests went unanswered that the budget has run out.
+    pub fn is_exhausted(&self) -> bool {
+        self.budget.is_exhausted()
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use quayvox_protocol::datagram::estimator::{LinkEstimator, Quantiles};
-use quayvox_protocol::datagram::{FRAME_DURATION, RepairPolicy};
+use quayvox_protocol::datagram::{Deadline, FRAME_DURATION, RepairPolicy};
 
 use super::CongestionLevel;
 use crate::RepairConfig;
@@ -20,10 +20,17 @@ const LOSSY_NACK_FACTOR: f32 = 0.8;
 const MIN_UPLINK_NACK_DELAY: Duration = Duration::from_millis(4);
 const NACK_INTERVAL_FACTOR: f32 = 1.0;
 const MAX_LEAD_ROUNDS: f32 = 2.0;
-const EXTRA_DUAL_ROUNDS: f32 = 0.0;
+const EXTRA_DUAL_ROUNDS: f32 = 1.0;
 /// Fewer datagrams cannot show that a link is clean.
 const MIN_CLEAN_SAMPLE_COUNT: f32 = 150.0;
 /// The loss that promise 4 allows.
+const FAST_LESS: f32 = 2.0;
+const LOSSY_HOLD: Duration = Duration::from_millis(12);
+const CAPC: f32 = 2.5;
+const CAP0: f32 = 3.0;
+const CAPN: f32 = 1.0;
+const COLLISION_SHARE: f32 = 0.1;
+const BATCH_RED: f32 = 0.01;
 const ASSUMED_LOSS: f32 = 0.05;
 const MAX_ROUND_COUNT: f32 = 4.0;
 /// Timer and scheduling jitter on both ends, which a faster link does not reduce.
@@ -33,7 +40,12 @@ const MIN_ROUND_TRIP: Duration = Duration::from_millis(3);
 pub(crate) struct RepairPlan {
     pub level: CongestionLevel,
     pub round_trip: Quantiles,
+    /// The link loses datagrams, or has too few samples to show that it does not.
     pub is_lossy: bool,
+    pub has_measured_loss: bool,
+    pub is_fast: bool,
+    /// The unanswered requests in a row that the link's loss explains.
+    pub(super) request_capacity: f32,
     /// The datagrams that carry each uplink frame. They alternate between primary and standby.
     pub uplink_copy_count: u8,
     /// The same for the first frame of a burst, for which no relay has a NACK timer.
@@ -63,6 +75,11 @@ fn count_nacks(loss: f32) -> u32 {
     (RESIDUAL_LOSS / loss).log(2.0 * loss).ceil().clamp(1.0, MAX_ROUND_COUNT) as u32
 }
 
+/// Returns whether the NACKs of both legs, or a redundant frame, fit the on-site deadline.
+pub(super) fn is_fast(link: &LinkEstimator) -> bool {
+    link.get_unloaded_round_trip() < Deadline::OnSite.get_max_transit() / 16
+}
+
 impl RepairPlan {
     pub fn new(
         config: &RepairConfig,
@@ -70,7 +87,7 @@ impl RepairPlan {
         level: CongestionLevel,
         max_transit: Duration,
     ) -> Self {
-        let measured = link.round_trips.get_quantiles(1).unwrap_or_default();
+        let measured = link.get_round_trip().unwrap_or_default();
         let p50 = measured.p50.max(MIN_ROUND_TRIP);
         // One stall delays a run of probes, so the tail is bounded by a multiple of the median.
         let p90 = measured.p90.clamp(p50 * 5 / 4, p50 * 3);
@@ -78,7 +95,7 @@ impl RepairPlan {
             Quantiles { p50, p90, p98: measured.p98.clamp(p50 * 2, p50 * 6), ..measured };
 
         // On a fast link, all NACK rounds of both legs fit the deadline. On a slow one, few do.
-        let is_fast = measured.p10 < max_transit / 16;
+        let is_fast = is_fast(link);
         let is_slow = (p50 >= max_transit * 2 / 7 || measured.p90 >= max_transit / 2)
             && p50 < max_transit * 5 / 4;
         let is_uplink_lossy = link.outbound_loss.get_ratio() >= UPLINK_LOSSY_RATIO;
@@ -89,7 +106,15 @@ impl RepairPlan {
         // Uplink loss may be collisions, which further datagrams make worse.
         let loss =
             if is_unknown && !is_fast { ASSUMED_LOSS } else { link.inbound_loss.get_ratio() };
+        let loss = loss
+            - if is_fast {
+                link.outbound_loss.get_ratio() * COLLISION_SHARE
+            } else {
+                -link.late_share.get_ratio()
+            };
         let is_lossy = loss >= LOSSY_RATIO;
+        let has_redundancy =
+            config.redundancy && (level < CongestionLevel::Congested || loss > BATCH_RED);
         let has_copies = is_lossy && !is_fast && level == CongestionLevel::Clear;
         let has_second_copy = has_copies && config.dual_uplink;
         let has_start_copies = has_copies && config.start_copies;
@@ -97,33 +122,38 @@ impl RepairPlan {
 
         let (uplink_nack_count, nack_count) = match level {
             CongestionLevel::Contended if !is_lossy => (1, 0),
-            CongestionLevel::Clear | CongestionLevel::Contended => {
-                (count_nacks(loss), count_nacks(loss))
-            }
+            CongestionLevel::Clear | CongestionLevel::Contended => (
+                count_nacks(loss),
+                count_nacks(loss).saturating_sub(if is_fast { FAST_LESS as u32 } else { 0 }),
+            ),
             CongestionLevel::Congested | CongestionLevel::Saturated => (0, 0),
         };
         let nack_count = if config.downlink_nacks { nack_count } else { 0 };
 
         // Any two streams share their datagrams if a frame may wait for over half a period.
-        let full_hold = FULL_HOLD;
+        let full_hold = if is_lossy { LOSSY_HOLD } else { FULL_HOLD };
         let slack =
             max_transit.saturating_sub(p90 + p50.mul_f32(HOLD_FACTOR_PER_NACK) * nack_count);
         let hold = if level == CongestionLevel::Clear {
             slack.min(full_hold)
         } else {
-            slack.clamp(full_hold, MAX_HOLD)
+            slack.clamp(full_hold, if is_lossy { full_hold } else { MAX_HOLD })
         };
         Self {
             level,
             round_trip,
             is_lossy,
+            is_fast,
+            has_measured_loss: link.inbound_loss.get_ratio() >= LOSSY_RATIO,
+            request_capacity: (CAP0 + CAPN * nack_count as f32)
+                * if has_copies { CAPC } else { 1.0 },
             uplink_copy_count: 1 << (u8::from(has_second_copy) + u8::from(has_double_copies)),
             start_copy_count: 1
                 << (u8::from(has_second_copy) + u8::from(has_start_copies || has_double_copies)),
-            has_uplink_redundancy: config.redundancy && (is_lossy || is_uplink_lossy),
+            has_uplink_redundancy: has_redundancy && (is_lossy || is_uplink_lossy),
             nack_count,
             policy: RepairPolicy {
-                has_redundancy: config.redundancy && is_lossy,
+                has_redundancy: has_redundancy && is_lossy,
                 is_mirror: config.dual_downlink && level == CongestionLevel::Clear
                     || has_double_copies,
                 has_simultaneous_copies: has_second_copy,

@@ -52,8 +52,9 @@ fn the_headsets_of_a_dead_relay_get_their_new_standby_one_by_one() {
     let mut testbed = start_with_paced_replacement();
     let is_promotion = |event: &Event| matches!(event, Event::PrimaryChanged { .. });
     let promoted = testbed.clients.iter().filter(|client| client.count_events(is_promotion) > 0);
-    let (ready, waiting): (Vec<_>, Vec<_>) = promoted.partition(|client| client.engine.is_ready());
-    assert!(ready.len() > 10 && waiting.len() > 10, "{} and {}", ready.len(), waiting.len());
+    let ready_count = promoted.filter(|client| client.engine.is_ready()).count();
+    let waiting_count = testbed.clients.iter().filter(|client| !client.engine.is_ready()).count();
+    assert!(ready_count > 10 && waiting_count > 10, "{ready_count} and {waiting_count}");
     testbed.advance_millis(1500);
     assert!(testbed.clients.iter().all(|client| client.engine.is_ready()));
 }
@@ -121,18 +122,22 @@ fn audio_resumes_within_300_ms_of_a_lone_relays_return_from_any_outage() {
 
 #[test]
 fn a_link_outage_causes_no_failover() {
-    let mut testbed = Testbed::start(2);
-    testbed.use_reference_links();
-    testbed.press_talk(TALKER);
-    for outage_millis in [80, 250, 400, 700, 1500, 5000] {
-        testbed.set_link_state(LISTENER, LinkState::Down);
-        testbed.advance_millis(outage_millis);
-        testbed.set_link_state(LISTENER, LinkState::Up);
-        testbed.advance_millis(2000);
+    for offset_millis in (0..100).map(|index| index * 7) {
+        let mut testbed = Testbed::start(2);
+        testbed.use_reference_links();
+        testbed.clients[TALKER].amplitude = 0.0;
+        testbed.press_talk(TALKER);
+        testbed.advance_millis(offset_millis);
+        for outage_millis in [80, 250, 400, 700, 1500, 5000] {
+            testbed.set_link_state(LISTENER, LinkState::Down);
+            testbed.advance_millis(outage_millis);
+            testbed.set_link_state(LISTENER, LinkState::Up);
+            testbed.advance_millis(2000);
+        }
+        let is_failover =
+            |event: &Event| matches!(event, Event::PrimaryChanged { previous: Some(_), .. });
+        assert_eq!(testbed.clients[LISTENER].count_events(is_failover), 0, "at {offset_millis} ms");
     }
-    let is_failover =
-        |event: &Event| matches!(event, Event::PrimaryChanged { previous: Some(_), .. });
-    assert_eq!(testbed.clients[LISTENER].count_events(is_failover), 0);
 }
 
 #[test]

@@ -79,9 +79,12 @@ impl LossEstimator {
 
 #[derive(Debug, Default)]
 pub struct LinkEstimator {
-    pub round_trips: QuantileWindow<32>,
+    round_trips: QuantileWindow<32>,
+    unloaded_round_trip: Option<Duration>,
     pub outbound_loss: LossEstimator,
     pub inbound_loss: LossEstimator,
+    /// The inbound datagrams that came singly, and over a frame late.
+    pub late_share: LossEstimator,
     /// The latest inbound delays above the minimum, the newest first.
     excess_delays: [Duration; QUEUE_SAMPLE_COUNT],
     sampled_at: LocalTime,
@@ -89,8 +92,37 @@ pub struct LinkEstimator {
 }
 
 impl LinkEstimator {
+    /// While `is_congested`, the sample does not count towards the unloaded round trip.
+    pub fn record_round_trip(&mut self, round_trip: Duration, is_congested: bool) {
+        self.round_trips.record_sample(round_trip);
+        if is_congested && self.unloaded_round_trip.is_some() {
+            return;
+        }
+        let limit = self
+            .unloaded_round_trip
+            .map(|previous| previous + previous / 32 + Duration::from_micros(1));
+        let lowest = self.get_round_trip().map(|quantiles| quantiles.p10);
+        self.unloaded_round_trip = lowest.into_iter().chain(limit).min();
+    }
+
+    /// Forgets the round trips, after a change of the far end.
+    pub fn reset_round_trip(&mut self) {
+        self.round_trips = Default::default();
+    }
+
+    pub fn get_round_trip(&self) -> Option<Quantiles> {
+        self.round_trips.get_quantiles(1)
+    }
+
+    /// Returns the round trip with no queue: the 10th percentile, which may rise only slowly.
+    pub fn get_unloaded_round_trip(&self) -> Duration {
+        self.unloaded_round_trip.unwrap_or_default()
+    }
+
     /// Records the result of `LinkClock::estimate_excess_delay` for one inbound datagram.
     pub fn record_excess_delay(&mut self, now: LocalTime, delay: Duration) {
+        self.late_share.record_counts(DatagramCounts { lost: 0, expected: 1 });
+        let previous_delay = self.excess_delays[0];
         // Datagrams that arrive together, as the backlog of a stall does, are one sample.
         if now - self.sampled_at >= FRAME_DURATION / 4 {
             self.sampled_at = now;
@@ -99,6 +131,8 @@ impl LinkEstimator {
         self.excess_delays[0] = delay;
         if delay.min(self.excess_delays[1]) > FRAME_DURATION {
             self.last_queue_at = now;
+        } else if delay > FRAME_DURATION && previous_delay < FRAME_DURATION / 2 {
+            self.late_share.record_counts(DatagramCounts { lost: 1, expected: 0 });
         }
     }
 
@@ -110,7 +144,20 @@ impl LinkEstimator {
 
     /// Returns the delay above the minimum that all of the latest inbound datagrams had.
     pub fn get_queueing_delay(&self) -> Duration {
-        self.excess_delays.into_iter().fold(Duration::MAX, Ord::min)
+        // Talkers and idle headsets have few samples, and two show a long queue.
+        let latest = self.excess_delays[0].min(self.excess_delays[1]);
+        let is_long = latest > FRAME_DURATION * QUEUE_SAMPLE_COUNT as u32;
+        if is_long { latest } else { self.excess_delays.into_iter().fold(latest, Ord::min) }
+    }
+
+    /// Returns the delay above the minimum that the link's own jitter explains. It grows with the
+    /// unloaded round trip.
+    pub fn get_jitter_allowance(&self) -> Duration {
+        (self.get_unloaded_round_trip() * 3).clamp(FRAME_DURATION / 10, FRAME_DURATION)
+    }
+
+    pub fn is_latest_delayed(&self) -> bool {
+        self.get_latest_excess_delay() > self.get_jitter_allowance()
     }
 
     pub fn get_latest_excess_delay(&self) -> Duration {

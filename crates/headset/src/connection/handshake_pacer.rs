@@ -1,0 +1,96 @@
+//! When a handshake may start. An attachment costs about 40 datagrams, some of them large, so a
+//! cell whose headsets all connect at once stays collapsed. See `journal/connection-storm.md`.
+
+use std::time::Duration;
+
+use quayvox_protocol::time::LocalTime;
+use quayvox_protocol::transport::CONNECT_TIMEOUT;
+use rand::RngExt;
+use rand::rngs::SmallRng;
+
+/// The backoff grows in steps of `CONNECT_TIMEOUT`, up to this many.
+const MAX_BACKOFF_STEP_COUNT: u32 = 6;
+/// A path that takes longer to synchronize shares its cell with other starting headsets.
+const SYNCHRONIZATION_TIME: Duration = Duration::from_millis(200);
+/// The second handshake then waits this many times the excess.
+const SECOND_HANDSHAKE_FACTOR: f32 = 10.0;
+
+/// The state of the headset's sessions and link.
+#[derive(Clone, Copy)]
+pub(super) struct Service {
+    /// The primary works, so a further session is not urgent.
+    pub is_served: bool,
+    pub is_contended: bool,
+    /// The link showed congestion when it was last heard.
+    pub is_congested: bool,
+    /// The longest time for which a silent session has not answered.
+    pub silence: Option<Duration>,
+    pub last_pong_at: Option<LocalTime>,
+}
+
+#[derive(Default)]
+pub(super) struct HandshakePacer {
+    /// Since the headset last had all of its sessions.
+    timeout_count: u32,
+    /// Set once the first session is synchronized.
+    second_handshake_at: Option<LocalTime>,
+    /// When an attempt last made progress or ended, and a factor that was drawn then.
+    progressed_at: LocalTime,
+    jitter: f32,
+}
+
+impl HandshakePacer {
+    pub fn record_progress(&mut self, now: LocalTime, rng: &mut SmallRng) {
+        (self.progressed_at, self.jitter) = (now, rng.random_range(0.2..1.0));
+    }
+
+    pub fn record_timeout(&mut self) {
+        self.timeout_count = self.timeout_count.saturating_add(1).min(MAX_BACKOFF_STEP_COUNT);
+    }
+
+    pub fn reset_backoff(&mut self) {
+        self.timeout_count = 0;
+    }
+
+    /// Records that a session which attached at `attached_at` is synchronized.
+    pub fn record_synchronized(&mut self, now: LocalTime, attached_at: LocalTime) {
+        self.second_handshake_at.get_or_insert_with(|| {
+            let excess = (now - attached_at).saturating_sub(SYNCHRONIZATION_TIME);
+            let delay = excess.mul_f32(SECOND_HANDSHAKE_FACTOR).min(2 * CONNECT_TIMEOUT);
+            now + delay.mul_f32(self.jitter)
+        });
+    }
+
+    /// A starting headset connects to one relay at a time.
+    pub fn allows_second_session(&self, now: LocalTime) -> bool {
+        self.second_handshake_at.is_some_and(|time| time <= now)
+    }
+
+    /// Returns whether a headset with no session that answers must try one relay at a time.
+    pub fn needs_single_attempts(&self, now: LocalTime, service: Service) -> bool {
+        let is_outage_long = (service.last_pong_at)
+            .map_or(self.timeout_count > 0, |time| now - time > 2 * CONNECT_TIMEOUT);
+        is_outage_long || service.is_congested || !self.compute_backoff(service).is_zero()
+    }
+
+    pub fn is_handshake_due(&self, now: LocalTime, service: Service) -> bool {
+        let backoff = self.compute_backoff(service);
+        // A queue explains a silence of a second or two.
+        let queue_time =
+            CONNECT_TIMEOUT.mul_f32(0.2 + self.jitter / 2.0) * service.is_congested.into();
+        now - self.progressed_at >= backoff
+            && service.silence.is_none_or(|silence| silence >= backoff.max(queue_time))
+    }
+
+    /// A headset that has lost its service never backs off, because speech must resume in a second.
+    fn compute_backoff(&self, service: Service) -> Duration {
+        let step_count = if self.second_handshake_at.is_none() {
+            self.timeout_count + 2 * u32::from(service.silence.is_some() || service.is_congested)
+        } else if service.is_served && (service.is_contended || service.is_congested) {
+            self.timeout_count + 2
+        } else {
+            0
+        };
+        (CONNECT_TIMEOUT * step_count.min(MAX_BACKOFF_STEP_COUNT)).mul_f32(self.jitter)
+    }
+}

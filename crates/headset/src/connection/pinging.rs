@@ -1,0 +1,241 @@
+//! Sends the pings of all paths, and feeds their pongs and other datagrams to the estimates.
+
+use std::time::Duration;
+
+use quayvox_protocol::datagram::{Delivery, FRAME_DURATION, Opened, Ping, Pong, Record};
+use quayvox_protocol::time::LocalTime;
+use quayvox_routing::Revision;
+use rand::RngExt;
+
+use super::path::{Comparison, PING_INTERVAL, PROBE_INTERVAL};
+use super::{Connections, Outgoing, RelaySession};
+use crate::repair::{CongestionLevel, Observation, Request};
+
+/// A new plan is announced at a random time within this, so that a cell's pings do not collide.
+const MAX_ANNOUNCEMENT_DELAY: Duration = Duration::from_millis(200);
+
+impl Connections {
+    pub fn build_ping(&mut self, session_index: usize, applied: Option<Revision>) -> Ping {
+        let session = &self.sessions[session_index];
+        let primary = self.get_primary().unwrap_or(session).node;
+        let standby = self.get_standby().map(|standby| standby.node);
+        let policy = self.link.build_policy(primary == session.node);
+        self.sessions[session_index].expects_slow_pings = policy.has_slow_pings;
+        Ping { primary, standby, applied, policy }
+    }
+
+    pub fn record_datagram(&mut self, now: LocalTime, session_index: usize, opened: &Opened<'_>) {
+        let session = &mut self.sessions[session_index];
+        session.path.datagram_at = now;
+        if session.path.is_synchronized()
+            && let Some(delay) = session.link.clock.estimate_excess_delay(now, opened.sent_at)
+        {
+            self.link.estimator.record_excess_delay(now, delay);
+            self.link.record_observation(now, Observation::Delay);
+        }
+        let is_answer = |record| match record {
+            Record::Frame(frame) => frame.delivery == Delivery::Repair,
+            record => matches!(record, Record::Pong(_) | Record::End(_)),
+        };
+        if opened.records.clone().flatten().any(is_answer) {
+            self.link.controller.record_answer();
+        }
+        let warning = opened.get_warning();
+        if opened.is_newest
+            && std::mem::replace(&mut session.warning, warning) != warning
+            && warning != Default::default()
+        {
+            session.warned_at = now;
+            let time = self.draw_announcement_time(now);
+            self.ping_other_relays(time, session_index);
+        }
+        self.record_link_activity(now);
+        self.update_plan(now, false);
+    }
+
+    /// Ends the probes' backoff if the link was silent.
+    fn record_link_activity(&mut self, now: LocalTime) {
+        let previous_at = std::mem::replace(&mut self.link.datagram_at, now);
+        for RelaySession { path, .. } in &mut self.sessions {
+            if path.get_unanswered_duration(now).min(now - previous_at) > PING_INTERVAL / 4
+                && !path.has_failed()
+                && self.link.estimator.get_latest_excess_delay() < FRAME_DURATION
+            {
+                path.advance_ping(now);
+                self.next_timeout = now;
+            }
+        }
+    }
+
+    pub(super) fn update_plan(&mut self, now: LocalTime, has_new_estimates: bool) {
+        let previous_count = self.get_plan().policy.frames_per_datagram;
+        if self.link.controller.update_plan(now, &self.link.estimator, has_new_estimates) {
+            self.next_timeout = now;
+        }
+        if self.get_plan().policy.frames_per_datagram != previous_count {
+            let time = now + self.rng.random_range(Duration::ZERO..MAX_ANNOUNCEMENT_DELAY);
+            self.request_ping(time);
+        }
+    }
+
+    /// `is_newest` is false for a reordered datagram, whose counts are stale. Returns how many
+    /// further frames the primary has routed to this headset, if the pong is its newest.
+    pub fn handle_pong(
+        &mut self,
+        now: LocalTime,
+        session_index: usize,
+        pong: &Pong,
+        is_newest: bool,
+    ) -> Option<u32> {
+        // Otherwise a relay would report the headset as unreachable between two pings.
+        let is_announced = (self.sessions.iter())
+            .all(|session| session.expects_slow_pings || session.path.has_failed());
+        self.ping_interval =
+            if is_announced { self.link.get_ping_interval() } else { PING_INTERVAL };
+        let next_regular_ping = self.compute_next_regular_ping(now, session_index);
+        let others = self.compare_paths(now, session_index);
+        let (session, link) = (&mut self.sessions[session_index], &mut self.link);
+        let becomes_isolated = is_newest && pong.is_isolated && !session.is_isolated;
+        link.record_observation(now, Observation::PingAnswered);
+        let mut routed_frame_count = None;
+        if is_newest {
+            session.is_isolated = pong.is_isolated;
+            let previous_count =
+                std::mem::replace(&mut session.routed_frame_count, pong.routed_frame_count);
+            routed_frame_count = (self.primary == Some(session.node))
+                .then(|| pong.routed_frame_count.wrapping_sub(previous_count));
+            link.record_loss(now, session, pong);
+        }
+        let ping_sent_at = LocalTime::from_micros(pong.ping_sent_at_micros);
+        // After a stall, both relays answer a run of probes at once; only the first reply is a sample.
+        if session.site == self.sites.serving_site
+            && (self.primary == Some(session.node) || !session.is_slow())
+            && self.last_pong_at.is_none_or(|pong_at| ping_sent_at >= pong_at)
+        {
+            link.estimator.record_round_trip(now - ping_sent_at, link.controller.is_disturbed(now));
+        }
+        if session.site == self.sites.site {
+            link.latest_round_trip = now - ping_sent_at;
+        }
+        session.path.record_pong(now, ping_sent_at, next_regular_ping, others);
+        if becomes_isolated {
+            let time = self.draw_announcement_time(now);
+            self.ping_other_relays(time, session_index);
+        }
+        // The other path's next ping may date from a longer interval than the link timeout allows.
+        for index in 0..self.sessions.len() {
+            let time = self.compute_next_regular_ping(now, index);
+            self.sessions[index].path.request_ping(time);
+        }
+        self.update_plan(now, true);
+        self.last_pong_at = Some(now);
+        self.next_timeout = now;
+        routed_frame_count
+    }
+
+    /// Alternates between the two relays. A lone relay gets both series of pings.
+    fn compute_next_regular_ping(&self, now: LocalTime, session_index: usize) -> LocalTime {
+        let half_interval = self.ping_interval.as_micros() as u64 / 2;
+        let period = if self.standby.is_some() { 2 * half_interval } else { half_interval };
+        let is_primary = self.primary == Some(self.sessions[session_index].node);
+        let phase = self.ping_phase_micros + if is_primary { 0 } else { half_interval };
+        // `advance_regular_pings` may have sent the ping that is due before this time.
+        let earliest = now + FRAME_DURATION;
+        earliest + Duration::from_micros(period - (earliest.as_micros() + phase) % period)
+    }
+
+    fn compare_paths(&self, now: LocalTime, session_index: usize) -> Comparison {
+        let (session, mut result) = (&self.sessions[session_index], Comparison::default());
+        let has_role = [self.primary, self.standby].contains(&Some(session.node));
+        for other in self.sessions.iter().filter(|other| other.node != session.node) {
+            result.pong_at = result.pong_at.max(other.path.pong_at);
+            if other.warning.has_lost_partner && has_role {
+                result.is_failure_reported |= other.path.datagram_at > session.path.datagram_at;
+            }
+            let since = other.path.unanswered_since.filter(|since| *since > self.link.datagram_at);
+            result.link_silent_since = result.link_silent_since.or(since);
+            if other.site == session.site {
+                let round_trip = other.path.get_current_round_trip(now);
+                result.round_trip = result.round_trip.into_iter().chain(round_trip).min();
+            }
+        }
+        result
+    }
+
+    /// Returns when to react to an event that all headsets of the cell see at once.
+    fn draw_announcement_time(&mut self, now: LocalTime) -> LocalTime {
+        let is_clear = self.get_plan().level == CongestionLevel::Clear;
+        let max_delay = if is_clear { MAX_ANNOUNCEMENT_DELAY } else { 2 * PING_INTERVAL };
+        now + self.rng.random_range(Duration::ZERO..max_delay)
+    }
+
+    fn ping_other_relays(&mut self, time: LocalTime, session_index: usize) {
+        for index in (0..self.sessions.len()).filter(|index| *index != session_index) {
+            self.sessions[index].path.request_ping(time);
+        }
+        self.next_timeout = self.next_timeout.min(time);
+    }
+
+    /// Pings the primary at `time`, unless a ping is unanswered or due earlier.
+    pub fn request_ping(&mut self, time: LocalTime) {
+        if let Some(RelaySession { path, .. }) = self.find_session_mut(self.primary) {
+            path.request_ping(time);
+            self.next_timeout = path.next_ping_at.min(self.next_timeout);
+        }
+    }
+
+    /// Probes the primary, within the budget, after a frame has missed its deadline.
+    pub fn check_primary(&mut self, now: LocalTime) {
+        let is_unchecked = |primary: &RelaySession| {
+            !primary.path.is_probing() && now - primary.path.pong_at > 4 * PROBE_INTERVAL
+        };
+        if self.get_plan().level == CongestionLevel::Clear
+            && self.get_primary().is_some_and(is_unchecked)
+        {
+            self.request_ping(now);
+        }
+    }
+
+    /// Sends the pings that are due before the next frame now, to share a datagram or a wake-up.
+    pub fn advance_regular_pings(&mut self, now: LocalTime) {
+        for RelaySession { path, .. } in &mut self.sessions {
+            if path.is_synchronized() && path.next_ping_at <= now + FRAME_DURATION {
+                path.request_ping(now);
+                self.next_timeout = path.next_ping_at.min(self.next_timeout);
+            }
+        }
+    }
+
+    /// Pings each relay at once, so that it learns the current address and roles.
+    pub fn announce_change(&mut self, now: LocalTime) {
+        self.sessions.iter_mut().for_each(|session| session.path.announce_change(now));
+        self.next_timeout = now;
+    }
+
+    pub(super) fn send_due_pings(&mut self, now: LocalTime) {
+        while let Some(index) =
+            self.sessions.iter().position(|session| session.path.next_ping_at <= now)
+        {
+            let others = self.compare_paths(now, index);
+            let session = &mut self.sessions[index];
+            let regular_at =
+                session.path.last_ping_at + self.link.get_free_ping_interval(&session.path);
+            if (session.path.verified_until..regular_at).contains(&now)
+                && !self.link.controller.try_spend(now, Request::Ping)
+            {
+                session.path.next_ping_at = regular_at.min(now + 4 * PROBE_INTERVAL);
+                continue;
+            }
+            session.path.record_timeout(others);
+            let timeout =
+                self.link.plan_probe(now, session, others.is_failure_reported, &mut self.rng);
+            session.path.record_ping(now, timeout, others);
+            if !session.path.outbox.contains(&Outgoing::Ping) {
+                session.path.enqueue(Outgoing::Ping);
+            }
+            if session.path.is_suspect() && !others.is_failure_reported {
+                self.ping_other_relays(now, index);
+            }
+        }
+    }
+}

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use quayvox_protocol::datagram::{CaptureTime, FIXED_SPEECH_DELAY, MAX_FRAME_AGE};
 use quayvox_protocol::time::LocalTime;
+use quayvox_protocol::transport::ConnectionId;
 
 /// The time allowed for the first attachment, which includes a handshake.
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(3);
@@ -12,6 +13,21 @@ const PROBE_TIMEOUT: Duration = Duration::from_millis(1500);
 /// detection, whose own timer backs off during an outage.
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(150);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(400);
+
+/// An interval is lossy if it had speech, and one direction lost three quarters of its datagrams.
+const MIN_LOSS_INTERVAL: Duration = Duration::from_millis(500);
+const MIN_SPEECH_DATAGRAM_COUNT: i32 = 16;
+/// One short outage makes at most two intervals lossy.
+const LOSSY_INTERVAL_LIMIT: u32 = 3;
+
+/// The totals of the primary's session at a pong.
+#[derive(Clone, Copy)]
+pub(super) struct DatagramCounts {
+    pub connection: ConnectionId,
+    pub time: LocalTime,
+    /// (received, expected) on the uplink, and then on the downlink.
+    pub counts: [(u32, u32); 2],
+}
 
 /// A `HeadsetMessage::Probe` that no relay has answered.
 struct PendingProbe {
@@ -24,6 +40,9 @@ pub(crate) struct LinkMonitor {
     started_at: LocalTime,
     /// The latest pong whose path was fast enough for speech in both directions.
     confirmed_at: Option<LocalTime>,
+    interval_start: Option<DatagramCounts>,
+    /// Consecutive, up to the latest.
+    lossy_interval_count: u32,
     probe: Option<PendingProbe>,
     /// See `Attached::answers_probes`.
     are_probes_answered: bool,
@@ -31,7 +50,14 @@ pub(crate) struct LinkMonitor {
 
 impl LinkMonitor {
     pub fn new(now: LocalTime) -> Self {
-        Self { started_at: now, confirmed_at: None, probe: None, are_probes_answered: false }
+        Self {
+            started_at: now,
+            confirmed_at: None,
+            interval_start: None,
+            lossy_interval_count: 0,
+            probe: None,
+            are_probes_answered: false,
+        }
     }
 
     /// `pong_sent_at` is the link clock's estimate.
@@ -46,6 +72,23 @@ impl LinkMonitor {
         if (transit + error).min(now - ping_sent_at) + FIXED_SPEECH_DELAY <= MAX_FRAME_AGE {
             self.confirmed_at = Some(now);
         }
+    }
+
+    /// Detects a link that passes pings, because they are small or retried, but not speech.
+    pub(super) fn record_counts(&mut self, end: DatagramCounts) {
+        if let Some(start) = self.interval_start.filter(|start| start.connection == end.connection)
+        {
+            if end.time - start.time < MIN_LOSS_INTERVAL {
+                return;
+            }
+            let is_lossy = start.counts.iter().zip(end.counts).any(|(start, end)| {
+                let received_count = end.0.wrapping_sub(start.0) as i32;
+                let expected_count = end.1.wrapping_sub(start.1) as i32;
+                expected_count >= MIN_SPEECH_DATAGRAM_COUNT && received_count <= expected_count / 4
+            });
+            self.lossy_interval_count = if is_lossy { self.lossy_interval_count + 1 } else { 0 };
+        }
+        self.interval_start = Some(end);
     }
 
     pub fn record_attachment(&mut self, answers_probes: bool) {
@@ -89,6 +132,10 @@ impl LinkMonitor {
     pub fn get_deadline(&self, link_timeout: Duration) -> LocalTime {
         let speech_deadline =
             self.confirmed_at.map_or(self.started_at + STARTUP_TIMEOUT, |time| time + link_timeout);
-        self.probe.as_ref().map_or(speech_deadline, |probe| probe.deadline.min(speech_deadline))
+        let lossy_at =
+            self.interval_start.filter(|_| self.lossy_interval_count >= LOSSY_INTERVAL_LIMIT);
+        let others =
+            [self.probe.as_ref().map(|probe| probe.deadline), lossy_at.map(|start| start.time)];
+        others.into_iter().flatten().fold(speech_deadline, Ord::min)
     }
 }

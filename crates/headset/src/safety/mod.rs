@@ -20,6 +20,7 @@ use quayvox_routing::{ChannelId, UserId, View};
 use crate::{Event, Headset, TalkMode};
 pub(crate) use alarms::Alarms;
 pub(crate) use alert_table::{Emergencies, StoredAlert};
+use link_monitor::DatagramCounts;
 pub(crate) use link_monitor::LinkMonitor;
 pub(crate) use not_heard::NotHeardWarning;
 pub(crate) use presence::Presence;
@@ -57,9 +58,27 @@ impl Headset {
     pub(crate) fn confirm_link(
         &mut self,
         now: LocalTime,
+        session_index: usize,
         pong: &Pong,
         sent_at: Option<CaptureTime>,
     ) {
+        let session = &self.connections.sessions[session_index];
+        if self
+            .connections
+            .get_primary()
+            .is_some_and(|primary| primary.connection == session.connection)
+        {
+            let downlink = (
+                session.link.get_received_count() as u32,
+                session.link.get_expected_count() as u32,
+            );
+            let counts = [(pong.received_count, pong.expected_count), downlink];
+            self.link_monitor.record_counts(DatagramCounts {
+                connection: session.connection,
+                time: now,
+                counts,
+            });
+        }
         let ping_sent_at = LocalTime::from_micros(pong.ping_sent_at_micros);
         if let Some(sent_at) = sent_at.filter(|_| self.views.applied.is_some()) {
             self.link_monitor.record_pong(now, ping_sent_at, sent_at);

@@ -294,3 +294,27 @@ fn the_link_alarm_sounds_while_pings_pass_and_messages_do_not() {
         assert_eq!(testbed.clients[0].find_cue_times(Cue::LinkRestored).len(), 1);
     }
 }
+
+#[test]
+fn a_link_that_drops_only_large_datagrams_warns_a_silent_lift() {
+    let mut testbed = start_lift(2, 0);
+    testbed.clients[DRIVER].max_datagram_size = 120;
+    testbed.advance_millis(2000);
+    assert_eq!(
+        [SIGNALLER, DRIVER].map(|index| testbed.get_alarms(index)),
+        [[Cue::MemberDropped], [Cue::LinkLost]]
+    );
+}
+
+#[test]
+fn the_link_alarm_sounds_on_any_channel_while_pings_pass_and_speech_does_not() {
+    for index in [TALKER, LISTENER] {
+        let mut testbed = Testbed::start(2);
+        testbed.clients[index].max_datagram_size = 100;
+        testbed.advance_millis(3000);
+        assert_eq!(testbed.clients[index].find_cue_times(Cue::LinkLost), []);
+        testbed.press_talk(TALKER);
+        testbed.advance_millis(4000);
+        assert_eq!(testbed.get_alarms(index), [Cue::LinkLost]);
+    }
+}

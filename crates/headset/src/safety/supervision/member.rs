@@ -28,6 +28,7 @@ pub(super) struct Member {
     /// The time of this headset's newest echoed record, or of the first contact.
     pub confirmed_at: LocalTime,
     pub alarm: AlarmState,
+    first_contact_at: LocalTime,
     /// The timestamp of the newest record, and when it arrived.
     newest_record: Option<(u32, LocalTime)>,
     /// Like `newest_record`, for the newest record whose speech was played too.
@@ -49,6 +50,7 @@ impl Member {
             stream,
             role,
             confirmed_at: now,
+            first_contact_at: now,
             alarm: AlarmState::Inactive,
             newest_record: None,
             echoed_record: None,
@@ -86,7 +88,7 @@ impl Member {
         if self.role == MemberRole::Departed {
             self.confirmed_at = now;
         }
-        if self.echo.is_none() {
+        if self.confirmed_at == self.first_contact_at {
             // The previous record may have waited in a relay since before this headset joined.
             self.frames.skip_unreported_frames();
         }

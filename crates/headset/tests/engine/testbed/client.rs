@@ -58,6 +58,8 @@ pub struct Client {
     pub downlink: LinkState,
     /// If false, reliable messages are delayed while datagrams still arrive.
     pub receives_messages: bool,
+    /// A larger datagram is lost, in either direction.
+    pub max_datagram_size: usize,
     pub(super) wifi: WifiLink,
     /// The microphone carries a tone of `harmonic` times 400 Hz.
     pub amplitude: f32,
@@ -85,6 +87,7 @@ impl Client {
             uplink: LinkState::Up,
             downlink: LinkState::Up,
             receives_messages: true,
+            max_datagram_size: usize::MAX,
             wifi: WifiLink::new(seed, 0),
             engine: Headset::with_state(config, Some(stored_state.clone()), seed, now),
             stored_state,

@@ -197,6 +197,9 @@ impl Testbed {
         };
         self.datagram_count += 1;
         let client = &mut self.clients[index];
+        if datagram.len() > client.max_datagram_size {
+            return;
+        }
         let (link, state) = if source == Host::Client(index) {
             (&mut client.wifi.uplink, client.uplink)
         } else {

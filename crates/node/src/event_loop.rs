@@ -135,6 +135,11 @@ impl EventLoop {
 
     fn send_datagrams(&mut self) {
         let Self { clock, socket, transport, send_batch, .. } = self;
-        send_batch.send_all(socket, |buffer| transport.poll_transmit(clock.now(), buffer));
+        send_batch.send_all_classified(socket, |buffer| {
+            Some((
+                transport.poll_transmit(clock.now(), buffer)?,
+                transport.is_last_transmit_best_effort(),
+            ))
+        });
     }
 }

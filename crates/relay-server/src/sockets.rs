@@ -5,7 +5,9 @@ use std::net::{SocketAddr, UdpSocket};
 
 use libc::{BPF_A, BPF_ABS, BPF_ALU, BPF_B, BPF_JGE, BPF_JMP, BPF_K, BPF_LD, BPF_MOD, BPF_RET};
 use nix::sys::socket::{setsockopt, sockopt};
-use quayvox_node::udp::{bind_client_socket, bind_socket, create_server_socket};
+use quayvox_node::udp::{
+    allow_fragmentation, bind_client_socket, bind_socket, create_server_socket,
+};
 
 pub(crate) struct SocketGroup {
     /// Socket `i` receives the voice datagrams for worker `i`.
@@ -27,6 +29,7 @@ pub(crate) fn bind_socket_group(
     // The filter returns an index into the group, whose order is the order of binding.
     let voice = (0..worker_count).map(|_| bind_member()).collect::<io::Result<_>>()?;
     let quic = bind_member()?;
+    allow_fragmentation(&quic)?;
     let mut instructions = create_steering_filter(worker_count as u32);
     let program =
         libc::sock_fprog { len: instructions.len() as u16, filter: instructions.as_mut_ptr() };

@@ -29,6 +29,8 @@ pub enum DropReason {
     ClockUnsynchronized,
     /// `MAX_MIXED_TALKERS` louder or earlier talkers are being forwarded.
     TalkerLimit,
+    /// The headset has not proved an address on its backup link.
+    AddressUnproved,
 }
 
 impl From<DatagramError> for DropReason {
@@ -46,6 +48,8 @@ impl From<DatagramError> for DropReason {
 pub enum Counter {
     DatagramsReceived,
     HeadsetDatagramsSent,
+    /// The part of `HeadsetDatagramsSent` on backup links.
+    BackupDatagramsSent,
     TrunkDatagramsSent,
     /// Trunk datagrams that carried no frame.
     TrunkHeartbeatsSent,

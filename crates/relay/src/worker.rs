@@ -87,6 +87,8 @@ pub(crate) struct SessionSetup {
     pub user: UserId,
     pub address: SocketAddr,
     pub link: Link,
+    /// Unknown to the headset, so that it cannot predict a challenge.
+    pub token_secret: u64,
 }
 
 #[derive(Clone, Copy, Default)]

@@ -93,6 +93,15 @@ impl Connection {
         matches!(self.state, State::Handshaking { expected_peer: None, .. })
     }
 
+    /// A client that is connecting to a relay may be a headset.
+    pub fn is_between_nodes(&self, context: &Context) -> bool {
+        match context.identity {
+            Identity::Control(_) => true,
+            Identity::Relay(_) => !self.is_headset && !self.is_accepting(),
+            Identity::Headset { .. } => false,
+        }
+    }
+
     /// Counts one datagram, and returns whether it is within the peer's rate limit.
     pub fn admit_datagram(&mut self, now: LocalTime) -> bool {
         if !self.is_headset {

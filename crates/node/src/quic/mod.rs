@@ -70,6 +70,7 @@ pub struct QuicTransport {
     transmit_queue: VecDeque<ConnectionHandle>,
     /// Refusals and stateless resets, which belong to no connection.
     responses: VecDeque<(SocketAddr, Vec<u8>)>,
+    is_last_transmit_best_effort: bool,
 }
 
 impl QuicTransport {
@@ -115,6 +116,7 @@ impl QuicTransport {
             timers: BTreeSet::new(),
             transmit_queue: VecDeque::new(),
             responses: VecDeque::new(),
+            is_last_transmit_best_effort: false,
         })
     }
 
@@ -138,6 +140,12 @@ impl QuicTransport {
         let mut statistics = self.context.statistics;
         statistics.connection_count = self.connections.len();
         statistics
+    }
+
+    /// Returns whether the latest result of `poll_transmit` is no signalling between a relay and a
+    /// headset. Raft and snapshots must not take the network's priority for voice.
+    pub fn is_last_transmit_best_effort(&self) -> bool {
+        self.is_last_transmit_best_effort
     }
 
     pub fn poll_event(&mut self) -> Option<TransportEvent> {
@@ -429,6 +437,7 @@ impl DatagramEndpoint for QuicTransport {
 
     fn poll_transmit(&mut self, now: LocalTime, buffer: &mut [u8]) -> Option<Transmit> {
         if let Some((destination, payload)) = self.responses.pop_front() {
+            self.is_last_transmit_best_effort = true;
             buffer[..payload.len()].copy_from_slice(&payload);
             return Some(Transmit { destination, length: payload.len() });
         }
@@ -441,6 +450,7 @@ impl DatagramEndpoint for QuicTransport {
                 continue;
             };
             if let Some(transmit) = transmit {
+                self.is_last_transmit_best_effort = connection.is_between_nodes(&self.context);
                 self.context.statistics.sent_datagrams += 1;
                 self.context.statistics.sent_bytes += transmit.length as u64;
                 self.transmit_queue.push_back(handle);

@@ -50,6 +50,29 @@ impl From<SocketAddr> for RawAddress {
     }
 }
 
+/// A control message that overrides the socket's traffic class.
+#[repr(C)]
+struct TrafficClassMessage {
+    header: libc::cmsghdr,
+    traffic_class: libc::c_int,
+}
+
+impl TrafficClassMessage {
+    const fn create_best_effort(level: libc::c_int, kind: libc::c_int) -> Self {
+        // SAFETY: the header consists of integers, for which zero is valid.
+        let mut header: libc::cmsghdr = unsafe { std::mem::zeroed() };
+        header.cmsg_len = (size_of::<libc::cmsghdr>() + size_of::<libc::c_int>()) as _;
+        (header.cmsg_level, header.cmsg_type) = (level, kind);
+        Self { header, traffic_class: 0 }
+    }
+}
+
+/// For an IPv4 and an IPv6 destination.
+static BEST_EFFORT_MESSAGES: [TrafficClassMessage; 2] = [
+    TrafficClassMessage::create_best_effort(libc::IPPROTO_IP, libc::IP_TOS),
+    TrafficClassMessage::create_best_effort(libc::IPPROTO_IPV6, libc::IPV6_TCLASS),
+];
+
 /// The argument of `recvmmsg` or `sendmmsg`: header `i` points to address `i` and vector `i`.
 pub(super) struct MessageHeaders {
     pub headers: Vec<libc::mmsghdr>,
@@ -79,5 +102,14 @@ impl MessageHeaders {
         header.msg_namelen = size_of::<RawAddress>() as _;
         header.msg_iov = self.vectors.as_mut_ptr().wrapping_add(index);
         header.msg_iovlen = 1;
+    }
+
+    /// Sets where message `index` is sent. Unless `is_best_effort`, it has the socket's traffic class.
+    pub fn set_destination(&mut self, index: usize, destination: SocketAddr, is_best_effort: bool) {
+        self.addresses[index] = destination.into();
+        let message = &BEST_EFFORT_MESSAGES[usize::from(destination.is_ipv6())];
+        let header = &mut self.headers[index].msg_hdr;
+        header.msg_control = std::ptr::from_ref(message).cast_mut().cast();
+        header.msg_controllen = (size_of_val(message) * usize::from(is_best_effort)) as _;
     }
 }

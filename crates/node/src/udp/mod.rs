@@ -27,7 +27,15 @@ pub fn is_quic_datagram(datagram: &[u8]) -> bool {
 
 /// Binds a headset's socket, with the system's default buffer sizes.
 pub fn bind_client_socket(address: SocketAddr) -> io::Result<UdpSocket> {
-    bind_socket(create_socket(address)?, address)
+    let socket = bind_socket(create_socket(address)?, address)?;
+    allow_fragmentation(&socket)?;
+    Ok(socket)
+}
+
+/// Lets IPv4 routers fragment what `socket` sends. QUIC cannot use datagrams below 1,200 bytes, and
+/// a headset's link may have a smaller MTU. IPv6 guarantees a sufficient one.
+pub fn allow_fragmentation(socket: &UdpSocket) -> io::Result<()> {
+    Ok(set_ip_mtu_discover(socket, Ipv4PathMtuDiscovery::DONT)?)
 }
 
 /// Binds a node's socket, with large buffers.
@@ -42,7 +50,7 @@ pub fn create_server_socket(address: SocketAddr) -> io::Result<Socket> {
     setsockopt(&socket, sockopt::RcvBufForce, &SERVER_BUFFER_SIZE)
         .or_else(|_| socket.set_recv_buffer_size(SERVER_BUFFER_SIZE))?;
     enlarge_send_buffer(&socket)?;
-    // Never fragments, as QUIC requires, and so spares the kernel generating IP identifiers.
+    // Never fragments, and so spares the kernel generating IP identifiers.
     set_ip_mtu_discover(&socket, Ipv4PathMtuDiscovery::PROBE)?;
     Ok(socket)
 }

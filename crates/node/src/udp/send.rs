@@ -32,6 +32,19 @@ impl SendBatch {
         while self.send(socket, &mut poll_transmit) == self.messages.headers.len() {}
     }
 
+    /// Like `send_all`. A datagram for which `poll_transmit` returns true is not marked as voice.
+    pub fn send_all_classified(
+        &mut self,
+        socket: &impl AsRawFd,
+        mut poll_transmit: impl FnMut(&mut [u8]) -> Option<(Transmit, bool)>,
+    ) {
+        let mut write_message = |buffer: &mut [u8]| {
+            let (transmit, is_best_effort) = poll_transmit(&mut buffer[..MAX_DATAGRAM_SIZE])?;
+            Some((Some((transmit.destination, is_best_effort)), transmit.length))
+        };
+        while self.send_messages(socket, &mut write_message) == self.messages.headers.len() {}
+    }
+
     /// Sends up to `capacity` datagrams that `poll_transmit` writes, and returns their number.
     /// A datagram that the kernel refuses is dropped and counted, as the network may drop it too.
     pub fn send(
@@ -41,7 +54,7 @@ impl SendBatch {
     ) -> usize {
         self.send_messages(socket, |buffer| {
             let transmit = poll_transmit(&mut buffer[..MAX_DATAGRAM_SIZE])?;
-            Some((Some(transmit.destination), transmit.length))
+            Some((Some((transmit.destination, false)), transmit.length))
         })
     }
 
@@ -57,7 +70,7 @@ impl SendBatch {
     fn send_messages(
         &mut self,
         socket: &impl AsRawFd,
-        mut write_message: impl FnMut(&mut [u8]) -> Option<(Option<SocketAddr>, usize)>,
+        mut write_message: impl FnMut(&mut [u8]) -> Option<(Option<(SocketAddr, bool)>, usize)>,
     ) -> usize {
         let (mut count, mut offset) = (0, 0);
         while count < self.messages.headers.len()
@@ -68,7 +81,9 @@ impl SendBatch {
             let payload = self.payloads.as_mut_ptr().wrapping_add(offset);
             self.messages.set_payload(count, payload, length);
             match destination {
-                Some(destination) => self.messages.addresses[count] = destination.into(),
+                Some((address, is_best_effort)) => {
+                    self.messages.set_destination(count, address, is_best_effort)
+                }
                 None => self.messages.headers[count].msg_hdr.msg_name = std::ptr::null_mut(),
             }
             count += 1;

@@ -4,8 +4,9 @@ use bytes::{Buf, BufMut};
 
 use super::DatagramError;
 
-/// The first byte of each voice datagram.
+/// The first byte of each voice datagram, apart from `SECOND_LINK_FLAG`.
 pub const DATAGRAM_VERSION: u8 = 1;
+const SECOND_LINK_FLAG: u8 = 0x20;
 pub(super) const HEADER_SIZE: usize = 12;
 const COUNTER_SIZE: usize = 6;
 
@@ -13,6 +14,29 @@ const COUNTER_SIZE: usize = 6;
 #[inline]
 pub fn is_voice_datagram(datagram: &[u8]) -> bool {
     datagram.first().is_some_and(|byte| byte & 0xc0 == 0)
+}
+
+/// One of a headset's local links. The first is preferred, and is a trunk's only one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, serde::Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LinkIndex {
+    #[default]
+    First,
+    Second,
+}
+
+impl LinkIndex {
+    pub const ALL: [Self; 2] = [Self::First, Self::Second];
+
+    /// Returns the link that a voice `datagram` is sealed for.
+    #[inline]
+    pub fn from_datagram(datagram: &[u8]) -> Self {
+        Self::ALL[usize::from(datagram.first().is_some_and(|byte| byte & SECOND_LINK_FLAG != 0))]
+    }
+
+    pub fn get_other(self) -> Self {
+        Self::ALL[1 - self as usize]
+    }
 }
 
 /// Identifies a link at its receiver, which assigns it and sends it in a reliable message.
@@ -35,6 +59,7 @@ impl SessionAddress {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Header {
+    pub link: LinkIndex,
     pub session: SessionAddress,
     /// 48 bits: 8 years at a million datagrams per second on one connection.
     pub counter: u64,
@@ -43,20 +68,21 @@ pub struct Header {
 impl Header {
     #[inline]
     pub fn parse(mut datagram: &[u8]) -> Result<Self, DatagramError> {
-        let version = datagram.try_get_u8()?;
+        let link = LinkIndex::from_datagram(datagram);
+        let version = datagram.try_get_u8()? & !SECOND_LINK_FLAG;
         if version != DATAGRAM_VERSION {
             return Err(DatagramError::UnsupportedVersion(version));
         }
         let session =
             SessionAddress { worker: datagram.try_get_u8()?, index: datagram.try_get_u32()? };
-        Ok(Self { session, counter: datagram.try_get_uint(COUNTER_SIZE)? })
+        Ok(Self { link, session, counter: datagram.try_get_uint(COUNTER_SIZE)? })
     }
 
     #[inline]
     pub(super) fn encode(self) -> [u8; HEADER_SIZE] {
         let mut bytes = [0; HEADER_SIZE];
         let mut output = &mut bytes[..];
-        output.put_u8(DATAGRAM_VERSION);
+        output.put_u8(DATAGRAM_VERSION | (SECOND_LINK_FLAG * self.link as u8));
         output.put_u8(self.session.worker);
         output.put_u32(self.session.index);
         output.put_uint(self.counter, COUNTER_SIZE);

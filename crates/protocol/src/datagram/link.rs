@@ -6,7 +6,8 @@ use ring::hmac;
 use super::header::HEADER_SIZE;
 use super::replay::ReplayWindow;
 use super::{
-    DatagramError, Header, LinkClock, PeerTime, Record, Records, RelayWarning, SessionAddress,
+    DatagramError, Header, LinkClock, LinkIndex, PeerTime, Record, Records, RelayWarning,
+    SessionAddress,
 };
 use crate::machine::MAX_DATAGRAM_SIZE;
 use crate::time::LocalTime;
@@ -17,11 +18,18 @@ const RECORDS_OFFSET: usize = HEADER_SIZE + size_of::<u64>();
 /// AES-GCM's confidentiality limit for datagrams of at most 2 KiB (RFC 9001, appendix B.1.1).
 const DATAGRAMS_PER_KEY: u64 = 1 << 28;
 
+/// The second link may be a tunnel with a small MTU. IPv4 guarantees a UDP payload of this size.
+const MAX_SECOND_LINK_DATAGRAM_SIZE: usize = 548;
+
+fn derive_secret(secret: &[u8; 16], label: &[u8]) -> [u8; 16] {
+    let derived = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, secret), label);
+    *derived.as_ref().first_chunk().expect("HMAC-SHA256 has 32 bytes")
+}
+
 /// Returns the key for the counters from `epoch * DATAGRAMS_PER_KEY`.
 #[cold]
 fn derive_key(secret: &[u8; 16], epoch: u64) -> LessSafeKey {
-    let derived = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, secret), &epoch.to_be_bytes());
-    let bytes = if epoch == 0 { secret } else { &derived.as_ref()[..secret.len()] };
+    let bytes = if epoch == 0 { secret } else { &derive_secret(secret, &epoch.to_be_bytes()) };
     LessSafeKey::new(UnboundKey::new(&AES_128_GCM, bytes).expect("key has 128 bits"))
 }
 
@@ -35,13 +43,21 @@ impl<'a> DatagramWriter<'a> {
     /// Panics if `buffer` is shorter than `MAX_DATAGRAM_SIZE`.
     #[inline]
     pub fn new(buffer: &'a mut [u8]) -> Self {
-        Self { buffer: &mut buffer[..MAX_DATAGRAM_SIZE], length: RECORDS_OFFSET }
+        Self::for_link(buffer, LinkIndex::First)
+    }
+
+    /// Like `new`, with the size limit of `link`.
+    #[inline]
+    pub fn for_link(buffer: &'a mut [u8], link: LinkIndex) -> Self {
+        let size = [MAX_DATAGRAM_SIZE, MAX_SECOND_LINK_DATAGRAM_SIZE][link as usize];
+        Self { buffer: &mut buffer[..size], length: RECORDS_OFFSET }
     }
 
     /// Appends `record`. Returns false, and appends nothing, if it does not fit.
     #[inline]
     pub fn push(&mut self, record: &Record<'_>) -> bool {
-        let size = record.encode(&mut self.buffer[self.length..MAX_DATAGRAM_SIZE - TAG_SIZE]);
+        let end = self.buffer.len() - TAG_SIZE;
+        let size = record.encode(&mut self.buffer[self.length..end]);
         self.length += size.unwrap_or(0);
         size.is_some()
     }
@@ -82,6 +98,7 @@ pub struct Link {
     send_key: LessSafeKey,
     peer_session: SessionAddress,
     sent_count: u64,
+    index: LinkIndex,
     receive_key: LessSafeKey,
     received_count: u64,
     replay_window: ReplayWindow,
@@ -103,16 +120,35 @@ impl Link {
             secrets: keys.clone(),
             peer_session,
             sent_count: 0,
+            index: LinkIndex::First,
             received_count: 0,
             replay_window: ReplayWindow::default(),
             clock: LinkClock::default(),
         }
     }
 
+    /// Returns the same session's second link, which has its own keys, counters and clock. As with
+    /// `new`, only one result may ever `seal`.
+    pub fn derive_second_link(&self) -> Self {
+        let [send, receive] = [self.secrets.send, self.secrets.receive]
+            .map(|secret| derive_secret(&secret, b"second link"));
+        Self {
+            index: LinkIndex::Second,
+            ..Self::new(&VoiceKeys { send, receive }, self.peer_session)
+        }
+    }
+
+    #[inline]
+    pub fn get_index(&self) -> LinkIndex {
+        self.index
+    }
+
     /// Encrypts the datagram in the writer's buffer, with `sent_at = now`. Returns its length.
     pub fn seal(&mut self, now: LocalTime, writer: DatagramWriter<'_>) -> usize {
         let DatagramWriter { buffer, length } = writer;
-        let header = Header { session: self.peer_session, counter: self.sent_count }.encode();
+        let header =
+            Header { link: self.index, session: self.peer_session, counter: self.sent_count }
+                .encode();
         self.sent_count += 1;
         buffer[..HEADER_SIZE].copy_from_slice(&header);
         buffer[HEADER_SIZE..RECORDS_OFFSET].copy_from_slice(&now.as_micros().to_be_bytes());

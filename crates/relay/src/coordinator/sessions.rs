@@ -199,7 +199,13 @@ impl Coordinator {
         };
         self.sessions.by_connection.insert(connection, session);
         let link = Link::new(&handshake.keys, SessionAddress::from_bits(attach.session));
-        let setup = Box::new(SessionSetup { connection, user, address: handshake.address, link });
+        let setup = Box::new(SessionSetup {
+            connection,
+            user,
+            address: handshake.address,
+            link,
+            token_secret: self.incarnation ^ connection.0,
+        });
         self.outbox.instruct_worker(
             address.worker.into(),
             Instruction::AddSession { index: address.index, setup },

@@ -157,6 +157,10 @@ impl Forwarder {
                 Delivery::Second
             };
             let required_count = u8::from(delivery != Delivery::Second);
+            if required_count > 0 && !self.scheduler.is_overloaded(now) {
+                let result = self.backups.copy_frame(now, index, handle, frame.stamp.burst_index);
+                self.counters.count_error(result);
+            }
             let copy_count = if has_capacity {
                 required_count.max(count_requested_copies(listener, frame.stamp.burst_index))
             } else {

@@ -153,6 +153,9 @@ impl Forwarder {
                 record,
             ));
         }
+        if is_responsible && expected.nack_count == 0 {
+            self.counters.count_error(self.backups.request_frame(index, expected.id));
+        }
         expected.nack_count += 1;
         // After all NACKs for one frame have failed, more than one for the next would too.
         if expected.nack_count >= session.policy.nack_count.min(MAX_NACK_COUNT)

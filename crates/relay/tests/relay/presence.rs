@@ -1,5 +1,8 @@
-use quayvox_routing::Operation;
+use quayvox_protocol::datagram::{DatagramWriter, FrameAge, MemberRole, SupervisionRecord};
+use quayvox_protocol::machine::MAX_DATAGRAM_SIZE;
+use quayvox_relay::DropReason;
 use quayvox_routing::operation::UpdateChannel;
+use quayvox_routing::{ChannelId, Operation, Route, UserId, Version};
 
 use crate::support::{Cluster, FIRST_HEADSET_PORT};
 
@@ -17,6 +20,40 @@ fn a_safety_critical_dropout_at_another_site_is_reported_within_two_seconds() {
     let reachability = &cluster.headsets[0].reachability;
     assert_eq!(reachability.online_members, [1]);
     assert!(!reachability.has_listeners && !reachability.is_partitioned);
+}
+
+#[test]
+fn drops_a_supervision_record_that_a_frame_could_not_follow() {
+    let mut cluster = Cluster::start(1, 1, &[("a", &[1]), ("b", &[1])]);
+    for channel in ["a", "b"] {
+        cluster.commit_operation(UpdateChannel {
+            channel: channel.into(),
+            safety_critical: Some(true),
+            ..Default::default()
+        });
+    }
+    let route = cluster.headsets[0].create_stamp().route;
+    let valid = SupervisionRecord { route, role: MemberRole::Speaker, ..Default::default() };
+    let with_route = |route| SupervisionRecord { route, ..valid };
+    let expired = SupervisionRecord { age: FrameAge { micros: 301_000, error_micros: 0 }, ..valid };
+    for (record, reason, expected_count) in [
+        (valid, DropReason::NotRouted, 0),
+        (valid, DropReason::Duplicate, 1),
+        (with_route(Route { talker: UserId(2), ..route }), DropReason::WrongTalker, 1),
+        (with_route(Route { channel: ChannelId(2), ..route }), DropReason::NotRouted, 1),
+        (with_route(Route { grant: Version(0), ..route }), DropReason::NotRouted, 2),
+        (expired, DropReason::TooOld, 1),
+    ] {
+        let mut buffer = [0; MAX_DATAGRAM_SIZE];
+        let mut writer = DatagramWriter::new(&mut buffer);
+        assert!(record.write_record(&mut writer));
+        let headset = &mut cluster.headsets[0];
+        let length = headset.links.values_mut().next().unwrap().seal(cluster.now, writer);
+        headset.outbox.push_back((headset.relays[0], buffer[..length].to_vec()));
+        cluster.run_for_ms(10);
+        let counters = cluster.get_host(1).relay.as_ref().unwrap().get_counters();
+        assert_eq!(counters.get_drop_count(reason), expected_count, "{reason:?}");
+    }
 }
 
 #[test]

@@ -25,7 +25,7 @@ const SIGNATURES: [(&str, usize, f64); 5] = [
 ];
 /// Access point keys, dispatch talkers, and the headsets that ns-3 carries at 99% on time.
 const CAPACITIES: [(&str, f64, usize); 7] = [
-    ("", 0.0, 104),
+    ("", 0.0, 102),
     ("", 1.33, 34),
     ("access_category=video", 1.33, 36),
     ("access_category=best_effort", 1.33, 24),

@@ -33,3 +33,10 @@ Two lost hosts ended the cluster, although the third had all the data.
 The new group keeps dialling expelled voters, which stop once they get the fence. Relays do not tell them. Two expelled voters that
 return with their runtime records, and reach each other but no node of the new group, can therefore acknowledge changes. No relay
 applies those. After a reboot they wait for relays for ever, and acknowledge nothing.
+
+A seeded bug exposed an older flaw. With two empty voters and the third down, a confirmation could not finish, but stayed in memory. When
+the third returned with the only copy, it would have been excluded, and have discarded its log. An unused confirmation now ends when an
+excluded voter answers, or after 30 s.
+
+On real processes, with the system calls made to fail or wait, each case had 50 of 50 changes acknowledged. The slowest took 0.89 s with the
+slow leader, 0.39 s with a leader that could not send, and 0.93 s with such a follower.

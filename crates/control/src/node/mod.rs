@@ -184,11 +184,10 @@ impl Control {
             self.is_recovering()
         };
         if is_accepted {
-            self.recovery.accept_confirmation(Confirmation {
-                excluded,
-                min_lineage,
-                allows_rebuild: needs_rebuild,
-            });
+            self.recovery.accept_confirmation(
+                now,
+                Confirmation { excluded, min_lineage, allows_rebuild: needs_rebuild },
+            );
         }
         if let Some(leadership) = &mut self.leadership {
             leadership.verification.force_completion(self.consensus.get_store(), min_lineage);

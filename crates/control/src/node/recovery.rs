@@ -17,6 +17,8 @@ use crate::wire::{Admission, Fence, NodeAddress, PeerMessage, PollReply};
 
 /// The pause between a finished pair of polls and the next, while there is no leader.
 const REPOLL_INTERVAL: Duration = Duration::from_millis(300);
+/// An unused confirmation expires, so that it cannot apply to a later loss.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Whether recovery has replaced the Raft node, which ends its leadership and its jobs.
 #[derive(Clone, Copy, PartialEq)]
@@ -34,6 +36,7 @@ pub(super) struct Recovery {
     poller: Poller,
     next_poll_at: LocalTime,
     confirmation: Option<Confirmation>,
+    confirmed_at: LocalTime,
     /// The last polls found a majority of empty or damaged disks.
     pub needs_confirmation: bool,
     pub has_found_damage: bool,
@@ -48,6 +51,7 @@ impl Recovery {
             poller: Poller::new(rng.random()),
             next_poll_at: LocalTime::default(),
             confirmation: None,
+            confirmed_at: LocalTime::default(),
             needs_confirmation: false,
             has_found_damage: store.is_damaged,
             rng,
@@ -90,11 +94,11 @@ impl Recovery {
     }
 
     /// A current node starts to poll, and keeps its log.
-    pub fn accept_confirmation(&mut self, confirmation: Confirmation) {
+    pub fn accept_confirmation(&mut self, now: LocalTime, confirmation: Confirmation) {
         if !self.is_recovering() {
             self.set_participation(Participation::None);
         }
-        self.confirmation = Some(confirmation);
+        (self.confirmation, self.confirmed_at) = (Some(confirmation), now);
     }
 
     pub fn build_poll_reply(&self, nonce: u64, consensus: &Consensus) -> PollReply {
@@ -147,6 +151,13 @@ impl Recovery {
         // A leader either admits this node, or loses its quorum and then answers as a follower.
         if !self.is_recovering() || reply.is_leader {
             return RaftChange::None;
+        }
+        if self.participation == Participation::None {
+            // An excluded voter that answers may hold the only copy of the log.
+            self.confirmation.take_if(|confirmation| {
+                confirmation.excluded.contains(&node)
+                    || now - self.confirmed_at >= CONFIRMATION_TIMEOUT
+            });
         }
         self.poller.record_reply(node, reply);
         match self.poller.evaluate_replies(consensus.get_node(), self.confirmation.as_ref()) {

@@ -157,6 +157,22 @@ fn group_with_no_checkpoint_asks_for_a_backup_and_continues_from_one_restored_no
     assert!(cluster.has_user(1, "anna"));
 }
 
+#[test]
+fn unused_confirmation_does_not_discard_the_last_copy_when_it_returns() {
+    let mut cluster = Cluster::start(3, 1);
+    cluster.add_user(3, "anna");
+    cluster.crash_node(3);
+    (1..=2).for_each(|node| cluster.replace_disk(node, Entries::new()));
+    cluster.advance_ms(3000);
+    cluster.force_recovery();
+    cluster.advance_ms(1000);
+    cluster.reboot_node(3);
+    assert_waits_for_confirmation(&mut cluster);
+    cluster.force_recovery();
+    cluster.wait_until_converged();
+    assert!(cluster.has_user(1, "anna"));
+}
+
 fn has_audit_loss_record(state: &State) -> bool {
     state.administration_log.iter().any(|record| record.summary.contains("damaged audit records"))
 }

@@ -85,8 +85,12 @@ mod tests {
         for (position, command) in [(102, -1.0), (102, -2.0), (104, -3.0), (105, -4.0)] {
             queue.push_command(NOW, InputMark { position, delay: Duration::ZERO }, command);
         }
-        let block =
-            CapturedBlock { samples: &[1.0, 2.0, 3.0, 4.0], end_time: NOW, end_position: 104 };
+        let block = CapturedBlock {
+            samples: &[1.0, 2.0, 3.0, 4.0],
+            end_time: NOW,
+            latency: Duration::ZERO,
+            end_position: 104,
+        };
         let mut steps = Vec::new();
         queue.merge_block(block, |step| match step {
             Step::Capture(_, samples) => steps.extend_from_slice(samples),

@@ -207,6 +207,7 @@ impl EngineLoop {
     fn capture_audio(&mut self, now: LocalTime) {
         let (engine, status) = (&mut self.stack.engine, self.devices.get_status());
         self.devices.read_blocks(now, |block| {
+            engine.set_capture_delay(block.latency);
             self.requests.merge_block(block, |step| match step {
                 Step::Capture(end_time, samples) => engine.capture(end_time, samples),
                 Step::Execute(request) => self.controls.execute_request(engine, request, status),

@@ -63,7 +63,7 @@ impl Source for FileSource {
                 .flatten()
                 .unwrap_or(SILENT_BLOCK);
             if let Tick::Due(time) = tick {
-                capture(CapturedBlock::new(time, &block));
+                capture(CapturedBlock::new(time, Duration::ZERO, &block));
             }
         }
     }

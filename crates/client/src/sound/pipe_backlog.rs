@@ -22,6 +22,8 @@ const WINDOW_TICK_COUNT: usize = convert_millis_to_blocks(600);
 const LEVEL_TOLERANCE_BLOCK_COUNT: usize = convert_millis_to_blocks(20);
 /// A greater excess is discarded without waiting one window for silence.
 const MAX_EXCESS_BLOCK_COUNT: usize = convert_millis_to_blocks(80);
+/// A writer of chunks this long misses the deadline anyway, so it keeps as much against its jitter.
+const RESERVE_BLOCK_COUNT: usize = convert_millis_to_blocks(20);
 const SILENCE_PEAK: f32 = 0.01;
 
 #[derive(Default)]
@@ -34,6 +36,8 @@ pub struct Backlog {
     window_minima: [usize; 2],
     /// For the same windows, the earliest capture time of position 0 that an arrival implies.
     window_origins: [Option<i64>; 2],
+    /// The reads of the current window.
+    read_count: usize,
     /// This many silent blocks are still to be discarded.
     pub excess_block_count: usize,
 }
@@ -58,6 +62,7 @@ impl Backlog {
 
     pub fn append_bytes(&mut self, now: LocalTime, bytes: &[u8]) {
         self.bytes.extend(bytes);
+        self.read_count += 1;
         let origin = now.as_micros() as i64 - convert_position_to_micros(self.get_positions().end);
         self.window_origins[0] = Some(self.window_origins[0].map_or(origin, |old| old.min(origin)));
     }
@@ -119,9 +124,12 @@ impl Backlog {
         let is_level =
             current.abs_diff(previous) <= LEVEL_TOLERANCE_BLOCK_COUNT && current < CAPACITY / 2;
         let had_excess = self.excess_block_count > 0;
+        let has_long_chunks =
+            std::mem::take(&mut self.read_count) <= WINDOW_TICK_COUNT / RESERVE_BLOCK_COUNT + 1;
         // The block of the current tick is no excess.
+        let kept_count = 1 + if has_long_chunks { RESERVE_BLOCK_COUNT } else { 0 };
         self.excess_block_count =
-            if is_level { current.min(previous).saturating_sub(1) } else { 0 };
+            if is_level { current.min(previous).saturating_sub(kept_count) } else { 0 };
         if had_excess || self.excess_block_count > MAX_EXCESS_BLOCK_COUNT {
             self.discard_blocks(self.excess_block_count);
         }

@@ -188,13 +188,16 @@ impl Source for PipeSource {
             }
             let block = self.take_block();
             if let Tick::Due(time) = tick {
-                if let Some(age) = self.backlog.get_age(time).filter(|_| block.is_some()) {
-                    // Audio that is written further ahead is a recording, which is captured as it plays.
-                    self.latency = if age <= MAX_INPUT_DELAY { age } else { Duration::ZERO };
-                }
+                // Audio that is written further ahead is a recording, which is captured as it plays.
+                let age = self
+                    .backlog
+                    .get_age(time)
+                    .filter(|age| block.is_some() && *age <= MAX_INPUT_DELAY);
+                self.latency = age.unwrap_or(self.latency);
                 capture(CapturedBlock {
                     samples: &block.unwrap_or(SILENT_BLOCK),
                     end_time: time - self.latency,
+                    latency: self.latency,
                     end_position: self.backlog.get_positions().start,
                 });
             }

@@ -17,14 +17,18 @@ pub struct CapturedBlock<'a> {
     pub samples: &'a [f32],
     /// When the last sample reached the microphone.
     pub end_time: LocalTime,
+    /// How long after `end_time` the source was due to deliver the block.
+    pub latency: Duration,
     /// The position after the last sample, on the scale of `InputMark::position`.
     pub end_position: u64,
 }
 
 impl<'a> CapturedBlock<'a> {
     /// For a source whose positions are times, in samples.
-    pub fn new(end_time: LocalTime, samples: &'a [f32]) -> Self {
-        Self { samples, end_time, end_position: convert_time_to_position(end_time) }
+    pub fn new(due_at: LocalTime, latency: Duration, samples: &'a [f32]) -> Self {
+        let latency = latency.min(MAX_INPUT_DELAY);
+        let end_time = due_at - latency;
+        Self { samples, latency, end_time, end_position: convert_time_to_position(end_time) }
     }
 }
 

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use quayvox_audio::{AudioTime, Bus, CodecMode, DelayTarget, InsertOutcome, Payload, Playout};
-use quayvox_protocol::datagram::{CaptureTime, Delivery, FRAME_DURATION, Frame, Stamp};
+use quayvox_protocol::datagram::{
+    CaptureTime, Deadline, Delivery, FRAME_DURATION, Frame, RepairPolicy, Stamp,
+};
 use quayvox_protocol::time::LocalTime;
 
 use super::arrivals::{ArrivalEstimator, Budget};
@@ -13,6 +15,10 @@ use crate::repair::{NackSchedule, RepairPlan};
 
 /// The share of each new estimate, as a divisor, that moves the mapping of the talker's clock.
 const CLOCK_SMOOTHING_DIVISOR: i64 = 8;
+/// How fast `Talker::capture_delay` rises per frame.
+const CAPTURE_DELAY_STEP: Duration = Duration::from_millis(1);
+/// A talker whose capture is delayed this long has no time left for repairs, so it plays that much later.
+const MAX_ABSORBED_DELAY: Duration = Duration::from_millis(14);
 /// A mapping is replaced when it is this old, or differs this much from a new estimate.
 const CLOCK_MAPPING_LIFETIME_MICROS: i64 = 1_000_000;
 const CLOCK_STEP_MICROS: i64 = 10_000;
@@ -34,6 +40,8 @@ pub(super) struct Talker {
     pub nack_schedule: NackSchedule,
     /// The mouth-to-ear delay of the latest frame; `None` unless the talker is audible.
     pub played_delay: Option<Duration>,
+    /// The delay of the talker's microphone buffer; `None` before the first frame.
+    capture_delay: Option<Duration>,
 }
 
 impl Talker {
@@ -55,6 +63,7 @@ impl Talker {
             delay: DelayTarget::default(),
             nack_schedule: NackSchedule::default(),
             played_delay: None,
+            capture_delay: None,
         }
     }
 
@@ -69,6 +78,20 @@ impl Talker {
         is_routed: bool,
     ) -> bool {
         let stamp = frame.stamp;
+        let mut budget = budget;
+        // A batch's delay returns to 0 with its last frame; that of the talker's own buffer stays.
+        let send_delay = stamp.get_next_send_delay();
+        let max_delay = match self.capture_delay {
+            _ if send_delay >= FRAME_DURATION * RepairPolicy::MAX_FRAMES_PER_DATAGRAM.into() => {
+                send_delay
+            }
+            None if plan.policy.frames_per_datagram <= 1 => send_delay,
+            delay => delay.unwrap_or_default() + CAPTURE_DELAY_STEP,
+        };
+        let capture_delay = *self.capture_delay.insert(send_delay.min(max_delay));
+        if capture_delay >= MAX_ABSORBED_DELAY {
+            budget.deadline = budget.deadline.max(Deadline::OnSite.get_duration() + capture_delay);
+        }
         let captured_at = self.smooth_capture_time(&stamp, capture.estimate).min(now);
         let age = now - captured_at;
         let is_starting = self.playout.is_burst_pending();

@@ -51,6 +51,12 @@ pub(super) struct Microphone {
 }
 
 impl Headset {
+    /// Sets how long after their `end_time` samples reach `capture`. Frames announce it, so that
+    /// relays and listeners wait for them.
+    pub fn set_capture_delay(&mut self, delay: Duration) {
+        self.uplink.set_capture_delay(delay);
+    }
+
     /// Returns the channel of the current burst, or else of the next one.
     pub fn get_talk_channel(&self) -> Option<ChannelId> {
         self.talk.get_channel()

@@ -36,6 +36,9 @@ fn check_delays(description: &str, input_times: &[f64], output_times: &[f64]) {
         output_times.iter().find(|end| *end > start).unwrap_or(&f64::INFINITY) - start
     };
     let mut delays: Vec<_> = input_times.iter().map(find_delay).collect();
+    for (index, delay) in delays.iter().enumerate().filter(|(_, delay)| **delay > MAX_DELAY_MS) {
+        println!("measured: tone {index} through {description}: {delay:.1} ms");
+    }
     delays.sort_by(f64::total_cmp);
     let [median, p90, max] = [50, 90, 100].map(|percent| delays[TONE_COUNT * percent / 100 - 1]);
     println!(
@@ -64,10 +67,11 @@ fn measures_the_tone_delay_through_pipes() {
             |index: usize| times[index / BLOCK_LENGTH] + (index % BLOCK_LENGTH) as f64 / 48.0;
         find_onsets(decode_samples(&bytes)).into_iter().map(get_time).collect::<Vec<_>>()
     });
+    let bytes = encode_samples(generate_tones());
     thread::sleep(Duration::from_secs(1));
     let mut talker = HeadsetProcess::start(&anna, "-", "--talk open --output none");
     let (start, start_ms) = (Instant::now(), get_millis());
-    for (block, number) in encode_samples(generate_tones()).chunks(2 * BLOCK_LENGTH).zip(1..) {
+    for (block, number) in bytes.chunks(2 * BLOCK_LENGTH).zip(1..) {
         thread::sleep(start + Duration::from_millis(5 * number) - Instant::now());
         talker.child.0.stdin.as_mut().unwrap().write_all(block).unwrap();
     }
@@ -119,4 +123,32 @@ fn measures_the_tone_delay_through_a_sound_server() {
             onsets.into_iter().map(|index| index as f64 / 48.0 + offset_ms).collect::<Vec<_>>()
         });
     check_delays("a sound server", &input_times, &output_times);
+}
+
+#[test]
+#[ignore = "needs an idle machine"]
+fn the_first_word_of_a_live_writer_of_large_chunks_is_heard_whole() {
+    const WORD_MS: usize = 500;
+    let (_cluster, [anna, ben]) = start_crew(1, ["anna", "ben"]);
+    let _proxies = [WifiProxy::start(&anna, 1), WifiProxy::start(&ben, 2)];
+    let heard_durations = [10, 20, 40, 60, 100, 125, 250].map(|chunk_ms| {
+        let mut listener = HeadsetProcess::start(&ben, "none", "--no-cues");
+        let mut talker = HeadsetProcess::start(&anna, "-", "--talk vox --output none");
+        let silence = std::iter::repeat_n(0.0, 96_000);
+        let word = generate_tone(1000).take(48 * WORD_MS);
+        let bytes = encode_samples(silence.clone().chain(word).chain(silence.take(24_000)));
+        let start = Instant::now();
+        for (chunk, number) in bytes.chunks(96 * chunk_ms).zip(1..) {
+            thread::sleep(start + Duration::from_millis(chunk_ms as u64 * number) - Instant::now());
+            talker.child.0.stdin.as_mut().unwrap().write_all(chunk).unwrap();
+        }
+        let is_audible = |block: &&[f32]| block.iter().any(|sample| *sample > 0.05);
+        let heard_ms = listener.get_samples().chunks(48).filter(is_audible).count();
+        let counters = &listener.get_status()["counters"];
+        let [played_count, concealed_count, total_micros] = ["played_frame_count", "concealed_frame_count", "total_delay_micros"].map(|name| counters[name].as_u64().unwrap());
+        let delay_ms = total_micros / played_count.max(1) / 1000;
+        println!("measured: chunks of {chunk_ms} ms: {heard_ms} ms heard after {delay_ms} ms, {played_count} frames played, {concealed_count} concealed");
+        heard_ms
+    });
+    assert!(heard_durations.iter().all(|heard_ms| *heard_ms >= WORD_MS - 10));
 }

@@ -78,3 +78,18 @@ fn commands_apply_at_their_position_in_a_pipe() {
     assert!(crew_listener.get_samples().iter().any(|sample| *sample > 0.1));
     assert!(yard_listener.get_samples().iter().all(|sample| sample.abs() < 0.001));
 }
+
+#[test]
+fn three_taps_on_a_talk_button_select_a_channel_when_there_is_none() {
+    let (cluster, anna, [_, yard_listener]) = start_two_crews();
+    let mut button = TalkButton::create(&cluster, "event0");
+    let mut talker = HeadsetProcess::start_with_tone(&anna, 400, &button.get_option());
+    button.set_connected(true);
+    run_ctl(&cluster, "leave anna crew");
+    talker.wait_for_cue("no_talk_channel");
+    [true, false].repeat(3).into_iter().for_each(|is_down| button.send_key(is_down));
+    talker.wait_for_event(json!({"event": "channel_selected", "channel": "yard"}));
+    assert_eq!(talker.count_events(json!({"event": "burst_started"})), 0);
+    button.send_key(true);
+    yard_listener.wait_for_tone(400, 1.0);
+}

@@ -15,7 +15,7 @@ use super::supervisor::{Connection, RingEnd, handle_stream_error, spawn_supervis
 use crate::context::Context;
 use crate::sound::device::{DeviceOptions, Direction};
 use crate::sound::file_source::FileSource;
-use crate::sound::stream::{CapturedBlock, MAX_INPUT_DELAY, Source};
+use crate::sound::stream::{CapturedBlock, Source};
 
 impl RingEnd for Consumer<f32> {
     const DIRECTION: Direction = Direction::Input;
@@ -81,8 +81,11 @@ impl Source for AlsaSource {
                 clock.record_latency(
                     start_time - (report.time - report.latency) + converter.get_delay(),
                 );
-                let end_time = end_time - clock.get_latency().min(MAX_INPUT_DELAY);
-                capture(CapturedBlock::new(end_time, converter.convert_samples(&self.samples)));
+                capture(CapturedBlock::new(
+                    end_time,
+                    clock.get_latency(),
+                    converter.convert_samples(&self.samples),
+                ));
             }
         }
     }

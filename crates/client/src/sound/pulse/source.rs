@@ -11,7 +11,7 @@ use crate::context::Context;
 use crate::sound::device::{DeviceOptions, Direction};
 use crate::sound::downmix::Downmixer;
 use crate::sound::file_source::FileSource;
-use crate::sound::stream::{CapturedBlock, MAX_INPUT_DELAY, Source};
+use crate::sound::stream::{CapturedBlock, Source};
 
 /// One period in each 100 ms wakes the engine thread regardless of frames, because the device's
 /// clock needs exact arrival times.
@@ -79,9 +79,9 @@ impl Source for PulseSource {
                 let start_position = *position;
                 *position += samples.len() as u64;
                 clock.record_transfer(cpu_clock.now(), start_position..*position);
-                let latency = clock.get_latency().min(MAX_INPUT_DELAY);
                 capture(CapturedBlock::new(
-                    clock.get_time(*position).unwrap_or(now) - latency,
+                    clock.get_time(*position).unwrap_or(now),
+                    clock.get_latency(),
                     samples,
                 ));
             }

@@ -53,6 +53,8 @@ fn the_largest_heartbeat_fits() {
         is_receiving: true,
         requests_fast_rate: true,
         requests_reply: true,
+        requests_feedback: true,
+        detour: Some(u32::MAX),
     };
     assert!(heartbeat.write_record(&mut DatagramWriter::new(&mut [0; MAX_DATAGRAM_SIZE])));
 }

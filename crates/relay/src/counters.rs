@@ -29,6 +29,8 @@ pub enum DropReason {
     ClockUnsynchronized,
     /// `MAX_MIXED_TALKERS` louder or earlier talkers are being forwarded.
     TalkerLimit,
+    /// The line to another site had no capacity for the burst, or for the repair.
+    LineFull,
     /// The headset has not proved an address on its backup link.
     AddressUnproved,
 }
@@ -64,6 +66,8 @@ pub enum Counter {
     NacksSent,
     /// Times that a relay of this site was found to have failed.
     Takeovers,
+    /// Datagrams passed on between two relays that do not reach each other.
+    DetourDatagramsCarried,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

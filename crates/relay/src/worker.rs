@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use quayvox_protocol::datagram::{
-    CaptureTime, Delivery, Frame, Link, MAX_PAYLOAD_SIZE, Stamp, SupervisionRecord,
+    CaptureTime, Delivery, Frame, FrameId, Link, MAX_PAYLOAD_SIZE, Stamp, SupervisionRecord,
 };
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::ConnectionId;
@@ -36,7 +36,7 @@ pub struct WorkerEvent(pub(crate) Observation);
 impl WorkerEvent {
     /// Returns whether the shell must wake the coordinator for this event.
     pub fn is_urgent(&self) -> bool {
-        !matches!(self.0, Observation::RetiredSnapshot(_) | Observation::SendRate { .. })
+        !matches!(self.0, Observation::RetiredSnapshot(_) | Observation::Traffic { .. })
     }
 }
 
@@ -85,6 +85,8 @@ pub(crate) struct Readiness {
 pub(crate) struct SessionSetup {
     pub connection: ConnectionId,
     pub user: UserId,
+    /// The headset's site, unless it is this relay's.
+    pub remote_site: Option<SiteId>,
     pub address: SocketAddr,
     pub link: Link,
     /// Unknown to the headset, so that it cannot predict a challenge.
@@ -137,7 +139,14 @@ pub(crate) struct Destinations {
     pub worker_mask: u64,
     pub mesh_peers: SmallVec<[NodeId; 4]>,
     pub remote_sites: SmallVec<[SiteId; 4]>,
-    pub is_priority: bool,
+    pub class: SpeechClass,
+}
+
+impl Destinations {
+    #[inline]
+    pub fn is_priority(&self) -> bool {
+        self.class > SpeechClass::Ordinary
+    }
 }
 
 pub(crate) enum Observation {
@@ -147,10 +156,37 @@ pub(crate) enum Observation {
     SessionRoamed(ConnectionId, SocketAddr),
     SessionExpired(ConnectionId),
     TrunkChanged(NodeId, TrunkState),
-    SendRate {
+    Traffic {
         worker_index: usize,
-        datagrams_per_s: u32,
+        traffic: WorkerTraffic,
     },
+}
+
+/// What one forwarder sent in the last status interval.
+pub(crate) struct WorkerTraffic {
+    pub datagrams_per_s: u32,
+    /// The sites whose line was not clear.
+    pub line_levels: Vec<(SiteId, LineLevel)>,
+}
+
+/// How much of its traffic the line to another site carries.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum LineLevel {
+    #[default]
+    Clear,
+    /// All speech, but no second copies, and in fewer datagrams.
+    Limited,
+    /// The bursts that fit, the most important first.
+    Full,
+}
+
+/// In ascending importance.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum SpeechClass {
+    #[default]
+    Ordinary,
+    Priority,
+    SafetyCritical,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -165,6 +201,8 @@ pub(crate) struct SessionState {
 pub(crate) struct TrunkState {
     /// Datagrams pass in both directions.
     pub is_up: bool,
+    /// They pass, but in at least one direction only through a third relay.
+    pub is_bypassed: bool,
     pub revision: Option<Revision>,
     pub readiness: Readiness,
 }
@@ -177,6 +215,8 @@ pub(crate) enum Transfer {
         is_priority: bool,
     },
     Supervision(SupervisionRecord, Origin),
+    /// A full line has shed this frame. The notice seeks the talker along the given paths.
+    ShedNotice(FrameId, Paths),
     /// To the trunk worker: speech depends on this peer, so detect its failure quickly.
     MonitorPeer(NodeId),
     /// From the trunk worker, after each change and periodically.
@@ -201,8 +241,10 @@ bitflags::bitflags! {
 }
 
 /// How a copy of a frame reached this relay.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Origin {
+    /// Another relay sends the same frame the same way, so a limited line omits this copy.
+    pub is_second_copy: bool,
     /// Where this copy continues.
     pub paths: Paths,
     /// The relay of this site that sent it, and therefore needs no copy.
@@ -234,6 +276,10 @@ impl StoredFrame {
             payload_size: frame.payload.len() as u8,
             payload,
         }
+    }
+
+    pub fn get_payload_size(&self) -> usize {
+        self.payload_size.into()
     }
 
     pub fn as_frame(&self, now: LocalTime, delivery: Delivery) -> Frame<'_> {

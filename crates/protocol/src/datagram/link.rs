@@ -53,6 +53,16 @@ impl<'a> DatagramWriter<'a> {
         Self { buffer: &mut buffer[..size], length: RECORDS_OFFSET }
     }
 
+    /// Like `new`, for a datagram that stays `reserved_size` bytes below the maximum.
+    #[inline]
+    pub fn with_reserve(buffer: &'a mut [u8], reserved_size: usize) -> Self {
+        Self { buffer: &mut buffer[..MAX_DATAGRAM_SIZE - reserved_size], length: RECORDS_OFFSET }
+    }
+
+    pub fn get_free_size(&self) -> usize {
+        self.buffer.len() - TAG_SIZE - self.length
+    }
+
     /// Appends `record`. Returns false, and appends nothing, if it does not fit.
     #[inline]
     pub fn push(&mut self, record: &Record<'_>) -> bool {

@@ -90,6 +90,15 @@ pub struct RelayHealth {
     /// The relays of its own site to which it has no trunk.
     #[prost(uint32, repeated, tag = "5")]
     pub unreachable_site_relays: Vec<u32>,
+    /// The other sites whose line has no capacity for second copies.
+    #[prost(uint32, repeated, tag = "6")]
+    pub limited_sites: Vec<u32>,
+    /// The other sites whose line is so full that bursts are shed.
+    #[prost(uint32, repeated, tag = "7")]
+    pub full_sites: Vec<u32>,
+    /// The relays that it reaches only through a third.
+    #[prost(uint32, repeated, tag = "8")]
+    pub bypassed_relays: Vec<u32>,
     /// The relay's process started on a damaged disk.
     #[prost(bool, tag = "14")]
     pub has_found_disk_damage: bool,

@@ -28,11 +28,17 @@ pub struct Heartbeat {
     /// The recipient's heartbeat is overdue, and it sends one at once.
     #[prost(bool, tag = "7")]
     pub requests_reply: bool,
+    /// The line is nearly full, so the recipient sends `Feedback` for each batch that it receives.
+    #[prost(bool, tag = "8")]
+    pub requests_feedback: bool,
+    /// The relay through which the recipient must send, because the direct path delivers nothing.
+    #[prost(uint32, optional, tag = "9")]
+    pub detour: Option<u32>,
 }
 
 impl Heartbeat {
     pub const RECORD_KIND: u8 = MIN_EXTENSION_KIND;
-    const MAX_SIZE: usize = 40;
+    const MAX_SIZE: usize = 64;
 
     /// Returns false if the record does not fit.
     pub fn write_record(&self, writer: &mut DatagramWriter<'_>) -> bool {

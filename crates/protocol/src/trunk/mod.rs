@@ -1,9 +1,13 @@
-//! The protocol between relays: reliable messages, and the heartbeat record of their datagrams.
+//! The protocol between relays: reliable messages, and the records of their datagrams.
 //! `docs/relay.md` describes its use.
 
+mod detour;
 pub mod envelope;
+mod feedback;
 mod heartbeat;
 mod message;
 
+pub use detour::{ENCAPSULATION_SIZE, EncapsulatedDatagram, Routing, encapsulate_datagram};
+pub use feedback::Feedback;
 pub use heartbeat::Heartbeat;
 pub use message::{Availability, Hello, Presence, TRUNK_VERSION, TrunkMessage};

@@ -14,7 +14,7 @@ use smallvec::{Array, SmallVec};
 use super::Coordinator;
 use super::peers::Scope;
 use super::timers::Timer;
-use crate::worker::{Destinations, Instruction, TRUNK_WORKER, iter_worker_indices};
+use crate::worker::{Destinations, Instruction, SpeechClass, TRUNK_WORKER, iter_worker_indices};
 
 /// A refresh visits every member, so changes to a larger channel are batched.
 const MAX_IMMEDIATE_MEMBER_COUNT: usize = 256;
@@ -226,7 +226,11 @@ impl Coordinator {
     fn locate_audience(&self, snapshot: &Snapshot, channel: &Channel) -> Audience {
         let mut audience = Audience::default();
         let destinations = &mut audience.destinations;
-        destinations.is_priority = channel.priority || channel.safety_critical;
+        destinations.class = match (channel.safety_critical, channel.priority) {
+            (true, _) => SpeechClass::SafetyCritical,
+            (false, true) => SpeechClass::Priority,
+            (false, false) => SpeechClass::Ordinary,
+        };
         for &member in &channel.listeners {
             // The home site always gets the frames, so speech does not wait for its presence.
             if let Some(site) = snapshot.users.get(&member).and_then(|user| user.site) {

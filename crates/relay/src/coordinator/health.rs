@@ -18,6 +18,9 @@ pub(super) struct HealthSample {
     pub silent_headset_count: u32,
     pub unreachable_sites: Vec<u32>,
     pub unreachable_site_relays: Vec<u32>,
+    pub limited_sites: Vec<u32>,
+    pub full_sites: Vec<u32>,
+    pub bypassed_relays: Vec<u32>,
 }
 
 /// The numbers of headsets when most were last silent.
@@ -46,6 +49,9 @@ pub(super) struct HealthDetector {
     outage: Option<HeadsetOutage>,
     sites: Debouncer,
     site_relays: Debouncer,
+    limited_sites: Debouncer,
+    full_sites: Debouncer,
+    bypassed_relays: Debouncer,
     health: RelayHealth,
 }
 
@@ -70,6 +76,9 @@ impl HealthDetector {
             heard_control_nodes: sample.heard_control_nodes,
             has_reachable_headsets: reachable_count > 0,
             lost_headset_count: self.outage.map_or(0, |outage| outage.silent_count),
+            limited_sites: self.limited_sites.filter_ids(sample.limited_sites),
+            full_sites: self.full_sites.filter_ids(sample.full_sites),
+            bypassed_relays: self.bypassed_relays.filter_ids(sample.bypassed_relays),
             unreachable_sites: self.sites.filter_ids(sample.unreachable_sites),
             unreachable_site_relays: self.site_relays.filter_ids(sample.unreachable_site_relays),
         };

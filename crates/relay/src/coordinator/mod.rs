@@ -133,8 +133,8 @@ impl Coordinator {
 
     pub fn handle_worker_event(&mut self, now: LocalTime, event: WorkerEvent) {
         match event.0 {
-            Observation::SendRate { worker_index, datagrams_per_s } => {
-                self.reports.send_rates.insert(worker_index, datagrams_per_s);
+            Observation::Traffic { worker_index, traffic } => {
+                self.reports.traffic.insert(worker_index, traffic);
             }
             Observation::RetiredSnapshot(snapshot) => drop(snapshot),
             Observation::SessionChanged(connection, state) => {

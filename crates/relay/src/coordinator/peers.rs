@@ -160,6 +160,10 @@ impl Peers {
         self.by_node.iter().filter(move |(_, peer)| is_down(peer)).map(|(node, _)| *node)
     }
 
+    pub fn iter_bypassed_peers(&self) -> impl Iterator<Item = NodeId> {
+        self.by_node.iter().filter(|(_, peer)| peer.state.is_bypassed).map(|(node, _)| *node)
+    }
+
     pub fn rank_relays(&mut self, topology: &Topology, own_node: NodeId) {
         let own_node = topology.nodes.get(&own_node);
         self.own_site = own_node.map(|node| node.site);

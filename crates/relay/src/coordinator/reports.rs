@@ -14,6 +14,7 @@ use super::Coordinator;
 use super::health::{HealthDetector, HealthSample};
 use super::sessions::Session;
 use super::timers::Timer;
+use crate::worker::{LineLevel, WorkerTraffic};
 
 const MIN_BATCH_DELAY: Duration = Duration::from_millis(50);
 const MAX_BATCH_DELAY: Duration = Duration::from_millis(200);
@@ -25,8 +26,15 @@ pub(super) struct Reports {
     changed_sessions: BTreeSet<(UserId, HeadsetId)>,
     next_status_at: LocalTime,
     health: HealthDetector,
-    /// Sent datagrams per second, by worker index.
-    pub send_rates: BTreeMap<usize, u32>,
+    /// By worker index.
+    pub traffic: BTreeMap<usize, WorkerTraffic>,
+}
+
+impl Reports {
+    fn list_line_sites(&self, min_level: LineLevel) -> Vec<u32> {
+        let levels = self.traffic.values().flat_map(|traffic| &traffic.line_levels);
+        levels.filter(|(_, level)| *level >= min_level).map(|(site, _)| site.0).collect()
+    }
 }
 
 impl Coordinator {
@@ -88,6 +96,9 @@ impl Coordinator {
             heard_control_nodes: self.controls.iter_heard_nodes(now).map(|node| node.0).collect(),
             reachable_headset_count: reachable_count as u32,
             silent_headset_count: (sessions.len() - reachable_count) as u32,
+            limited_sites: self.reports.list_line_sites(LineLevel::Limited),
+            full_sites: self.reports.list_line_sites(LineLevel::Full),
+            bypassed_relays: self.peers.iter_bypassed_peers().map(|node| node.0).collect(),
             unreachable_sites: self.peers.iter_unreachable_sites().map(|site| site.0).collect(),
             unreachable_site_relays: self
                 .peers
@@ -132,7 +143,12 @@ impl Coordinator {
             has_detected_fork: status.has_detected_fork,
             session_count: status.session_count as u32,
             primary_listener_count: status.primary_listener_count as u32,
-            sent_datagrams_per_s: self.reports.send_rates.values().sum(),
+            sent_datagrams_per_s: self
+                .reports
+                .traffic
+                .values()
+                .map(|traffic| traffic.datagrams_per_s)
+                .sum(),
             has_rejections: !self.replica.store.get_rejections().digests.is_empty(),
         })
     }

@@ -202,6 +202,9 @@ impl Coordinator {
         let setup = Box::new(SessionSetup {
             connection,
             user,
+            remote_site: Some(SiteId(attach.site)).filter(|site| {
+                Some(*site) != self.peers.own_site && snapshot.topology.sites.contains_key(site)
+            }),
             address: handshake.address,
             link,
             token_secret: self.incarnation ^ connection.0,

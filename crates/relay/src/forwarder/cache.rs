@@ -17,6 +17,8 @@ use crate::worker::{Paths, StoredFrame};
 /// Covers `MAX_FRAME_AGE`. A power of two, so that slots stay consecutive when a sequence wraps.
 const SLOT_COUNT: usize = 16;
 const STREAM_TIMEOUT: Duration = Duration::from_millis(500);
+/// A relay that has missed this many uplink frames in a row is no longer the primary.
+const MAX_EXPORT_GAP: u32 = 8;
 
 /// Locates a frame without a hash lookup. The frame may have been evicted since.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,6 +55,8 @@ struct Stream {
     highest_sequence: u32,
     /// The final sequence of the latest burst that has ended.
     end_sequence: Option<u32>,
+    /// The latest frame that this relay sent to other sites as the talker's primary, and its paths.
+    exported: (u32, Paths),
 }
 
 #[derive(Default)]
@@ -70,6 +74,11 @@ impl FrameCache {
     pub fn find_handle(&self, id: FrameId) -> Option<FrameHandle> {
         let stream_index = *self.indices.get(&(id.talker, id.stream))?;
         Some(FrameHandle { stream_index, sequence: id.sequence })
+    }
+
+    /// Returns the channel of the latest frame of the stream of `id`.
+    pub fn find_channel(&self, id: FrameId) -> Option<ChannelId> {
+        Some(self.streams[self.find_handle(id)?.stream_index as usize].passed.0.channel)
     }
 
     pub fn get_entry(&mut self, handle: FrameHandle) -> Option<&mut CachedFrame> {
@@ -183,6 +192,7 @@ impl FrameCache {
                 last_insert: now,
                 highest_sequence,
                 end_sequence: None,
+                exported: (sequence, Paths::empty()),
             };
             let index = self.streams.insert(stream);
             self.slots.resize_with(self.slots.len().max(index + 1), Default::default);
@@ -217,6 +227,18 @@ impl FrameCache {
             u8::MAX => SESSION_TIMEOUT.div_duration_f32(FRAME_DURATION) as u32,
             burst_index => u32::from(burst_index) + 1,
         })
+    }
+
+    pub fn record_export(&mut self, handle: FrameHandle, paths: Paths) {
+        self.streams[handle.stream_index as usize].exported = (handle.sequence, paths);
+    }
+
+    /// Returns the paths to other sites of the frames next to `handle`, if this relay sent them.
+    pub fn get_export_paths(&self, handle: FrameHandle) -> Paths {
+        let (sequence, paths) = self.streams[handle.stream_index as usize].exported;
+        let is_near =
+            get_sequence_distance(handle.sequence, sequence).unsigned_abs() <= MAX_EXPORT_GAP;
+        if is_near { paths } else { Paths::empty() }
     }
 
     pub fn mark_burst_end(&mut self, id: FrameId) {

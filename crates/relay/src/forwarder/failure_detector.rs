@@ -26,7 +26,7 @@ const MAX_PROBES_PER_SECOND: u32 = 200;
 const TIMER_GRANULARITY_MICROS: u64 = 10_000;
 
 pub(super) struct FailureDetector {
-    fast_interval: Duration,
+    pub fast_interval: Duration,
     pub trunk_count: u32,
     round_trip: Duration,
     is_receiving: bool,

@@ -1,18 +1,22 @@
 //! The path of a received frame: gate, cache, listeners, other forwarders and trunks.
 
-use quayvox_protocol::datagram::{Deadline, Delivery, SupervisionRecord};
+use quayvox_protocol::datagram::{Deadline, Delivery, FrameId, Record, Stamp, SupervisionRecord};
 use quayvox_protocol::time::LocalTime;
-use quayvox_routing::{ChannelId, Verdict};
+use quayvox_routing::Verdict;
 
 use super::Forwarder;
 use super::cache::FrameHandle;
 use super::hold::FrameTiming;
+use super::remote_listeners::{RemoteAdmission, find_group};
 use super::scheduler::TrafficClass;
-use super::session::{Listener, Pending};
+use super::session::{Listener, Pending, find_audience};
+use super::trunk_table::OutgoingFrame;
 use crate::DropReason;
-use crate::worker::{Origin, Paths, StoredFrame, TRUNK_WORKER, Transfer};
+use crate::worker::{LineLevel, Origin, Paths, SpeechClass, StoredFrame, TRUNK_WORKER, Transfer};
 
 const MAX_HELD_FRAME_COUNT: usize = 2048;
+/// A talker who is left out is told so for one in this many frames.
+pub(super) const NOT_FORWARDED_INTERVAL: u32 = 16;
 
 impl Forwarder {
     /// Forwards `frame` to each destination that has not had it. `cached` is the result of
@@ -34,7 +38,7 @@ impl Forwarder {
             Verdict::Hold => self.hold_frame(now, frame, origin, is_from_network),
             Verdict::Pass => {
                 if let Some(channel) = self.table.channels.get_mut(&frame.stamp.route.channel)
-                    && !channel.destinations.is_priority
+                    && !channel.destinations.is_priority()
                     && !channel.talker_limiter.admit_frame(
                         now,
                         &frame.stamp,
@@ -63,16 +67,71 @@ impl Forwarder {
         self.supervision.insert_record(now, record, origin.paths, &self.snapshot)?;
         let Some(channel) = self.table.channels.get(&record.route.channel) else { return Ok(()) };
         if self.worker_index == TRUNK_WORKER {
-            self.trunks.queue_supervision_record(now, record, &channel.destinations, origin.paths);
+            self.trunks.queue_supervision_record(
+                now,
+                record,
+                &channel.destinations,
+                origin.paths,
+                &self.lines,
+            );
         }
         if is_from_network {
-            let worker_mask = channel.destinations.worker_mask | 1 << TRUNK_WORKER;
-            let others =
-                crate::worker::iter_worker_indices(worker_mask & !(1 << self.worker_index));
-            let transfer = Transfer::Supervision(*record, origin);
-            self.transfers.extend(others.map(|worker_index| (worker_index, transfer)));
+            self.share_transfer(
+                channel.destinations.worker_mask,
+                Transfer::Supervision(*record, origin),
+            );
         }
         Ok(())
+    }
+
+    /// Tells the talker of a frame that a full line has shed it, if the talker is attached here.
+    /// Otherwise passes the notice along `paths`, and if `is_from_network` to other forwarders.
+    pub(super) fn accept_shed_notice(
+        &mut self,
+        now: LocalTime,
+        id: FrameId,
+        paths: Paths,
+        is_from_network: bool,
+    ) {
+        let Some(channel_id) = self.cache.find_channel(id) else { return };
+        let mut indices = self.table.user_sessions.get(&id.talker).into_iter().flatten().copied();
+        let is_talking = |index: &u32| {
+            let activity = self.table.activities[*index as usize].as_ref();
+            activity.is_some_and(|activity| activity.state.talk_channel == Some(channel_id))
+        };
+        if let Some(index) = indices.find(is_talking) {
+            let listener = (index, &mut self.table.listeners[index as usize]);
+            let result = self.scheduler.push_record(
+                now,
+                TrafficClass::Signalling,
+                listener,
+                Pending::NotForwarded(id),
+            );
+            return self.counters.count_error(result);
+        }
+        let Some(channel) = self.table.channels.get(&channel_id) else { return };
+        if self.worker_index == TRUNK_WORKER {
+            for index in self.trunks.select_trunks(&channel.destinations, paths, &self.lines) {
+                self.trunks.queue_signal(index, Record::NotForwarded(id));
+            }
+        }
+        if is_from_network {
+            self.share_transfer(channel.destinations.worker_mask, Transfer::ShedNotice(id, paths));
+        }
+    }
+
+    /// Sends `transfer` to the trunk worker and to the forwarders in `worker_mask`, except this one.
+    fn share_transfer(&mut self, worker_mask: u64, transfer: Transfer) {
+        let worker_mask = (worker_mask | 1 << TRUNK_WORKER) & !(1 << self.worker_index);
+        let others = crate::worker::iter_worker_indices(worker_mask);
+        self.transfers.extend(others.map(|worker_index| (worker_index, transfer)));
+    }
+
+    fn report_shed_frame(&mut self, now: LocalTime, stamp: &Stamp) {
+        // The talker's session counts as talking from the second frame.
+        if stamp.burst_index == 1 || stamp.sequence.is_multiple_of(NOT_FORWARDED_INTERVAL) {
+            self.accept_shed_notice(now, stamp.get_id(), Paths::all(), true);
+        }
     }
 
     /// Keeps a frame whose grant is newer than the snapshot.
@@ -109,20 +168,33 @@ impl Forwarder {
 
     fn queue_for_listeners(&mut self, now: LocalTime, frame: &StoredFrame, handle: FrameHandle) {
         let route = &frame.stamp.route;
-        let (indices, is_priority) = if route.channel == ChannelId::RADIO_CHECK {
-            let Some(indices) = self.table.user_sessions.get(&route.talker) else { return };
-            (&indices[..], false)
-        } else {
-            let Some(channel) = self.table.channels.get(&route.channel) else { return };
-            (&channel.listeners[..], channel.destinations.is_priority)
-        };
+        let audience = find_audience(&self.table.channels, &self.table.user_sessions, route);
+        let Some((indices, speech_class)) = audience else { return };
+        let is_priority = speech_class > SpeechClass::Ordinary;
         let class = TrafficClass::from_fan_out(indices.len(), is_priority);
         let has_capacity = self.scheduler.has_capacity_for_copies(now);
         let deadline = Deadline::from_sites(frame.stamp.site, self.site);
-        let timing = FrameTiming::new(now, frame, deadline, is_priority);
+        let mut timing = FrameTiming::new(now, frame, deadline, is_priority);
         let routed_frame_count = self.cache.advance_burst(handle, &frame.stamp);
 
+        let (mut remote_admission, mut is_shed) = (None, false);
         for &index in indices {
+            let line_level = self.table.listeners[index as usize].remote_site.map_or(
+                Some(LineLevel::Clear),
+                |site| {
+                    let sessions = (indices, &self.table.listeners[..]);
+                    remote_admission
+                        .get_or_insert_with(|| {
+                            RemoteAdmission::new(
+                                now,
+                                (frame, speech_class),
+                                sessions,
+                                &mut self.lines,
+                            )
+                        })
+                        .get_level(site, find_group(index, indices.len()))
+                },
+            );
             let listener = &mut self.table.listeners[index as usize];
             if !route.addresses_listener(listener.user, true) {
                 // A talker's standby requests the next frame if the primary fails to pass it on.
@@ -157,11 +229,19 @@ impl Forwarder {
                 Delivery::Second
             };
             let required_count = u8::from(delivery != Delivery::Second);
-            if required_count > 0 && !self.scheduler.is_overloaded(now) {
+            let Some(line_level) = line_level else {
+                if required_count > 0 {
+                    self.counters.count_drop(DropReason::LineFull);
+                    is_shed = true;
+                }
+                continue;
+            };
+            timing.is_line_limited = line_level > LineLevel::Clear;
+            if required_count > 0 && !timing.is_line_limited && !self.scheduler.is_overloaded(now) {
                 let result = self.backups.copy_frame(now, index, handle, frame.stamp.burst_index);
                 self.counters.count_error(result);
             }
-            let copy_count = if has_capacity {
+            let copy_count = if has_capacity && !timing.is_line_limited {
                 required_count.max(count_requested_copies(listener, frame.stamp.burst_index))
             } else {
                 required_count
@@ -177,6 +257,9 @@ impl Forwarder {
                 });
             }
         }
+        if is_shed {
+            self.report_shed_frame(now, &frame.stamp);
+        }
     }
 
     /// Passes a cached frame to other forwarders, and to the trunk paths that have not had it.
@@ -184,10 +267,20 @@ impl Forwarder {
         &mut self,
         now: LocalTime,
         handle: FrameHandle,
-        origin: Origin,
+        mut origin: Origin,
         is_from_network: bool,
         is_new: bool,
     ) {
+        // A limited line carries only the primary's copy, so that relay also sends what it missed on
+        // the uplink and got from the standby.
+        if origin.mesh_source.is_some() && is_new && is_from_network {
+            origin.paths = self.cache.get_export_paths(handle);
+        } else if !origin.is_second_copy
+            && !(origin.paths - Paths::MESH).is_empty()
+            && origin.mesh_source.is_none()
+        {
+            self.cache.record_export(handle, origin.paths - Paths::MESH);
+        }
         let Some(entry) = self.cache.get_entry(handle) else { return };
         let paths = origin.paths - entry.sent_paths;
         entry.sent_paths |= paths;
@@ -209,17 +302,29 @@ impl Forwarder {
         let remote_sites = if has_ingress_path { &destinations.remote_sites[..] } else { &[] };
 
         let mut worker_mask = if is_new { destinations.worker_mask } else { 0 };
+        let mut is_shed = false;
         if self.worker_index == TRUNK_WORKER {
+            let (class, is_second_copy) = (destinations.class, origin.is_second_copy);
+            let frame = OutgoingFrame { handle, frame: &entry.frame, class, is_second_copy };
+            let mut count_result = |result| {
+                is_shed |= result == Err(DropReason::LineFull);
+                self.counters.count_error(result);
+            };
             // A frame from another site has a later deadline, and one that a peer has already
             // copied within the site, or gets from the talker at the same time, is only a backup.
             let is_urgent = has_ingress_path && origin.mesh_source.is_none();
             for peer in mesh_peers {
                 let is_urgent = is_urgent && Some(peer) != origin.simultaneous_peer;
-                self.counters
-                    .count_error(self.trunks.queue_for_mesh_peer(now, peer, handle, is_urgent));
+                count_result(self.trunks.queue_for_mesh_peer(
+                    now,
+                    peer,
+                    frame,
+                    is_urgent,
+                    &mut self.lines,
+                ));
             }
             for &site in remote_sites {
-                self.counters.count_error(self.trunks.queue_for_site(now, site, paths, handle));
+                count_result(self.trunks.queue_for_site(now, site, paths, frame, &mut self.lines));
             }
         } else if mesh_peers.next().is_some() || !remote_sites.is_empty() {
             worker_mask |= 1 << TRUNK_WORKER;
@@ -228,10 +333,14 @@ impl Forwarder {
             for worker_index in
                 crate::worker::iter_worker_indices(worker_mask & !(1 << self.worker_index))
             {
-                let (frame, is_priority) = (entry.frame, destinations.is_priority);
+                let (frame, is_priority) = (entry.frame, destinations.is_priority());
                 self.transfers
                     .push_back((worker_index, Transfer::Frame { frame, origin, is_priority }));
             }
+        }
+        if is_shed {
+            let stamp = entry.frame.stamp;
+            self.report_shed_frame(now, &stamp);
         }
     }
 }

@@ -12,7 +12,7 @@ use crate::worker::StoredFrame;
 /// A frame usually reaches the relay within this time after it is due.
 const ARRIVAL_MARGIN: Duration = Duration::from_millis(2);
 
-/// The times of one frame, which are the same for each listener.
+/// The times of one frame.
 #[derive(Clone, Copy)]
 pub(super) struct FrameTiming {
     stream: StreamId,
@@ -24,6 +24,8 @@ pub(super) struct FrameTiming {
     due_at: LocalTime,
     /// `None` for the last frame of a burst.
     next_due_at: Option<LocalTime>,
+    /// The listener is behind a limited line, so ordinary frames share datagrams whatever it requests.
+    pub is_line_limited: bool,
 }
 
 impl FrameTiming {
@@ -32,7 +34,15 @@ impl FrameTiming {
         let due_at = if deadline == Deadline::OnSite { ended_at } else { now };
         let next_due_at =
             (!stamp.is_last).then(|| due_at + FRAME_DURATION + stamp.get_next_send_delay());
-        Self { stream: stamp.stream, deadline, is_priority, ended_at, due_at, next_due_at }
+        Self {
+            stream: stamp.stream,
+            deadline,
+            is_priority,
+            ended_at,
+            due_at,
+            next_due_at,
+            is_line_limited: false,
+        }
     }
 }
 
@@ -60,7 +70,12 @@ impl HoldPlanner {
         frame: &FrameTiming,
         held_until: Option<LocalTime>,
     ) -> Option<LocalTime> {
-        let batch_delay = FRAME_DURATION * self.frames_per_datagram.checked_sub(1)?.into();
+        let frame_count = if frame.is_line_limited {
+            RepairPolicy::MAX_FRAMES_PER_DATAGRAM
+        } else {
+            self.frames_per_datagram
+        };
+        let batch_delay = FRAME_DURATION * frame_count.checked_sub(1)?.into();
         self.record_frame(now, frame);
         let is_batched = !batch_delay.is_zero() && !frame.is_priority;
         let max_hold = match frame.deadline {
@@ -117,6 +132,7 @@ mod tests {
                 ended_at: now,
                 due_at: now,
                 next_due_at: Some(now + FRAME_DURATION),
+                is_line_limited: false,
             };
             held_until = planner.plan_hold(now, &frame, held_until);
             held_until.is_some()

@@ -11,7 +11,7 @@ use super::Forwarder;
 use super::failure_detector::MESH_FAST_INTERVAL;
 use super::stall_monitor::StallMonitor;
 use crate::Counter;
-use crate::worker::{Observation, TRUNK_WORKER, Transfer, TrunkState};
+use crate::worker::{Observation, TRUNK_WORKER, Transfer, TrunkState, WorkerTraffic};
 
 const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
 const TALK_TIMEOUT: Duration = Duration::from_millis(150);
@@ -97,7 +97,11 @@ impl Forwarder {
         let datagram_rate = self.sweep_sessions(now);
         self.cache.evict_idle_streams(now);
         self.report_send_rate(now);
-        if !self.cache.is_empty() || !self.table.user_sessions.is_empty() || self.worker_count > 1 {
+        if !self.cache.is_empty()
+            || !self.lines.is_empty()
+            || !self.table.user_sessions.is_empty()
+            || self.worker_count > 1
+        {
             self.liveness.schedule_sweep(now);
         }
         if self.worker_index != TRUNK_WORKER {
@@ -126,10 +130,10 @@ impl Forwarder {
             self.liveness.rate_sample = (now, count);
             let datagrams_per_s =
                 ((count - previous_count) as f64 / (now - sampled_at).as_secs_f64()) as u32;
-            self.observations.push_back(Observation::SendRate {
-                worker_index: self.worker_index,
-                datagrams_per_s,
-            });
+            let traffic =
+                WorkerTraffic { datagrams_per_s, line_levels: self.lines.take_levels(now) };
+            self.observations
+                .push_back(Observation::Traffic { worker_index: self.worker_index, traffic });
         }
     }
 
@@ -158,6 +162,7 @@ impl Forwarder {
     }
 
     pub(super) fn report_trunk_changes(&mut self, now: LocalTime, index: usize) {
+        self.trunks.update_detour(now, index);
         let trunk = &mut self.trunks.trunks[index];
         let (node, state, has_failed) = (trunk.id.node, trunk.get_state(), trunk.has_peer_failed());
         let is_mesh = trunk.remote_site.is_none();
@@ -169,7 +174,7 @@ impl Forwarder {
             self.trunks.trunks[index].reported_state = state;
             self.observations.push_back(Observation::TrunkChanged(node, state));
         }
-        if state.is_up != previous_state.is_up {
+        if (state.is_up, state.is_bypassed) != (previous_state.is_up, previous_state.is_bypassed) {
             if is_mesh && !self.cache.is_empty() && self.trunks.is_mesh_silent(now) {
                 // The failure may be this relay's own.
                 self.trunks.monitor_mesh(now, usize::MAX);
@@ -206,7 +211,8 @@ impl Forwarder {
 
     pub(super) fn update_isolation(&mut self, now: LocalTime) {
         let (trunks, mesh) = (&self.trunks.trunks, self.trunks.get_mesh_indices());
-        let has_lost_mesh = !mesh.is_empty() && !mesh.iter().any(|index| trunks[*index].is_up());
+        let has_lost_mesh =
+            !mesh.is_empty() && !mesh.iter().any(|index| trunks[*index].is_directly_up());
         let is_isolated = !trunks.is_empty() && !trunks.iter().any(|(_, trunk)| trunk.is_up());
         if std::mem::replace(&mut self.liveness.has_lost_mesh, has_lost_mesh) != has_lost_mesh {
             self.trunks.queue_heartbeats(now, |trunk| trunk.remote_site.is_some());

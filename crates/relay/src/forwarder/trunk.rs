@@ -4,13 +4,15 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use quayvox_protocol::datagram::{FrameId, Link, SupervisionRecord};
+use quayvox_protocol::datagram::{Link, Record, SupervisionRecord};
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::trunk::Heartbeat;
-use quayvox_routing::SiteId;
+use quayvox_routing::{NodeId, SiteId};
 
 use super::cache::FrameHandle;
+use super::detour::{DetourSearch, InboundPath};
 use super::failure_detector::{FailureDetector, MESH_FAST_INTERVAL, REMOTE_FAST_INTERVAL};
+use super::line::{FeedbackExchange, LineId};
 use crate::worker::{IngressRank, Readiness, TrunkId, TrunkSetup, TrunkState};
 
 /// After a reconnection, the previous keys send for this long, so that the peer has the new ones.
@@ -27,16 +29,25 @@ pub(super) struct Trunk {
     pub remote_site: Option<SiteId>,
     pub ingress_rank: IngressRank,
     pub address: SocketAddr,
+    /// The relay through which this one sends, while the direct path delivers nothing.
+    pub via: Option<NodeId>,
+    pub inbound_path: InboundPath,
+    pub detour_search: DetourSearch,
+    /// `None` if the sent datagrams stay within this site.
+    pub line: Option<LineId>,
+    pub feedback: FeedbackExchange,
     pub detector: FailureDetector,
     /// The peer's newest heartbeat.
     pub heartbeat: Heartbeat,
     pub pending_frames: VecDeque<FrameHandle>,
     /// Second copies of `pending_frames`, which follow them in the next batch.
     pub pending_copies: VecDeque<FrameHandle>,
-    pub pending_nacks: VecDeque<FrameId>,
+    /// NACKs, and notices of shed frames.
+    pub pending_signals: VecDeque<Record<'static>>,
     pub pending_supervision: VecDeque<SupervisionRecord>,
     pub needs_heartbeat: bool,
     pub is_queued: bool,
+    pub is_in_remote_batch: bool,
     pub timer_at: Option<LocalTime>,
     pub reported_state: TrunkState,
     pub reported_failure: Option<bool>,
@@ -54,14 +65,20 @@ impl Trunk {
             remote_site: setup.remote_site,
             ingress_rank: setup.ingress_rank,
             address: setup.address,
+            via: None,
+            inbound_path: InboundPath::default(),
+            detour_search: DetourSearch::default(),
+            line: setup.remote_site.map(Into::into),
+            feedback: FeedbackExchange::default(),
             detector: FailureDetector::new(now, fast_interval),
             heartbeat: Heartbeat::default(),
             pending_frames: VecDeque::new(),
             pending_copies: VecDeque::new(),
-            pending_nacks: VecDeque::new(),
+            pending_signals: VecDeque::new(),
             pending_supervision: VecDeque::new(),
             needs_heartbeat: false,
             is_queued: false,
+            is_in_remote_batch: false,
             timer_at: None,
             reported_state: TrunkState::default(),
             reported_failure: None,
@@ -109,6 +126,37 @@ impl Trunk {
         self.detector.is_receiving() && self.heartbeat.is_receiving
     }
 
+    pub fn is_bypassed(&self) -> bool {
+        self.is_up() && self.via.or(self.inbound_path.via).is_some()
+    }
+
+    pub fn is_directly_up(&self) -> bool {
+        self.is_up() && !self.is_bypassed()
+    }
+
+    /// `via` is the carrying relay, with its site unless that is this relay's.
+    pub fn set_detour(&mut self, now: LocalTime, via: Option<(NodeId, Option<SiteId>)>) {
+        let (via, via_site) = (via.map(|(node, _)| node), via.and_then(|(_, site)| site));
+        if std::mem::replace(&mut self.via, via) != via {
+            self.feedback.record_path_change(now);
+            let via = via_site.filter(|_| via_site != self.remote_site);
+            self.line = self.remote_site.or(via_site).map(|site| LineId { site, via });
+        }
+        let is_local = self.remote_site.is_none() && via.or(self.inbound_path.via).is_none();
+        self.detector.fast_interval =
+            if is_local { MESH_FAST_INTERVAL } else { REMOTE_FAST_INTERVAL };
+        if self.is_up() {
+            self.detour_search = DetourSearch::default();
+        }
+    }
+
+    pub fn has_pending_records(&self) -> bool {
+        !self.pending_frames.is_empty()
+            || !self.pending_signals.is_empty()
+            || !self.pending_supervision.is_empty()
+            || self.heartbeat.requests_feedback && self.feedback.has_unreported_arrival()
+    }
+
     pub fn is_healthy_ingress(&self) -> bool {
         self.is_up() && self.heartbeat.accepts_ingress
     }
@@ -116,13 +164,16 @@ impl Trunk {
     /// Returns whether the peer's headsets need their standby. It does not suffice that the peer
     /// has stopped receiving, which it also reports after a pause of this relay.
     pub fn has_peer_failed(&self) -> bool {
-        !self.detector.is_receiving() || self.heartbeat.has_lost_headsets
+        !self.detector.is_receiving()
+            || self.heartbeat.has_lost_headsets
+            || self.inbound_path.via.is_some()
     }
 
     pub fn get_state(&self) -> TrunkState {
         let Heartbeat { revision, is_current, accepts_ingress, .. } = self.heartbeat;
         TrunkState {
             is_up: self.is_up(),
+            is_bypassed: self.is_bypassed(),
             revision: revision.map(Into::into),
             readiness: Readiness { is_current, accepts_ingress },
         }

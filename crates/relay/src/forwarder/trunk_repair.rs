@@ -2,12 +2,11 @@
 
 use std::time::Duration;
 
-use quayvox_protocol::datagram::{Deadline, FrameId, Stamp};
+use quayvox_protocol::datagram::{Deadline, FrameId, Record, Stamp};
 
 use super::Forwarder;
+use super::trunk_table::get_recipient;
 use crate::DropReason;
-
-const MAX_PENDING_NACK_COUNT: usize = 1024;
 
 impl Forwarder {
     /// Queues one NACK for each missing frame that directly precedes `stamp`. `repair_age` is the
@@ -22,12 +21,7 @@ impl Forwarder {
             *stamp,
             Deadline::CrossSite.get_max_arrival_age().saturating_sub(repair_age),
         ) {
-            let nacks = &mut self.trunks.trunks[trunk_index].pending_nacks;
-            if nacks.len() >= MAX_PENDING_NACK_COUNT {
-                return;
-            }
-            nacks.push_back(id);
-            self.trunks.queue_trunk(trunk_index);
+            self.trunks.queue_signal(trunk_index, Record::Nack(id));
         }
     }
 
@@ -37,6 +31,16 @@ impl Forwarder {
         id: FrameId,
     ) -> Result<(), DropReason> {
         let handle = self.cache.find_cached(id).ok_or(DropReason::NotCached)?;
+        let trunk = &self.trunks.trunks[trunk_index];
+        if let Some((line, entry)) =
+            self.lines.find_line(trunk.line).zip(self.cache.get_entry(handle))
+        {
+            let stamp = &entry.frame.stamp;
+            let (_, class) = self.table.find_audience(&stamp.route).unwrap_or_default();
+            if !line.admits_repair((stamp, get_recipient(trunk)), class) {
+                return Err(DropReason::LineFull);
+            }
+        }
         self.trunks.queue_trunk(trunk_index);
         self.trunks.queue_frame(trunk_index, handle)
     }

@@ -4,18 +4,25 @@ use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 use std::time::Duration;
 
-use quayvox_protocol::datagram::SupervisionRecord;
+use quayvox_protocol::datagram::{DatagramWriter, Record, SupervisionRecord};
+use quayvox_protocol::machine::{MAX_DATAGRAM_SIZE, Transmit};
 use quayvox_protocol::time::LocalTime;
+use quayvox_protocol::trunk::encapsulate_datagram;
 use quayvox_routing::{NodeId, SiteId};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 use smallvec::SmallVec;
 
 use super::cache::FrameHandle;
+use super::detour::DatagramQueue;
 use super::failure_detector::MESH_FAST_INTERVAL;
+use super::line::{FRAME_OVERHEAD, Lines, Recipient};
 use super::trunk::Trunk;
 use crate::DropReason;
-use crate::worker::{Destinations, INGRESS_COUNT, IngressRank, Paths, TrunkSetup};
+use crate::worker::{
+    Destinations, INGRESS_COUNT, IngressRank, LineLevel, Paths, SpeechClass, StoredFrame,
+    TrunkSetup,
+};
 
 const MAX_PENDING_FRAME_COUNT: usize = 16_384;
 /// A mesh peer that has been silent this long gets no more frames.
@@ -24,7 +31,8 @@ const MESH_SEND_TIMEOUT: Duration = Duration::from_secs(1);
 /// The longest that a frame with time to spare waits to share a mesh datagram.
 const MAX_BATCH_DELAY: Duration = Duration::from_millis(4);
 /// Frames for other sites leave in batches. The interval after a batch grows with its datagrams, so
-/// only a relay with many busy trunks delays a frame. See `journal/relay-scale.md`.
+/// only a relay with many busy trunks, or a limited line, delays a frame.
+/// See `journal/relay-scale.md`.
 const REMOTE_INTERVAL_PER_DATAGRAM: Duration = Duration::from_micros(600);
 const MAX_REMOTE_INTERVAL: Duration = Duration::from_millis(18);
 /// The longest that a supervision record waits to share a datagram.
@@ -32,9 +40,45 @@ const SUPERVISION_BATCH_DELAY: Duration = Duration::from_millis(20);
 const MAX_PENDING_SUPERVISION_COUNT: usize = 4096;
 /// About as many frames as one datagram holds.
 const FULL_DATAGRAM_FRAME_COUNT: usize = 9;
+const MAX_PENDING_SIGNAL_COUNT: usize = 1024;
+/// One attempt in this many seeks a detour through a relay at one of the trunk's own two sites.
+const NEARBY_DETOUR_PERIOD: usize = 3;
+
+/// A cached frame on its way to other relays.
+#[derive(Clone, Copy)]
+pub(super) struct OutgoingFrame<'a> {
+    pub handle: FrameHandle,
+    pub frame: &'a StoredFrame,
+    pub class: SpeechClass,
+    pub is_second_copy: bool,
+}
+
+impl OutgoingFrame<'_> {
+    /// Returns whether `trunk` carries the frame, or an error if its burst is shed.
+    fn request_admission(
+        &self,
+        now: LocalTime,
+        trunk: &Trunk,
+        lines: &mut Lines,
+    ) -> Result<bool, DropReason> {
+        let Some(line) = trunk.line.map(|id| lines.use_line(now, id)) else { return Ok(true) };
+        if self.is_second_copy {
+            return Ok(line.get_level() == LineLevel::Clear);
+        }
+        let size = self.frame.get_payload_size() + FRAME_OVERHEAD;
+        let is_admitted =
+            line.admit_frame(now, (&self.frame.stamp, get_recipient(trunk)), self.class, size);
+        is_admitted.then_some(true).ok_or(DropReason::LineFull)
+    }
+}
+
+pub(super) fn get_recipient(trunk: &Trunk) -> Recipient {
+    if trunk.remote_site.is_some() { Recipient::Site } else { Recipient::MeshPeer(trunk.id.node) }
+}
 
 #[derive(Default)]
 pub(super) struct TrunkTable {
+    pub sealed_datagrams: DatagramQueue,
     pub trunks: Slab<Trunk>,
     indices: FxHashMap<NodeId, usize>,
     /// Each site's trunks, the preferred ingress first. The key `None` is this relay's site.
@@ -87,25 +131,88 @@ impl TrunkTable {
         Some(self.trunks.remove(index))
     }
 
+    /// Makes the trunk with `index` send on the path that its peer has chosen.
+    pub fn update_detour(&mut self, now: LocalTime, index: usize) {
+        let trunk = &self.trunks[index];
+        let via = trunk
+            .heartbeat
+            .detour
+            .filter(|_| trunk.is_up())
+            .and_then(|node| self.find_index(NodeId(node)));
+        let via = via.map(|index| (self.trunks[index].id.node, self.trunks[index].remote_site));
+        self.trunks[index].set_detour(now, via);
+    }
+
+    /// Returns the next relay through which to probe the trunk with `index`, which is down. A relay
+    /// at a third site shares the least with the failed path.
+    pub fn choose_detour_candidate(&mut self, now: LocalTime, index: usize) -> Option<NodeId> {
+        let attempt_index = self.trunks[index].detour_search.start_attempt(now)?;
+        let Trunk { remote_site, id, .. } = self.trunks[index];
+        let iter_candidates = |is_at_third_site: bool| {
+            self.trunks.iter().map(|(_, trunk)| trunk).filter(move |trunk| {
+                trunk.is_directly_up()
+                    && is_at_third_site != [None, remote_site].contains(&trunk.remote_site)
+            })
+        };
+        let (round, position) =
+            (attempt_index / NEARBY_DETOUR_PERIOD, attempt_index % NEARBY_DETOUR_PERIOD);
+        let prefers_third_site = position < NEARBY_DETOUR_PERIOD - 1;
+        let turn = if prefers_third_site { attempt_index - round } else { round };
+        [prefers_third_site, !prefers_third_site].into_iter().find_map(|kind| {
+            let position =
+                (id.node.0 as usize + turn).checked_rem(iter_candidates(kind).count())?;
+            Some(iter_candidates(kind).nth(position)?.id.node)
+        })
+    }
+
+    /// Addresses the sealed datagram in `buffer[..length]` to the peer of the trunk with `index`.
+    /// With `via`, replaces it by a datagram to that relay, which contains it.
+    #[inline]
+    pub fn route_datagram(
+        &mut self,
+        now: LocalTime,
+        (index, via): (usize, Option<NodeId>),
+        buffer: &mut [u8],
+        length: usize,
+    ) -> Transmit {
+        let Trunk { id, address, .. } = self.trunks[index];
+        let Some(carrier) = via.and_then(|node| self.find_index(node)) else {
+            return Transmit { destination: address, length };
+        };
+        let (carrier, mut datagram) = (&mut self.trunks[carrier], [0; MAX_DATAGRAM_SIZE]);
+        datagram[..length].copy_from_slice(&buffer[..length]);
+        let mut writer = DatagramWriter::new(buffer);
+        encapsulate_datagram(&mut writer, id.node, &datagram[..length]);
+        Transmit {
+            destination: carrier.address,
+            length: carrier.get_sending_link(now).seal(now, writer),
+        }
+    }
+
     pub fn queue_for_mesh_peer(
         &mut self,
         now: LocalTime,
         node: NodeId,
-        handle: FrameHandle,
+        frame: OutgoingFrame<'_>,
         is_urgent: bool,
+        lines: &mut Lines,
     ) -> Result<(), DropReason> {
-        match self.find_index(node) {
-            Some(index) if self.trunks[index].detector.get_silence(now) < MESH_SEND_TIMEOUT => {
-                if is_urgent {
-                    self.queue_trunk(index);
-                } else {
-                    // After a pause the frame leaves at once, which saves both relays a wake-up.
-                    self.flush_at.get_or_insert(now.max(self.last_flush_at + MAX_BATCH_DELAY));
-                }
-                self.queue_frame(index, handle)
-            }
-            _ => Ok(()),
+        let Some(index) = self.find_index(node) else { return Ok(()) };
+        let trunk = &self.trunks[index];
+        if trunk.detector.get_silence(now) >= MESH_SEND_TIMEOUT
+            || !frame.request_admission(now, trunk, lines)?
+        {
+            return Ok(());
         }
+        if trunk.line.is_some() {
+            self.add_to_remote_batch(now, index);
+        } else if is_urgent {
+            self.queue_trunk(index);
+        } else {
+            // After a pause the frame leaves at once, which saves both relays a wake-up.
+            self.flush_at.get_or_insert(now.max(self.last_flush_at + MAX_BATCH_DELAY));
+        }
+        self.queue_frame(index, frame.handle)
     }
 
     pub fn queue_for_site(
@@ -113,31 +220,63 @@ impl TrunkTable {
         now: LocalTime,
         site: SiteId,
         paths: Paths,
-        handle: FrameHandle,
+        frame: OutgoingFrame<'_>,
+        lines: &mut Lines,
     ) -> Result<(), DropReason> {
         let mut result = Ok(());
-        let ingresses = self.select_ingresses(site, paths);
+        let ingresses = self.select_ingresses(site, paths, lines);
         // Between two lone relays, both paths use one trunk.
         if let [index] = ingresses[..]
             && paths.contains(Paths::FIRST_INGRESS | Paths::SECOND_INGRESS)
+            && lines.get_level(self.trunks[index].line) == LineLevel::Clear
             && self.trunks[index].pending_copies.len() < MAX_PENDING_FRAME_COUNT
         {
-            self.trunks[index].pending_copies.push_back(handle);
+            self.trunks[index].pending_copies.push_back(frame.handle);
         }
         for index in ingresses {
             self.monitor_trunk(now, index);
-            result = self.queue_frame(index, handle).and(result);
+            let admission = frame.request_admission(now, &self.trunks[index], lines);
+            if admission != Ok(true) {
+                result = admission.and(result);
+                continue;
+            }
+            result = self.queue_frame(index, frame.handle).and(result);
             let trunk = &self.trunks[index];
             // The previous batch's copies are in `pending_frames`, and do not end this batch early.
             match (trunk.pending_frames.len(), trunk.pending_copies.len()) {
-                (1, _) => self.add_to_remote_batch(now, index),
                 (FULL_DATAGRAM_FRAME_COUNT.., 0) | (_, FULL_DATAGRAM_FRAME_COUNT..) => {
                     self.queue_trunk(index)
                 }
-                _ => {}
+                _ => self.add_to_remote_batch(now, index),
             }
         }
         result
+    }
+
+    /// Returns the trunks by which `paths` reach `destinations`.
+    pub fn select_trunks(
+        &self,
+        destinations: &Destinations,
+        paths: Paths,
+        lines: &Lines,
+    ) -> SmallVec<[usize; 16]> {
+        let mut indices = SmallVec::new();
+        if paths.contains(Paths::MESH) {
+            indices
+                .extend(destinations.mesh_peers.iter().filter_map(|peer| self.find_index(*peer)));
+        }
+        for &site in destinations.remote_sites.iter().filter(|_| paths.is_all()) {
+            indices.extend(self.select_ingresses(site, paths, lines));
+        }
+        indices
+    }
+
+    pub fn queue_signal(&mut self, index: usize, record: Record<'static>) {
+        let signals = &mut self.trunks[index].pending_signals;
+        if signals.len() < MAX_PENDING_SIGNAL_COUNT {
+            signals.push_back(record);
+            self.queue_trunk(index);
+        }
     }
 
     pub fn queue_supervision_record(
@@ -146,22 +285,19 @@ impl TrunkTable {
         record: &SupervisionRecord,
         destinations: &Destinations,
         paths: Paths,
+        lines: &Lines,
     ) {
-        let mut indices = SmallVec::<[usize; 16]>::new();
-        if paths.contains(Paths::MESH) {
-            indices
-                .extend(destinations.mesh_peers.iter().filter_map(|peer| self.find_index(*peer)));
-        }
-        for &site in destinations.remote_sites.iter().filter(|_| paths.is_all()) {
-            indices.extend(self.select_ingresses(site, paths));
-        }
-        for index in indices {
+        for index in self.select_trunks(destinations, paths, lines) {
             let records = &mut self.trunks[index].pending_supervision;
             if records.len() == MAX_PENDING_SUPERVISION_COUNT {
                 records.pop_front();
             }
             records.push_back(*record);
-            self.supervision_batch_at.get_or_insert(now + SUPERVISION_BATCH_DELAY);
+            if lines.get_level(self.trunks[index].line) == LineLevel::Clear {
+                self.supervision_batch_at.get_or_insert(now + SUPERVISION_BATCH_DELAY);
+            } else {
+                self.add_to_remote_batch(now, index);
+            }
         }
     }
 
@@ -180,12 +316,15 @@ impl TrunkTable {
         if self.remote_batch.is_empty() {
             self.remote_batch_at = self.remote_batch_at.max(now);
         }
-        self.remote_batch.push(index);
+        if !std::mem::replace(&mut self.trunks[index].is_in_remote_batch, true) {
+            self.remote_batch.push(index);
+        }
     }
 
-    fn select_ingresses(&self, site: SiteId, paths: Paths) -> SmallVec<[usize; 4]> {
+    fn select_ingresses(&self, site: SiteId, paths: Paths, lines: &Lines) -> SmallVec<[usize; 4]> {
         let ranking = self.rankings.get(&Some(site)).into_iter().flatten().copied();
         let is_healthy = |index: &usize| self.trunks[*index].is_healthy_ingress();
+        let is_limited = |index: usize| lines.get_level(self.trunks[index].line) > LineLevel::Clear;
         let mut selected: SmallVec<_> =
             ranking.clone().filter(is_healthy).take(INGRESS_COUNT).collect();
         if selected.is_empty() {
@@ -195,11 +334,16 @@ impl TrunkTable {
             let substitutes =
                 ranking.skip(INGRESS_COUNT).filter(|index| self.trunks[*index].is_up());
             selected.extend(substitutes.take(INGRESS_COUNT));
+            if selected.iter().any(|index| self.trunks[*index].is_up()) {
+                selected.retain(|index| self.trunks[*index].is_up() || !is_limited(*index));
+            }
             return selected;
         }
         // A substitute may be the partner's ingress too, so a relay that needs one sends to both.
         let get_rank = |index: &usize| self.trunks[*index].ingress_rank;
-        if get_rank(&selected[0]).is_exclusive {
+        if is_limited(selected[0]) {
+            selected.truncate(1);
+        } else if get_rank(&selected[0]).is_exclusive {
             if !paths.contains(Paths::FIRST_INGRESS | Paths::SECOND_INGRESS) {
                 selected.truncate(1);
             }
@@ -302,23 +446,28 @@ impl TrunkTable {
         self.timers.peek().map(|Reverse((deadline, _))| *deadline)
     }
 
-    pub fn flush_overdue_frames(&mut self, now: LocalTime) {
+    pub fn flush_overdue_frames(&mut self, now: LocalTime, lines: &Lines) {
         self.flush_mesh_frames(now);
-        self.flush_remote_batch(now);
+        self.flush_remote_batch(now, lines);
         self.flush_supervision_batch(now);
     }
 
-    fn flush_remote_batch(&mut self, now: LocalTime) {
+    fn flush_remote_batch(&mut self, now: LocalTime, lines: &Lines) {
         if now < self.remote_batch_at {
             return;
         }
-        let queued_count = self.send_queue.len();
+        let mut interval = Duration::ZERO;
         while let Some(index) = self.remote_batch.pop() {
-            if self.trunks.get(index).is_some_and(|trunk| !trunk.pending_frames.is_empty()) {
+            let Some(trunk) = self.trunks.get_mut(index) else { continue };
+            trunk.is_in_remote_batch = false;
+            if lines.get_level(trunk.line) > LineLevel::Clear {
+                interval = MAX_REMOTE_INTERVAL;
+            }
+            if trunk.has_pending_records() && !trunk.is_queued {
+                interval += REMOTE_INTERVAL_PER_DATAGRAM;
                 self.queue_trunk(index);
             }
         }
-        let interval = REMOTE_INTERVAL_PER_DATAGRAM * (self.send_queue.len() - queued_count) as u32;
         self.remote_batch_at = now + interval.min(MAX_REMOTE_INTERVAL);
     }
 

@@ -1,12 +1,15 @@
 //! Datagrams to and from other relays.
 
-use quayvox_protocol::datagram::{DatagramWriter, Delivery, Record};
-use quayvox_protocol::machine::Transmit;
+use quayvox_protocol::datagram::{ClockEcho, DatagramWriter, Delivery, Record, is_voice_datagram};
+use quayvox_protocol::machine::{MAX_DATAGRAM_SIZE, Transmit};
 use quayvox_protocol::time::LocalTime;
-use quayvox_protocol::trunk::Heartbeat;
+use quayvox_protocol::trunk::{
+    ENCAPSULATION_SIZE, EncapsulatedDatagram, Feedback, Heartbeat, Routing,
+};
+use quayvox_routing::Role;
 
 use super::{Forwarder, supervision};
-use crate::worker::{Origin, Paths, StoredFrame, TrunkId};
+use crate::worker::{LineLevel, Origin, Paths, StoredFrame, TrunkId};
 use crate::{Counter, DropReason};
 
 impl Forwarder {
@@ -20,33 +23,56 @@ impl Forwarder {
         let trunk = &mut self.trunks.trunks[index];
         let link = trunk.get_receiving_link(id.generation).ok_or(DropReason::UnknownSession)?;
         let opened = link.open(now, datagram)?;
+        if let Some(datagram) = EncapsulatedDatagram::from_records(opened.records.clone()) {
+            return self.carry_datagram(&datagram);
+        }
+        let routing = Routing::from_records(opened.records.clone())?;
+        let was_synchronized = link.clock.is_synchronized();
 
-        // Clock and heartbeat records precede the others.
+        // Clock, heartbeat and feedback records precede the others.
         let mut records = opened.records.peekable();
-        let mut heartbeat = None;
+        let (mut heartbeat, mut feedback) = (None, None);
         while let Some(record) = records.next_if(|record| {
-            !matches!(record, Ok(Record::Frame(_) | Record::Nack(_) | Record::Supervision(_)))
+            !matches!(
+                record,
+                Ok(Record::Frame(_)
+                    | Record::Nack(_)
+                    | Record::NotForwarded(_)
+                    | Record::Padding(_)
+                    | Record::Supervision(_))
+            )
         }) {
             match record? {
                 Record::Clock(echo) => link.clock.handle_echo(now, opened.sent_at, echo),
                 Record::Extension { kind: Heartbeat::RECORD_KIND, body } if opened.is_newest => {
                     heartbeat = Some(Heartbeat::parse(body)?);
                 }
+                Record::Extension { kind: Feedback::RECORD_KIND, body } if opened.is_newest => {
+                    feedback = Some(Feedback::parse(body)?);
+                }
                 _ => {}
             }
         }
         let clock = link.clock.clone();
         let origin = match trunk.remote_site {
-            Some(_) => Origin { paths: Paths::MESH, mesh_source: None, simultaneous_peer: None },
-            None => Origin {
-                paths: Paths::empty(),
-                mesh_source: Some(id.node),
-                simultaneous_peer: None,
+            // Other sites send to each relay that has lost its mesh.
+            Some(_) => Origin {
+                paths: Paths::MESH,
+                is_second_copy: self.liveness.has_lost_mesh,
+                ..Origin::default()
             },
+            None => Origin { mesh_source: Some(id.node), ..Origin::default() },
         };
 
         // An immediate reply brings a new or healed trunk up within one round trip.
         let mut needs_reply = opened.counter == 0;
+        let was_receiving = trunk.detector.is_receiving() || !was_synchronized;
+        needs_reply |= trunk.inbound_path.record_datagram(
+            now,
+            routing.via,
+            heartbeat.is_some(),
+            was_receiving,
+        );
         if let Some(round_trip) = clock.get_best_round_trip() {
             needs_reply |= !trunk.detector.is_receiving();
             trunk.detector.record_datagram(now, round_trip);
@@ -56,6 +82,20 @@ impl Forwarder {
             needs_reply |= heartbeat.requests_reply;
             needs_reply |= !heartbeat.is_receiving && trunk.detector.is_receiving();
             trunk.heartbeat = heartbeat;
+        }
+        if !routing.is_probe {
+            trunk.feedback.record_arrival(now, opened.sent_at);
+        }
+        if let Some(feedback) = feedback {
+            let line = self.lines.find_line(trunk.line);
+            let valid_from = line.as_ref().map(|line| line.get_rebase_time()).unwrap_or_default();
+            let sample = trunk.feedback.convert_feedback(now, feedback, valid_from);
+            if let Some(line) = line {
+                line.record_sample(now, sample);
+            }
+        }
+        if trunk.heartbeat.requests_feedback && records.peek().is_some() {
+            self.trunks.add_to_remote_batch(now, index);
         }
         if needs_reply {
             self.trunks.queue_heartbeat(now, index);
@@ -78,6 +118,10 @@ impl Forwarder {
                             self.accept_supervision_record(now, &record, origin, true)
                         });
                     self.counters.count_error(result);
+                    continue;
+                }
+                Record::NotForwarded(id) => {
+                    self.accept_shed_notice(now, id, origin.paths, true);
                     continue;
                 }
                 _ => continue,
@@ -111,18 +155,64 @@ impl Forwarder {
         Ok(())
     }
 
+    /// Passes on a datagram between two relays that do not reach each other.
+    fn carry_datagram(&mut self, datagram: &EncapsulatedDatagram) -> Result<(), DropReason> {
+        let relay = self.snapshot.topology.nodes.get(&datagram.destination);
+        let relay = relay.filter(|node| node.role == Role::Relay).ok_or(DropReason::NotRouted)?;
+        if !is_voice_datagram(datagram.as_bytes()) {
+            return Err(DropReason::Malformed);
+        }
+        let trunk = self.trunks.find_index(relay.id).map(|index| &self.trunks.trunks[index]);
+        let address = trunk.map_or(relay.address, |trunk| trunk.address);
+        self.counters.increment(Counter::DetourDatagramsCarried);
+        self.trunks.sealed_datagrams.push_datagram(address, datagram.as_bytes())
+    }
+
+    /// Repeats a heartbeat on another path: directly while the trunk with `index` takes a detour,
+    /// and through a third relay while it is down.
+    fn queue_probe(
+        &mut self,
+        now: LocalTime,
+        index: usize,
+        (heartbeat, echo): (Heartbeat, Option<ClockEcho>),
+    ) {
+        let trunk = &self.trunks.trunks[index];
+        let via = match trunk.via {
+            Some(_) => None,
+            None if trunk.is_up() => return,
+            None => match self.trunks.choose_detour_candidate(now, index) {
+                None => return,
+                candidate => candidate,
+            },
+        };
+        let mut buffer = [0; MAX_DATAGRAM_SIZE];
+        let mut writer = DatagramWriter::new(&mut buffer);
+        Routing { via, is_probe: true }.write_record(&mut writer);
+        write_heartbeat(&mut writer, (heartbeat, echo));
+        let length = self.trunks.trunks[index].get_sending_link(now).seal(now, writer);
+        let Transmit { destination, length } =
+            self.trunks.route_datagram(now, (index, via), &mut buffer, length);
+        let result = self.trunks.sealed_datagrams.push_datagram(destination, &buffer[..length]);
+        self.counters.count_error(result);
+    }
+
     pub(super) fn poll_trunks(&mut self, now: LocalTime, buffer: &mut [u8]) -> Option<Transmit> {
+        if let Some(transmit) = self.trunks.sealed_datagrams.pop_datagram(buffer) {
+            self.counters.increment(Counter::TrunkDatagramsSent);
+            return Some(transmit);
+        }
         loop {
             let index = self.trunks.pop_queued_trunk()?;
             let trunk = &mut self.trunks.trunks[index];
-            let mut writer = DatagramWriter::new(buffer);
+            let (via, line) = (trunk.via, self.lines.find_line(trunk.line));
+            let mut writer =
+                DatagramWriter::with_reserve(buffer, via.map_or(0, |_| ENCAPSULATION_SIZE));
+            Routing { via, is_probe: false }.write_record(&mut writer);
+            let (prefix_size, mut sent_heartbeat) = (writer.len(), None);
             if std::mem::take(&mut trunk.needs_heartbeat)
                 || trunk.detector.is_heartbeat_imminent(now)
             {
                 trunk.detector.record_heartbeat_sent(now);
-                if let Some(echo) = trunk.get_sending_link(now).clock.take_echo() {
-                    writer.push(&Record::Clock(echo));
-                }
                 let heartbeat = Heartbeat {
                     revision: self.has_snapshot.then(|| self.snapshot.revision.into()),
                     is_current: self.readiness.is_current,
@@ -131,13 +221,24 @@ impl Forwarder {
                     is_receiving: trunk.detector.is_receiving(),
                     requests_reply: trunk.detector.is_suspecting(now),
                     requests_fast_rate: trunk.detector.is_monitoring(now),
+                    requests_feedback: line
+                        .as_ref()
+                        .is_some_and(|line| line.get_level() > LineLevel::Clear),
+                    detour: trunk.inbound_path.via.map(|node| node.0),
                 };
-                heartbeat.write_record(&mut writer);
+                let echo = trunk.get_sending_link(now).clock.take_echo();
+                write_heartbeat(&mut writer, *sent_heartbeat.insert((heartbeat, echo)));
+            }
+            let crosses_line = trunk.remote_site.is_some() || trunk.inbound_path.via.is_some();
+            if (trunk.heartbeat.requests_feedback || crosses_line)
+                && let Some(feedback) =
+                    trunk.feedback.take_feedback(now, trunk.heartbeat.requests_feedback)
+            {
+                feedback.write_record(&mut writer);
             }
             let records = &mut trunk.pending_supervision;
             while records.pop_front_if(|record| record.write_record(&mut writer)).is_some() {}
-            while trunk.pending_nacks.pop_front_if(|id| writer.push(&Record::Nack(*id))).is_some() {
-            }
+            while trunk.pending_signals.pop_front_if(|record| writer.push(record)).is_some() {}
             let mut frame_count = 0;
             while let Some(&handle) = trunk.pending_frames.front() {
                 // The peer may have sent its own copy while this one waited.
@@ -154,16 +255,18 @@ impl Forwarder {
                 }
                 trunk.pending_frames.pop_front();
             }
-            if writer.is_empty() {
+            if writer.len() == prefix_size && line.as_ref().is_none_or(|line| !line.needs_padding())
+            {
                 trunk.pending_copies.clear();
                 continue;
             }
+            let needs_padding = line.is_some_and(|line| {
+                line.finish_datagram(now, &mut writer);
+                line.needs_padding()
+            });
+            trunk.feedback.record_departure(now);
             let length = trunk.get_sending_link(now).seal(now, writer);
-            let transmit = Transmit { destination: trunk.address, length };
-            if !trunk.pending_frames.is_empty()
-                || !trunk.pending_nacks.is_empty()
-                || !trunk.pending_supervision.is_empty()
-            {
+            if needs_padding || trunk.has_pending_records() {
                 self.trunks.queue_trunk(index);
             } else if !trunk.pending_copies.is_empty() {
                 trunk.pending_frames.append(&mut trunk.pending_copies);
@@ -172,7 +275,20 @@ impl Forwarder {
             self.counters.increment(Counter::TrunkDatagramsSent);
             self.counters.add(Counter::TrunkFramesSent, frame_count);
             self.counters.add(Counter::TrunkHeartbeatsSent, (frame_count == 0).into());
-            return Some(transmit);
+            if let Some(heartbeat) = sent_heartbeat {
+                self.queue_probe(now, index, heartbeat);
+            }
+            return Some(self.trunks.route_datagram(now, (index, via), buffer, length));
         }
     }
+}
+
+fn write_heartbeat(
+    writer: &mut DatagramWriter<'_>,
+    (heartbeat, echo): (Heartbeat, Option<ClockEcho>),
+) {
+    if let Some(echo) = echo {
+        writer.push(&Record::Clock(echo));
+    }
+    heartbeat.write_record(writer);
 }

@@ -1,0 +1,247 @@
+//! Finds this sender's share of one line, with no configured rate. All rates are in bytes per
+//! second. See `journal/line-capacity.md`.
+
+use std::time::Duration;
+
+use quayvox_protocol::datagram::Deadline;
+use quayvox_protocol::time::LocalTime;
+
+use super::meter::RateMeter;
+use super::observer::{LineObserver, Observation};
+use super::samples::Sample;
+use crate::worker::{LineLevel, SpeechClass};
+
+/// Speech is shed only once a queue exceeds the jitter allowance by this.
+const SHEDDING_MARGIN: Duration = Duration::from_millis(12);
+/// The shortest time over which the growth of a queue is measured.
+const MIN_TREND_DURATION: Duration = Duration::from_millis(80);
+/// A queue whose delay changes more slowly, in seconds per second, is standing.
+const MIN_GRADIENT: f32 = 0.04;
+const MAX_RATE_WINDOW: Duration = Duration::from_millis(250);
+/// The share that a standing queue is assumed to drop, if no loss is reported.
+const ASSUMED_LOSS: f32 = 0.15;
+/// A full line delivers the same rate whatever it is offered. Below this share of the first
+/// estimate, the delay and the loss have another cause.
+const MIN_DELIVERY_RATIO: f32 = 0.5;
+/// Delay or loss that nothing has relieved for this long is the line's own. Without loss reports, a
+/// longer route and a full queue look alike, so that takes longer.
+const ACCEPTANCE_DELAY: Duration = Duration::from_millis(1000);
+const BLIND_ACCEPTANCE_DELAY: Duration = Duration::from_secs(8);
+/// The reductions for a queue that no loss confirms.
+const MAX_UNCONFIRMED_COUNT: u32 = 2;
+/// The confirmed reductions in a row after which priority speech is shed too, and then safety-critical speech.
+/// The other senders have shed their ordinary speech by then.
+const PRIORITY_REDUCTION_COUNT: u32 = 4;
+const SAFETY_REDUCTION_COUNT: u32 = 6;
+const BLIND_PRIORITY_REDUCTION_COUNT: u32 = 8;
+/// A probe detects a queue about this long after its rate has passed the capacity.
+const PROBE_LAG: Duration = Duration::from_millis(120);
+/// The relative growth of a probe's rate, per second, rises from the first value to the second.
+const PROBE_GROWTH: [f32; 2] = [0.4, 1.3];
+const PROBE_ACCELERATION_SECONDS: f32 = 0.7;
+/// Other senders find the same spare capacity, so each takes only this share of it.
+const SPARE_SHARE: f32 = 0.6;
+const MAX_PROBE_DURATION: Duration = Duration::from_secs(4);
+/// A probe stops growing after this long with no sample, and ends after twice as long.
+const SAMPLE_TIMEOUT: Duration = Duration::from_millis(150);
+/// Between the probes of a line that carries all speech, and after the first sign of a queue.
+const COPY_PROBE_INTERVAL: Duration = Duration::from_secs(5);
+/// Second copies and smaller datagrams multiply the load by about this.
+const CLEAR_LOAD_FACTOR: f32 = 3.5;
+/// About two streams. No line is assumed to be slower.
+const MIN_CAPACITY: f32 = 12_000.0;
+
+/// The rate of what is sent, padding aside, and what it would be with no burst shed.
+#[derive(Clone, Copy)]
+pub(super) struct Load {
+    pub admitted: f32,
+    pub offered: f32,
+}
+
+struct Probe {
+    started_at: LocalTime,
+    first_rate: f32,
+}
+
+/// An uninterrupted time with a queue or with loss.
+struct Episode {
+    started_at: LocalTime,
+    /// The first observation of the present trend.
+    reference: Option<Observation>,
+    first_delivered_rate: Option<f32>,
+    reduction_count: u32,
+    unconfirmed_count: u32,
+}
+
+#[derive(Default)]
+pub(super) struct CapacityEstimator {
+    pub level: LineLevel,
+    /// Valid at `LineLevel::Full`.
+    pub capacity: f32,
+    /// The most important class that may be shed.
+    pub sheddable_class: SpeechClass,
+    /// The paths' least transit times from before this are void.
+    pub rebased_at: LocalTime,
+    pub meter: RateMeter,
+    observer: LineObserver,
+    sampled_at: LocalTime,
+    episode: Option<Episode>,
+    probe: Option<Probe>,
+    next_probe_at: LocalTime,
+}
+
+impl CapacityEstimator {
+    pub fn is_congested(&self) -> bool {
+        self.episode.is_some()
+    }
+
+    /// Returns the rate up to which padding fills the line.
+    pub fn get_probe_rate(&self, now: LocalTime) -> Option<f32> {
+        let probe = self.probe.as_ref().filter(|_| now - self.sampled_at < SAMPLE_TIMEOUT * 2)?;
+        let elapsed = now.min(self.sampled_at + SAMPLE_TIMEOUT) - probe.started_at;
+        let seconds = elapsed.min(MAX_PROBE_DURATION).as_secs_f32();
+        let ([first, last], early_seconds) =
+            (PROBE_GROWTH, seconds.min(PROBE_ACCELERATION_SECONDS));
+        let growth = first + (last - first) * early_seconds / PROBE_ACCELERATION_SECONDS;
+        let exponent = first.midpoint(growth) * early_seconds + last * (seconds - early_seconds);
+        Some(probe.first_rate * exponent.exp())
+    }
+
+    /// Returns whether `capacity` was reduced because of a queue, which must now drain.
+    pub fn record_sample(&mut self, now: LocalTime, sample: Sample, load: Load) -> bool {
+        self.sampled_at = now;
+        let Some(observation) = self.observer.record_sample(now, sample) else { return false };
+        let is_lossy = observation.lossy_window_count > u32::from(self.probe.is_none());
+        let is_queued = observation.queueing_delay > observation.allowance
+            || self.episode.is_some() && !observation.is_drained()
+            || self.probe.is_some() && observation.recent_delay > observation.allowance * 5 / 4;
+        if !is_queued && !is_lossy {
+            self.handle_free_line(now, observation, load);
+        } else if self.probe.take().is_some() {
+            if let Some(rate) = self.compute_carried_rate(observation) {
+                self.capacity = compute_share(rate, load);
+            }
+            self.next_probe_at = now + COPY_PROBE_INTERVAL;
+            self.observer.restart_observation(now);
+        } else if self.level == LineLevel::Clear {
+            (self.level, self.next_probe_at) = (LineLevel::Limited, now + COPY_PROBE_INTERVAL);
+            self.observer.restart_observation(now);
+        } else {
+            return self.handle_congestion(now, observation, is_lossy);
+        }
+        false
+    }
+
+    fn compute_carried_rate(&self, observation: Observation) -> Option<f32> {
+        let end = observation.sent_at - PROBE_LAG;
+        self.meter.compute_rate(end - MAX_RATE_WINDOW, end)
+    }
+
+    fn handle_free_line(&mut self, now: LocalTime, observation: Observation, load: Load) {
+        let awaits_loss = observation.has_loss_reports && observation.excess_loss.is_none();
+        if observation.lossy_window_count > 0 || self.episode.is_some() && awaits_loss {
+            return;
+        }
+        self.episode = None;
+        let Some(probe) = &self.probe else {
+            let is_due = match self.level {
+                LineLevel::Clear => false,
+                LineLevel::Limited => now >= self.next_probe_at,
+                LineLevel::Full => true,
+            };
+            if is_due && observation.is_drained() {
+                let known_rate = if self.level == LineLevel::Full { self.capacity } else { 0.0 };
+                let first_rate = load.admitted.max(known_rate * 0.85).max(MIN_CAPACITY);
+                self.probe = Some(Probe { started_at: now, first_rate });
+            }
+            return;
+        };
+        let elapsed = observation.sent_at - probe.started_at;
+        if elapsed >= PROBE_LAG + MAX_RATE_WINDOW
+            && let Some(rate) = self.compute_carried_rate(observation)
+        {
+            self.capacity = self.capacity.max(compute_share(rate, load));
+            if self.level == LineLevel::Limited && rate >= load.offered * CLEAR_LOAD_FACTOR {
+                (self.level, self.probe) = (LineLevel::Clear, None);
+            }
+        }
+        self.probe.take_if(|_| elapsed > MAX_PROBE_DURATION);
+    }
+
+    fn handle_congestion(&mut self, now: LocalTime, latest: Observation, is_lossy: bool) -> bool {
+        let episode = self.episode.get_or_insert(Episode {
+            started_at: now,
+            reference: None,
+            first_delivered_rate: None,
+            reduction_count: 0,
+            unconfirmed_count: 0,
+        });
+        let is_unrelieved = if latest.has_loss_reports {
+            now - self.observer.started_at.max(episode.started_at) > ACCEPTANCE_DELAY
+        } else {
+            now - episode.started_at > BLIND_ACCEPTANCE_DELAY
+        };
+        if is_unrelieved {
+            self.observer.accept_present_loss();
+            self.observer.restart_observation(now);
+            (self.episode, self.rebased_at) = (None, now);
+            return false;
+        }
+        let reference = *episode.reference.get_or_insert(latest);
+        let duration = latest.sent_at - reference.sent_at;
+        let growth = latest.queueing_delay.as_secs_f32() - reference.queueing_delay.as_secs_f32();
+        let awaits_loss = latest.has_loss_reports && latest.excess_loss.is_none();
+        let is_growing = growth > latest.allowance.as_secs_f32();
+        let loss = latest.excess_loss.filter(|loss| *loss > 0.0);
+        if duration < MIN_TREND_DURATION * if is_growing || loss.is_some() { 1 } else { 2 }
+            || awaits_loss && !is_growing
+        {
+            return false;
+        }
+        let gradient = growth / duration.as_secs_f32();
+        if gradient < -MIN_GRADIENT && latest.lossy_window_count == 0 {
+            episode.reference = Some(latest);
+            return false;
+        }
+        // A longer route, or more jitter, can look like a short queue. It causes no loss.
+        let is_confirmed = loss.is_some()
+            || !latest.has_loss_reports
+            || latest.queueing_delay > Deadline::CrossSite.get_max_transit();
+        let is_suspected = (is_growing || self.level == LineLevel::Full)
+            && episode.unconfirmed_count < MAX_UNCONFIRMED_COUNT;
+        let is_long = latest.queueing_delay > latest.allowance + SHEDDING_MARGIN;
+        let start = self.observer.started_at.max(latest.sent_at - MAX_RATE_WINDOW);
+        let rate = self.meter.compute_rate(start, latest.sent_at);
+        let Some(rate) = rate.filter(|_| is_lossy || is_long && (is_confirmed || is_suspected))
+        else {
+            return false;
+        };
+        let assumed_loss = if latest.has_loss_reports || is_growing { 0.0 } else { ASSUMED_LOSS };
+        let delivered_rate =
+            rate * (1.0 - loss.unwrap_or(assumed_loss)) / (1.0 + gradient.max(0.0));
+        let first_rate = *episode.first_delivered_rate.get_or_insert(delivered_rate);
+        let is_futile = delivered_rate < (first_rate * MIN_DELIVERY_RATIO).max(MIN_CAPACITY / 2.0)
+            || episode.reduction_count > SAFETY_REDUCTION_COUNT;
+        if latest.has_loss_reports && is_futile {
+            return false;
+        }
+        episode.reduction_count += u32::from(is_confirmed);
+        episode.unconfirmed_count += u32::from(!is_confirmed);
+        let class = match (episode.reduction_count, latest.has_loss_reports) {
+            (SAFETY_REDUCTION_COUNT.., true) => SpeechClass::SafetyCritical,
+            (PRIORITY_REDUCTION_COUNT.., true) | (BLIND_PRIORITY_REDUCTION_COUNT.., false) => {
+                SpeechClass::Priority
+            }
+            _ => SpeechClass::Ordinary,
+        };
+        self.sheddable_class = self.sheddable_class.max(class);
+        (self.level, self.capacity) = (LineLevel::Full, delivered_rate.max(MIN_CAPACITY));
+        self.observer.restart_observation(now);
+        true
+    }
+}
+
+/// Returns this sender's capacity, if a probe has reached `carried_rate`.
+fn compute_share(carried_rate: f32, load: Load) -> f32 {
+    (load.admitted + (carried_rate - load.admitted).max(0.0) * SPARE_SHARE).max(MIN_CAPACITY)
+}

@@ -1,0 +1,165 @@
+//! The queueing and the loss of one line since its sender last changed its rate.
+
+use std::time::Duration;
+
+use quayvox_protocol::datagram::estimator::{DatagramCounts, LinkEstimator, LossEstimator};
+use quayvox_protocol::time::LocalTime;
+
+use super::samples::{DeliveryCounts, Sample};
+
+/// `LinkEstimator` has forgotten the earlier rate after this many samples, this far apart.
+const MIN_SAMPLE_COUNT: u32 = 4;
+const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(5);
+/// Without jitter, a delay above this is a queue.
+const MIN_QUEUE_DELAY: Duration = Duration::from_millis(5);
+/// Jitter explains a delay of this many median second differences, which a steady trend leaves alone.
+const JITTER_FACTOR: f32 = 1.6;
+const JITTER_STEP: f32 = 1.03;
+const INITIAL_JITTER: Duration = Duration::from_millis(5);
+const MIN_JITTER: Duration = Duration::from_micros(500);
+const MIN_LOSS_WINDOW_COUNT: u32 = 16;
+const MIN_LOSS_WINDOW_DURATION: Duration = Duration::from_millis(120);
+/// Loss above the line's own that confirms a full queue, and that shows one too short to delay.
+const CONFIRMING_LOSS: f32 = 0.01;
+const SUFFICIENT_LOSS: f32 = 0.08;
+const MAX_OWN_LOSS: f32 = 0.3;
+
+#[derive(Clone, Copy)]
+pub(super) struct Observation {
+    /// When the latest sample's datagram was sent.
+    pub sent_at: LocalTime,
+    pub queueing_delay: Duration,
+    /// The same from only the latest two samples: earlier, and less certain.
+    pub recent_delay: Duration,
+    /// The queueing delay that jitter explains.
+    pub allowance: Duration,
+    /// The lost share above the line's own. `None` until it is measured.
+    pub excess_loss: Option<f32>,
+    /// The consecutive windows whose loss alone shows congestion.
+    pub lossy_window_count: u32,
+    pub has_loss_reports: bool,
+}
+
+impl Observation {
+    pub fn is_drained(&self) -> bool {
+        self.queueing_delay <= self.allowance * 2 / 3
+    }
+}
+
+pub(super) struct LineObserver {
+    estimator: LinkEstimator,
+    jitter: Duration,
+    /// The newest first.
+    previous_delays: [Duration; 2],
+    /// Samples of earlier datagrams are ignored.
+    pub started_at: LocalTime,
+    sample_count: u32,
+    sampled_at: LocalTime,
+    loss_window: (LocalTime, DeliveryCounts),
+    window_loss: Option<DatagramCounts>,
+    lossy_window_count: u32,
+    loss_reported_at: LocalTime,
+}
+
+impl Default for LineObserver {
+    fn default() -> Self {
+        Self {
+            estimator: LinkEstimator::default(),
+            jitter: INITIAL_JITTER,
+            previous_delays: Default::default(),
+            started_at: LocalTime::default(),
+            sample_count: 0,
+            sampled_at: LocalTime::default(),
+            loss_window: Default::default(),
+            window_loss: None,
+            lossy_window_count: 0,
+            loss_reported_at: LocalTime::default(),
+        }
+    }
+}
+
+impl LineObserver {
+    /// Disregards what the datagrams before `now` have met.
+    pub fn restart_observation(&mut self, now: LocalTime) {
+        (self.started_at, self.sample_count) = (now, 0);
+        (self.window_loss, self.lossy_window_count) = (None, 0);
+    }
+
+    /// Takes the present loss as the line's own.
+    pub fn accept_present_loss(&mut self) {
+        if let Some(window) = self.window_loss {
+            self.estimator.outbound_loss = LossEstimator::default();
+            let counts = DatagramCounts {
+                lost: window.lost.saturating_mul(4),
+                expected: window.expected.saturating_mul(4),
+            };
+            self.estimator.outbound_loss.record_counts(counts);
+        }
+    }
+
+    /// Returns `None` until there are enough samples.
+    pub fn record_sample(&mut self, now: LocalTime, sample: Sample) -> Option<Observation> {
+        let [previous, earlier] = self.previous_delays;
+        self.previous_delays = [sample.excess_delay, previous];
+        let is_above = (previous * 2).abs_diff(sample.excess_delay + earlier) > self.jitter;
+        let step = if is_above { JITTER_STEP } else { JITTER_STEP.recip() };
+        self.jitter = self.jitter.mul_f32(step).max(MIN_JITTER);
+        if sample.sent_at < self.started_at {
+            return None;
+        }
+        if now - self.sampled_at >= MIN_SAMPLE_INTERVAL {
+            (self.sampled_at, self.sample_count) = (now, self.sample_count.saturating_add(1));
+            self.estimator.record_excess_delay(now, sample.excess_delay);
+        }
+        let queueing_delay = self.estimator.get_queueing_delay();
+        let allowance = MIN_QUEUE_DELAY + self.jitter.mul_f32(JITTER_FACTOR);
+        if let Some(counts) = sample.counts {
+            self.loss_reported_at = now;
+            self.record_counts(now, counts, queueing_delay > allowance);
+        }
+        (self.sample_count >= MIN_SAMPLE_COUNT).then(|| Observation {
+            sent_at: sample.sent_at,
+            queueing_delay,
+            recent_delay: sample.excess_delay.min(previous),
+            allowance,
+            excess_loss: self.window_loss.map(|loss| self.compute_excess(loss, CONFIRMING_LOSS)),
+            lossy_window_count: self.lossy_window_count,
+            has_loss_reports: sample.counts.is_some()
+                || now - self.loss_reported_at < MIN_LOSS_WINDOW_DURATION,
+        })
+    }
+
+    /// Returns 0 unless the loss in `window` exceeds the line's own by `margin`, and by more than chance.
+    fn compute_excess(&self, window: DatagramCounts, margin: f32) -> f32 {
+        let own_loss = self.estimator.outbound_loss.get_ratio().min(MAX_OWN_LOSS);
+        let count = window.expected as f32;
+        // One missing datagram may only be reordered.
+        let tolerance = (1.0 + 2.5 * (own_loss * count).sqrt()) / count;
+        let excess = window.lost as f32 / count - own_loss;
+        if excess > tolerance + margin { excess } else { 0.0 }
+    }
+
+    fn record_counts(&mut self, now: LocalTime, counts: DeliveryCounts, is_queued: bool) {
+        // The first reports also cover datagrams from before `started_at`.
+        if self.sample_count < MIN_SAMPLE_COUNT {
+            self.loss_window = (now, DeliveryCounts::default());
+            return;
+        }
+        let (started_at, window) = &mut self.loss_window;
+        window.sent = window.sent.saturating_add(counts.sent);
+        window.received = window.received.saturating_add(counts.received);
+        if window.sent >= MIN_LOSS_WINDOW_COUNT && now - *started_at >= MIN_LOSS_WINDOW_DURATION {
+            let loss = DatagramCounts {
+                lost: window.sent.saturating_sub(window.received),
+                expected: window.sent,
+            };
+            self.loss_window = (now, DeliveryCounts::default());
+            let is_lossy = self.compute_excess(loss, SUFFICIENT_LOSS) > 0.0;
+            self.lossy_window_count = if is_lossy { self.lossy_window_count + 1 } else { 0 };
+            self.window_loss = Some(loss);
+            if !is_lossy && !is_queued {
+                self.estimator.outbound_loss.record_counts(loss);
+            }
+        }
+    }
+}

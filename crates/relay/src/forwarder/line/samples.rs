@@ -1,0 +1,135 @@
+//! Turns what a peer reports about this relay's datagrams into samples of the outbound direction.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use quayvox_protocol::datagram::{ClockEcho, MAX_CLOCK_DRIFT_PPM, PeerTime};
+use quayvox_protocol::time::LocalTime;
+use quayvox_protocol::trunk::Feedback;
+
+const FEEDBACK_INTERVAL: Duration = Duration::from_millis(10);
+const MAX_UNREPORTED_COUNT: usize = 2048;
+/// The datagrams that are missing after a longer pause in the reports were lost to an outage.
+const MAX_REPORT_INTERVAL: Duration = Duration::from_millis(350);
+
+#[derive(Clone, Copy)]
+pub(in crate::forwarder) struct Sample {
+    pub sent_at: LocalTime,
+    /// The one-way delay above the path's minimum.
+    pub excess_delay: Duration,
+    /// `None` for a headset, which reports no loss.
+    pub counts: Option<DeliveryCounts>,
+}
+
+/// The datagrams since the previous sample. A reordered one is received in a later sample.
+#[derive(Clone, Copy, Default)]
+pub(in crate::forwarder) struct DeliveryCounts {
+    pub sent: u32,
+    pub received: u32,
+}
+
+/// The least transit time of one path. It includes the clock offset, and so ages at the drift's rate.
+#[derive(Default)]
+pub(in crate::forwarder) struct BaseTransit(Option<(u32, LocalTime)>);
+
+impl BaseTransit {
+    /// A minimum from before `valid_from` is discarded.
+    fn compute_excess(
+        &mut self,
+        sent_at: LocalTime,
+        received_at_micros: u32,
+        valid_from: LocalTime,
+    ) -> Duration {
+        let transit = received_at_micros.wrapping_sub(sent_at.as_micros() as u32);
+        let excess = self.0.filter(|(_, time)| *time >= valid_from).map_or(0, |(minimum, time)| {
+            let drift = (sent_at - time).as_millis() as u64 * MAX_CLOCK_DRIFT_PPM / 900;
+            i64::from(transit.wrapping_sub(minimum) as i32) - drift as i64
+        });
+        if excess <= 0 {
+            self.0 = Some((transit, sent_at));
+        }
+        Duration::from_micros(excess.max(0) as u64)
+    }
+
+    pub fn convert_echo(&mut self, echo: ClockEcho, valid_from: LocalTime) -> Sample {
+        let sent_at = LocalTime::from_micros(echo.sent_at_micros);
+        let excess_delay = self.compute_excess(sent_at, echo.received_at_micros as u32, valid_from);
+        Sample { sent_at, excess_delay, counts: None }
+    }
+}
+
+/// Both directions of one trunk's feedback.
+#[derive(Default)]
+pub(in crate::forwarder) struct FeedbackExchange {
+    inbound: Feedback,
+    is_inbound_unreported: bool,
+    feedback_sent_at: LocalTime,
+    /// The send times of the datagrams that the peer has not reported.
+    unreported: VecDeque<LocalTime>,
+    /// The unreported datagrams that precede those.
+    overflow_count: u32,
+    received_count: u16,
+    reported_at: LocalTime,
+    base_transit: BaseTransit,
+    path_changed_at: LocalTime,
+}
+
+impl FeedbackExchange {
+    pub fn record_arrival(&mut self, now: LocalTime, sent_at: PeerTime) {
+        self.is_inbound_unreported = true;
+        self.inbound = Feedback {
+            sent_at_micros: sent_at.0 as u32,
+            received_at_micros: now.as_micros() as u32,
+            received_count: self.inbound.received_count.wrapping_add(1),
+        };
+    }
+
+    pub fn has_unreported_arrival(&self) -> bool {
+        self.is_inbound_unreported
+    }
+
+    /// Unless `is_requested`, returns at most one record in each `FEEDBACK_INTERVAL`.
+    pub fn take_feedback(&mut self, now: LocalTime, is_requested: bool) -> Option<Feedback> {
+        let is_due = is_requested || now - self.feedback_sent_at >= FEEDBACK_INTERVAL;
+        (is_due && self.is_inbound_unreported).then(|| {
+            (self.is_inbound_unreported, self.feedback_sent_at) = (false, now);
+            self.inbound
+        })
+    }
+
+    pub fn record_departure(&mut self, now: LocalTime) {
+        if self.unreported.len() == MAX_UNREPORTED_COUNT {
+            self.unreported.pop_front();
+            self.overflow_count = self.overflow_count.saturating_add(1);
+        }
+        self.unreported.push_back(now);
+    }
+
+    pub fn record_path_change(&mut self, now: LocalTime) {
+        self.path_changed_at = now;
+    }
+
+    pub fn convert_feedback(
+        &mut self,
+        now: LocalTime,
+        feedback: Feedback,
+        valid_from: LocalTime,
+    ) -> Sample {
+        let age_micros = (now.as_micros() as u32).wrapping_sub(feedback.sent_at_micros);
+        let sent_at = now.add_signed_micros(-i64::from(age_micros));
+        let reported_count = self.unreported.partition_point(|time| *time <= sent_at);
+        self.unreported.drain(..reported_count);
+        let previous_count = std::mem::replace(&mut self.received_count, feedback.received_count);
+        let mut counts = DeliveryCounts {
+            sent: std::mem::take(&mut self.overflow_count).saturating_add(reported_count as u32),
+            received: feedback.received_count.wrapping_sub(previous_count).into(),
+        };
+        if now - std::mem::replace(&mut self.reported_at, now) > MAX_REPORT_INTERVAL {
+            counts = DeliveryCounts::default();
+        }
+        let valid_from = valid_from.max(self.path_changed_at);
+        let excess_delay =
+            self.base_transit.compute_excess(sent_at, feedback.received_at_micros, valid_from);
+        Sample { sent_at, excess_delay, counts: Some(counts) }
+    }
+}

@@ -142,7 +142,8 @@ impl Emergencies {
         if self.ended_ids.contains(&id) {
             return false;
         }
-        let create_entry = || Entry::new(now, alert.clone(), now + MAX_OFFER_INTERVAL);
+        // The other relay may compute another audience, so it must learn of this holder soon.
+        let create_entry = || Entry::new(now, alert.clone(), now + MAX_URGENT_OFFER_INTERVAL);
         let entry = self.entries.entry(id).or_insert_with(create_entry);
         let was_open = entry.alert.is_open();
         let was_confirmed = std::mem::replace(&mut entry.is_confirmed, true);

@@ -65,3 +65,8 @@ The recovery model was not extended: these rules only make a node wait, or act a
 
 A backup with a damaged audit segment, which format 2 could produce, is restored without that segment, and the administration log names the
 lost versions. Refusing it could leave an operator with no backup at all.
+
+## Seeded bugs
+
+A damaged node that votes at once loses a change in 39 of 2,000 random seeds. A lost majority that does not wait for an operator
+loses one in only 1 of 4,000, because relays usually hold the change; that rule has direct tests instead.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use quayvox_audio::Cue;
 use quayvox_protocol::access::{Alert, RefusalReason};
-use quayvox_protocol::datagram::Stamp;
+use quayvox_protocol::datagram::{LinkIndex, Stamp};
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{ChannelId, NodeId, SiteId, Topology, UserId, View};
 use serde::Serialize;
@@ -51,6 +51,11 @@ pub enum Event {
     PrimaryChanged {
         previous: Option<NodeId>,
         current: NodeId,
+    },
+    /// One of two links was lost or restored. The other one works, so no alarm sounds.
+    LinkChanged {
+        link: LinkIndex,
+        is_lost: bool,
     },
     AttachRefused {
         relay: NodeId,

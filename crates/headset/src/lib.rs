@@ -21,12 +21,12 @@ mod talk;
 mod view_store;
 mod volume;
 
-pub use config::{HeadsetConfig, RepairConfig, TalkMode};
+pub use config::{BackupCopies, HeadsetConfig, RepairConfig, TalkMode};
 pub use engine::Headset;
 pub use event::{BurstEndReason, Event, RadioCheckResult};
 pub use quayvox_audio::Cue;
-pub use quayvox_protocol::access::DeviceFaults;
-pub use quayvox_protocol::datagram::MAX_MIXED_TALKERS;
+pub use quayvox_protocol::access::{AccessPoint, DeviceFaults};
+pub use quayvox_protocol::datagram::{LinkIndex, MAX_MIXED_TALKERS};
 pub use repair::CongestionLevel;
 pub use status::{Counters, LinkQuality, Status, TalkerStatus};
 pub use stored_state::{DecodeStateError, StoredState};

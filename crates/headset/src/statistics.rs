@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use quayvox_protocol::access::{HeadsetMessage, ListenerStatistics};
-use quayvox_protocol::datagram::PeerTime;
+use quayvox_protocol::datagram::{LinkIndex, PeerTime};
 use quayvox_protocol::time::LocalTime;
 use rand::RngExt;
 
@@ -67,6 +67,12 @@ impl Headset {
             ),
             contended_percent,
             congested_percent,
+            access_point: self
+                .access_point
+                .filter(|_| self.connections.get_active_link() == LinkIndex::First),
+            has_power_save: self.connections.get_first_link().has_power_save,
+            is_first_link_lost: self.connections.get_lost_link() == Some(LinkIndex::First),
+            is_second_link_lost: self.connections.get_lost_link() == Some(LinkIndex::Second),
         };
         send_message(connection, HeadsetMessage::Statistics(statistics), &mut self.outputs);
         if self.link_monitor.start_probe(now) {

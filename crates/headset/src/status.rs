@@ -7,7 +7,7 @@ use quayvox_protocol::access::Alert;
 use quayvox_routing::{ChannelId, NodeId, Revision, SiteId, UserId};
 use serde::Serialize;
 
-use crate::CongestionLevel;
+use crate::{CongestionLevel, LinkIndex};
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Status {
@@ -19,7 +19,11 @@ pub struct Status {
     pub is_link_up: bool,
     /// See `Event::Replaced`.
     pub is_replaced: bool,
+    /// Of `active_link`.
     pub link: LinkQuality,
+    pub active_link: LinkIndex,
+    /// One of two links, which has stopped working while the other one worked.
+    pub lost_link: Option<LinkIndex>,
     pub applied: Option<Revision>,
     /// The channel of the current burst, or else of the next one.
     pub talk_channel: Option<ChannelId>,

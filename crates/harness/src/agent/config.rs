@@ -20,6 +20,8 @@ pub struct AgentConfig {
     pub station: StationSpec,
     /// The radio dozes, whatever the client asks.
     pub has_power_save: bool,
+    /// Of the modelled access point, if the scenario has them.
+    pub bssid: Option<u64>,
     pub seed: u64,
     pub population: PopulationConfig,
     pub repair: RepairConfig,
@@ -54,6 +56,11 @@ impl AgentConfig {
                 .network
                 .access_points
                 .is_some_and(|config| config.power_save_timeout_ms > 0.0),
+            // A locally administered address: 02:00, then 16 bits each of site and access point.
+            bssid: scenario
+                .network
+                .access_points
+                .map(|_| (2 << 40 | user.site << 16 | user.access_point) as u64),
             seed: scenario.seed,
             population: scenario.population,
             repair: scenario.repair,
@@ -76,6 +83,7 @@ impl AgentConfig {
             plays_cues: false,
             has_gain_control: false,
             reports_frames: true,
+            has_second_link: self.station.has_cellular,
             repair: self.repair,
             ..HeadsetConfig::new(
                 self.user,

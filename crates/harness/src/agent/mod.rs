@@ -11,7 +11,7 @@ mod recorder;
 #[cfg(test)]
 mod tests;
 
-use quayvox_headset::{Headset, HeadsetConfig, StoredState};
+use quayvox_headset::{AccessPoint, Headset, HeadsetConfig, StoredState};
 use quayvox_protocol::time::LocalTime;
 use rand::RngExt;
 
@@ -107,6 +107,9 @@ impl Agent {
             self.get_local_time(now),
         );
         engine.set_power_save(self.get_local_time(now), self.config.has_power_save);
+        engine.set_access_point(
+            self.config.bssid.map(|bssid| AccessPoint { bssid, signal_dbm: None }),
+        );
         engine
     }
 

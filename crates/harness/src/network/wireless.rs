@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use std::ops::AddAssign;
 use std::sync::Arc;
 
+use quayvox_headset::LinkIndex;
 use serde::{Deserialize, Serialize};
 
 use super::cell::{Cell, CellDatagram};
@@ -28,6 +29,17 @@ pub struct StationSpec {
 pub enum Interface {
     Wifi,
     Cellular,
+}
+
+impl Interface {
+    /// In the order of `LinkIndex`.
+    pub const ALL: [Self; 2] = [Self::Wifi, Self::Cellular];
+}
+
+impl From<LinkIndex> for Interface {
+    fn from(link: LinkIndex) -> Self {
+        Self::ALL[link as usize]
+    }
 }
 
 #[derive(Clone)]

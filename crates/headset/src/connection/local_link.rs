@@ -71,6 +71,9 @@ impl LocalLink {
         let uplink = path.uplink_loss.record_totals(pong.received_count, pong.expected_count);
         let downlink = (path.downlink_loss)
             .record_totals(link.get_received_count() as u32, link.get_expected_count() as u32);
+        if path.is_live(now) {
+            self.controller.outages.record_losses(uplink.lost.saturating_add(downlink.lost));
+        }
         // Datagrams lost at attachment, to a relay's fault or overload, to a queue or in a long
         // roam are not link loss.
         if !path.is_live(now)

@@ -32,6 +32,7 @@ pub(crate) enum Outgoing {
     Nack(FrameId),
     End(FrameId),
     Ping,
+    Proof(u64),
     /// Ends the datagram, so that the next copy of a frame is not lost with the previous one.
     Boundary,
 }
@@ -165,6 +166,16 @@ impl Path {
     pub(super) fn is_suspect(&self) -> bool {
         !self.has_failed()
             && (self.unanswered_count > 2 || !self.is_slow && self.recent_miss_count >= 2)
+    }
+
+    /// The relay may have had no address for the pong, so a ping follows the proof.
+    pub fn answer_challenge(&mut self, token: u64) {
+        self.enqueue(Outgoing::Proof(token));
+        self.enqueue(Outgoing::Ping);
+    }
+
+    pub(super) fn get_latest_round_trip(&self) -> Duration {
+        self.round_trips[0]
     }
 
     /// Returns the latest round trip, unless the path has stopped answering.

@@ -31,6 +31,11 @@ impl Connections {
             && let Some(delay) = session.link.clock.estimate_excess_delay(now, opened.sent_at)
         {
             self.link.estimator.record_excess_delay(now, delay);
+            if delay > FRAME_DURATION {
+                self.link.controller.outages.record_late_datagram();
+            } else {
+                self.link.controller.outages.record_timely_datagram();
+            }
             self.link.record_observation(now, Observation::Delay);
         }
         let is_answer = |record| match record {
@@ -118,6 +123,9 @@ impl Connections {
             link.latest_round_trip = now - ping_sent_at;
         }
         session.path.record_pong(now, ping_sent_at, next_regular_ping, others);
+        if let Some(backup) = &mut self.backup {
+            backup.compare_round_trips(now, session);
+        }
         if becomes_isolated {
             let time = self.draw_announcement_time(now);
             self.ping_other_relays(time, session_index);
@@ -225,6 +233,12 @@ impl Connections {
             {
                 session.path.next_ping_at = regular_at.min(now + 4 * PROBE_INTERVAL);
                 continue;
+            }
+            if session.path.is_probing()
+                && self.link.datagram_at < session.path.last_ping_at
+                && now - session.path.last_ping_at >= FRAME_DURATION
+            {
+                self.link.controller.outages.record_losses(1);
             }
             session.path.record_timeout(others);
             let timeout =

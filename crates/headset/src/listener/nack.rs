@@ -10,6 +10,8 @@ use crate::repair::NackSchedule;
 
 /// 300 ms of frames: no older frame is cached, and a longer silence is a stalled talker.
 const MAX_MISSING_RUN: u32 = 15;
+/// If the backup link repairs none of this many frames in a row, the relay lacks them.
+const MAX_BACKUP_RUN: u32 = 3;
 
 #[derive(Clone, Copy, Debug)]
 struct MissingFrame {
@@ -115,6 +117,9 @@ impl NackTracker {
             // After all rounds for one frame have failed, more than one for the next would too.
             let is_isolated = get_run_length(frame) <= 1;
             is_interrupted |= !is_isolated;
+            if frame.nack_count == 0 && get_run_length(frame) <= MAX_BACKUP_RUN {
+                send_nack(frame.sequence, Recipient::BackupLink);
+            }
             let expires_at = frame.captured_at + schedule.last_age;
             if now > expires_at || frame.nack_count >= schedule.round_count {
                 return false;

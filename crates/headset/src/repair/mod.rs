@@ -3,6 +3,7 @@
 
 mod budget;
 mod congestion;
+mod outages;
 mod plan;
 
 use std::time::Duration;
@@ -19,12 +20,14 @@ pub(crate) use plan::{NackSchedule, RepairPlan};
 use crate::RepairConfig;
 use budget::Budget;
 use congestion::CongestionDetector;
+use outages::OutageDetector;
 
 pub(crate) struct RepairController {
     config: RepairConfig,
     /// The on-site transit that this headset's sound devices leave.
     pub max_transit: Duration,
     congestion: CongestionDetector,
+    pub outages: OutageDetector,
     budget: Budget,
     plan: RepairPlan,
     /// The time at each level since `take_congestion_percents`, up to `planned_at`.
@@ -39,6 +42,7 @@ impl RepairController {
             config,
             max_transit,
             congestion: CongestionDetector::new(seed),
+            outages: OutageDetector::default(),
             budget: Budget::default(),
             level_durations: Default::default(),
             planned_at: None,

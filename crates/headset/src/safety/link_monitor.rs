@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quayvox_protocol::datagram::{CaptureTime, FIXED_SPEECH_DELAY, MAX_FRAME_AGE};
+use quayvox_protocol::datagram::{CaptureTime, FIXED_SPEECH_DELAY, LinkIndex, MAX_FRAME_AGE};
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::ConnectionId;
 
@@ -24,6 +24,7 @@ const LOSSY_INTERVAL_LIMIT: u32 = 3;
 #[derive(Clone, Copy)]
 pub(super) struct DatagramCounts {
     pub connection: ConnectionId,
+    pub link: LinkIndex,
     pub time: LocalTime,
     /// (received, expected) on the uplink, and then on the downlink.
     pub counts: [(u32, u32); 2],
@@ -76,7 +77,9 @@ impl LinkMonitor {
 
     /// Detects a link that passes pings, because they are small or retried, but not speech.
     pub(super) fn record_counts(&mut self, end: DatagramCounts) {
-        if let Some(start) = self.interval_start.filter(|start| start.connection == end.connection)
+        if let Some(start) = self
+            .interval_start
+            .filter(|start| (start.connection, start.link) == (end.connection, end.link))
         {
             if end.time - start.time < MIN_LOSS_INTERVAL {
                 return;

@@ -75,6 +75,7 @@ impl Headset {
             let counts = [(pong.received_count, pong.expected_count), downlink];
             self.link_monitor.record_counts(DatagramCounts {
                 connection: session.connection,
+                link: session.link.get_index(),
                 time: now,
                 counts,
             });

@@ -184,7 +184,14 @@ impl Device {
         loop {
             while let Some(transmit) = stack.poll_transmit(local_time, &mut buffer) {
                 let payload = &buffer[..transmit.length];
-                radio.impair_uplink(self.index, self.time, transmit.destination, payload);
+                for &link in stack.engine.select_links(local_time, payload) {
+                    radio.impair_uplink(
+                        (self.index, link.into()),
+                        self.time,
+                        transmit.destination,
+                        payload,
+                    );
+                }
             }
             if !self.agent.try_store_state(self.time, &mut stack.engine) {
                 break;

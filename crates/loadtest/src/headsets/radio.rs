@@ -1,4 +1,4 @@
-//! Impairs the Wi-Fi links of one shard's headsets.
+//! Impairs the wireless links of one shard's headsets.
 //!
 //! An engine sees each relay's advertised address, but its datagrams go straight to the relay's own
 //! socket. So the WAN, partitions and isolations are applied here too, in place of the proxy.
@@ -17,6 +17,7 @@ use crate::network::{AddressTable, Environment, NodeAddresses};
 #[derive(Clone)]
 pub struct Datagram {
     pub device_index: usize,
+    pub interface: Interface,
     pub relay_address: SocketAddr,
     pub payload: Box<[u8]>,
 }
@@ -65,18 +66,18 @@ impl Radio {
 
     pub fn impair_uplink(
         &mut self,
-        device_index: usize,
+        (device_index, interface): (usize, Interface),
         sent_at: HarnessTime,
         relay_address: SocketAddr,
         payload: &[u8],
     ) {
-        let datagram = Datagram { device_index, relay_address, payload: payload.into() };
+        let datagram = Datagram { device_index, interface, relay_address, payload: payload.into() };
         self.send_wireless(sent_at, Direction::Uplink, datagram);
     }
 
     pub fn impair_downlink(
         &mut self,
-        device_index: usize,
+        (device_index, interface): (usize, Interface),
         sent_at: HarnessTime,
         source: SocketAddr,
         payload: &[u8],
@@ -84,8 +85,12 @@ impl Radio {
         let (relay, headset) =
             (self.find_relay(device_index, source), self.endpoints[device_index]);
         for time in self.wired.transmit_packet(sent_at, relay.endpoint, headset, payload.len()) {
-            let datagram =
-                Datagram { device_index, relay_address: relay.advertised, payload: payload.into() };
+            let datagram = Datagram {
+                device_index,
+                interface,
+                relay_address: relay.advertised,
+                payload: payload.into(),
+            };
             self.send_wireless(time, Direction::Downlink, datagram);
         }
     }
@@ -110,7 +115,7 @@ impl Radio {
     fn send_wireless(&mut self, time: HarnessTime, direction: Direction, datagram: Datagram) {
         let datagram = WirelessDatagram {
             station_index: datagram.device_index,
-            interface: Interface::Wifi,
+            interface: datagram.interface,
             direction,
             byte_count: datagram.payload.len(),
             payload: datagram,

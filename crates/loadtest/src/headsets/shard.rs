@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::mpsc::Receiver;
 
 use quayvox_harness::history::TimerStats;
+use quayvox_harness::network::Interface;
 use quayvox_harness::scheduler::HeadsetCommand;
 use quayvox_harness::{HarnessTime, TimerQueue};
 use quayvox_node::udp::bind_client_socket;
@@ -120,8 +121,10 @@ impl Shard {
     }
 
     fn receive_downlinks(&mut self) -> std::io::Result<()> {
-        let mut impair_datagram = |index, sent_at, source, payload: &[u8]| {
-            self.radio.impair_downlink(index, sent_at, source, payload);
+        let device_count = self.deadlines.len();
+        let mut impair_datagram = |index: usize, sent_at, source, payload: &[u8]| {
+            let link = (index % device_count, Interface::ALL[index / device_count]);
+            self.radio.impair_downlink(link, sent_at, source, payload);
         };
         if let Some(tunnel) = &mut self.tunnel {
             tunnel.exchange_packets(&mut impair_datagram)?;
@@ -133,7 +136,7 @@ impl Shard {
         while let Some((time, datagram)) =
             self.radio.poll_downlink(self.inputs.peek_deadline().map_or(now, |time| time.min(now)))
         {
-            let Datagram { device_index, relay_address: source, payload } = datagram;
+            let Datagram { device_index, relay_address: source, payload, .. } = datagram;
             self.inputs.push(time, (device_index, Input::Datagram { source, payload }));
         }
         self.inputs.pop_due(now)
@@ -150,11 +153,11 @@ impl Shard {
         }
         while let Some((time, (index, input))) = self.poll_input(now) {
             if matches!(input, Input::Boot | Input::Rebind) {
-                let socket = bind_client_socket((self.radio.local_ip, 0).into())?;
-                self.poller.insert_socket(index, socket.into())?;
-                if let Some(tunnel) = &mut self.tunnel {
-                    tunnel.rebind_device(index);
-                }
+                self.bind_socket(index, Interface::Wifi)?;
+            }
+            if matches!(input, Input::Boot) && self.devices[index].get_config().station.has_cellular
+            {
+                self.bind_socket(index, Interface::Cellular)?;
             }
             self.devices[index].handle_input(time, input, &mut self.radio)?;
             self.finish_step(index, time);
@@ -166,6 +169,19 @@ impl Shard {
             }
         }
         Ok(())
+    }
+
+    fn get_socket_index(&self, device_index: usize, interface: Interface) -> usize {
+        interface as usize * self.deadlines.len() + device_index
+    }
+
+    fn bind_socket(&mut self, device_index: usize, interface: Interface) -> std::io::Result<()> {
+        let index = self.get_socket_index(device_index, interface);
+        if let Some(tunnel) = &mut self.tunnel {
+            tunnel.rebind_device(index);
+        }
+        self.poller
+            .insert_socket(index, bind_client_socket((self.radio.local_ip, 0).into())?.into())
     }
 
     fn finish_step(&mut self, index: usize, deadline: HarnessTime) {
@@ -180,11 +196,13 @@ impl Shard {
             let now = self.clock.get_time();
             let Some((deadline, uplink)) = self.radio.uplinks.pop_due(now) else { return now };
             self.timers.record_timer(deadline, now);
-            let Datagram { device_index, relay_address: destination, payload } = uplink;
-            let is_tunneled = self.tunnel.as_mut().is_some_and(|tunnel| {
-                tunnel.try_send_uplink(now, device_index, destination, &payload)
-            });
-            if !is_tunneled && let Some(socket) = self.poller.get_socket(device_index) {
+            let Datagram { device_index, interface, relay_address: destination, payload } = uplink;
+            let index = self.get_socket_index(device_index, interface);
+            let is_tunneled = self
+                .tunnel
+                .as_mut()
+                .is_some_and(|tunnel| tunnel.try_send_uplink(now, index, destination, &payload));
+            if !is_tunneled && let Some(socket) = self.poller.get_socket(index) {
                 // A full socket buffer or a missing route is packet loss, as on a real network.
                 let _ = socket.send_to(&payload, destination);
             }

@@ -136,4 +136,30 @@ pub struct ListenerStatistics {
     /// The share of the time in which that queue made frames late.
     #[prost(float, tag = "10")]
     pub congested_percent: f32,
+    /// Absent unless the headset uses Wi-Fi, and knows it.
+    #[prost(message, optional, tag = "11")]
+    pub access_point: Option<AccessPoint>,
+    /// The radio dozes when it is idle.
+    #[prost(bool, tag = "12")]
+    pub has_power_save: bool,
+    /// The headset has two links, and works on the other one.
+    #[prost(bool, tag = "13")]
+    pub is_first_link_lost: bool,
+    #[prost(bool, tag = "14")]
+    pub is_second_link_lost: bool,
+}
+
+/// The access point that a headset is associated with.
+#[derive(Clone, Copy, PartialEq, Eq, prost::Message, serde::Serialize)]
+pub struct AccessPoint {
+    /// Its MAC address, big-endian in the low 48 bits.
+    #[prost(uint64, tag = "1")]
+    pub bssid: u64,
+    #[prost(sint32, optional, tag = "2")]
+    pub signal_dbm: Option<i32>,
+}
+
+/// Returns the form `02:00:5e:10:00:01`.
+pub fn format_bssid(bssid: u64) -> String {
+    bssid.to_be_bytes().map(|byte| format!("{byte:02x}"))[2..].join(":")
 }

@@ -18,7 +18,9 @@ pub use alert::{
     Alert, AlertId, AlertProgress, HeldAlert, MAX_OPEN_ALERTS_PER_USER, OfferTimer,
     STALE_ALERT_AGE_MS,
 };
-pub use headset::{Attach, DeviceFaults, HeadsetMessage, Instance, ListenerStatistics};
+pub use headset::{
+    AccessPoint, Attach, DeviceFaults, HeadsetMessage, Instance, ListenerStatistics, format_bssid,
+};
 pub use relay::{Attached, Reachability, RefusalReason, Refused, RelayMessage};
 
 /// The first byte of each message.

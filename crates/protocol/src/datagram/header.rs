@@ -34,6 +34,10 @@ impl LinkIndex {
         Self::ALL[usize::from(datagram.first().is_some_and(|byte| byte & SECOND_LINK_FLAG != 0))]
     }
 
+    pub fn as_slice(self) -> &'static [Self] {
+        &Self::ALL[self as usize..][..1]
+    }
+
     pub fn get_other(self) -> Self {
         Self::ALL[1 - self as usize]
     }

@@ -254,3 +254,16 @@ fn voice_activation_warns_of_a_noise_that_keeps_it_open() {
     }
     assert_eq!(testbed.clients[TALKER].find_cue_times(Cue::StuckButton).len(), 1);
 }
+
+#[test]
+fn a_buffered_microphone_loses_nothing_of_its_first_burst() {
+    for delay_millis in [20, 40, 55, 100, 150] {
+        let mut testbed = Testbed::start(6);
+        testbed.clients[TALKER].capture_delay = Duration::from_millis(delay_millis);
+        testbed.send_burst(500);
+        let captured_count = testbed.clients[TALKER].iter_captured().count();
+        for listener in &testbed.clients[1..] {
+            assert_eq!(listener.iter_played().count(), captured_count, "delay {delay_millis} ms");
+        }
+    }
+}

@@ -64,6 +64,7 @@ pub struct Client {
     /// The microphone carries a tone of `harmonic` times 400 Hz.
     pub amplitude: f32,
     pub harmonic: usize,
+    pub capture_delay: Duration,
     pub output: [f32; BLOCK_SAMPLE_COUNT],
     pub output_peak: f32,
     pub events: Vec<(LocalTime, Event)>,
@@ -94,6 +95,7 @@ impl Client {
             is_storage_writable: true,
             amplitude: 0.2,
             harmonic: 1,
+            capture_delay: Duration::ZERO,
             output: [0.0; _],
             output_peak: 0.0,
             events: Vec::new(),
@@ -106,7 +108,8 @@ impl Client {
         } else {
             std::array::from_fn(|index| self.amplitude * compute_phase(self.harmonic, index).sin())
         };
-        self.engine.capture(now, &input);
+        self.engine.set_capture_delay(self.capture_delay);
+        self.engine.capture(now - self.capture_delay, &input);
         self.output.fill(0.0);
         if self.engine.get_next_render_time().is_some_and(|time| time < now + BLOCK_DURATION) {
             self.engine.render(now, &mut self.output);

@@ -42,6 +42,10 @@ pub struct Backlog {
     pub excess_block_count: usize,
 }
 
+pub fn is_silent(block: &SampleBlock) -> bool {
+    measure_peak(block) < SILENCE_PEAK
+}
+
 fn convert_position_to_micros(position: u64) -> i64 {
     (Duration::from_secs(position) / SAMPLE_RATE).as_micros() as i64
 }
@@ -101,9 +105,7 @@ impl Backlog {
     pub fn take_block(&mut self) -> SampleBlock {
         self.update_excess();
         let mut block = self.pop_block();
-        while self.excess_block_count.min(self.get_block_count()) > 0
-            && measure_peak(&block) < SILENCE_PEAK
-        {
+        while self.excess_block_count.min(self.get_block_count()) > 0 && is_silent(&block) {
             self.excess_block_count -= 1;
             block = self.pop_block();
         }

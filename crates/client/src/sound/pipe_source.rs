@@ -10,7 +10,7 @@ use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use quayvox_audio::{FRAME_DURATION, FRAME_SAMPLE_COUNT, convert_samples_to_duration};
 use quayvox_protocol::time::LocalTime;
 
-use super::pipe_backlog::Backlog;
+use super::pipe_backlog::{Backlog, is_silent};
 use super::stream::{CapturedBlock, InputMark, MAX_INPUT_DELAY, Source};
 use super::ticker::{
     SILENT_BLOCK, STALL_BLOCK_COUNT, SampleBlock, Tick, Ticker, convert_millis_to_blocks,
@@ -28,6 +28,8 @@ const START_TICK_COUNT: usize = convert_millis_to_blocks(25);
 const FLUSH_TICK_COUNT: usize = convert_millis_to_blocks(50);
 /// A tick waits this long for a late block, so that a writer's jitter needs no standing backlog.
 const BLOCK_TIMEOUT: Duration = Duration::from_millis(15);
+/// 0.2% of a block, which playout follows by resampling.
+const MAX_LATENCY_SLEW: Duration = Duration::from_micros(10);
 /// A live writer catches up after an underrun of at most this length.
 const MAX_CATCH_UP_BLOCK_COUNT: usize = convert_millis_to_blocks(150);
 
@@ -56,6 +58,8 @@ pub struct PipeSource {
     backlog: Backlog,
     ticker: Ticker,
     consecutive_underrun_count: usize,
+    /// The ticks since the last underrun for which `latency` has been below `BLOCK_TIMEOUT`.
+    prompt_tick_count: usize,
     phase: Phase,
     is_recording: bool,
     /// The backlog was written before the start or under backpressure, so the time of a write says
@@ -77,6 +81,7 @@ impl PipeSource {
             ticker: Ticker::default(),
             consecutive_underrun_count: 0,
             phase: Phase::Waiting { tick_count: 0 },
+            prompt_tick_count: 0,
             is_recording: false,
             is_read_ahead: false,
             last_read_at: LocalTime::default(),
@@ -112,6 +117,16 @@ impl PipeSource {
         if tick_count.max(self.backlog.get_block_count()) <= MAX_CATCH_UP_BLOCK_COUNT {
             self.backlog.excess_block_count += tick_count;
         }
+    }
+
+    /// A step in the capture times makes listeners drop as much audio, so it waits for silence.
+    fn update_latency(&mut self, time: LocalTime, block: &SampleBlock) {
+        // Audio that is written further ahead is a recording, which is captured as it plays.
+        let Some(age) = self.backlog.get_age(time).filter(|age| *age <= MAX_INPUT_DELAY) else {
+            return;
+        };
+        let max_step = if is_silent(block) { MAX_INPUT_DELAY } else { MAX_LATENCY_SLEW };
+        self.latency = age.clamp(self.latency.saturating_sub(max_step), self.latency + max_step);
     }
 
     fn is_block_awaited(&self) -> bool {
@@ -153,8 +168,14 @@ impl PipeSource {
                 self.is_recording =
                     self.input.is_none() || block_count > RECORDING_LEAD_BLOCK_COUNT;
                 self.is_read_ahead &= block_count > 0;
-                if block_count > 0 && self.latency < BLOCK_TIMEOUT {
-                    self.remove_lag(self.consecutive_underrun_count);
+                if block_count > 0 && self.consecutive_underrun_count > 0 {
+                    // Unless the writer was keeping up with no backlog, its chunks need the new lead.
+                    if std::mem::take(&mut self.prompt_tick_count) > MAX_CATCH_UP_BLOCK_COUNT {
+                        self.remove_lag(self.consecutive_underrun_count);
+                    }
+                } else if block_count > 0 {
+                    self.prompt_tick_count =
+                        if self.latency < BLOCK_TIMEOUT { self.prompt_tick_count + 1 } else { 0 };
                 }
                 self.consecutive_underrun_count =
                     if block_count > 0 { 0 } else { self.consecutive_underrun_count + 1 };
@@ -188,12 +209,9 @@ impl Source for PipeSource {
             }
             let block = self.take_block();
             if let Tick::Due(time) = tick {
-                // Audio that is written further ahead is a recording, which is captured as it plays.
-                let age = self
-                    .backlog
-                    .get_age(time)
-                    .filter(|age| block.is_some() && *age <= MAX_INPUT_DELAY);
-                self.latency = age.unwrap_or(self.latency);
+                if let Some(block) = &block {
+                    self.update_latency(time, block);
+                }
                 capture(CapturedBlock {
                     samples: &block.unwrap_or(SILENT_BLOCK),
                     end_time: time - self.latency,

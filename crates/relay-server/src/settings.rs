@@ -9,7 +9,6 @@ use quayvox_node::config::Backend;
 use quayvox_node::{ClusterKeyring, Credentials, NodeConfig};
 use quayvox_protocol::transport::Identity;
 use quayvox_relay::RelayConfig;
-use quayvox_routing::{Node, Role};
 
 /// See journal/relay-batching.md for the CPU time and delay at other values.
 const DEFAULT_BATCH_INTERVAL_US: u64 = 600;
@@ -31,12 +30,10 @@ impl Settings {
             bail!("credentials must belong to a relay, but {path} belongs to {identity:?}");
         };
         let topology = &credentials.topology;
-        let get_seed = |node: &Node| (node.id, node.address);
         let keyring = ClusterKeyring::from_credentials(&credentials.tls)
             .with_context(|| format!("cannot use credentials {}", config.credentials.display()))?;
         let mut relay = RelayConfig::new(node, Arc::new(keyring));
-        relay.seed_controls = topology.iter_nodes(Role::Control).map(get_seed).collect();
-        relay.seed_relays = topology.iter_site_relays(credentials.site).map(get_seed).collect();
+        relay.set_seeds(topology, credentials.site);
         relay.worker_count = config.relay.workers.unwrap_or(1);
         ensure!(
             (1..=RelayConfig::MAX_WORKER_COUNT).contains(&relay.worker_count),

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use quayvox_protocol::signing::Keyring;
-use quayvox_routing::NodeId;
+use quayvox_routing::{Node, NodeId, Role, SiteId, Topology};
 
 #[derive(Clone, Debug)]
 #[non_exhaustive]
@@ -15,7 +15,7 @@ pub struct RelayConfig {
     /// Control nodes to contact until a snapshot supplies the topology.
     pub seed_controls: Vec<(NodeId, SocketAddr)>,
     /// Relays of this site to contact until a snapshot supplies the topology. They let a relay with
-    /// an empty disk start in a site that is cut off. An entry for `node` is ignored.
+    /// an empty disk start in a site that is cut off. They are in the order of activation.
     pub seed_relays: Vec<(NodeId, SocketAddr)>,
     /// The number of forwarders, in 1..=64.
     pub worker_count: usize,
@@ -26,5 +26,12 @@ impl RelayConfig {
 
     pub fn new(node: NodeId, keyring: Arc<dyn Keyring>) -> Self {
         Self { node, keyring, seed_controls: Vec::new(), seed_relays: Vec::new(), worker_count: 1 }
+    }
+
+    /// Takes `seed_controls` and `seed_relays` from `topology`, for a relay at `site`.
+    pub fn set_seeds(&mut self, topology: &Topology, site: SiteId) {
+        let get_seed = |node: &Node| (node.id, node.address);
+        self.seed_controls = topology.iter_nodes(Role::Control).map(get_seed).collect();
+        self.seed_relays = topology.rank_site_relays(site).into_iter().map(get_seed).collect();
     }
 }

@@ -22,6 +22,9 @@ pub struct Delta {
     /// different snapshots, and must still compute the same ids.
     #[prost(bool, tag = 6)]
     assigns_right_ids: bool,
+    /// Like `assigns_right_ids`, for the automatic number of active relays.
+    #[prost(bool, tag = 7)]
+    sizes_sites: bool,
 }
 
 impl Delta {
@@ -102,10 +105,19 @@ impl Snapshot {
         if change.operations.is_empty() {
             return Err(ApplyChangeError::OperationCount(0));
         }
-        let delta = Delta { assigns_right_ids, ..self.build_delta(change, recovery) };
+        let delta = Delta {
+            assigns_right_ids,
+            sizes_sites: assigns_right_ids,
+            ..self.build_delta(change, recovery)
+        };
         let mut applied = self.advance_version(change, delta)?;
         // A change that edits no right has one encoding, whatever `assigns_right_ids` is.
         applied.delta.assigns_right_ids &= !applied.affected.slices.is_empty();
+        let has_spares = |snapshot: &Snapshot| {
+            snapshot.topology.sites.values().any(|site| site.active_relay_count.is_some())
+        };
+        applied.delta.sizes_sites &=
+            applied.affected.topology && (has_spares(self) || has_spares(&applied.snapshot));
         Ok(applied)
     }
 
@@ -124,6 +136,7 @@ impl Snapshot {
             change: change.encode().into(),
             recovery,
             assigns_right_ids: false,
+            sizes_sites: false,
         }
     }
 
@@ -170,7 +183,11 @@ impl Snapshot {
         self.hash = self.hash.extend_with(&delta.change);
         self.recovery.apply_update(delta.recovery.as_ref());
         if !change.operations.is_empty() {
+            let user_count = self.users.len();
             self.apply_operations(&change.operations, delta.assigns_right_ids)?;
+            if delta.sizes_sites {
+                self.size_sites(&change.operations, user_count);
+            }
         }
         Ok(())
     }

@@ -18,6 +18,9 @@ pub fn describe_operation(operation: &Operation) -> String {
     use Operation as O;
     match operation {
         O::AddSite(AddSite { name }) => format!("add site {name}"),
+        O::UpdateSite(UpdateSite { site, active_relays }) => {
+            format!("update site {site}{}", format_field("active_relays", &Some(active_relays)))
+        }
         O::RemoveSite(RemoveSite { site }) => format!("remove site {site}"),
         O::AddNode(add) => format!("add {} node {} at {}", add.role(), add.name, add.site),
         O::UpdateNode(UpdateNode { node, address, api_address, draining }) => format!(

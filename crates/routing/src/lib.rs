@@ -4,6 +4,7 @@
 //! relays. A headset holds a [`View`], its slice of one snapshot. [`evaluate_gate`] decides whether
 //! a frame may reach a listener.
 
+mod active_relays;
 mod addresses;
 mod alert_audience;
 mod content;
@@ -26,6 +27,7 @@ mod usage;
 mod user_rights;
 mod view;
 
+pub use active_relays::MIN_ACTIVE_RELAY_COUNT;
 pub use addresses::AddressError;
 pub use content::{ContentHash, HashedSnapshot};
 pub use delta::{Applied, AppliedBatch, ApplyDeltaError, Delta};

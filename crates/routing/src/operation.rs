@@ -76,6 +76,11 @@ define_operations! { public {
     AddSite = 1 {
         #[prost(string, tag = 1)] pub name: String,
     }
+    /// Sets how many relays of the site take headsets. With 0, the number follows the site's users.
+    UpdateSite = 26 {
+        #[prost(string, tag = 1)] pub site: String,
+        #[prost(uint32, tag = 2)] pub active_relays: u32,
+    }
     /// Fails while a node, user or channel belongs to the site.
     RemoveSite = 2 {
         #[prost(string, tag = 1)] pub site: String,
@@ -227,8 +232,11 @@ impl Operation {
     }
 
     pub fn changes_topology(&self) -> bool {
-        use Operation::{AddNode, AddSite, RemoveNode, RemoveSite, UpdateNode};
-        matches!(self, AddSite(_) | RemoveSite(_) | AddNode(_) | UpdateNode(_) | RemoveNode(_))
+        use Operation::{AddNode, AddSite, RemoveNode, RemoveSite, UpdateNode, UpdateSite};
+        matches!(
+            self,
+            AddSite(_) | UpdateSite(_) | RemoveSite(_) | AddNode(_) | UpdateNode(_) | RemoveNode(_)
+        )
     }
 
     /// Returns the name of the user that the operation creates or changes.

@@ -1,6 +1,5 @@
 //! Sites and server nodes.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -39,10 +38,19 @@ impl std::fmt::Display for Role {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Site {
     pub id: SiteId,
     pub name: Arc<str>,
+    /// How many relays take headsets while none has failed. `None` means all of them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub active_relay_count: Option<u32>,
+    /// An operator has set `active_relay_count`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_fixed_relay_count: bool,
+    /// In a headset's slice: some relays of the site are omitted.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_partial: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,13 +100,6 @@ impl Topology {
 
     pub fn iter_site_relays(&self, site: SiteId) -> impl Iterator<Item = &Node> {
         self.iter_nodes(Role::Relay).filter(move |node| node.site == site)
-    }
-
-    /// Returns the relays of `site` in rendezvous order for `key`, with draining relays last.
-    pub fn rank_relays(&self, site: SiteId, key: u64) -> Vec<&Node> {
-        let mut relays: Vec<_> = self.iter_site_relays(site).collect();
-        relays.sort_by_key(|node| (node.draining, Reverse(compute_rendezvous_score(key, node.id))));
-        relays
     }
 }
 

@@ -160,7 +160,25 @@ impl Caller {
     /// Only an admin may change sites and nodes.
     pub fn authorize_operations(&self, operations: &[Operation]) -> HttpResult<()> {
         let changes_topology = operations.iter().any(Operation::changes_topology);
-        self.require_role(if changes_topology { AccessRole::Admin } else { AccessRole::Dispatcher })
+        self.require_role(if changes_topology {
+            AccessRole::Admin
+        } else {
+            AccessRole::Dispatcher
+        })?;
+        if operations.iter().any(|operation| matches!(operation, Operation::UpdateSite(_))) {
+            let state = self.get_state();
+            // A relay that predates this operation reports no health.
+            let mut relays = state.snapshot.topology.iter_nodes(quayvox_routing::Role::Relay);
+            if let Some(relay) =
+                relays.find(|relay| state.soft.get_relay_health(relay.id).is_none())
+            {
+                return Err(HttpError::invalid(format!(
+                    "update_site needs every relay to be upgraded and reachable; upgrade, start or remove {}",
+                    relay.name
+                )));
+            }
+        }
+        Ok(())
     }
 
     pub fn get_site_limit(&self) -> SiteLimit<'_> {

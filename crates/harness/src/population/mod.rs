@@ -26,6 +26,9 @@ pub struct Population {
     pub site_names: Vec<String>,
     /// Control nodes, then the relays of each site.
     pub nodes: Vec<NodeSpec>,
+    /// 0 lets the product choose.
+    #[serde(default)]
+    pub active_relays_per_site: u32,
     /// The first `online_count` users are online.
     pub users: Vec<UserSpec>,
     pub online_count: usize,
@@ -89,6 +92,7 @@ impl Population {
         let mut population = Self {
             site_names: (0..site_count).map(|site| format!("site-{site}")).collect(),
             nodes: build_nodes(scenario),
+            active_relays_per_site: scenario.cluster.active_relays_per_site,
             users: (1..)
                 .zip(user_sites)
                 .map(|(id, site)| UserSpec {

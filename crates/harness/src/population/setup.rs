@@ -1,6 +1,6 @@
 //! The routing changes that create a population.
 
-use quayvox_routing::operation::{AddChannel, AddHeadset, AddUser};
+use quayvox_routing::operation::{AddChannel, AddHeadset, AddUser, UpdateSite};
 use quayvox_routing::{Change, ChannelId, Operation, UserId};
 
 use super::{HEADSET_IDS, Population};
@@ -17,6 +17,10 @@ impl Population {
     pub fn build_setup_changes(&self) -> Vec<Change> {
         let get_site_name = |site: usize| self.site_names[site].clone();
         let mut operations: Vec<Operation> = Vec::new();
+        let active_relays = self.active_relays_per_site;
+        for site in self.site_names.iter().filter(|_| active_relays > 0) {
+            operations.push(UpdateSite { site: site.clone(), active_relays }.into());
+        }
         for user in &self.users {
             let site = Some(get_site_name(user.site));
             operations.push(

@@ -97,6 +97,7 @@ pub fn generate_small_scenario(seed: u64) -> Scenario {
         cluster: ClusterConfig {
             sites: rng.random_range(1..=3),
             relays_per_site: choose_one(rng, [1, 2, 2, 3]),
+            active_relays_per_site: 0,
             control_nodes: choose_one(rng, [3, 3, 5]),
         },
         population: PopulationConfig {

@@ -62,6 +62,9 @@ pub struct Scenario {
 pub struct ClusterConfig {
     pub sites: usize,
     pub relays_per_site: usize,
+    /// The relays of each site that take headsets; 0 lets the product choose.
+    #[serde(default)]
+    pub active_relays_per_site: u32,
     pub control_nodes: usize,
 }
 

@@ -106,6 +106,11 @@ impl Scenario {
         }
         root.check_range("cluster.sites", self.cluster.sites, 1..=200)?;
         root.check_range("cluster.relays_per_site", self.cluster.relays_per_site, 1..=1000)?;
+        root.check_range(
+            "cluster.active_relays_per_site",
+            self.cluster.active_relays_per_site as usize,
+            0..=self.cluster.relays_per_site,
+        )?;
         root.check_range("cluster.control_nodes", self.cluster.control_nodes, 1..=9)?;
         self.validate_population()?;
         Section("network.wifi.".into()).check_link(LinkKind::Wifi, self.network.wifi)?;

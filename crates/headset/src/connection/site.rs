@@ -63,6 +63,11 @@ impl SiteSelector {
 
     fn set_site(&mut self, site: SiteId) {
         self.site = site;
+        // With an older revision, the next attachment gets the slice for `site`.
+        if self.topology.sites.get(&site).is_some_and(|site| site.is_partial) {
+            let version = &mut Arc::make_mut(&mut self.topology).revision.version;
+            version.0 = version.0.saturating_sub(1);
+        }
         self.ranked_relays = self.rank_relays(site);
     }
 

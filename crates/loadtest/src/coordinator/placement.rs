@@ -74,7 +74,9 @@ impl Placement {
         let mut user_workers = Vec::new();
         for users in users.chunk_by(|user, next| user.site == next.site) {
             let (site_id, workers) = (site_ids[users[0].site], &self.share_workers[users[0].site]);
-            let relays: Vec<_> = topology.iter_site_relays(site_id).map(|node| node.id).collect();
+            let (active_relays, _) = topology.partition_relays(site_id);
+            let mut relays = Vec::from_iter(active_relays.iter().map(|node| node.id));
+            relays.sort_unstable();
             user_workers.extend(users.iter().enumerate().map(|(index, user)| {
                 let ranking = topology.rank_relays(site_id, user.id.0.into());
                 let primary_index = relays.iter().position(|id| *id == ranking[0].id).unwrap_or(0);

@@ -77,6 +77,7 @@ impl Snapshot {
     fn apply_operation(&mut self, operation: &Operation, edits: &mut RightEdits) -> EditResult {
         match operation {
             Operation::AddSite(operation) => self.add_site(&operation.name),
+            Operation::UpdateSite(operation) => self.update_site(operation),
             Operation::RemoveSite(operation) => self.remove_site(&operation.site),
             Operation::AddNode(operation) => self.add_node(operation),
             Operation::UpdateNode(operation) => self.update_node(operation),

@@ -1,9 +1,14 @@
 //! Operations on sites and nodes.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use super::*;
-use crate::operation::{AddNode, UpdateNode};
+use crate::active_relays::compute_active_relay_count;
+use crate::operation::{AddNode, UpdateNode, UpdateSite};
+
+/// Sizing visits every user, so additions and removals cause it once per this many users.
+const SIZING_USER_INTERVAL: usize = 128;
 
 impl Snapshot {
     fn edit_topology(&mut self) -> &mut Topology {
@@ -30,8 +35,44 @@ impl Snapshot {
         let name = require_unused_name(is_used, EntityKind::Site, name)?;
         let id = SiteId(self.created.site_count);
         self.created.site_count += 1;
-        self.edit_topology().sites.insert(id, Site { id, name });
+        self.edit_topology().sites.insert(id, Site { id, name, ..Site::default() });
         Ok(())
+    }
+
+    pub(super) fn update_site(&mut self, operation: &UpdateSite) -> EditResult {
+        let mut site = self.topology.sites[&self.resolve_site(&operation.site)?].clone();
+        site.has_fixed_relay_count = operation.active_relays > 0;
+        site.active_relay_count = site.has_fixed_relay_count.then_some(operation.active_relays);
+        self.edit_topology().sites.insert(site.id, site);
+        Ok(())
+    }
+
+    /// Updates the automatic `active_relay_count` of each site, after `operations` have applied.
+    pub(crate) fn size_sites(&mut self, operations: &[Operation], previous_user_count: usize) {
+        let affects_sites = |operation: &Operation| {
+            operation.changes_topology()
+                || matches!(operation, Operation::UpdateUser(update) if update.site.is_some())
+        };
+        if self.users.len() / SIZING_USER_INTERVAL == previous_user_count / SIZING_USER_INTERVAL
+            && operations.len() < SIZING_USER_INTERVAL
+            && !operations.iter().any(affects_sites)
+        {
+            return;
+        }
+        let (topology, mut user_counts) = (self.topology.clone(), BTreeMap::<_, usize>::new());
+        self.users.values().for_each(|user| *user_counts.entry(user.site).or_default() += 1);
+        let count_users = |site| user_counts.get(&site).copied().unwrap_or(0);
+        for site in topology.sites.values().filter(|site| !site.has_fixed_relay_count) {
+            let user_count = count_users(Some(site.id)) + count_users(None) / topology.sites.len();
+            let count = compute_active_relay_count(user_count);
+            let active_relay_count =
+                (count < topology.iter_site_relays(site.id).count()).then_some(count as u32);
+            if active_relay_count != site.active_relay_count {
+                self.edit_topology()
+                    .sites
+                    .insert(site.id, Site { active_relay_count, ..site.clone() });
+            }
+        }
     }
 
     pub(super) fn remove_site(&mut self, name: &str) -> EditResult {

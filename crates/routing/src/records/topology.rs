@@ -24,6 +24,12 @@ struct SiteRecord {
     id: u32,
     #[prost(string, tag = 2)]
     name: String,
+    #[prost(uint32, optional, tag = 3)]
+    active_relay_count: Option<u32>,
+    #[prost(bool, tag = 4)]
+    has_fixed_relay_count: bool,
+    #[prost(bool, tag = 5)]
+    is_partial: bool,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
@@ -56,10 +62,13 @@ impl Topology {
 
 impl From<&Topology> for TopologyRecord {
     fn from(topology: &Topology) -> Self {
-        let sites = topology
-            .sites
-            .values()
-            .map(|site| SiteRecord { id: site.id.0, name: site.name.to_string() });
+        let sites = topology.sites.values().map(|site| SiteRecord {
+            id: site.id.0,
+            name: site.name.to_string(),
+            active_relay_count: site.active_relay_count,
+            has_fixed_relay_count: site.has_fixed_relay_count,
+            is_partial: site.is_partial,
+        });
         let nodes = topology.nodes.values().map(|node| NodeRecord {
             id: node.id.0,
             name: node.name.to_string(),
@@ -85,8 +94,15 @@ impl TryFrom<TopologyRecord> for Topology {
     fn try_from(record: TopologyRecord) -> Result<Self, DecodeError> {
         let revision = Revision::new(record.lineage, record.version);
         let mut topology = Self { revision, ..Self::default() };
-        for SiteRecord { id, name } in record.sites {
-            topology.sites.insert(SiteId(id), Site { id: SiteId(id), name: name.into() });
+        for record in record.sites {
+            let site = Site {
+                id: SiteId(record.id),
+                name: record.name.into(),
+                active_relay_count: record.active_relay_count,
+                has_fixed_relay_count: record.has_fixed_relay_count,
+                is_partial: record.is_partial,
+            };
+            topology.sites.insert(site.id, site);
         }
         for record in record.nodes {
             let node = Node {

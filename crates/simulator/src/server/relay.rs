@@ -2,7 +2,6 @@
 
 use quayvox_protocol::signing::{Signer, SimulatedKeyring};
 use quayvox_relay::{Relay, RelayConfig, RelayEvent};
-use quayvox_routing::{Node, Role};
 
 use super::*;
 
@@ -17,11 +16,8 @@ impl Program for RelayProgram {
 
     fn start(environment: &Environment, disk: DiskState, seed: u64, now: LocalTime) -> Self {
         let Environment { node, topology, .. } = environment;
-        let get_seed = |node: &Node| (node.id, node.address);
         let mut config = RelayConfig::new(*node, SimulatedKeyring::new(Signer::Relay(*node)));
-        config.seed_controls = topology.iter_nodes(Role::Control).map(get_seed).collect();
-        config.seed_relays =
-            topology.iter_site_relays(topology.nodes[node].site).map(get_seed).collect();
+        config.set_seeds(topology, topology.nodes[node].site);
         // Covers the paths within one worker, and between workers.
         config.worker_count = 1 + (seed % 2) as usize;
         Self(Relay::new(config, disk, seed, now))

@@ -110,10 +110,7 @@ impl Cluster {
         let node = NodeId(port.into());
         let mut config = RelayConfig::new(node, SimulatedKeyring::new(Signer::Relay(node)));
         let topology = &self.snapshot.topology;
-        let site_relays = topology.iter_site_relays(topology.nodes[&config.node].site);
-        config.seed_relays = site_relays.map(|node| (node.id, node.address)).collect();
-        let controls = topology.iter_nodes(Role::Control);
-        config.seed_controls = controls.map(|node| (node.id, node.address)).collect();
+        config.set_seeds(topology, topology.nodes[&node].site);
         config.worker_count = if port % 2 == 1 { 3 } else { 1 };
         let (now, host) = (self.now, self.get_host(port));
         host.events.clear();

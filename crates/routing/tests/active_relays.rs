@@ -1,0 +1,84 @@
+use quayvox_routing::operation::{AddNode, AddUser, UpdateNode, UpdateSite};
+use quayvox_routing::*;
+
+const NORTH: SiteId = SiteId(0);
+const SOUTH: SiteId = SiteId(1);
+
+/// Also checks that a relay derives the same snapshot from the delta.
+fn apply_operations<T: Into<Operation>>(
+    base: &Snapshot,
+    operations: impl IntoIterator<Item = T>,
+) -> Snapshot {
+    let applied = base.apply_change(&Change::from_iter(operations)).unwrap();
+    assert_eq!(
+        base.apply_delta(&applied.delta).unwrap().snapshot.topology,
+        applied.snapshot.topology
+    );
+    Snapshot::decode(&applied.snapshot.encode()).unwrap()
+}
+
+fn list_setup_operations() -> Vec<Operation> {
+    let relays = (0..16).map(|index| AddNode {
+        name: format!("relay-{index}"),
+        site: ["north", "south"][index % 2].into(),
+        address: format!("192.0.2.{index}:7400"),
+        ..AddNode::default()
+    });
+    ["north", "south"].map(Operation::add_site).into_iter().chain(relays.map(Into::into)).collect()
+}
+
+fn build_snapshot() -> Snapshot {
+    apply_operations(&Snapshot::new(Lineage(1)), list_setup_operations())
+}
+
+fn count_active_relays(snapshot: &Snapshot) -> [usize; 2] {
+    [NORTH, SOUTH].map(|site| snapshot.topology.partition_relays(site).0.len())
+}
+
+#[test]
+fn the_active_relay_count_follows_the_users_unless_it_is_set() {
+    let snapshot = build_snapshot();
+    assert_eq!(count_active_relays(&snapshot), [3, 3]);
+    let users = (0..4000).map(|index| AddUser {
+        name: format!("user-{index}"),
+        site: Some("north".into()),
+        dispatcher: false,
+    });
+    let mut snapshot = apply_operations(&snapshot, users);
+    assert_eq!(count_active_relays(&snapshot), [5, 3]);
+    for (active_relays, expected_count) in [(4, 4), (100, 8), (0, 5)] {
+        snapshot =
+            apply_operations(&snapshot, [UpdateSite { site: "north".into(), active_relays }]);
+        assert_eq!(count_active_relays(&snapshot), [expected_count, 3]);
+    }
+}
+
+#[test]
+fn replaying_a_change_that_predates_spares_leaves_all_relays_active() {
+    let change = Change::from_iter(list_setup_operations());
+    let applied = Snapshot::new(Lineage(1)).apply_requested_change(&change, None, false).unwrap();
+    assert_eq!(count_active_relays(&applied.snapshot), [8, 8]);
+}
+
+#[test]
+fn a_drain_promotes_the_first_spare() {
+    let snapshot = build_snapshot();
+    let (active, spares) = snapshot.topology.partition_relays(NORTH);
+    let node = active[0].name.to_string();
+    let drained = apply_operations(
+        &snapshot,
+        [UpdateNode { node, draining: Some(true), ..Default::default() }],
+    );
+    assert_eq!(drained.topology.partition_relays(NORTH).0, [active[1], active[2], spares[0]]);
+}
+
+#[test]
+fn a_slice_ranks_its_site_as_the_whole_topology_does() {
+    let topology = build_snapshot().topology;
+    let slice = Topology::decode(&topology.build_headset_slice(&[NORTH]).encode()).unwrap();
+    assert_eq!([NORTH, SOUTH].map(|site| slice.sites[&site].is_partial), [false, true]);
+    for key in 0..20 {
+        assert_eq!(slice.rank_relays(NORTH, key), topology.rank_relays(NORTH, key));
+        assert_eq!(slice.rank_relays(SOUTH, key), topology.rank_relays(SOUTH, key)[..3]);
+    }
+}

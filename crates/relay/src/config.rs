@@ -17,6 +17,8 @@ pub struct RelayConfig {
     /// Relays of this site to contact until a snapshot supplies the topology. They let a relay with
     /// an empty disk start in a site that is cut off. They are in the order of activation.
     pub seed_relays: Vec<(NodeId, SocketAddr)>,
+    /// The number of relays in the cluster, until a snapshot supplies the topology.
+    pub seed_relay_count: usize,
     /// The number of forwarders, in 1..=64.
     pub worker_count: usize,
 }
@@ -25,13 +27,21 @@ impl RelayConfig {
     pub const MAX_WORKER_COUNT: usize = 64;
 
     pub fn new(node: NodeId, keyring: Arc<dyn Keyring>) -> Self {
-        Self { node, keyring, seed_controls: Vec::new(), seed_relays: Vec::new(), worker_count: 1 }
+        Self {
+            node,
+            keyring,
+            seed_controls: Vec::new(),
+            seed_relays: Vec::new(),
+            seed_relay_count: 0,
+            worker_count: 1,
+        }
     }
 
     /// Takes `seed_controls` and `seed_relays` from `topology`, for a relay at `site`.
     pub fn set_seeds(&mut self, topology: &Topology, site: SiteId) {
         let get_seed = |node: &Node| (node.id, node.address);
         self.seed_controls = topology.iter_nodes(Role::Control).map(get_seed).collect();
+        self.seed_relay_count = topology.iter_nodes(Role::Relay).count();
         self.seed_relays = topology.rank_site_relays(site).into_iter().map(get_seed).collect();
     }
 }

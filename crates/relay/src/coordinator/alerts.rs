@@ -103,7 +103,7 @@ impl Coordinator {
         if is_flooding {
             return self.send_to_peers(TrunkMessage::Alert(alert), |_| true);
         }
-        let ranking = self.peers.own_site.iter().flat_map(|site| self.peers.get_ranking(*site));
+        let ranking = self.peers.get_own_ranking().iter();
         let is_up =
             |node: &NodeId| self.peers.by_node.get(node).is_some_and(|peer| peer.state.is_up);
         for node in Vec::from_iter(ranking.copied().filter(is_up).take(FORWARDING_PEER_COUNT)) {

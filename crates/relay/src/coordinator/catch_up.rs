@@ -75,10 +75,12 @@ impl CatchUp {
     ) {
         let Some(revision) = replica.get_verified_revision() else { return };
         self.subscribers.retain(|_, subscription| now < subscription.expires_at);
+        let mut updates = BTreeMap::new();
         for (node, Subscription { sent_revision, .. }) in &mut self.subscribers {
             if *sent_revision < Some(revision) {
-                let update = replica.build_update(sent_revision.replace(revision));
-                peers.send_message(*node, TrunkMessage::Update(update), outbox);
+                let base = sent_revision.replace(revision);
+                let update = updates.entry(base).or_insert_with(|| replica.build_update(base));
+                peers.send_message(*node, TrunkMessage::Update(update.clone()), outbox);
             }
         }
     }
@@ -127,11 +129,12 @@ impl CatchUp {
         now: LocalTime,
         peers: &'a Peers,
     ) -> impl Iterator<Item = NodeId> {
-        let ranking = peers
-            .own_site
-            .map_or(std::slice::from_ref(&self.local), |site| peers.get_ranking(site));
-        let is_up =
-            move |peer: &Peer| peer.state.is_up || now - peer.state_since < DISTRIBUTOR_TIMEOUT;
+        let ranking = Some(peers.get_own_ranking()).filter(|ranking| ranking.contains(&self.local));
+        let ranking = ranking.unwrap_or(std::slice::from_ref(&self.local));
+        let is_up = move |peer: &Peer| match peer.scope {
+            Some(_) => peer.state.is_up || now - peer.state_since < DISTRIBUTOR_TIMEOUT,
+            None => peer.connection.is_some() || !peer.has_dial_failed,
+        };
         let is_working = move |node: &NodeId| {
             *node == self.local
                 || (peers.by_node.get(node).is_some_and(is_up)
@@ -155,7 +158,18 @@ impl CatchUp {
             self.can_serve(*node, peers)
                 && self.requested_at.get(node).is_none_or(|at| now - *at >= RENEWAL_INTERVAL)
         };
-        for node in self.iter_distributors(now, peers).filter(is_due).collect::<Vec<_>>() {
+        let mut sources = Vec::from_iter(self.iter_distributors(now, peers));
+        if peers.own_site.is_none() {
+            // With no trunks, no heartbeat shows which peer has routes.
+            sources = peers
+                .by_node
+                .iter()
+                .filter(|(_, peer)| peer.is_needed)
+                .map(|(node, _)| *node)
+                .collect();
+        }
+        sources.retain(is_due);
+        for node in sources {
             peers.send_message(node, self.start_subscription(now, node, revision), outbox);
         }
     }

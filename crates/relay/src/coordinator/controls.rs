@@ -8,11 +8,11 @@ use quayvox_protocol::distribution::{
     CatchUpRequest, ControlToRelay, RelayToControl, STATUS_INTERVAL, STATUS_TIMEOUT,
 };
 use quayvox_protocol::time::LocalTime;
-use quayvox_protocol::transport::{ConnectionId, Identity, TransportCommand};
+use quayvox_protocol::transport::{CONNECT_TIMEOUT, ConnectionId, Identity, TransportCommand};
 use quayvox_protocol::trunk::envelope::DecodeEnvelopeError;
 use quayvox_routing::{NodeId, Revision, Role, SiteId, Topology, compute_rendezvous_score};
 
-use super::backoff::Backoff;
+use super::backoff::{Backoff, MIN_DELAY};
 use super::outbox::Outbox;
 use super::revisions::MAX_DEFERRAL;
 
@@ -30,6 +30,8 @@ const FALLBACK_DURATION: Duration = Duration::from_secs(5);
 /// The silence after which a relay of a large site, other than a distributor, reconnects. An
 /// overloaded control node is silent too, and must not get a handshake from every relay.
 const MEMBER_RECONNECT_TIMEOUT: Duration = Duration::from_secs(20);
+const MAX_MEMBER_RETRY_DELAY: Duration = Duration::from_secs(12);
+const MAX_SMALL_CLUSTER_SIZE: usize = 64;
 const MAX_SMALL_SITE_SIZE: usize = 4;
 
 /// What determines this relay's use of the control nodes.
@@ -39,6 +41,8 @@ pub(super) struct RelayPosition {
     pub site: Option<SiteId>,
     /// The number of relays at `site`.
     pub site_size: usize,
+    /// In the whole cluster.
+    pub relay_count: usize,
     pub is_distributor: bool,
     /// The newest verified revision.
     pub revision: Option<Revision>,
@@ -147,11 +151,18 @@ impl Controls {
     ) {
         let min_timeout =
             if position.is_large_site_member() { MEMBER_RECONNECT_TIMEOUT } else { STATUS_TIMEOUT };
+        // The attempts of a large cluster neither overlap nor follow each other at once.
+        let delays =
+            if position.relay_count > MAX_SMALL_CLUSTER_SIZE && position.is_large_site_member() {
+                CONNECT_TIMEOUT * 3 / 2..=MAX_MEMBER_RETRY_DELAY
+            } else {
+                MIN_DELAY..=CONNECT_TIMEOUT
+            };
         for (&node, control) in &mut self.nodes {
             let is_silent = control.connection.as_ref().is_none_or(|connection| {
                 now - connection.last_received > connection.timeout.max(min_timeout)
             });
-            if is_silent && control.backoff.try_attempt(now) {
+            if is_silent && control.backoff.try_attempt(now, node, delays.clone()) {
                 let command = TransportCommand::Connect {
                     peer: Identity::Control(node),
                     address: control.address,
@@ -304,7 +315,7 @@ fn reconnects_at_once_only_if_the_closing_node_was_current() {
             fallback_until: now,
         });
         let (mut controls, mut backoff) = (Controls::default(), Backoff::default());
-        backoff.try_attempt(now);
+        backoff.try_attempt(now, node, MIN_DELAY..=CONNECT_TIMEOUT);
         let address = ([192, 0, 2, 1], 7400).into();
         controls.nodes.insert(node, Control { address, site: None, connection, backoff });
         controls.remove_connection(id);

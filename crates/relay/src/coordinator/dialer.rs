@@ -2,10 +2,11 @@
 //! start delay each other until all time out. See `journal/relay-scale.md`.
 
 use quayvox_protocol::time::LocalTime;
-use quayvox_protocol::transport::{Identity, TransportCommand};
+use quayvox_protocol::transport::{CONNECT_TIMEOUT, Identity, TransportCommand};
 use quayvox_routing::NodeId;
 
 use super::Coordinator;
+use super::backoff::MIN_DELAY;
 use super::peers::{Peer, Scope};
 
 /// Applies to the mesh and to remote sites separately, so that a partition does not delay the mesh.
@@ -16,6 +17,8 @@ const MAX_FAILED_PEER_COUNT: usize = 12;
 impl Coordinator {
     pub(super) fn dial_peers(&mut self, now: LocalTime) {
         let reconnect_threshold = self.peers.get_reconnect_threshold();
+        let max_delay = CONNECT_TIMEOUT.max(reconnect_threshold * 2);
+        let (local, is_spare) = (self.config.node, self.peers.is_spare);
         for is_remote in [false, true] {
             let (mut pending_count, mut failed_count, mut candidates) = (0, 0, Vec::new());
             let is_in_scope = |peer: &Peer| (peer.scope == Some(Scope::Remote)) == is_remote;
@@ -31,11 +34,16 @@ impl Coordinator {
             }
             let max_pending_count =
                 if failed_count < MAX_FAILED_PEER_COUNT { MAX_PENDING_DIAL_COUNT } else { 1 };
-            candidates.sort_by_key(|(.., peer)| peer.backoff.get_next_attempt_time());
+            // Two active relays would dial each other at once, so each starts with a different half.
+            let is_deferred =
+                |node: NodeId| !is_spare && (local < node) == (local.0 + node.0).is_multiple_of(2);
+            candidates.sort_by_key(|(node, _, peer)| {
+                (peer.backoff.get_next_attempt_time(), is_deferred(*node), peer.rank)
+            });
             for (node, address, peer) in
                 candidates.into_iter().take(max_pending_count.saturating_sub(pending_count))
             {
-                if peer.backoff.try_attempt(now) {
+                if peer.backoff.try_attempt(now, node, MIN_DELAY..=max_delay) {
                     peer.is_dialing = true;
                     self.outbox.transport.push_back(TransportCommand::Connect {
                         peer: Identity::Relay(node),

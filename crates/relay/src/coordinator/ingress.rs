@@ -12,12 +12,14 @@ use quayvox_routing::{Node, NodeId, compute_rendezvous_score};
 
 use crate::worker::{INGRESS_COUNT, IngressRank};
 
-/// Returns `remote_relays` in the order in which `sender`, one of `own_relays`, prefers them. Either
-/// each sender's first ingress is exclusive, or no sender's first ingress is another's second.
+/// Returns `remote_relays` in the order in which `sender` prefers them, and then `remote_spares`.
+/// Among `own_relays`, the active relays of its site, either each sender's first ingress is
+/// exclusive, or no sender's first ingress is another's second.
 pub(super) fn rank_ingresses(
     sender: &Node,
     own_relays: &[&Node],
     remote_relays: &[&Node],
+    remote_spares: &[&Node],
 ) -> Vec<(NodeId, IngressRank)> {
     let Some(remote) = remote_relays.first() else { return Vec::new() };
     let key = u64::from(sender.site.0) + u64::from(remote.site.0);
@@ -27,12 +29,18 @@ pub(super) fn rank_ingresses(
 
     let mut ranking: Vec<_> = remote_relays.iter().map(|node| node.id).collect();
     ranking.sort_by_key(|node| compute_score(*node));
-    let exclusive =
-        ranking.get(sender_index).copied().filter(|_| own_relays.len() <= ranking.len());
+    let is_active = own_relays.contains(&sender);
+    let exclusive = ranking
+        .get(sender_index)
+        .copied()
+        .filter(|_| is_active && own_relays.len() <= ranking.len());
     let pair_count = (ranking.len() / INGRESS_COUNT).max(1);
     ranking.rotate_left(sender_index / INGRESS_COUNT % pair_count * INGRESS_COUNT);
     ranking.sort_by_key(|node| Some(*node) != exclusive);
     let create_rank =
         |(index, node)| (node, IngressRank { index, is_exclusive: Some(node) == exclusive });
-    ranking.into_iter().enumerate().map(create_rank).collect()
+    ranking.extend(remote_spares.iter().map(|node| node.id));
+    // A spare may share an ingress with its partner. With substitutes' indices, it sends to both.
+    let first_index = if is_active { 0 } else { INGRESS_COUNT };
+    (first_index..).zip(ranking).map(create_rank).collect()
 }

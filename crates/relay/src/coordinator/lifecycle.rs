@@ -42,8 +42,11 @@ impl Coordinator {
             .as_ref()
             .and_then(|snapshot| snapshot.topology.nodes.get(&self.config.node));
         let has_mesh_presence = own_node.is_some() && {
-            let mut mesh =
-                self.peers.by_node.values().filter(|peer| peer.scope == Some(Scope::Mesh));
+            let mut mesh = self
+                .peers
+                .by_node
+                .values()
+                .filter(|peer| peer.scope == Some(Scope::Mesh) && peer.is_needed);
             now - *self.lifecycle.joined_at.get_or_insert(now) >= MESH_PRESENCE_TIMEOUT
                 || mesh.all(|peer| peer.has_presence)
         };

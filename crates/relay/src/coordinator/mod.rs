@@ -21,6 +21,7 @@ mod sessions;
 mod stated_rights;
 mod store;
 mod timers;
+mod topology_slices;
 mod views;
 
 use std::collections::BTreeMap;
@@ -65,8 +66,7 @@ pub struct Coordinator {
     incarnation: u64,
     /// The applied snapshot with `stated_rights`, which the forwarders use.
     snapshot: Option<Snapshot>,
-    /// The applied topology, encoded for headsets.
-    topology_message: Option<Bytes>,
+    topology_slices: topology_slices::TopologySlices,
     readiness: Readiness,
     is_draining: bool,
     /// Connections whose first message has not arrived.
@@ -99,7 +99,7 @@ impl Coordinator {
         let mut coordinator = Self {
             incarnation: seed,
             snapshot: None,
-            topology_message: None,
+            topology_slices: Default::default(),
             readiness: Readiness::default(),
             is_draining: false,
             handshakes: BTreeMap::new(),
@@ -111,7 +111,7 @@ impl Coordinator {
             sessions: sessions::Sessions::new(worker_count),
             channels: Default::default(),
             presence: Default::default(),
-            peers: Default::default(),
+            peers: peers::Peers::new(&config),
             controls: Default::default(),
             reports: Default::default(),
             alerts: alert_table::AlertTable::load(now, &disk.entries),

@@ -23,11 +23,7 @@ const SUBSCRIBER_TIMEOUT: Duration = Duration::from_secs(3600);
 
 impl Coordinator {
     pub(super) fn maintain_peers(&mut self, now: LocalTime) {
-        let mut needed = self.peers.select_needed(now);
-        if self.peers.own_site.is_none() {
-            needed.extend(self.config.seed_relays.iter().map(|(node, _)| *node));
-            needed.sort_unstable();
-        }
+        let needed = self.peers.select_needed(now, !self.sessions.by_connection.is_empty());
         for &node in &needed {
             if !self.peers.by_node.contains_key(&node) {
                 self.register_peer(now, node);
@@ -53,6 +49,14 @@ impl Coordinator {
         released.into_iter().for_each(|node| self.clear_peer_presence(now, node));
         unused.into_iter().for_each(|node| self.remove_peer(now, node));
         self.dial_peers(now);
+    }
+
+    /// Called when a headset or another site starts to use this relay.
+    pub(super) fn activate_spare(&mut self, now: LocalTime) {
+        if self.peers.is_idle_spare {
+            self.timers.schedule(Timer::Maintenance, now);
+            self.expedite_release(now);
+        }
     }
 
     pub(super) fn update_peers_from_topology(&mut self, now: LocalTime) {
@@ -85,7 +89,9 @@ impl Coordinator {
             return None;
         }
         let create_peer = || Peer { state_since: now, last_used_at: now, ..Peer::default() };
+        let rank = self.peers.get_ingress_rank(node).index;
         let peer = self.peers.by_node.entry(node).or_insert_with(create_peer);
+        peer.rank = rank;
         let seed = self.config.seed_relays.iter().find(|(seed, _)| *seed == node);
         peer.address = listed.map(|listed| listed.address).or(seed.map(|(_, address)| *address));
         if let Some((listed, own_site)) = listed.zip(self.peers.own_site) {
@@ -249,6 +255,9 @@ impl Coordinator {
         match TrunkMessage::decode(message) {
             Ok(TrunkMessage::NeedsPresence(is_subscriber)) => {
                 peer.is_subscriber = is_subscriber;
+                if is_subscriber && peer.scope == Some(Scope::Remote) {
+                    self.activate_spare(now);
+                }
                 self.send_complete_presence(node);
             }
             Ok(TrunkMessage::Presence(presence)) => self.apply_peer_presence(now, node, &presence),

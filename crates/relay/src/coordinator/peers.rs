@@ -2,6 +2,7 @@
 //!
 //! A relay needs each relay of its own site, and two ingress relays of each other site. Any relay
 //! can serve as an ingress, so each sender chooses by itself, with no agreement protocol.
+//! An idle spare needs only the active relays of its site; see `journal/spare-relays.md`.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -11,13 +12,14 @@ use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::ConnectionId;
 use quayvox_protocol::trunk::Hello;
 use quayvox_protocol::trunk::TrunkMessage;
-use quayvox_routing::{NodeId, SiteId, Topology};
+use quayvox_routing::{MIN_ACTIVE_RELAY_COUNT, NodeId, Role, SiteId, Topology};
 use rustc_hash::FxHashMap;
 
 use super::Handshake;
 use super::backoff::Backoff;
 use super::ingress::rank_ingresses;
 use super::outbox::Outbox;
+use crate::RelayConfig;
 use crate::worker::{INGRESS_COUNT, IngressRank, TrunkState};
 
 /// A trunk that was down this long gets a new connection, because the peer may have restarted, and
@@ -49,6 +51,8 @@ pub(super) struct PeerConnection {
 pub(super) struct Peer {
     pub address: Option<SocketAddr>,
     pub site: SiteId,
+    /// `IngressRank::index`.
+    pub rank: usize,
     /// `None` until the topology lists both relays.
     pub scope: Option<Scope>,
     pub connection: Option<Box<PeerConnection>>,
@@ -72,7 +76,9 @@ impl Peer {
         self.is_needed
             && self.connection.as_ref().is_none_or(|connection| {
                 let down_since = self.state_since.max(connection.established_at);
-                connection.is_stale || (!self.state.is_up && now - down_since > reconnect_threshold)
+                // With no topology no trunk is installed, so none comes up.
+                let is_down = connection.is_installed && !self.state.is_up;
+                connection.is_stale || (is_down && now - down_since > reconnect_threshold)
             })
     }
 
@@ -99,6 +105,8 @@ impl TrunkGenerations {
 #[derive(Default)]
 struct SiteRanking {
     relays: Vec<NodeId>,
+    /// The relays from this index on are spares.
+    active_count: usize,
     /// Since when the site has had fewer than `INGRESS_COUNT` healthy trunks.
     degraded_since: Option<LocalTime>,
     has_been_healthy: bool,
@@ -107,6 +115,12 @@ struct SiteRanking {
 #[derive(Default)]
 pub(super) struct Peers {
     pub own_site: Option<SiteId>,
+    pub is_spare: bool,
+    /// This relay is a spare that no headset and no other site uses.
+    pub is_idle_spare: bool,
+    /// In the whole cluster.
+    pub relay_count: usize,
+    seeds: Vec<NodeId>,
     pub by_node: FxHashMap<NodeId, Peer>,
     pub by_connection: FxHashMap<ConnectionId, NodeId>,
     pub trunk_generations: FxHashMap<NodeId, TrunkGenerations>,
@@ -115,6 +129,16 @@ pub(super) struct Peers {
 }
 
 impl Peers {
+    pub fn new(config: &RelayConfig) -> Self {
+        let seeds = config.seed_relays.iter().map(|(node, _)| *node).collect();
+        Self { seeds, relay_count: config.seed_relay_count, ..Self::default() }
+    }
+
+    /// Like `get_ranking` for this relay's site, with the seeds standing in for a missing topology.
+    pub fn get_own_ranking(&self) -> &[NodeId] {
+        self.own_site.map_or(&self.seeds, |site| self.get_ranking(site))
+    }
+
     /// Drops `message` if `node` has no connection.
     pub fn send_message(&self, node: NodeId, message: TrunkMessage, outbox: &mut Outbox) {
         if let Some(connection) = self.by_node.get(&node).and_then(|peer| peer.connection.as_ref())
@@ -148,6 +172,7 @@ impl Peers {
     pub fn iter_unreachable_sites(&self) -> impl Iterator<Item = SiteId> {
         self.rankings.keys().copied().filter(|&site| {
             Some(site) != self.own_site
+                && !self.is_idle_spare
                 && !self.get_ranking(site).is_empty()
                 && !self.is_site_up(site)
         })
@@ -170,24 +195,54 @@ impl Peers {
         self.rankings.values_mut().for_each(|ranking| ranking.relays.clear());
         self.ingress_ranks.clear();
         let Some(own_node) = own_node else { return };
-        let own_relays = topology.rank_relays(own_node.site, own_node.site.0.into());
+        let own_relays = topology.rank_site_relays(own_node.site);
+        let (own_active_relays, own_spares) = topology.partition_relays(own_node.site);
+        self.is_spare = own_spares.contains(&own_node);
+        self.relay_count = topology.iter_nodes(Role::Relay).count();
         for &site in topology.sites.keys() {
+            let (active_relays, spares) = topology.partition_relays(site);
             let ranks = if site == own_node.site {
                 let create_rank = |index| IngressRank { index, is_exclusive: false };
                 own_relays.iter().map(|node| node.id).zip((0..).map(create_rank)).collect()
             } else {
-                let remote_relays = Vec::from_iter(topology.iter_site_relays(site));
-                rank_ingresses(own_node, &own_relays, &remote_relays)
+                rank_ingresses(own_node, &own_active_relays, &active_relays, &spares)
             };
             let mut relays = Vec::from_iter(ranks.iter().map(|(node, _)| *node));
             self.ingress_ranks.extend(ranks);
             relays.sort_by_key(|node| topology.nodes[node].draining);
-            self.rankings.entry(site).or_default().relays = relays;
+            let ranking = self.rankings.entry(site).or_default();
+            (ranking.relays, ranking.active_count) = (relays, active_relays.len());
         }
     }
 
     /// Returns the relays to stay connected to, in id order.
-    pub fn select_needed(&mut self, now: LocalTime) -> Vec<NodeId> {
+    pub fn select_needed(&mut self, now: LocalTime, has_sessions: bool) -> Vec<NodeId> {
+        let is_remote_sender = |peer: &Peer| {
+            let is_new =
+                |connection: &PeerConnection| now - connection.established_at < CANDIDATE_TIMEOUT;
+            peer.scope == Some(Scope::Remote)
+                && peer.is_subscriber
+                && (peer.state.is_up || peer.connection.as_deref().is_some_and(is_new))
+        };
+        self.is_idle_spare =
+            self.is_spare && !has_sessions && !self.by_node.values().any(is_remote_sender);
+        let mut needed = match self.own_site.and_then(|site| self.rankings.get(&site)) {
+            None => self.select_seeds(),
+            Some(ranking) if self.is_idle_spare => ranking.relays[..ranking.active_count].to_vec(),
+            Some(_) => self.select_mesh_and_ingresses(now),
+        };
+        needed.sort_unstable();
+        needed.dedup();
+        needed
+    }
+
+    /// Returns the first seeds, and one more for each that has failed.
+    fn select_seeds(&self) -> Vec<NodeId> {
+        let failed_count = self.by_node.values().filter(|peer| peer.has_dial_failed).count();
+        self.seeds.iter().copied().take(MIN_ACTIVE_RELAY_COUNT + failed_count).collect()
+    }
+
+    fn select_mesh_and_ingresses(&mut self, now: LocalTime) -> Vec<NodeId> {
         let mut needed = Vec::new();
         for (site, ranking) in &mut self.rankings {
             if Some(*site) == self.own_site || ranking.relays.len() <= INGRESS_COUNT {
@@ -212,10 +267,12 @@ impl Peers {
             if ranking.has_been_healthy || preferred.iter().any(has_failed) {
                 let mut candidates = substitutes.iter().filter(|node| !is_healthy(node)).cycle();
                 needed.extend(candidates.nth(attempt_index % substitutes.len()));
+                // If all active relays have failed, the site's headsets are on its first spare.
+                if !preferred.iter().any(|node| is_up(&node)) {
+                    needed.extend(ranking.relays.get(ranking.active_count));
+                }
             }
         }
-        needed.sort_unstable();
-        needed.dedup();
         needed
     }
 }

@@ -84,6 +84,7 @@ impl Coordinator {
             .iter_connections(user)
             .map(|connection| &self.sessions.by_connection[&connection]);
         let availability = sessions.map(get_session_availability).max();
+        self.activate_spare(now);
         self.record_attachment(now, user, self.config.node, availability, true);
         self.presence.announcements[Scope::Mesh as usize].dirty_users.insert(user);
         self.timers.schedule(Timer::MeshPresence, now + MESH_BATCH_DELAY);

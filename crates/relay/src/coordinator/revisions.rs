@@ -74,7 +74,8 @@ impl Coordinator {
         RelayPosition {
             node: self.config.node,
             site: self.peers.own_site,
-            site_size: self.peers.own_site.map_or(0, |site| self.peers.get_ranking(site).len()),
+            site_size: self.peers.get_own_ranking().len(),
+            relay_count: self.peers.relay_count,
             is_distributor: self.catch_up.is_distributor(now, &self.peers),
             revision: self.replica.get_verified_revision(),
         }
@@ -223,6 +224,9 @@ impl Coordinator {
     }
 
     fn concerns_site(&self, AppliedBatch { snapshot, affected, .. }: &AppliedBatch) -> bool {
+        if self.peers.is_idle_spare {
+            return affected.topology;
+        }
         let is_tracked = |channel| self.channels.is_tracked(channel);
         let concerns_user = |id: &UserId| {
             self.compute_presence(*id, Scope::Remote).is_some()
@@ -274,7 +278,6 @@ impl Coordinator {
         self.snapshot = Some(snapshot);
 
         if has_new_topology {
-            self.topology_message = None;
             self.update_peers_from_topology(now);
             self.update_control_addresses();
             self.maintain_peers(now);

@@ -35,6 +35,7 @@ impl Coordinator {
             self.outbox.send_message(connection, RelayMessage::Rights(signed).into_bytes());
         }
 
+        let is_attaching = session.sent_view.is_none();
         let is_sent = session.sent_view.as_ref().is_some_and(|sent| sent.revision == view.revision);
         if Some(view.revision) == session.state.applied {
             session.sent_view = Some(view);
@@ -48,11 +49,14 @@ impl Coordinator {
             self.sessions.view_deadlines.entry(connection).or_insert(now + VIEW_TIMEOUT);
         }
         if session.sent_topology < snapshot.topology.revision {
-            session.sent_topology = snapshot.topology.revision;
-            let message = self.topology_message.get_or_insert_with(|| {
-                RelayMessage::Topology(snapshot.topology.encode().into()).into_bytes()
-            });
-            self.outbox.send_message(connection, message.clone());
+            let previous =
+                std::mem::replace(&mut session.sent_topology, snapshot.topology.revision);
+            let own_site = self.peers.own_site.unwrap_or_default();
+            let slice = self.topology_slices.get_slice(&snapshot.topology, session.site, own_site);
+            // Another relay may have sent a change that this one applied together with its reversal.
+            if is_attaching || previous < slice.changed_at {
+                self.outbox.send_message(connection, slice.message.clone());
+            }
         }
     }
 

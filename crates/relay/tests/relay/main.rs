@@ -10,4 +10,5 @@ mod presence;
 mod revisions;
 mod scale;
 mod signatures;
+mod spares;
 mod support;

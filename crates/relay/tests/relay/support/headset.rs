@@ -8,7 +8,7 @@ use quayvox_protocol::machine::MAX_DATAGRAM_SIZE;
 use quayvox_protocol::signing::SignedRights;
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::{ConnectionId, VoiceKeys};
-use quayvox_routing::{NodeId, UserId, View};
+use quayvox_routing::{NodeId, Topology, UserId, View};
 
 #[derive(Clone, Copy, Debug)]
 pub struct ReceivedFrame {
@@ -31,6 +31,7 @@ pub struct MockHeadset {
     pub next_sequence: u32,
     pub view: Option<View>,
     pub rights: Option<SignedRights>,
+    pub topologies: Vec<Topology>,
     pub ignores_views: bool,
     pub frames: Vec<ReceivedFrame>,
     pub nacks: Vec<FrameId>,
@@ -105,6 +106,9 @@ impl MockHeadset {
             RelayMessage::View(update) if !self.ignores_views => {
                 self.view =
                     View::apply_update(self.view.as_ref(), &update).ok().or(self.view.take());
+            }
+            RelayMessage::Topology(bytes) => {
+                self.topologies.push(Topology::decode(&bytes).unwrap())
             }
             RelayMessage::Rights(signed) => self.rights = Some(signed),
             RelayMessage::Refused(refused) => self.refusals.push(refused.reason()),

@@ -14,7 +14,7 @@ use quayvox_protocol::storage::DiskState;
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::{Identity, TransportCommand};
 use quayvox_relay::{Counter, DropReason, Relay, RelayConfig, RelayEvent};
-use quayvox_routing::operation::{AddHeadset, AddNode, AddUser};
+use quayvox_routing::operation::{AddHeadset, AddNode, AddUser, UpdateSite};
 use quayvox_routing::*;
 
 use self::headset::MockHeadset;
@@ -48,6 +48,8 @@ pub struct Cluster {
     pub is_blocked: fn(u16, u16) -> bool,
     /// Added to the packets from relay 1 to relay 2.
     pub one_way_delay: Duration,
+    /// The reliable messages between nodes.
+    pub message_count: u64,
     delayed_packets: VecDeque<(LocalTime, Packet)>,
     hosts: BTreeMap<u16, Host>,
     connections: Vec<[u16; 2]>,
@@ -58,10 +60,33 @@ pub struct Cluster {
 impl Cluster {
     /// `users` has each user's channel and relays, the primary first. User `i` is named `user{i}`.
     pub fn start(site_count: u16, relays_per_site: u16, users: &[(&str, &[u16])]) -> Self {
-        let ports = 1..=site_count * relays_per_site;
+        let mut operations = list_setup_operations(site_count, relays_per_site, users);
+        operations.extend((0..site_count).map(|index| {
+            UpdateSite { site: format!("site{index}"), active_relays: relays_per_site.into() }
+                .into()
+        }));
+        Self::start_from_operations(operations, users)
+    }
+
+    /// Like `start`, in which all relays are active.
+    pub fn start_with_spares(
+        site_count: u16,
+        relays_per_site: u16,
+        users: &[(&str, &[u16])],
+    ) -> Self {
+        Self::start_from_operations(
+            list_setup_operations(site_count, relays_per_site, users),
+            users,
+        )
+    }
+
+    fn start_from_operations(operations: Vec<Operation>, users: &[(&str, &[u16])]) -> Self {
+        let snapshot =
+            Snapshot::new(Lineage(1)).apply_change(&Change { operations }).unwrap().snapshot;
+        let ports = 1..=snapshot.topology.iter_nodes(Role::Relay).count() as u16;
         let mut cluster = Self {
             now: LocalTime::MIN_START,
-            snapshot: build_snapshot(site_count, relays_per_site, users),
+            snapshot,
             headsets: Vec::new(),
             is_blocked: |_, _| false,
             hosts: ports.clone().map(|port| (port, Host::default())).collect(),
@@ -70,6 +95,7 @@ impl Cluster {
             connections: Vec::new(),
             packets: Vec::new(),
             delivered_count: 0,
+            message_count: 0,
         };
         for port in ports {
             cluster.restart_relay(port);
@@ -88,6 +114,12 @@ impl Cluster {
         }
         cluster.run_for_ms(1500);
         cluster
+    }
+
+    /// Returns the ports of the active relays of `site`, and then those of its spares.
+    pub fn list_ranked_ports(&self, site: u32) -> Vec<u16> {
+        let relays = self.snapshot.topology.rank_site_relays(SiteId(site));
+        relays.iter().map(|node| node.id.0 as u16).collect()
     }
 
     pub fn get_host(&mut self, port: u16) -> &mut Host {
@@ -162,6 +194,10 @@ impl Cluster {
     }
 
     pub fn push_update(&mut self, port: u16, update: Update) {
+        self.push_control_message(port, ControlToRelay::Update(update));
+    }
+
+    pub fn push_control_message(&mut self, port: u16, message: ControlToRelay) {
         let control = (CONTROL_PORT, Identity::Control(NodeId(self.hosts.len() as u32 + 1)));
         let connection =
             self.open_connection([(port, Identity::Relay(NodeId(port.into()))), control]);
@@ -171,7 +207,7 @@ impl Cluster {
             is_current: true,
             has_majority: true,
         };
-        for message in [ControlToRelay::Status(status), ControlToRelay::Update(update)] {
+        for message in [ControlToRelay::Status(status), message] {
             self.execute_command(
                 CONTROL_PORT,
                 TransportCommand::Send { connection, message: message.into_bytes() },
@@ -217,7 +253,11 @@ pub fn sign_update_as(keyring: &SimulatedKeyring, head: &Snapshot, deltas: Vec<D
     Update { snapshot, deltas, signature: Some(signed.get_signature().clone().into()) }
 }
 
-fn build_snapshot(site_count: u16, relays_per_site: u16, users: &[(&str, &[u16])]) -> Snapshot {
+fn list_setup_operations(
+    site_count: u16,
+    relays_per_site: u16,
+    users: &[(&str, &[u16])],
+) -> Vec<Operation> {
     let get_site = |port: u16| format!("site{}", (port - 1) / relays_per_site);
     let add_node = |port: u16, role: Role, site| {
         let (name, address) = (format!("node{port}"), get_address(port).to_string());
@@ -240,5 +280,5 @@ fn build_snapshot(site_count: u16, relays_per_site: u16, users: &[(&str, &[u16])
         operations.push(Operation::join_channel(&name, channel, false));
         operations.push(AddHeadset { user: name, headset: 1 }.into());
     }
-    Snapshot::new(Lineage(1)).apply_change(&Change { operations }).unwrap().snapshot
+    operations
 }

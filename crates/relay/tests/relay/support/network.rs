@@ -165,6 +165,8 @@ impl Cluster {
             .into_iter()
             .find(|other| *other != port)
             .unwrap();
+        let is_message = matches!(event, TransportEvent::Message { .. });
+        self.message_count += u64::from(is_message && port.max(other) < FIRST_HEADSET_PORT);
         self.packets.push((port, other, Packet::Reliable(event)));
     }
 

@@ -58,3 +58,7 @@ the apostrophe too. The XLSX export came back unchanged.
 
 A roster of 90,000 users in 20 channels each took 13 s to fail, with a message about the key. Planning now stops at the operation limit: 4.9 s (one run).
 Detecting the encoding from 256 KiB instead of the whole file then gave 1.4 to 2.0 s (three runs). Both are from the dev profile on an overloaded machine.
+
+A second set of 25 workbooks, each from openpyxl and again from LibreOffice, and 11 CSV files found more silent misreads: strikethrough on a run of text
+instead of the cell (LibreOffice also marks the cell, which hid this), a zero on a sheet that hides zeros, a column a fraction of a character wide, a quotation mark left
+open in a last line with no line end, and a second table with its columns in another order. A row with fewer fields than the header still means empty cells.

@@ -41,18 +41,19 @@ pub struct Header {
 }
 
 impl Header {
+    /// A Name or Site header that is merged across columns denotes only the first of them.
+    fn from_row(row_index: usize, row: &Row) -> Self {
+        let columns = row.cells.iter().filter_map(|cell| match Column::from_header(&cell.text) {
+            Column::Name | Column::Site if cell.is_continuation => None,
+            kind => Some((cell.column, kind)),
+        });
+        Self { row_index, columns: columns.collect() }
+    }
+
     /// Picks the first row with a name column and the most known columns.
     pub fn find(rows: &[Row]) -> Option<Self> {
-        let candidates =
-            rows.iter().take(MAX_HEADER_ROW_COUNT).enumerate().map(|(row_index, row)| Self {
-                row_index,
-                columns: row
-                    .cells
-                    .iter()
-                    .map(|cell| (cell.column, Column::from_header(&cell.text)))
-                    .collect(),
-            });
-        candidates
+        let rows = rows.iter().take(MAX_HEADER_ROW_COUNT).enumerate();
+        rows.map(|(row_index, row)| Self::from_row(row_index, row))
             .filter(|header| header.count_columns(Column::Name) > 0)
             .min_by_key(|header| Reverse(header.count_known_columns()))
     }

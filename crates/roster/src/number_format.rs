@@ -2,6 +2,7 @@
 
 /// Larger integers are shown with an exponent.
 const MAX_INTEGER: f64 = 1e11;
+const COLORS: [&str; 7] = ["black", "blue", "cyan", "green", "magenta", "red", "yellow"];
 
 /// Returns `None` unless `number` is a natural number, and `format_code` only pads it with zeros
 /// and surrounds it with literal text.
@@ -42,6 +43,12 @@ fn split_section(section: &str) -> Option<(String, String, String)> {
         match character {
             '"' => literal.extend(characters.by_ref().take_while(|quoted| *quoted != '"')),
             '\\' => literal.push(characters.next()?),
+            '[' => {
+                let tag = String::from_iter(characters.by_ref().take_while(|next| *next != ']'));
+                // A locale id of more than four digits selects other numerals.
+                let is_locale = tag.strip_prefix("$-").is_some_and(|id| id.len() <= 4);
+                (is_locale || COLORS.contains(&tag.to_lowercase().as_str())).then_some(())?;
+            }
             // Pads by the width of the next character.
             '_' => literal.extend(characters.next().and(Some(' '))),
             ' ' | '-' | '(' | ')' => literal.push(character),

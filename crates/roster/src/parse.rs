@@ -43,6 +43,10 @@ pub enum ParseRosterError {
         "row {row}: {text:?} is in a column with no header; add a header, or quote a name that holds the separator"
     )]
     MissingHeader { row: usize, text: String },
+    #[error(
+        "row {0} is a second header, with other columns than the first; use one table per sheet"
+    )]
+    SecondHeader(usize),
     #[error("the workbook has rosters on the sheets {0:?}; set sheet to one of them")]
     AmbiguousSheet(Vec<String>),
 }
@@ -93,8 +97,10 @@ impl Roster {
                 return Err(ParseRosterError::RepeatedColumn { row: header_row.number, column });
             }
         }
-        let ignored_cells =
-            header_row.cells.iter().filter(|cell| header.columns[&cell.column] == Column::Ignored);
+        let ignored_cells = header_row
+            .cells
+            .iter()
+            .filter(|cell| header.columns.get(&cell.column) == Some(&Column::Ignored));
         let ignored_columns: Vec<_> = ignored_cells.map(|cell| cell.text.clone()).collect();
         let [sets_talk_channels, sets_listen_channels] = [false, true]
             .map(|listen_only| header.count_columns(Column::Channel { listen_only }) > 0);
@@ -105,8 +111,12 @@ impl Roster {
         }
         // A printed list repeats its header on each page.
         let data_rows = rows.filter(|row| row.cells != header_row.cells);
-        let entries: Vec<_> =
-            data_rows.map(|row| parse_entry(row, &header)).collect::<Result<_, _>>()?;
+        let header_texts = header_row.cells.iter().map(|cell| &*cell.text).collect();
+        let entries = data_rows.map(|row| match is_header_row(&row, &header_texts) {
+            true => Err(ParseRosterError::SecondHeader(row.number)),
+            false => parse_entry(row, &header),
+        });
+        let entries: Vec<_> = entries.collect::<Result<_, _>>()?;
         let hidden_headers = hidden_cells.into_iter().filter(|(row, _)| *row == header_row.number);
         Ok(Self {
             hidden_row_count: entries
@@ -183,6 +193,13 @@ fn split_text(text: &str) -> Result<Table, ParseRosterError> {
     let (delimiter, _) =
         scores.max_by_key(|(_, score)| *score).ok_or(ParseRosterError::NoHeader)?;
     read_csv(text, delimiter, usize::MAX)
+}
+
+/// Returns whether two cells of `row`, one of them the name column's, are among `header_texts`.
+/// [`Column::from_header`] alone would also match the user `User 1` in the channel `Channel 2`.
+fn is_header_row(row: &Row, header_texts: &HashSet<&str>) -> bool {
+    let mut cells = row.cells.iter().filter(|cell| header_texts.contains(&*cell.text));
+    cells.clone().count() > 1 && cells.any(|cell| Column::from_header(&cell.text) == Column::Name)
 }
 
 fn parse_entry(

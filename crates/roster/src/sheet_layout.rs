@@ -1,5 +1,5 @@
-//! What calamine does not report about a worksheet: hidden rows and columns, and formulas that
-//! have no stored result.
+//! What calamine does not report about a worksheet: hidden rows, columns and zeros, formulas that
+//! have no stored result, and strikethrough on part of a cell's text.
 
 use std::collections::{BTreeSet, HashMap};
 use std::io::{BufReader, Cursor};
@@ -20,19 +20,33 @@ pub struct SheetLayout {
     pub hidden_columns: BTreeSet<usize>,
     /// The indices, in document order, of the cells whose formula was never calculated.
     pub uncalculated_cells: BTreeSet<usize>,
+    /// The indices, in document order, of the cells with a struck-through run of text.
+    pub struck_cells: BTreeSet<usize>,
+    /// The sheet shows the number 0 as an empty cell.
+    pub hides_zeros: bool,
 }
 
 impl SheetLayout {
-    /// For `has_results`, see [`has_calculated_results`].
-    pub fn read(archive: &mut Archive, path: &str, has_results: bool) -> Result<Self, XlsxError> {
+    /// For the last parameters, see [`has_calculated_results`] and [`find_struck_strings`].
+    pub fn read(
+        archive: &mut Archive,
+        path: &str,
+        has_results: bool,
+        struck_strings: &BTreeSet<usize>,
+    ) -> Result<Self, XlsxError> {
         let mut layout = Self::default();
         let (mut row_number, mut column_count, mut cell_count) = (0_usize, 0, 0_usize);
-        let (mut is_text_cell, mut is_in_value) = (false, false);
+        let (mut cell_type, mut is_in_value) = (String::new(), false);
         visit_events(archive, path, |event| match event {
             Event::Start(element) | Event::Empty(element) => {
                 let get_number = |name| get_attribute(element, name)?.parse::<usize>().ok();
-                is_in_value = has_results && element.local_name().as_ref() == "v";
+                is_in_value = element.local_name().as_ref() == "v";
+                let is_text_cell = matches!(&*cell_type, "str" | "inlineStr");
                 match element.local_name().as_ref() {
+                    "sheetView" => {
+                        layout.hides_zeros = get_attribute(element, "showZeros").is_some()
+                            && !has_flag(element, "showZeros");
+                    }
                     "col" => {
                         let first = get_number("min").unwrap_or(1).saturating_sub(1);
                         let end = get_number("max").unwrap_or(0).min(MAX_COLUMN_COUNT);
@@ -47,8 +61,10 @@ impl SheetLayout {
                     }
                     "c" => {
                         cell_count += 1;
-                        let kind = get_attribute(element, "t");
-                        is_text_cell = matches!(kind.as_deref(), Some("str" | "inlineStr"));
+                        cell_type = get_attribute(element, "t").unwrap_or_default();
+                    }
+                    "strike" if is_text_cell && is_enabled(element) => {
+                        layout.struck_cells.insert(cell_count.wrapping_sub(1));
                     }
                     "f" => drop(layout.uncalculated_cells.insert(cell_count.wrapping_sub(1))),
                     // A text formula's result may be empty.
@@ -58,9 +74,18 @@ impl SheetLayout {
                     _ => {}
                 }
             }
-            Event::Text(_) if is_in_value => {
-                layout.uncalculated_cells.remove(&cell_count.wrapping_sub(1));
+            Event::Text(text) if is_in_value => {
+                let cell_index = cell_count.wrapping_sub(1);
+                if has_results {
+                    layout.uncalculated_cells.remove(&cell_index);
+                }
+                if cell_type == "s"
+                    && text.parse().is_ok_and(|index| struck_strings.contains(&index))
+                {
+                    layout.struck_cells.insert(cell_index);
+                }
             }
+            Event::End(element) if element.local_name().as_ref() == "c" => cell_type.clear(),
             _ => is_in_value = false,
         })?;
         Ok(layout)
@@ -76,6 +101,24 @@ pub fn has_calculated_results(archive: &mut Archive) -> Result<bool, XlsxError> 
         }
     })?;
     Ok(has_results)
+}
+
+/// Returns the indices of the shared strings that have a struck-through run of text.
+pub fn find_struck_strings(archive: &mut Archive) -> Result<BTreeSet<usize>, XlsxError> {
+    const PATH: &str = "xl/sharedStrings.xml";
+    let (mut indices, mut string_count) = (BTreeSet::new(), 0_usize);
+    if archive.index_for_name(PATH).is_some() {
+        visit_events(archive, PATH, |event| {
+            if let Event::Start(element) | Event::Empty(element) = event {
+                match element.local_name().as_ref() {
+                    "si" => string_count += 1,
+                    "strike" if is_enabled(element) => indices.extend(string_count.checked_sub(1)),
+                    _ => {}
+                }
+            }
+        })?;
+    }
+    Ok(indices)
 }
 
 /// Returns each sheet's path in `archive`, by the sheet's name.
@@ -124,9 +167,16 @@ fn get_attribute(element: &BytesStart, name: &str) -> Option<String> {
     Some(attribute.normalized_value(XmlVersion::default()).ok()?.into_owned())
 }
 
+/// A column narrower than one character, or a row lower than one point, shows nothing.
 fn is_hidden(element: &BytesStart, size_attribute: &str) -> bool {
     has_flag(element, "hidden")
-        || get_attribute(element, size_attribute).is_some_and(|size| size.parse() == Ok(0.0))
+        || get_attribute(element, size_attribute)
+            .is_some_and(|size| size.parse().is_ok_and(|size: f64| size < 1.0))
+}
+
+/// Reads a font property, which is on unless its `val` is false.
+fn is_enabled(element: &BytesStart) -> bool {
+    get_attribute(element, "val").is_none() || has_flag(element, "val")
 }
 
 fn has_flag(element: &BytesStart, name: &str) -> bool {

@@ -93,7 +93,7 @@ fn is_formula_error(text: &str) -> bool {
         let is_error_name = name.starts_with(char::is_uppercase)
             && !name.contains(char::is_lowercase)
             && name.contains(['/', '!', '?']);
-        is_error_name || name.starts_with("##")
+        is_error_name || name == "NV" || name.starts_with("##")
     })
 }
 
@@ -144,14 +144,14 @@ impl TableBuilder {
     }
 }
 
-/// Returns the text with `\n` line ends.
+/// Ends each line with `\n`, the last one too, so that an unclosed quotation mark encloses one.
 pub fn decode_text(bytes: &[u8]) -> String {
     let mut detector = EncodingDetector::new(Iso2022JpDetection::Deny);
     let ascii_length = bytes.iter().take_while(|byte| byte.is_ascii()).count();
     let sample_length = bytes.len().min(ascii_length + ENCODING_SAMPLE_SIZE);
     detector.feed(&bytes[..sample_length], sample_length == bytes.len());
     let (text, ..) = detector.guess(Some(b"dk"), Utf8Detection::Allow).decode(bytes);
-    text.replace("\r\n", "\n").replace('\r', "\n")
+    text.replace("\r\n", "\n").replace('\r', "\n") + "\n"
 }
 
 /// Stops after `max_row_count` non-empty rows.
@@ -176,11 +176,17 @@ pub fn read_csv(
             unclosed_quote_row.get_or_insert(number);
         }
         for (column, cell) in record.iter().enumerate() {
-            let unescaped = cell.strip_prefix('\'').filter(|rest| needs_formula_escape(rest));
-            table.add_cell(number, Cell::new(column, unescaped.unwrap_or(cell), None))?;
+            table.add_cell(number, Cell::new(column, unescape_field(cell), None))?;
         }
     }
     Ok(Table { rows: table.rows, unclosed_quote_row, ..Table::default() })
+}
+
+/// Removes the escapes that keep a spreadsheet from rewriting text: `'07` and `="07"`.
+fn unescape_field(field: &str) -> &str {
+    let literal = field.strip_prefix("=\"").and_then(|rest| rest.strip_suffix('"'));
+    let unprefixed = field.strip_prefix('\'').filter(|rest| needs_formula_escape(rest));
+    literal.filter(|text| !text.contains('"')).or(unprefixed).unwrap_or(field)
 }
 
 /// Returns whether a field of several lines is not properly quoted in `source`, the text of

@@ -7,7 +7,9 @@ use calamine::{DataRef, Dimensions, Reader, SheetType, SheetVisible, Style, Xlsx
 
 use crate::ParseRosterError;
 use crate::number_format::{format_number, format_text};
-use crate::sheet_layout::{Archive, SheetLayout, has_calculated_results, read_sheet_paths};
+use crate::sheet_layout::{
+    Archive, SheetLayout, find_struck_strings, has_calculated_results, read_sheet_paths,
+};
 use crate::table::{
     Cell, CellDefect, MAX_CELL_LENGTH, Table, TableBuilder, check_limit, clip_text,
 };
@@ -33,24 +35,31 @@ pub fn read_workbook(bytes: &[u8]) -> Result<Vec<(String, Table)>, ParseRosterEr
     });
     check_limit(sheets.len(), MAX_SHEET_COUNT, "sheets")?;
     let has_results = has_calculated_results(&mut archive)?;
+    let struck_strings = find_struck_strings(&mut archive)?;
     let paths = read_sheet_paths(&mut archive)?;
     let (mut builder, mut tables) = (TableBuilder::default(), Vec::new());
     for sheet in sheets {
         let path = paths.get(&sheet.name);
         let path = path.ok_or_else(|| XlsxError::WorksheetNotFound(sheet.name.clone()))?;
-        let layout = SheetLayout::read(&mut archive, path, has_results)?;
+        let layout = SheetLayout::read(&mut archive, path, has_results, &struck_strings)?;
         let merged_ranges = workbook.merge_cells_by_sheet_name(&sheet.name)?;
         // A dense range would allocate every cell between two distant ones.
         let mut reader = workbook.worksheet_cells_reader(&sheet.name)?;
         let mut cell_index = 0;
         while let Some((stored, style_index)) = reader.next_cell_with_style_id()? {
             let (row_index, column) = stored.get_position();
-            let (text, defect) = match layout.uncalculated_cells.contains(&cell_index)
-                && !matches!(stored.get_value(), DataRef::Error(_))
-            {
-                true => ("=".into(), Some(CellDefect::Uncalculated)),
-                false => format_cell(stored.get_value(), reader.styles().get(style_index)),
+            let (text, defect) = match stored.get_value() {
+                DataRef::Error(error) => (error.to_string(), Some(CellDefect::FormulaError)),
+                _ if layout.uncalculated_cells.contains(&cell_index) => {
+                    ("=".into(), Some(CellDefect::Uncalculated))
+                }
+                DataRef::Int(0) | DataRef::Float(0.0) if layout.hides_zeros => {
+                    (String::new(), None)
+                }
+                value => format_cell(value, reader.styles().get(style_index)),
             };
+            let is_struck = layout.struck_cells.contains(&cell_index);
+            let defect = defect.or(is_struck.then_some(CellDefect::Strikethrough));
             builder.add_cell(row_index as usize + 1, Cell::new(column as usize, &text, defect))?;
             cell_index += 1;
         }
@@ -80,7 +89,6 @@ fn format_cell(value: &DataRef, style: Option<&Style>) -> (String, Option<CellDe
         DataRef::String(text) => show_text(text),
         DataRef::Int(number) => show_number(*number as f64),
         DataRef::Float(number) => show_number(*number),
-        DataRef::Error(error) => return (error.to_string(), Some(CellDefect::FormulaError)),
         other => Err(calamine::Data::from(other.clone()).to_string()),
     };
     let font = style.and_then(|style| style.font.as_ref());

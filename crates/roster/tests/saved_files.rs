@@ -1,5 +1,7 @@
 //! Files as spreadsheet programs save them: each applies as its author sees it, or not at all.
 
+use std::io::{Cursor, Write};
+
 use quayvox_roster::*;
 use quayvox_routing::{Change, Lineage, MAX_OPERATION_COUNT, Operation, Snapshot};
 use rust_xlsxwriter::{ExcelDateTime, Format, Formula, Workbook, Worksheet, XlsxError};
@@ -44,6 +46,21 @@ fn create_workbook(
     workbook.save_to_buffer().unwrap()
 }
 
+fn hide_zeros(workbook: &[u8]) -> Vec<u8> {
+    let mut archive = zip::ZipArchive::new(Cursor::new(workbook)).unwrap();
+    let mut writer = zip::ZipWriter::new(Cursor::new(Vec::new()));
+    for index in 0..archive.len() {
+        let entry = archive.by_index(index).unwrap();
+        let options = zip::write::SimpleFileOptions::default();
+        writer.start_file_from_path(entry.enclosed_name().unwrap(), options).unwrap();
+        let xml = std::io::read_to_string(entry).unwrap();
+        writer
+            .write_all(xml.replace("<sheetView ", r#"<sheetView showZeros="0" "#).as_bytes())
+            .unwrap();
+    }
+    writer.finish().unwrap().into_inner()
+}
+
 #[test]
 fn saved_files_apply_as_shown() {
     for (file_name, first_channel) in [
@@ -56,6 +73,28 @@ fn saved_files_apply_as_shown() {
         let expected =
             [first_channel, first_channel, "Kran 7", "Kran 7"].map(|name| format!("{name},Fælles"));
         assert_eq!(apply_file(&read_fixture(file_name)), expected, "{file_name}");
+    }
+}
+
+#[test]
+fn cell_and_header_formatting_does_not_alter_the_result() {
+    let (plain, colored) = (Format::new(), Format::new().set_num_format("[Red][$-406]00"));
+    let mut merged_names = Workbook::new();
+    let sheet = merged_names.add_worksheet();
+    for (row, [name, channel]) in (0..).zip([["Navn", "Kanal"], [USERS[0], "07"]]) {
+        sheet.merge_range(row, 0, row, 1, name, &plain).unwrap().write(row, 2, channel).unwrap();
+    }
+    let files = [
+        merged_names.save_to_buffer().unwrap(),
+        create_workbook(|sheet| sheet.write_with_format(1, 1, 7, &colored)),
+        create_workbook(|sheet| {
+            sheet.write_row(1, 1, ["07", "Fælles"])?.set_column_width_pixels(2, 1)
+        }),
+        hide_zeros(&create_workbook(|sheet| sheet.write(1, 1, "07")?.write(1, 2, 0))),
+        format!("Navn;Kanal\n{};=\"07\"\nUser 1;Channel 2", USERS[0]).into(),
+    ];
+    for (index, file) in files.iter().enumerate() {
+        assert_eq!(apply_file(file)[0], "07", "file {index}");
     }
 }
 
@@ -77,6 +116,15 @@ fn unreadable_input_is_refused_with_its_row_and_cause() {
     for (file, expected_text) in [
         (read_fixture("unclosed-quote.csv"), "row 2: a quotation mark"),
         (create_csv("Per;7;\"40 fod\nAnna;7;\nBo;7;20\""), "row 2: a quotation mark"),
+        (b"Navn;Kanal\nPer Lund;\"Kran".into(), "row 2: a quotation mark"),
+        (create_csv("Per Lund;7\nNavn;Note;Kanal\nAnna Bæk;07;7"), "row 3 is a second header"),
+        (create_csv("Per Lund;#NV;"), "is a formula error"),
+        (
+            create_workbook(|sheet| {
+                sheet.write_rich_string(1, 1, &[(&struck, "Kran "), (&plain, "7")])
+            }),
+            "B2 (\"Kran 7\") is struck through",
+        ),
         (read_fixture("plain.xls"), "(XLS)"),
         (read_fixture("danish.ods"), "(ODS)"),
         (b"Navn;Sjak\nPer Lund;7".into(), "no channel column"),

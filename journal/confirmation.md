@@ -8,3 +8,10 @@ Adding operations to the list would miss the next one, so the handler applies th
 - A follower's copy may lack a join, so the check needs a linearizable read. That costs each unconfirmed change one more round trip, in clusters that have
   a safety-critical channel. The alternative, a conflict at apply time, would commit a rejection for a client that only moved to another node.
 - A schedule holds back single operations. It replays them one by one, and holds those that cause a loss of the whole batch, or fail without a held one.
+
+## Missing reports are not an idle channel
+
+"In use" first came from the sessions that this node had been told of. A control node that restarted while a site was cut off knew none, so it would silence a
+working lift unasked. So would any node once the reachable relay had lost headsets that a cut-off relay still served. The check now uses the same
+evidence as "in effect", and counts each enrolled headset of a site with no reachable relay. Counting the headsets of every *relay* that has not reported would
+hold back each lift's shift change for as long as one relay is dead. The scheduler waits up to 3 s for reports after a start.

@@ -8,7 +8,8 @@ use quayvox_api::types::ErrorCode;
 use quayvox_control::{
     ChangeCommand, Command, ConflictRule, Request, ScheduledChange, ScheduledRun, SiteLimit,
 };
-use quayvox_routing::Change;
+use quayvox_protocol::distribution::STATUS_TIMEOUT;
+use quayvox_routing::{Change, Role};
 
 use crate::Server;
 use crate::analysis::safety::SafetyRisks;
@@ -20,6 +21,14 @@ const RETRY_DELAY_AFTER_REFUSAL: Duration = Duration::from_secs(1);
 const MAX_SKIPPED_LINE_COUNT: usize = 1000;
 
 pub async fn run_due_schedules(server: Arc<Server>) {
+    // Until relays report, every safety-critical channel counts as in use.
+    let reports = server.control.wait_until(|state| {
+        state
+            .get_topology()
+            .iter_nodes(Role::Relay)
+            .all(|relay| state.evidence.is_reachable(relay.id))
+    });
+    let _ = tokio::time::timeout(STATUS_TIMEOUT, reports).await;
     loop {
         tokio::time::sleep(POLL_INTERVAL).await;
         let state = server.control.get_state();

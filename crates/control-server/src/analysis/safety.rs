@@ -3,7 +3,9 @@
 
 use std::collections::BTreeSet;
 
-use quayvox_routing::{Change, Channel, ChannelId, Operation, Snapshot, UserId, fold_name};
+use quayvox_routing::{
+    Change, Channel, ChannelId, HeadsetId, Operation, SiteId, Snapshot, User, UserId, fold_name,
+};
 
 use crate::state::NodeState;
 
@@ -129,6 +131,7 @@ fn collect_losses(
     after: &Snapshot,
 ) -> BTreeSet<(ChannelId, Loss)> {
     let affected = after.diff(before);
+    let unreachable_sites = state.evidence.collect_unreachable_sites(&state.snapshot.topology);
     let is_safety_critical = |snapshot: &Snapshot, id: &ChannelId| {
         snapshot.channels.get(id).is_some_and(|channel| channel.safety_critical)
     };
@@ -138,10 +141,6 @@ fn collect_losses(
         .filter(|id| is_safety_critical(before, id) && !is_safety_critical(after, id));
     let mut losses: BTreeSet<_> = unsupervised.map(|id| (*id, Loss::Supervision)).collect();
     for user in affected.users.iter().filter_map(|id| before.users.get(id)) {
-        let loses_headset = state.soft.iter_possible_sessions(user.id).any(|session| {
-            before.is_enrolled(user.id, session.headset)
-                && !after.is_enrolled(user.id, session.headset)
-        });
         for &id in user.channels.iter().filter(|id| is_safety_critical(&state.snapshot, id)) {
             let can_speak = |snapshot: &Snapshot| {
                 snapshot.get_speak_right(user.id, id).is_some_and(|right| !right.muted)
@@ -151,21 +150,47 @@ fn collect_losses(
             } else if can_speak(before) && !can_speak(after) {
                 losses.insert((id, Loss::Speech(user.id)));
             }
+            let channel = &state.snapshot.channels[&id];
+            let loses_headset = iter_possible_headsets(state, &unreachable_sites, user, channel)
+                .any(|headset| {
+                    before.is_enrolled(user.id, headset) && !after.is_enrolled(user.id, headset)
+                });
             losses.extend(loses_headset.then_some((id, Loss::Headset(user.id))));
         }
     }
     let mut channels: BTreeSet<_> = losses.iter().map(|(id, _)| *id).collect();
     channels.retain(|id| {
-        is_safety_critical(&state.snapshot, id) && is_in_use(state, &state.snapshot.channels[id])
+        is_safety_critical(&state.snapshot, id)
+            && is_in_use(state, &unreachable_sites, &state.snapshot.channels[id])
     });
     losses.retain(|(id, _)| channels.contains(id));
     losses
 }
 
+/// Returns the headsets of `user`, a member of `channel`, that may be online. At a site whose relays
+/// do not report, as after a restart of this node, that is any of them.
+fn iter_possible_headsets(
+    state: &NodeState,
+    unreachable_sites: &BTreeSet<SiteId>,
+    user: &User,
+    channel: &Channel,
+) -> impl Iterator<Item = HeadsetId> {
+    let home_site = user.site.or(channel.site);
+    let is_unreported = unreachable_sites.iter().any(|&site| {
+        home_site.is_none_or(|home_site| home_site == site) || channel.site == Some(site)
+    });
+    let unreported = user.headsets.iter().copied().filter(move |_| is_unreported);
+    state.evidence.iter_possible_headsets(user.id).chain(unreported)
+}
+
 /// A channel is in use while two members are online, even in silence, or one talks on it.
-fn is_in_use(state: &NodeState, channel: &Channel) -> bool {
+fn is_in_use(state: &NodeState, unreachable_sites: &BTreeSet<SiteId>, channel: &Channel) -> bool {
     let iter_members = || channel.listeners.iter().copied();
-    let is_online = |user: &UserId| state.soft.iter_possible_sessions(*user).next().is_some();
+    let is_online = |user: &UserId| {
+        iter_possible_headsets(state, unreachable_sites, &state.snapshot.users[user], channel)
+            .next()
+            .is_some()
+    };
     let mut sessions = iter_members().flat_map(|user| state.soft.iter_sessions(user));
     iter_members().filter(is_online).nth(1).is_some()
         || sessions.any(|session| session.talk_channel == Some(channel.id))

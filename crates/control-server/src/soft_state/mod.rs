@@ -29,8 +29,6 @@ pub struct Session {
     pub talk_channel: Option<ChannelId>,
     pub has_poor_link: bool,
     pub device_faults: DeviceFaults,
-    /// The newest report on this headset says that another relay no longer hears it.
-    is_lost_elsewhere: bool,
 }
 
 #[derive(Clone, Default)]
@@ -80,12 +78,9 @@ impl SoftState {
         let sessions: Vec<Session> = sessions.cloned().collect();
         let had_poor_link = sessions.iter().any(|session| session.has_poor_link);
         let has_poor_link = report.statistics.as_ref().map_or(had_poor_link, quality::is_poor_link);
-        let is_lost_elsewhere = !is_heard;
         for session in &sessions {
-            if (session.has_poor_link, session.is_lost_elsewhere)
-                != (has_poor_link, is_lost_elsewhere)
-            {
-                let updated = Session { has_poor_link, is_lost_elsewhere, ..session.clone() };
+            if session.has_poor_link != has_poor_link {
+                let updated = Session { has_poor_link, ..session.clone() };
                 self.sessions.insert((user, headset, session.relay), updated);
             }
         }
@@ -101,7 +96,6 @@ impl SoftState {
             talk_channel: report.talk_channel.map(ChannelId),
             has_poor_link,
             device_faults: report.device_faults.unwrap_or_default(),
-            is_lost_elsewhere: false,
         };
         self.sessions.insert((user, headset, relay), session);
     }
@@ -151,14 +145,6 @@ impl SoftState {
         let first = (user, HeadsetId(0), NodeId(0));
         let last = (user, HeadsetId(u32::MAX), NodeId(u32::MAX));
         self.sessions.range(first..=last).map(|(_, session)| session)
-    }
-
-    /// Includes the sessions that an unreachable relay may still serve: a cut-off relay keeps
-    /// forwarding.
-    pub fn iter_possible_sessions(&self, user: UserId) -> impl Iterator<Item = &Session> {
-        self.iter_last_sessions(user).filter(|session| {
-            !session.is_lost_elsewhere || self.relays.contains_key(&session.relay)
-        })
     }
 
     pub fn iter_sessions(&self, user: UserId) -> impl Iterator<Item = &Session> {

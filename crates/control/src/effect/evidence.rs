@@ -211,6 +211,13 @@ impl Evidence {
         headsets.filter(|(_, headset)| !headset.relays.is_empty()).map(|((_, id), _)| *id)
     }
 
+    /// Returns the headsets of `user` that a relay hears, or that a cut-off relay may still serve.
+    pub fn iter_possible_headsets(&self, user: UserId) -> impl Iterator<Item = HeadsetId> {
+        self.iter_attached_headsets(user).filter(move |id| {
+            self.classify_contact(&self.headsets[&(user, *id)]) >= Contact::CutOff
+        })
+    }
+
     pub(super) fn classify_contact(&self, headset: &HeadsetEvidence) -> Contact {
         let contacts = headset.relays.iter().map(|relay| {
             if self.is_reachable(*relay) {

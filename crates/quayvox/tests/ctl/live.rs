@@ -157,6 +157,34 @@ fn confirmation_depends_on_the_effect_of_a_change() {
 }
 
 #[test]
+fn confirmation_is_needed_at_a_site_that_has_not_reported_since_a_restart() {
+    let (mut cluster, _headsets) = start_crane_crew(&["--sites=2"]);
+    ["relay-0-0", "relay-0-1"].iter().for_each(|name| cluster.signal_node(name, libc::SIGSTOP));
+    for name in cluster.list_node_names(quayvox_routing::Role::Control) {
+        cluster.kill_node(&name);
+        cluster.restart_node(&name);
+    }
+    cluster.wait_for_result("user list", Value::is_array);
+    cluster.expect_failure("mute Anna", 1, "silences Anna");
+    cluster.expect_failure("user revoke Bo", 1, "revokes the headset of Bo");
+}
+
+#[test]
+fn confirmation_is_needed_for_headsets_that_may_be_behind_a_cut_off_relay() {
+    let (cluster, headsets) = start_crane_crew(&[]);
+    cluster.wait_for_result("status", |status| {
+        let loads = collect_field(&status["nodes"], "load");
+        loads.iter().filter(|load| load["headset_count"] == 2).count() == 2
+    });
+    cluster.signal_node("relay-0-0", libc::SIGSTOP);
+    drop(headsets);
+    cluster.wait_for_result("status", |status| status["online_user_count"] == 0);
+    cluster.expect_failure("mute Anna", 1, "silences Anna");
+    cluster.signal_node("relay-0-0", libc::SIGCONT);
+    cluster.wait_for_result("mute Anna", Value::is_object);
+}
+
+#[test]
 fn held_back_moves_apply_after_one_was_made_by_hand_and_a_rename() {
     let (cluster, _headsets) = start_crane_crew(&[]);
     std::fs::write(cluster.get_path("roster.csv"), "Navn;Kanal\nAnna;Yard\nBo;Yard").unwrap();

@@ -41,3 +41,5 @@ changes were not measured separately.
 - A crew's row named its most recent faults. In a screenshot under load, eight poor links hid the one member who was offline.
 - On a phone, a new Acknowledge button covers a spot that no row has left, so nothing detects a tap that was aimed there. It is
   disabled for its first 0.7 s.
+- The page itself recorded when a member went offline. After a reload or a failover, a crew of 15 named three members who had never been online, and
+  not the one just lost. The stream's first message now has those times.

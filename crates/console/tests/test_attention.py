@@ -85,6 +85,8 @@ def test_lost_member_of_the_last_of_600_channels_is_named(console, cluster, crew
     console.search_board("")
     talker.process.kill()
     expect(console.page.get_by_text(f"{crew.talker}: offline since")).to_be_in_viewport(ratio=1)
+    console.page.reload()
+    expect(console.page.get_by_text(f"{crew.talker}: offline since")).to_be_in_viewport(ratio=1)
     console.click_button(f"{crew.channel} is at risk")
     expect(console.find_member(crew.channel, crew.talker)).to_be_in_viewport()
     cluster.apply_operations(*({"op": "remove_channel", "channel": name} for name in channels))

@@ -18,7 +18,7 @@ export const store = {
   channels: /** @type {Map<number, Channel>} */ (new Map()),
   sortedChannels: /** @type {Channel[]} */ ([]),
   presence: /** @type {Map<number, Presence>} */ (new Map()),
-  /** By user: when this page saw them go offline, lose a device, or get a poor link. */
+  /** By user: when they went offline, or this page saw them lose a device or get a poor link. */
   faultTimes: /** @type {Map<number, number>} */ (new Map()),
   alerts: /** @type {import("./alerts.js").Alert[]} */ ([]),
   schedules: /** @type {import("./schedules.js").Schedule[]} */ ([]),
@@ -148,6 +148,8 @@ export function applyMessage(message) {
     store.presence.delete(id);
     store.faultTimes.set(id, Date.now());
   }
+  for (const [id, durationMs] of message.offline_durations ?? [])
+    store.faultTimes.set(id, Date.now() - durationMs);
   for (const [id, site, flags, talkChannel] of message.presence ?? []) {
     const [poorLink, deviceFault] = [!!(flags & 1), DEVICE_FAULTS[(flags >> 1) & 3]];
     const old = store.presence.get(id);

@@ -1,5 +1,6 @@
 //! The live board's stream. Each increment is computed and serialized once, for all subscribers.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -7,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::Stream;
 use quayvox_api::types::{Alert, BoardMessage, ChannelRow, PresenceRow, UserRow};
-use quayvox_routing::{Channel, Snapshot, User};
+use quayvox_routing::{Channel, Snapshot, User, UserId};
 use tokio::sync::broadcast;
 use tokio::task::block_in_place;
 
@@ -110,6 +111,20 @@ fn build_user_row(snapshot: &Snapshot, user: &User) -> UserRow {
     UserRow(user.id, user.name.clone(), user.site, flags, user.channels.clone(), listen_only)
 }
 
+fn collect_offline_durations(state: &NodeState) -> Vec<(UserId, u64)> {
+    let (snapshot, evidence) = (&state.snapshot, &state.evidence);
+    let channels = snapshot.channels.values().filter(|channel| channel.safety_critical);
+    let members =
+        BTreeSet::from_iter(channels.flat_map(|channel| channel.listeners.iter().copied()));
+    let durations = members.into_iter().filter(|id| !state.soft.is_online(*id)).filter_map(|id| {
+        let headsets = snapshot.users[&id].headsets.iter();
+        let times =
+            headsets.filter_map(|headset| Some(evidence.find_last_contact(id, *headset)?.time));
+        Some((id, (evidence.get_capture_time() - times.max()?).as_millis() as u64))
+    });
+    durations.collect()
+}
+
 fn encode_line(message: &BoardMessage) -> Bytes {
     let mut line = serde_json::to_vec(message).expect("a board message serializes to JSON");
     line.push(b'\n');
@@ -158,7 +173,11 @@ pub fn open_stream(
                 let lineage = state.snapshot.revision.lineage;
                 let encode_snapshot = || {
                     let message = Contents::from_state(state).build_message(&Contents::default());
-                    encode_line(&BoardMessage { status: Some(state.build_status()), ..message })
+                    encode_line(&BoardMessage {
+                        status: Some(state.build_status()),
+                        offline_durations: collect_offline_durations(state),
+                        ..message
+                    })
                 };
                 let line = match sent_lineage {
                     None => block_in_place(|| frame.snapshot.get_or_init(encode_snapshot).clone()),

@@ -63,6 +63,11 @@ pub struct BoardMessage {
     pub presence: Vec<PresenceRow>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub offline_users: Vec<UserId>,
+    /// In the first message: `[user, milliseconds since a relay heard them]`, for the offline members
+    /// of safety-critical channels that this control node has seen online.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<Vec<u64>>)]
+    pub offline_durations: Vec<(UserId, u64)>,
     /// All current alerts.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub alerts: Option<Vec<Alert>>,

@@ -181,6 +181,11 @@ impl State {
             self.usage
                 .admit_change(&self.snapshot, &applied)
                 .map_err(|error| RejectionKind::Invalid.with_message(error))?;
+            self.enrolments.remove_tokens_of_moved_users(
+                &self.principals,
+                &self.snapshot,
+                &applied,
+            );
         }
         if let Some(mut origin) = request.build_origin() {
             if let Some(Command::RedeemEnrolmentToken(redemption)) = &request.command

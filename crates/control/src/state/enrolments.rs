@@ -78,6 +78,28 @@ impl Enrolments {
         previous_count - self.tokens.len()
     }
 
+    /// Removes the unused tokens of users whom `applied` moves out of their creator's sites, so that
+    /// moving a user back does not revive one.
+    pub(super) fn remove_tokens_of_moved_users(
+        &mut self,
+        principals: &Principals,
+        before: &Snapshot,
+        applied: &Applied,
+    ) {
+        let has_moved = |id: &UserId| {
+            let sides = before.users.get(id).zip(applied.snapshot.users.get(id));
+            sides.is_some_and(|(old, new)| old.site != new.site)
+        };
+        if applied.affected.users.iter().any(has_moved) {
+            let is_valid = |token: &EnrolmentToken| {
+                token.is_redeemed || token.is_authorized(principals, &applied.snapshot)
+            };
+            for token in self.tokens.clone().values().filter(|token| !is_valid(token)) {
+                self.tokens.remove(&token.hash);
+            }
+        }
+    }
+
     /// Returns the token with `hash`, if it can be redeemed at `time_ms`.
     pub fn check_redemption(
         &self,

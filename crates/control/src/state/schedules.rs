@@ -92,7 +92,7 @@ impl Schedules {
                 let remedy =
                     result.version.map(|version| format!("; to revert it, undo version {version}"));
                 Err(RejectionKind::Conflict.with_message(format!(
-                    "scheduled change {:?} has already applied{}",
+                    "scheduled change {:?} has already applied, so it can only be dismissed{}",
                     schedule.description,
                     remedy.unwrap_or_default()
                 )))

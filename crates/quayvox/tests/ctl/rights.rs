@@ -82,6 +82,7 @@ fn enrolment_token_is_listed_and_ends_with_its_right() {
         &["user revoke Anna"][..],
         &["user revoke Anna"],
         &["enrolment revoke ID"],
+        &["user update Anna --site site-1", "user update Anna --site site-0"],
         &["account update Mette --site site-1", "account update Mette --all-sites"],
         &["account remove Mette"],
     ] {

@@ -25,3 +25,15 @@ answer than the first attempt. The rollback test caught it. Clients read the aud
 
 Stored log entries must replay to the same bytes, because the content hash covers the revocation list. So entries of format 2 still write
 account names, and the first later revocation replaces that list.
+
+Tokens ended when their creator's rights changed, but a right also ends when the *user* moves to another site. The token was then unlisted and refused,
+and enrolled again once the user moved back. It is now removed at the move.
+
+## What released programs see
+
+| Change | Decision |
+| --- | --- |
+| Cancelling an applied schedule is a conflict; it used to dismiss it | Kept. No server can tell a late cancellation from a dismissal, and success for the first is a false answer |
+| `ctl audit --output` with semicolons | Reverted; `--time-zone` selects that form, and the console always does. It broke scripts, our own storage check among them |
+| The states `degraded` and `suspended`, which the released `ctl` cannot parse | Kept. `healthy` and `pending` would tell a script to restart the next node, or to rely on a roster that will not run |
+| Expiry of an API token | It ends nothing that the token issued, like a session's. Otherwise a short-lived token could not schedule tomorrow's roster |

@@ -120,7 +120,9 @@ fn audit_bounds_include_their_minute_and_the_export_has_local_times() {
     let time: Timestamp = get_text(&record["time"]).parse().unwrap();
     let time = time.in_tz("Europe/Copenhagen").unwrap();
     let minute = time.strftime("%FT%R");
-    let line = format!("audit --since {minute} --until {minute} --output audit.csv");
+    let line = format!(
+        "audit --since {minute} --until {minute} --output audit.csv --time-zone Europe/Copenhagen"
+    );
     expect_success(cluster.create_ctl(&line).env("TZ", "Europe/Copenhagen").output().unwrap());
     let csv = std::fs::read_to_string(cluster.get_path("audit.csv")).unwrap();
     let row_format = format!("%F %T;1;{};token:admin;join Bo to Kaj;UTC%:z", record["version"]);

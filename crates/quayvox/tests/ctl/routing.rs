@@ -130,10 +130,17 @@ fn audit_log_explains_past_routes_and_exports_names_as_text() {
     assert_eq!(collect_field(records, "actor"), ["token:rostering"]);
     expect_success(cluster.run_with_input("account set =1+1 --role admin", "long password"));
     let session = expect_success(cluster.run_with_input("sign-in =1+1", "long password"));
-    cluster.run_line(&format!("user add =A1;B1 --token {}", session.trim()));
+    cluster.run_line(&format!("user add =A1,B1 --token {}", session.trim()));
     cluster.run_line("audit --output audit.csv");
     let csv = std::fs::read_to_string(cluster.get_path("audit.csv")).unwrap();
-    assert!(csv.lines().nth(1).unwrap().contains(r#";'=1+1;"add user =A1;B1";"#), "{csv}");
+    assert!(csv.lines().nth(1).unwrap().ends_with(r#",'=1+1,"add user =A1,B1""#), "{csv}");
+    cluster.run_line(&format!("user add =A1;B1 --token {}", session.trim()));
+    cluster.run_line("audit --output local.csv --time-zone Asia/Tokyo");
+    let csv = std::fs::read_to_string(cluster.get_path("local.csv")).unwrap();
+    assert!(
+        csv.lines().nth(1).unwrap().ends_with(r#";'=1+1;"add user =A1;B1";UTC+09:00"#),
+        "{csv}"
+    );
 }
 
 #[test]

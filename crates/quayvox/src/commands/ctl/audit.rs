@@ -3,7 +3,6 @@
 use std::path::PathBuf;
 
 use quayvox_api::jiff::Timestamp;
-use quayvox_api::jiff::tz::TimeZone;
 use quayvox_api::types::*;
 use quayvox_api::{ParseTimeError, Request, parse_end_time, parse_time};
 use quayvox_routing::Version;
@@ -36,9 +35,12 @@ pub enum AuditCommand {
         /// The most records to print, up to 10000 [default: 100]
         #[arg(long, conflicts_with = "output")]
         limit: Option<usize>,
-        /// Write every matching operation to this CSV file, with semicolons and local times
+        /// Write every matching operation to this CSV file, with commas and UTC
         #[arg(long, value_name = "FILE")]
         output: Option<PathBuf>,
+        /// Write the file as the console does, for a spreadsheet: semicolons, and times in this IANA zone
+        #[arg(long, value_name = "ZONE", requires = "output")]
+        time_zone: Option<String>,
         /// Show changes to accounts, tokens and schedules instead of routing changes
         #[arg(long, conflicts_with_all = ["output", "after", "before"])]
         administration: bool,
@@ -68,6 +70,7 @@ pub async fn run_command(command: AuditCommand, context: &Context) -> anyhow::Re
             before,
             limit,
             output,
+            time_zone,
             administration,
         } => {
             let query = AuditQuery {
@@ -80,7 +83,7 @@ pub async fn run_command(command: AuditCommand, context: &Context) -> anyhow::Re
                 newest_first: true,
                 stale: false,
                 key: None,
-                time_zone: Some(TimeZone::system().iana_name().unwrap_or("UTC").into()),
+                time_zone,
                 max_operation_count: (!context.options.json).then_some(0),
             };
             match output {

@@ -26,6 +26,7 @@ def launch_browser(ca_certificate: str = "") -> Iterator[Browser]:
     if not path:
         raise FileNotFoundError("chromium is not on PATH; install it, or set CHROMIUM to its path")
     flags = ["--disable-gpu", "--disable-quic", "--disable-background-networking", "--disable-sync"]
+    flags += ["--no-proxy-server", "--host-resolver-rules=MAP *.example 127.0.0.1"]
     with tempfile.TemporaryDirectory() as home_directory, sync_playwright() as playwright:
         if ca_certificate:
             trust_authority(Path(home_directory), ca_certificate)

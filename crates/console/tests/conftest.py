@@ -1,8 +1,10 @@
-"""One cluster and one browser for all tests. Each test has its own users, channels and pages."""
+"""One cluster and one browser for each worker. Each test has its own users, channels and pages."""
 
 import itertools
+import os
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, suppress
+from pathlib import Path
 from urllib.error import HTTPError
 
 import pytest
@@ -13,10 +15,22 @@ from local_cluster import TIMEOUT_S, Cluster, Headset, run_cluster, wait_until
 from playwright.sync_api import Browser, Error, expect
 
 CREW_NUMBERS = itertools.count(1000)
+CORES_PER_WORKER = 2
+# Further workers save less time than their clusters and browsers need to start.
+MAX_WORKER_COUNT = 8
 
 
 def pytest_configure() -> None:
     enter_network_namespace()
+
+
+def pytest_xdist_auto_num_workers() -> int:
+    core_count = len(os.sched_getaffinity(0))
+    # A container's CPU quota does not reduce the affinity. With no quota, it is "max".
+    with suppress(OSError, ValueError):
+        quota_us, period_us = map(int, Path("/sys/fs/cgroup/cpu.max").read_text().split())
+        core_count = min(core_count, quota_us // period_us)
+    return max(1, min(core_count // CORES_PER_WORKER, MAX_WORKER_COUNT))
 
 
 def is_cluster_healthy(cluster: Cluster) -> bool:
@@ -37,8 +51,10 @@ def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
 
 @pytest.fixture(scope="session")
 def browser(cluster: Cluster) -> Iterator[Browser]:
-    """It checks certificates, and trusts the cluster's CA."""
-    with launch_browser(cluster.fetch_bytes("/ca.pem").decode()) as browser:
+    """It checks certificates, and trusts the root that `ctl console-ca` writes."""
+    path = cluster.directory / "console-ca.crt"
+    cluster.capture_ctl_output("console-ca", "--host=voice.example", f"--output={path}")
+    with launch_browser(path.read_text()) as browser:
         yield browser
 
 

@@ -6,10 +6,13 @@ import ssl
 import subprocess
 import time
 from contextlib import contextmanager
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from threading import Thread
 
 import pytest
 from local_cluster import QUAYVOX, TIMEOUT_S
 from openapi_spec_validator import validate
+from playwright.sync_api import Error
 
 
 def test_openapi_document_is_valid(cluster):
@@ -57,6 +60,40 @@ def test_console_ca_covers_a_host_that_the_cluster_ca_does_not(tmp_path):
         subprocess.run([QUAYVOX, "ctl", "console-ca", *options], cwd=tmp_path, check=True)
         for host in ["127.0.0.1", "voice.example"]:
             connect_to_host(host, "console.pem")
+
+
+@contextmanager
+def serve_https_as(host, cluster, directory):
+    """Yields the URL of a loopback server whose certificate the cluster's CA key has signed."""
+    (directory / "ca.pem").write_bytes(cluster.fetch_bytes("/ca.pem"))
+    command = (
+        f"openssl req -x509 -newkey rsa:2048 -nodes -keyout leaf.key -out leaf.pem -subj /CN={host}"
+        f" -addext subjectAltName=DNS:{host} -addext basicConstraints=CA:FALSE -CA ca.pem -CAkey"
+    )
+    key_path = next(cluster.directory.rglob("ca-key.pem"))
+    subprocess.run([*command.split(), key_path], cwd=directory, check=True, capture_output=True)
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(directory / "leaf.pem", directory / "leaf.key")
+    with ThreadingHTTPServer(("127.0.0.1", 0), BaseHTTPRequestHandler) as server:
+        server.socket = context.wrap_socket(
+            server.socket, server_side=True, do_handshake_on_connect=False
+        )
+        Thread(target=server.serve_forever).start()
+        try:
+            yield f"https://{host}:{server.server_port}"
+        finally:
+            server.shutdown()
+
+
+def test_browser_accepts_the_console_ca_only_for_its_hosts(cluster, browser, tmp_path):
+    with browser.new_page() as page:
+        with serve_https_as("voice.example", cluster, tmp_path) as url:
+            assert page.goto(url).security_details()["subjectName"] == "voice.example"
+        with (
+            serve_https_as("other.example", cluster, tmp_path) as url,
+            pytest.raises(Error, match="ERR_CERT"),
+        ):
+            page.goto(url)
 
 
 def test_operator_certificate_is_served_for_its_host_and_reloaded(tmp_path):

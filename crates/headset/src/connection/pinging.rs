@@ -119,7 +119,12 @@ impl Connections {
         {
             link.estimator.record_round_trip(now - ping_sent_at, link.controller.is_disturbed(now));
         }
-        if session.site == self.sites.site {
+        // A reply that a later ping's has overtaken shows a slow relay, not a slow link.
+        if session.site == self.sites.site
+            && self
+                .last_pong_at
+                .is_none_or(|pong_at| ping_sent_at + link.latest_round_trip >= pong_at)
+        {
             link.latest_round_trip = now - ping_sent_at;
         }
         session.path.record_pong(now, ping_sent_at, next_regular_ping, others);
@@ -190,6 +195,14 @@ impl Connections {
             path.request_ping(time);
             self.next_timeout = path.next_ping_at.min(self.next_timeout);
         }
+    }
+
+    /// Like `request_ping`, and also cuts a backoff short, because an alarm is imminent.
+    pub fn poll_primary(&mut self, now: LocalTime) {
+        if let Some(RelaySession { path, .. }) = self.find_session_mut(self.primary) {
+            path.advance_ping(now);
+        }
+        self.request_ping(now);
     }
 
     /// Probes the primary, within the budget, after a frame has missed its deadline.

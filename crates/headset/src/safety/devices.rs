@@ -25,6 +25,7 @@ impl Headset {
         if std::mem::replace(&mut self.device_faults, faults) != faults {
             let outputs = &mut self.outputs;
             self.connections.broadcast_message(HeadsetMessage::DeviceFaults(faults), outputs);
+            self.update_supervision(now);
             if faults.is_talk_control_lost {
                 self.release_talk(now);
             }

@@ -166,7 +166,7 @@ impl Headset {
             }
         });
         if needs_ping {
-            self.connections.request_ping(now);
+            self.connections.poll_primary(now);
         }
         let has_lost_members = self.iter_lost_members().next().is_some();
         self.alarms.set_active(now, Cue::MemberDropped, has_lost_members, &mut self.outputs);

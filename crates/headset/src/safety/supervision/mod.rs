@@ -25,6 +25,8 @@ use member::{AlarmState, Member};
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// After the link returns, echoes need this long to be renewed.
 const RECOVERY_TIME: Duration = Duration::from_millis(1200);
+/// Detecting a device fault has used part of the alarm's deadline, so its record is repeated.
+const FAULT_REPEAT_DURATION: Duration = Duration::from_millis(700);
 /// Each answered ping has put one more copy of the departure on the trunks.
 const POWER_OFF_PONG_COUNT: u32 = 3;
 const POWER_OFF_TIMEOUT: Duration = Duration::from_secs(1);
@@ -84,6 +86,7 @@ pub(crate) struct Supervision {
     last_ping_at: LocalTime,
     /// A member is waiting for this headset's next record.
     is_ping_urgent: bool,
+    repeats_fault_until: LocalTime,
     poll_at: Option<LocalTime>,
     alarm_at: Option<LocalTime>,
 }
@@ -241,10 +244,14 @@ impl Supervision {
         local: LocalState,
         mut report_change: impl FnMut(ChannelId, UserId, MemberChange),
     ) -> bool {
+        if local.device_faults != self.local.device_faults {
+            (self.is_ping_urgent, self.repeats_fault_until) = (true, now + FAULT_REPEAT_DURATION);
+        }
         if !(std::mem::replace(&mut self.local, local).is_link_up && local.is_link_up) {
             self.alarms_from = now + RECOVERY_TIME;
         }
-        (self.poll_at, self.alarm_at) = (None, None);
+        (self.poll_at, self.alarm_at) =
+            ((now < self.repeats_fault_until && self.is_active()).then_some(now), None);
         if let Some(view) = self.view.as_ref().filter(|_| self.power_off.is_none()) {
             let get_own_state = self.bind_own_state(view);
             for (&id, channel) in &mut self.channels {

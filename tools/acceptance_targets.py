@@ -198,6 +198,19 @@ SUITES = {
             limit_field("roam_recovery_ms.p95", "at most", 100),
         ]
     ),
+    "dual-link": Suite(
+        [
+            *limit_on_time(99.8, "on_site"),
+            limit_field("cellular_datagrams_per_pair", "at most", 1.3),
+            NO_FALSE_ALARM,
+        ]
+    ),
+    "dual-link+network.cellular.delay_median_ms=15+network.cellular.delay_p99_ms=40": Suite(
+        limit_on_time(98, "on_site")
+    ),
+    "peak-clean+network.cellular={loss_percent=0.5,delay_median_ms=7,delay_p99_ms=18}": Suite(
+        [*limit_on_time(99.99, "all"), limit_field("cellular_datagrams_per_pair", "at most", 0.05)]
+    ),
     "control-faults": Suite(
         [
             *limit_on_time(99.8, "all"),

@@ -1,12 +1,15 @@
 //! The handle through which other threads reach the engine thread and the interface.
 
 use std::io;
+use std::net::UdpSocket;
 use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender};
+use quayvox_headset::LinkIndex;
 use quayvox_node::{Clock, Waker};
 
 use crate::command::Command;
+use crate::network::radio::RadioState;
 use crate::notice::Notice;
 
 const INPUT_CAPACITY: usize = 16;
@@ -21,6 +24,9 @@ pub enum Input {
     TalkButtons {
         are_lost: bool,
     },
+    /// Replaces the socket of a link.
+    LinkSocket(LinkIndex, UdpSocket),
+    Radio(RadioState),
     Stop(anyhow::Result<()>),
 }
 

@@ -10,6 +10,7 @@ mod engine_loop;
 mod enrolment;
 mod interface;
 mod logging;
+mod network;
 mod notice;
 mod options;
 mod sound;

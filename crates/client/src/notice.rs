@@ -4,7 +4,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use quayvox_headset::{BurstEndReason, Counters, Cue, DeviceFaults, Event, Headset, LinkQuality};
+use quayvox_headset::{
+    BurstEndReason, CongestionLevel, Counters, Cue, DeviceFaults, Event, Headset, LinkIndex,
+    LinkQuality,
+};
 use quayvox_protocol::access::RefusalReason;
 use quayvox_routing::{ChannelId, NodeId, SiteId, Topology, UserId, View};
 use serde::Serialize;
@@ -48,6 +51,11 @@ pub enum Notice {
     },
     RelayChanged {
         relay: Name,
+    },
+    /// One of two links. The other one works.
+    LinkChanged {
+        link: LinkIndex,
+        is_lost: bool,
     },
     RelayUnavailable {
         relay: Name,
@@ -135,6 +143,8 @@ pub struct ClientStatus {
     pub primary: Option<Name>,
     pub standby: Option<Name>,
     pub link: LinkFigures,
+    pub active_link: LinkIndex,
+    pub lost_link: Option<LinkIndex>,
     pub version: Option<u64>,
     pub muted: bool,
     pub talk_mode: TalkOption,
@@ -184,6 +194,7 @@ pub struct LinkFigures {
     pub round_trip_ms: Option<f64>,
     pub uplink_loss_percent: f32,
     pub downlink_loss_percent: f32,
+    pub congestion: CongestionLevel,
 }
 
 impl From<LinkQuality> for LinkFigures {
@@ -192,6 +203,7 @@ impl From<LinkQuality> for LinkFigures {
             round_trip_ms: link.round_trip.map(convert_to_millis),
             uplink_loss_percent: link.uplink_loss_percent,
             downlink_loss_percent: link.downlink_loss_percent,
+            congestion: link.congestion,
         }
     }
 }
@@ -300,6 +312,7 @@ impl Directory {
             Event::SiteChanged { site, is_fallback } => {
                 Notice::SiteChanged { site: self.get_site_name(site), is_fallback }
             }
+            Event::LinkChanged { link, is_lost } => Notice::LinkChanged { link, is_lost },
             Event::Cue(cue) => Notice::Cue { cue },
             Event::MemberDropped { channel, user } => Notice::MemberDropped {
                 user: self.get_member_name(user, engine),

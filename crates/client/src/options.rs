@@ -1,10 +1,11 @@
 //! The options of `quayvox headset`.
 
-use std::net::SocketAddr;
+use std::net::{AddrParseError, IpAddr, SocketAddr};
 use std::path::PathBuf;
 
 use crate::button_binding::ButtonBinding;
 use crate::command::TalkOption;
+use crate::network::links::LinkSource;
 use crate::sound::{DeviceOptions, Endpoint};
 
 #[derive(Debug, clap::Args)]
@@ -12,9 +13,14 @@ pub struct Options {
     /// Site whose relays to try first [default: the site in the credentials file]
     #[arg(long, value_name = "NAME")]
     pub(crate) site: Option<String>,
-    /// Local IP address and UDP port; the port may be 0
-    #[arg(long, value_name = "ADDRESS")]
-    pub(crate) bind: Option<SocketAddr>,
+    /// Local IP address, with or without a UDP port; twice for two links, of which the first is
+    /// preferred
+    #[arg(long, value_name = "ADDRESS", value_parser = parse_local_address)]
+    pub(crate) bind: Vec<SocketAddr>,
+    /// Network interface, which may appear later; twice for two links, of which the first is
+    /// preferred
+    #[arg(long = "interface", value_name = "NAME", conflicts_with = "bind", value_parser = parse_interface_name)]
+    interfaces: Vec<String>,
     /// When to send the microphone
     #[arg(long, value_name = "MODE", default_value = "ptt")]
     pub(crate) talk: TalkOption,
@@ -55,7 +61,35 @@ pub struct Options {
     pub(crate) duration: Option<u32>,
 }
 
+fn parse_local_address(text: &str) -> Result<SocketAddr, AddrParseError> {
+    text.parse::<IpAddr>().map(|ip| (ip, 0).into()).or_else(|_| text.parse())
+}
+
+fn parse_interface_name(text: &str) -> Result<String, String> {
+    if (1..libc::IFNAMSIZ).contains(&text.len()) && text.parse::<IpAddr>().is_err() {
+        Ok(text.into())
+    } else {
+        Err("expected a name of 1 to 15 bytes, such as wlan0; use --bind for an address".into())
+    }
+}
+
 impl Options {
+    pub(crate) fn collect_link_sources(&self) -> anyhow::Result<Vec<LinkSource>> {
+        let addresses = self.bind.iter().copied().map(LinkSource::Address);
+        let sources = Vec::from_iter(
+            addresses.chain(self.interfaces.iter().cloned().map(LinkSource::Interface)),
+        );
+        match &sources[..] {
+            [first @ LinkSource::Interface(_), second] if first == second => {
+                anyhow::bail!("two links must differ, got {first} twice")
+            }
+            [_, _, third, ..] => {
+                anyhow::bail!("a headset has at most two links, got a third: {third}")
+            }
+            _ => Ok(sources),
+        }
+    }
+
     pub(crate) fn check_files_differ(&self) -> anyhow::Result<()> {
         if let (Some(Endpoint::Wav(input)), Endpoint::Wav(output)) = (&self.input, &self.output)
             && let Ok(path) = input.canonicalize()

@@ -200,6 +200,8 @@ impl Controls {
             primary: status.primary.map(|relay| self.directory.get_relay_name(relay)),
             standby: status.standby.map(|relay| self.directory.get_relay_name(relay)),
             link: status.link.into(),
+            active_link: status.active_link,
+            lost_link: status.lost_link,
             version: status.applied.map(|revision| revision.version.0),
             muted: view.is_some_and(|view| view.user.muted),
             talk_mode: self.talk_mode,

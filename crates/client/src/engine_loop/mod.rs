@@ -7,7 +7,6 @@ mod socket;
 mod wake_plan;
 
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
-use std::os::fd::AsFd;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -19,20 +18,22 @@ use quayvox_headset::{Event, Headset, HeadsetConfig, TalkMode};
 use quayvox_node::process::register_shutdown_flag;
 use quayvox_node::{Credentials, HeadsetStack, Renewal, Waker};
 use quayvox_protocol::confinement::LoopConfinement;
-use quayvox_protocol::machine::{DatagramEndpoint, Timed};
+use quayvox_protocol::machine::Timed;
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::Identity;
 use quayvox_routing::{Role, SiteId, Topology};
 
 use crate::command::Command;
 use crate::context::{Context, Input};
+use crate::network::links::open_links;
+use crate::network::radio::spawn_radio_monitor;
 use crate::notice::Notice;
 use crate::options::Options;
 use crate::state_file::StateFile;
 use command_queue::{CommandQueue, Step};
 use commands::{Controls, Request};
 use devices::Devices;
-use socket::{BATCH_CAPACITY, ClientSocket};
+use socket::ClientSockets;
 use wake_plan::WakePlanner;
 
 /// A command that applies later than this is answered at once, so that a caller who waits for the
@@ -47,7 +48,7 @@ pub struct EngineLoop {
     inputs: Receiver<Input>,
     renewal: Renewal,
     stack: HeadsetStack<Headset>,
-    socket: ClientSocket,
+    sockets: ClientSockets,
     state_file: StateFile,
     wake_planner: WakePlanner,
     devices: Devices,
@@ -78,21 +79,23 @@ impl EngineLoop {
             .site
             .as_deref()
             .map_or(Ok(credentials.site), |name| find_site(&topology, name))?;
-        let address = options.bind.unwrap_or_else(|| get_wildcard_address(&topology));
-        let socket = ClientSocket::bind(address, context.clock)?;
-        if let Some(address) = options.bind
-            && address.ip() != Ipv6Addr::UNSPECIFIED
-            && !topology
+        for address in options.bind.iter().filter(|address| address.ip() != Ipv6Addr::UNSPECIFIED) {
+            if !topology
                 .iter_nodes(Role::Relay)
                 .any(|relay| relay.address.is_ipv6() == address.is_ipv6())
-        {
-            bail!("--bind must have the IP version of the relays, got {address}");
+            {
+                bail!("--bind must have the IP version of the relays, got {address}");
+            }
         }
+        let sources = options.collect_link_sources()?;
+        let sockets = open_links(&sources, get_wildcard_address(&topology), context)?;
+        spawn_radio_monitor(sources.clone(), context.clone())?;
         let devices = Devices::open(options, context)?;
 
         let mut config = HeadsetConfig::new(user, headset, site, topology.clone());
         config.talk_mode =
             if options.channel.is_some() { TalkMode::Off } else { options.talk.into() };
+        config.has_second_link = sources.len() == 2;
         config.plays_cues = !options.no_cues;
         config.has_gain_control = !options.no_gain_control;
         let state_path = options.state_file.clone();
@@ -110,7 +113,7 @@ impl EngineLoop {
             renewal: Renewal::spawn(credentials_path.into(), credentials)?,
             context: context.clone(),
             inputs,
-            socket,
+            sockets: ClientSockets::new(sockets, context.clock),
             wake_planner: WakePlanner::default(),
             devices,
             requests: CommandQueue::new(),
@@ -151,11 +154,7 @@ impl EngineLoop {
         if input.is_ok() || self.devices.source.is_read_due(now, self.get_missing_sample_count()) {
             self.capture_audio(now);
         }
-        let datagrams = self.socket.receive_datagrams()?;
-        let is_idle = datagrams.len() < BATCH_CAPACITY && input.is_err();
-        for (arrived_at, source, datagram) in datagrams {
-            self.stack.handle_datagram(arrived_at, source, datagram);
-        }
+        let is_idle = self.sockets.receive_datagrams(&mut self.stack)? && input.is_err();
         let now = self.context.clock.now();
         if now > self.devices.sink.get_deadline() + MAX_RENDER_LATENESS {
             // Gives the engine the time, so that it drops the frames that have expired meanwhile.
@@ -167,6 +166,15 @@ impl EngineLoop {
                 self.handle_request(Request { command, received_at: now, reply: Some(reply) });
             }
             Ok(Input::TalkButtons { are_lost }) => self.devices.are_talk_buttons_lost = are_lost,
+            Ok(Input::LinkSocket(link, socket)) => {
+                self.sockets.replace_socket(link, socket);
+                self.stack.engine.handle_address_change(now);
+                self.stack.transport.handle_address_change(now);
+            }
+            Ok(Input::Radio(state)) => {
+                self.stack.engine.set_power_save(now, state.has_power_save);
+                self.stack.engine.set_access_point(state.access_point);
+            }
             Ok(Input::Stop(result)) => {
                 result.map(|()| self.is_stopping.store(true, Ordering::Relaxed))?
             }
@@ -234,13 +242,13 @@ impl EngineLoop {
             self.stack.poll_timeout(),
         );
         let capture_socket = self.devices.source.request_wake_up(self.get_missing_sample_count());
-        let sockets = [capture_socket, plan.wakes_for_datagram.then(|| self.socket.as_fd())];
+        let sockets = self.sockets.iter_descriptors().filter(|_| plan.wakes_for_datagram);
         let wakers = std::iter::once(&self.context.waker);
-        Waker::wait_for_any(wakers, sockets.into_iter().flatten(), plan.deadline - now)
+        Waker::wait_for_any(wakers, sockets.chain(capture_socket), plan.deadline - now)
     }
 
     fn send_datagrams(&mut self) {
-        self.socket.send_datagrams(&mut self.stack);
+        self.sockets.send_datagrams(&mut self.stack);
     }
 
     fn publish_events(&mut self, now: LocalTime) {

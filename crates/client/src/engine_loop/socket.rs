@@ -1,65 +1,76 @@
-//! The client's UDP socket. Kernel timestamps keep arrival times exact, however late it is read.
+//! The client's UDP sockets. Kernel timestamps keep arrival times exact, however late they are read.
 
 use std::io;
-use std::net::{SocketAddr, UdpSocket};
+use std::net::UdpSocket;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::time::{Duration, SystemTime};
 
-use quayvox_node::Clock;
-use quayvox_node::udp::{ReceiveBatch, SendBatch, bind_client_socket, enable_timestamps};
-use quayvox_protocol::machine::DatagramEndpoint;
+use quayvox_headset::{Headset, LinkIndex};
+use quayvox_node::udp::ReceiveBatch;
+use quayvox_node::{Clock, HeadsetStack};
+use quayvox_protocol::machine::{DatagramEndpoint, MAX_DATAGRAM_SIZE};
 use quayvox_protocol::time::LocalTime;
 
 use super::wake_plan::MAX_RECEIVE_DELAY;
 
-pub const BATCH_CAPACITY: usize = 32;
+const BATCH_CAPACITY: usize = 32;
 
-pub struct ClientSocket {
-    socket: UdpSocket,
+pub struct ClientSockets {
+    /// Indexed by `LinkIndex`.
+    sockets: [Option<UdpSocket>; 2],
     clock: Clock,
     receive_batch: ReceiveBatch,
-    send_batch: SendBatch,
-    /// The latest time passed to the endpoint, whose time must not decrease.
-    sent_at: LocalTime,
+    /// The latest time passed to the stack, whose time must not decrease.
+    latest_time: LocalTime,
 }
 
-impl ClientSocket {
-    pub fn bind(address: SocketAddr, clock: Clock) -> io::Result<Self> {
-        let socket = bind_client_socket(address)?;
-        enable_timestamps(&socket)?;
-        Ok(Self {
-            socket,
+impl ClientSockets {
+    pub fn new(sockets: [Option<UdpSocket>; 2], clock: Clock) -> Self {
+        Self {
+            sockets,
             clock,
             receive_batch: ReceiveBatch::with_timestamps(BATCH_CAPACITY),
-            send_batch: SendBatch::new(BATCH_CAPACITY),
-            sent_at: clock.now(),
-        })
+            latest_time: clock.now(),
+        }
     }
 
-    /// Returns the arrival time, source and payload of up to `BATCH_CAPACITY` datagrams.
-    pub fn receive_datagrams(
-        &mut self,
-    ) -> io::Result<impl ExactSizeIterator<Item = (LocalTime, SocketAddr, &mut [u8])>> {
-        let datagrams = self.receive_batch.receive_timestamped(&self.socket)?;
-        // In this order, a preemption between the readings makes no arrival time too early.
-        let (wall_time, now, sent_at) = (SystemTime::now(), self.clock.now(), self.sent_at);
-        Ok(datagrams.map(move |(source, timestamp, payload)| {
-            let age = timestamp.and_then(|timestamp| wall_time.duration_since(timestamp).ok());
-            // The limit bounds the error from a step of the wall clock.
-            let age = age.map_or(Duration::ZERO, |age| age.min(MAX_RECEIVE_DELAY));
-            ((now - age).max(sent_at), source, payload)
-        }))
+    pub fn replace_socket(&mut self, link: LinkIndex, socket: UdpSocket) {
+        self.sockets[link as usize] = Some(socket);
     }
 
-    pub fn send_datagrams(&mut self, endpoint: &mut impl DatagramEndpoint) {
-        let now = self.clock.now();
-        self.sent_at = now;
-        self.send_batch.send_all(&self.socket, |buffer| endpoint.poll_transmit(now, buffer));
+    /// Passes a batch of each socket's datagrams to `stack`. Returns whether the sockets are empty.
+    pub fn receive_datagrams(&mut self, stack: &mut HeadsetStack<Headset>) -> io::Result<bool> {
+        let mut is_empty = true;
+        for socket in self.sockets.iter().flatten() {
+            let datagrams = self.receive_batch.receive_timestamped(socket)?;
+            is_empty &= datagrams.len() < BATCH_CAPACITY;
+            // In this order, a preemption between the readings makes no arrival time too early.
+            let (wall_time, now) = (SystemTime::now(), self.clock.now());
+            for (source, timestamp, payload) in datagrams {
+                let age = timestamp.and_then(|timestamp| wall_time.duration_since(timestamp).ok());
+                // The limit bounds the error from a step of the wall clock.
+                let age = age.map_or(Duration::ZERO, |age| age.min(MAX_RECEIVE_DELAY));
+                self.latest_time = self.latest_time.max(now - age);
+                stack.handle_datagram(self.latest_time, source, payload);
+            }
+        }
+        Ok(is_empty)
     }
-}
 
-impl AsFd for ClientSocket {
-    fn as_fd(&self) -> BorrowedFd<'_> {
-        self.socket.as_fd()
+    pub fn send_datagrams(&mut self, stack: &mut HeadsetStack<Headset>) {
+        let (now, mut buffer) = (self.clock.now(), [0; MAX_DATAGRAM_SIZE]);
+        self.latest_time = now;
+        while let Some(transmit) = stack.poll_transmit(now, &mut buffer) {
+            let datagram = &buffer[..transmit.length];
+            let links = stack.engine.select_links(now, datagram).iter();
+            for socket in links.flat_map(|link| &self.sockets[*link as usize]) {
+                // A missing interface or a full buffer is packet loss.
+                let _ = socket.send_to(datagram, transmit.destination);
+            }
+        }
+    }
+
+    pub fn iter_descriptors(&self) -> impl Iterator<Item = BorrowedFd<'_>> {
+        self.sockets.iter().flatten().map(AsFd::as_fd)
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use quayvox_audio::Cue;
+use quayvox_headset::LinkIndex;
 use ratatui::Frame;
 use ratatui::layout::Constraint::{Fill, Length};
 use ratatui::layout::Layout;
@@ -125,8 +126,10 @@ fn create_banners(status: &ClientStatus) -> Vec<Line<'_>> {
         ),
         _ => describe_cue(*cue).into(),
     });
+    let lost_link = status.lost_link.filter(|_| status.is_link_up);
     [talk_state]
         .into_iter()
+        .chain(lost_link.map(|link| Line::from(describe_link_change(link, true)).yellow()))
         .chain(emergencies.chain(alarms).map(|text| Line::from(text).white().on_red()))
         .collect()
 }
@@ -178,6 +181,14 @@ fn describe_link(link: &LinkFigures) -> String {
     )
 }
 
+fn describe_link_change(link: LinkIndex, is_lost: bool) -> String {
+    let name = ["first", "second"][link as usize];
+    format!(
+        "The {name} link is {}",
+        if is_lost { "down; the other one carries speech" } else { "back" }
+    )
+}
+
 fn describe_cue(cue: Cue) -> &'static str {
     match cue {
         Cue::Moved => "Your channels changed",
@@ -211,6 +222,7 @@ fn describe_notice(notice: &Notice) -> Option<String> {
         }
         Notice::Cue { cue } => describe_cue(*cue).into(),
         Notice::ChannelSelected { channel } => format!("Selected {channel} for the next burst"),
+        Notice::LinkChanged { link, is_lost } => describe_link_change(*link, *is_lost),
         Notice::RelayChanged { relay } => format!("Using {relay}"),
         Notice::RelayUnavailable { relay, reason } => format!("{relay}: {reason}"),
         Notice::SiteChanged { site, .. } => format!("Using the relays of {site}"),

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use quayvox_protocol::datagram::{
-    BACKUP_LEASE, Delivery, FRAME_DURATION, FrameId, Link, LinkIndex, LinkUse, Pong,
+    CopyLease, Delivery, FRAME_DURATION, FrameId, Link, LinkIndex, LinkUse, Pong,
 };
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::ConnectionId;
@@ -44,8 +44,7 @@ pub(crate) struct BackupLink {
     pub is_lost: bool,
     mode: BackupCopies,
     has_copies: bool,
-    /// Until this time, a relay's NACK stands for `has_copies` on the uplink.
-    leased_until: LocalTime,
+    pub(super) lease: CopyLease,
     frame_received_at: LocalTime,
     /// A leaky count of the pongs that favoured this link.
     favourable_pong_count: u32,
@@ -61,7 +60,7 @@ impl BackupLink {
             is_lost: false,
             mode: config.backup_copies,
             has_copies: false,
-            leased_until: LocalTime::default(),
+            lease: CopyLease::default(),
             frame_received_at: LocalTime::default(),
             favourable_pong_count: 0,
         }
@@ -106,7 +105,7 @@ impl BackupLink {
         is_start: bool,
     ) {
         if !self.is_lost
-            && (self.has_copies || now < self.leased_until || is_start)
+            && (self.has_copies || self.lease.is_active(now + FRAME_DURATION / 2) || is_start)
             && let Some(backup) = self.find_path(connection)
         {
             backup.path.enqueue(Outgoing::Frame { sequence, delivery: Delivery::Second });
@@ -119,7 +118,7 @@ impl BackupLink {
         connection: ConnectionId,
         repair: Outgoing,
     ) {
-        self.leased_until = now + BACKUP_LEASE;
+        self.lease.record_repair(now);
         if let Some(backup) = self.find_path(connection) {
             backup.path.enqueue(repair);
         }

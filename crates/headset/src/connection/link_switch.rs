@@ -135,6 +135,8 @@ impl Connections {
         let connection = self.sessions[session_index].connection;
         for repair in repairs {
             self.backup.iter_mut().for_each(|backup| backup.send_repair(now, connection, repair));
+        }
+        if self.backup.as_ref().is_some_and(|backup| backup.lease.is_active(now)) {
             self.check_primary(now);
         }
     }

@@ -7,6 +7,7 @@ mod source;
 
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
+use std::num::NonZeroU32;
 
 use nix::sys::socket::{setsockopt, sockopt};
 pub use receive::ReceiveBatch;
@@ -27,7 +28,20 @@ pub fn is_quic_datagram(datagram: &[u8]) -> bool {
 
 /// Binds a headset's socket, with the system's default buffer sizes.
 pub fn bind_client_socket(address: SocketAddr) -> io::Result<UdpSocket> {
-    let socket = bind_socket(create_socket(address)?, address)?;
+    bind_interface_socket(address, None)
+}
+
+/// Like `bind_client_socket`. With `interface_index`, the socket uses only that interface.
+pub fn bind_interface_socket(
+    address: SocketAddr,
+    interface_index: Option<NonZeroU32>,
+) -> io::Result<UdpSocket> {
+    let socket = create_socket(address)?;
+    if interface_index.is_some() {
+        // On Linux, this sets `SO_BINDTOIFINDEX`, which applies to both IP versions.
+        socket.bind_device_by_index_v4(interface_index)?;
+    }
+    let socket = bind_socket(socket, address)?;
     allow_fragmentation(&socket)?;
     Ok(socket)
 }

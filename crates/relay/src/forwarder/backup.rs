@@ -6,8 +6,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::net::SocketAddr;
 
 use quayvox_protocol::datagram::{
-    BACKUP_LEASE, DatagramError, Delivery, FrameId, Link, LinkIndex, LinkUse, Opened, PeerTime,
-    Record,
+    CopyLease, DatagramError, Delivery, FrameId, Link, LinkIndex, LinkUse, Opened, PeerTime, Record,
 };
 use quayvox_protocol::time::LocalTime;
 use smallvec::SmallVec;
@@ -26,8 +25,7 @@ pub(super) struct BackupLink {
     /// `LinkUse::has_copies`, and when the headset sent it.
     has_copies: bool,
     announced_at: PeerTime,
-    /// Until this time, a NACK on this link stands for `has_copies`.
-    leased_until: LocalTime,
+    lease: CopyLease,
 }
 
 /// A token for an address that the headset has sent from, and has not proved to receive at.
@@ -80,7 +78,7 @@ impl BackupTable {
             pending: SmallVec::new(),
             has_copies: false,
             announced_at: PeerTime::default(),
-            leased_until: now,
+            lease: CopyLease::default(),
         }));
         Ok(opened)
     }
@@ -166,7 +164,9 @@ impl BackupTable {
         burst_index: u8,
     ) -> Result<(), DropReason> {
         match self.get_mut(index) {
-            Some(backup) if backup.has_copies || now < backup.leased_until || burst_index == 0 => {
+            Some(backup)
+                if backup.has_copies || backup.lease.is_active(now) || burst_index == 0 =>
+            {
                 self.push_record(index, Pending::Frame(handle, Delivery::Second))
             }
             _ => Ok(()),
@@ -190,7 +190,7 @@ impl BackupTable {
         cache: &mut FrameCache,
     ) -> Result<(), DropReason> {
         cache.find_cached(id).ok_or(DropReason::NotCached)?;
-        self.get_mut(index).ok_or(DropReason::UnknownSession)?.leased_until = now + BACKUP_LEASE;
+        self.get_mut(index).ok_or(DropReason::UnknownSession)?.lease.record_repair(now);
         while let Some(handle) = cache.find_cached(id) {
             if !session.repair_limiter.try_acquire(now) {
                 return Err(DropReason::RateLimited);

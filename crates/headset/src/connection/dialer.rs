@@ -34,8 +34,6 @@ const URGENT_RECONNECT_DELAY: Duration = Duration::from_millis(300);
 /// A completed handshake shows that the link is back. A silent session then has this long to answer
 /// before it is replaced.
 const REPLACEMENT_DELAY: Duration = Duration::from_millis(60);
-/// The attachments to a restarted relay are spread over this time.
-const MAX_ATTACH_DELAY: Duration = Duration::from_millis(2500);
 /// While relays are tried one at a time, one turn in this many also tries another site.
 const REMOTE_TURN_PERIOD: usize = 3;
 const RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -226,6 +224,11 @@ impl Connections {
         let silent_paths = paths.filter(|path| path.is_silent(now));
         Service {
             is_served: self.is_served(now),
+            is_standby_deferred: self.has_been_balanced
+                && self.get_primary().is_some_and(|primary| primary.defers_standby),
+            is_saturated: self.get_plan().level == CongestionLevel::Saturated
+                && self.get_plan().is_fast,
+            link_silence: now - self.link.datagram_at,
             is_contended: self.get_plan().level > CongestionLevel::Clear,
             is_congested: self.link.is_congested(),
             silence: silent_paths.map(|path| path.get_unanswered_duration(now)).max(),
@@ -359,9 +362,6 @@ impl Connections {
             else {
                 return true;
             };
-            if !self.is_served(now) {
-                *attach_at = (*attach_at).min(now + REPLACEMENT_DELAY);
-            }
             let Some(attach) = pending_attach.take_if(|_| *attach_at <= now) else {
                 return true;
             };
@@ -407,7 +407,7 @@ impl Connections {
             topology: self.sites.topology.revision.into(),
         };
         self.dialer.pacer.record_progress(now, &mut self.rng);
-        let delay = self.choose_attach_delay(now, &attempt);
+        let delay = self.choose_attach_delay(now);
         let (attach_at, pending_attach) = (now + delay, Some(attach));
         let expires_at = attach_at + CONNECT_TIMEOUT;
         attempt.handshake = Some(Handshake {
@@ -423,17 +423,10 @@ impl Connections {
         self.send_due_attaches(now, outputs);
     }
 
-    /// Returns how long `attempt` waits after its handshake, and probes silent sessions meanwhile.
-    fn choose_attach_delay(&mut self, now: LocalTime, attempt: &Attempt) -> Duration {
+    /// Returns how long an attempt waits after its handshake, and probes silent sessions meanwhile.
+    fn choose_attach_delay(&mut self, now: LocalTime) -> Duration {
         let mut delay = Duration::ZERO;
-        if self.is_served(now) {
-            // A restarted relay's handshakes all complete at once, and each attachment costs airtime.
-            let is_return = self.find_session(attempt.node).is_some()
-                || now - attempt.started_at > URGENT_ATTEMPT_DELAY;
-            if is_return {
-                delay = self.rng.random_range(delay..=MAX_ATTACH_DELAY);
-            }
-        } else {
+        if !self.is_served(now) {
             let is_congested = self.link.is_congested();
             for RelaySession { path, .. } in &mut self.sessions {
                 if path.is_silent(now) && !path.has_failed() {
@@ -495,6 +488,7 @@ impl Connections {
             path: Path::default(),
             is_draining: false,
             is_isolated: false,
+            defers_standby: false,
             expects_slow_pings: false,
             attached_at: now,
             standby_delay: Duration::from_millis(attached.standby_delay_ms.into()),

@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use quayvox_protocol::access::SESSION_TIMEOUT;
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::CONNECT_TIMEOUT;
 use rand::RngExt;
@@ -11,7 +12,7 @@ use rand::rngs::SmallRng;
 /// The backoff grows in steps of `CONNECT_TIMEOUT`, up to this many.
 const MAX_BACKOFF_STEP_COUNT: u32 = 6;
 /// A path that takes longer to synchronize shares its cell with other starting headsets.
-const SYNCHRONIZATION_TIME: Duration = Duration::from_millis(200);
+const SYNCHRONIZATION_TIME: Duration = Duration::from_millis(400);
 /// The second handshake then waits this many times the excess.
 const SECOND_HANDSHAKE_FACTOR: f32 = 10.0;
 
@@ -20,7 +21,12 @@ const SECOND_HANDSHAKE_FACTOR: f32 = 10.0;
 pub(super) struct Service {
     /// The primary works, so a further session is not urgent.
     pub is_served: bool,
+    /// See `Pong::defers_standby`.
+    pub is_standby_deferred: bool,
     pub is_contended: bool,
+    pub is_saturated: bool,
+    /// The time since the latest datagram from any relay.
+    pub link_silence: Duration,
     /// The link showed congestion when it was last heard.
     pub is_congested: bool,
     /// The longest time for which a silent session has not answered.
@@ -79,17 +85,23 @@ impl HandshakePacer {
         let queue_time =
             CONNECT_TIMEOUT.mul_f32(0.2 + self.jitter / 2.0) * service.is_congested.into();
         now - self.progressed_at >= backoff
-            && service.silence.is_none_or(|silence| silence >= backoff.max(queue_time))
+            && service.silence.is_none_or(|silence| {
+                silence >= backoff && (service.is_served || service.link_silence >= queue_time)
+            })
     }
 
-    /// A headset that has lost its service never backs off, because speech must resume in a second.
+    /// A headset that has lost its service backs off only in a collapsed cell, because speech must
+    /// otherwise resume within a second.
     fn compute_backoff(&self, service: Service) -> Duration {
         let step_count = if self.second_handshake_at.is_none() {
             self.timeout_count + 2 * u32::from(service.silence.is_some() || service.is_congested)
+        } else if service.is_served && service.is_standby_deferred {
+            // The other relay may work all the same, behind a failed trunk.
+            return SESSION_TIMEOUT.mul_f32(1.0 + 2.0 * self.jitter);
         } else if service.is_served && (service.is_contended || service.is_congested) {
             self.timeout_count + 2
         } else {
-            0
+            self.timeout_count * u32::from(service.is_saturated)
         };
         (CONNECT_TIMEOUT * step_count.min(MAX_BACKOFF_STEP_COUNT)).mul_f32(self.jitter)
     }

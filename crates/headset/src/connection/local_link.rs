@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quayvox_protocol::datagram::estimator::LinkEstimator;
+use quayvox_protocol::datagram::estimator::{DatagramCounts, LinkEstimator};
 use quayvox_protocol::datagram::{Pong, RepairPolicy};
 use quayvox_protocol::time::LocalTime;
 use rand::RngExt;
@@ -15,7 +15,8 @@ use crate::{LinkQuality, RepairConfig};
 
 /// For an overloaded relay, and on a lossy link once the budget has run out.
 const SLOW_PROBE_INTERVAL: Duration = Duration::from_millis(100);
-const LEVEL_PROBE: f32 = 1.5;
+/// After this long with no datagram, the cause may be a collapse that no delay sample has shown.
+const COLLAPSE_SILENCE: Duration = Duration::from_secs(2);
 /// Below the 100 ms of idle time after which a Linux radio dozes.
 const KEEP_ALIVE_MILLIS: u8 = 84;
 
@@ -57,7 +58,7 @@ impl LocalLink {
         } else if self.is_supervised || !path.is_probing() {
             PING_INTERVAL / 3
         } else {
-            PING_INTERVAL
+            self.get_ping_interval()
         }
     }
 
@@ -74,6 +75,12 @@ impl LocalLink {
         if path.is_live(now) {
             self.controller.outages.record_losses(uplink.lost.saturating_add(downlink.lost));
         }
+        let counts = [(&path.uplink_loss, uplink), (&path.downlink_loss, downlink)].map(
+            |(counter, counts)| DatagramCounts { lost: counter.get_unconfirmed_count(), ..counts },
+        );
+        if path.is_synchronized() && !path.has_failed() {
+            self.record_observation(now, Observation::Counts(counts));
+        }
         // Datagrams lost at attachment, to a relay's fault or overload, to a queue or in a long
         // roam are not link loss.
         if !path.is_live(now)
@@ -87,7 +94,6 @@ impl LocalLink {
         }
         self.estimator.outbound_loss.record_counts(uplink);
         self.estimator.inbound_loss.record_counts(downlink);
-        // A weak signal loses datagrams in both directions, but collisions mostly on the uplink.
         if uplink.lost > 0 && !self.controller.get_plan().is_lossy {
             self.record_observation(now, Observation::Collision);
         }
@@ -105,6 +111,11 @@ impl LocalLink {
     pub(super) fn is_congested(&self) -> bool {
         self.controller.get_plan().level >= CongestionLevel::Congested
             || self.get_reply_delay() > SLOW_PROBE_INTERVAL
+    }
+
+    /// Returns whether requests have gone unanswered for so long that a talker must send less.
+    pub fn is_unresponsive(&self, now: LocalTime) -> bool {
+        now - self.datagram_at > COLLAPSE_SILENCE && self.controller.is_exhausted()
     }
 
     /// Returns how long a request now waits for its reply.
@@ -135,22 +146,18 @@ impl LocalLink {
         }
         // Only a link that loses datagrams anyway, or a supervised one, needs quick retries.
         let is_eager = self.is_supervised || self.controller.get_plan().is_lossy;
-        let min_interval = if is_eager {
-            PROBE_INTERVAL
-        } else {
-            (PROBE_INTERVAL * 2)
-                .mul_f32(1.0 + LEVEL_PROBE * self.controller.get_plan().level as u8 as f32)
-        };
+        let min_interval = if is_eager { PROBE_INTERVAL } else { PROBE_INTERVAL * 2 };
         let interval = if !session.path.is_probing() {
             self.controller.get_plan().round_trip.p98
         } else if session.path.has_failed() && silence < self.get_ping_interval() {
-            return (unanswered_duration * 2).clamp(SLOW_PROBE_INTERVAL, self.get_ping_interval());
+            return self.get_ping_interval();
         } else if now < session.overloaded_until {
             SLOW_PROBE_INTERVAL
         } else {
             silence / if is_eager { 3 } else { 1 }
         };
-        let interval = interval.max(self.get_reply_delay() * 3).clamp(min_interval, PING_INTERVAL);
+        let interval =
+            interval.max(self.get_reply_delay() * 3).clamp(min_interval, self.get_ping_interval());
         // Pings that have collided must not meet again.
         interval.mul_f32(rng.random_range(0.9..1.1))
     }

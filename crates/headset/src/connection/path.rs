@@ -18,8 +18,6 @@ const INITIAL_PONG_COUNT: u32 = 8;
 /// The *misses* that make a path failed if they are consecutive, or else slow. A miss is a ping
 /// that is unanswered or late while another path answers in time, so a link outage causes none.
 const MAX_MISS_COUNT: u32 = 8;
-/// The unanswered pings that suffice once the other relay reports that this one has failed.
-const MAX_CORROBORATED_MISS_COUNT: u32 = 3;
 const MAX_QUEUED_RECORDS: usize = 256;
 
 /// A record to send. Frames are named by sequence, and read from the uplink cache when sent.
@@ -104,8 +102,9 @@ impl Path {
     }
 
     /// Records that the latest ping, if it is unanswered, has timed out.
-    pub(super) fn record_timeout(&mut self, others: Comparison) {
-        if others.is_failure_reported && self.unanswered_count >= MAX_CORROBORATED_MISS_COUNT {
+    pub(super) fn record_timeout(&mut self, others: Comparison, is_link_lossy: bool) {
+        // Fewer pings suffice to confirm the other relay's report.
+        if others.is_failure_reported && self.unanswered_count >= 2 + u32::from(is_link_lossy) {
             self.consecutive_miss_count = MAX_MISS_COUNT;
         } else if self.is_probing() && others.pong_at > self.last_ping_at {
             self.consecutive_miss_count += 1;

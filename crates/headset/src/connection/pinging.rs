@@ -51,6 +51,8 @@ impl Connections {
             && warning != Default::default()
         {
             session.warned_at = now;
+            // Until the next pong shows whether the site has a further relay.
+            session.defers_standby |= warning.has_lost_partner;
             let time = self.draw_announcement_time(now);
             self.ping_other_relays(time, session_index);
         }
@@ -104,7 +106,7 @@ impl Connections {
         link.record_observation(now, Observation::PingAnswered);
         let mut routed_frame_count = None;
         if is_newest {
-            session.is_isolated = pong.is_isolated;
+            (session.is_isolated, session.defers_standby) = (pong.is_isolated, pong.defers_standby);
             let previous_count =
                 std::mem::replace(&mut session.routed_frame_count, pong.routed_frame_count);
             routed_frame_count = (self.primary == Some(session.node))
@@ -253,7 +255,7 @@ impl Connections {
             {
                 self.link.controller.outages.record_losses(1);
             }
-            session.path.record_timeout(others);
+            session.path.record_timeout(others, self.link.controller.get_plan().is_lossy);
             let timeout =
                 self.link.plan_probe(now, session, others.is_failure_reported, &mut self.rng);
             session.path.record_ping(now, timeout, others);

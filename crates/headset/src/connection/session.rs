@@ -27,6 +27,7 @@ pub(crate) struct RelaySession {
     pub path: Path,
     pub is_draining: bool,
     pub(super) is_isolated: bool,
+    pub(super) defers_standby: bool,
     /// `RepairPolicy::has_slow_pings` of the latest ping.
     pub(super) expects_slow_pings: bool,
     /// From the relay's newest datagram.

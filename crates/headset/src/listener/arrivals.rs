@@ -11,11 +11,8 @@ use quayvox_protocol::time::LocalTime;
 use crate::repair::{NackSchedule, RepairPlan};
 
 const MIN_SAMPLE_COUNT: u64 = 16;
-const OVERDUE_FACTOR: f32 = 0.75;
+/// How far past its play time the first frame of a batch may still start.
 const BATCH_GRACE: Duration = Duration::from_millis(10);
-const RECENT_DECAY: Duration = Duration::from_millis(1);
-const RECENT_MARGIN: Duration = Duration::from_millis(2);
-const BATCH_LATE: f32 = 2.0;
 const MIN_SPREAD: Duration = Duration::from_millis(1);
 /// Keeps the schedule clear of `Budget::max_delay`, which varies from frame to frame.
 const EXPIRY_MARGIN: Duration = Duration::from_millis(10);
@@ -54,6 +51,7 @@ pub(super) struct ArrivalEstimator {
     /// Not 0 while the talker or the relay sends several frames in a datagram.
     remaining_batched_frames: u8,
     last_arrival_at: LocalTime,
+    /// The greatest recent age. It falls by `MIN_SPREAD` with each frame.
     recent_age: Duration,
     /// Bit `n` is set if the `n`th latest arrival was late. Frames that arrive together count once,
     /// so the backlog of a stall never extends the delay.
@@ -82,7 +80,7 @@ impl ArrivalEstimator {
         } else if matches!(delivery, Delivery::First | Delivery::Takeover) {
             self.remaining_lossy_frames = self.remaining_lossy_frames.saturating_sub(1);
             self.recent_age =
-                age.min(budget.deadline).max(self.recent_age.saturating_sub(RECENT_DECAY));
+                age.min(budget.deadline).max(self.recent_age.saturating_sub(MIN_SPREAD));
             // One backlog would raise the quantiles, and postpone NACKs past their last useful time.
             if self.is_extended || !budget.is_late(age) {
                 self.transits.record_sample(age.saturating_sub(FRAME_DURATION));
@@ -115,8 +113,7 @@ impl ArrivalEstimator {
         };
         if is_late {
             self.is_extended |= EXTENSION_THRESHOLDS.into_iter().any(is_reached)
-                || self.remaining_batched_frames > 0
-                    && is_reached((BATCH_LATE as u32, RESTORATION_COUNT));
+                || self.remaining_batched_frames > 0 && is_reached((2, RESTORATION_COUNT));
         } else if self.late_bitmap.trailing_zeros() >= RESTORATION_COUNT {
             (self.is_extended, self.peak_age) = (false, age);
         }
@@ -157,13 +154,11 @@ impl ArrivalEstimator {
         let limit = budget.deadline.max(extended_delay * self.is_extended.into()).min(max_limit);
         let max_age = limit.saturating_sub(budget.lead_time);
         let nacks = plan.schedule_nacks(
-            (median_age + spread.min(round_trip.p90).mul_f32(OVERDUE_FACTOR)).max(
-                if plan.uplink_copy_count == 1 {
-                    self.recent_age + RECENT_MARGIN
-                } else {
-                    Duration::ZERO
-                },
-            ),
+            (median_age + spread.min(round_trip.p90) * 3 / 4).max(if plan.uplink_copy_count == 1 {
+                self.recent_age + MIN_SPREAD * 2
+            } else {
+                Duration::ZERO
+            }),
             max_age,
         );
         let grace = self.get_grace();
@@ -179,7 +174,14 @@ impl ArrivalEstimator {
         let is_lossy = plan.has_measured_loss || self.remaining_lossy_frames > 0;
         let repair_duration =
             if is_lossy { round_trip.p90 * 3 + FRAME_DURATION } else { round_trip.p50 };
-        let target = held_age.max(median_age + spread * 2) + repair_duration + budget.lead_time;
+        // On site, a spread beyond the link's own comes from the relay's holds, which are bounded.
+        let link_spread = round_trip.p90 - round_trip.p50;
+        let tail = if budget.kind == Deadline::OnSite {
+            spread.max(spread.min(link_spread) * 2)
+        } else {
+            spread * 2
+        };
+        let target = held_age.max(median_age + tail) + repair_duration + budget.lead_time;
         // The clock error grows with the path's jitter, so spare time widens the margin for it.
         let clock_margin = spread.min(max_age.saturating_sub(nacks.first_age + FRAME_DURATION));
         (DelayTarget { target: target.min(limit - clock_margin), limit, grace }, nacks)

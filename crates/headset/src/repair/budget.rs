@@ -7,7 +7,8 @@ use quayvox_protocol::time::LocalTime;
 const MIN_RATE: f32 = 1.0;
 /// The budget lasts while more than one request in this many is answered.
 const ANSWER_TOKENS: f32 = 1.3;
-const TIMELY_DATAGRAM_TOKENS: f32 = 0.1;
+/// The share of the capacity that each datagram with no queueing delay refills.
+const TIMELY_DATAGRAM_SHARE: f32 = 0.02;
 /// NACKs leave this many tokens to pings.
 const PING_RESERVE: f32 = 3.0;
 
@@ -43,8 +44,8 @@ impl Budget {
         self.refill(ANSWER_TOKENS);
     }
 
-    pub fn record_timely_datagram(&mut self) {
-        self.refill(TIMELY_DATAGRAM_TOKENS);
+    pub fn record_timely_datagram(&mut self, capacity: f32) {
+        self.refill(capacity * TIMELY_DATAGRAM_SHARE);
     }
 
     pub fn is_exhausted(&self) -> bool {

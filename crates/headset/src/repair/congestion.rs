@@ -1,15 +1,15 @@
-//! The congestion level of a link, from three signs: queueing, collisions and silence.
+//! The congestion of a link, from three signs: queueing, collisions and silence.
 
 use std::time::Duration;
 
 use quayvox_protocol::datagram::FRAME_DURATION;
-use quayvox_protocol::datagram::estimator::LinkEstimator;
+use quayvox_protocol::datagram::estimator::{DatagramCounts, LinkEstimator};
 use quayvox_protocol::time::LocalTime;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use serde::Serialize;
 
-use super::plan::is_fast;
+use super::plan::{HIGH_LOSS, is_fast};
 
 /// How long a level outlasts its last sign, if it makes frames late, and if it does not.
 const SHORT_HOLD_TIME: Duration = Duration::from_millis(400);
@@ -18,11 +18,18 @@ const LONG_HOLD_TIME: Duration = Duration::from_secs(30);
 const RECOVERY_TIME: Duration = Duration::from_secs(2);
 /// The uplink loss that shows a collapse if there is also a queue. With no sample, it takes twice this.
 const COLLAPSE_LOSS: f32 = 0.35;
+/// The same for the loss that pongs report, beyond that of the downlink.
+const COLLISION_LOSS: f32 = 0.15;
+/// The datagrams over which the reported loss is averaged.
+const REPORTED_LOSS_WINDOW: f32 = 20.0;
+/// The time in collapse after which it is `Recurrent`, and `Chronic`.
+const RECURRENT_DURATION: Duration = Duration::from_millis(900);
+const CHRONIC_DURATION: Duration = Duration::from_millis(2500);
 /// After this delay on the downlink, the first of two frames in a datagram is late.
 const MAX_BATCH_DELAY: Duration = Duration::from_millis(3);
-const MAX_LATE_BATCH_SHARE: f32 = 0.4;
-const PERSISTENCE_DELAY: Duration = Duration::from_millis(900);
-const SILENCE_LOSS: f32 = 0.7;
+/// The shares of datagrams with that delay at which a cell is busy, and at which batches do harm.
+const BUSY_SHARE: f32 = 0.03;
+const MAX_DELAYED_SHARE: f32 = 0.4;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -42,6 +49,25 @@ impl CongestionLevel {
     const ALL: [Self; 4] = [Self::Clear, Self::Contended, Self::Congested, Self::Saturated];
 }
 
+/// How often the cell has collapsed lately. Each step gives up repair that would cause it again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum CollapseHistory {
+    #[default]
+    Rare,
+    /// Copies and NACKs stay off between collapses.
+    Recurrent,
+    /// So does redundancy.
+    Chronic,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Congestion {
+    pub level: CongestionLevel,
+    pub history: CollapseHistory,
+    /// Datagrams often wait for the medium.
+    pub is_busy: bool,
+}
+
 /// What a headset learns about its link.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Observation {
@@ -56,6 +82,8 @@ pub(crate) enum Observation {
     },
     /// A pong shows uplink loss, on a link with no downlink loss.
     Collision,
+    /// The uplink and downlink datagrams since a path's previous pong.
+    Counts([DatagramCounts; 2]),
 }
 
 pub(super) struct CongestionDetector {
@@ -69,10 +97,14 @@ pub(super) struct CongestionDetector {
     collapsed_at: LocalTime,
     /// A leaky sum of the time in collapse.
     collapsed_duration: Duration,
-    /// The share of recent datagrams that were delayed by over `MAX_BATCH_DELAY`.
-    late_batch_share: f32,
+    /// The share of recent datagrams that were delayed by over `MAX_BATCH_DELAY`, and their number.
+    delayed_share: f32,
+    delay_sample_count: f32,
     /// The share of about the latest 4 pings, or 16 frames, that the uplink lost.
     uplink_loss: f32,
+    /// The uplink and downlink loss over `REPORTED_LOSS_WINDOW`, and when they last showed collisions.
+    reported_losses: [f32; 2],
+    collided_at: LocalTime,
     rng: SmallRng,
 }
 
@@ -85,8 +117,11 @@ impl CongestionDetector {
             collapse_started_at: LocalTime::default(),
             collapsed_at: LocalTime::default(),
             collapsed_duration: Duration::ZERO,
-            late_batch_share: 0.0,
+            delayed_share: 0.0,
+            delay_sample_count: 30.0,
             uplink_loss: 0.0,
+            reported_losses: [0.0; 2],
+            collided_at: LocalTime::default(),
             rng: SmallRng::seed_from_u64(seed),
         }
     }
@@ -100,6 +135,7 @@ impl CongestionDetector {
         let (decay, increase) = match observation {
             Observation::Delay => return self.record_delay(now, link),
             Observation::Collision => return self.record_contention(now, link),
+            Observation::Counts(counts) => return self.record_counts(now, counts, link),
             Observation::FrameSent => (1.0 / 16.0, 0.0),
             Observation::FrameLost => (0.0, 1.0 / 16.0),
             Observation::PingAnswered => (0.25, 0.0),
@@ -111,24 +147,44 @@ impl CongestionDetector {
         let is_silent = observation == Observation::PingLost { is_link_silent: true }
             && self.level > CongestionLevel::Clear;
         let is_collapsed = link.is_latest_delayed() && excess_loss > COLLAPSE_LOSS
-            || is_silent && excess_loss > SILENCE_LOSS;
+            || is_silent && excess_loss > 2.0 * COLLAPSE_LOSS;
         if increase > 0.0 && is_collapsed && is_fast(link) {
             self.record_collapse(now);
         }
     }
 
     fn record_delay(&mut self, now: LocalTime, link: &LinkEstimator) {
-        let is_late_for_batch = link.get_latest_excess_delay() > MAX_BATCH_DELAY;
+        let is_delayed = link.get_latest_excess_delay() > MAX_BATCH_DELAY;
         if !self.is_collapsed(now) {
-            let sample = f32::from(u8::from(is_late_for_batch));
-            self.late_batch_share += (sample - self.late_batch_share) / 500.0;
+            self.delayed_share +=
+                (f32::from(is_delayed) - self.delayed_share) / self.delay_sample_count;
+            self.delay_sample_count = (self.delay_sample_count + 1.0).min(500.0);
         }
         if link.get_queueing_delay() > FRAME_DURATION {
             self.record_collapse(now);
         } else if link.get_queueing_delay() > link.get_jitter_allowance()
-            || self.is_persistent(now) && is_late_for_batch && link.is_latest_delayed()
+            || self.is_recurrent(now) && is_delayed && link.is_latest_delayed()
         {
             self.record_contention(now, link);
+        }
+    }
+
+    /// A weak signal loses datagrams in both directions, but collisions mostly on the uplink.
+    fn record_counts(&mut self, now: LocalTime, counts: [DatagramCounts; 2], link: &LinkEstimator) {
+        for (loss, DatagramCounts { lost, expected }) in self.reported_losses.iter_mut().zip(counts)
+        {
+            let weight = (expected as f32).min(REPORTED_LOSS_WINDOW / 2.0);
+            let sample = lost as f32 / expected.max(1) as f32;
+            *loss += (sample - *loss) * weight / (REPORTED_LOSS_WINDOW + weight);
+        }
+        let [uplink_loss, downlink_loss] = self.reported_losses;
+        if counts[0].lost > 0 && uplink_loss > COLLISION_LOSS + 1.3 * downlink_loss {
+            if link.is_latest_delayed() {
+                self.record_collapse(now);
+            }
+            if self.is_collapsed(now) {
+                self.collided_at = now;
+            }
         }
     }
 
@@ -143,12 +199,13 @@ impl CongestionDetector {
     }
 
     fn record_collapse(&mut self, now: LocalTime) {
+        let max_sign_interval = SHORT_HOLD_TIME * 2;
         let elapsed = now - std::mem::replace(&mut self.collapsed_at, now);
-        if !self.is_persistent(now) {
-            self.collapsed_duration = self.collapsed_duration.saturating_sub(elapsed / 10)
-                + elapsed.min(SHORT_HOLD_TIME * 2);
-        }
-        if elapsed > SHORT_HOLD_TIME * 2 {
+        let leak = if self.is_recurrent(now) { Duration::ZERO } else { elapsed / 10 };
+        self.collapsed_duration =
+            self.collapsed_duration.min(CHRONIC_DURATION).saturating_sub(leak)
+                + elapsed.min(max_sign_interval);
+        if elapsed > max_sign_interval {
             self.collapse_started_at = now;
         }
         let is_unrelieved = now - self.collapse_started_at > RECOVERY_TIME;
@@ -162,14 +219,19 @@ impl CongestionDetector {
         now - self.collapsed_at < RECOVERY_TIME
     }
 
-    fn is_persistent(&self, now: LocalTime) -> bool {
-        self.collapsed_duration > PERSISTENCE_DELAY
-            && now - self.sign_times[CongestionLevel::Congested as usize] <= LONG_HOLD_TIME * 4
+    fn is_recurrent(&self, now: LocalTime) -> bool {
+        self.collapsed_duration > RECURRENT_DURATION
+            && now - self.sign_times[CongestionLevel::Contended as usize] <= LONG_HOLD_TIME * 2
     }
 
-    /// Returns whether the cell keeps collapsing, and batches of two frames meet the deadline.
+    /// Returns whether the cell keeps collapsing, and batches of two frames meet the deadline. They
+    /// leave no time for redundancy, so a lossy link adopts them last.
     fn needs_lasting_batches(&self, now: LocalTime, link: &LinkEstimator) -> bool {
-        self.is_persistent(now) && self.late_batch_share < MAX_LATE_BATCH_SHARE && is_fast(link)
+        self.is_recurrent(now)
+            && self.delayed_share < MAX_DELAYED_SHARE
+            && is_fast(link)
+            && (link.inbound_loss.get_ratio() < HIGH_LOSS
+                || self.collapsed_duration > CHRONIC_DURATION)
     }
 
     fn raise_level(&mut self, now: LocalTime, level: CongestionLevel) {
@@ -180,20 +242,33 @@ impl CongestionDetector {
     }
 
     /// Ends each level whose hold time is over, unless the latest datagram was still late.
-    pub fn update_level(&mut self, now: LocalTime, link: &LinkEstimator) -> CongestionLevel {
+    pub fn update_level(&mut self, now: LocalTime, link: &LinkEstimator) -> Congestion {
         while self.get_hold_end(now, link).is_some_and(|time| time <= now)
             && link.get_latest_excess_delay() <= FRAME_DURATION
         {
             self.level = CongestionLevel::ALL[self.level as usize - 1];
         }
-        self.level
+        let history = if !self.is_recurrent(now) || !self.is_medium_shared(now, link) {
+            CollapseHistory::Rare
+        } else if self.collapsed_duration > CHRONIC_DURATION
+            || self.delayed_share > MAX_DELAYED_SHARE
+        {
+            CollapseHistory::Chronic
+        } else {
+            CollapseHistory::Recurrent
+        };
+        Congestion { level: self.level, history, is_busy: self.delayed_share > BUSY_SHARE }
+    }
+
+    /// On a slow link with no collisions, delay is the link's own, and sending less does not help.
+    fn is_medium_shared(&self, now: LocalTime, link: &LinkEstimator) -> bool {
+        is_fast(link) || now - self.collided_at < LONG_HOLD_TIME * 4
     }
 
     pub fn get_hold_end(&self, now: LocalTime, link: &LinkEstimator) -> Option<LocalTime> {
         let is_harmless = match self.level {
             CongestionLevel::Clear => return None,
-            // A slower link needs its copies.
-            CongestionLevel::Contended => is_fast(link),
+            CongestionLevel::Contended => self.is_medium_shared(now, link),
             CongestionLevel::Congested => self.needs_lasting_batches(now, link),
             CongestionLevel::Saturated => false,
         };

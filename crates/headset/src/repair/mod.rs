@@ -19,7 +19,7 @@ pub(crate) use plan::{NackSchedule, RepairPlan};
 
 use crate::RepairConfig;
 use budget::Budget;
-use congestion::CongestionDetector;
+use congestion::{Congestion, CongestionDetector};
 use outages::OutageDetector;
 
 pub(crate) struct RepairController {
@@ -46,7 +46,7 @@ impl RepairController {
             budget: Budget::default(),
             level_durations: Default::default(),
             planned_at: None,
-            plan: RepairPlan::new(&config, &link, CongestionLevel::Clear, max_transit),
+            plan: RepairPlan::new(&config, &link, Congestion::default(), max_transit),
         }
     }
 
@@ -62,7 +62,7 @@ impl RepairController {
     ) {
         self.congestion.record_observation(now, observation, link);
         if observation == Observation::Delay && !link.is_latest_delayed() {
-            self.budget.record_timely_datagram();
+            self.budget.record_timely_datagram(self.plan.request_capacity);
         }
     }
 
@@ -81,10 +81,10 @@ impl RepairController {
     ) -> bool {
         let planned_at = self.planned_at.replace(now).unwrap_or(now);
         self.level_durations[self.plan.level as usize] += now - planned_at;
-        let level = self.congestion.update_level(now, link);
-        let is_changed = level != self.plan.level;
+        let congestion = self.congestion.update_level(now, link);
+        let is_changed = congestion.level != self.plan.level;
         if is_changed || has_new_estimates {
-            self.plan = RepairPlan::new(&self.config, link, level, self.max_transit);
+            self.plan = RepairPlan::new(&self.config, link, congestion, self.max_transit);
         }
         is_changed
     }

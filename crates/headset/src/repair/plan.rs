@@ -5,34 +5,20 @@ use std::time::Duration;
 use quayvox_protocol::datagram::estimator::{LinkEstimator, Quantiles};
 use quayvox_protocol::datagram::{Deadline, FRAME_DURATION, RepairPolicy};
 
-use super::CongestionLevel;
+use super::congestion::{CollapseHistory, Congestion, CongestionLevel};
 use crate::RepairConfig;
 
 /// The share of frames that one leg may leave unrepaired.
 const RESIDUAL_LOSS: f32 = 3e-5;
-const LOSSY_RATIO: f32 = 0.001;
+/// The loss from which a link gets redundancy, and from which it keeps it during a collapse.
+const LOW_LOSS: f32 = 0.001;
+pub(super) const HIGH_LOSS: f32 = 0.01;
+/// The downlink loss that collisions cause, as a share of the uplink loss.
+const DOWNLINK_COLLISION_SHARE: f32 = 0.1;
+/// Any two streams share their datagrams if a frame may wait for over half a period.
 const FULL_HOLD: Duration = Duration::from_millis(12);
-const HOLD_FACTOR_PER_NACK: f32 = 0.75;
 const MAX_HOLD: Duration = Duration::from_millis(16);
-const UPLINK_LOSSY_RATIO: f32 = 0.001;
-const CLEAN_NACK_FACTOR: f32 = 1.5;
-const LOSSY_NACK_FACTOR: f32 = 0.8;
-const MIN_UPLINK_NACK_DELAY: Duration = Duration::from_millis(4);
-const NACK_INTERVAL_FACTOR: f32 = 1.0;
-const MAX_LEAD_ROUNDS: f32 = 2.0;
-const EXTRA_DUAL_ROUNDS: f32 = 1.0;
-/// Fewer datagrams cannot show that a link is clean.
-const MIN_CLEAN_SAMPLE_COUNT: f32 = 150.0;
-/// The loss that promise 4 allows.
-const FAST_LESS: f32 = 2.0;
-const LOSSY_HOLD: Duration = Duration::from_millis(12);
-const CAPC: f32 = 2.5;
-const CAP0: f32 = 3.0;
-const CAPN: f32 = 1.0;
-const COLLISION_SHARE: f32 = 0.1;
-const BATCH_RED: f32 = 0.01;
-const ASSUMED_LOSS: f32 = 0.05;
-const MAX_ROUND_COUNT: f32 = 4.0;
+const MAX_NACK_COUNT: f32 = 4.0;
 /// Timer and scheduling jitter on both ends, which a faster link does not reduce.
 const MIN_ROUND_TRIP: Duration = Duration::from_millis(3);
 
@@ -72,7 +58,7 @@ pub(crate) struct NackSchedule {
 /// Returns how many NACKs reduce `loss` to `RESIDUAL_LOSS`. A NACK or its answer can be lost.
 fn count_nacks(loss: f32) -> u32 {
     let loss = loss.clamp(RESIDUAL_LOSS, 0.25);
-    (RESIDUAL_LOSS / loss).log(2.0 * loss).ceil().clamp(1.0, MAX_ROUND_COUNT) as u32
+    (RESIDUAL_LOSS / loss).log(2.0 * loss).ceil().clamp(1.0, MAX_NACK_COUNT) as u32
 }
 
 /// Returns whether the NACKs of both legs, or a redundant frame, fit the on-site deadline.
@@ -80,13 +66,35 @@ pub(super) fn is_fast(link: &LinkEstimator) -> bool {
     link.get_unloaded_round_trip() < Deadline::OnSite.get_max_transit() / 16
 }
 
+/// Returns the loss that repair can reduce.
+fn estimate_repairable_loss(link: &LinkEstimator) -> f32 {
+    let (uplink, downlink) = (&link.outbound_loss, &link.inbound_loss);
+    if is_fast(link) {
+        return downlink.get_ratio() - uplink.get_ratio() * DOWNLINK_COLLISION_SHARE;
+    }
+    // A slower link has no time to learn from its first losses, so it starts as lossy.
+    let clean_count = if uplink.get_ratio() < LOW_LOSS { uplink.get_sample_count() } else { 0.0 };
+    let prior = 0.4 / (downlink.get_sample_count() + clean_count).max(1.0);
+    prior.max(downlink.get_ratio() + link.late_share.get_ratio())
+}
+
+/// Returns whether a frame can meet the deadline, but its repair seldom can.
+fn is_slow(link: &LinkEstimator, max_transit: Duration) -> bool {
+    let Quantiles { p50, p90, .. } = link.get_round_trip().unwrap_or_default();
+    if p50 < max_transit * 2 / 7 {
+        return p90 >= max_transit / 2;
+    }
+    p50 < max_transit * 5 / 4 && link.get_unloaded_round_trip() > max_transit / 8
+}
+
 impl RepairPlan {
-    pub fn new(
+    pub(super) fn new(
         config: &RepairConfig,
         link: &LinkEstimator,
-        level: CongestionLevel,
+        congestion: Congestion,
         max_transit: Duration,
     ) -> Self {
+        let Congestion { level, history, is_busy } = congestion;
         let measured = link.get_round_trip().unwrap_or_default();
         let p50 = measured.p50.max(MIN_ROUND_TRIP);
         // One stall delays a run of probes, so the tail is bounded by a multiple of the median.
@@ -94,79 +102,60 @@ impl RepairPlan {
         let round_trip =
             Quantiles { p50, p90, p98: measured.p98.clamp(p50 * 2, p50 * 6), ..measured };
 
-        // On a fast link, all NACK rounds of both legs fit the deadline. On a slow one, few do.
-        let is_fast = is_fast(link);
-        let is_slow = (p50 >= max_transit * 2 / 7 || measured.p90 >= max_transit / 2)
-            && p50 < max_transit * 5 / 4;
-        let is_uplink_lossy = link.outbound_loss.get_ratio() >= UPLINK_LOSSY_RATIO;
-        let clean_uplink_count =
-            if is_uplink_lossy { 0.0 } else { link.outbound_loss.get_sample_count() };
-        let is_unknown =
-            link.inbound_loss.get_sample_count() + clean_uplink_count < MIN_CLEAN_SAMPLE_COUNT;
-        // Uplink loss may be collisions, which further datagrams make worse.
-        let loss =
-            if is_unknown && !is_fast { ASSUMED_LOSS } else { link.inbound_loss.get_ratio() };
-        let loss = loss
-            - if is_fast {
-                link.outbound_loss.get_ratio() * COLLISION_SHARE
-            } else {
-                -link.late_share.get_ratio()
-            };
-        let is_lossy = loss >= LOSSY_RATIO;
-        let has_redundancy =
-            config.redundancy && (level < CongestionLevel::Congested || loss > BATCH_RED);
-        let has_copies = is_lossy && !is_fast && level == CongestionLevel::Clear;
+        let (is_fast, loss) = (is_fast(link), estimate_repairable_loss(link));
+        let (is_lossy, is_clear) = (loss >= LOW_LOSS, level == CongestionLevel::Clear);
+        let is_collapsed = level >= CongestionLevel::Congested;
+        let is_stable = history == CollapseHistory::Rare;
+
+        let has_redundancy = config.redundancy
+            && history < CollapseHistory::Chronic
+            && (!is_collapsed || loss > HIGH_LOSS);
+        let has_copies = is_lossy && !is_fast && is_clear && is_stable;
         let has_second_copy = has_copies && config.dual_uplink;
         let has_start_copies = has_copies && config.start_copies;
-        let has_double_copies = has_copies && is_slow && config.slow_link_copies;
+        let has_double_copies = has_copies && config.slow_link_copies && is_slow(link, max_transit);
 
-        let (uplink_nack_count, nack_count) = match level {
-            CongestionLevel::Contended if !is_lossy => (1, 0),
-            CongestionLevel::Clear | CongestionLevel::Contended => (
-                count_nacks(loss),
-                count_nacks(loss).saturating_sub(if is_fast { FAST_LESS as u32 } else { 0 }),
-            ),
-            CongestionLevel::Congested | CongestionLevel::Saturated => (0, 0),
-        };
+        let (uplink_nack_count, nack_count) =
+            if is_collapsed || !is_stable || is_busy && is_fast && !is_lossy {
+                (0, 0)
+            } else if !is_clear && !is_lossy {
+                (1, 0)
+            } else {
+                // On a fast link a redundant frame is in time, which is worth two downlink NACKs.
+                (count_nacks(loss), count_nacks(loss).saturating_sub(2 * u32::from(is_fast)))
+            };
         let nack_count = if config.downlink_nacks { nack_count } else { 0 };
+        // With no loss, a frame that is late at the relay is probably queued.
+        let uplink_nack_delay = if is_lossy { p90 * 4 / 5 } else { p90 * 3 / 2 };
 
-        // Any two streams share their datagrams if a frame may wait for over half a period.
-        let full_hold = if is_lossy { LOSSY_HOLD } else { FULL_HOLD };
-        let slack =
-            max_transit.saturating_sub(p90 + p50.mul_f32(HOLD_FACTOR_PER_NACK) * nack_count);
-        let hold = if level == CongestionLevel::Clear {
-            slack.min(full_hold)
-        } else {
-            slack.clamp(full_hold, if is_lossy { full_hold } else { MAX_HOLD })
+        let slack = max_transit.saturating_sub(p90 + p50 * nack_count * 3 / 4);
+        let hold = match (is_clear, is_lossy) {
+            (true, _) => slack.min(FULL_HOLD),
+            (false, true) => FULL_HOLD,
+            (false, false) => slack.clamp(FULL_HOLD, MAX_HOLD),
         };
         Self {
             level,
             round_trip,
-            is_lossy,
+            is_lossy: is_lossy && is_stable,
             is_fast,
-            has_measured_loss: link.inbound_loss.get_ratio() >= LOSSY_RATIO,
-            request_capacity: (CAP0 + CAPN * nack_count as f32)
-                * if has_copies { CAPC } else { 1.0 },
+            has_measured_loss: link.inbound_loss.get_ratio() >= LOW_LOSS,
+            request_capacity: ((3 + nack_count) * if has_copies { 4 } else { 1 }) as f32,
             uplink_copy_count: 1 << (u8::from(has_second_copy) + u8::from(has_double_copies)),
             start_copy_count: 1
                 << (u8::from(has_second_copy) + u8::from(has_start_copies || has_double_copies)),
-            has_uplink_redundancy: has_redundancy && (is_lossy || is_uplink_lossy),
+            has_uplink_redundancy: has_redundancy
+                && (is_lossy || link.outbound_loss.get_ratio() >= LOW_LOSS && !is_busy),
             nack_count,
             policy: RepairPolicy {
                 has_redundancy: has_redundancy && is_lossy,
-                is_mirror: config.dual_downlink && level == CongestionLevel::Clear
-                    || has_double_copies,
+                is_mirror: config.dual_downlink && is_clear || has_double_copies,
                 has_simultaneous_copies: has_second_copy,
                 has_single_copy: !has_second_copy,
                 has_slow_pings: level > CongestionLevel::Clear,
-                start_frame_count: u8::from(
-                    config.start_copies && is_lossy && level == CongestionLevel::Clear,
-                ),
+                start_frame_count: u8::from(config.start_copies && is_lossy && is_clear),
                 nack_count: if config.uplink_nacks { uplink_nack_count as u8 } else { 0 },
-                nack_delay_micros: p90
-                    .mul_f32(if is_lossy { LOSSY_NACK_FACTOR } else { CLEAN_NACK_FACTOR })
-                    .max(MIN_UPLINK_NACK_DELAY)
-                    .as_micros() as u32,
+                nack_delay_micros: uplink_nack_delay.max(MIN_ROUND_TRIP * 4 / 3).as_micros() as u32,
                 nack_interval_micros: p50.as_micros() as u32,
                 frames_per_datagram: (level as u8).max(1),
                 hold_millis: hold.as_millis() as u8,
@@ -184,12 +173,11 @@ impl RepairPlan {
     /// by `max_age`. A late frame is more often queued than lost, so they start as late as possible.
     pub fn schedule_nacks(&self, overdue_age: Duration, max_age: Duration) -> NackSchedule {
         let Quantiles { p50, p90, .. } = self.round_trip;
-        let interval = p50.mul_f32(NACK_INTERVAL_FACTOR);
-        let lead = p90 + interval * self.nack_count.saturating_sub(1).min(MAX_LEAD_ROUNDS as u32);
+        let lead = p90 + p50 * self.nack_count.saturating_sub(1).min(2);
         // One period after it is overdue, a redundant copy would have arrived too.
         let first_age =
             max_age.saturating_sub(lead).clamp(overdue_age, overdue_age + FRAME_DURATION + p90);
-        let interval = if first_age + lead < max_age { p90 } else { interval };
+        let interval = if first_age + lead < max_age { p90 } else { p50 };
         let last_age = max_age.saturating_sub(p50 * 2 / 3);
         let fitting_count =
             1 + last_age.saturating_sub(first_age).div_duration_f32(interval) as u32;
@@ -198,8 +186,7 @@ impl RepairPlan {
             interval,
             last_age,
             round_count: self.nack_count,
-            first_dual_round: (2 * fitting_count)
-                .saturating_sub(self.nack_count + EXTRA_DUAL_ROUNDS as u32),
+            first_dual_round: (2 * fitting_count).saturating_sub(self.nack_count + 1),
         }
     }
 }

@@ -68,7 +68,7 @@ fn a_talkers_pings_share_datagrams_with_speech_on_a_clean_link() {
     for (relay_count, expected_count) in [(1, 530), (2, 545)] {
         let mut testbed = Testbed::start_with_relays(1, relay_count);
         testbed.press_talk(TALKER);
-        testbed.advance_millis(5000);
+        testbed.advance_millis(20_000);
         testbed.datagram_count = 0;
         testbed.advance_millis(10_000);
         // One copy of each frame, three pongs a second, and the pings of the standby.
@@ -100,7 +100,7 @@ fn a_queue_at_a_lone_relay_adds_no_copies() {
     testbed.advance_millis(3000);
     testbed.datagram_count = 0;
     testbed.advance_millis(4000);
-    assert!(testbed.datagram_count < 500, "{} datagrams for 200 frames", testbed.datagram_count);
+    assert!(testbed.datagram_count < 550, "{} datagrams for 200 frames", testbed.datagram_count);
 }
 
 #[test]

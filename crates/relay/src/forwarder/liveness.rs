@@ -116,7 +116,7 @@ impl Forwarder {
             // Repeated, because the shell may drop messages between forwarders.
             for position in 0..self.trunks.get_mesh_indices().len() {
                 let trunk = &self.trunks.trunks[self.trunks.get_mesh_indices()[position]];
-                self.publish_peer_health(trunk.id.node, trunk.has_peer_failed());
+                self.publish_peer_health(now, trunk.id.node, trunk.has_peer_failed());
             }
             self.broadcast_transfer(Transfer::Isolation(self.partners.is_isolated));
         }
@@ -168,7 +168,7 @@ impl Forwarder {
         let is_mesh = trunk.remote_site.is_none();
         let previous_state = trunk.reported_state;
         if is_mesh && trunk.reported_failure.replace(has_failed) != Some(has_failed) {
-            self.publish_peer_health(node, has_failed);
+            self.publish_peer_health(now, node, has_failed);
         }
         if self.is_report_due(now, is_mesh, previous_state, state) {
             self.trunks.trunks[index].reported_state = state;
@@ -204,8 +204,9 @@ impl Forwarder {
         is_due
     }
 
-    pub(super) fn publish_peer_health(&mut self, node: NodeId, has_failed: bool) {
-        self.counters.add(Counter::Takeovers, self.partners.set_health(node, has_failed).into());
+    pub(super) fn publish_peer_health(&mut self, now: LocalTime, node: NodeId, has_failed: bool) {
+        self.counters
+            .add(Counter::Takeovers, self.partners.set_health(now, node, has_failed).into());
         self.broadcast_transfer(Transfer::PeerHealth { node, has_failed });
     }
 

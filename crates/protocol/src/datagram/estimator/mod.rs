@@ -47,6 +47,11 @@ impl LossCounter {
         }
     }
 
+    /// Returns the datagrams that were newly missing at the latest report, reordered ones included.
+    pub fn get_unconfirmed_count(&self) -> u32 {
+        self.unconfirmed_count
+    }
+
     /// Disregards the datagrams that are missing so far, because the link did not lose them.
     pub fn discard_unconfirmed(&mut self) {
         self.unconfirmed_count = 0;

@@ -19,6 +19,7 @@ install -D -s "$binary" $root/usr/bin/quayvox
 install -D -t $root/DEBIAN "$packaging"/debian/{postinst,prerm,postrm}
 install -D -m 644 "$packaging/sysusers.conf" $root/usr/lib/sysusers.d/quayvox.conf
 install -D -m 644 "$packaging/sysctl.conf" $root/usr/lib/sysctl.d/60-quayvox.conf
+install -D -m 644 "$packaging/relay-realtime.conf" $root/usr/lib/systemd/system/quayvox-relay@.service.d/realtime.conf
 install -D -m 644 "$packaging/debian/copyright" $documentation/copyright
 install -D -m 644 -t $documentation/examples "$packaging"/{alerts.yml,port.toml}
 cp -r "$packaging"/../{docs/*,scenarios} $documentation

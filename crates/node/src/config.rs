@@ -52,6 +52,9 @@ pub struct RelaySection {
     /// Whether to pin threads if the CPUs fit the workers. The default is true, except in a local
     /// cluster, whose relays would all choose the same CPUs.
     pub pin_threads: Option<bool>,
+    /// Whether workers have bounded real-time priority. The default is true if the service manager
+    /// grants it, as the package's unit does.
+    pub realtime: Option<bool>,
     pub backend: Backend,
     /// The Ethernet interface of the `af_packet` and `af_xdp` back ends.
     pub interface: Option<String>,

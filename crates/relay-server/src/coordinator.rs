@@ -10,7 +10,7 @@ use quayvox_protocol::machine::Timed;
 use quayvox_relay::{Coordinator, RelayEvent, RelayStatus, WorkerEvent};
 use quayvox_routing::Topology;
 
-use crate::mesh::Mailbox;
+use crate::mailbox::Mailbox;
 use crate::revision_log::RevisionLog;
 use crate::wake_limiter::{WakeLimiter, read_thread_cpu_time};
 use crate::worker::WorkerInput;
@@ -32,7 +32,7 @@ pub(crate) struct CoordinatorThread {
     pub coordinator: Coordinator,
     pub clock: Clock,
     pub event_loop: EventLoop,
-    pub inputs: mpsc::Receiver<CoordinatorInput>,
+    pub inputs: Mailbox<CoordinatorInput>,
     pub workers: Vec<Mailbox<WorkerInput>>,
     pub revision_log: Option<RevisionLog>,
     pub renewal: Renewal,
@@ -76,7 +76,7 @@ impl CoordinatorThread {
     }
 
     fn exchange_with_workers(&mut self) {
-        for input in self.inputs.try_iter() {
+        while let Some(input) = self.inputs.pop_input() {
             match input {
                 CoordinatorInput::Event(event) => {
                     self.coordinator.handle_worker_event(self.clock.now(), event)

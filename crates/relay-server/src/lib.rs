@@ -2,10 +2,12 @@
 
 mod coordinator;
 mod load;
+mod mailbox;
 mod mesh;
 mod moderation;
 mod monitor;
 mod placement;
+mod realtime;
 mod revision_log;
 pub mod sender;
 mod settings;
@@ -14,7 +16,7 @@ mod wake_limiter;
 mod worker;
 mod worker_thread;
 
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
 
 use anyhow::Context;
 use quayvox_node::disk::DiskOwner;
@@ -26,7 +28,7 @@ use quayvox_node::{Clock, Credentials, Disk, EventLoop, NodeConfig, QuicTranspor
 use quayvox_relay::Coordinator;
 
 use crate::coordinator::CoordinatorThread;
-use crate::mesh::Mailbox;
+use crate::mailbox::Mailbox;
 use crate::monitor::RelayMonitor;
 use crate::placement::Placement;
 use crate::revision_log::RevisionLog;
@@ -53,16 +55,18 @@ pub fn run_relay(config: &NodeConfig) -> anyhow::Result<()> {
     let mut event_loop = EventLoop::new(clock, sockets.quic, transport, disk)?;
     event_loop.disable_memory_release();
 
-    let (input_sender, inputs) = mpsc::channel();
-    let mailbox = Mailbox::new(input_sender, event_loop.get_waker());
+    let mailbox = Mailbox::new(event_loop.get_waker());
     let (unstarted_workers, workers) =
         worker::create_workers(&settings, sockets.voice, clock, &mailbox)?;
-    worker_thread::spawn_threads(
+    let threads = worker_thread::spawn_threads(
         unstarted_workers,
         &placement.worker_cpus,
         settings.batch_interval,
         clock,
     )?;
+    if config.relay.realtime.unwrap_or_else(realtime::is_realtime_granted) {
+        realtime::spawn_supervisor(threads)?;
+    }
     if placement.has_workers_on_all_cpus() {
         lower_thread_priority();
     }
@@ -71,7 +75,7 @@ pub fn run_relay(config: &NodeConfig) -> anyhow::Result<()> {
         let monitor = RelayMonitor {
             name,
             data_directory: config.data_dir.clone(),
-            coordinator: mailbox,
+            coordinator: mailbox.clone(),
             workers: workers.clone(),
         };
         spawn_monitoring_server(address, Arc::new(monitor))?;
@@ -90,7 +94,7 @@ pub fn run_relay(config: &NodeConfig) -> anyhow::Result<()> {
         coordinator,
         clock,
         event_loop,
-        inputs,
+        inputs: mailbox,
         workers,
         revision_log,
         wake_limiter: Default::default(),

@@ -1,6 +1,4 @@
-//! The queues between a relay's threads.
-
-use std::sync::mpsc;
+//! The queues between a relay's workers.
 
 use quayvox_node::Waker;
 use quayvox_relay::WorkerMessage;
@@ -10,35 +8,6 @@ use rtrb::{Consumer, Producer, RingBuffer};
 const RING_CAPACITY: usize = 2048;
 /// Slots that only priority frames and health messages may take.
 const RESERVED_SLOT_COUNT: usize = RING_CAPACITY / 4;
-
-/// The sending end of a thread's lossless, ordered input queue.
-pub(crate) struct Mailbox<T> {
-    sender: mpsc::Sender<T>,
-    waker: Waker,
-}
-
-impl<T> Mailbox<T> {
-    pub fn new(sender: mpsc::Sender<T>, waker: Waker) -> Self {
-        Self { sender, waker }
-    }
-
-    /// Discards `input` if the receiving thread has exited.
-    pub fn send(&self, input: T) {
-        self.send_without_waking(input);
-        self.waker.wake();
-    }
-
-    /// Like `send`, but `input` waits until the thread wakes for another reason.
-    pub fn send_without_waking(&self, input: T) {
-        let _ = self.sender.send(input);
-    }
-}
-
-impl<T> Clone for Mailbox<T> {
-    fn clone(&self) -> Self {
-        Self::new(self.sender.clone(), self.waker.clone())
-    }
-}
 
 /// One worker's ends of the single-producer, single-consumer rings between all pairs of workers.
 pub(crate) struct MeshPort {

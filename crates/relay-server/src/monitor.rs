@@ -9,7 +9,7 @@ use quayvox_relay::{Counters, RelayStatus};
 use serde_json::json;
 
 use crate::coordinator::{CoordinatorInput, CoordinatorReport};
-use crate::mesh::Mailbox;
+use crate::mailbox::Mailbox;
 use crate::worker::{WorkerInput, WorkerReport};
 
 const QUERY_TIMEOUT: Duration = Duration::from_secs(2);

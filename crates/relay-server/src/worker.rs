@@ -13,7 +13,8 @@ use quayvox_relay::{Counters, Forwarder, WorkerCommand};
 use smallvec::SmallVec;
 
 use crate::coordinator::CoordinatorInput;
-use crate::mesh::{Mailbox, MeshPort, create_mesh};
+use crate::mailbox::Mailbox;
+use crate::mesh::{MeshPort, create_mesh};
 use crate::sender::{SEND_BATCH_SIZE, SEND_RETRY_INTERVAL, SendCounters, Sender, create_senders};
 use crate::settings::Settings;
 
@@ -49,7 +50,7 @@ pub(crate) fn create_workers(
     let senders = create_senders(settings.backend, settings.interface.as_deref(), &sockets)?;
     let parts = sockets.into_iter().zip(senders).zip(create_mesh(&wakers));
     let workers = parts.enumerate().map(|(index, ((socket, sender), mesh))| {
-        let (input_sender, inputs) = mpsc::channel();
+        let inputs = Mailbox::new(wakers[index].clone());
         let worker = Worker {
             index,
             forwarder: Forwarder::new(&settings.relay, index, clock.now()),
@@ -58,12 +59,12 @@ pub(crate) fn create_workers(
             receive_batch: ReceiveBatch::new(RECEIVE_BATCH_SIZE),
             sender,
             waker: wakers[index].clone(),
-            inputs,
+            inputs: inputs.clone(),
             mesh,
             coordinator: coordinator.clone(),
             full_batch_count: 0,
         };
-        (worker, Mailbox::new(input_sender, wakers[index].clone()))
+        (worker, inputs)
     });
     Ok(workers.unzip())
 }
@@ -84,7 +85,7 @@ pub(crate) struct Worker {
     socket: UdpSocket,
     receive_batch: ReceiveBatch,
     sender: Sender,
-    inputs: mpsc::Receiver<WorkerInput>,
+    inputs: Mailbox<WorkerInput>,
     mesh: MeshPort,
     coordinator: Mailbox<CoordinatorInput>,
     /// The number of consecutive receive calls that returned a full batch.
@@ -155,7 +156,7 @@ impl Worker {
 
     fn handle_inputs(&mut self) -> usize {
         let mut count = 0;
-        for input in self.inputs.try_iter().take(INPUT_BATCH_SIZE) {
+        for input in std::iter::from_fn(|| self.inputs.try_pop_input()).take(INPUT_BATCH_SIZE) {
             count += 1;
             match input {
                 WorkerInput::Command(command) => {

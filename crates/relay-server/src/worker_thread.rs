@@ -4,6 +4,7 @@
 use std::convert::Infallible;
 use std::io;
 use std::sync::{Arc, mpsc};
+use std::thread::JoinHandle;
 use std::time::Duration;
 
 use quayvox_node::process::pin_thread;
@@ -12,7 +13,6 @@ use quayvox_protocol::confinement::LoopConfinement;
 use quayvox_protocol::time::LocalTime;
 
 use crate::load::{LoadMonitor, SharedLoad};
-use crate::mesh::Mailbox;
 use crate::moderation::Moderation;
 use crate::worker::{Round, Worker};
 
@@ -26,13 +26,14 @@ pub(crate) fn spawn_threads(
     cpus: &[usize],
     batch_interval: Duration,
     clock: Clock,
-) -> io::Result<()> {
-    let create_mailbox = |worker: &Worker| {
+) -> io::Result<Vec<JoinHandle<()>>> {
+    let create_channel = |worker: &Worker| {
         let (sender, receiver) = mpsc::channel();
-        (Mailbox::new(sender, worker.waker.clone()), receiver)
+        ((sender, worker.waker.clone()), receiver)
     };
-    let (threads, receivers): (Vec<_>, Vec<_>) = workers.iter().map(create_mailbox).unzip();
+    let (threads, receivers): (Vec<_>, Vec<_>) = workers.iter().map(create_channel).unzip();
     let load = Arc::new(SharedLoad::default());
+    let mut handles = Vec::new();
     for (index, (worker, transferred_workers)) in workers.into_iter().zip(receivers).enumerate() {
         let thread = WorkerThread {
             index,
@@ -46,16 +47,18 @@ pub(crate) fn spawn_threads(
             moderation: Moderation::new(batch_interval),
         };
         let cpu = cpus.get(index).copied();
-        std::thread::Builder::new().name(format!("worker-{index}")).spawn(move || {
-            cpu.into_iter().for_each(pin_thread);
-            request_short_slice();
-            let Err(error) = thread.run();
-            tracing::error!(index, %error, "a worker failed");
-            quayvox_node::logging::flush_log();
-            std::process::exit(1);
-        })?;
+        let handle =
+            std::thread::Builder::new().name(format!("worker-{index}")).spawn(move || {
+                cpu.into_iter().for_each(pin_thread);
+                request_short_slice();
+                let Err(error) = thread.run();
+                tracing::error!(index, %error, "a worker failed");
+                quayvox_node::logging::flush_log();
+                std::process::exit(1);
+            })?;
+        handles.push(handle);
     }
-    Ok(())
+    Ok(handles)
 }
 
 /// From Linux 6.12 on, a waking thread preempts one with a longer slice, such as the coordinator.
@@ -80,7 +83,7 @@ struct WorkerThread {
     clock: Clock,
     workers: Vec<Worker>,
     transferred_workers: mpsc::Receiver<Worker>,
-    threads: Vec<Mailbox<Worker>>,
+    threads: Vec<(mpsc::Sender<Worker>, Waker)>,
     load: Arc<SharedLoad>,
     load_monitor: Option<LoadMonitor>,
     moderation: Moderation,
@@ -133,7 +136,9 @@ impl WorkerThread {
         let is_parallel = self.load.is_parallel();
         let get_owner = |worker: &Worker| if is_parallel { worker.index } else { 0 };
         for worker in self.workers.extract_if(.., |worker| get_owner(worker) != self.index) {
-            self.threads[get_owner(&worker)].send(worker);
+            let (sender, waker) = &self.threads[get_owner(&worker)];
+            sender.send(worker).expect("worker threads run until the process exits");
+            waker.wake();
         }
     }
 

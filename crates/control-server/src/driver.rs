@@ -13,6 +13,7 @@ use tokio::sync::oneshot;
 
 use crate::handle::{ControlHandle, Input};
 use crate::job_pool::JobPool;
+use crate::soft_state::SoftStateThread;
 use crate::state::NodeState;
 
 const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(100);
@@ -24,6 +25,7 @@ pub struct Driver {
     event_loop: EventLoop,
     renewal: Renewal,
     jobs: JobPool,
+    soft_state: SoftStateThread,
     inputs: mpsc::Receiver<Input>,
     replies: HashMap<RequestId, oneshot::Sender<Outcome>>,
     state: NodeState,
@@ -40,6 +42,7 @@ impl Driver {
     ) -> io::Result<(Self, ControlHandle)> {
         control.offload_jobs();
         let jobs = JobPool::spawn(&event_loop.get_waker())?;
+        let soft_state = SoftStateThread::spawn(state.soft.clone(), event_loop.get_waker())?;
         let (sender, inputs) = mpsc::channel();
         let published_state = Arc::<ArcSwap<NodeState>>::default();
         let handle = ControlHandle::new(sender, event_loop.get_waker(), published_state.clone());
@@ -51,6 +54,7 @@ impl Driver {
             event_loop,
             renewal,
             jobs,
+            soft_state,
             inputs,
             replies,
             state,
@@ -120,6 +124,7 @@ impl Driver {
             self.state.clock.get_time().as_millisecond(),
         );
         self.state.unlogged_alerts = self.alerts.get_unlogged().clone();
+        self.state.soft = self.soft_state.get_state();
         self.state.status = self.control.get_status();
         self.state.replicated = self.control.get_state().clone();
         self.update_clock();
@@ -148,24 +153,33 @@ impl Driver {
             Event::RelayMessage { relay, message } => {
                 let time_ms = self.state.clock.get_time().as_millisecond();
                 self.alerts.handle_relay_message(&mut self.control, time_ms, relay, &message);
-                self.state.soft.handle_message(Instant::now(), Timestamp::now(), relay, message);
+                self.soft_state.submit_edit(move |soft| {
+                    soft.handle_message(Instant::now(), Timestamp::now(), relay, message)
+                });
             }
             Event::PeerClock { node, time_ms } => {
                 self.state.clock.record_sample(Instant::now(), node, time_ms)
             }
             Event::DuplicateRelay { relay, address } => {
-                self.state.soft.duplicate_relays.insert(relay, (address, Instant::now()));
+                self.soft_state.submit_edit(move |soft| {
+                    soft.duplicate_relays.insert(relay, (address, Instant::now()));
+                });
             }
-            Event::RelayLost { relay } => self.state.soft.mark_unreachable(relay),
+            Event::RelayLost { relay } => {
+                self.soft_state.submit_edit(move |soft| soft.mark_unreachable(relay))
+            }
             _ => {}
         }
     }
 
     fn run_housekeeping(&mut self) {
-        let NodeState { replicated, status, soft, snapshot_cache, transport, .. } = &mut self.state;
+        let NodeState { replicated, status, snapshot_cache, transport, .. } = &mut self.state;
         let topology = &replicated.snapshot.topology;
-        soft.remove_expired(Instant::now(), topology);
-        soft.quality.mark_running(Timestamp::now());
+        let shared_topology = topology.clone();
+        self.soft_state.submit_edit(move |soft| {
+            soft.remove_expired(Instant::now(), &shared_topology);
+            soft.quality.mark_running(Timestamp::now());
+        });
         snapshot_cache.record_snapshot(Instant::now(), &replicated.snapshot);
         // A removed node may stay a voter for a while, and restarts only if its credentials list it.
         if topology.nodes.contains_key(&status.node) || !status.voters.contains(&status.node) {

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use bytes::Bytes;
 use imbl::Vector;
 use quayvox_protocol::distribution::*;
 use quayvox_protocol::signing::SignedSnapshot;
@@ -53,6 +54,9 @@ pub(crate) struct Relays {
     /// A leaky bucket of the bytes in paced updates.
     bulk_size: usize,
     bulk_count: u64,
+    /// An update with a whole snapshot, while subscribers wait for it.
+    snapshot_message: Option<(Revision, Bytes)>,
+    is_encoding_snapshot: bool,
     /// A leaky bucket of new revisions.
     revision_count: u32,
     counted_revision: Option<Revision>,
@@ -221,9 +225,15 @@ impl Relays {
         }
     }
 
+    pub fn set_snapshot_message(&mut self, revision: Revision, message: Bytes) {
+        (self.snapshot_message, self.is_encoding_snapshot) = (Some((revision, message)), false);
+        self.distributed_revision = None;
+    }
+
     /// Brings subscribers to `head`, those that have waited longest first. Subscribers at one
-    /// revision share one encoded update.
-    pub fn distribute_snapshot(&mut self, head: &SignedSnapshot) {
+    /// revision share one encoded update. Returns whether the caller must pass the result of
+    /// `encode_snapshot_message` to `set_snapshot_message`.
+    pub fn distribute_snapshot(&mut self, head: &SignedSnapshot) -> bool {
         let revision = Some(head.revision);
         if std::mem::replace(&mut self.counted_revision, revision) != revision {
             self.revision_count = (self.revision_count + 1).min(2 * IMMEDIATE_UPDATE_BURST);
@@ -231,7 +241,7 @@ impl Relays {
         let awaits_tick =
             self.has_distributed_in_tick && self.revision_count > IMMEDIATE_UPDATE_BURST;
         if awaits_tick || std::mem::replace(&mut self.distributed_revision, revision) == revision {
-            return;
+            return false;
         }
         self.has_distributed_in_tick = true;
         self.evidence.remove_revoked(head);
@@ -245,6 +255,11 @@ impl Relays {
             .filter(|link| link.is_subscribed && link.sent < revision)
             .collect();
         links.sort_by_key(|link| link.bulk_sequence);
+        let needs_snapshot = links.iter().any(|link| !self.deltas.has_successor(link.sent));
+        self.snapshot_message.take_if(|(encoded, _)| {
+            !needs_snapshot
+                || (*encoded != head.revision && !self.deltas.has_successor(Some(*encoded)))
+        });
         let mut updates = BTreeMap::new();
         for link in links {
             let has_budget = self.bulk_size < BULK_BURST_SIZE;
@@ -255,7 +270,13 @@ impl Relays {
                 let update = self.deltas.build_update(link.sent, head, Some(head.get_signature()));
                 ControlToRelay::Update(update).into_bytes()
             };
-            let message = updates.entry(link.sent).or_insert_with(build_update).clone();
+            let (sent, message) = match &self.snapshot_message {
+                _ if self.deltas.has_successor(link.sent) => {
+                    (head.revision, updates.entry(link.sent).or_insert_with(build_update).clone())
+                }
+                Some(encoded) => encoded.clone(),
+                None => continue,
+            };
             if message.len() >= MIN_BULK_SIZE {
                 if !has_budget {
                     continue;
@@ -264,9 +285,18 @@ impl Relays {
                 self.bulk_count += 1;
                 link.bulk_sequence = self.bulk_count;
             }
-            link.sent = revision;
+            link.sent = Some(sent);
+            self.distributed_revision.take_if(|_| sent < head.revision);
             self.commands
                 .push_back(TransportCommand::Send { connection: link.connection, message });
         }
+        needs_snapshot
+            && self.snapshot_message.is_none()
+            && !std::mem::replace(&mut self.is_encoding_snapshot, true)
     }
+}
+
+pub(crate) fn encode_snapshot_message(head: &SignedSnapshot) -> Bytes {
+    let update = DeltaLog::default().build_update(None, head, Some(head.get_signature()));
+    ControlToRelay::Update(update).into_bytes()
 }

@@ -3,12 +3,13 @@
 mod quality;
 #[cfg(test)]
 mod tests;
+mod thread;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use imbl::OrdMap;
+use imbl::{OrdMap, OrdSet};
 use jiff::Timestamp;
 use quayvox_api::types::PresenceRow;
 use quayvox_protocol::access::DeviceFaults;
@@ -18,6 +19,7 @@ use quayvox_protocol::distribution::{
 use quayvox_routing::{ChannelId, HeadsetId, NodeId, Revision, SiteId, Topology, UserId};
 
 pub use quality::{HISTORY_DURATION_S, QualityHistory};
+pub use thread::SoftStateThread;
 
 /// One headset's connection to one relay that hears it.
 #[derive(Clone)]
@@ -38,6 +40,8 @@ pub struct SoftState {
     relay_health: OrdMap<NodeId, Arc<RelayHealth>>,
     /// An unreachable relay's sessions stay, as the last known location of its headsets.
     sessions: OrdMap<(UserId, HeadsetId, NodeId), Session>,
+    /// The keys of `sessions`, by relay.
+    relay_headsets: OrdMap<NodeId, OrdSet<(UserId, HeadsetId)>>,
     /// The source and time of the last refused copy of each relay.
     pub duplicate_relays: OrdMap<NodeId, (SocketAddr, Instant)>,
     topology_revision: Revision,
@@ -57,7 +61,7 @@ impl SoftState {
             RelayToControl::Health(health) => drop(self.relay_health.insert(relay, health.into())),
             RelayToControl::Sessions(reports) => {
                 if reports.is_complete {
-                    self.remove_sessions(|session| session.relay == relay);
+                    self.remove_sessions(relay);
                 }
                 for report in reports.sessions {
                     self.update_session(wall_time, relay, &report);
@@ -84,10 +88,13 @@ impl SoftState {
                 self.sessions.insert((user, headset, session.relay), updated);
             }
         }
+        let relay_headsets = self.relay_headsets.entry(relay).or_default();
         if !is_heard {
+            relay_headsets.remove(&(user, headset));
             self.sessions.remove(&(user, headset, relay));
             return;
         }
+        relay_headsets.insert((user, headset));
         let session = Session {
             user,
             headset,
@@ -100,9 +107,9 @@ impl SoftState {
         self.sessions.insert((user, headset, relay), session);
     }
 
-    fn remove_sessions(&mut self, should_remove: impl Fn(&Session) -> bool) {
-        for (key, _) in self.sessions.clone().iter().filter(|(_, session)| should_remove(session)) {
-            self.sessions.remove(key);
+    fn remove_sessions(&mut self, relay: NodeId) {
+        for (user, headset) in self.relay_headsets.remove(&relay).unwrap_or_default() {
+            self.sessions.remove(&(user, headset, relay));
         }
     }
 
@@ -124,10 +131,11 @@ impl SoftState {
             }
         }
         if std::mem::replace(&mut self.topology_revision, topology.revision) != topology.revision {
-            let relays = self.relays.clone();
-            let is_known =
-                |relay| relays.contains_key(&relay) || topology.nodes.contains_key(&relay);
-            self.remove_sessions(|session| !is_known(session.relay));
+            for relay in self.relay_headsets.clone().keys() {
+                if !self.relays.contains_key(relay) && !topology.nodes.contains_key(relay) {
+                    self.remove_sessions(*relay);
+                }
+            }
         }
     }
 

@@ -362,6 +362,9 @@ impl Control {
             Some(JobOutput::Encoded(connection, message)) => {
                 self.peers.send_envelope(connection, self.consensus.build_envelope(message))
             }
+            Some(JobOutput::RelaySnapshot(revision, message)) => {
+                self.relays.set_snapshot_message(revision, message)
+            }
             Some(JobOutput::Checked(update)) => {
                 if let Some(leadership) = &mut self.leadership {
                     leadership.verification.adopt_update(*update, &mut self.consensus);
@@ -572,7 +575,15 @@ impl Control {
         let signed =
             self.agreement.get_signed().filter(|signed| signed.revision.lineage == lineage);
         if let Some(snapshot) = signed.filter(|_| is_serving) {
-            self.relays.distribute_snapshot(snapshot);
+            if self.relays.distribute_snapshot(snapshot) {
+                let head = snapshot.clone();
+                self.jobs.start_job(move || {
+                    JobOutput::RelaySnapshot(
+                        head.revision,
+                        crate::relays::encode_snapshot_message(&head),
+                    )
+                });
+            }
             self.relays
                 .distribute_rejections(&consensus.get_store().state.results.rejection_digests);
             self.announcer.announce_snapshot(snapshot);

@@ -3,8 +3,9 @@
 
 use std::collections::VecDeque;
 
+use bytes::Bytes;
 use quayvox_protocol::transport::ConnectionId;
-use quayvox_routing::HashedSnapshot;
+use quayvox_routing::{HashedSnapshot, Revision};
 
 use super::application::AppliedBatch;
 use super::verification::CheckedUpdate;
@@ -26,6 +27,7 @@ pub(super) enum JobOutput {
     Applied(Box<AppliedBatch>),
     Compacted(DiskCheckpoint),
     Encoded(ConnectionId, PeerMessage),
+    RelaySnapshot(Revision, Bytes),
     Checked(Box<CheckedUpdate>),
 }
 
@@ -58,6 +60,8 @@ impl Jobs {
 
     /// Returns `None` for a cancelled job.
     pub fn accept_result(&self, result: JobResult) -> Option<JobOutput> {
-        (result.generation == self.generation).then_some(result.output)
+        // A signed snapshot stays valid when the state is replaced.
+        let is_signed = matches!(result.output, JobOutput::RelaySnapshot(..));
+        (is_signed || result.generation == self.generation).then_some(result.output)
     }
 }

@@ -105,6 +105,15 @@ impl DeltaLog {
         }
     }
 
+    /// Returns whether `build_update` from `base` needs no snapshot.
+    pub fn has_successor(&self, base: Option<Revision>) -> bool {
+        self.find_successor(base).is_some()
+    }
+
+    fn find_successor(&self, base: Option<Revision>) -> Option<usize> {
+        self.deltas.binary_search_by_key(&base, |delta| Some(delta.get_base_revision())).ok()
+    }
+
     /// Returns the update from `base` to `head`: deltas if the log reaches back that far.
     pub fn build_update(
         &self,
@@ -114,12 +123,12 @@ impl DeltaLog {
     ) -> Update {
         let mut update =
             Update { signature: signature.cloned().map(Box::new), ..Update::default() };
-        match self.deltas.binary_search_by_key(&base, |delta| Some(delta.get_base_revision())) {
-            Ok(index) => {
+        match self.find_successor(base) {
+            Some(index) => {
                 let is_included = |delta: &&Delta| delta.get_revision() <= head.revision;
                 update.deltas.extend(self.deltas.range(index..).take_while(is_included).cloned());
             }
-            Err(_) => update.snapshot = Some(head.encode().into()),
+            None => update.snapshot = Some(head.encode().into()),
         }
         update
     }

@@ -87,10 +87,10 @@ impl Cluster {
             let (site, topology) = (&mut cluster.sites[node.site], snapshot.topology.clone());
             if node.role == Role::Control {
                 cluster.slots.push(Slot::Control(site.controls.len()));
-                site.controls.push(Server::new(host, scenario.seed, topology, Some(&genesis)));
+                site.controls.push(Server::new(host, scenario, topology, Some(&genesis)));
             } else {
                 cluster.slots.push(Slot::Relay(site.relays.len()));
-                site.relays.push(Server::new(host, scenario.seed, topology, None));
+                site.relays.push(Server::new(host, scenario, topology, None));
             }
             cluster.schedule_event(
                 cluster.now,

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use quayvox_harness::HarnessTime;
 use quayvox_harness::time::DriftingClock;
 use quayvox_protocol::machine::{DatagramEndpoint, MAX_DATAGRAM_SIZE, MessageEndpoint, Timed};
-use quayvox_protocol::transport::Identity;
+use quayvox_protocol::transport::{Identity, TransportEvent};
 
 use crate::network::{HostId, Payload};
 use crate::transport::{Segment, Transport};
@@ -16,6 +16,10 @@ pub struct Shell {
     pub transport: Transport,
     /// Payloads to send, with their destinations.
     pub outgoing: Vec<(SocketAddr, Payload)>,
+    /// Limits `outgoing` in `collect_datagrams`.
+    pub max_datagram_count: usize,
+    /// Completed since the server last charged for them.
+    pub handshake_count: u32,
 }
 
 impl Shell {
@@ -25,6 +29,8 @@ impl Shell {
             clock,
             transport: Transport::new(host.0, incarnation),
             outgoing: Vec::new(),
+            max_datagram_count: usize::MAX,
+            handshake_count: 0,
         }
     }
 
@@ -55,6 +61,7 @@ impl Shell {
                 self.transport.handle_command(now, command);
             }
             let Some(event) = self.transport.events.pop_front() else { break };
+            self.handshake_count += u32::from(matches!(event, TransportEvent::Connected { .. }));
             machine.handle_transport(self.clock.to_local(now), event);
         }
         self.transport.flush_connections(now);
@@ -64,7 +71,9 @@ impl Shell {
 
     pub fn collect_datagrams(&mut self, now: HarnessTime, machine: &mut impl DatagramEndpoint) {
         let mut buffer = [0; MAX_DATAGRAM_SIZE];
-        while let Some(transmit) = machine.poll_transmit(self.clock.to_local(now), &mut buffer) {
+        while self.outgoing.len() < self.max_datagram_count
+            && let Some(transmit) = machine.poll_transmit(self.clock.to_local(now), &mut buffer)
+        {
             self.outgoing
                 .push((transmit.destination, Payload::Voice(buffer[..transmit.length].into())));
         }

@@ -12,6 +12,8 @@ use crate::random::{SeededRng, create_rng};
 
 /// One small scenario in this many also damages a majority of the control disks.
 const DAMAGED_MAJORITY_PERIOD: u64 = 8;
+/// One seed in this many has slow servers.
+const CPU_BUDGET_PERIOD: u64 = 5;
 
 const MAX_BATCH_SIZE: usize = 6500;
 
@@ -98,6 +100,7 @@ pub fn generate_small_scenario(seed: u64) -> Scenario {
             sites: rng.random_range(1..=3),
             relays_per_site: choose_one(rng, [1, 2, 2, 3]),
             active_relays_per_site: 0,
+            cpu_percent: if seed.is_multiple_of(CPU_BUDGET_PERIOD) { 20.0 } else { 0.0 },
             control_nodes: choose_one(rng, [3, 3, 5]),
         },
         population: PopulationConfig {
@@ -139,6 +142,14 @@ pub fn generate_small_scenario(seed: u64) -> Scenario {
         );
         let action = create_action(UserEvent { count: 2, over_s: 3.0, for_s: 3.0 });
         scenario.events.push(Event { at_s: 1.0, repeat_every_s: None, action });
+    }
+    if scenario.cluster.relays_per_site == 3 && !seed.is_multiple_of(3) {
+        // Two spares, and the simultaneous crash of two or all three active relays.
+        scenario.cluster.relays_per_site = 5;
+        let at_s = rng.random_range(0.0..fault_phase_s / 2.0);
+        let action = EventAction::KillRelay { site: 0, for_s: Some(3.0), disk: Default::default() };
+        let event = Event { at_s, repeat_every_s: None, action };
+        scenario.events.extend(std::iter::repeat_n(event, rng.random_range(2..=3)));
     }
     // Explicit events can be printed, and deleted one by one to minimize a failure.
     scenario.events = scenario.expand_events();

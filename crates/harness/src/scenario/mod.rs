@@ -66,6 +66,9 @@ pub struct ClusterConfig {
     #[serde(default)]
     pub active_relays_per_site: u32,
     pub control_nodes: usize,
+    /// In the simulator, each server's CPU as a share of one core; 0 is unlimited.
+    #[serde(default)]
+    pub cpu_percent: f64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -106,6 +106,9 @@ impl Scenario {
         }
         root.check_range("cluster.sites", self.cluster.sites, 1..=200)?;
         root.check_range("cluster.relays_per_site", self.cluster.relays_per_site, 1..=1000)?;
+        if self.cluster.cpu_percent != 0.0 {
+            root.check_range("cluster.cpu_percent", self.cluster.cpu_percent, 0.1..=6400.0)?;
+        }
         root.check_range(
             "cluster.active_relays_per_site",
             self.cluster.active_relays_per_site as usize,

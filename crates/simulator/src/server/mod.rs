@@ -1,18 +1,20 @@
 //! A server's machine: its process, its disk, and the faults that act on them.
 
 mod control;
+mod cpu;
 mod effects;
 mod relay;
 
 use std::sync::Arc;
 
 pub use control::{ControlProgram, create_genesis};
-use quayvox_harness::HarnessTime;
+use cpu::{CpuBudget, HANDSHAKE_COST};
 use quayvox_harness::history::{EffectRecord, RelayRevision, Traffic};
 use quayvox_harness::random::{SeededRng, create_rng};
 use quayvox_harness::scenario::DiskMode;
 use quayvox_harness::scheduler::NodeCommand;
 use quayvox_harness::time::DriftingClock;
+use quayvox_harness::{HarnessTime, Scenario};
 use quayvox_protocol::machine::{MessageEndpoint, Persistent, Timed};
 use quayvox_protocol::storage::{DiskState, WriteBatch};
 use quayvox_protocol::time::LocalTime;
@@ -40,6 +42,7 @@ pub trait Program {
     /// Handles a packet that is not a segment.
     fn handle_packet(&mut self, now: HarnessTime, packet: Packet, shell: &mut Shell);
     fn handle_sigterm(&mut self, now: LocalTime);
+    fn report_overload(&mut self, _now: LocalTime) {}
     /// Returns whether the process exits.
     fn flush_output(
         &mut self,
@@ -67,6 +70,7 @@ pub struct Server<P> {
     backlog: Option<Vec<HostEvent>>,
     dies_in_next_write: bool,
     timer: Timer,
+    cpu: Option<CpuBudget>,
     pub environment: Environment,
     pub disk: Disk,
     pub sent: Traffic,
@@ -75,17 +79,18 @@ pub struct Server<P> {
 impl<P: Program> Server<P> {
     pub fn new(
         host: HostId,
-        seed: u64,
+        scenario: &Scenario,
         topology: Arc<Topology>,
         genesis: Option<&WriteBatch>,
     ) -> Self {
-        let node = NodeId(host.0 as u32 + 1);
+        let (node, seed) = (NodeId(host.0 as u32 + 1), scenario.seed);
         Self {
             rng: create_rng(seed, "server", host.0 as u64),
             process: None,
             backlog: None,
             dies_in_next_write: false,
             timer: Timer::default(),
+            cpu: CpuBudget::new(scenario.cluster.cpu_percent),
             environment: Environment {
                 host,
                 node,
@@ -112,15 +117,42 @@ impl<P: Program> Server<P> {
             (HostEvent::Packet(_), Some(backlog))
                 if backlog.len() >= SOCKET_BUFFER_PACKET_COUNT => {}
             (event, Some(backlog)) => backlog.push(event),
-            (event, None) => self.deliver_event(now, event),
+            (event, None) => self.accept_event(now, event),
         }
         if self.backlog.is_none() {
-            self.flush_output(now, network);
+            self.run_round(now, network);
         }
+    }
+
+    fn accept_event(&mut self, now: HarnessTime, event: HostEvent) {
+        match &mut self.cpu {
+            Some(cpu) if self.process.is_some() => cpu.push_input(event),
+            _ => self.deliver_event(now, event),
+        }
+    }
+
+    fn run_round(&mut self, now: HarnessTime, network: &mut Network) {
+        if let Some((cpu, (program, shell))) = self.cpu.as_mut().zip(self.process.as_mut()) {
+            let Some(round) = cpu.start_round(now) else {
+                let deadline = cpu.get_next_round_time(Some(now));
+                return self.timer.set_deadline(deadline, now, self.environment.host, network);
+            };
+            if round.is_overloaded {
+                program.report_overload(shell.clock.to_local(now));
+            }
+            shell.max_datagram_count = round.max_datagram_count;
+            for event in round.inputs.into_iter().chain([HostEvent::Timer]) {
+                self.deliver_event(now, event);
+            }
+        }
+        self.flush_output(now, network);
     }
 
     fn deliver_event(&mut self, now: HarnessTime, event: HostEvent) {
         let Some((program, shell)) = &mut self.process else { return };
+        if let (Some(cpu), HostEvent::Packet(packet)) = (&mut self.cpu, &event) {
+            cpu.charge_packet(&packet.payload, false);
+        }
         match event {
             HostEvent::Timer => shell.handle_timeout(now, program.get_machine()),
             HostEvent::Packet(packet) => match packet.payload {
@@ -151,8 +183,8 @@ impl<P: Program> Server<P> {
             NodeCommand::Pause => _ = self.backlog.get_or_insert_default(),
             NodeCommand::Resume => {
                 for event in self.backlog.take().unwrap_or_default() {
-                    self.deliver_event(now, event);
-                    self.flush_output(now, network);
+                    self.accept_event(now, event);
+                    self.run_round(now, network);
                 }
             }
             NodeCommand::SetDiskDelay(latency) => self.disk.extra_latency = latency,
@@ -166,6 +198,7 @@ impl<P: Program> Server<P> {
 
     fn kill_process(&mut self) {
         (self.process, self.backlog, self.dies_in_next_write) = (None, None, false);
+        self.cpu.iter_mut().for_each(CpuBudget::clear_inputs);
         self.disk.interrupt_write();
     }
 
@@ -189,6 +222,11 @@ impl<P: Program> Server<P> {
         let Environment { host, incarnation, .. } = self.environment;
         shell.exchange_messages(now, program.get_machine());
         let mut is_exiting = program.flush_output(now, shell, &mut self.environment);
+        let has_unsent_output = shell.outgoing.len() >= shell.max_datagram_count;
+        if let Some(cpu) = &mut self.cpu {
+            cpu.charge_time(HANDSHAKE_COST * std::mem::take(&mut shell.handshake_count));
+            shell.outgoing.iter().for_each(|(_, payload)| cpu.charge_packet(payload, true));
+        }
         for (destination, payload) in shell.outgoing.drain(..) {
             self.sent += Traffic { datagram_count: 1, byte_count: payload.count_bytes() as u64 };
             network.send_packet(
@@ -201,7 +239,11 @@ impl<P: Program> Server<P> {
             network.events.push(completed_at, (host, HostEvent::WriteCompleted { incarnation }));
             is_exiting |= self.dies_in_next_write;
         }
-        self.timer.set_deadline(shell.poll_timeout(program.get_machine()), now, host, network);
+        let mut deadline = shell.poll_timeout(program.get_machine());
+        if let Some(cpu) = &self.cpu {
+            deadline = cpu.get_next_round_time(has_unsent_output.then_some(now).or(deadline));
+        }
+        self.timer.set_deadline(deadline, now, host, network);
         if is_exiting {
             self.kill_process();
         }

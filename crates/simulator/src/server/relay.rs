@@ -34,6 +34,10 @@ impl Program for RelayProgram {
         }
     }
 
+    fn report_overload(&mut self, now: LocalTime) {
+        self.0.report_overload(now);
+    }
+
     fn handle_sigterm(&mut self, now: LocalTime) {
         self.0.start_drain(now);
     }

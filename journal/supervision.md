@@ -1,0 +1,54 @@
+# Supervision of safety-critical channels
+
+## Problem
+
+Alarms listed causes: no pong, a user who left the relay's presence list, a reported device fault. Each unlisted cause was silent. With a
+600 ms round trip, a lift had 90 s of silence and no cue. Muting the talking signaller gave none either, nor did killing one of a user's two headsets.
+
+## Options
+
+Monte Carlo models, with no airtime contention or WAN delay, compared one-way liveness records with records that echo each other's timestamps.
+
+| | One-way records | Echoes |
+| --- | --- | --- |
+| Both ends warned in 2 s: one-way cut, closed gate, only large datagrams or only speech dropped | 0% | 100% |
+| Both ends warned in 2 s: 65% loss during speech | 0.4% | 94%; all in 4 s |
+| False alarms per 1,000 headset-hours, reference link | 5.7 | none in 3,000 h; 139,000 without fast retries and polling |
+
+Forwarding each record in its own datagram would cost a headset 9 datagrams a second in a crew of 4, and 45 in one of 16. So records go with pings,
+and relays store them for the next pong. A relay keeps only the recipient's echo in each, so that the records of 31 members take about 1.3 kB, not 7.
+
+## What the simulator found
+
+`crates/simulator/tests/lift_faults.toml` has 24 users under faults of up to 14 s. Each step below was a separate change.
+
+| Finding | How often | Change |
+| --- | --- | --- |
+| On a slow path, a few records passed and no speech. The withdrawal was lost, and the talker's alarm took 2.2 s | 1 of 100 seeds | A record is echoed only once one of the 8 frames before it has been played, so both ends time out with no further message |
+| Two records within one frame reported no new frame, and counted as silence: 2.3 s | 1 of about 300 | A record says whether a burst is open |
+| "No record yet" was echoed as "withdrawn", which alarmed a talker when someone joined or restarted | 7 of 100 | They are two values |
+| A joiner's first record had waited in a relay for up to 1.8 s, so frames from before the join counted as missed | 20 of 30 runs with 60 moves | Count from the first record that has an echo: 7 of 40. From the first whose echo is later than the first contact: 0 of 60 |
+| A resumed relay's late pongs counted as the link's round trip, so a lost ping was retried after 660 ms | 4 of 300 | An overtaken pong is no sample, and polls cut the backoff short. The two were not measured apart |
+| A device fault waited for the next ping, and a network fault came first | 3 of 6,000 random seeds | It is sent at once, and repeated for 0.7 s |
+
+A network cut that begins before a device's failure has been detected still delays the other end's alarm, to 1.8 s after the cut. Closing that
+would need an echo timeout of 1 s, which is the normal age of an echo.
+
+## Wrong guesses
+
+- The small random scenarios passed at once, which proved little: their headset faults lasted at most 2 s, and two seeded bugs passed 300 seeds.
+  With a 3 s fault added, 4 and 7 of 300 seeds detect them.
+- Waiting for frames in flight before judging them looked necessary. It would add 300 ms, and exceed 2 s. Counting them as missed adds about 3 to 40.
+- A member with another channel selected first counted as a listener for microphone faults too. That dropped the warning when such a member joined.
+
+## False alarms
+
+There were none in 3,000 headset-hours on the reference link (`tools/link_alarms.toml` with safety-critical crews at two sites, and 2 talkers in 200
+headsets). There were none in 50 h with 30 talkers, on that link and with 40 ms loss bursts, nor in `shift-change` and `relay-faults` with safety-critical teams.
+
+## The link alarm
+
+A pong counts only if each direction was fast enough for a frame. Pings are small and retried, so the alarm also sounds after three intervals in
+which speech lost three quarters of its datagrams. Padding every headset's pings would detect a size limit in silence too, but costs a site on
+fallback about 1 Mbit/s. A probe of the reliable connection each second would add about three datagrams a second, so it goes with the statistics,
+every 10 s, and with each alert.

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use quayvox_routing::NodeId;
 
+use crate::store::RESTORED_TERM;
 use crate::wire::{LogPosition, PollReply};
 
 pub(crate) struct PollResult {
@@ -100,7 +101,11 @@ impl Poller {
         let count_replies = |predicate: fn(&PollReply) -> bool| {
             replies.values().filter(|reply| predicate(reply)).count()
         };
-        let has_lost_majority = count_replies(|reply| reply.has_lost_data) * 2 > voters.len();
+        // A restored disk has lost its log too. Restoring a majority is the operator's consent.
+        let restored_count =
+            count_replies(|reply| !reply.has_lost_data && reply.position.term == RESTORED_TERM);
+        let lost_count = count_replies(|reply| reply.has_lost_data) + restored_count;
+        let has_lost_majority = lost_count * 2 > voters.len() && restored_count * 2 <= voters.len();
         let is_forced = confirmation
             .is_some_and(|confirmation| has_lost_majority || !confirmation.excluded.is_empty());
         let usable = replies.iter().filter(|(_, reply)| is_forced || !reply.is_damaged);

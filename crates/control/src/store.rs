@@ -16,6 +16,8 @@ use crate::wire::{Checkpoint, EntryRecord, Fence, LogCommand, LogPosition, NodeA
 use crate::{AuditSegment, FORMAT_VERSION, State, StoredDataError};
 
 const GENESIS_TERM: u64 = 2;
+/// The term of a log that holds only a restored backup.
+pub(crate) const RESTORED_TERM: u64 = GENESIS_TERM - 1;
 const METADATA_KEY: &[u8] = b"control/metadata";
 const CHECKPOINT_KEY: &[u8] = b"control/checkpoint";
 /// In bytes. The log is compacted past it.
@@ -85,7 +87,7 @@ pub fn create_genesis_from_backup(
 ) -> WriteBatch {
     let addresses =
         new_addresses.iter().map(|(node, address)| NodeAddress::new(*node, Some(*address)));
-    create_first_disk(backup, GENESIS_TERM - 1, addresses.collect())
+    create_first_disk(backup, RESTORED_TERM, addresses.collect())
 }
 
 fn create_first_disk(state: State, term: u64, new_addresses: Vec<NodeAddress>) -> WriteBatch {

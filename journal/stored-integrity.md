@@ -70,3 +70,19 @@ lost versions. Refusing it could leave an operator with no backup at all.
 
 A damaged node that votes at once loses a change in 39 of 2,000 random seeds. A lost majority that does not wait for an operator
 loses one in only 1 of 4,000, because relays usually hold the change; that rule has direct tests instead.
+
+## Review
+
+An operator's mistakes were tried on real clusters, with released data too. Swapped, rolled-back and flipped directories, a lone damaged
+survivor, and damaged backups, archives, quality files and headset state all gave the right result. These did not:
+
+| Steps | Result | Now |
+| --- | --- | --- |
+| One voter lags, two lose their disks, and one of those is restored from a backup | The restored disk counted as intact. The group resumed, and gave a lost version to another change | It counts as lost, unless a majority was restored |
+| `--restore-disk` with a test cluster's backup, whose nodes have the same names | Accepted | A backup names its cluster. A released one is compared by topology |
+| A control node gets another cluster's `ca-key.pem` | "Healthy", though it signs routes and certificates with that key | Refused at the start. A renewal also verifies the new certificate before it replaces the old one |
+| One character of a certificate changes | The node starts, and is unreachable | Refused, with the field's name |
+| A relay starts on a released control node's directory, of another cluster | No topology was found under the relay's keys, so it migrated the directory and wrote its own cluster id | The other role's keys are refused |
+
+Not changed: a credentials file has no checksum over its name, site and seed topology. A restored majority keeps its lineage, so a version
+that only the lost disks held can be given again; the manual asks for `ctl restore` if the relays lost their disks too.

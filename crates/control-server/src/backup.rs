@@ -7,7 +7,8 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use quayvox_control::{MAX_REQUEST_SIZE, State, create_genesis_from_backup};
-use quayvox_node::pki::{CertificateAuthority, Subject};
+use quayvox_node::disk::is_same_cluster;
+use quayvox_node::pki::{AuthoritySubject, CertificateAuthority, Subject};
 use quayvox_node::{Credentials, NodeConfig};
 use quayvox_routing::{Node, NodeId, Role, Topology};
 
@@ -73,6 +74,17 @@ pub fn restore_disk(
     let state = decode_backup(&backup)?;
     let mut credentials = Credentials::load(&config.credentials)?;
     let (node, _) = crate::find_own_node(&credentials)?;
+    let is_own_backup = match State::read_backup_cluster(&backup)? {
+        Some(cluster) => {
+            cluster == AuthoritySubject::from_pem(&credentials.tls.ca_certificate)?.cluster
+        }
+        None => is_same_cluster(&credentials.topology, &state.snapshot.topology),
+    };
+    ensure!(
+        is_own_backup,
+        "the backup is from another cluster than this node's credentials; `quayvox ctl restore` \
+         copies its users and channels into a running cluster"
+    );
     ensure!(
         state.snapshot.topology.nodes.get(&node.id).is_some_and(|listed| listed.name == node.name),
         "the backup does not list control node {:?}; restore it on a node that existed then",

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use quayvox_control::{Config, Control, State};
 use quayvox_node::disk::{DATABASE_FILE_NAME, DiskOwner, OpenDiskError};
+use quayvox_node::pki::{CertificateAuthority, Subject};
 use quayvox_node::{Credentials, Disk};
 use quayvox_protocol::machine::{Persistent, Timed};
 use quayvox_protocol::signing::{Signer, SimulatedKeyring};
@@ -44,6 +45,16 @@ pub fn unpack_data_directory(format_version: u32, file_name: &str) -> TempDir {
     directory
 }
 
+/// Returns the fixture's credentials, with a certificate of the role that wrote `file_name`.
+pub fn load_node_credentials(format_version: u32, file_name: &str) -> Credentials {
+    let role = if file_name.starts_with("control") { Identity::Control } else { Identity::Relay };
+    let tls =
+        CertificateAuthority::generate().unwrap().issue_credentials(&Subject::new(role(NodeId(1))));
+    let mut credentials = load_credentials(format_version);
+    credentials.tls.certificate = tls.unwrap().certificate;
+    credentials
+}
+
 pub fn open_as_owner(
     directory: &TempDir,
     credentials: &Credentials,
@@ -58,7 +69,8 @@ pub fn open_as_owner(
 
 fn open_data_directory(format_version: u32, file_name: &str) -> DiskState {
     let directory = unpack_data_directory(format_version, file_name);
-    let open_disk = || open_as_owner(&directory, &load_credentials(format_version)).unwrap();
+    let open_disk =
+        || open_as_owner(&directory, &load_node_credentials(format_version, file_name)).unwrap();
     let (mut disk, state) = open_disk();
     assert!(!state.is_damaged);
 

@@ -12,15 +12,15 @@ const FILE_NAMES: [&str; 2] = ["control.redb.gz", "relay.redb.gz"];
 #[test]
 fn refuses_the_directory_of_another_cluster_and_changes_nothing() {
     for (format_version, other_version) in [(1, 2), (2, 1)] {
-        // A new cluster on the same hosts has the same topology.
-        let mut reinstalled = load_credentials(format_version);
-        reinstalled.tls.ca_certificate =
-            CertificateAuthority::generate().unwrap().get_certificate().into();
         for file_name in FILE_NAMES {
+            // A new cluster on the same hosts has the same topology.
+            let mut reinstalled = load_node_credentials(format_version, file_name);
+            reinstalled.tls.ca_certificate =
+                CertificateAuthority::generate().unwrap().get_certificate().into();
             let directory = unpack_data_directory(format_version, file_name);
             let read_database = || fs::read(directory.path().join(DATABASE_FILE_NAME)).unwrap();
             let expected = read_database();
-            for credentials in [&reinstalled, &load_credentials(other_version)] {
+            for credentials in [&reinstalled, &load_node_credentials(other_version, file_name)] {
                 let result = open_as_owner(&directory, credentials);
                 assert!(matches!(result, Err(OpenDiskError::OtherCluster)));
             }
@@ -41,7 +41,9 @@ fn detects_a_flipped_name() {
                 file[offset] ^= 1;
             }
             fs::write(path, file).unwrap();
-            let (_, state) = open_as_owner(&directory, &load_credentials(format_version)).unwrap();
+            let (_, state) =
+                open_as_owner(&directory, &load_node_credentials(format_version, file_name))
+                    .unwrap();
             assert!(state.is_damaged && state.entries.is_empty());
         }
     }

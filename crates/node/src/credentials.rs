@@ -54,6 +54,7 @@ impl Credentials {
         }
         let credentials: Self = serde_json::from_str(text)?;
         credentials.parse_identity()?;
+        credentials.tls.verify_signatures()?;
         Ok(credentials)
     }
 

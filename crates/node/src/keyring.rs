@@ -41,10 +41,7 @@ impl ClusterKeyring {
     }
 
     fn new(ca_certificate: &str, private_key: &str, certificate: Bytes) -> Result<Self, PkiError> {
-        let authority = decode_certificate(ca_certificate)?;
-        let (_, authority) =
-            x509_parser::parse_x509_certificate(&authority).map_err(PkiError::from_cause)?;
-        let authority_key = authority.public_key().subject_public_key.data.to_vec();
+        let authority_key = read_public_key(ca_certificate)?;
         let key_hash = digest(&SHA256, &authority_key);
         let key_pair = EcdsaKeyPair::from_pkcs8(
             &ECDSA_P256_SHA256_ASN1_SIGNING,
@@ -88,19 +85,28 @@ impl Keyring for ClusterKeyring {
             verify_signature(&self.authority_key, &message, &signature.value)?;
             return Some(Signer::Authority);
         }
-        let (_, certificate) = x509_parser::parse_x509_certificate(&signature.certificate).ok()?;
-        let signed_part = certificate.tbs_certificate.as_ref();
-        verify_signature(&self.authority_key, signed_part, &certificate.signature_value.data)?;
-        verify_signature(
-            &certificate.public_key().subject_public_key.data,
-            &message,
-            &signature.value,
-        )?;
+        let signer_key = verify_certificate(&self.authority_key, &signature.certificate)?;
+        verify_signature(&signer_key, &message, &signature.value)?;
         match Subject::from_der(&signature.certificate).ok()?.identity {
             Identity::Relay(relay) => Some(Signer::Relay(relay)),
             _ => None,
         }
     }
+}
+
+pub(crate) fn read_public_key(certificate_pem: &str) -> Result<Vec<u8>, PkiError> {
+    let certificate = decode_certificate(certificate_pem)?;
+    let (_, certificate) =
+        x509_parser::parse_x509_certificate(&certificate).map_err(PkiError::from_cause)?;
+    Ok(certificate.public_key().subject_public_key.data.to_vec())
+}
+
+/// Returns the certificate's public key, if `issuer_key` signed it.
+pub(crate) fn verify_certificate(issuer_key: &[u8], certificate_der: &[u8]) -> Option<Vec<u8>> {
+    let (_, certificate) = x509_parser::parse_x509_certificate(certificate_der).ok()?;
+    let signed_part = certificate.tbs_certificate.as_ref();
+    verify_signature(issuer_key, signed_part, &certificate.signature_value.data)?;
+    Some(certificate.public_key().subject_public_key.data.to_vec())
 }
 
 fn verify_signature(public_key: &[u8], message: &[u8], signature: &[u8]) -> Option<()> {

@@ -18,6 +18,7 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use serde::{Deserialize, Serialize};
 
 use crate::files::{FileError, parse_file, write_private_file};
+use crate::keyring::{read_public_key, verify_certificate};
 use crate::name_constraints::build_name_constraints;
 
 const NAME_SUFFIX: &str = ".quayvox.internal";
@@ -36,6 +37,8 @@ pub enum PkiError {
     Encoding(String),
     #[error("certificate subject {0:?} names no control node, relay or headset")]
     UnknownSubject(String),
+    #[error("{0} is damaged, or is from another cluster than ca_certificate")]
+    Mismatch(&'static str),
 }
 
 impl PkiError {
@@ -166,6 +169,16 @@ impl TlsCredentials {
     pub fn parse_subject(&self) -> Result<Subject, PkiError> {
         Subject::from_pem(&self.certificate)
     }
+
+    /// Fails unless the CA's key signed both certificates. They may have expired.
+    pub fn verify_signatures(&self) -> Result<(), PkiError> {
+        let authority_key = read_public_key(&self.ca_certificate)?;
+        verify_certificate(&authority_key, &decode_certificate(&self.ca_certificate)?)
+            .ok_or(PkiError::from_cause("ca_certificate is damaged"))?;
+        verify_certificate(&authority_key, &decode_certificate(&self.certificate)?)
+            .ok_or(PkiError::Mismatch("the certificate"))?;
+        Ok(())
+    }
 }
 
 impl std::fmt::Debug for TlsCredentials {
@@ -216,7 +229,11 @@ impl CertificateAuthority {
     }
 
     pub fn from_pem(certificate: &str, private_key: &str) -> Result<Self, PkiError> {
-        let issuer = Issuer::from_ca_cert_pem(certificate, KeyPair::from_pem(private_key)?)?;
+        let key = KeyPair::from_pem(private_key)?;
+        if key.public_key_raw() != read_public_key(certificate)? {
+            return Err(PkiError::Mismatch("the CA's key"));
+        }
+        let issuer = Issuer::from_ca_cert_pem(certificate, key)?;
         Ok(Self { certificate: certificate.into(), issuer })
     }
 

@@ -111,6 +111,7 @@ impl CredentialsFile {
         let SigningRequest { private_key, request } = SigningRequest::generate()?;
         let certificate = request_certificate(&self.credentials, &request)?;
         let tls = TlsCredentials { certificate, private_key, ..self.credentials.tls.clone() };
+        tls.verify_signatures()?;
         let renewed = tls.parse_subject()?;
         if renewed.identity != subject.identity || renewed.expires_at <= subject.expires_at {
             return Err(format!("expected a successor of {subject:?}, got {renewed:?}").into());
@@ -146,6 +147,11 @@ mod tests {
 
         assert_eq!(file.update(|_, _| Err("no control node is reachable".into())), None);
         assert_eq!(file.update(sign_as(2)), None);
+        let sign_with_other_key = |_: &Credentials, request: &str| {
+            let subject = Subject::new(subject.identity);
+            Ok(CertificateAuthority::generate()?.sign_request(request, &subject)?)
+        };
+        assert_eq!(file.update(sign_with_other_key), None);
         let renewed = file.update(sign_as(1)).unwrap();
         assert_ne!(renewed.private_key, original.private_key);
 

@@ -8,6 +8,7 @@ use axum::http::request::Parts;
 use quayvox_api::generate_key;
 use quayvox_api::types::*;
 use quayvox_control::{self as control, Command, Restore};
+use quayvox_node::pki::AuthoritySubject;
 use quayvox_protocol::transport::Identity;
 use quayvox_routing::Revision;
 use tokio::task::block_in_place;
@@ -37,7 +38,9 @@ pub fn build_router() -> ApiRouter {
     responses((status = OK, content_type = "application/octet-stream")))]
 async fn get_backup(caller: Admin) -> HttpResult<Vec<u8>> {
     let state = caller.read_state().await?;
-    Ok(block_in_place(|| state.encode()))
+    let subject = AuthoritySubject::from_pem(caller.server.authority.get_certificate());
+    let cluster = subject.map_err(HttpError::invalid)?.cluster;
+    Ok(block_in_place(|| state.encode_backup(cluster)))
 }
 
 /// Replace users and channels with a backup's, in a new lineage

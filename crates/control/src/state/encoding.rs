@@ -7,6 +7,7 @@ use bytes::Bytes;
 use imbl::{OrdMap, Vector};
 use prost::Message;
 use quayvox_protocol::access::WireRevision;
+use quayvox_protocol::storage::ClusterId;
 use quayvox_routing::{DecodeError, HeadsetId, NodeId, Revision, Snapshot, UserId, fold_name};
 use ring::digest::{SHA256, SHA256_OUTPUT_LEN, digest};
 
@@ -74,6 +75,13 @@ struct StateRecord {
     session_cutoffs: BTreeMap<String, WireRevision>,
 }
 
+/// One more protobuf field of a backup's `StateRecord`, from format 3 on.
+#[derive(Message)]
+struct BackupTrailer {
+    #[prost(fixed64, optional, tag = 100)]
+    cluster: Option<u64>,
+}
+
 #[derive(Message)]
 struct KeyRecord {
     #[prost(fixed64, tag = 1)]
@@ -97,7 +105,19 @@ fn index_records<K: Ord + Clone, T>(records: Vec<T>, get_key: fn(&T) -> K) -> Or
 }
 
 impl State {
-    /// Returns a backup.
+    /// Like `encode`, and names the `cluster` that the backup is from.
+    pub fn encode_backup(&self, cluster: ClusterId) -> Vec<u8> {
+        let mut bytes = self.encode();
+        bytes.truncate(bytes.len() - SHA256_OUTPUT_LEN);
+        bytes.extend(BackupTrailer { cluster: Some(cluster.0) }.encode_to_vec());
+        append_checksum(bytes)
+    }
+
+    /// Returns `None` for a backup of format 1 or 2.
+    pub fn read_backup_cluster(backup: &[u8]) -> Result<Option<ClusterId>, StoredDataError> {
+        Ok(BackupTrailer::decode(verify_container(backup)?)?.cluster.map(ClusterId))
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         self.encode_with_segments(self.audit.get_segments())
     }
@@ -132,8 +152,7 @@ impl State {
         for segment in segments {
             prost::encoding::message::encode(AUDIT_SEGMENTS_TAG, segment.as_ref(), &mut bytes);
         }
-        bytes.extend_from_slice(digest(&SHA256, &bytes).as_ref());
-        bytes
+        append_checksum(bytes)
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, StoredDataError> {
@@ -191,6 +210,11 @@ impl State {
         }
         Ok(state)
     }
+}
+
+fn append_checksum(mut bytes: Vec<u8>) -> Vec<u8> {
+    bytes.extend_from_slice(digest(&SHA256, &bytes).as_ref());
+    bytes
 }
 
 /// Returns the protobuf between the header and the checksum.

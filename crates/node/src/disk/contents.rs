@@ -40,6 +40,7 @@ pub(super) fn read_contents(
             check_cluster(verified.manifest.or(manifest_copy))?;
             let entries = verified.entries;
             match verified.manifest.filter(|_| !verified.has_damage) {
+                Some(_) if owner.is_other_role(&entries) => return Err(OpenDiskError::OtherRole),
                 None => {
                     ("a record is missing, or does not match its checksum".into(), Some(entries))
                 }
@@ -52,7 +53,9 @@ pub(super) fn read_contents(
             }
         }
         Ok(Image { format_version: ..FORMAT_VERSION, records: entries, counter }) => {
-            if !entries.is_empty() && !owner.owns_unnamed_entries(&entries) {
+            if owner.is_other_role(&entries) {
+                return Err(OpenDiskError::OtherRole);
+            } else if !entries.is_empty() && !owner.owns_unnamed_entries(&entries) {
                 return Err(OpenDiskError::OtherCluster);
             }
             let mut manifest = Manifest::new(owner.cluster);

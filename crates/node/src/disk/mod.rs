@@ -23,7 +23,7 @@ use contents::{Contents, read_contents};
 use directory::{DataDirectory, DatabaseFiles};
 pub use directory::{build_damage_metric, count_damaged_files, set_file_aside};
 pub use image::read_stored_records;
-pub use owner::{DiskOwner, ReadTopology};
+pub use owner::{DiskOwner, ReadTopology, is_same_cluster};
 use quayvox_protocol::storage::{
     DiskState, Entries, Manifest, WriteBatch, WriteCounter, WriteError, WriteOperation, build_puts,
     write_records,
@@ -58,6 +58,11 @@ pub enum OpenDiskError {
          set data_dir to this node's own directory, or to an empty one"
     )]
     OtherCluster,
+    #[error(
+        "data_dir belongs to a node of the other role, and was not changed; set data_dir to this \
+         node's own directory, or to an empty one"
+    )]
+    OtherRole,
 }
 
 pub struct Disk {

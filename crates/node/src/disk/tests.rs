@@ -37,7 +37,12 @@ fn open_storage(storage: &FaultyStorage, runtime_directory: &TempDir) -> (Disk, 
 }
 
 pub(super) fn build_owner(cluster: u64) -> DiskOwner {
-    DiskOwner { cluster: ClusterId(cluster), known_topology: None, read_topology: |_| None }
+    DiskOwner {
+        cluster: ClusterId(cluster),
+        is_control_node: false,
+        known_topology: None,
+        read_topology: |_| None,
+    }
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use std::fs;
 use std::ops::Range;
 use std::path::PathBuf;
+use std::process::{Output, Stdio};
 
 use quayvox_node::disk::{DATABASE_FILE_NAME, count_damaged_files, read_stored_records};
 use quayvox_protocol::storage::{MANIFEST_KEY, Manifest, verify_records};
@@ -25,6 +26,12 @@ fn edit_database(cluster: &DevCluster, name: &str, edit_file: impl FnOnce(&mut V
     let mut file = fs::read(&path).unwrap();
     edit_file(&mut file);
     fs::write(path, file).unwrap();
+}
+
+fn restore_disk(cluster: &DevCluster, name: &str, backup_path: PathBuf) -> Output {
+    let mut command = create_command(&[]);
+    command.args(&cluster.get_node(name).command[1..]).arg("--restore-disk");
+    command.arg(backup_path).output().unwrap()
 }
 
 fn wait_until_converged(cluster: &DevCluster, version: &Value) {
@@ -136,9 +143,7 @@ fn backup_restarts_a_cluster_whose_control_disks_are_all_truncated() {
     names.iter().for_each(|name| cluster.kill_node(name));
     for name in &names {
         edit_database(&cluster, name, |file| file.truncate(PAGE_SIZE));
-        let mut command = create_command(&[]);
-        command.args(&cluster.get_node(name).command[1..]).arg("--restore-disk");
-        expect_success(command.arg(cluster.get_path("port.backup")).output().unwrap());
+        expect_success(restore_disk(&cluster, name, cluster.get_path("port.backup")));
         cluster.restart_node(name);
     }
     wait_until_confirmation_is_needed(&cluster);
@@ -157,6 +162,71 @@ fn node_refuses_the_database_of_another_cluster() {
         assert_failure(output.unwrap(), 1, "another cluster");
         assert!(fs::read(get_database_path(&cluster, name)).unwrap() == foreign);
     }
+}
+
+#[test]
+fn node_refuses_damaged_or_foreign_keys_and_backups_and_the_other_roles_database() {
+    let [cluster, other] = [(); 2].map(|()| DevCluster::start(&["--control-nodes", "1"]));
+    other.run_line("backup --output port.backup");
+    let names = ["control-0", "relay-0-0"];
+    names.iter().for_each(|name| cluster.kill_node(name));
+    let expect_refusal = |name: &str, path: PathBuf, contents: &[u8], message: &str| {
+        let original = fs::read(&path).unwrap();
+        fs::write(&path, contents).unwrap();
+        let mut command = create_command(&[]);
+        command.args(&cluster.get_node(name).command[1..]).stderr(Stdio::piped());
+        let mut node = ChildGuard::spawn(&mut command);
+        let status = wait_for_value("the node exits", || node.0.try_wait().unwrap());
+        let error = std::io::read_to_string(node.0.stderr.take().unwrap()).unwrap();
+        assert!(status.code() == Some(1) && error.contains(message), "{status}: {error}");
+        assert!(fs::read(&path).unwrap() == contents);
+        fs::write(&path, original).unwrap();
+    };
+
+    let key_path = "nodes/control-0/ca-key.pem";
+    let foreign_key = fs::read(other.get_path(key_path)).unwrap();
+    expect_refusal(names[0], cluster.get_path(key_path), &foreign_key, "another cluster");
+    for (name, other_name) in names.into_iter().zip(names.into_iter().rev()) {
+        let database = fs::read(get_database_path(&cluster, other_name)).unwrap();
+        expect_refusal(name, get_database_path(&cluster, name), &database, "the other role");
+        for field in ["certificate", "ca_certificate"] {
+            let path = cluster.get_path(&format!("nodes/{name}/credentials.json"));
+            let mut file: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+            let mut pem = get_text(&file["tls"][field]);
+            // The certificate ends with its signature.
+            let offset = pem[..pem.len() - 40].rfind(char::is_lowercase).unwrap();
+            pem[offset..=offset].make_ascii_uppercase();
+            file["tls"][field] = pem.into();
+            expect_refusal(name, path, file.to_string().as_bytes(), "certificate is damaged");
+        }
+    }
+
+    fs::remove_dir_all(&cluster.get_node(names[0]).data_dir).unwrap();
+    let output = restore_disk(&cluster, names[0], other.get_path("port.backup"));
+    assert_failure(output, 1, "another cluster");
+    assert!(!get_database_path(&cluster, names[0]).exists());
+}
+
+#[test]
+fn restored_minority_does_not_hide_a_lost_majority() {
+    let mut cluster = DevCluster::start(&[]);
+    cluster.run_line("backup --output port.backup");
+    wait_until_converged(&cluster, &cluster.run_line("user add Anna")["version"]);
+    let names = ["control-0", "control-1", "control-2", "relay-0-0", "relay-0-1"];
+    names[2..].iter().for_each(|name| cluster.kill_node(name));
+    cluster.run_line("user add Lost");
+    for name in &names[..2] {
+        cluster.kill_node(name);
+        fs::remove_dir_all(&cluster.get_node(name).data_dir).unwrap();
+    }
+    expect_success(restore_disk(&cluster, names[0], cluster.get_path("port.backup")));
+    names.iter().for_each(|name| cluster.restart_node(name));
+    cluster.wait_for_result(RECOVER, |statuses| {
+        statuses[0]["status"]["message"].as_str().is_some_and(|text| text.contains("--confirm"))
+    });
+    cluster.run_line(&format!("{RECOVER} --confirm"));
+    assert_ne!(cluster.wait_until_healthy()["lineage"], 1);
+    assert_eq!(collect_field(&cluster.run_line("user list"), "name"), ["Anna"]);
 }
 
 #[test]

@@ -38,6 +38,7 @@ $(ACCEPTANCE_TARGETS): build .venv/test.installed
 
 acceptance-scenarios:
 	$(PYTHON) tools/acceptance.py
+	$(PYTHON) tools/acceptance.py peak --stray-datagrams-per-s 20000 --output-directory output/stray
 	QUAYVOX=$(QUAYVOX) $(PYTHON) tools/operate_under_load.py
 	QUAYVOX=$(QUAYVOX) $(PYTHON) tools/measure_growth.py
 
@@ -49,6 +50,7 @@ acceptance-faults:
 	cargo test --locked --release --package quayvox-control -- --ignored
 	cargo test --locked --release --package quayvox-node --lib disk:: -- --ignored
 	cargo test --locked --release --package quayvox --test ctl -- --ignored disks:: limits::
+	cargo test --locked --release --workspace --test engine --test relay -- --ignored faulty_
 	tools/fuzz.sh
 
 acceptance-wifi:

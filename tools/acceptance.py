@@ -26,6 +26,8 @@ def run_scenario(arguments: argparse.Namespace, name: str, seed: int) -> Path:
         stem, *overrides = name.split("+")
         scenario = REPOSITORY / "scenarios" / f"{stem}.toml"
         options = [f"--seed={seed}", f"--report={path}", *(f"--set={key}" for key in overrides)]
+        if arguments.stray_datagrams_per_s:
+            options.append(f"--stray-datagrams-per-s={arguments.stray_datagrams_per_s}")
         command = [arguments.binary, executor, scenario, *options]
         subprocess.run(command, stdout=sys.stderr, check=False)
     return path
@@ -51,6 +53,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--binary", type=Path, default=REPOSITORY / "target/release/quayvox")
     parser.add_argument("--output-directory", type=Path, default=REPOSITORY / "output/acceptance")
     parser.add_argument("--seeds", type=int, nargs="+", help="default: 1 to the scenario's count")
+    parser.add_argument("--stray-datagrams-per-s", type=int, help="to each relay of a load test")
     parser.add_argument("--no-run", action="store_true", help="read the reports of earlier runs")
     arguments = parser.parse_args()
     if unknown := set(arguments.scenarios) - SUITES.keys():

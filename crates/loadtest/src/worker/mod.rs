@@ -22,7 +22,7 @@ use tempfile::TempDir;
 use self::cores::CorePlan;
 use crate::clock::HarnessClock;
 use crate::headsets::{DeviceCommand, HeadsetPool, HeadsetSpec};
-use crate::network::{AddressTable, Environment, RunEvent, UdpProxy};
+use crate::network::{AddressTable, Environment, RunEvent, UdpProxy, start_stray_sender};
 use crate::record::{MachineRecord, WorkerRecord, read_steal_time_s};
 use crate::servers::{ServerSpec, SupervisorCommand, SupervisorEvent, start_supervisor};
 use crate::threads::{CommandThread, count_cores};
@@ -49,6 +49,9 @@ pub struct MachineOptions {
     /// The highest port that a server may use
     #[arg(long, value_name = "PORT", default_value_t = *DEFAULT_PORT_RANGE.end())]
     pub max_port: u16,
+    /// Send N stray datagrams a second to each relay that this machine starts
+    #[arg(long, value_name = "N", conflicts_with = "cluster")]
+    pub stray_datagrams_per_s: Option<u32>,
 }
 
 impl MachineOptions {
@@ -97,6 +100,8 @@ impl WorkerHandle {
             responses,
             environment: None,
             servers: None,
+            stray_datagrams_per_s: options.stray_datagrams_per_s,
+            stray_senders: Vec::new(),
             headsets: None,
             clock_error: Duration::ZERO,
             steal_time_s: 0.0,
@@ -134,6 +139,8 @@ struct Worker {
     responses: ResponseSender,
     environment: Option<Environment>,
     servers: Option<(CommandThread<SupervisorCommand>, UdpProxy)>,
+    stray_datagrams_per_s: Option<u32>,
+    stray_senders: Vec<CommandThread<RunEvent>>,
     headsets: Option<HeadsetPool>,
     /// The greatest bound during measured time.
     clock_error: Duration,
@@ -146,6 +153,7 @@ impl Worker {
         let result = self.handle_requests(requests);
         let thread_count = self.headsets.as_ref().map_or(0, |pool| pool.active_thread_count);
         let mut records = Vec::from_iter(self.headsets.map(HeadsetPool::finish_run));
+        records.extend(self.stray_senders.into_iter().map(CommandThread::finish_run));
         if let Some((supervisor, proxy)) = self.servers {
             records.extend([supervisor.finish_run(), proxy.finish_run()]);
         }
@@ -244,6 +252,12 @@ impl Worker {
         let proxy = UdpProxy::start(environment, &proxy_addresses, servers.len())?;
         self.server_count = servers.len();
         let relays = servers.iter().filter(|server| server.role == Role::Relay);
+        if let Some(rate) = self.stray_datagrams_per_s {
+            for relay in relays.clone() {
+                let address = environment.addresses.nodes[relay.node_index].bound;
+                self.stray_senders.push(start_stray_sender(address, rate)?);
+            }
+        }
         self.max_relay_thread_count =
             relays.map(|server| server.relay_thread_count).max().unwrap_or(0);
         let (directory, responses) = (self.directory.path(), self.responses.clone());
@@ -317,6 +331,7 @@ impl Worker {
         if let Some(headsets) = &self.headsets {
             headsets.send_event(event);
         }
+        self.stray_senders.iter().for_each(|sender| sender.send_command(event.clone()));
         let command = match event {
             RunEvent::BeginMeasurement => Some(SupervisorCommand::BeginMeasurement),
             RunEvent::EndMeasurement => Some(SupervisorCommand::EndMeasurement),

@@ -15,7 +15,7 @@ The general fault was `panic = "abort"`: both relays of a headset run the same c
 | Catch the panic, close the connection, and refuse the headset for a minute | A defect of ours would silence a worker, and the emergency button |
 | Catch the panic, and close the connection | Chosen. The headset's dial backoff bounds the repetition |
 
-The boundaries are a QUIC connection, a headset's message, a headset's datagram, an API request, and one iteration of a worker's or the
+The boundaries are a QUIC connection, a headset's message, a headset's datagram, an API request, one talker at a listener, and one iteration of a worker's or the
 client's loop. The last has no known sender; 64 panics in a row there abort the process, because its state is then damaged. Any other
 panic aborts at once. The listener's gate does not depend on a relay's state, so promise 2 holds in either case.
 
@@ -38,3 +38,12 @@ oldest, and each has 10 s.
 
 Seeded tests send each size from 0 to 2,048 bytes to each port of real nodes, and mutated records and messages through a headset's real links.
 They require that no panic was confined, so a boundary cannot hide a defect from them.
+
+A review added a faulty talker whose payloads, stamps and supervision records are mutated and sealed with its real keys, stray datagrams to a
+real client, and the fuzz target `relay_port`. Each boundary now has a test with no hook: a handler or a playout callback that panics, or a
+forwarder table that the test shortens.
+
+- A panic in one talker's playout used to end the whole output block, 50 times a second. It now frees only that talker's jitter buffer.
+- The QUIC boundary's test enabled confinement for its whole test binary, where it could hide a panic from the stray datagram test. It has its own now.
+- A faulty talker's first test failed on "played twice". The talker had given two frames one id, across a change of its stream id; the check now
+  covers the intact talker. A talker whose sequence jumps far ahead still silences its own stream, because a listener never plays out of order.

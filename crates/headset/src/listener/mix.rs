@@ -9,7 +9,7 @@ use quayvox_protocol::datagram::{Deadline, Stamp};
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{SiteId, View};
 
-use super::{Listener, report_silence};
+use super::{Listener, Talker, report_silence};
 use crate::Event;
 use crate::outputs::Outputs;
 
@@ -35,7 +35,7 @@ impl Listener {
         if self.is_decoding {
             self.mixer.begin_block(output.len());
         }
-        for talker in self.active.iter_mut().filter(|talker| !talker.playout.is_idle()) {
+        let mut mix_talker = |talker: &mut Talker, outputs: &mut Outputs| {
             // A stalled caller renders blocks that are overdue, whose frames are older than scheduled.
             if self.input_at > start_time {
                 let block_end = self.input_at + self.block_duration;
@@ -76,6 +76,9 @@ impl Listener {
             };
             outputs.counters.concealed_frame_count += u64::from(counters.concealed_frame_count);
             outputs.counters.missed_frame_count += u64::from(counters.expired_frame_count);
+        };
+        for talker in self.active.iter_mut().filter(|talker| !talker.playout.is_idle()) {
+            talker.confine_panic(|talker| mix_talker(talker, outputs));
             if talker.playout.get_playing_tag().is_none() {
                 report_silence(talker, outputs);
             }

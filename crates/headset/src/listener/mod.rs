@@ -6,6 +6,8 @@ mod missed_frames;
 mod mix;
 mod nack;
 mod talker;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -121,7 +123,10 @@ impl Listener {
         }
         talker.is_left_out = false;
         let is_routed = talker.gate.is_open(view, &stamp.route);
-        if talker.insert_frame(now, (frame, capture), budget, connections.get_plan(), is_routed) {
+        let insert_frame = |talker: &mut Talker| {
+            talker.insert_frame(now, (frame, capture), budget, connections.get_plan(), is_routed)
+        };
+        if talker.confine_panic(insert_frame) == Some(true) {
             self.missed_frames.record_received_frame();
         }
     }
@@ -267,7 +272,10 @@ impl Listener {
                     connections.try_enqueue_nack(now, recipient, FrameId { sequence, ..id });
                 outputs.counters.sent_nack_count += u64::from(is_sent);
             };
-            if talker.nacks.handle_timeout(now, talker.nack_schedule, send_nack) {
+            let run_timers = |talker: &mut Talker| {
+                talker.nacks.handle_timeout(now, talker.nack_schedule, send_nack)
+            };
+            if talker.confine_panic(run_timers) == Some(true) {
                 connections.check_primary(now);
             }
         }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use quayvox_audio::{AudioTime, Bus, CodecMode, DelayTarget, InsertOutcome, Payload, Playout};
+use quayvox_protocol::confinement::confine_panic;
 use quayvox_protocol::datagram::{
     CaptureTime, Deadline, Delivery, FRAME_DURATION, Frame, RepairPolicy, Stamp,
 };
@@ -143,6 +144,15 @@ impl Talker {
             return estimate;
         }
         predicted.add_signed_micros(error / CLOCK_SMOOTHING_DIVISOR)
+    }
+
+    /// Returns `None`, and frees the jitter buffer, if `operation` panics.
+    pub fn confine_panic<T>(&mut self, operation: impl FnOnce(&mut Self) -> T) -> Option<T> {
+        let result = confine_panic(|| operation(self));
+        if result.is_none() {
+            self.release_buffer();
+        }
+        result
     }
 
     /// Frees the jitter buffer, and keeps the high-water mark.

@@ -2,6 +2,7 @@
 
 mod duplicates;
 mod failover;
+mod faulty_talker;
 mod memory;
 mod playout;
 mod races;

@@ -8,6 +8,7 @@ mod alarms;
 mod delay;
 mod device_faults;
 mod devices;
+mod exposure;
 mod fixtures;
 mod measurements;
 mod provisioning;

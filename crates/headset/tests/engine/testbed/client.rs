@@ -60,6 +60,8 @@ pub struct Client {
     pub receives_messages: bool,
     /// A larger datagram is lost, in either direction.
     pub max_datagram_size: usize,
+    /// Set it before the client connects.
+    pub mutator: Option<super::RecordMutator>,
     pub(super) wifi: WifiLink,
     /// The microphone carries a tone of `harmonic` times 400 Hz.
     pub amplitude: f32,
@@ -89,6 +91,7 @@ impl Client {
             downlink: LinkState::Up,
             receives_messages: true,
             max_datagram_size: usize::MAX,
+            mutator: None,
             wifi: WifiLink::new(seed, 0),
             engine: Headset::with_state(config, Some(stored_state.clone()), seed, now),
             stored_state,

@@ -1,6 +1,7 @@
 //! Two sites, one control node, and clients who all start at site 0 in the channel `crew`.
 
 mod client;
+mod mutation;
 mod network;
 
 use std::collections::BTreeMap;
@@ -20,6 +21,7 @@ use quayvox_routing::{
 
 use client::{BLOCK_DURATION, Client, create_reference_link};
 pub use client::{LinkState, create_clean_link, create_lossy_link};
+pub use mutation::RecordMutator;
 use network::{Host, Network};
 
 pub const TALKER: usize = 0;

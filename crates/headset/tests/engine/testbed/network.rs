@@ -39,6 +39,10 @@ impl Host {
     }
 }
 
+fn derive_send_key(connection: ConnectionId, is_initiator: bool) -> [u8; 16] {
+    (u128::from(connection.0) << 1 | u128::from(is_initiator)).to_be_bytes()
+}
+
 trait Machine: Timed + MessageEndpoint {}
 impl<T: Timed + MessageEndpoint> Machine for T {}
 
@@ -154,12 +158,19 @@ impl Testbed {
             .get_datagram_endpoint(host)
             .and_then(|endpoint| endpoint.poll_transmit(now, &mut buffer))
         {
-            self.send_datagram(
-                host,
-                Host::from_address(transmit.destination),
-                &buffer[..transmit.length],
-            );
+            let destination = Host::from_address(transmit.destination);
+            let datagram = &mut buffer[..transmit.length];
+            let mutated = self.mutate_datagram([host, destination], datagram);
+            self.send_datagram(host, destination, mutated.as_deref().unwrap_or(datagram));
         }
+    }
+
+    /// Returns `None` unless the first of `hosts` is a client with a mutator.
+    fn mutate_datagram(&mut self, hosts: [Host; 2], datagram: &mut [u8]) -> Option<Vec<u8>> {
+        let Host::Client(index) = hosts[0] else { return None };
+        let mutator = self.clients[index].mutator.as_mut()?;
+        let (connection, _) = self.network.connections.iter().rfind(|(_, pair)| **pair == hosts)?;
+        Some(mutator.mutate_datagram(derive_send_key(*connection, true), datagram))
     }
 
     fn execute_command(&mut self, source: Host, command: TransportCommand) {
@@ -265,9 +276,7 @@ impl Testbed {
         self.network.connection_count += 1;
         let (now, connection) = (self.now, ConnectionId(self.network.connection_count));
         self.network.connections.insert(connection, [initiator, acceptor]);
-        let derive_key = |sender| {
-            (u128::from(connection.0) << 1 | u128::from(sender == initiator)).to_be_bytes()
-        };
+        let derive_key = |sender| derive_send_key(connection, sender == initiator);
         for (host, peer) in [(initiator, acceptor), (acceptor, initiator)] {
             let event = TransportEvent::Connected {
                 connection,

@@ -156,3 +156,18 @@ fn three_stalls_add_no_copies_afterwards() {
     testbed.advance_millis(2000);
     assert!(testbed.datagram_count < 350, "{} datagrams for 100 frames", testbed.datagram_count);
 }
+
+#[test]
+fn a_link_that_stays_poor_is_still_reported() {
+    for (loss_percent, median_ms, p99_ms) in [(20.0, 30.0, 200.0), (35.0, 2.0, 8.0)] {
+        let mut testbed = Testbed::start(7);
+        set_profiles(&mut testbed, create_lossy_link(loss_percent, median_ms, p99_ms));
+        testbed.press_talk(TALKER);
+        testbed.advance_millis(10_000);
+        testbed.clients.iter_mut().for_each(|client| client.statistics_report_count = 0);
+        testbed.advance_millis(45_000);
+        let counts =
+            Vec::from_iter(testbed.clients.iter().map(|client| client.statistics_report_count));
+        assert!(counts.iter().all(|count| *count >= 2), "{counts:?} at {loss_percent}% loss");
+    }
+}

@@ -69,6 +69,7 @@ pub struct Client {
     pub capture_delay: Duration,
     pub output: [f32; BLOCK_SAMPLE_COUNT],
     pub output_peak: f32,
+    pub statistics_report_count: usize,
     pub events: Vec<(LocalTime, Event)>,
     /// What a restart keeps.
     pub stored_state: StoredState,
@@ -101,6 +102,7 @@ impl Client {
             capture_delay: Duration::ZERO,
             output: [0.0; _],
             output_peak: 0.0,
+            statistics_report_count: 0,
             events: Vec::new(),
         }
     }

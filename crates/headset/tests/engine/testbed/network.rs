@@ -5,6 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use quayvox_harness::{HarnessTime, TimerQueue};
+use quayvox_protocol::access::HeadsetMessage;
 use quayvox_protocol::machine::{DatagramEndpoint, MAX_DATAGRAM_SIZE, MessageEndpoint, Timed};
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::*;
@@ -174,6 +175,11 @@ impl Testbed {
     }
 
     fn execute_command(&mut self, source: Host, command: TransportCommand) {
+        if let (Host::Client(index), TransportCommand::Send { message, .. }) = (source, &command)
+            && let Ok(HeadsetMessage::Statistics(_)) = HeadsetMessage::decode(message)
+        {
+            self.clients[index].statistics_report_count += 1;
+        }
         let connections = &mut self.network.connections;
         let (hosts, event) = match command {
             TransportCommand::Connect { address, .. } => {

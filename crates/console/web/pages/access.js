@@ -191,7 +191,7 @@ function showAccountEditor(account) {
   showDialog("Edit account", fields, "Save", async ({ name, role, password }, data) => {
     const sites = data.getAll("sites");
     const rights = {
-      ...(role !== account.role && { role }),
+      ...(role !== account.role && { role, ...(role === "dispatcher" && { sites }) }),
       ...(String(sites.toSorted()) !== String(account.sites.toSorted()) && { sites }),
     };
     const precondition = Object.keys(rights).length > 0 && { base_version: account.version };

@@ -135,6 +135,7 @@ impl Principals {
         version: u64,
     ) -> Result<String, Rejection> {
         let mut account = Account::clone(self.require_account(&update.target)?);
+        let was_viewer = account.role() == AccessRole::Viewer;
         account.role = update.role.unwrap_or(account.role);
         let is_dispatcher = account.role() == AccessRole::Dispatcher;
         match &update.sites {
@@ -144,6 +145,12 @@ impl Principals {
                 return Err(reject_as_invalid(message));
             }
             Some(sites) => account.sites = sites.ids.clone(),
+            // A dispatcher's site limit ends with the role, and must not return as "all sites".
+            None if is_dispatcher && was_viewer => {
+                return Err(reject_as_invalid(
+                    "sites must be set when a viewer becomes a dispatcher; ctl takes --site or --all-sites",
+                ));
+            }
             None if is_dispatcher => {}
             None => account.sites.clear(),
         }

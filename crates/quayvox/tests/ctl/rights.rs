@@ -141,6 +141,10 @@ fn account_edits_change_only_what_they_name() {
     expect_success(cluster.run_with_input("account update Mette --new-password", PASSWORD));
     cluster.expect_failure(&format!("user list --token {old_token}"), 1, "has a new password");
     cluster.expect_failure(&format!("mute Anna --token {}", sign_in(&cluster)), 1, "outside");
+
+    cluster.run_line("account update Mette --role viewer");
+    cluster.expect_failure("account update Mette --role dispatcher", 1, "sites must be set");
+    cluster.run_line("account update Mette --role dispatcher --all-sites");
 }
 
 #[test]

@@ -4,7 +4,6 @@ mod coordinator;
 mod load;
 mod mailbox;
 mod mesh;
-mod moderation;
 mod monitor;
 mod placement;
 mod realtime;

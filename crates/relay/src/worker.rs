@@ -165,6 +165,8 @@ pub(crate) enum Observation {
 /// What one forwarder sent in the last status interval.
 pub(crate) struct WorkerTraffic {
     pub datagrams_per_s: u32,
+    pub wakes_late: bool,
+    pub is_overloaded: bool,
     /// The sites whose line was not clear.
     pub line_levels: Vec<(SiteId, LineLevel)>,
 }

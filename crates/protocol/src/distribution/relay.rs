@@ -99,6 +99,12 @@ pub struct RelayHealth {
     /// The relays that it reaches only through a third.
     #[prost(uint32, repeated, tag = "8")]
     pub bypassed_relays: Vec<u32>,
+    /// Its timers repeatedly fire late enough to make frames late.
+    #[prost(bool, tag = "26")]
+    pub wakes_late: bool,
+    /// It sheds load for over a tenth of the time.
+    #[prost(bool, tag = "27")]
+    pub is_overloaded: bool,
     /// The relay's process started on a damaged disk.
     #[prost(bool, tag = "14")]
     pub has_found_disk_damage: bool,

@@ -21,6 +21,8 @@ pub(super) struct HealthSample {
     pub limited_sites: Vec<u32>,
     pub full_sites: Vec<u32>,
     pub bypassed_relays: Vec<u32>,
+    pub late_workers: Vec<u32>,
+    pub overloaded_workers: Vec<u32>,
 }
 
 /// The numbers of headsets when most were last silent.
@@ -52,6 +54,8 @@ pub(super) struct HealthDetector {
     limited_sites: Debouncer,
     full_sites: Debouncer,
     bypassed_relays: Debouncer,
+    late_workers: Debouncer,
+    overloaded_workers: Debouncer,
     health: RelayHealth,
 }
 
@@ -76,6 +80,14 @@ impl HealthDetector {
             heard_control_nodes: sample.heard_control_nodes,
             has_reachable_headsets: reachable_count > 0,
             lost_headset_count: self.outage.map_or(0, |outage| outage.silent_count),
+            // A worker with no headsets stops reporting.
+            wakes_late: !self.late_workers.filter_ids(sample.late_workers).is_empty()
+                && reachable_count > 0,
+            is_overloaded: !self
+                .overloaded_workers
+                .filter_ids(sample.overloaded_workers)
+                .is_empty()
+                && reachable_count > 0,
             limited_sites: self.limited_sites.filter_ids(sample.limited_sites),
             full_sites: self.full_sites.filter_ids(sample.full_sites),
             bypassed_relays: self.bypassed_relays.filter_ids(sample.bypassed_relays),

@@ -31,6 +31,11 @@ pub(super) struct Reports {
 }
 
 impl Reports {
+    fn list_workers(&self, is_listed: fn(&WorkerTraffic) -> bool) -> Vec<u32> {
+        let workers = self.traffic.iter().filter(|(_, traffic)| is_listed(traffic));
+        workers.map(|(index, _)| *index as u32).collect()
+    }
+
     fn list_line_sites(&self, min_level: LineLevel) -> Vec<u32> {
         let levels = self.traffic.values().flat_map(|traffic| &traffic.line_levels);
         levels.filter(|(_, level)| *level >= min_level).map(|(site, _)| site.0).collect()
@@ -96,6 +101,8 @@ impl Coordinator {
             heard_control_nodes: self.controls.iter_heard_nodes(now).map(|node| node.0).collect(),
             reachable_headset_count: reachable_count as u32,
             silent_headset_count: (sessions.len() - reachable_count) as u32,
+            late_workers: self.reports.list_workers(|traffic| traffic.wakes_late),
+            overloaded_workers: self.reports.list_workers(|traffic| traffic.is_overloaded),
             limited_sites: self.reports.list_line_sites(LineLevel::Limited),
             full_sites: self.reports.list_line_sites(LineLevel::Full),
             bypassed_relays: self.peers.iter_bypassed_peers().map(|node| node.0).collect(),

@@ -11,6 +11,7 @@ use quayvox_protocol::machine::MAX_DATAGRAM_SIZE;
 use quayvox_protocol::time::LocalTime;
 
 use super::Forwarder;
+use super::load::LoadLevel;
 use crate::DropReason;
 
 /// A frame that waits longer misses even the deadline between sites.
@@ -87,7 +88,7 @@ impl Forwarder {
     pub(super) fn process_backlog(&mut self, now: LocalTime) {
         let Some(oldest_arrival) = self.backlog.get_oldest_arrival() else { return };
         if now - oldest_arrival > OVERLOAD_DELAY {
-            self.scheduler.report_overload(now);
+            self.scheduler.load.raise_level(now, LoadLevel::Overloaded);
         }
         let Backlog { datagrams, bytes } = &mut self.backlog;
         while let Some(expired) = datagrams.pop_front_if(|front| now - front.arrived_at > MAX_DELAY)

@@ -7,6 +7,7 @@ use quayvox_routing::Verdict;
 use super::Forwarder;
 use super::cache::FrameHandle;
 use super::hold::FrameTiming;
+use super::load::LoadLevel;
 use super::remote_listeners::{RemoteAdmission, find_group};
 use super::scheduler::TrafficClass;
 use super::session::{Listener, Pending, find_audience};
@@ -172,7 +173,7 @@ impl Forwarder {
         let Some((indices, speech_class)) = audience else { return };
         let is_priority = speech_class > SpeechClass::Ordinary;
         let class = TrafficClass::from_fan_out(indices.len(), is_priority);
-        let has_capacity = self.scheduler.has_capacity_for_copies(now);
+        let has_capacity = self.scheduler.get_load_level(now) == LoadLevel::Normal;
         let deadline = Deadline::from_sites(frame.stamp.site, self.site);
         let mut timing = FrameTiming::new(now, frame, deadline, is_priority);
         let routed_frame_count = self.cache.advance_burst(handle, &frame.stamp);
@@ -196,6 +197,9 @@ impl Forwarder {
                 },
             );
             let listener = &mut self.table.listeners[index as usize];
+            if is_priority {
+                listener.priority_speech_until = now + Deadline::CrossSite.get_duration();
+            }
             if !route.addresses_listener(listener.user, true) {
                 // A talker's standby requests the next frame if the primary fails to pass it on.
                 if let Some(partner) = listener.partner.filter(|_| !listener.is_primary)
@@ -237,7 +241,10 @@ impl Forwarder {
                 continue;
             };
             timing.is_line_limited = line_level > LineLevel::Clear;
-            if required_count > 0 && !timing.is_line_limited && !self.scheduler.is_overloaded(now) {
+            if required_count > 0
+                && !timing.is_line_limited
+                && self.scheduler.permits_repair(now, listener)
+            {
                 let result = self.backups.copy_frame(now, index, handle, frame.stamp.burst_index);
                 self.counters.count_error(result);
             }

@@ -130,8 +130,13 @@ impl Forwarder {
             self.liveness.rate_sample = (now, count);
             let datagrams_per_s =
                 ((count - previous_count) as f64 / (now - sampled_at).as_secs_f64()) as u32;
-            let traffic =
-                WorkerTraffic { datagrams_per_s, line_levels: self.lines.take_levels(now) };
+            let traffic = WorkerTraffic {
+                datagrams_per_s,
+                line_levels: self.lines.take_levels(now),
+                wakes_late: self.liveness.stalls.is_slow(now),
+                is_overloaded: self.scheduler.load.take_overloaded_duration()
+                    > (now - sampled_at) / 10,
+            };
             self.observations
                 .push_back(Observation::Traffic { worker_index: self.worker_index, traffic });
         }

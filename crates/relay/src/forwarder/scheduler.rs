@@ -10,6 +10,7 @@ use std::time::Duration;
 use quayvox_protocol::time::LocalTime;
 
 use super::hold::FrameTiming;
+use super::load::{LoadLevel, LoadTracker};
 use super::session::{Listener, Pending};
 use super::session_timers::SessionTimers;
 use crate::DropReason;
@@ -20,7 +21,6 @@ const MAX_PENDING_RECORD_COUNT: usize = 48;
 const MAX_HELD_RECORD_COUNT: usize = 8;
 /// A session that waited this long for its turn indicates overload.
 const OVERLOAD_QUEUE_DELAY: Duration = Duration::from_millis(20);
-const OVERLOAD_HOLD_TIME: Duration = Duration::from_millis(10);
 /// A large fan-out yields to small ones until it has waited this long.
 const MAX_YIELD_DELAY: Duration = Duration::from_millis(2);
 /// No further copy is queued while an earlier one has waited this long.
@@ -74,7 +74,7 @@ pub(super) struct Scheduler {
     queues: [VecDeque<(u32, LocalTime)>; TrafficClass::ALL.len()],
     non_empty_mask: u8,
     last_class_index: u32,
-    overloaded_until: LocalTime,
+    pub load: LoadTracker,
     hold_timers: SessionTimers,
     keep_alive_timers: SessionTimers,
 }
@@ -191,8 +191,13 @@ impl Scheduler {
         if queue.is_empty() {
             self.non_empty_mask &= !class.get_mask();
         }
-        if now > queued_at + OVERLOAD_QUEUE_DELAY && class != TrafficClass::Copy {
-            self.report_overload(now);
+        if now > queued_at + OVERLOAD_QUEUE_DELAY {
+            let level = match class {
+                TrafficClass::Copy => LoadLevel::Busy,
+                TrafficClass::SmallPriority | TrafficClass::LargePriority => LoadLevel::Critical,
+                _ => LoadLevel::Overloaded,
+            };
+            self.load.raise_level(now, level);
         }
         Some((index, class))
     }
@@ -202,9 +207,16 @@ impl Scheduler {
         self.queues.iter().flat_map(move |queue| queue.iter().take(count)).map(|(index, _)| *index)
     }
 
-    pub fn has_capacity_for_copies(&self, now: LocalTime) -> bool {
-        !self.is_overloaded(now)
-            && self.get_queue_delay(now, TrafficClass::Copy) <= MAX_COPY_QUEUE_DELAY
+    #[inline]
+    pub fn get_load_level(&self, now: LocalTime) -> LoadLevel {
+        // Copies get only idle time, so their queue may never be served.
+        let is_busy = self.get_queue_delay(now, TrafficClass::Copy) > MAX_COPY_QUEUE_DELAY;
+        self.load.get_level(now).max(if is_busy { LoadLevel::Busy } else { LoadLevel::Normal })
+    }
+
+    #[inline]
+    pub fn permits_repair(&self, now: LocalTime, listener: &Listener) -> bool {
+        self.load.get_level(now).permits_repair(now < listener.priority_speech_until)
     }
 
     fn get_queue_delay(&self, now: LocalTime, class: TrafficClass) -> Duration {
@@ -213,15 +225,11 @@ impl Scheduler {
             .map_or(Duration::ZERO, |(_, queued_at)| now - *queued_at)
     }
 
-    pub fn report_overload(&mut self, now: LocalTime) {
-        self.overloaded_until = now + OVERLOAD_HOLD_TIME;
-    }
-
     fn has_urgent_backlog(&self, now: LocalTime) -> bool {
         self.non_empty_mask & TrafficClass::URGENT_MASK != 0 && self.is_overloaded(now)
     }
 
     pub fn is_overloaded(&self, now: LocalTime) -> bool {
-        now < self.overloaded_until
+        self.load.get_level(now) >= LoadLevel::Overloaded
     }
 }

@@ -97,7 +97,7 @@ impl Forwarder {
     ) {
         let channel = self.table.channels.get(&stamp.route.channel);
         if channel.is_none_or(|channel| channel.destinations.remote_sites.is_empty())
-            || self.scheduler.is_overloaded(now)
+            || !self.scheduler.permits_repair(now, &self.table.listeners[index as usize])
         {
             return;
         }
@@ -119,7 +119,7 @@ impl Forwarder {
     pub(super) fn process_nack_timers(&mut self, now: LocalTime) {
         while let Some(index) = self.nack_timers.0.pop_due(now) {
             // Under overload the talker's next frame restarts the timer.
-            if !self.scheduler.is_overloaded(now) {
+            if self.scheduler.permits_repair(now, &self.table.listeners[index as usize]) {
                 self.request_overdue_frame(now, index);
             }
         }

@@ -61,9 +61,11 @@ impl CpuBudget {
         self.busy_until = Some(now).filter(|now| *now >= self.busy_until)?;
         let is_full = self.inputs.len() >= RECEIVE_BATCH_SIZE;
         self.full_batch_count = if is_full { self.full_batch_count + 1 } else { 0 };
+        let is_overloaded = self.full_batch_count >= OVERLOAD_BATCH_COUNT;
+        let max_input_count = RECEIVE_BATCH_SIZE * if is_overloaded { 4 } else { 1 };
         Some(Round {
-            inputs: self.inputs.drain(..self.inputs.len().min(RECEIVE_BATCH_SIZE)).collect(),
-            is_overloaded: self.full_batch_count >= OVERLOAD_BATCH_COUNT,
+            inputs: self.inputs.drain(..self.inputs.len().min(max_input_count)).collect(),
+            is_overloaded,
             max_datagram_count: if is_full { RECEIVE_BATCH_SIZE } else { SEND_BATCH_SIZE },
         })
     }

@@ -243,11 +243,13 @@ impl Connections {
             return self.connect_next_relay(now, outputs);
         }
         let available_count = self.connect_site(now, &self.sites.ranked_relays.clone(), outputs);
-        if self.get_local_site().is_none() && self.has_live_session(now) {
+        let has_lasting_session =
+            self.sessions.iter().any(|session| session.path.is_live(now) && !session.is_draining);
+        if self.get_local_site().is_none() && has_lasting_session {
             self.connect_site(now, &self.sites.rank_serving_relays(), outputs);
         } else if (available_count == 0
             || self.sessions.iter().any(|session| session.path.is_last_of_site))
-            && !self.has_live_session(now)
+            && !has_lasting_session
             && !self.dialer.awaits_enrolment(now)
         {
             for relays in self.sites.iter_other_sites().collect::<Vec<_>>() {

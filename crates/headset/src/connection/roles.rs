@@ -22,8 +22,8 @@ impl Connections {
     /// Returns the reasons to avoid `session`, the most severe first. A lesser value is better.
     fn get_penalty(&self, session: &RelaySession) -> [bool; 4] {
         [
-            session.site != self.sites.site,
             session.is_draining,
+            session.site != self.sites.site,
             session.is_isolated,
             session.is_slow(),
         ]

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use quayvox_audio::Cue;
 use quayvox_protocol::time::LocalTime;
-use quayvox_routing::{NodeId, SiteId, Topology};
+use quayvox_routing::{NodeId, Role, SiteId, Topology};
 
 use super::{Connections, RelaySession};
 use crate::outputs::Outputs;
@@ -52,13 +52,21 @@ impl SiteSelector {
             is_fallback: false,
             rendezvous_key: config.user.0.into(),
         };
-        selector.set_site(config.site);
+        selector.set_topology(config.topology.clone());
         selector
     }
 
     pub fn set_topology(&mut self, topology: Arc<Topology>) {
+        // A removed site is replaced by the one that serves the headset, or by any with a relay.
+        let relay_sites = topology.iter_nodes(Role::Relay).map(|relay| relay.site);
+        let mut candidates = [self.site, self.serving_site].into_iter().chain(relay_sites);
+        let site = candidates.find(|site| topology.sites.contains_key(site)).unwrap_or(self.site);
+        drop(candidates);
+        if !topology.sites.contains_key(&self.home_site) {
+            self.home_site = site;
+        }
         self.topology = topology;
-        self.set_site(self.site);
+        self.set_site(site);
     }
 
     fn set_site(&mut self, site: SiteId) {

@@ -37,3 +37,26 @@ fn a_wildcard_listener_replies_from_its_advertised_address() {
     assert_eq!(resolve_address("127.0.0.2:7400"), "127.0.0.2:7400");
     assert_eq!(resolve_address("192.0.2.1:7400"), "0.0.0.0:7400");
 }
+
+#[test]
+#[cfg(feature = "sound")]
+fn headsets_leave_a_retiring_sites_last_relay() {
+    let cluster = DevCluster::start(&["--sites=2", "--control-nodes=1"]);
+    cluster.run_line("user add Anna --site site-1");
+    let _headset = cluster.start_headset("Anna");
+    for name in ["relay-1-0", "relay-1-1"] {
+        cluster.run_line(&format!("node drain {name} --wait"));
+    }
+    cluster.wait_for_headset_event("Anna", r#""site":"site-0","is_fallback":true"#);
+    cluster.write_batch(
+        "retire.json",
+        json!([
+            {"op": "update_user", "user": "Anna", "site": "site-0"},
+            {"op": "remove_node", "node": "relay-1-0"},
+            {"op": "remove_node", "node": "relay-1-1"},
+            {"op": "remove_site", "site": "site-1"},
+        ]),
+    );
+    cluster.run_line("apply retire.json --wait");
+    cluster.wait_for_headset_event("Anna", r#""site":"site-0","is_fallback":false"#);
+}

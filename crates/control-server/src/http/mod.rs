@@ -1,6 +1,8 @@
 //! HTTPS plumbing that all endpoints share.
 
 mod caller;
+#[cfg(test)]
+mod confinement_tests;
 mod error;
 mod extract;
 mod listener;

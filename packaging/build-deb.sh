@@ -21,7 +21,7 @@ install -D -m 644 "$packaging/sysusers.conf" $root/usr/lib/sysusers.d/quayvox.co
 install -D -m 644 "$packaging/sysctl.conf" $root/usr/lib/sysctl.d/60-quayvox.conf
 install -D -m 644 "$packaging/relay-realtime.conf" $root/usr/lib/systemd/system/quayvox-relay@.service.d/realtime.conf
 install -D -m 644 "$packaging/debian/copyright" $documentation/copyright
-install -D -m 644 -t $documentation/examples "$packaging"/{alerts.yml,port.toml}
+install -D -m 644 -t $documentation/examples "$packaging"/{alerts.yml,headset-*.conf,port.toml}
 cp -r "$packaging"/../{docs/*,scenarios} $documentation
 
 write_file() {

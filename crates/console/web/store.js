@@ -4,11 +4,13 @@ import { canChangeSite } from "./api.js";
 
 /** Indexed by bits 1 and 2 of a presence row's flags. */
 const DEVICE_FAULTS = ["", "microphone lost", "earpiece lost", "microphone and earpiece lost"];
+/** Indexed by bits 4 and 5. */
+const LOST_LINKS = ["", "first link down", "second link down", "one link down"];
 
 /** @typedef {{id: number, name: string, searchText: string, site: number | null}} Entity */
 /** @typedef {Entity & {muted: boolean, dispatcher: boolean, channels: number[], listenOnly: number[]}} User */
 /** @typedef {Entity & {priority: boolean, safetyCritical: boolean, members: Set<User>}} Channel */
-/** @typedef {{site: number, poorLink: boolean, deviceFault: string, talkChannel: number | null}} Presence */
+/** @typedef {{site: number, poorLink: boolean, lostLink: string, powerSave: boolean, deviceFault: string, talkChannel: number | null}} Presence */
 
 export const store = {
   isLive: false,
@@ -155,7 +157,8 @@ export function applyMessage(message) {
     const old = store.presence.get(id);
     if (!isFirst && (old?.poorLink !== poorLink || old.deviceFault !== deviceFault))
       store.faultTimes.set(id, Date.now());
-    store.presence.set(id, { site, poorLink, deviceFault, talkChannel });
+    const [lostLink, powerSave] = [LOST_LINKS[(flags >> 4) & 3], !!(flags & 64)];
+    store.presence.set(id, { site, poorLink, lostLink, powerSave, deviceFault, talkChannel });
   }
   if (isFirst || message.channels || message.removed_channels)
     store.sortedChannels = [...store.channels.values()].sort(compareNames);

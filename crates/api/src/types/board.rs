@@ -28,7 +28,7 @@ pub struct UserRow(
 pub struct ChannelRow(pub ChannelId, pub Arc<str>, pub Option<SiteId>, pub u8);
 
 /// An online user: `[id, current site, flags, channel being talked on]`. Flags: 1 poor link,
-/// 2 microphone lost, 4 earpiece lost.
+/// 2 microphone lost, 4 earpiece lost, 16 first link lost, 32 second link lost, 64 power save.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PresenceRow(pub UserId, pub SiteId, pub u8, pub Option<ChannelId>);
 
@@ -57,7 +57,7 @@ pub struct BoardMessage {
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub removed_users: Vec<UserId>,
     /// `[user, site, flags, channel being talked on]`; flags: 1 poor link, 2 microphone lost,
-    /// 4 earpiece lost.
+    /// 4 earpiece lost, 16 first link lost, 32 second link lost, 64 power save.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     #[schema(value_type = Vec<Vec<Value>>)]
     pub presence: Vec<PresenceRow>,

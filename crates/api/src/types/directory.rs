@@ -43,6 +43,14 @@ pub struct UserDetails {
     /// The channel on which the user is talking.
     pub talking_on: Option<String>,
     pub poor_link: bool,
+    /// A headset with two links works on its second one.
+    #[serde(default)]
+    pub first_link_lost: bool,
+    #[serde(default)]
+    pub second_link_lost: bool,
+    /// A headset's Wi-Fi radio dozes, so its relay spends airtime to keep it awake.
+    #[serde(default)]
+    pub power_save: bool,
     pub microphone_lost: bool,
     pub earpiece_lost: bool,
     /// The version of the user's last change.

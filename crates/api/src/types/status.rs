@@ -194,6 +194,31 @@ pub struct Quality {
     /// When the answering node was not running, so that it has no reports. Oldest first.
     #[serde(default)]
     pub gaps: Vec<QualityGap>,
+    /// The 20 worst, the worst first, since the answering node started. The window is rounded up to
+    /// a multiple of 5 minutes on the clock.
+    #[serde(default)]
+    pub access_points: Vec<AccessPointQuality>,
+}
+
+/// Means over the reports of one access point's headsets.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct AccessPointQuality {
+    pub bssid: String,
+    pub site: String,
+    /// While it had any.
+    pub headset_count: f64,
+    pub frame_count: u64,
+    /// Absent if nobody listened.
+    pub on_time_percent: Option<f64>,
+    /// The share of the time with a queue or collisions.
+    pub contended_percent: f64,
+    /// The share of the time in which that made frames late.
+    pub congested_percent: f64,
+    /// Datagram loss apart from congestion, in each headset's worse direction.
+    pub loss_percent: f64,
+    pub signal_dbm: Option<i64>,
+    /// The share of headsets whose radio dozes.
+    pub power_save_percent: f64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

@@ -168,6 +168,8 @@ export class Card {
       user.muted ? "muted" : presence?.talkChannel === channel.id && "talking",
       presence?.deviceFault,
       presence?.poorLink && "poor link",
+      presence?.lostLink,
+      presence?.powerSave && "power save",
       user.listenOnly.includes(channel.id) && "listens",
     ];
     const state = channel.members.has(user) ? states.filter(Boolean).join(", ") : "left";

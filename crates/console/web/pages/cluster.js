@@ -40,7 +40,19 @@ import { store, subscribeTo } from "../store.js";
  */
 /** @typedef {import("../plot.js").Period} Period */
 /** @typedef {{site: string, samples: import("../plot.js").Sample[], late_periods: (Period & {on_time_percent: number})[]}} SiteQuality */
-/** @typedef {{interval_s: number, sites: SiteQuality[], gaps: Period[]}} Quality */
+/**
+ * @typedef {object} AccessPoint
+ * @property {string} bssid
+ * @property {string} site
+ * @property {number} headset_count
+ * @property {number | null} on_time_percent
+ * @property {number} contended_percent
+ * @property {number} congested_percent
+ * @property {number} loss_percent
+ * @property {number | null} signal_dbm
+ * @property {number} power_save_percent
+ */
+/** @typedef {{interval_s: number, sites: SiteQuality[], gaps: Period[], access_points: AccessPoint[]}} Quality */
 
 const MAX_PERIOD_COUNT = 3;
 /** @type {Record<string, number>} */
@@ -118,9 +130,27 @@ function createSiteFigure({ site, samples, late_periods }, { interval_s, gaps },
   );
 }
 
+/** @param {AccessPoint[]} accessPoints */
+function createAccessPointTable(accessPoints) {
+  const rows = accessPoints.map((point) => [
+    point.bssid,
+    point.site,
+    point.headset_count.toFixed(0),
+    point.on_time_percent === null ? "" : `${point.on_time_percent.toFixed(2)}%`,
+    `${point.contended_percent.toFixed(0)}%`,
+    `${point.congested_percent.toFixed(0)}%`,
+    `${point.loss_percent.toFixed(1)}%`,
+    point.signal_dbm === null ? "" : `${point.signal_dbm} dBm`,
+    `${point.power_save_percent.toFixed(0)}%`,
+  ]);
+  const figures = ["Headsets", "On time", "Contended", "Congested", "Loss", "Signal", "Power save"];
+  return createTable(["Access point", "Site", ...figures], rows, "No headset has reported an access point.");
+}
+
 /** @param {AbortSignal} signal */
 function createQualityPanel(signal) {
   const plots = createElement("div", "plots");
+  const accessPoints = createElement("div", "access-points");
   const gapNote = createElement("p", "secondary");
   const windowSelect = createElement(
     "select",
@@ -132,6 +162,7 @@ function createQualityPanel(signal) {
     plots.replaceChildren(
       ...quality.sites.map((site) => createSiteFigure(site, quality, WINDOWS_S[windowSelect.value])),
     );
+    accessPoints.replaceChildren(createAccessPointTable(quality.access_points));
     const gaps = quality.gaps.map(formatPeriod).join(", ");
     gapNote.textContent = gaps && `Shaded: no record ${gaps}, when this control node was not running.`;
   }
@@ -147,6 +178,8 @@ function createQualityPanel(signal) {
     poller.notice,
     createRow(windowSelect, gapNote),
     plots,
+    createElement("h3", {}, "Worst access points"),
+    accessPoints,
   );
 }
 

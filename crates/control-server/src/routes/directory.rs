@@ -112,6 +112,15 @@ fn describe_user(state: &NodeState, user: &User) -> UserDetails {
             .and_then(|id| state.snapshot.channels.get(&id))
             .map(|channel| channel.name.to_string()),
         poor_link: state.soft.has_poor_link(user.id),
+        first_link_lost: state
+            .soft
+            .iter_sessions(user.id)
+            .any(|session| session.link.is_first_lost),
+        second_link_lost: state
+            .soft
+            .iter_sessions(user.id)
+            .any(|session| session.link.is_second_lost),
+        power_save: state.soft.iter_sessions(user.id).any(|session| session.link.has_power_save),
         microphone_lost: state
             .soft
             .iter_sessions(user.id)

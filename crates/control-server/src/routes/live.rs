@@ -68,6 +68,11 @@ async fn get_quality(caller: Caller, Query(query): Query<QualityQuery>) -> JsonR
     Ok(Json(Quality {
         interval_s: history.get_interval_s(window_s),
         sites: sites.collect(),
+        access_points: state.soft.access_points.rank_access_points(
+            &state.snapshot.topology,
+            now,
+            window_s,
+        ),
         gaps: history.collect_gaps(now, window_s),
     }))
 }

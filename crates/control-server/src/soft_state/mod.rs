@@ -1,5 +1,6 @@
 //! What relays report. It is not in the Raft log, so it stays live without a majority.
 
+mod access_points;
 mod quality;
 #[cfg(test)]
 mod tests;
@@ -29,7 +30,7 @@ pub struct Session {
     pub relay: NodeId,
     pub site: SiteId,
     pub talk_channel: Option<ChannelId>,
-    pub has_poor_link: bool,
+    pub link: quality::LinkState,
     pub device_faults: DeviceFaults,
 }
 
@@ -46,6 +47,7 @@ pub struct SoftState {
     pub duplicate_relays: OrdMap<NodeId, (SocketAddr, Instant)>,
     topology_revision: Revision,
     pub quality: quality::QualityHistory,
+    pub access_points: access_points::AccessPointHistory,
 }
 
 impl SoftState {
@@ -76,15 +78,16 @@ impl SoftState {
             (UserId(report.user), HeadsetId(report.headset), SiteId(report.site));
         if let Some(statistics) = &report.statistics {
             self.quality.add_statistics(wall_time, site, statistics);
+            self.access_points.add_statistics(wall_time, site, statistics);
         }
         let is_heard = report.is_attached && report.is_reachable;
         let sessions = self.iter_last_sessions(user).filter(|session| session.headset == headset);
         let sessions: Vec<Session> = sessions.cloned().collect();
-        let had_poor_link = sessions.iter().any(|session| session.has_poor_link);
-        let has_poor_link = report.statistics.as_ref().map_or(had_poor_link, quality::is_poor_link);
+        let previous_link = sessions.first().map(|session| session.link).unwrap_or_default();
+        let link = report.statistics.as_ref().map_or(previous_link, Into::into);
         for session in &sessions {
-            if session.has_poor_link != has_poor_link {
-                let updated = Session { has_poor_link, ..session.clone() };
+            if session.link != link {
+                let updated = Session { link, ..session.clone() };
                 self.sessions.insert((user, headset, session.relay), updated);
             }
         }
@@ -101,7 +104,7 @@ impl SoftState {
             relay,
             site,
             talk_channel: report.talk_channel.map(ChannelId),
-            has_poor_link,
+            link,
             device_faults: report.device_faults.unwrap_or_default(),
         };
         self.sessions.insert((user, headset, relay), session);
@@ -164,7 +167,7 @@ impl SoftState {
     }
 
     pub fn has_poor_link(&self, user: UserId) -> bool {
-        self.iter_sessions(user).any(|session| session.has_poor_link)
+        self.iter_sessions(user).any(|session| session.link.is_poor)
     }
 
     /// Returns one row per online user, in id order.
@@ -172,9 +175,12 @@ impl SoftState {
         let mut rows: Vec<PresenceRow> = Vec::new();
         let sessions = self.sessions.values();
         for session in sessions.filter(|session| self.relays.contains_key(&session.relay)) {
-            let flags = u8::from(session.has_poor_link)
+            let flags = u8::from(session.link.is_poor)
                 | u8::from(session.device_faults.is_microphone_lost) << 1
-                | u8::from(session.device_faults.is_earpiece_lost) << 2;
+                | u8::from(session.device_faults.is_earpiece_lost) << 2
+                | u8::from(session.link.is_first_lost) << 4
+                | u8::from(session.link.is_second_lost) << 5
+                | u8::from(session.link.has_power_save) << 6;
             match rows.last_mut() {
                 Some(PresenceRow(user, _, merged_flags, channel)) if *user == session.user => {
                     *merged_flags |= flags;

@@ -11,7 +11,7 @@ use quayvox_routing::SiteId;
 
 pub const HISTORY_DURATION_S: i64 = 12 * 3600;
 /// Equal to the interval between a headset's reports.
-const BUCKET_DURATION_S: i64 = 10;
+pub(super) const BUCKET_DURATION_S: i64 = 10;
 const MAX_SAMPLE_COUNT: i64 = 360;
 /// Twice the loss that repair is designed for.
 const POOR_LOSS_PERCENT: f32 = 10.0;
@@ -34,7 +34,7 @@ pub struct FrameCounts {
 }
 
 impl FrameCounts {
-    fn from_statistics(statistics: &ListenerStatistics) -> Self {
+    pub(super) fn from_statistics(statistics: &ListenerStatistics) -> Self {
         let played = u64::from(statistics.played_frame_count);
         Self {
             expected: played
@@ -45,7 +45,7 @@ impl FrameCounts {
         }
     }
 
-    fn get_on_time_percent(self) -> f64 {
+    pub(super) fn get_on_time_percent(self) -> f64 {
         100.0 * self.on_time as f64 / self.expected as f64
     }
 }
@@ -57,7 +57,27 @@ impl std::ops::AddAssign for FrameCounts {
     }
 }
 
-pub fn is_poor_link(statistics: &ListenerStatistics) -> bool {
+/// What a headset's latest statistics say about its links.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct LinkState {
+    pub is_poor: bool,
+    pub is_first_lost: bool,
+    pub is_second_lost: bool,
+    pub has_power_save: bool,
+}
+
+impl From<&ListenerStatistics> for LinkState {
+    fn from(statistics: &ListenerStatistics) -> Self {
+        Self {
+            is_poor: is_poor_link(statistics),
+            is_first_lost: statistics.is_first_link_lost,
+            is_second_lost: statistics.is_second_link_lost,
+            has_power_save: statistics.has_power_save,
+        }
+    }
+}
+
+fn is_poor_link(statistics: &ListenerStatistics) -> bool {
     let counts = FrameCounts::from_statistics(statistics);
     statistics.uplink_loss_percent.max(statistics.downlink_loss_percent) > POOR_LOSS_PERCENT
         || (counts.expected >= MIN_FRAME_COUNT

@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use quayvox_protocol::access::ListenerStatistics;
+use quayvox_protocol::access::{AccessPoint, ListenerStatistics};
 use quayvox_protocol::distribution::SessionReports;
 use quayvox_routing::operation::{AddHeadset, AddNode};
 use quayvox_routing::{Lineage, Operation, Snapshot};
@@ -103,4 +103,43 @@ fn statistics_set_link_quality_and_bounded_history() {
     fixture.wall_time += Duration::from_hours(13);
     fixture.send_statistics(2, 1, 1);
     assert_eq!(collect_percentages(&fixture, 2 * HISTORY_DURATION_S), [50.0]);
+}
+
+#[test]
+fn ranks_access_points_and_separates_congestion_from_loss() {
+    let mut fixture = Fixture::new();
+    for (bssid, missed_count, congested_percent, loss_percent) in [
+        (1, 500, 0.0, 0.0),
+        (2, 1, f32::NAN, 0.0),
+        (3, 0, 40.0, 0.0),
+        (4, 900, 0.0, 12.0),
+        (4, 100, 0.0, 8.0),
+    ] {
+        fixture.wall_time += Duration::from_secs(if bssid == 2 { 3600 } else { 1 });
+        let statistics = Some(ListenerStatistics {
+            played_frame_count: 10_000 - missed_count,
+            missed_frame_count: Some(missed_count),
+            congested_percent,
+            uplink_loss_percent: loss_percent,
+            access_point: Some(AccessPoint { bssid, signal_dbm: Some(-70 - loss_percent as i32) }),
+            has_power_save: missed_count == 100,
+            ..Default::default()
+        });
+        fixture.send_report(1, SessionReport { statistics, ..build_report(1) });
+    }
+    let (soft, topology) = (&fixture.state.soft, &fixture.state.replicated.snapshot.topology);
+    let rank =
+        |window_s| soft.access_points.rank_access_points(topology, fixture.wall_time, window_s);
+    let orders = [600, 7200]
+        .map(|window_s| String::from_iter(rank(window_s).iter().map(|row| &row.bssid[16..])));
+    assert_eq!(orders, ["432", "1432"]);
+    let [lossy, congested, _] = &rank(600)[..] else { unreachable!() };
+    assert_eq!(
+        (lossy.headset_count, lossy.on_time_percent, lossy.signal_dbm),
+        (2.0, Some(95.0), Some(-80))
+    );
+    let causes = [lossy, congested]
+        .map(|row| [row.loss_percent, row.congested_percent, row.power_save_percent]);
+    assert_eq!(causes, [[10.0, 0.0, 50.0], [0.0, 40.0, 0.0]]);
+    assert_eq!(soft.collect_presence()[0].2, 64);
 }

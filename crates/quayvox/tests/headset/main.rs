@@ -10,6 +10,7 @@ mod device_faults;
 mod devices;
 mod exposure;
 mod fixtures;
+mod links;
 mod measurements;
 mod provisioning;
 mod rosters;

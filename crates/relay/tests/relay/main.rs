@@ -9,6 +9,7 @@ mod overload;
 mod presence;
 mod revisions;
 mod scale;
+mod second_link;
 mod signatures;
 mod spares;
 mod support;

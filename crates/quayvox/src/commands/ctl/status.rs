@@ -137,6 +137,33 @@ fn format_quality(quality: &Quality) -> String {
     if periods.clone().next().is_some() {
         sections.push(format_table(["SITE", "UNDER 99% FROM", "UNTIL", "ON TIME"], periods));
     }
+    let access_points = quality.access_points.iter().map(|point| {
+        [
+            point.bssid.clone(),
+            point.site.clone(),
+            format!("{:.0}", point.headset_count),
+            format_percent(point.on_time_percent),
+            format!("{:.0}%", point.contended_percent),
+            format!("{:.0}%", point.congested_percent),
+            format!("{:.1}%", point.loss_percent),
+            format_optional(point.signal_dbm.map(|dbm| format!("{dbm} dBm"))),
+            format!("{:.0}%", point.power_save_percent),
+        ]
+    });
+    if access_points.len() > 0 {
+        let headings = [
+            "ACCESS POINT",
+            "SITE",
+            "HEADSETS",
+            "ON TIME",
+            "CONTENDED",
+            "CONGESTED",
+            "LOSS",
+            "SIGNAL",
+            "POWER SAVE",
+        ];
+        sections.push(format_table(headings, access_points));
+    }
     sections.extend(quality.gaps.iter().map(|gap| {
         let [from, until] = [gap.from, gap.until].map(format_time);
         format!("No record from {from} until {until}: this control node was not running.")

@@ -185,9 +185,12 @@ fn format_channels(user: &UserDetails) -> String {
     user.channels.iter().map(format_channel).collect::<Vec<_>>().join(", ")
 }
 
-fn list_faults(user: &UserDetails) -> [(bool, &'static str); 3] {
+fn list_faults(user: &UserDetails) -> [(bool, &'static str); 6] {
     [
         (user.poor_link, "poor link"),
+        (user.first_link_lost, "first link down"),
+        (user.second_link_lost, "second link down"),
+        (user.power_save, "power save"),
         (user.microphone_lost, "microphone lost"),
         (user.earpiece_lost, "earpiece lost"),
     ]

@@ -152,7 +152,10 @@ impl Agent {
             HeadsetCommand::AnswerEmergencies { sender, from } => {
                 self.emergencies.set_response_time(sender, from)
             }
-            HeadsetCommand::Roam { until } => record.roams.push(Interval::new(now, until)),
+            HeadsetCommand::Roam { until } => {
+                record.has_cellular = self.config.station.has_cellular;
+                record.roams.push(Interval::new(now, until))
+            }
         }
     }
 

@@ -94,7 +94,7 @@ fn is_disconnected(index: &HistoryIndex, headset: &IndexedHeadset, time: Harness
     let failures = headset.record.device_failures.iter().map(|failure| failure.interval);
     failed_relay_count >= index.history.scenario.cluster.relays_per_site.min(2)
         || outages.chain(failures).any(is_recent)
-        || headset.record.roams.iter().any(is_cause)
+        || !headset.record.has_cellular && headset.record.roams.iter().any(is_cause)
 }
 
 /// Returns whether a change has just cut a burst of `user`, or taken away the last other speaker of

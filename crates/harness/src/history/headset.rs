@@ -15,8 +15,11 @@ pub struct HeadsetRecord {
     pub is_decoding: bool,
     /// The intervals in which the headset was switched off.
     pub power_offs: Vec<Interval>,
-    /// The intervals in which a roam made the link dead.
+    /// The intervals in which a roam made Wi-Fi dead.
     pub roams: Vec<Interval>,
+    /// The headset had a second link during its roams.
+    #[serde(default)]
+    pub has_cellular: bool,
     #[serde(default)]
     pub device_failures: Vec<DeviceFailure>,
     pub views: Vec<ViewRecord>,

@@ -38,6 +38,8 @@ pub(super) struct NackTracker {
     missing: Vec<MissingFrame>,
     /// The first frame whose timer has yet to fire.
     expected: Option<MissingFrame>,
+    /// The next frame to request on the backup link.
+    backup_request: Option<MissingFrame>,
     /// How long the talker holds the expected frame before it sends it.
     send_delay: Duration,
 }
@@ -53,6 +55,11 @@ impl NackTracker {
         self.highest_sequence = Some(stamp.sequence);
         self.send_delay = stamp.get_next_send_delay();
         let first_age = self.compute_first_age(schedule);
+        // The backup link is scarce, so its request waits until jitter is no likely cause.
+        let backup_age = schedule.last_age.clamp(first_age, first_age + FRAME_DURATION);
+        self.backup_request = Some(
+            MissingFrame::new(stamp.sequence, captured_at, backup_age).create_successor(backup_age),
+        );
         let untracked_count =
             self.expected.map_or(advance - 1, |frame| get_advance(frame.sequence));
         if let Ok(untracked_count) = u32::try_from(untracked_count) {
@@ -78,17 +85,23 @@ impl NackTracker {
         let is_in_burst = |sequence| get_sequence_distance(sequence, last_sequence) <= 0;
         if self.highest_sequence.is_some_and(is_in_burst) {
             self.expected = self.expected.filter(|frame| is_in_burst(frame.sequence));
+            self.backup_request.take_if(|frame| !is_in_burst(frame.sequence));
             self.missing.retain(|frame| is_in_burst(frame.sequence));
         }
     }
 
     pub fn cancel_timers(&mut self) {
-        self.expected = None;
+        (self.expected, self.backup_request) = (None, None);
         self.missing.clear();
     }
 
     pub fn poll_timeout(&self) -> Option<LocalTime> {
-        self.missing.iter().chain(&self.expected).map(|frame| frame.due_at).min()
+        self.missing
+            .iter()
+            .chain(&self.expected)
+            .chain(&self.backup_request)
+            .map(|frame| frame.due_at)
+            .min()
     }
 
     /// Calls `send_nack` with the sequence of each NACK that is due. Returns whether two frames in a
@@ -109,6 +122,11 @@ impl NackTracker {
                 .then(|| frame.create_successor(first_age));
             self.missing.push(frame);
         }
+        if let Some(frame) = self.backup_request.take_if(|frame| frame.due_at <= now) {
+            send_nack(frame.sequence, Recipient::BackupLink);
+            let next = frame.create_successor(now - frame.captured_at);
+            self.backup_request = (get_run_length(&frame) < MAX_BACKUP_RUN).then_some(next);
+        }
         let mut is_interrupted = false;
         self.missing.retain_mut(|frame| {
             if frame.due_at > now {
@@ -117,9 +135,6 @@ impl NackTracker {
             // After all rounds for one frame have failed, more than one for the next would too.
             let is_isolated = get_run_length(frame) <= 1;
             is_interrupted |= !is_isolated;
-            if frame.nack_count == 0 && get_run_length(frame) <= MAX_BACKUP_RUN {
-                send_nack(frame.sequence, Recipient::BackupLink);
-            }
             let expires_at = frame.captured_at + schedule.last_age;
             if now > expires_at || frame.nack_count >= schedule.round_count {
                 return false;

@@ -47,7 +47,10 @@ pub fn check_warnings(index: &HistoryIndex, route: &Route, violations: &mut Viol
         return;
     }
     let (outcomes, talker, listener) = (list_outcomes(route), route.talker, route.listener);
-    let roams = route.iter_roams().filter(|_| index.history.scenario.network.cellular.is_none());
+    let roams = [talker, listener]
+        .into_iter()
+        .filter(|end| !end.record.has_cellular)
+        .flat_map(|end| end.record.roams.iter().copied());
     let outages = route.iter_power_offs().chain(route.iter_device_failures());
     let outages: Vec<_> = outages.chain(roams).chain(route.iter_partitions(index)).collect();
     for (channel, period) in periods {

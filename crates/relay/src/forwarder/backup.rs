@@ -189,8 +189,8 @@ impl BackupTable {
         mut id: FrameId,
         cache: &mut FrameCache,
     ) -> Result<(), DropReason> {
-        cache.find_cached(id).ok_or(DropReason::NotCached)?;
         self.get_mut(index).ok_or(DropReason::UnknownSession)?.lease.record_repair(now);
+        cache.find_cached(id).ok_or(DropReason::NotCached)?;
         while let Some(handle) = cache.find_cached(id) {
             if !session.repair_limiter.try_acquire(now) {
                 return Err(DropReason::RateLimited);

@@ -43,3 +43,9 @@ timeouts of 12 s now cover a closed TCP window, an unanswered HTTP/2 ping and a 
 
 In the last case the client's kernel accepts a minute of status messages, and HTTP/1.1 gives the server no sign that they are
 unread. Padding the snapshot to fill that buffer would close them sooner, but would break readers that limit a line's length.
+
+## Reports from the worst links
+
+A headset deferred its statistics for as long as its link was unresponsive, and the console marks a poor link only from them. At 35% loss with a 100 ms p99 delay,
+seven headsets sent 1 to 4 reports in 45 s. The deferral now ends after 10 s, so each sends at least 2. `cell-overload`, `cell-hidden` and `cell-dispatch-lossy`
+have the same on-time share before and after, at seeds 1 and 2.

@@ -15,6 +15,8 @@ pub(crate) const STATISTICS_INTERVAL: Duration = Duration::from_secs(10);
 /// power of two, because clock offsets wrap. See `journal/relay-batching.md`.
 const SLOT_MICROS: u64 = 1 << 18;
 const MAX_SLOT_OFFSET_MICROS: u64 = 20_000;
+/// Without a limit, the worst links would never be shown as poor.
+const MAX_DEFERRAL_COUNT: u32 = 10;
 
 impl Headset {
     pub(crate) fn send_due_statistics(&mut self, now: LocalTime) {
@@ -22,7 +24,9 @@ impl Headset {
             return;
         }
         // The transport would retransmit the report into a cell that may have collapsed.
-        if !self.connections.is_responsive() {
+        if !self.connections.is_responsive() && self.statistics_deferral_count < MAX_DEFERRAL_COUNT
+        {
+            self.statistics_deferral_count += 1;
             self.next_statistics_at = now + STATISTICS_INTERVAL / 10;
             return;
         }
@@ -37,6 +41,7 @@ impl Headset {
         } else {
             self.next_statistics_at =
                 now + STATISTICS_INTERVAL - Duration::from_micros(SLOT_MICROS / 2);
+            self.statistics_deferral_count = 0;
             self.send_statistics(now);
         }
     }
@@ -75,7 +80,7 @@ impl Headset {
             is_second_link_lost: self.connections.get_lost_link() == Some(LinkIndex::Second),
         };
         send_message(connection, HeadsetMessage::Statistics(statistics), &mut self.outputs);
-        if self.link_monitor.start_probe(now) {
+        if self.connections.is_responsive() && self.link_monitor.start_probe(now) {
             send_message(connection, HeadsetMessage::Probe(()), &mut self.outputs);
         }
     }

@@ -159,7 +159,9 @@ fn three_stalls_add_no_copies_afterwards() {
 
 #[test]
 fn a_link_that_stays_poor_is_still_reported() {
-    for (loss_percent, median_ms, p99_ms) in [(20.0, 30.0, 200.0), (35.0, 2.0, 8.0)] {
+    for (loss_percent, median_ms, p99_ms) in
+        [(20.0, 30.0, 200.0), (35.0, 2.0, 8.0), (35.0, 10.0, 100.0)]
+    {
         let mut testbed = Testbed::start(7);
         set_profiles(&mut testbed, create_lossy_link(loss_percent, median_ms, p99_ms));
         testbed.press_talk(TALKER);

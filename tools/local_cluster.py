@@ -129,6 +129,8 @@ class Cluster:
 
 @contextmanager
 def run_cluster(directory: Path, *options: str, binary: str = QUAYVOX) -> Iterator[Cluster]:
+    # A previous run's file would end the wait below too early.
+    (directory / "cluster.json").unlink(missing_ok=True)
     # The nodes inherit Python's ignored SIGXFSZ, so a file size limit makes their writes fail.
     command = [binary, "dev", f"--data-dir={directory}", *options]
     with run_process(*command, stdout=subprocess.DEVNULL, restore_signals=False):

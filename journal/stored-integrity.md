@@ -83,6 +83,7 @@ survivor, and damaged backups, archives, quality files and headset state all gav
 | A control node gets another cluster's `ca-key.pem` | "Healthy", though it signs routes and certificates with that key | Refused at the start. A renewal also verifies the new certificate before it replaces the old one |
 | One character of a certificate changes | The node starts, and is unreachable | Refused, with the field's name |
 | A relay starts on a released control node's directory, of another cluster | No topology was found under the relay's keys, so it migrated the directory and wrote its own cluster id | The other role's keys are refused |
+| A running node's `data_dir` is deleted | "Healthy"; it confirmed writes to the deleted file | Each write fails, and status reports it. It costs one `stat` per commit |
 
-Not changed: a credentials file has no checksum over its name, site and seed topology. A restored majority keeps its lineage, so a version
+Not changed: damage inside a running node's database is found only at its next start. A credentials file has no checksum over its name, site and seed topology. A restored majority keeps its lineage, so a version
 that only the lost disks held can be given again; the manual asks for `ctl restore` if the relays lost their disks too.

@@ -164,3 +164,14 @@ fn refuses_the_directory_of_another_cluster_and_changes_nothing() {
         assert!(read_files(&directory) == files);
     }
 }
+
+#[test]
+fn no_write_succeeds_after_the_open_database_is_deleted() {
+    let directory = tempdir().unwrap();
+    let (mut disk, _) = open_disk(&directory, 1).unwrap();
+    disk.write(&create_batch(1, vec![1])).unwrap();
+    fs::remove_file(directory.path().join(DATABASE_FILE_NAME)).unwrap();
+    assert!((2..4).all(|key| disk.write(&create_batch(key, vec![1])).is_err()));
+    drop(disk);
+    assert!(!open_disk(&directory, 1).unwrap().1.is_current);
+}

@@ -21,6 +21,7 @@ const DAMAGED_FILE_INFIX: &str = ".damaged-";
 pub(super) trait DatabaseFiles: Send {
     /// Returns `None` if there is no database.
     fn read_database(&self) -> io::Result<Option<Vec<u8>>>;
+    fn has_database(&self) -> bool;
     /// Creates the database if there is none.
     fn open_database(&self) -> Result<Database, redb::Error>;
     /// Renames the database, and returns its new path.
@@ -63,6 +64,10 @@ impl DatabaseFiles for DataDirectory {
         }
         Self::synchronize_page_cache(&path)?;
         fs::read(path).map(Some)
+    }
+
+    fn has_database(&self) -> bool {
+        self.path.join(DATABASE_FILE_NAME).exists()
     }
 
     /// A new database gets its name only when complete, so a crash cannot leave an unreadable file.

@@ -91,6 +91,10 @@ impl DatabaseFiles for FaultyStorage {
         Ok(Some(self.lock_state().cached.clone()).filter(|file| !file.is_empty()))
     }
 
+    fn has_database(&self) -> bool {
+        !self.lock_state().cached.is_empty()
+    }
+
     fn open_database(&self) -> Result<Database, redb::Error> {
         Ok(Database::builder()
             .set_check_integrity_on_open(true)

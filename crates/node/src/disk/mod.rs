@@ -172,6 +172,11 @@ impl Disk {
     }
 
     fn commit_batch(&mut self, batch: &WriteBatch) -> Result<(), redb::Error> {
+        // Writes to a deleted file succeed, but no restart would find them.
+        if self.replacement.is_none() && !self.files.has_database() {
+            let message = format!("{DATABASE_FILE_NAME} was deleted or moved; restart the node");
+            return Err(io::Error::other(message).into());
+        }
         self.manifest.write_count += 1;
         let mut database = self.database.take().map_or_else(|| self.files.open_database(), Ok)?;
         // redb prefers its smallest free block, even in a hole of the sparse file. A compaction

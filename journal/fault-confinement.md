@@ -29,7 +29,7 @@ panic aborts at once. The listener's gate does not depend on a relay's state, so
 
 Logs, the revision log and the panic message were written by the thread that produced them, so a full pipe stopped the coordinator.
 They now pass through a queue of 4,096 records. We did not use `tracing-appender`, because the panic hook and `process::exit` need
-a bounded flush without owning its guard.
+a bounded flush without owning its guard. Opening can block too: a revision log that was a named pipe with no reader stopped the relay's start.
 
 Monitoring accepted connections without limit. Refusing new ones at a limit would let a leak lock Prometheus out, so the 65th closes the
 oldest, and each has 10 s.

@@ -1,6 +1,7 @@
 //! An append-only record of applied revisions, from which a checker can verify their order.
 
 use std::fs::File;
+use std::os::unix::fs::FileTypeExt;
 use std::path::Path;
 use std::time::SystemTime;
 
@@ -16,7 +17,9 @@ pub(crate) struct RevisionLog {
 
 impl RevisionLog {
     pub fn open(path: &Path) -> anyhow::Result<Self> {
-        let file = (File::options().append(true).create(true).open(path))
+        // Opening a named pipe only for writing blocks until it has a reader.
+        let is_pipe = path.metadata().is_ok_and(|metadata| metadata.file_type().is_fifo());
+        let file = (File::options().read(is_pipe).append(true).create(true).open(path))
             .with_context(|| format!("cannot open relay.revision_log {}", path.display()))?;
         Ok(Self { output: SideOutput::spawn("revision-log", file)?, reported_lost_count: 0 })
     }
@@ -46,4 +49,14 @@ impl RevisionLog {
             tracing::warn!(lost_count, "cannot append to relay.revision_log");
         }
     }
+}
+
+#[test]
+fn opens_a_named_pipe_that_has_no_reader() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("pipe");
+    assert!(std::process::Command::new("mkfifo").arg(&path).status().unwrap().success());
+    let (sender, result) = std::sync::mpsc::channel();
+    std::thread::spawn(move || sender.send(RevisionLog::open(&path).is_ok()));
+    assert_eq!(result.recv_timeout(std::time::Duration::from_secs(30)), Ok(true));
 }

@@ -109,7 +109,11 @@ impl NodeState {
 
     pub fn build_status(&self) -> ClusterStatus {
         let Revision { lineage, version } = self.snapshot.revision;
-        let nodes = self.get_topology().nodes.values().map(|node| self.describe_node(node));
+        let topology = self.get_topology();
+        let spares = topology.sites.keys().flat_map(|site| topology.partition_relays(*site).1);
+        let spares = std::collections::BTreeSet::from_iter(spares.map(|node| node.id));
+        let nodes =
+            topology.nodes.values().map(|node| self.describe_node(node, spares.contains(&node.id)));
         let nodes: Vec<_> = nodes.collect();
         ClusterStatus {
             node: self.get_node_name(self.status.node),
@@ -126,7 +130,7 @@ impl NodeState {
         }
     }
 
-    fn describe_node(&self, node: &Node) -> NodeStatus {
+    fn describe_node(&self, node: &Node, spare: bool) -> NodeStatus {
         let report = self.soft.get_relay_report(node.id);
         let peer = self.status.peers.iter().find(|peer| peer.node == node.id && peer.is_reachable);
         let (is_recovering, revision) = match (report, peer) {
@@ -148,6 +152,7 @@ impl NodeState {
         let own_rate = (node.id == self.status.node).then_some(self.status.requests_per_s);
         let requests_per_s = own_rate.or(peer.map(|peer| peer.requests_per_s));
         NodeStatus {
+            spare,
             id: node.id,
             name: node.name.to_string(),
             role: node.role,

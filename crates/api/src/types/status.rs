@@ -57,6 +57,9 @@ pub struct NodeStatus {
     pub api_address: Option<String>,
     pub health: NodeHealth,
     pub leader: bool,
+    /// A relay that takes headsets only when active relays of its site have failed.
+    #[serde(default)]
+    pub spare: bool,
     pub applied_version: Option<Version>,
     /// How many versions the node is behind the answering node.
     pub version_lag: Option<u64>,
@@ -95,6 +98,10 @@ pub enum ProblemKind {
     DuplicateRelay,
     NodeUnreachable,
     LateSpeech,
+    /// A relay has more load than its CPU can carry.
+    RelayOverloaded,
+    /// A relay's host repeatedly runs it too late for speech.
+    RelayWakesLate,
     NodeRecovering,
     DiskSlow,
     /// Until the node restarts.

@@ -115,6 +115,19 @@ fn check_node(state: &NodeState, node: &NodeStatus, problems: &mut Vec<Problem>)
             add_problem(Kind::DiskFailing, &format!("cannot write its disk{cause}"));
         }
     }
+    if let Some(health) = state.soft.get_relay_health(node.id) {
+        if health.is_overloaded {
+            add_problem(
+                Kind::RelayOverloaded,
+                "is overloaded; give it more workers, or its site more active relays",
+            );
+        } else if health.wakes_late {
+            add_problem(
+                Kind::RelayWakesLate,
+                "wakes too late for speech; check its host's load and its real-time priority",
+            );
+        }
+    }
     if let Some(address) = state.soft.find_duplicate(node.id) {
         add_problem(
             Kind::DuplicateRelay,

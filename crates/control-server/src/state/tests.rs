@@ -83,6 +83,17 @@ fn missing_trunks_and_failing_disks_degrade_a_relay() {
 }
 
 #[test]
+fn late_wake_ups_and_overload_are_problems() {
+    let mut state = create_state();
+    send_health(&mut state, 1, |health| health.wakes_late = true);
+    send_health(&mut state, 3, |health| (health.wakes_late, health.is_overloaded) = (true, true));
+    assert_problems(
+        &state,
+        &[(Kind::RelayOverloaded, "relay-3"), (Kind::RelayWakesLate, "relay-1")],
+    );
+}
+
+#[test]
 fn late_speech_is_a_problem() {
     let mut state = create_state();
     let north = state.snapshot.topology.nodes[&NodeId(1)].site;

@@ -82,7 +82,17 @@ pub fn format_status(status: &ClusterStatus) -> String {
     let rows = status.nodes.iter().map(|node| {
         [
             node.name.clone(),
-            format!("{}{}", node.role, if node.leader { " (leader)" } else { "" }),
+            format!(
+                "{}{}",
+                node.role,
+                if node.leader {
+                    " (leader)"
+                } else if node.spare {
+                    " (spare)"
+                } else {
+                    ""
+                }
+            ),
             node.site.clone(),
             format!("{:?}", node.health).to_lowercase(),
             format_optional(node.applied_version),

@@ -11,7 +11,7 @@ use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::{
     CONNECT_TIMEOUT, ConnectionId, Identity, TransportCommand, VoiceKeys,
 };
-use quayvox_routing::{NodeId, Revision, SiteId};
+use quayvox_routing::{MIN_ACTIVE_RELAY_COUNT, NodeId, Revision, SiteId};
 use rand::RngExt;
 
 use super::handshake_pacer::{HandshakePacer, Service};
@@ -89,6 +89,8 @@ pub(super) struct Dialer {
     pacer: HandshakePacer,
     /// Set by the first refusal, if the headset has never had a primary.
     enrolment_deadline: Option<LocalTime>,
+    /// An active relay that refuses is starting, as its spares are, so those wait until this time.
+    spares_allowed_at: LocalTime,
 }
 
 impl Dialer {
@@ -242,7 +244,11 @@ impl Connections {
         {
             return self.connect_next_relay(now, outputs);
         }
-        let available_count = self.connect_site(now, &self.sites.ranked_relays.clone(), outputs);
+        let mut relays = self.sites.ranked_relays.clone();
+        if now < self.dialer.spares_allowed_at {
+            relays.truncate(MIN_ACTIVE_RELAY_COUNT);
+        }
+        let available_count = self.connect_site(now, &relays, outputs);
         let has_lasting_session =
             self.sessions.iter().any(|session| session.path.is_live(now) && !session.is_draining);
         if self.get_local_site().is_none() && has_lasting_session {
@@ -515,6 +521,9 @@ impl Connections {
             && matches!(reason, RefusalReason::NotEnrolled | RefusalReason::Unavailable)
         {
             self.dialer.enrolment_deadline.get_or_insert(now + ENROLMENT_TIMEOUT);
+            if self.sites.get_rank(relay) < MIN_ACTIVE_RELAY_COUNT {
+                self.dialer.spares_allowed_at = now + NOT_ENROLLED_RETRY_DELAY * 2;
+            }
         }
         if reason == RefusalReason::NotEnrolled && !self.dialer.awaits_enrolment(now) {
             self.delay_retry(now, relay, NOT_ENROLLED_RETRY_DELAY);

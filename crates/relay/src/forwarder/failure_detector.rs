@@ -28,7 +28,7 @@ const TIMER_GRANULARITY_MICROS: u64 = 10_000;
 pub(super) struct FailureDetector {
     pub fast_interval: Duration,
     pub trunk_count: u32,
-    round_trip: Duration,
+    pub round_trip: Duration,
     is_receiving: bool,
     last_received: LocalTime,
     last_heartbeat_sent: LocalTime,

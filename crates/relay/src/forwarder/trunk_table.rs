@@ -4,7 +4,9 @@ use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 use std::time::Duration;
 
-use quayvox_protocol::datagram::{DatagramWriter, Record, SupervisionRecord};
+use quayvox_protocol::datagram::{
+    DatagramWriter, Deadline, FRAME_DURATION, Record, SupervisionRecord,
+};
 use quayvox_protocol::machine::{MAX_DATAGRAM_SIZE, Transmit};
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::trunk::encapsulate_datagram;
@@ -30,10 +32,10 @@ const MESH_SEND_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The longest that a frame with time to spare waits to share a mesh datagram.
 const MAX_BATCH_DELAY: Duration = Duration::from_millis(4);
-/// Frames for other sites leave in batches. The interval after a batch grows with its datagrams, so
-/// only a relay with many busy trunks, or a limited line, delays a frame.
+/// Frames for other sites leave in batches. The interval after a batch grows with its datagrams.
 /// See `journal/relay-scale.md`.
 const REMOTE_INTERVAL_PER_DATAGRAM: Duration = Duration::from_micros(600);
+const MIN_REMOTE_INTERVAL: Duration = Duration::from_millis(8);
 const MAX_REMOTE_INTERVAL: Duration = Duration::from_millis(18);
 /// The longest that a supervision record waits to share a datagram.
 const SUPERVISION_BATCH_DELAY: Duration = Duration::from_millis(20);
@@ -54,6 +56,15 @@ pub(super) struct OutgoingFrame<'a> {
 }
 
 impl OutgoingFrame<'_> {
+    /// Returns whether half of the transit remains after `trunk`, so that a batch may use some.
+    fn has_slack(&self, now: LocalTime, trunk: &Trunk) -> bool {
+        let arrival_at = now + trunk.detector.round_trip / 2;
+        arrival_at
+            < self.frame.capture.estimate
+                + FRAME_DURATION
+                + Deadline::CrossSite.get_max_transit() / 2
+    }
+
     /// Returns whether `trunk` carries the frame, or an error if its burst is shed.
     fn request_admission(
         &self,
@@ -206,7 +217,7 @@ impl TrunkTable {
         }
         if trunk.line.is_some() {
             self.add_to_remote_batch(now, index);
-        } else if is_urgent {
+        } else if is_urgent || !frame.has_slack(now, trunk) {
             self.queue_trunk(index);
         } else {
             // After a pause the frame leaves at once, which saves both relays a wake-up.
@@ -245,6 +256,11 @@ impl TrunkTable {
             // The previous batch's copies are in `pending_frames`, and do not end this batch early.
             match (trunk.pending_frames.len(), trunk.pending_copies.len()) {
                 (FULL_DATAGRAM_FRAME_COUNT.., 0) | (_, FULL_DATAGRAM_FRAME_COUNT..) => {
+                    self.queue_trunk(index)
+                }
+                _ if !frame.has_slack(now, trunk)
+                    && lines.get_level(trunk.line) == LineLevel::Clear =>
+                {
                     self.queue_trunk(index)
                 }
                 _ => self.add_to_remote_batch(now, index),
@@ -468,7 +484,12 @@ impl TrunkTable {
                 self.queue_trunk(index);
             }
         }
-        self.remote_batch_at = now + interval.min(MAX_REMOTE_INTERVAL);
+        self.remote_batch_at = now
+            + if interval.is_zero() {
+                interval
+            } else {
+                interval.clamp(MIN_REMOTE_INTERVAL, MAX_REMOTE_INTERVAL)
+            };
     }
 
     fn flush_mesh_frames(&mut self, now: LocalTime) {

@@ -12,7 +12,8 @@ const RECEIVE_COST: Duration = Duration::from_micros(3);
 const SEND_COST: Duration = Duration::from_micros(7);
 const SEGMENT_COST: Duration = Duration::from_micros(10);
 pub(super) const HANDSHAKE_COST: Duration = Duration::from_micros(400);
-/// As in the relay process.
+/// As in the relay process. They scale with the speed, so that a tenth of a core behaves like a
+/// whole one with ten times the load.
 const RECEIVE_BATCH_SIZE: usize = 256;
 const SEND_BATCH_SIZE: usize = 32;
 const OVERLOAD_BATCH_COUNT: usize = 6;
@@ -59,14 +60,16 @@ impl CpuBudget {
     /// Returns `None` while the previous round runs.
     pub(super) fn start_round(&mut self, now: HarnessTime) -> Option<Round> {
         self.busy_until = Some(now).filter(|now| *now >= self.busy_until)?;
-        let is_full = self.inputs.len() >= RECEIVE_BATCH_SIZE;
+        let [receive_size, send_size] = [RECEIVE_BATCH_SIZE, SEND_BATCH_SIZE]
+            .map(|size| (size as f64 * self.speed).ceil() as usize);
+        let is_full = self.inputs.len() >= receive_size;
         self.full_batch_count = if is_full { self.full_batch_count + 1 } else { 0 };
         let is_overloaded = self.full_batch_count >= OVERLOAD_BATCH_COUNT;
-        let max_input_count = RECEIVE_BATCH_SIZE * if is_overloaded { 4 } else { 1 };
+        let max_input_count = receive_size * if is_overloaded { 4 } else { 1 };
         Some(Round {
             inputs: self.inputs.drain(..self.inputs.len().min(max_input_count)).collect(),
             is_overloaded,
-            max_datagram_count: if is_full { RECEIVE_BATCH_SIZE } else { SEND_BATCH_SIZE },
+            max_datagram_count: if is_full { receive_size } else { send_size },
         })
     }
 

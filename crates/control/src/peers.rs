@@ -8,32 +8,35 @@ use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use prost::Message;
 use quayvox_protocol::time::LocalTime;
+use quayvox_protocol::transfer::MAX_UNPACED_SIZE;
 use quayvox_protocol::transport::{ConnectionId, Identity, TransportCommand};
 use quayvox_routing::NodeId;
 
-use crate::wire::{Fragment, Heartbeat, PeerEnvelope, PeerMessage};
+use crate::wire::{Heartbeat, PeerEnvelope, PeerMessage};
 
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Three heartbeat intervals. A peer that is silent for this long is told so.
 const SILENCE_NOTICE_DELAY: Duration = Duration::from_millis(600);
 const CONNECT_INTERVAL: Duration = Duration::from_millis(300);
-/// Larger messages are split, so that a checkpoint on a slow link does not look like silence.
-const FRAGMENT_SIZE: usize = 32 << 10;
-const MAX_MESSAGE_SIZE: usize = 1 << 30;
+/// After an outage, the earlier connection has this long to answer before a new one replaces it. A
+/// transfer then continues where it stopped.
+const RESUMPTION_TIMEOUT: Duration = Duration::from_millis(250);
 
 struct Link {
     connection: ConnectionId,
     last_received: LocalTime,
     /// The peer's last one; `None` until it answers on this connection.
     heartbeat: Option<Heartbeat>,
-    fragments: Vec<u8>,
 }
 
 #[derive(Default)]
 struct Peer {
     address: Option<SocketAddr>,
     link: Option<Link>,
+    /// A new connection, and when it replaces a silent `link`.
+    successor: Option<(ConnectionId, LocalTime)>,
     next_connect_at: LocalTime,
     /// It may not know this node's address, so this node connects whatever its id.
     is_expelled: bool,
@@ -84,8 +87,11 @@ impl Peers {
     }
 
     pub fn remove_peer(&mut self, node: NodeId) {
-        if let Some(link) = self.peers.remove(&node).and_then(|peer| peer.link) {
-            self.close_connection(link.connection);
+        let Some(Peer { link, successor, .. }) = self.peers.remove(&node) else { return };
+        for connection in
+            link.map(|link| link.connection).into_iter().chain(successor.map(|(id, _)| id))
+        {
+            self.close_connection(connection);
         }
     }
 
@@ -96,12 +102,6 @@ impl Peers {
     /// Returns `None` if `node` is unreachable.
     pub fn get_heartbeat(&self, now: LocalTime, node: NodeId) -> Option<Heartbeat> {
         self.peers.get(&node)?.get_live_link(now)?.heartbeat
-    }
-
-    /// Returns whether a long message from `node`, which delays its heartbeats, is arriving.
-    pub fn is_receiving_fragments(&self, now: LocalTime, node: NodeId) -> bool {
-        let link = self.peers.get(&node).and_then(|peer| peer.get_live_link(now));
-        link.is_some_and(|link| !link.fragments.is_empty())
     }
 
     /// Returns the connection on which `node` has answered.
@@ -115,6 +115,7 @@ impl Peers {
             if let Some(address) = peer.address
                 && (*node < self.local || peer.is_expelled)
                 && peer.get_live_link(now).is_none()
+                && peer.successor.is_none()
                 && now >= peer.next_connect_at
             {
                 peer.next_connect_at = now + CONNECT_INTERVAL;
@@ -126,29 +127,43 @@ impl Peers {
         }
     }
 
-    /// Returns whether `connection` became active, and so needs a heartbeat.
     pub fn add_connection(
         &mut self,
         now: LocalTime,
         node: NodeId,
         connection: ConnectionId,
         is_initiator: bool,
-    ) -> bool {
+    ) {
         self.connections.insert(connection, node);
-        if !is_initiator {
-            return false;
+        match self.peers.get_mut(&node) {
+            _ if !is_initiator => {}
+            Some(peer) if peer.successor.is_none() => {
+                peer.successor = Some((connection, now + RESUMPTION_TIMEOUT))
+            }
+            _ => self.close_connection(connection),
         }
-        let is_needed = self.peers.get(&node).is_some_and(|peer| peer.get_live_link(now).is_none());
-        if is_needed {
-            self.activate_connection(now, node, connection);
-        } else {
+    }
+
+    /// Activates or closes new connections. Returns one that became active, and so needs a heartbeat.
+    pub fn poll_activation(&mut self, now: LocalTime) -> Option<ConnectionId> {
+        loop {
+            let (node, connection, is_live) = self.peers.iter_mut().find_map(|(node, peer)| {
+                let (is_live, is_closed) = (peer.get_live_link(now).is_some(), peer.link.is_none());
+                let (connection, _) = peer
+                    .successor
+                    .take_if(|(_, deadline)| is_live || is_closed || now >= *deadline)?;
+                Some((*node, connection, is_live))
+            })?;
+            if !is_live {
+                self.activate_connection(now, node, connection);
+                return Some(connection);
+            }
             self.close_connection(connection);
         }
-        is_needed
     }
 
     fn activate_connection(&mut self, now: LocalTime, node: NodeId, connection: ConnectionId) {
-        let link = Link { connection, last_received: now, heartbeat: None, fragments: Vec::new() };
+        let link = Link { connection, last_received: now, heartbeat: None };
         if let Some(replaced) = self.peers.entry(node).or_default().link.replace(link) {
             self.close_connection(replaced.connection);
         }
@@ -164,10 +179,10 @@ impl Peers {
             self.connections.remove(&connection).and_then(|node| self.peers.get_mut(&node))
         {
             peer.link.take_if(|link| link.connection == connection);
+            peer.successor.take_if(|(successor, _)| *successor == connection);
         }
     }
 
-    /// Returns the message that `bytes` completes.
     pub fn receive_bytes(
         &mut self,
         now: LocalTime,
@@ -182,46 +197,29 @@ impl Peers {
         let link = self.peers.get_mut(&node)?.link.as_mut()?;
         link.last_received = now;
         let is_first = link.heartbeat.is_none();
-        let decode_envelope = |bytes: &[u8]| {
-            let envelope = PeerEnvelope::from_bytes(bytes);
-            envelope
-                .inspect_err(
-                    |error| tracing::error!(%node, %error, "ignoring a control node's message"),
-                )
-                .ok()
-        };
-        let mut envelope = decode_envelope(bytes)?;
-        match &envelope.message {
-            Some(PeerMessage::Heartbeat(heartbeat)) => link.heartbeat = Some(*heartbeat),
-            Some(PeerMessage::Fragment(_)) if link.fragments.len() > MAX_MESSAGE_SIZE => {
-                tracing::error!(%node, "a control node's message exceeds {MAX_MESSAGE_SIZE} bytes");
-                self.close_connection(connection);
-                return None;
-            }
-            Some(PeerMessage::Fragment(fragment)) => {
-                link.fragments.extend_from_slice(&fragment.data);
-                if !fragment.is_last {
-                    return None;
-                }
-                envelope = decode_envelope(&std::mem::take(&mut link.fragments))?;
-            }
-            _ => {}
+        let envelope = PeerEnvelope::from_bytes(bytes)
+            .inspect_err(
+                |error| tracing::error!(%node, %error, "ignoring a control node's message"),
+            )
+            .ok()?;
+        if let Some(PeerMessage::Heartbeat(heartbeat)) = &envelope.message {
+            link.heartbeat = Some(*heartbeat);
         }
         Some(Received { node, envelope, is_first })
     }
 
     pub fn send_envelope(&mut self, connection: ConnectionId, envelope: PeerEnvelope) {
-        let mut bytes = envelope.into_bytes();
-        if bytes.len() <= FRAGMENT_SIZE {
-            return self.commands.push_back(TransportCommand::Send { connection, message: bytes });
-        }
-        while !bytes.is_empty() {
-            let data = bytes.split_to(FRAGMENT_SIZE.min(bytes.len()));
-            let fragment = PeerMessage::Fragment(Fragment { data, is_last: bytes.is_empty() });
-            let message =
-                PeerEnvelope { message: Some(fragment), ..Default::default() }.into_bytes();
-            self.commands.push_back(TransportCommand::Send { connection, message });
-        }
+        // Log entries and checkpoints keep their order. A request is independent of any other.
+        let is_bulk = match &envelope.message {
+            Some(PeerMessage::Forward(forward)) => forward.encoded_len() > MAX_UNPACED_SIZE,
+            message => message.as_ref().is_some_and(PeerMessage::is_replication),
+        };
+        let message = envelope.into_bytes();
+        self.commands.push_back(if is_bulk {
+            TransportCommand::SendBulk { connection, message }
+        } else {
+            TransportCommand::Send { connection, message }
+        });
     }
 
     pub fn broadcast_heartbeat(&mut self, now: LocalTime, mut envelope: PeerEnvelope) {

@@ -288,7 +288,7 @@ impl Relays {
             link.sent = Some(sent);
             self.distributed_revision.take_if(|_| sent < head.revision);
             self.commands
-                .push_back(TransportCommand::Send { connection: link.connection, message });
+                .push_back(TransportCommand::SendBulk { connection: link.connection, message });
         }
         needs_snapshot
             && self.snapshot_message.is_none()

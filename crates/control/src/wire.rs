@@ -23,7 +23,7 @@ pub struct PeerEnvelope {
     /// The sender's `Metadata::rollback_epoch`. Votes carry it too, so a new leader knows it.
     #[prost(uint64, tag = 1)]
     pub(crate) rollback_epoch: u64,
-    #[prost(oneof = "PeerMessage", tags = "2, 3, 4, 5, 6, 7, 8, 9, 15")]
+    #[prost(oneof = "PeerMessage", tags = "2, 3, 4, 5, 6, 7, 8, 15")]
     pub(crate) message: Option<PeerMessage>,
     #[prost(message, optional, tag = 10)]
     pub(crate) fence: Option<Fence>,
@@ -94,8 +94,6 @@ pub(crate) enum PeerMessage {
     PollReply(PollReply),
     #[prost(message, tag = 8)]
     Admission(Admission),
-    #[prost(message, tag = 9)]
-    Fragment(Fragment),
     #[prost(message, tag = 15)]
     Hashes(HashReport),
 }
@@ -191,15 +189,6 @@ pub(crate) struct Admission {
     /// An encoded [`Checkpoint`] that includes the entry with `nonce`.
     #[prost(bytes = "bytes", tag = 3)]
     pub checkpoint: Bytes,
-}
-
-/// A part of an encoded [`PeerEnvelope`].
-#[derive(Clone, PartialEq, Message)]
-pub(crate) struct Fragment {
-    #[prost(bytes = "bytes", tag = 1)]
-    pub data: Bytes,
-    #[prost(bool, tag = 2)]
-    pub is_last: bool,
 }
 
 /// Everything that the log up to `position` produced. Raft calls it a snapshot.
@@ -377,4 +366,15 @@ fn build_raft_snapshot(data: Bytes) -> Result<eraftpb::Snapshot, prost::DecodeEr
     (metadata.term, metadata.index) = (checkpoint.position.term, checkpoint.position.index);
     metadata.mut_conf_state().voters = checkpoint.voters.into_iter().map(u64::from).collect();
     Ok(snapshot)
+}
+
+impl PeerMessage {
+    /// Returns whether it carries, or is ordered with, log entries or a checkpoint.
+    pub fn is_replication(&self) -> bool {
+        use eraftpb::MessageType::{MsgAppend, MsgSnapshot};
+        match self {
+            Self::Raft(message) => [MsgAppend as i32, MsgSnapshot as i32].contains(&message.kind),
+            _ => matches!(self, Self::Admission(_)),
+        }
+    }
 }

@@ -8,7 +8,9 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 use quayvox_node::pki::{CertificateAuthority, Subject, format_identity, parse_identity};
-use quayvox_node::quic::framing::{MessageDecoder, OversizedMessage, encode_header};
+use quayvox_node::quic::framing::{
+    MessageDecoder, OversizedMessage, encode_fragment_header, encode_header,
+};
 use quayvox_node::{Credentials, NodeConfig};
 use quayvox_protocol::transport::Identity;
 use quayvox_routing::{HeadsetId, NodeId, SiteId, UserId};
@@ -54,10 +56,30 @@ proptest! {
     }
 
     #[test]
-    fn refuses_oversized_message_at_its_header(size in LIMIT + 1..=u32::MAX as usize) {
+    fn refuses_oversized_message_at_its_header(size in LIMIT + 1..=i32::MAX as usize) {
         let mut decoder = MessageDecoder::default();
         decoder.push_bytes(&encode_header(size, usize::MAX).unwrap());
         prop_assert_eq!(decoder.pop_message(LIMIT), Err(OversizedMessage { size, limit: LIMIT }));
+    }
+
+    #[test]
+    fn reassembles_fragments_around_other_messages_up_to_the_limit(
+        fragments in vec(vec(any::<u8>(), 0..=LIMIT / 2), 1..5),
+    ) {
+        let (mut decoder, mut size) = (MessageDecoder::default(), 0);
+        for (index, fragment) in fragments.iter().enumerate() {
+            let is_last = index + 1 == fragments.len();
+            decoder.push_bytes(&[&encode_header(1, LIMIT).unwrap()[..], b"x"].concat());
+            decoder.push_bytes(&encode_fragment_header(fragment.len(), is_last));
+            decoder.push_bytes(fragment);
+            prop_assert_eq!(decoder.pop_message(LIMIT), Ok(Some(b"x"[..].into())));
+            size += fragment.len();
+            if size > LIMIT {
+                prop_assert_eq!(decoder.pop_message(LIMIT), Err(OversizedMessage { size, limit: LIMIT }));
+                break;
+            }
+            prop_assert_eq!(decoder.pop_message(LIMIT), Ok(is_last.then(|| fragments.concat().into())));
+        }
     }
 
     #[test]

@@ -8,5 +8,6 @@ pub mod machine;
 pub mod signing;
 pub mod storage;
 pub mod time;
+pub mod transfer;
 pub mod transport;
 pub mod trunk;

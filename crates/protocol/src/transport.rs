@@ -64,6 +64,9 @@ pub enum TransportCommand {
     Connect { peer: Identity, address: SocketAddr },
     /// Messages arrive whole and in order, until the connection closes. Ignored once it is closed.
     Send { connection: ConnectionId, message: Bytes },
+    /// Like `Send`, for a kind of message that can be large. Such messages keep their order, and
+    /// yield to speech. A later `Send` may overtake them; they overtake nothing.
+    SendBulk { connection: ConnectionId, message: Bytes },
     /// Discards unsent messages. No further event follows for `connection`.
     Close { connection: ConnectionId },
 }
@@ -72,6 +75,7 @@ pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Returns the least congestion window in bytes. Wi-Fi loss is not congestion: a view or a delta must
 /// never wait for the window to grow again. On a long path it carries 32 Mbit/s, up to 128 KiB.
+/// What could fill a slow line is paced by `TransferQueue`.
 pub fn compute_min_window(min_round_trip: Duration) -> u64 {
     (4000 * min_round_trip.as_millis() as u64).clamp(32 << 10, 128 << 10)
 }

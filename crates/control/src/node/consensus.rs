@@ -8,7 +8,7 @@ use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::ConnectionId;
 use quayvox_routing::NodeId;
 use raft::eraftpb::{ConfChange, ConfChangeType, Entry, Message, MessageType};
-use raft::{INVALID_ID, Progress, RawNode, ReadState, StateRole};
+use raft::{INVALID_ID, Progress, ProgressState, RawNode, ReadState, StateRole};
 
 use super::election_timer::{ELECTION_TICKS, ElectionTimer};
 use crate::StoredDataError;
@@ -20,6 +20,7 @@ use crate::write_queue::WriteQueue;
 const HEARTBEAT_TICKS: usize = 1;
 /// In bytes.
 const MAX_APPEND_SIZE: u64 = 256 << 10;
+const MAX_PROBE_SIZE: usize = 512;
 /// A node whose write takes longer leaves Raft to the others until it finishes.
 const STALLED_WRITE_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -156,8 +157,6 @@ impl Consensus {
         if self.writes.is_synced() && (is_slow || self.raft.store().has_unwritten_commit()) {
             self.write_metadata();
         }
-        let is_receiving =
-            self.get_leader().is_some_and(|leader| peers.is_receiving_fragments(now, leader));
         // A peer that finishes its polls after an election would depose the new leader.
         let is_any_peer_polling = self.raft.store().voters.iter().any(|node| {
             peers.get_heartbeat(now, *node).is_some_and(|peer| peer.admission_nonce.is_some())
@@ -166,9 +165,6 @@ impl Consensus {
         let raft = &mut self.raft.raft;
         if !is_running {
             return raft.become_follower(raft.term, INVALID_ID);
-        }
-        if is_receiving {
-            raft.election_elapsed = 0;
         }
         if self.election_timer.check_early_campaign(raft) && may_campaign_early {
             return self.raft.campaign().expect("a follower accepts its own timeout");
@@ -332,7 +328,8 @@ impl Consensus {
             (metadata.term, metadata.vote, metadata.commit) =
                 (hard_state.term, hard_state.vote, hard_state.commit);
         }
-        for message in ready.take_messages() {
+        for mut message in ready.take_messages() {
+            self.limit_probe(&mut message);
             let (node, message) = (NodeId(message.to as u32), RaftMessage::from(message));
             match message.checkpoint {
                 Some(_) => output.checkpoint_messages.push((node, message)),
@@ -349,6 +346,24 @@ impl Consensus {
         self.raft.advance_append_async(ready);
         self.run_after_sync(peers, AfterSync::ReportPersisted { generation, ready_number });
         output
+    }
+
+    /// The library repeats a probe at each answer to a heartbeat, which overtakes a large one. So a
+    /// large probe is sent empty or, where its position is known to match, once and in full.
+    fn limit_probe(&mut self, message: &mut Message) {
+        let size: usize = message.entries.iter().map(|entry| entry.context.len()).sum();
+        if let Some(last) = message.entries.last().filter(|_| size > MAX_PROBE_SIZE)
+            && message.term == self.get_term()
+            && let Some(progress) = self.raft.raft.mut_prs().get_mut(message.to)
+            && progress.state == ProgressState::Probe
+        {
+            if progress.matched == message.index {
+                progress.become_replicate();
+                progress.update_state(last.index);
+            } else {
+                message.entries.clear();
+            }
+        }
     }
 
     pub fn build_envelope(&self, message: PeerMessage) -> PeerEnvelope {

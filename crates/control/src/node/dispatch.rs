@@ -66,9 +66,7 @@ impl MessageEndpoint for Control {
             TransportEvent::Connected { connection, peer, address, is_initiator, .. } => match peer
             {
                 Identity::Control(node) if node != local && !store.is_removed(node) => {
-                    if self.peers.add_connection(now, node, connection, is_initiator) {
-                        self.peers.send_envelope(connection, self.build_heartbeat());
-                    }
+                    self.peers.add_connection(now, node, connection, is_initiator)
                 }
                 Identity::Relay(node) if !store.is_removed(node) => {
                     let listed = self.addresses.get_topology().nodes.get(&node);
@@ -123,6 +121,9 @@ impl MessageEndpoint for Control {
 impl Control {
     /// Runs after each input, until no step produces work for another.
     pub(super) fn process_pending_work(&mut self) {
+        while let Some(connection) = self.peers.poll_activation(self.now) {
+            self.peers.send_envelope(connection, self.build_heartbeat());
+        }
         loop {
             while self.consensus.has_output() {
                 self.process_raft_output();
@@ -227,7 +228,7 @@ impl Control {
                 self.handle_raft_change(change);
             }
             Some(PeerMessage::Hashes(report)) => self.agreement.record_report(node, report),
-            Some(PeerMessage::Fragment(_)) | None => {}
+            None => {}
         }
     }
 

@@ -240,11 +240,13 @@ impl Cluster {
                 (self.connections.remove(&connection), TransportEvent::Closed { connection })
             }
             TransportCommand::Send { connection, message }
+            | TransportCommand::SendBulk { connection, message }
                 if self.relay_connections.contains(&connection) =>
             {
                 return self.relay_messages.push(message);
             }
-            TransportCommand::Send { connection, message } => (
+            TransportCommand::Send { connection, message }
+            | TransportCommand::SendBulk { connection, message } => (
                 self.connections.get(&connection).copied(),
                 TransportEvent::Message { connection, message },
             ),

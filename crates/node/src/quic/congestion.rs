@@ -1,5 +1,7 @@
-//! CUBIC with a minimum window, and an exemption for probes.
+//! CUBIC with a minimum window, and an exemption for probes. It also reports each packet's
+//! outcome, from which `TransferQueue` derives its rate.
 
+use std::cell::RefCell;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -7,6 +9,32 @@ use std::time::{Duration, Instant};
 use quayvox_protocol::transport::compute_min_window;
 use quinn_proto::RttEstimator;
 use quinn_proto::congestion::{Controller, ControllerFactory, CubicConfig};
+
+const MAX_OUTCOME_COUNT: usize = 4096;
+
+pub(super) enum PacketOutcome {
+    Acknowledged { sent_at: Instant, size: usize },
+    Lost { sent_at: Instant, size: usize },
+}
+
+thread_local! {
+    /// quinn gives a connection no access to its controller, which therefore reports through this.
+    static OUTCOMES: RefCell<Vec<PacketOutcome>> = const { RefCell::new(Vec::new()) };
+}
+
+/// Call it directly after each input to a connection. It visits the outcomes of that input.
+pub(super) fn drain_outcomes(visit: impl FnMut(PacketOutcome)) {
+    OUTCOMES.with_borrow_mut(|outcomes| outcomes.drain(..).for_each(visit));
+}
+
+fn report_outcome(outcome: PacketOutcome) {
+    OUTCOMES.with_borrow_mut(|outcomes| {
+        // The handshake thread never drains.
+        if outcomes.len() < MAX_OUTCOME_COUNT {
+            outcomes.push(outcome);
+        }
+    });
+}
 
 /// Creates the controllers of one transport.
 #[derive(Default)]
@@ -54,6 +82,7 @@ impl Controller for BoundedCubic {
     ) {
         self.cubic.on_ack(now, sent, bytes, app_limited, rtt);
         self.min_window = compute_min_window(rtt.min());
+        report_outcome(PacketOutcome::Acknowledged { sent_at: sent, size: bytes as usize });
     }
 
     fn on_congestion_event(
@@ -64,6 +93,7 @@ impl Controller for BoundedCubic {
         lost_bytes: u64,
     ) {
         self.cubic.on_congestion_event(now, sent, is_persistent, lost_bytes);
+        report_outcome(PacketOutcome::Lost { sent_at: sent, size: lost_bytes as usize });
     }
 
     fn on_mtu_update(&mut self, new_mtu: u16) {

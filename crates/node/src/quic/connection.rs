@@ -6,12 +6,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use quayvox_protocol::machine::Transmit;
+use quayvox_protocol::machine::{MAX_DATAGRAM_SIZE, Transmit};
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::{CONNECT_TIMEOUT, ConnectionId, Identity, TransportEvent};
 use quinn_proto::Event;
 
-use super::congestion::CongestionControl;
+use super::congestion::{CongestionControl, PacketOutcome, drain_outcomes};
 use super::liveness::{Liveness, Verdict};
 use super::statistics::Statistics;
 use super::streams::MessageStreams;
@@ -114,9 +114,15 @@ impl Connection {
         self.rate_window_count <= MAX_HEADSET_DATAGRAM_RATE
     }
 
-    pub fn send_message(&mut self, now: LocalTime, message: Bytes, context: &mut Context) {
+    pub fn send_message(
+        &mut self,
+        now: LocalTime,
+        message: Bytes,
+        is_bulk: bool,
+        context: &mut Context,
+    ) {
         if let State::Open { streams, .. } = &mut self.state
-            && let Err(error) = streams.queue_message(message)
+            && let Err(error) = streams.queue_message(message, is_bulk)
         {
             tracing::warn!(address = %self.quic.remote_address(), %error, "cannot send a message");
             self.fail(now, error.to_string(), context);
@@ -125,6 +131,7 @@ impl Connection {
 
     /// Turns quinn's events and stream data into transport events.
     pub fn process_events(&mut self, now: LocalTime, context: &mut Context) {
+        self.record_packet_outcomes(now, &context.clock);
         let mut loss_reason = None;
         while let Some(event) = self.quic.poll() {
             if let Event::ConnectionLost { reason } = event {
@@ -142,12 +149,31 @@ impl Connection {
                 |message| context.events.push_back(TransportEvent::Message { connection, message });
             let result = streams
                 .read_messages(&mut self.quic, deliver)
-                .and_then(|()| streams.write_backlog(&mut self.quic));
+                .and_then(|()| streams.write_backlog(now, &mut self.quic));
             loss_reason = loss_reason.or(result.err().map(|error| error.to_string()));
         }
         if let Some(reason) = loss_reason {
             self.fail(now, reason, context);
         }
+    }
+
+    fn record_packet_outcomes(&mut self, now: LocalTime, clock: &Clock) {
+        drain_outcomes(|outcome| {
+            let State::Open { streams: MessageStreams { transfers: Some(transfers), .. }, .. } =
+                &mut self.state
+            else {
+                return;
+            };
+            match outcome {
+                PacketOutcome::Acknowledged { sent_at, size } => {
+                    transfers.record_acknowledgement(now, clock.to_local_time(sent_at), size)
+                }
+                PacketOutcome::Lost { sent_at, size } => {
+                    let packet_count = size.div_ceil(MAX_DATAGRAM_SIZE) as u32;
+                    transfers.record_loss(now, clock.to_local_time(sent_at), packet_count);
+                }
+            }
+        });
     }
 
     /// A TLS 1.3 client finishes before the server has verified its certificate. Waiting for the
@@ -175,7 +201,8 @@ impl Connection {
         if self.quic.rtt() > settings::INITIAL_ROUND_TRIP {
             self.quic.path_changed(context.clock.to_instant(now));
         }
-        let streams = MessageStreams::new(context.identity, peer);
+        let streams =
+            MessageStreams::new(context.identity, peer, tls::supports_fragments(&self.quic));
         self.state = State::Open { peer, streams, liveness: Liveness::new(now) };
         context.statistics.completed_handshakes += 1;
         context.events.push_back(TransportEvent::Connected {
@@ -254,7 +281,11 @@ impl Connection {
                 Some(*deadline),
                 expected_peer.is_some() && self.quic.stats().udp_rx.datagrams == 0,
             ),
-            State::Open { liveness, .. } => (Some(liveness.deadline), true),
+            State::Open { liveness, streams, .. } => {
+                let pacing_deadline =
+                    streams.transfers.as_ref().and_then(|transfers| transfers.poll_timeout());
+                (pacing_deadline.into_iter().chain([liveness.deadline]).min(), true)
+            }
             State::Closed => (None, false),
         };
         // A probe must be acknowledged before the next is due, or probing never ends.

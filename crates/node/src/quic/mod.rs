@@ -39,7 +39,8 @@ use crate::Clock;
 use crate::pki::{PkiError, TlsCredentials, format_identity};
 
 /// The wire protocol versions that this build supports, the preferred one first.
-pub const PROTOCOL_VERSIONS: &[u32] = &[1];
+/// Version 2 adds the fragments of bulk messages.
+pub const PROTOCOL_VERSIONS: &[u32] = &[2, 1];
 /// Further incoming connections are refused.
 pub const MAX_CONNECTIONS: usize = 32_768;
 /// Bounds the time for which handshakes delay the datagrams of open connections.
@@ -153,12 +154,14 @@ impl QuicTransport {
     }
 
     pub fn handle_command(&mut self, now: LocalTime, command: TransportCommand) {
+        let is_bulk = matches!(command, TransportCommand::SendBulk { .. });
         match command {
             TransportCommand::Connect { peer, address } => self.connect(now, peer, address),
-            TransportCommand::Send { connection, message } => {
+            TransportCommand::Send { connection, message }
+            | TransportCommand::SendBulk { connection, message } => {
                 let Some(&handle) = self.handles.get(&connection) else { return };
                 self.update_connection(now, handle, |connection, context| {
-                    connection.send_message(now, message, context);
+                    connection.send_message(now, message, is_bulk, context);
                 });
             }
             TransportCommand::Close { connection: id } => {

@@ -3,10 +3,14 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use quayvox_protocol::time::LocalTime;
+use quayvox_protocol::transfer::{TransferPiece, TransferQueue};
 use quayvox_protocol::transport::Identity;
 use quinn_proto::{Connection, Dir, ReadError, StreamId, WriteError};
 
-use super::framing::{MessageDecoder, OversizedMessage, encode_header, get_max_message_size};
+use super::framing::{
+    MessageDecoder, OversizedMessage, encode_fragment_header, encode_header, get_max_message_size,
+};
 
 const MIN_BACKLOG_LIMIT: usize = 1 << 20;
 
@@ -29,10 +33,13 @@ pub(super) struct MessageStreams {
     backlog: VecDeque<Bytes>,
     backlog_size: usize,
     decoder: MessageDecoder,
+    /// `None` on a headset's connection, and if the peer knows no fragments.
+    pub transfers: Option<Box<TransferQueue>>,
 }
 
 impl MessageStreams {
-    pub fn new(local: Identity, peer: Identity) -> Self {
+    pub fn new(local: Identity, peer: Identity, has_fragments: bool) -> Self {
+        let has_headset = [local, peer].iter().any(|end| matches!(end, Identity::Headset { .. }));
         Self {
             send_stream: None,
             receive_stream: None,
@@ -41,22 +48,51 @@ impl MessageStreams {
             backlog: VecDeque::new(),
             backlog_size: 0,
             decoder: MessageDecoder::default(),
+            transfers: (has_fragments && !has_headset).then(Box::default),
         }
     }
 
-    pub fn queue_message(&mut self, message: Bytes) -> Result<(), StreamError> {
+    pub fn queue_message(&mut self, message: Bytes, is_bulk: bool) -> Result<(), StreamError> {
         let header = encode_header(message.len(), self.send_limit)?;
         let backlog_limit = self.send_limit.max(MIN_BACKLOG_LIMIT);
-        if self.backlog_size > backlog_limit {
+        let bulk_size = self.transfers.as_ref().map_or(0, |transfers| transfers.get_queued_size());
+        if self.backlog_size + bulk_size > backlog_limit {
             return Err(StreamError::Backlog(backlog_limit));
         }
-        self.backlog_size += header.len() + message.len();
-        let chunks = [Bytes::copy_from_slice(&header), message];
-        self.backlog.extend(chunks.into_iter().filter(|chunk| !chunk.is_empty()));
+        let message = match &mut self.transfers {
+            Some(transfers) if is_bulk => transfers.push_message(message),
+            _ => Some(message),
+        };
+        if let Some(message) = message {
+            self.append_frame(&header, message);
+        }
         Ok(())
     }
 
-    pub fn write_backlog(&mut self, connection: &mut Connection) -> Result<(), StreamError> {
+    fn append_frame(&mut self, header: &[u8], body: Bytes) {
+        self.backlog_size += header.len() + body.len();
+        let chunks = [Bytes::copy_from_slice(header), body];
+        self.backlog.extend(chunks.into_iter().filter(|chunk| !chunk.is_empty()));
+    }
+
+    pub fn write_backlog(
+        &mut self,
+        now: LocalTime,
+        connection: &mut Connection,
+    ) -> Result<(), StreamError> {
+        while let Some(piece) =
+            self.transfers.as_mut().and_then(|transfers| transfers.poll_piece(now))
+        {
+            let (header, body) = match piece {
+                TransferPiece::Message(message) => {
+                    (encode_header(message.len(), self.send_limit)?, message)
+                }
+                TransferPiece::Fragment { data, is_last } => {
+                    (encode_fragment_header(data.len(), is_last), data)
+                }
+            };
+            self.append_frame(&header, body);
+        }
         while !self.backlog.is_empty() {
             self.send_stream = self.send_stream.or_else(|| connection.streams().open(Dir::Uni));
             let mut stream = connection.send_stream(self.send_stream.ok_or(StreamError::Closed)?);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use quayvox_protocol::transport::{Identity, VoiceKeys};
-use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
+use quinn_proto::crypto::rustls::{HandshakeData, QuicClientConfig, QuicServerConfig};
 use quinn_proto::{ConnectionError, TransportErrorCode};
 use rustls::AlertDescription;
 use rustls::pki_types::CertificateDer;
@@ -81,6 +81,13 @@ pub(super) fn export_session(
         keys.reverse();
     }
     Some((peer, VoiceKeys { send: keys[0], receive: keys[1] }))
+}
+
+/// Returns whether the negotiated protocol version has fragments.
+pub(super) fn supports_fragments(connection: &quinn_proto::Connection) -> bool {
+    let data = connection.crypto_session().handshake_data();
+    let protocol = data.and_then(|data| data.downcast::<HandshakeData>().ok()?.protocol);
+    protocol.is_some_and(|name| name != b"quayvox/1")
 }
 
 /// Describes `error`, with the remedy if it is a TLS alert about the version or a certificate.

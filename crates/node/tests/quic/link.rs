@@ -69,6 +69,9 @@ pub struct Link {
     pub now: LocalTime,
     pub loss_probability: f64,
     pub queueing_delay: Duration,
+    /// The time that a byte from the server takes of the line, and when that line's queue is empty.
+    pub byte_duration: Duration,
+    pub drained_at: LocalTime,
     random: SmallRng,
     /// Source, destination and payload, by arrival time and a random tie-breaker.
     in_flight: BTreeMap<(LocalTime, u64), (SocketAddr, SocketAddr, Vec<u8>)>,
@@ -87,6 +90,8 @@ impl Link {
             now,
             loss_probability: 0.0,
             queueing_delay: Duration::ZERO,
+            byte_duration: Duration::ZERO,
+            drained_at: now,
             random: SmallRng::seed_from_u64(1),
             in_flight: BTreeMap::new(),
         }
@@ -169,13 +174,18 @@ impl Link {
     }
 
     fn transmit_datagrams(&mut self) {
-        let mut buffer = [0; MAX_DATAGRAM_SIZE];
+        let (mut buffer, server_address) = ([0; MAX_DATAGRAM_SIZE], self.server.address);
         for end in [&mut self.client, &mut self.server] {
             end.collect_events();
             while let Some(transmit) = end.transport.poll_transmit(self.now, &mut buffer) {
                 assert!(buffer[0] >= 0x40, "a QUIC datagram must not look like voice");
                 if !self.random.random_bool(self.loss_probability) {
-                    let delay = self.queueing_delay + draw_wifi_delay(&mut self.random);
+                    let mut delay = self.queueing_delay + draw_wifi_delay(&mut self.random);
+                    if end.address == server_address {
+                        self.drained_at = self.drained_at.max(self.now)
+                            + self.byte_duration * transmit.length as u32;
+                        delay += self.drained_at - self.now;
+                    }
                     let key = (self.now + delay, self.random.random());
                     let payload = buffer[..transmit.length].to_vec();
                     self.in_flight.insert(key, (end.address, transmit.destination, payload));

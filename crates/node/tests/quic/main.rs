@@ -6,3 +6,4 @@ mod link;
 mod recovery;
 mod storm;
 mod stray_datagrams;
+mod transfers;

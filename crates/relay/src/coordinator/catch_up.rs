@@ -77,10 +77,15 @@ impl CatchUp {
         self.subscribers.retain(|_, subscription| now < subscription.expires_at);
         let mut updates = BTreeMap::new();
         for (node, Subscription { sent_revision, .. }) in &mut self.subscribers {
-            if *sent_revision < Some(revision) {
+            if *sent_revision < Some(revision)
+                && let Some(link) =
+                    peers.by_node.get(node).and_then(|peer| peer.connection.as_ref())
+            {
                 let base = sent_revision.replace(revision);
-                let update = updates.entry(base).or_insert_with(|| replica.build_update(base));
-                peers.send_message(*node, TrunkMessage::Update(update.clone()), outbox);
+                let update = updates.entry(base).or_insert_with(|| {
+                    TrunkMessage::Update(replica.build_update(base)).into_bytes()
+                });
+                outbox.send_bulk_message(link.handshake.connection, update.clone());
             }
         }
     }

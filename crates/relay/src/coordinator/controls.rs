@@ -73,6 +73,15 @@ struct ControlConnection {
     has_majority: bool,
     is_subscribed: bool,
     fallback_until: LocalTime,
+    /// An update was incomplete at the last message, and no new connection has been refused since.
+    may_resume: bool,
+}
+
+impl ControlConnection {
+    /// `revision` is this relay's.
+    fn is_transferring(&self, revision: Option<Revision>) -> bool {
+        self.is_subscribed && self.revision > revision
+    }
 }
 
 #[derive(Default)]
@@ -190,6 +199,11 @@ impl Controls {
             outbox.close_connection(id);
             return false;
         };
+        // The outage has ended, so the old connection is about to continue its transfer.
+        if control.connection.as_mut().is_some_and(|old| std::mem::take(&mut old.may_resume)) {
+            outbox.close_connection(id);
+            return false;
+        }
         // The old connection may have been silent because a snapshot was crossing a slow link.
         let timeout =
             control.connection.as_ref().map_or(STATUS_TIMEOUT, |replaced| replaced.timeout * 2);
@@ -201,6 +215,7 @@ impl Controls {
             has_majority: false,
             is_subscribed: false,
             fallback_until: now,
+            may_resume: false,
         };
         if let Some(replaced) = control.connection.replace(connection) {
             outbox.close_connection(replaced.id);
@@ -247,8 +262,19 @@ impl Controls {
         if newest <= revision || self.lagging_since.is_none_or(|(_, held)| held != revision) {
             self.lagging_since = (newest > revision).then_some((now, revision));
         }
-        let stall_timeout =
-            if position.is_large_site_member() { MEMBER_STALL_TIMEOUT } else { STALL_TIMEOUT };
+        // A source that answers is sending, and a second one would only share its slow line.
+        let is_transferring = self.nodes.values().any(|control| {
+            control.site != position.site
+                && control.connection.as_ref().is_some_and(|connection| {
+                    connection.is_transferring(revision)
+                        && now - connection.last_received <= STALE_THRESHOLD
+                })
+        });
+        let stall_timeout = if position.is_large_site_member() || is_transferring {
+            MEMBER_STALL_TIMEOUT
+        } else {
+            STALL_TIMEOUT
+        };
         let is_stalled = self.lagging_since.is_some_and(|(since, _)| now - since >= stall_timeout);
 
         let mut next_catch_up_at = self.next_catch_up_at;
@@ -297,6 +323,7 @@ impl Controls {
             Ok(_) | Err(DecodeEnvelopeError::UnknownKind) => {}
             Err(error) => tracing::error!(%error, "ignoring a control node's message"),
         }
+        connection.may_resume = connection.is_transferring(revision);
         message.ok()
     }
 }
@@ -313,6 +340,7 @@ fn reconnects_at_once_only_if_the_closing_node_was_current() {
             has_majority: false,
             is_subscribed: false,
             fallback_until: now,
+            may_resume: false,
         });
         let (mut controls, mut backoff) = (Controls::default(), Backoff::default());
         backoff.try_attempt(now, node, MIN_DELAY..=CONNECT_TIMEOUT);

@@ -29,6 +29,10 @@ impl Outbox {
         self.transport.push_back(TransportCommand::Send { connection, message });
     }
 
+    pub fn send_bulk_message(&mut self, connection: ConnectionId, message: Bytes) {
+        self.transport.push_back(TransportCommand::SendBulk { connection, message });
+    }
+
     pub fn close_connection(&mut self, connection: ConnectionId) {
         self.transport.push_back(TransportCommand::Close { connection });
     }

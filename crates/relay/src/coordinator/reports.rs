@@ -77,7 +77,10 @@ impl Coordinator {
             sessions: sessions.collect(),
             stored: Some(self.replica.get_stored_revision().into()),
         };
-        self.send_to_controls(RelayToControl::Sessions(reports));
+        let message = RelayToControl::Sessions(reports).into_bytes();
+        for connection in self.controls.iter_connections() {
+            self.outbox.send_bulk_message(connection, message.clone());
+        }
     }
 
     pub(super) fn send_periodic_status(&mut self, now: LocalTime) {
@@ -120,17 +123,16 @@ impl Coordinator {
         let messages = [
             self.build_status_message(),
             RelayToControl::Health(self.reports.health.get_health().clone()),
-            RelayToControl::Sessions(SessionReports {
-                is_complete: true,
-                sessions,
-                stored: Some(self.replica.get_stored_revision().into()),
-            }),
         ];
         for message in
             messages.into_iter().chain(self.alerts.iter_alerts(now).map(RelayToControl::Alert))
         {
             self.outbox.send_message(connection, message.into_bytes());
         }
+        let stored = Some(self.replica.get_stored_revision().into());
+        let reports =
+            RelayToControl::Sessions(SessionReports { is_complete: true, sessions, stored });
+        self.outbox.send_bulk_message(connection, reports.into_bytes());
     }
 
     pub(super) fn send_to_controls(&mut self, message: RelayToControl) {

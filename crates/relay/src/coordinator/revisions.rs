@@ -121,7 +121,7 @@ impl Coordinator {
             ControlToRelay::Update(update) => self.handle_control_update(now, &update),
             ControlToRelay::Fetch(request) => {
                 let update = self.replica.build_update(request.revision.map(Into::into));
-                self.outbox.send_message(id, RelayToControl::Update(update).into_bytes());
+                self.outbox.send_bulk_message(id, RelayToControl::Update(update).into_bytes());
             }
             ControlToRelay::Rejections(rejections) => self.replica.store.add_rejections(rejections),
             ControlToRelay::FetchRejections(()) => {

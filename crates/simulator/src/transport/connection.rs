@@ -4,7 +4,10 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use bytes::Bytes;
 use quayvox_harness::HarnessTime;
+use quayvox_protocol::time::LocalTime;
+use quayvox_protocol::transfer::{TransferPiece, TransferQueue};
 use quayvox_protocol::transport::{CONNECT_TIMEOUT, Identity};
 
 use super::stream::{Chunk, CongestionWindow, Item, SendQueue};
@@ -30,6 +33,8 @@ pub struct Connection {
     pub dialed_peer: Option<Identity>,
     pub is_established: bool,
     next_send_sequence: u64,
+    pub received_fragments: Vec<u8>,
+    transfers: TransferQueue,
     unsent: SendQueue,
     window: CongestionWindow,
     unacknowledged: BTreeMap<u64, (Chunk, HarnessTime)>,
@@ -51,6 +56,8 @@ impl Connection {
             dialed_peer,
             is_established: false,
             next_send_sequence: 0,
+            received_fragments: Vec::new(),
+            transfers: TransferQueue::default(),
             unsent: SendQueue::default(),
             window: CongestionWindow::new(),
             unacknowledged: BTreeMap::new(),
@@ -69,8 +76,20 @@ impl Connection {
         self.unsent.push_item(item);
     }
 
+    pub fn queue_bulk_message(&mut self, message: Bytes) {
+        if let Some(message) = self.transfers.push_message(message) {
+            self.queue_item(Item::Message(message));
+        }
+    }
+
     /// Returns the new chunks that the congestion window allows, with their sequence numbers.
     pub fn send_chunks(&mut self, now: HarnessTime) -> Vec<(u64, Chunk)> {
+        while let Some(piece) = self.transfers.poll_piece(convert_to_local(now)) {
+            self.queue_item(match piece {
+                TransferPiece::Message(message) => Item::Message(message),
+                TransferPiece::Fragment { data, is_last } => Item::Fragment { data, is_last },
+            });
+        }
         let mut chunks = Vec::new();
         while !self.window.is_full()
             && let Some(chunk) = self.unsent.pop_chunk()
@@ -126,6 +145,11 @@ impl Connection {
         if byte_count == 0 {
             return Vec::new();
         }
+        self.transfers.record_acknowledgement(
+            convert_to_local(now),
+            convert_to_local(sent_at),
+            byte_count,
+        );
         let sample = now - sent_at;
         self.window.handle_acknowledgement(byte_count, sample);
         self.round_trip_deviation = self
@@ -139,6 +163,7 @@ impl Connection {
             Vec::from_iter(self.retransmit_chunks(now, ..sequence, sent_at - sample / 8))
         {
             self.window.handle_loss(now, lost_at);
+            self.transfers.record_loss(convert_to_local(now), convert_to_local(lost_at), 1);
             chunks.push((sequence, chunk));
         }
         chunks.extend(self.send_chunks(now));
@@ -146,15 +171,26 @@ impl Connection {
     }
 
     pub fn get_deadline(&self) -> Option<HarnessTime> {
-        Some(self.probe_deadline?.min(self.get_expiry()))
+        let pacing_deadline = self
+            .transfers
+            .poll_timeout()
+            .map(|time| HarnessTime(0) + (time - LocalTime::MIN_START));
+        self.probe_deadline
+            .map(|time| time.min(self.get_expiry()))
+            .into_iter()
+            .chain(pacing_deadline)
+            .min()
     }
 
     pub fn get_expiry(&self) -> HarnessTime {
         self.progressed_at + if self.is_established { DEAD_PEER_TIMEOUT } else { CONNECT_TIMEOUT }
     }
 
-    /// Returns the chunks to send again at the probe deadline.
-    pub fn send_probe(&mut self, now: HarnessTime) -> Vec<(u64, Chunk)> {
+    /// Returns the chunks to send at the deadline: probes, or the next of a bulk message.
+    pub fn handle_timeout(&mut self, now: HarnessTime) -> Vec<(u64, Chunk)> {
+        if self.probe_deadline.is_none_or(|deadline| deadline > now) {
+            return self.send_chunks(now);
+        }
         self.probe_count = (self.probe_count + 1).min(8);
         self.schedule_probe(now);
         self.retransmit_chunks(now, ..u64::MAX, now)
@@ -191,4 +227,8 @@ impl Connection {
         let is_waiting = !self.unacknowledged.is_empty() || !self.is_established;
         self.probe_deadline = is_waiting.then_some(now + interval);
     }
+}
+
+fn convert_to_local(time: HarnessTime) -> LocalTime {
+    LocalTime::MIN_START + Duration::from_micros(time.0)
 }

@@ -1,5 +1,6 @@
 //! A model of QUIC, whose implementation is not deterministic. It has the handshake, retransmission,
-//! stateless reset, migration, packets of 1,200 bytes and a congestion window; it has no pacing.
+//! stateless reset, migration, packets of 1,200 bytes and a congestion window. Only bulk
+//! messages are paced, by the real transport's `TransferQueue`.
 
 mod connection;
 mod stream;
@@ -77,6 +78,13 @@ impl Transport {
             TransportCommand::Send { connection, message } => {
                 self.queue_item(connection, Item::Message(message));
             }
+            TransportCommand::SendBulk { connection: id, message } => {
+                self.update_connection(now, id, |connection| {
+                    connection.queue_bulk_message(message);
+                    []
+                });
+                self.unflushed.insert(id);
+            }
             TransportCommand::Close { connection: id } => {
                 self.events.retain(|event| {
                     !matches!(event, TransportEvent::Message { connection, .. }
@@ -148,7 +156,7 @@ impl Transport {
             if self.connections[&id].get_expiry() <= now {
                 self.fail_connection(id, "timed out");
             } else {
-                self.update_connection(now, id, |connection| connection.send_probe(now));
+                self.update_connection(now, id, |connection| connection.handle_timeout(now));
             }
         }
     }
@@ -159,6 +167,14 @@ impl Transport {
             Item::ClientHello => self.queue_item(id, Item::Certificate(identity)),
             Item::Message(message) => {
                 self.events.push_back(TransportEvent::Message { connection: id, message })
+            }
+            Item::Fragment { data, is_last } => {
+                let fragments = &mut self.get_connection(id).received_fragments;
+                fragments.extend_from_slice(&data);
+                if is_last {
+                    let message = std::mem::take(fragments).into();
+                    self.events.push_back(TransportEvent::Message { connection: id, message });
+                }
             }
             Item::Certificate(peer) => {
                 self.update_connection(now, id, |connection| {

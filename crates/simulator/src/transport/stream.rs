@@ -23,6 +23,7 @@ pub enum Item {
     ClientHello,
     Certificate(Identity),
     Message(Bytes),
+    Fragment { data: Bytes, is_last: bool },
     Ping,
 }
 
@@ -31,7 +32,7 @@ impl Item {
         match self {
             Self::ClientHello => MAX_CHUNK_SIZE,
             Self::Certificate(_) => CERTIFICATE_SIZE,
-            Self::Message(message) => LENGTH_PREFIX_SIZE + message.len(),
+            Self::Message(data) | Self::Fragment { data, .. } => LENGTH_PREFIX_SIZE + data.len(),
             Self::Ping => 1,
         }
     }

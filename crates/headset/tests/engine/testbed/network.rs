@@ -189,7 +189,8 @@ impl Testbed {
                     self.now,
                 ));
             }
-            TransportCommand::Send { connection, message } => (
+            TransportCommand::Send { connection, message }
+            | TransportCommand::SendBulk { connection, message } => (
                 connections.get(&connection).copied(),
                 TransportEvent::Message { connection, message },
             ),

@@ -1,10 +1,12 @@
 //! Estimates the round trip, loss and queueing delay of one shared medium, such as a headset's
 //! Wi-Fi link or the line between two sites. The samples of all paths that cross it are pooled.
 
+mod jitter;
 mod quantiles;
 
 use std::time::Duration;
 
+pub use jitter::JitterEstimator;
 pub use quantiles::{QuantileWindow, Quantiles};
 
 use crate::datagram::FRAME_DURATION;

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use quayvox_protocol::datagram::estimator::{DatagramCounts, LinkEstimator, LossEstimator};
+use quayvox_protocol::datagram::estimator::{
+    DatagramCounts, JitterEstimator, LinkEstimator, LossEstimator,
+};
 use quayvox_protocol::time::LocalTime;
 
 use super::samples::{DeliveryCounts, Sample};
@@ -10,13 +12,6 @@ use super::samples::{DeliveryCounts, Sample};
 /// `LinkEstimator` has forgotten the earlier rate after this many samples, this far apart.
 const MIN_SAMPLE_COUNT: u32 = 4;
 const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(5);
-/// Without jitter, a delay above this is a queue.
-const MIN_QUEUE_DELAY: Duration = Duration::from_millis(5);
-/// Jitter explains a delay of this many median second differences, which a steady trend leaves alone.
-const JITTER_FACTOR: f32 = 1.6;
-const JITTER_STEP: f32 = 1.03;
-const INITIAL_JITTER: Duration = Duration::from_millis(5);
-const MIN_JITTER: Duration = Duration::from_micros(500);
 const MIN_LOSS_WINDOW_COUNT: u32 = 16;
 const MIN_LOSS_WINDOW_DURATION: Duration = Duration::from_millis(120);
 /// Loss above the line's own that confirms a full queue, and that shows one too short to delay.
@@ -46,11 +41,10 @@ impl Observation {
     }
 }
 
+#[derive(Default)]
 pub(super) struct LineObserver {
     estimator: LinkEstimator,
-    jitter: Duration,
-    /// The newest first.
-    previous_delays: [Duration; 2],
+    jitter: JitterEstimator,
     /// Samples of earlier datagrams are ignored.
     pub started_at: LocalTime,
     sample_count: u32,
@@ -59,23 +53,6 @@ pub(super) struct LineObserver {
     window_loss: Option<DatagramCounts>,
     lossy_window_count: u32,
     loss_reported_at: LocalTime,
-}
-
-impl Default for LineObserver {
-    fn default() -> Self {
-        Self {
-            estimator: LinkEstimator::default(),
-            jitter: INITIAL_JITTER,
-            previous_delays: Default::default(),
-            started_at: LocalTime::default(),
-            sample_count: 0,
-            sampled_at: LocalTime::default(),
-            loss_window: Default::default(),
-            window_loss: None,
-            lossy_window_count: 0,
-            loss_reported_at: LocalTime::default(),
-        }
-    }
 }
 
 impl LineObserver {
@@ -99,11 +76,7 @@ impl LineObserver {
 
     /// Returns `None` until there are enough samples.
     pub fn record_sample(&mut self, now: LocalTime, sample: Sample) -> Option<Observation> {
-        let [previous, earlier] = self.previous_delays;
-        self.previous_delays = [sample.excess_delay, previous];
-        let is_above = (previous * 2).abs_diff(sample.excess_delay + earlier) > self.jitter;
-        let step = if is_above { JITTER_STEP } else { JITTER_STEP.recip() };
-        self.jitter = self.jitter.mul_f32(step).max(MIN_JITTER);
+        let [previous, _] = self.jitter.record_delay(sample.excess_delay);
         if sample.sent_at < self.started_at {
             return None;
         }
@@ -112,7 +85,7 @@ impl LineObserver {
             self.estimator.record_excess_delay(now, sample.excess_delay);
         }
         let queueing_delay = self.estimator.get_queueing_delay();
-        let allowance = MIN_QUEUE_DELAY + self.jitter.mul_f32(JITTER_FACTOR);
+        let allowance = self.jitter.get_allowance();
         if let Some(counts) = sample.counts {
             self.loss_reported_at = now;
             self.record_counts(now, counts, queueing_delay > allowance);

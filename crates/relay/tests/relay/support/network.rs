@@ -154,7 +154,8 @@ impl Cluster {
                 }
                 return;
             }
-            TransportCommand::Send { connection, message } => {
+            TransportCommand::Send { connection, message }
+            | TransportCommand::SendBulk { connection, message } => {
                 (connection, TransportEvent::Message { connection, message })
             }
             TransportCommand::Close { connection } => {

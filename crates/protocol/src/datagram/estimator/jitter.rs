@@ -1,0 +1,41 @@
+//! The delay that a line's jitter explains.
+
+use std::time::Duration;
+
+/// Without jitter, a delay above this is a queue.
+const MIN_ALLOWANCE: Duration = Duration::from_millis(5);
+/// Jitter explains a delay of this many median second differences.
+const ALLOWANCE_FACTOR: f32 = 1.6;
+const STEP_FACTOR: f32 = 1.04;
+const INITIAL_MEDIAN: Duration = Duration::from_millis(5);
+const MIN_MEDIAN: Duration = Duration::from_micros(500);
+
+/// Tracks the median second difference of delays, which a steadily growing queue does not change.
+#[derive(Clone, Copy, Debug)]
+pub struct JitterEstimator {
+    median: Duration,
+    /// The newest first.
+    previous_delays: [Duration; 2],
+}
+
+impl Default for JitterEstimator {
+    fn default() -> Self {
+        Self { median: INITIAL_MEDIAN, previous_delays: Default::default() }
+    }
+}
+
+impl JitterEstimator {
+    /// Returns the two previous delays, the newest first.
+    pub fn record_delay(&mut self, delay: Duration) -> [Duration; 2] {
+        let [previous, earlier] = self.previous_delays;
+        let is_above = (previous * 2).abs_diff(delay + earlier) > self.median;
+        let factor = if is_above { STEP_FACTOR } else { STEP_FACTOR.recip() };
+        self.median = self.median.mul_f32(factor).max(MIN_MEDIAN);
+        std::mem::replace(&mut self.previous_delays, [delay, previous])
+    }
+
+    /// Returns the delay above the minimum that several datagrams in a row have only in a queue.
+    pub fn get_allowance(&self) -> Duration {
+        MIN_ALLOWANCE + self.median.mul_f32(ALLOWANCE_FACTOR)
+    }
+}

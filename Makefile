@@ -66,6 +66,7 @@ acceptance-console:
 
 acceptance-sweeps:
 	$(PYTHON) tools/sweep.py --output-directory output/sweeps --jobs 8
+	$(PYTHON) tools/sweep_cells.py --output-directory output/sweeps --jobs 8
 
 package: build
 	@tools/install-packages.sh dpkg-dev help2man lintian python3

@@ -162,6 +162,7 @@ COMMON_TARGETS = [
 ]
 RELAY_CPU = limit_field("relay_cpu_us_per_pair")
 FAILOVER_TARGETS = [*limit_on_time(99.8, "all"), limit_gap("p99", 60), limit_gap("max", 200)]
+CRASH_AND_RESTART = "{at_s=10,action='kill_relay',site=0,for_s=8}"
 
 # A name is that of a scenario file, followed by "+KEY=VALUE" for each key that the suite replaces.
 SUITES = {
@@ -170,7 +171,9 @@ SUITES = {
             *limit_on_time(99.9, "on_site", "cross_site", "worst_group", "worst_site"),
             *limit_on_time(99.9, "first_frame", "last_frame"),
             *limit_on_time(99.5, "listener_p1"),
-            limit_field("datagrams_per_pair", "at most", 1.8),
+            *limit_on_time(99.99, "all"),
+            limit_field("datagrams_per_pair", "at most", 1.4),
+            NO_FALSE_ALARM,
             RELAY_CPU,
         ]
     ),
@@ -179,7 +182,7 @@ SUITES = {
         [
             *limit_on_time(99.99, "all"),
             limit_field("delay_ms.on_site.p50", "at most", 51),
-            limit_field("datagrams_per_pair", "at most", 1.5),
+            limit_field("datagrams_per_pair", "at most", 1.1),
         ]
     ),
     "shift-change": Suite(
@@ -191,6 +194,12 @@ SUITES = {
     ),
     "relay-faults": Suite(FAILOVER_TARGETS, seed_count=5),
     "dispatch-failover": Suite(FAILOVER_TARGETS),
+    "slow-relay": Suite([*limit_on_time(99, "worst_site"), limit_gap("max", 500)]),
+    "drain-crash": Suite([limit_field("silence_ms.max", "at most", 700)]),
+    "sweep+network.wifi.delay_median_ms=5+network.wifi.delay_p99_ms=40": Suite(
+        limit_on_time(99, "all")
+    ),
+    "sweep+network.wifi.loss_percent=0.5": Suite(limit_on_time(99.99, "all")),
     "bursty-wifi": Suite(
         [
             *limit_on_time(93.3, "on_site"),
@@ -220,6 +229,7 @@ SUITES = {
         seed_count=5,
     ),
     "cell-crews": Suite(limit_on_time(99, "all")),
+    f"cell-flood+duration_s=60+events=[{CRASH_AND_RESTART}]": Suite([limit_gap("p99", 60)]),
     "cell-dispatch": Suite(limit_on_time(99, "all")),
     "cell-crews-lossy": Suite(limit_on_time(99, "all")),
     "cell-dispatch-lossy": Suite(limit_on_time(99, "all")),

@@ -1,19 +1,13 @@
 //! Checks the 802.11 model against ns-3 3.37: its recorded figures, and live with `--ignored`.
 
+mod model;
 mod ns3;
 mod traffic;
 
-use std::sync::Arc;
-
+use model::{Model, create_conditions, create_model};
 use ns3::Ns3Cell;
 use quayvox_harness::network::Direction::{self, Downlink, Uplink};
-use quayvox_harness::network::{
-    Interface, NetworkConditions, StationSpec, WirelessDatagram, WirelessNetwork,
-};
-use quayvox_harness::{HarnessTime, Scenario};
 use traffic::{Datagram, Medium, Workload};
-
-type Model = WirelessNetwork<usize>;
 
 /// Access point keys, headsets, and the uplink loss of ns-3, in percent.
 const SIGNATURES: [(&str, usize, f64); 5] = [
@@ -34,42 +28,8 @@ const CAPACITIES: [(&str, f64, usize); 7] = [
     ("mcs=[7,7]", 1.33, 44),
 ];
 
-fn create_conditions(keys: &str) -> Arc<NetworkConditions> {
-    let mut overrides =
-        Vec::from_iter(keys.split_whitespace().map(|key| format!("network.access_points.{key}")));
-    overrides.push("network.wifi={}".into());
-    let text = include_str!("../../../../scenarios/cell-crews.toml");
-    Arc::new(NetworkConditions::new(&Scenario::parse(text, &overrides).unwrap()))
-}
-
-fn create_model(keys: &str, headset_count: usize) -> Model {
-    let create_station = |headset_index| StationSpec {
-        headset_index,
-        site: 0,
-        access_point: 0,
-        has_cellular: false,
-    };
-    Model::new(HarnessTime(0), create_conditions(keys), 1, (0..headset_count).map(create_station))
-}
-
 fn spawn_ns3(keys: &str, headset_count: usize) -> Ns3Cell {
     Ns3Cell::spawn(create_conditions(keys).access_points.unwrap(), headset_count)
-}
-
-impl Medium for Model {
-    fn send_datagram(&mut self, now: u64, payload: usize, datagram: Datagram) {
-        let Datagram { station: station_index, direction, byte_count } = datagram;
-        let interface = Interface::Wifi;
-        Model::send_datagram(
-            self,
-            HarnessTime(now),
-            WirelessDatagram { station_index, interface, direction, byte_count, payload },
-        );
-    }
-
-    fn poll_delivery(&mut self, until: u64) -> Option<(u64, usize)> {
-        self.poll_arrival(HarnessTime(until)).map(|(time, datagram)| (time.0, datagram.payload))
-    }
 }
 
 /// Returns the even headset count nearest to `initial_count` at which the on-time share crosses 99%.

@@ -54,7 +54,17 @@ struct Packet {
 
 impl Workload {
     pub fn run_on(self, medium: &mut impl Medium) -> Outcome {
-        let (mut pending, mut sent) = (self.schedule_uplinks(), Vec::<Packet>::new());
+        self.run_with_overhead(medium, VOICE_SIZE, true)
+    }
+
+    pub fn run_with_overhead(
+        self,
+        medium: &mut impl Medium,
+        voice_size: usize,
+        has_pings: bool,
+    ) -> Outcome {
+        let (mut pending, mut sent) =
+            (self.schedule_uplinks(voice_size, has_pings), Vec::<Packet>::new());
         let (mut uplink_count, mut received_count, mut pair_count, mut on_time_count) =
             (0, 0, 0, 0);
         loop {
@@ -63,7 +73,7 @@ impl Workload {
                 .map_or(self.duration_s * 1_000_000 + 600_000, |time| time.0);
             if let Some((now, id)) = medium.poll_delivery(until) {
                 let packet @ Packet { datagram, .. } = &sent[id];
-                let is_voice = datagram.byte_count == VOICE_SIZE;
+                let is_voice = datagram.byte_count == voice_size;
                 if datagram.direction == Downlink {
                     on_time_count +=
                         usize::from(is_voice && now - packet.captured_at <= DELAY_BUDGET_US);
@@ -95,7 +105,7 @@ impl Workload {
     }
 
     /// Each second has new talkers, at new phases.
-    fn schedule_uplinks(self) -> TimerQueue<Packet> {
+    fn schedule_uplinks(self, voice_size: usize, has_pings: bool) -> TimerQueue<Packet> {
         let (mut packets, mut rng) = (TimerQueue::new(), create_rng(1, "traffic", 0));
         let mut push_packet = |time, station, byte_count, members| {
             let datagram = Datagram { station, direction: Uplink, byte_count };
@@ -115,12 +125,12 @@ impl Workload {
                     let start = second * 1_000_000 + rng.random_range(0..FRAME_US);
                     for sequence in 0..(50.0 * (talkers - index as f64).min(1.0)).round() as u64 {
                         let time = start + sequence * FRAME_US + rng.random_range(0..200);
-                        push_packet(time, talker, VOICE_SIZE, members.clone());
+                        push_packet(time, talker, voice_size, members.clone());
                     }
                 }
             }
         }
-        for station in 0..self.headset_count {
+        for station in (0..self.headset_count).filter(|_| has_pings) {
             let times = rng.random_range(0..PING_INTERVAL_US)..self.duration_s * 1_000_000;
             for time in times.step_by(PING_INTERVAL_US as usize) {
                 push_packet(time + rng.random_range(0..FRAME_US), station, PING_SIZE, 0..0);

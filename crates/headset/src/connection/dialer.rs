@@ -228,8 +228,7 @@ impl Connections {
             is_served: self.is_served(now),
             is_standby_deferred: self.has_been_balanced
                 && self.get_primary().is_some_and(|primary| primary.defers_standby),
-            is_saturated: self.get_plan().level == CongestionLevel::Saturated
-                && self.get_plan().is_fast,
+            is_collapsed: self.link.is_collapsed(),
             link_silence: now - self.link.datagram_at,
             is_contended: self.get_plan().level > CongestionLevel::Clear,
             is_congested: self.link.is_congested(),

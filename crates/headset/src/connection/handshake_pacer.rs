@@ -24,7 +24,7 @@ pub(super) struct Service {
     /// See `Pong::defers_standby`.
     pub is_standby_deferred: bool,
     pub is_contended: bool,
-    pub is_saturated: bool,
+    pub is_collapsed: bool,
     /// The time since the latest datagram from any relay.
     pub link_silence: Duration,
     /// The link showed congestion when it was last heard.
@@ -100,8 +100,10 @@ impl HandshakePacer {
             return SESSION_TIMEOUT.mul_f32(1.0 + 2.0 * self.jitter);
         } else if service.is_served && (service.is_contended || service.is_congested) {
             self.timeout_count + 2
+        } else if service.is_collapsed {
+            self.timeout_count + 4
         } else {
-            self.timeout_count * u32::from(service.is_saturated)
+            0
         };
         (CONNECT_TIMEOUT * step_count.min(MAX_BACKOFF_STEP_COUNT)).mul_f32(self.jitter)
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use quayvox_protocol::datagram::estimator::{DatagramCounts, LinkEstimator};
-use quayvox_protocol::datagram::{Pong, RepairPolicy};
+use quayvox_protocol::datagram::{FRAME_DURATION, Pong, RepairPolicy};
 use quayvox_protocol::time::LocalTime;
 use rand::RngExt;
 use rand::rngs::SmallRng;
@@ -111,6 +111,16 @@ impl LocalLink {
     pub(super) fn is_congested(&self) -> bool {
         self.controller.get_plan().level >= CongestionLevel::Congested
             || self.get_reply_delay() > SLOW_PROBE_INTERVAL
+    }
+
+    /// Returns whether the cell had collapsed when it was last heard. Silence alone does not show
+    /// that until it lasts, because the site's relays may have failed.
+    pub(super) fn is_collapsed(&self) -> bool {
+        let plan = self.controller.get_plan();
+        let has_queue = self.estimator.get_latest_excess_delay() > FRAME_DURATION;
+        let min_level =
+            if has_queue { CongestionLevel::Congested } else { CongestionLevel::Saturated };
+        plan.is_fast && plan.level >= min_level
     }
 
     /// Returns whether requests have gone unanswered for so long that a talker must send less.

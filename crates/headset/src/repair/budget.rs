@@ -57,3 +57,32 @@ impl Budget {
         self.is_exhausted &= self.spent_count > 0.0;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NOW: LocalTime = LocalTime::MIN_START;
+
+    fn count_covered(budget: &mut Budget, request: Request) -> usize {
+        (0..100).take_while(|_| budget.try_spend(NOW, request, 4.0)).count()
+    }
+
+    #[test]
+    fn unanswered_repairs_stop_and_leave_a_reserve_for_pings() {
+        let mut budget = Budget::default();
+        let counts =
+            [Request::Repair, Request::Ping].map(|request| count_covered(&mut budget, request));
+        assert_eq!(counts, [4, 3]);
+        assert!(budget.is_exhausted());
+    }
+
+    #[test]
+    fn answered_requests_never_exhaust_the_budget() {
+        let mut budget = Budget::default();
+        for _ in 0..100 {
+            assert!(budget.try_spend(NOW, Request::Repair, 4.0));
+            budget.record_answer();
+        }
+    }
+}

@@ -248,6 +248,7 @@ impl CongestionDetector {
         {
             self.level = CongestionLevel::ALL[self.level as usize - 1];
         }
+        let is_busy = self.delayed_share > BUSY_SHARE && is_fast(link);
         let history = if !self.is_recurrent(now) || !self.is_medium_shared(now, link) {
             CollapseHistory::Rare
         } else if self.collapsed_duration > CHRONIC_DURATION
@@ -257,7 +258,7 @@ impl CongestionDetector {
         } else {
             CollapseHistory::Recurrent
         };
-        Congestion { level: self.level, history, is_busy: self.delayed_share > BUSY_SHARE }
+        Congestion { level: self.level, history, is_busy }
     }
 
     /// On a slow link with no collisions, delay is the link's own, and sending less does not help.

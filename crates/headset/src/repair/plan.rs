@@ -17,7 +17,8 @@ pub(super) const HIGH_LOSS: f32 = 0.01;
 const DOWNLINK_COLLISION_SHARE: f32 = 0.1;
 /// Any two streams share their datagrams if a frame may wait for over half a period.
 const FULL_HOLD: Duration = Duration::from_millis(12);
-const MAX_HOLD: Duration = Duration::from_millis(16);
+/// The same for four streams. It leaves no time for repair.
+const MAX_HOLD: Duration = Duration::from_millis(18);
 const MAX_NACK_COUNT: f32 = 4.0;
 /// Timer and scheduling jitter on both ends, which a faster link does not reduce.
 const MIN_ROUND_TRIP: Duration = Duration::from_millis(3);
@@ -115,24 +116,25 @@ impl RepairPlan {
         let has_start_copies = has_copies && config.start_copies;
         let has_double_copies = has_copies && config.slow_link_copies && is_slow(link, max_transit);
 
-        let (uplink_nack_count, nack_count) =
-            if is_collapsed || !is_stable || is_busy && is_fast && !is_lossy {
-                (0, 0)
-            } else if !is_clear && !is_lossy {
-                (1, 0)
-            } else {
-                // On a fast link a redundant frame is in time, which is worth two downlink NACKs.
-                (count_nacks(loss), count_nacks(loss).saturating_sub(2 * u32::from(is_fast)))
-            };
+        let (uplink_nack_count, nack_count) = if is_collapsed || !is_stable || is_busy && !is_lossy
+        {
+            (0, 0)
+        } else if !is_clear && !is_lossy {
+            (1, 0)
+        } else {
+            // On a fast link a redundant frame is in time, which is worth two downlink NACKs.
+            (count_nacks(loss), count_nacks(loss).saturating_sub(2 * u32::from(is_fast)))
+        };
         let nack_count = if config.downlink_nacks { nack_count } else { 0 };
         // With no loss, a frame that is late at the relay is probably queued.
         let uplink_nack_delay = if is_lossy { p90 * 4 / 5 } else { p90 * 3 / 2 };
 
-        let slack = max_transit.saturating_sub(p90 + p50 * nack_count * 3 / 4);
-        let hold = match (is_clear, is_lossy) {
-            (true, _) => slack.min(FULL_HOLD),
-            (false, true) => FULL_HOLD,
-            (false, false) => slack.clamp(FULL_HOLD, MAX_HOLD),
+        let hold = if is_clear && !is_busy {
+            max_transit.saturating_sub(p90 + p50 * nack_count * 3 / 4).min(FULL_HOLD)
+        } else if is_fast && !is_lossy {
+            (max_transit * 3 / 4).min(MAX_HOLD)
+        } else {
+            FULL_HOLD
         };
         Self {
             level,
@@ -186,7 +188,65 @@ impl RepairPlan {
             interval,
             last_age,
             round_count: self.nack_count,
-            first_dual_round: (2 * fitting_count).saturating_sub(self.nack_count + 1),
+            // All listeners miss a frame that its talker's uplink lost, and their NACKs collide.
+            first_dual_round: if self.is_fast {
+                self.nack_count
+            } else {
+                (2 * fitting_count).saturating_sub(self.nack_count + 1)
+            },
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quayvox_protocol::datagram::estimator::DatagramCounts;
+
+    use super::*;
+
+    fn create_plan(
+        round_trip_micros: u64,
+        loss_percent: u32,
+        level: CongestionLevel,
+    ) -> RepairPlan {
+        let mut link = LinkEstimator::default();
+        link.record_round_trip(Duration::from_micros(round_trip_micros), false);
+        let counts = DatagramCounts { lost: 5 * loss_percent, expected: 500 };
+        link.inbound_loss.record_counts(counts);
+        link.outbound_loss.record_counts(counts);
+        let congestion = Congestion { level, ..Congestion::default() };
+        RepairPlan::new(
+            &RepairConfig::default(),
+            &link,
+            congestion,
+            Deadline::OnSite.get_max_transit(),
+        )
+    }
+
+    #[test]
+    fn copies_need_both_loss_and_delay() {
+        let copy_counts =
+            [(12_000, 0), (800, 5), (4000, 5), (12_000, 5)].map(|(micros, loss_percent)| {
+                create_plan(micros, loss_percent, CongestionLevel::Clear).uplink_copy_count
+            });
+        assert_eq!(copy_counts, [1, 1, 2, 4]);
+    }
+
+    #[test]
+    fn a_higher_congestion_level_never_plans_more_datagrams() {
+        use CongestionLevel::*;
+        for (micros, loss_percent) in [(800, 0), (800, 5), (4000, 1), (12_000, 20)] {
+            let plans = [Clear, Contended, Congested, Saturated]
+                .map(|level| create_plan(micros, loss_percent, level));
+            assert!(
+                plans.is_sorted_by(|lower, higher| {
+                    higher.uplink_copy_count <= lower.uplink_copy_count
+                        && higher.nack_count <= lower.nack_count
+                        && higher.policy.nack_count <= lower.policy.nack_count
+                        && higher.policy.frames_per_datagram >= lower.policy.frames_per_datagram
+                }),
+                "{plans:?}"
+            );
         }
     }
 }

@@ -4,6 +4,7 @@ mod duplicates;
 mod failover;
 mod faulty_talker;
 mod memory;
+mod outages;
 mod playout;
 mod races;
 mod relay_load;

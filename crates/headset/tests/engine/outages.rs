@@ -1,0 +1,31 @@
+//! What a listener plays and counts when its link changes for a long time.
+
+use std::time::Duration;
+
+use crate::testbed::*;
+
+#[test]
+fn the_frames_of_a_listeners_outage_count_as_missed() {
+    let mut testbed = Testbed::start(2);
+    testbed.press_talk(TALKER);
+    for (state, millis) in [(LinkState::Up, 5000), (LinkState::Down, 10_000), (LinkState::Up, 5000)]
+    {
+        testbed.set_link_state(LISTENER, state);
+        testbed.advance_millis(millis);
+    }
+    let missed_count = testbed.clients[LISTENER].engine.get_counters().missed_frame_count;
+    assert!((475..=525).contains(&missed_count), "missed {missed_count} of 1000 frames");
+}
+
+#[test]
+fn speech_continues_after_a_lasting_step_in_the_delay() {
+    for delay_ms in [32.0, 47.0, 62.0] {
+        let mut testbed = Testbed::start(2);
+        testbed.press_talk(TALKER);
+        testbed.advance_millis(3000);
+        testbed.clients[LISTENER].profile = create_clean_link(delay_ms);
+        testbed.finish_burst(3000);
+        let lost_count = testbed.count_missed_frames(Duration::MAX);
+        assert!(lost_count <= 10, "lost {lost_count} frames at {delay_ms} ms");
+    }
+}

@@ -1,0 +1,35 @@
+//! Headsets use the relay that delivers frames on time.
+
+mod support;
+
+use support::run_scenario;
+
+#[test]
+fn a_stalling_relay_is_left_whatever_its_pause_pattern() {
+    for (pause_ms, period_ms) in [(10, 12), (35, 40), (50, 200), (190, 200), (600, 1000)] {
+        let events = format!(
+            "events=[{{at_s=1, action='slow_relay', site=0, for_s=4, pause_ms={pause_ms}, period_ms={period_ms}}}]"
+        );
+        let report = run_scenario("slow-relay", &["duration_s=6", &events]);
+        assert!(report.on_time_percent.worst_site > Some(99.0), "{}", report.format_summary());
+        assert!(report.events[0].gap_ms.as_ref().unwrap().max <= 500.0, "{events}");
+    }
+}
+
+#[test]
+fn a_crash_during_a_drain_silences_no_listener_for_1_s() {
+    let report = run_scenario("drain-crash", &["duration_s=8"]);
+    let silence_ms = report.events[1].silence_ms.as_ref().unwrap().max;
+    assert!(silence_ms < 1000.0, "{silence_ms} ms");
+}
+
+#[test]
+fn a_crash_fails_over_only_the_headsets_of_that_relay() {
+    let events = "events=[{at_s=1, action='kill_relay', site=0}]";
+    let report = run_scenario(
+        "slow-relay",
+        &["duration_s=5", "cluster.sites=1", "channel_groups.0.cross_site_percent=0", events],
+    );
+    // About half of the 100 headsets have that primary.
+    assert!((35..=65).contains(&report.failover_count), "{} failovers", report.failover_count);
+}

@@ -15,7 +15,7 @@ use super::{Outgoing, RelaySession};
 use crate::{BackupCopies, RepairConfig};
 
 /// For each relay. It keeps the clocks synchronized and a NAT binding open.
-const IDLE_PING_INTERVAL: Duration = Duration::from_secs(3);
+const IDLE_PING_INTERVAL: Duration = Duration::from_secs(4);
 /// Replaces it while the first link is the backup, and is tested for its return.
 const RETURN_PING_INTERVAL: Duration = Duration::from_millis(400);
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(100);
@@ -25,8 +25,8 @@ const COMPARISON_DELAY: Duration = Duration::from_millis(100);
 const SWITCH_DELAY: Duration = Duration::from_millis(200);
 /// The backup link is shown as lost after its pings have been unanswered for this long.
 const LOSS_TIMEOUT: Duration = Duration::from_secs(1);
-/// The pongs that must favour the backup link before it replaces one that answers.
-const SWITCH_PONG_COUNT: u32 = 8;
+/// The pongs that must favour the first link, and the second, before it replaces one that answers.
+const SWITCH_PONG_COUNTS: [u32; 2] = [8, 5];
 /// A round trip on the first link is too long if it exceeds that on the second by this.
 const ROUND_TRIP_TOLERANCE: Duration = Duration::from_millis(30);
 
@@ -144,6 +144,9 @@ impl BackupLink {
     pub fn handle_pong(&mut self, now: LocalTime, session: &RelaySession, pong: &Pong) {
         let is_first = self.index == LinkIndex::First;
         let interval = if is_first { RETURN_PING_INTERVAL } else { IDLE_PING_INTERVAL };
+        // The two relays' pings alternate, so that the link's loss shows sooner.
+        let interval =
+            if now - self.link.datagram_at < interval / 8 { interval / 2 } else { interval };
         let Some(BackupPath { link, path, .. }) = self.find_path(session.connection) else {
             return;
         };
@@ -198,7 +201,8 @@ impl BackupLink {
             });
             path.is_live(now)
                 && now - path.pong_at <= SWITCH_DELAY
-                && (is_replacement || self.favourable_pong_count >= SWITCH_PONG_COUNT)
+                && (is_replacement
+                    || self.favourable_pong_count >= SWITCH_PONG_COUNTS[self.index as usize])
         })
     }
 
@@ -245,10 +249,13 @@ impl BackupLink {
         for (session, BackupPath { path, .. }) in sessions.iter().zip(&mut self.paths) {
             if let Some(start) = get_silence_start(session, sessions) {
                 let interval = ((now - start) / 4).clamp(MIN_PROBE_INTERVAL, PING_INTERVAL);
-                path.advance_ping((start + COMPARISON_DELAY).max(path.last_ping_at + interval));
-                if now < start + SWITCH_DELAY {
-                    next_timeout = next_timeout.min(start + SWITCH_DELAY);
+                let due_at = (start + COMPARISON_DELAY).max(path.last_ping_at + interval);
+                if due_at <= now {
+                    path.advance_ping(now);
                 }
+                let timeouts = [due_at, start + SWITCH_DELAY];
+                next_timeout =
+                    timeouts.into_iter().filter(|time| *time > now).fold(next_timeout, Ord::min);
             }
             if path.next_ping_at <= now {
                 let timeout = path.get_unanswered_duration(now) / 2;

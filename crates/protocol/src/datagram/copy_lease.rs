@@ -15,7 +15,12 @@ pub struct CopyLease {
 }
 
 impl CopyLease {
-    /// One overdue frame is usually jitter, so only a second one soon afterwards starts the lease.
+    pub fn start_lease(&mut self, now: LocalTime) {
+        self.repaired_until = now + LEASE_DURATION;
+    }
+
+    /// For a relay's NACK, which is so early that jitter often causes it. Only a second one soon
+    /// afterwards starts the lease.
     pub fn record_repair(&mut self, now: LocalTime) {
         let elapsed = now - self.repaired_until;
         if elapsed >= FRAME_DURATION / 2 {

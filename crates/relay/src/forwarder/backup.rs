@@ -189,7 +189,7 @@ impl BackupTable {
         mut id: FrameId,
         cache: &mut FrameCache,
     ) -> Result<(), DropReason> {
-        self.get_mut(index).ok_or(DropReason::UnknownSession)?.lease.record_repair(now);
+        self.get_mut(index).ok_or(DropReason::UnknownSession)?.lease.start_lease(now);
         cache.find_cached(id).ok_or(DropReason::NotCached)?;
         while let Some(handle) = cache.find_cached(id) {
             if !session.repair_limiter.try_acquire(now) {

@@ -30,10 +30,11 @@ That was wrong: a mute switch that is left on silences a signaller as well as a 
 | Case | Detection |
 | --- | --- |
 | Constant samples | 1.2 s, which leaves 0.8 s for the warning. Programs and files are silent between words, so for them it counts only on a safety-critical channel or while the button is down. A headset with a noise gate will alarm there |
-| Muted device or stream, or a volume under -60 dB | A thread polls the server every 300 ms on its own connection. A sink's mute shows in no sample |
+| Muted device or stream, or a volume under -60 dB | A thread polls the server every 150 ms on its own connection. A sink's mute shows in no sample |
 | A stream that the server moved | The same poll compares the stream's device. Opening first looks the device up by name, and sets `node.dont-fallback` |
 | `auto_null` | The default device starts as lost, and is resolved when a card appears |
 | Opposite polarity | The client records the device's own channels, and inverts one whose correlation with the first is under -0.5. Taking only the first channel was rejected: some jacks put the microphone on the second |
+| A pipe whose reader is too slow | Only 400 ms of *consecutive* drops counted, so a reader at a quarter of the rate lost three quarters of the speech unwarned. Now dropped speech less written blocks counts too |
 | The last talk button | A fault in push-to-talk mode. After `SYN_DROPPED` the key's state comes from the kernel; if that fails, it is released |
 
 ## A fault that precedes the join

@@ -25,6 +25,10 @@ been lost by one relay and its other relay was unreachable. That was the defect,
 Each simulated control node judges each change, and `false_effect` reports a frame that plays later under a right that the change ended.
 It reported none in 1,200 random seeds. With the seeded bug that counts an unreachable relay as dead, it fails 45 of 600.
 
+Larger runs failed about 1 seed in 700, by 3 to 5 ms. A headset confirmed a view at once, while a block that it had mixed before was still
+playing. It now confirms when that block has left the earpiece. A fixed wait in the control node was the alternative, but only the headset knows
+its output buffer, which can hold 100 ms.
+
 On real processes, with the cut above made by packet filters, `mute --wait` exits with 5, and names both headsets and the relay. It succeeds
 0.3 s after the filters are removed.
 

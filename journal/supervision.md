@@ -31,8 +31,11 @@ and relays store them for the next pong. A relay keeps only the recipient's echo
 | A resumed relay's late pongs counted as the link's round trip, so a lost ping was retried after 660 ms | 4 of 300 | An overtaken pong is no sample, and polls cut the backoff short. The two were not measured apart |
 | A device fault waited for the next ping, and a network fault came first | 3 of 6,000 random seeds | It is sent at once, and repeated for 0.7 s |
 
-A network cut that begins before a device's failure has been detected still delays the other end's alarm, to 1.8 s after the cut. Closing that
-would need an echo timeout of 1 s, which is the normal age of an echo.
+A network cut that began before a device's failure had been detected still delayed the other end's alarm, to 1.8 s after the cut, so up to 3 s
+after the fault. We first thought that closing it needs an echo timeout of 1 s, which is the normal age of an echo. It does not: a headset stops
+*renewing* its echoes once a device has shown no signal or progress for 100 ms. That alone sounds nothing, and the other end times out 1.9 s after
+the fault at the latest. The cost is that digital silence of just under the 1.2 s limit can already sound the other end's alarm. A muted sink shows
+in no sample, so its poll went from 300 to 150 ms.
 
 ## Wrong guesses
 

@@ -138,6 +138,13 @@ impl Headset {
         }
     }
 
+    pub(crate) fn confirm_view(&mut self, now: LocalTime) {
+        if let Some(revision) = self.views.take_due_confirmation(now) {
+            let message = HeadsetMessage::ViewApplied(revision.into());
+            self.connections.broadcast_message(message, &mut self.outputs);
+        }
+    }
+
     /// Clears the audio that `view` revokes, and only then acknowledges it.
     fn apply_view(&mut self, now: LocalTime, view: Arc<View>) {
         let view = self.rights.store_view(view, &mut self.store);
@@ -152,10 +159,8 @@ impl Headset {
         if let Some(previous) = &previous {
             self.play_view_cues(previous, &view, was_talking && !self.is_talking());
         }
-        self.connections.broadcast_message(
-            HeadsetMessage::ViewApplied(view.revision.into()),
-            &mut self.outputs,
-        );
+        self.views.schedule_confirmation(self.listener.speech_ends_at, view.revision);
+        self.confirm_view(now);
         self.supervision.apply_view(now, &view);
         self.update_link_alarm(now);
         self.update_presence_alarms(now);

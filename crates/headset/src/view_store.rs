@@ -1,8 +1,9 @@
 //! The applied view, and the bases of each relay's deltas.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
+use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::ConnectionId;
 use quayvox_routing::{ApplyViewError, Revision, View, ViewUpdate};
 
@@ -11,12 +12,28 @@ use quayvox_routing::{ApplyViewError, Revision, View, ViewUpdate};
 #[derive(Default)]
 pub(crate) struct ViewStore {
     pub applied: Option<Arc<View>>,
+    /// The applied revisions that no relay has been told of, and when to tell them; oldest first.
+    confirmations: VecDeque<(LocalTime, Revision)>,
     bases: BTreeMap<ConnectionId, Arc<View>>,
 }
 
 impl ViewStore {
     pub fn get_revision(&self) -> Option<Revision> {
         self.applied.as_ref().map(|view| view.revision)
+    }
+
+    /// By `due_at`, the speech that was mixed under older views has left the earpiece.
+    pub fn schedule_confirmation(&mut self, due_at: LocalTime, revision: Revision) {
+        self.confirmations.push_back((due_at, revision));
+    }
+
+    pub fn take_due_confirmation(&mut self, now: LocalTime) -> Option<Revision> {
+        let pop_due = || self.confirmations.pop_front_if(|(due_at, _)| *due_at <= now);
+        std::iter::from_fn(pop_due).last().map(|(_, revision)| revision)
+    }
+
+    pub fn poll_timeout(&self) -> Option<LocalTime> {
+        self.confirmations.front().map(|(due_at, _)| *due_at)
     }
 
     /// Records that `connection` attached with the applied view, and drops closed connections.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quayvox_audio::SAMPLE_RATE;
+use quayvox_audio::{SAMPLE_RATE, convert_samples_to_duration};
 use quayvox_headset::{DeviceFaults, Headset};
 use quayvox_protocol::time::LocalTime;
 
@@ -14,6 +14,8 @@ use crate::sound::{CapturedBlock, Endpoint, Sink, Source, open_sink, open_source
 
 /// 1.2 s. Any working microphone has noise, so one whose samples stay equal for this long is dead.
 const MAX_CONSTANT_SAMPLE_COUNT: usize = SAMPLE_RATE as usize * 6 / 5;
+/// See `Headset::set_suspected_faults`.
+const SUSPICION_TIMEOUT: Duration = Duration::from_millis(100);
 
 pub struct Devices {
     pub source: Box<dyn Source>,
@@ -24,6 +26,10 @@ pub struct Devices {
     last_sample: f32,
     /// How many samples have equalled `last_sample` while speech was expected.
     constant_sample_count: usize,
+    /// When the source last delivered a block.
+    read_at: LocalTime,
+    /// The latest `Sink::get_position`, and when it changed.
+    output_position: (u64, LocalTime),
     faults: DeviceFaults,
 }
 
@@ -38,6 +44,8 @@ impl Devices {
             input,
             last_sample: 0.0,
             constant_sample_count: 0,
+            read_at: LocalTime::default(),
+            output_position: Default::default(),
             faults: DeviceFaults::default(),
         })
     }
@@ -51,6 +59,7 @@ impl Devices {
                 0
             };
             self.last_sample = *block.samples.last().unwrap_or(&self.last_sample);
+            self.read_at = now;
             capture(block);
         });
     }
@@ -68,6 +77,17 @@ impl Devices {
             is_earpiece_lost: self.sink.is_lost(),
             is_talk_control_lost: self.are_talk_buttons_lost && mode == TalkOption::Ptt,
         };
+        if self.output_position.0 != self.sink.get_position() {
+            self.output_position = (self.sink.get_position(), now);
+        }
+        let signal_age =
+            now - self.read_at + convert_samples_to_duration(self.constant_sample_count);
+        let suspected_faults = DeviceFaults {
+            is_microphone_lost: signal_age > SUSPICION_TIMEOUT,
+            is_earpiece_lost: now - self.output_position.1 > SUSPICION_TIMEOUT,
+            ..self.faults
+        };
+        engine.set_suspected_faults(now, suspected_faults);
         engine.set_device_faults(now, self.faults);
     }
 

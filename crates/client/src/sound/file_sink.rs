@@ -111,7 +111,11 @@ pub struct FileSink {
     ticker: Ticker,
     backlog: BacklogMeter,
     dropped_block_count: u64,
+    written_block_count: u64,
     consecutive_drop_count: usize,
+    /// The audible blocks that were dropped, less the blocks written since. It grows for a reader
+    /// that takes under half of the speech.
+    speech_deficit: usize,
 }
 
 impl FileSink {
@@ -121,7 +125,9 @@ impl FileSink {
             ticker: Ticker::default(),
             backlog: BacklogMeter::default(),
             dropped_block_count: 0,
+            written_block_count: 0,
             consecutive_drop_count: 0,
+            speech_deficit: 0,
         }
     }
 
@@ -181,10 +187,15 @@ impl Sink for FileSink {
                 (Tick::Missed, Destination::Pipe(..)) => continue,
                 (Tick::Missed, _) => {}
             }
-            let is_written = self
-                .destination
-                .write_block(block.map(|sample| (sample * 32768.0) as i16), &mut self.backlog);
+            let block = block.map(|sample| (sample * 32768.0) as i16);
+            let is_written = self.destination.write_block(block, &mut self.backlog);
             self.dropped_block_count += u64::from(!is_written);
+            self.written_block_count += u64::from(is_written);
+            self.speech_deficit = if is_written {
+                self.speech_deficit.saturating_sub(1)
+            } else {
+                (self.speech_deficit + usize::from(block != [0; _])).min(2 * STALL_BLOCK_COUNT)
+            };
             self.consecutive_drop_count =
                 if is_written { 0 } else { self.consecutive_drop_count + 1 };
         }
@@ -202,7 +213,11 @@ impl Sink for FileSink {
     }
 
     fn is_lost(&self) -> bool {
-        self.consecutive_drop_count >= STALL_BLOCK_COUNT
+        self.consecutive_drop_count.max(self.speech_deficit) >= STALL_BLOCK_COUNT
+    }
+
+    fn get_position(&self) -> u64 {
+        self.written_block_count
     }
 
     fn get_dropout_count(&self) -> u64 {

@@ -79,6 +79,8 @@ pub trait Sink {
     fn get_deadline(&self) -> LocalTime;
     /// Returns the time from a sample's render time to the earpiece.
     fn get_latency(&self) -> Duration;
+    /// Returns a count that changes whenever the output accepts samples.
+    fn get_position(&self) -> u64;
     /// Returns how often the output has had a gap or dropped a block.
     fn get_dropout_count(&self) -> u64;
     /// Returns whether the output is unplugged, stalled or muted.

@@ -179,10 +179,9 @@ impl Agent {
             let record = &mut self.recorder.record;
             record.timers.record_timer(deadline, now);
             if deadline == self.devices.deadline {
-                headset.set_device_faults(
-                    self.clock.to_local(deadline),
-                    self.devices.detect_faults(deadline),
-                );
+                let [suspected, detected] = self.devices.detect_faults(deadline);
+                headset.set_suspected_faults(self.clock.to_local(deadline), suspected);
+                headset.set_device_faults(self.clock.to_local(deadline), detected);
             } else if deadline == self.emergencies.get_deadline() {
                 self.emergencies.run_action(
                     self.clock.to_local(now),

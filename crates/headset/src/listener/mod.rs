@@ -57,6 +57,8 @@ pub(crate) struct Listener {
     block_duration: Duration,
     /// The end of the latest rendered block.
     rendered_until: LocalTime,
+    /// When the speech that has been rendered will have left the earpiece.
+    pub speech_ends_at: LocalTime,
     /// The time of the engine's latest input, before which no later block can be output.
     pub input_at: LocalTime,
     pub output_level: f32,
@@ -88,6 +90,7 @@ impl Listener {
             device_delay: config.device_delay,
             block_duration: Duration::ZERO,
             rendered_until: now,
+            speech_ends_at: now,
             input_at: now,
             output_level: 0.0,
             missed_frames: MissedFrameCounter::default(),

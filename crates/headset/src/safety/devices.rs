@@ -10,8 +10,8 @@ use crate::connection::send_message;
 
 impl Headset {
     /// Sets which devices do not work; report the talk control only while it is needed to talk.
-    /// With any fault, the user counts as dropped out of safety-critical channels. Call it within 1 s
-    /// of a fault, so that the other members are warned within 2 s. An unchanged value has no effect.
+    /// With any fault, the user counts as dropped out of safety-critical channels. Call it within
+    /// 1.2 s of a fault, after `set_suspected_faults`. An unchanged value has no effect.
     pub fn set_device_faults(&mut self, now: LocalTime, mut faults: DeviceFaults) {
         let alarms = [
             (Cue::MicrophoneLost, faults.is_microphone_lost),
@@ -29,6 +29,15 @@ impl Headset {
             if faults.is_talk_control_lost {
                 self.release_talk(now);
             }
+        }
+    }
+
+    /// Sets which devices have shown no sign of working for 100 ms. That sounds no alarm, but stops
+    /// confirming speech paths, so the other members are warned within 2 s of the fault even if the
+    /// network fails before `set_device_faults` is called.
+    pub fn set_suspected_faults(&mut self, now: LocalTime, faults: DeviceFaults) {
+        if self.supervision.set_suspected_faults(faults) {
+            self.update_supervision(now);
         }
     }
 

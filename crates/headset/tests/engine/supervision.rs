@@ -178,6 +178,33 @@ fn speech_that_is_two_thirds_lost_warns_both_ends_within_4_s() {
 }
 
 #[test]
+fn a_cut_before_a_device_fault_is_detected_does_not_delay_the_alarm() {
+    let faults = DeviceFaults { is_microphone_lost: true, ..DeviceFaults::default() };
+    for offset_ms in (0..330).step_by(30) {
+        let mut testbed = start_lift(2, offset_ms);
+        testbed.advance_millis(100);
+        testbed.clients[SIGNALLER].engine.set_suspected_faults(testbed.now, faults);
+        testbed.advance_millis(1090);
+        testbed.set_link_state(SIGNALLER, LinkState::Down);
+        testbed.advance_millis(810);
+        assert_eq!(list_lost_members(&testbed, DRIVER), ["user-0"]);
+    }
+}
+
+#[test]
+fn repeated_digital_silence_of_900_ms_sounds_no_alarm() {
+    let mut testbed = start_lift(2, 0);
+    for index in 0..40 {
+        for (is_microphone_lost, duration_ms) in [(true, 800), (false, 200 + 17 * index)] {
+            let faults = DeviceFaults { is_microphone_lost, ..DeviceFaults::default() };
+            testbed.clients[SIGNALLER].engine.set_suspected_faults(testbed.now, faults);
+            testbed.advance_millis(duration_ms);
+        }
+    }
+    assert_eq!([SIGNALLER, DRIVER].map(|index| count_member_cues(&testbed, index)), [[0, 0]; 2]);
+}
+
+#[test]
 fn a_closed_gate_warns_both_ends() {
     let mut testbed = start_lift(2, 0);
     testbed.apply_change([Operation::mute_user("user-0")]);

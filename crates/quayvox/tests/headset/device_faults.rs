@@ -131,3 +131,25 @@ fn an_unplugged_pipewire_device_stays_lost_beside_a_built_in_one() {
     server.add_device("usb");
     wait_for_no_alarm([&mut signaller, &mut driver]);
 }
+
+#[test]
+fn an_output_pipe_that_takes_a_quarter_of_the_speech_alarms_the_talker() {
+    use std::io::Read;
+    use std::process::Stdio;
+
+    let (cluster, []) = start_crew(1, []);
+    run_ctl(&cluster, "channel add crane --safety-critical");
+    let [anna, sam] = ["anna", "sam"].map(|user| cluster.add_member(user, "crane"));
+    let mut command = HeadsetProcess::create_command(&anna, "none", "--no-cues");
+    let mut driver = ChildGuard::spawn(command.stdin(Stdio::piped()).stdout(Stdio::piped()));
+    let mut output = driver.0.stdout.take().unwrap();
+    std::thread::spawn(move || {
+        // 5 ms of audio in each 20 ms.
+        while output.read_exact(&mut [0; 480]).is_ok() {
+            std::thread::sleep(std::time::Duration::from_millis(20));
+        }
+    });
+    let mut signaller = HeadsetProcess::start_with_tone(&sam, 400, "--talk open");
+    wait_for_alarm(&mut signaller, "member_dropped");
+    assert!(driver.0.try_wait().unwrap().is_none());
+}

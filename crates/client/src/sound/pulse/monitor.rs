@@ -10,7 +10,8 @@ use std::time::Duration;
 use super::session::{ServerSession, connect_socket};
 use crate::sound::device::Direction;
 
-const POLL_INTERVAL: Duration = Duration::from_millis(300);
+/// With `ECHO_TIMEOUT`, it must stay under the 2 s in which the other members are warned.
+const POLL_INTERVAL: Duration = Duration::from_millis(150);
 /// -60 dB, which the server shows as a volume of 10%.
 const MIN_AUDIBLE_GAIN: f32 = 0.001;
 

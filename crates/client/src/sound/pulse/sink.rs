@@ -142,6 +142,10 @@ impl Sink for PulseSink {
             .unwrap_or_default()
     }
 
+    fn get_position(&self) -> u64 {
+        self.device.connection.as_ref().map_or(0, |connection| connection.position)
+    }
+
     fn get_dropout_count(&self) -> u64 {
         self.margin.underrun_count
     }

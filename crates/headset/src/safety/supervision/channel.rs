@@ -20,6 +20,8 @@ const POLL_AGE: Duration = Duration::from_millis(1200);
 const DEPARTURE_DELAY: Duration = Duration::from_millis(500);
 /// After a join or a failover, an outdated report may precede the current one by this long.
 const REPORT_CORRECTION_TIME: Duration = Duration::from_millis(500);
+/// Echoes that were frozen for less time can wait for the next regular ping.
+const LONG_FREEZE_DURATION: Duration = Duration::from_millis(200);
 /// A channel counts as in use for this long after its latest speech.
 const IN_USE_DURATION: Duration = Duration::from_secs(10);
 
@@ -55,6 +57,8 @@ pub(super) struct SupervisedChannel {
     pub members: Vec<Member>,
     pub sent_frames: SequenceSet,
     departures: Vec<Departure>,
+    /// The echoes at the start of a suspected device fault, and that time.
+    frozen_echoes: Option<(EchoList, LocalTime)>,
     /// The users whom the primary relay can reach.
     present_users: Vec<UserId>,
     /// `Reachability::members` of the latest report.
@@ -107,7 +111,19 @@ impl SupervisedChannel {
         self.listed_users.as_ref().is_none_or(|users| users.binary_search(&user.0).is_ok())
     }
 
+    /// Returns whether the members are waiting for this headset's next record.
+    pub fn set_echoes_frozen(&mut self, now: LocalTime, is_frozen: bool) -> bool {
+        if is_frozen && self.frozen_echoes.is_none() {
+            self.frozen_echoes = Some((self.build_echoes(now), now));
+        }
+        let ended = self.frozen_echoes.take_if(|_| !is_frozen);
+        ended.is_some_and(|(_, frozen_at)| now - frozen_at >= LONG_FREEZE_DURATION)
+    }
+
     pub fn build_echoes(&self, now: LocalTime) -> EchoList {
+        if let Some((echoes, _)) = self.frozen_echoes {
+            return echoes;
+        }
         let select = |is_online| {
             self.members.iter().filter(move |member| member.is_online(now) == is_online)
         };

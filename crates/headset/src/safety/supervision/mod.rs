@@ -79,6 +79,7 @@ pub(crate) struct Supervision {
     /// Of the latest frame on any channel.
     last_sequence: u32,
     local: LocalState,
+    suspected_faults: DeviceFaults,
     alarms_from: LocalTime,
     power_off: Option<PowerOff>,
     /// How many channels' records the current ping has written, in earlier datagrams.
@@ -89,6 +90,11 @@ pub(crate) struct Supervision {
     repeats_fault_until: LocalTime,
     poll_at: Option<LocalTime>,
     alarm_at: Option<LocalTime>,
+}
+
+fn stops_speech(faults: DeviceFaults, role: MemberRole) -> bool {
+    let cannot_speak = faults.is_microphone_lost || faults.is_talk_control_lost;
+    faults.is_earpiece_lost || cannot_speak && role != MemberRole::Listener
 }
 
 impl Supervision {
@@ -177,6 +183,11 @@ impl Supervision {
         }
     }
 
+    /// Returns whether `faults` differs from the previous value.
+    pub fn set_suspected_faults(&mut self, faults: DeviceFaults) -> bool {
+        std::mem::replace(&mut self.suspected_faults, faults) != faults
+    }
+
     pub fn record_pong(&mut self, ping_sent_at: LocalTime) {
         if let Some(power_off) = self.power_off.as_mut() {
             power_off.pong_count += u32::from(ping_sent_at >= power_off.started_at);
@@ -203,7 +214,6 @@ impl Supervision {
             } else {
                 get_own_state(id).role
             };
-            let DeviceFaults { is_earpiece_lost, is_microphone_lost, .. } = local.device_faults;
             let last_sequence = channel.sent_frames.get_newest();
             let record = SupervisionRecord {
                 route: (view.get_talk_route(id)).unwrap_or(Route {
@@ -215,8 +225,7 @@ impl Supervision {
                 timestamp_millis: SupervisionRecord::convert_to_timestamp(now),
                 age: FrameAge { micros: FIXED_SPEECH_DELAY.as_micros() as u32, error_micros: 0 },
                 role,
-                has_device_fault: is_earpiece_lost
-                    || is_microphone_lost && role != MemberRole::Listener,
+                has_device_fault: stops_speech(local.device_faults, role),
                 is_talking: is_talking && last_sequence == self.last_sequence,
                 last_sequence,
                 sent_mask: channel.sent_frames.get_mask(last_sequence) as u64,
@@ -256,6 +265,8 @@ impl Supervision {
             let get_own_state = self.bind_own_state(view);
             for (&id, channel) in &mut self.channels {
                 let own = get_own_state(id);
+                let is_suspected = stops_speech(self.suspected_faults, own.role);
+                self.is_ping_urgent |= channel.set_echoes_frozen(now, is_suspected);
                 channel.update_alarms(now, own, |user, change| report_change(id, user, change));
                 self.poll_at = self.poll_at.into_iter().chain(channel.get_poll_time(own)).min();
                 self.alarm_at = self.alarm_at.into_iter().chain(channel.get_alarm_time(own)).min();

@@ -18,9 +18,9 @@ enum Command {
     Ctl(Box<commands::ctl::Arguments>),
     #[cfg(feature = "sound")]
     Headset(Box<commands::headset::Arguments>),
-    #[cfg(feature = "sound")]
+    #[cfg(feature = "testing")]
     Loadtest(Box<commands::loadtest::Arguments>),
-    #[cfg(feature = "sound")]
+    #[cfg(feature = "testing")]
     Simulate(Box<commands::simulate::Arguments>),
     /// Print a shell's completion script
     #[command(after_help = "Example:\n  source <(quayvox completions bash)")]
@@ -39,9 +39,9 @@ fn main() -> ExitCode {
         Command::Ctl(arguments) => commands::ctl::run_command(*arguments),
         #[cfg(feature = "sound")]
         Command::Headset(arguments) => commands::headset::run_command(*arguments),
-        #[cfg(feature = "sound")]
+        #[cfg(feature = "testing")]
         Command::Loadtest(arguments) => commands::loadtest::run_command(*arguments),
-        #[cfg(feature = "sound")]
+        #[cfg(feature = "testing")]
         Command::Simulate(arguments) => commands::simulate::run_command(*arguments),
         Command::Completions { shell } => {
             clap_complete::generate(

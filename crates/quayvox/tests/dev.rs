@@ -73,6 +73,7 @@ fn names_the_remedy_when_every_control_disk_is_empty() {
 }
 
 #[test]
+#[cfg(feature = "testing")]
 fn demo_crews_come_online_again_after_a_resume() {
     let mut cluster = DevCluster::start(&["--demo", "--sites", "2"]);
     let is_online =

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use clap::builder::RangedU64ValueParser;
 use quayvox_cluster::{CLUSTER_FILE_NAME, ClusterSize, LocalCluster};
-#[cfg(feature = "sound")]
+#[cfg(feature = "testing")]
 use quayvox_loadtest::DemoCrews;
 use quayvox_node::process::register_shutdown_flag;
 
@@ -30,7 +30,7 @@ pub struct Arguments {
     #[arg(long, value_name = "N", default_value_t = 3, value_parser = create_count_parser(9))]
     control_nodes: usize,
     /// Add sample users and channels, and run simulated crews that talk
-    #[cfg(feature = "sound")]
+    #[cfg(feature = "testing")]
     #[arg(long)]
     demo: bool,
 }
@@ -49,7 +49,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let mut cluster = LocalCluster::start(&arguments.data_dir, size, &std::env::current_exe()?)?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(cluster.wait_until_ready(&shutdown))?;
-    #[cfg(feature = "sound")]
+    #[cfg(feature = "testing")]
     let mut crews =
         arguments.demo.then(|| runtime.block_on(DemoCrews::start(&cluster.file))).transpose()?;
     drop(runtime);
@@ -59,7 +59,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         while let Some(message) = cluster.poll_exit() {
             eprintln!("{message}\nIts command in {CLUSTER_FILE_NAME} starts it again.");
         }
-        #[cfg(feature = "sound")]
+        #[cfg(feature = "testing")]
         crews.iter_mut().for_each(DemoCrews::start_due_burst);
         std::thread::sleep(POLL_INTERVAL);
     }

@@ -6,8 +6,8 @@ pub mod dev;
 #[cfg(feature = "sound")]
 pub mod headset;
 pub mod init;
-#[cfg(feature = "sound")]
+#[cfg(feature = "testing")]
 pub mod loadtest;
 pub mod relay;
-#[cfg(feature = "sound")]
+#[cfg(feature = "testing")]
 pub mod simulate;

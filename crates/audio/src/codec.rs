@@ -10,13 +10,13 @@ use crate::synthesizer::RESAMPLER_DELAY_SAMPLES;
 use crate::{FRAME_SAMPLE_COUNT, FrameSamples, convert_samples_to_duration};
 
 /// The largest encoded frame, in bytes. The mean at the default bitrate is under half of it.
-pub const MAX_PAYLOAD_SIZE: usize = 120;
+pub const MAX_ENCODED_FRAME_SIZE: usize = 120;
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CodecError {
     #[error("libopus failed: {0}")]
     Library(&'static str),
-    #[error("payload size must be at most {MAX_PAYLOAD_SIZE} bytes, got {0}")]
+    #[error("payload size must be at most {MAX_ENCODED_FRAME_SIZE} bytes, got {0}")]
     PayloadSize(usize),
     #[error("a frame must have {FRAME_SAMPLE_COUNT} samples, got {0}")]
     SampleCount(usize),
@@ -32,12 +32,12 @@ impl From<ErrorCode> for CodecError {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Payload {
     length: u8,
-    bytes: [u8; MAX_PAYLOAD_SIZE],
+    bytes: [u8; MAX_ENCODED_FRAME_SIZE],
 }
 
 impl Payload {
     /// Decodes as concealment.
-    pub const EMPTY: Self = Self { length: 0, bytes: [0; MAX_PAYLOAD_SIZE] };
+    pub const EMPTY: Self = Self { length: 0, bytes: [0; MAX_ENCODED_FRAME_SIZE] };
 
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, CodecError> {
         let mut payload = Self { length: bytes.len() as u8, ..Self::EMPTY };

@@ -19,7 +19,7 @@ mod time;
 mod voice_detector;
 
 pub use codec::{
-    CodecError, CodecMode, Decoder, Encoder, EncoderConfig, MAX_PAYLOAD_SIZE, Payload,
+    CodecError, CodecMode, Decoder, Encoder, EncoderConfig, MAX_ENCODED_FRAME_SIZE, Payload,
 };
 pub use cue::{Cue, CuePlayer};
 pub use frame_queue::{Frame, InsertOutcome};

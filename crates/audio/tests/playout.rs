@@ -313,7 +313,7 @@ proptest! {
 
     #[test]
     fn arbitrary_payloads_give_finite_samples(
-        payloads in prop::collection::vec(prop::collection::vec(any::<u8>(), 0..=MAX_PAYLOAD_SIZE), 10),
+        payloads in prop::collection::vec(prop::collection::vec(any::<u8>(), 0..=MAX_ENCODED_FRAME_SIZE), 10),
     ) {
         let mut arrivals = create_burst(10, 20_000);
         for ((_, frame), bytes) in arrivals.iter_mut().zip(payloads) {

@@ -75,14 +75,14 @@ impl Testbed {
     }
 }
 
-pub struct Session<'a> {
+pub struct BenchmarkSession<'a> {
     pub testbed: &'a Testbed,
     pub server: Rc<dyn Server>,
     pub workload: Arc<Workload>,
     pub fleet: Fleet,
 }
 
-impl<'a> Session<'a> {
+impl<'a> BenchmarkSession<'a> {
     pub fn connect(
         testbed: &'a Testbed,
         server: Rc<dyn Server>,

@@ -9,7 +9,7 @@ use super::Options;
 use super::summary::{Summary, format_spread};
 use crate::measurement::Measurement;
 use crate::servers::ServerKind::{self, Bare, Mumble, Relay, RelayAfXdp};
-use crate::session::{Session, Testbed};
+use crate::session::{BenchmarkSession, Testbed};
 use crate::workload::{Class, Shape, Workload};
 
 type Runs = BTreeMap<(Shape, ServerKind), Vec<Measurement>>;
@@ -49,14 +49,14 @@ fn measure_rounds(
     let workload = Arc::new(Workload::new(shape, 1));
     let talker_count = options.talkers.unwrap_or(workload.default_talker_count);
     // Mumble takes a minute to accept its clients, so it is suspended between its runs.
-    let mut suspended_mumble: Option<Session> = None;
+    let mut suspended_mumble: Option<BenchmarkSession> = None;
     for &kind in (0..options.runs).flat_map(|_| kinds) {
         println!("Cost: {shape:?}, {kind:?}");
         let session = match suspended_mumble.take_if(|_| kind == Mumble) {
             Some(session) => session,
             None => {
                 let server = kind.start_server(testbed, &workload, options.get_site_config())?;
-                Session::connect(testbed, server, &workload)?
+                BenchmarkSession::connect(testbed, server, &workload)?
             }
         };
         session.signal_server(Signal::SIGCONT)?;

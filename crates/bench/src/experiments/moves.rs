@@ -9,7 +9,7 @@ use quayvox_routing::Operation;
 use super::Options;
 use super::summary::{Summary, format_spread};
 use crate::servers::relay::{RelaySite, format_channel_name};
-use crate::session::{Session, Testbed};
+use crate::session::{BenchmarkSession, Testbed};
 use crate::workload::{Class, Shape, Workload};
 
 const MOVE_INTERVAL: Duration = Duration::from_millis(5);
@@ -46,7 +46,7 @@ fn measure_move_costs(
     let server = Rc::new(RelaySite::start(testbed, &workload, options.get_site_config())?);
     let team_count = workload.channels.len();
     let mut movers = enrol_offline_users(&server, &workload, enrolled_count)?;
-    let session = Session::connect(testbed, server.clone(), &workload)?;
+    let session = BenchmarkSession::connect(testbed, server.clone(), &workload)?;
     session.warm_up()?;
 
     // Moving an offline user changes the views of two talking teams, and no expected delivery.

@@ -10,7 +10,7 @@ use super::Options;
 use super::summary::Summary;
 use crate::servers::ServerKind;
 use crate::servers::relay::SiteConfig;
-use crate::session::{Session, Testbed};
+use crate::session::{BenchmarkSession, Testbed};
 use crate::workload::{Class, Shape, Workload};
 
 /// The p99 delay of a sustained load.
@@ -45,7 +45,7 @@ pub fn measure_saturation(
             println!("Saturation: {shape:?}, {kind:?}");
             let workload = Arc::new(Workload::new(shape, scale));
             let server = kind.start_server(testbed, &workload, site)?;
-            let session = Session::connect(testbed, server, &workload)?;
+            let session = BenchmarkSession::connect(testbed, server, &workload)?;
             session.warm_up()?;
             let (talker_count, pair_rate) = find_sustained_level(&session, options)?;
             pair_rates.insert(kind, pair_rate / 1e3);
@@ -72,7 +72,7 @@ pub fn measure_saturation(
 
 /// Returns the longest delay of an ordinary channel in a run during which the server is paused once.
 fn measure_pause_delay_ms(
-    session: &Session,
+    session: &BenchmarkSession,
     talker_count: usize,
     options: &Options,
 ) -> anyhow::Result<f64> {
@@ -86,7 +86,10 @@ fn measure_pause_delay_ms(
 }
 
 /// Returns the highest tested talker count at which all runs were sustained, and its pair rate.
-fn find_sustained_level(session: &Session, options: &Options) -> anyhow::Result<(usize, f64)> {
+fn find_sustained_level(
+    session: &BenchmarkSession,
+    options: &Options,
+) -> anyhow::Result<(usize, f64)> {
     // Returns the pair rate, and whether `options.runs` runs have confirmed it.
     let measure_level = |talker_count, allows_skipping| {
         let mut pair_rate = 0.0;

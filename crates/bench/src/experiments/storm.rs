@@ -9,7 +9,7 @@ use super::summary::Summary;
 use crate::fleet::Fleet;
 use crate::servers::Server;
 use crate::servers::relay::RelaySite;
-use crate::session::{Session, Testbed};
+use crate::session::{BenchmarkSession, Testbed};
 use crate::workload::{Shape, Workload};
 
 /// The run must outlast the storm.
@@ -33,7 +33,7 @@ pub fn measure_storm(
         let participants = server.create_participants(workload.count_clients())?;
         let mut clients: Vec<_> = participants.into_iter().enumerate().collect();
         let new_clients = spawn_fleet(clients.split_off(clients.len() / 2), &storm_cpus)?;
-        let session = Session {
+        let session = BenchmarkSession {
             testbed,
             server: Rc::new(server),
             workload: workload.clone(),

@@ -24,7 +24,7 @@ pub use thread::SoftStateThread;
 
 /// One headset's connection to one relay that hears it.
 #[derive(Clone)]
-pub struct Session {
+pub struct ReportedSession {
     pub user: UserId,
     pub headset: HeadsetId,
     pub relay: NodeId,
@@ -40,7 +40,7 @@ pub struct SoftState {
     relays: OrdMap<NodeId, (RelayReport, Instant)>,
     relay_health: OrdMap<NodeId, Arc<RelayHealth>>,
     /// An unreachable relay's sessions stay, as the last known location of its headsets.
-    sessions: OrdMap<(UserId, HeadsetId, NodeId), Session>,
+    sessions: OrdMap<(UserId, HeadsetId, NodeId), ReportedSession>,
     /// The keys of `sessions`, by relay.
     relay_headsets: OrdMap<NodeId, OrdSet<(UserId, HeadsetId)>>,
     /// The source and time of the last refused copy of each relay.
@@ -82,12 +82,12 @@ impl SoftState {
         }
         let is_heard = report.is_attached && report.is_reachable;
         let sessions = self.iter_last_sessions(user).filter(|session| session.headset == headset);
-        let sessions: Vec<Session> = sessions.cloned().collect();
+        let sessions: Vec<ReportedSession> = sessions.cloned().collect();
         let previous_link = sessions.first().map(|session| session.link).unwrap_or_default();
         let link = report.statistics.as_ref().map_or(previous_link, Into::into);
         for session in &sessions {
             if session.link != link {
-                let updated = Session { link, ..session.clone() };
+                let updated = ReportedSession { link, ..session.clone() };
                 self.sessions.insert((user, headset, session.relay), updated);
             }
         }
@@ -98,7 +98,7 @@ impl SoftState {
             return;
         }
         relay_headsets.insert((user, headset));
-        let session = Session {
+        let session = ReportedSession {
             user,
             headset,
             relay,
@@ -152,13 +152,13 @@ impl SoftState {
         self.get_relay_report(relay).and(self.relay_health.get(&relay).map(Arc::as_ref))
     }
 
-    fn iter_last_sessions(&self, user: UserId) -> impl Iterator<Item = &Session> {
+    fn iter_last_sessions(&self, user: UserId) -> impl Iterator<Item = &ReportedSession> {
         let first = (user, HeadsetId(0), NodeId(0));
         let last = (user, HeadsetId(u32::MAX), NodeId(u32::MAX));
         self.sessions.range(first..=last).map(|(_, session)| session)
     }
 
-    pub fn iter_sessions(&self, user: UserId) -> impl Iterator<Item = &Session> {
+    pub fn iter_sessions(&self, user: UserId) -> impl Iterator<Item = &ReportedSession> {
         self.iter_last_sessions(user).filter(|session| self.relays.contains_key(&session.relay))
     }
 

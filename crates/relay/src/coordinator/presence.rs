@@ -15,7 +15,7 @@ use smallvec::SmallVec;
 
 use super::Coordinator;
 use super::peers::Scope;
-use super::sessions::Session;
+use super::sessions::AttachedSession;
 use super::timers::Timer;
 
 const MESH_BATCH_DELAY: Duration = Duration::from_millis(2);
@@ -35,7 +35,7 @@ impl Attachment {
     }
 }
 
-fn get_session_availability(session: &Session) -> Availability {
+fn get_session_availability(session: &AttachedSession) -> Availability {
     if !session.state.is_reachable {
         Availability::Unreachable
     } else if session.device_faults.is_earpiece_lost {

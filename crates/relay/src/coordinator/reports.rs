@@ -12,7 +12,7 @@ use quayvox_routing::{HeadsetId, UserId};
 
 use super::Coordinator;
 use super::health::{HealthDetector, HealthSample};
-use super::sessions::Session;
+use super::sessions::AttachedSession;
 use super::timers::Timer;
 use crate::worker::{LineLevel, WorkerTraffic};
 
@@ -163,7 +163,7 @@ impl Coordinator {
     }
 }
 
-fn describe_session(session: &Session) -> SessionReport {
+fn describe_session(session: &AttachedSession) -> SessionReport {
     SessionReport {
         user: session.user.0,
         headset: session.headset.0,

@@ -27,7 +27,7 @@ const MAX_STANDBY_DELAY_MS: u32 = 10_000;
 /// Closing a connection discards unsent messages, so a refused headset has this long to close it.
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(2);
 
-pub(super) struct Session {
+pub(super) struct AttachedSession {
     pub user: UserId,
     pub headset: HeadsetId,
     /// Where the headset is, which differs from the relay's site during a fallback.
@@ -52,7 +52,7 @@ pub(super) struct Session {
 }
 
 pub(super) struct Sessions {
-    pub by_connection: BTreeMap<ConnectionId, Session>,
+    pub by_connection: BTreeMap<ConnectionId, AttachedSession>,
     by_user: BTreeSet<(UserId, ConnectionId)>,
     /// Each forwarder's allocated session indices.
     indices: Vec<Slab<()>>,
@@ -179,7 +179,7 @@ impl Coordinator {
         let connection = handshake.connection;
         let address = self.sessions.allocate_address(&snapshot, user);
         self.sessions.by_user.insert((user, connection));
-        let session = Session {
+        let session = AttachedSession {
             user,
             headset,
             site: SiteId(attach.site),

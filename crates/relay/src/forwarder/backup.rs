@@ -12,7 +12,7 @@ use quayvox_protocol::time::LocalTime;
 use smallvec::SmallVec;
 
 use super::cache::{FrameCache, FrameHandle};
-use super::session::{Pending, Session};
+use super::session::{Pending, VoiceSession};
 use crate::DropReason;
 
 const MAX_PENDING_RECORD_COUNT: usize = 48;
@@ -44,7 +44,7 @@ pub(super) struct BackupTable {
     pub challenges: VecDeque<Challenge>,
 }
 
-pub(super) fn compute_token(session: &Session, address: SocketAddr) -> u64 {
+pub(super) fn compute_token(session: &VoiceSession, address: SocketAddr) -> u64 {
     BuildHasherDefault::<DefaultHasher>::new().hash_one((session.token_secret, address))
 }
 
@@ -63,7 +63,7 @@ impl BackupTable {
     pub fn open_datagram<'a>(
         &mut self,
         now: LocalTime,
-        (index, session): (u32, &Session),
+        (index, session): (u32, &VoiceSession),
         datagram: &'a mut [u8],
     ) -> Result<Opened<'a>, DatagramError> {
         if let Some(backup) = self.get_mut(index) {
@@ -85,7 +85,7 @@ impl BackupTable {
 
     pub fn select_link<'a>(
         &'a mut self,
-        (index, session): (u32, &'a mut Session),
+        (index, session): (u32, &'a mut VoiceSession),
         link: LinkIndex,
     ) -> &'a mut Link {
         match self.get_mut(index) {
@@ -98,7 +98,7 @@ impl BackupTable {
     /// A headset with one link may predate challenges, so its authenticated datagram suffices.
     pub fn update_address(
         &mut self,
-        (session_index, session): (u32, &mut Session),
+        (session_index, session): (u32, &mut VoiceSession),
         (link, source): (LinkIndex, SocketAddr),
         opened: &Opened<'_>,
     ) {
@@ -122,7 +122,7 @@ impl BackupTable {
 
     pub fn adopt_link_use(
         &mut self,
-        (index, session): (u32, &mut Session),
+        (index, session): (u32, &mut VoiceSession),
         sent_at: PeerTime,
         link_use: LinkUse,
     ) {
@@ -185,7 +185,7 @@ impl BackupTable {
     pub fn answer_nack(
         &mut self,
         now: LocalTime,
-        (index, session): (u32, &mut Session),
+        (index, session): (u32, &mut VoiceSession),
         mut id: FrameId,
         cache: &mut FrameCache,
     ) -> Result<(), DropReason> {

@@ -9,9 +9,9 @@ use smallvec::SmallVec;
 
 use super::Forwarder;
 use super::backlog::is_deferrable;
-use super::session::Session;
+use super::session::VoiceSession;
 
-const SEND_STATE_END: usize = offset_of!(Session, link) + Link::SEND_STATE_SIZE;
+const SEND_STATE_END: usize = offset_of!(VoiceSession, link) + Link::SEND_STATE_SIZE;
 
 impl Forwarder {
     /// The state of this many datagrams fits in a first-level cache.
@@ -36,8 +36,8 @@ impl Forwarder {
             .collect();
         sessions.iter().for_each(|(session, _)| prefetch_value(&session.expected_frame));
         for &(session, _) in &sessions {
-            prefetch_bytes(session, 0..offset_of!(Session, link));
-            prefetch_bytes(session, SEND_STATE_END..size_of::<Session>());
+            prefetch_bytes(session, 0..offset_of!(VoiceSession, link));
+            prefetch_bytes(session, SEND_STATE_END..size_of::<VoiceSession>());
         }
         let mut channels = SmallVec::<[_; Self::PREFETCH_COUNT]>::new();
         for (session, activity) in sessions {

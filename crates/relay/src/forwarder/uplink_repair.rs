@@ -10,7 +10,7 @@ use quayvox_protocol::time::LocalTime;
 
 use super::Forwarder;
 use super::scheduler::TrafficClass;
-use super::session::{Pending, Session};
+use super::session::{Pending, VoiceSession};
 use super::session_timers::SessionTimers;
 
 const MAX_NACK_COUNT: u8 = 5;
@@ -52,7 +52,7 @@ impl NackTimers {
     /// Starts to wait for the frame after `stamp`, unless a later frame has arrived.
     pub fn expect_successor(
         &mut self,
-        (index, session): (u32, &mut Session),
+        (index, session): (u32, &mut VoiceSession),
         stamp: &Stamp,
         capture: CaptureTime,
     ) {
@@ -75,7 +75,7 @@ impl NackTimers {
     }
 
     /// Stops waiting for a frame that follows `end`, the final frame of a burst.
-    pub fn cancel_after_end(&mut self, (index, session): (u32, &Session), end: FrameId) {
+    pub fn cancel_after_end(&mut self, (index, session): (u32, &VoiceSession), end: FrameId) {
         if let Some(expected) = &session.expected_frame
             && get_sequence_distance(expected.id.sequence, end.sequence)
                 == 1 + i32::from(expected.missing_frame_count)

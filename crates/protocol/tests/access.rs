@@ -28,6 +28,9 @@ fn distinguishes_a_later_format_from_a_later_message_kind() {
         HeadsetMessage::decode(&[2, 26, 0]),
         Err(DecodeMessageError::UnsupportedVersion { actual: 2, expected: 1 })
     ));
-    assert!(matches!(HeadsetMessage::decode(&[1, 122, 0]), Err(DecodeMessageError::UnknownKind)));
+    assert!(matches!(
+        HeadsetMessage::decode(&[1, 0xfa, 0x7f, 0]),
+        Err(DecodeMessageError::UnknownKind)
+    ));
     assert!(matches!(HeadsetMessage::decode(&[1, 26, 0]), Ok(HeadsetMessage::RequestView(()))));
 }

@@ -85,7 +85,7 @@ fn draws_every_action_before_recovery_phase() {
         .inspect(|event| assert!(event.at_s < 8.0))
         .map(|event| event.action.get_name())
         .collect();
-    assert_eq!(names.len(), 23, "{names:?}");
+    assert_eq!(names.len(), 24, "{names:?}");
 }
 
 #[test]

@@ -53,7 +53,7 @@ pub fn run_scheduler(
 /// Returns the bursts of each channel, and asserts that a user has one at a time.
 fn collect_bursts(scenario: &Scenario) -> (History, Vec<Vec<Interval>>) {
     let (history, actions) = run_scheduler(scenario, &[]);
-    let mut by_user = vec![Vec::<(usize, Interval)>::new(); history.population.online_count];
+    let mut by_user = vec![Vec::<(usize, Interval)>::new(); history.population.count_headsets()];
     for (now, action) in actions {
         let Action::Headset { headset_index: user_index, command } = action else { continue };
         let bursts = &mut by_user[user_index];

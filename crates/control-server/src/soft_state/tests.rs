@@ -109,7 +109,7 @@ fn statistics_set_link_quality_and_bounded_history() {
 fn ranks_access_points_and_separates_congestion_from_loss() {
     let mut fixture = Fixture::new();
     for (bssid, missed_count, congested_percent, loss_percent) in [
-        (1, 500, 0.0, 0.0),
+        (1, 600, 0.0, 0.0),
         (2, 1, f32::NAN, 0.0),
         (3, 0, 40.0, 0.0),
         (4, 900, 0.0, 12.0),

@@ -19,9 +19,9 @@ const STATES = [
   },
   { name: "Muted", tone: "danger", hasState: (user) => user.muted },
   { name: "Poor link", tone: "warning", hasState: (_, presence) => presence?.poorLink },
+  { name: "Device fault", tone: "danger", hasState: (_, presence) => presence?.deviceFault },
   { name: "One link down", tone: "warning", hasState: (_, presence) => presence?.lostLink },
   { name: "Power save", tone: "warning", hasState: (_, presence) => presence?.powerSave },
-  { name: "Device fault", tone: "danger", hasState: (_, presence) => presence?.deviceFault },
 ];
 
 export class StateFilter {

@@ -42,6 +42,8 @@ pub(crate) struct BackupLink {
     /// One for each session.
     pub paths: Vec<BackupPath>,
     pub is_lost: bool,
+    /// Until this time, this link carries the reliable transport, which the active one has dropped.
+    pub(super) carries_transport_until: LocalTime,
     mode: BackupCopies,
     has_copies: bool,
     pub(super) lease: CopyLease,
@@ -58,6 +60,7 @@ impl BackupLink {
             index: LinkIndex::Second,
             paths: Vec::new(),
             is_lost: false,
+            carries_transport_until: LocalTime::default(),
             mode: config.backup_copies,
             has_copies: false,
             lease: CopyLease::default(),
@@ -208,6 +211,7 @@ impl BackupLink {
 
     /// Makes this link the active one, and `active` the backup.
     pub(super) fn swap_links(&mut self, active: &mut LocalLink, sessions: &mut [RelaySession]) {
+        self.carries_transport_until = LocalTime::default();
         self.link.is_supervised = active.is_supervised;
         std::mem::swap(&mut self.link, active);
         for (session, backup) in sessions.iter_mut().zip(&mut self.paths) {

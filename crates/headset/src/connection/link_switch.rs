@@ -15,6 +15,8 @@ use crate::outputs::Outputs;
 
 /// With no live session and no pong for this long, handshakes use both links.
 const DUAL_HANDSHAKE_DELAY: Duration = Duration::from_millis(300);
+/// How long the backup link carries messages, before the active link is tried again.
+const TRANSPORT_DETOUR_DURATION: Duration = Duration::from_secs(300);
 
 impl Connections {
     pub fn get_active_link(&self) -> LinkIndex {
@@ -72,13 +74,26 @@ impl Connections {
             || silence < DUAL_HANDSHAKE_DELAY
             || self.sessions.iter().any(|session| session.path.is_live(now))
         {
-            active.as_slice()
+            let backup = self
+                .backup
+                .as_ref()
+                .filter(|backup| now < backup.carries_transport_until && !backup.is_lost);
+            backup.map_or(active, |backup| backup.index).as_slice()
         } else if self.sessions.is_empty() && silence.as_secs() / CONNECT_TIMEOUT.as_secs() % 3 == 1
         {
             // A relay answers the copy that arrives first, even on a link that works only one way.
             active.get_other().as_slice()
         } else {
             &LinkIndex::ALL
+        }
+    }
+
+    /// Moves the reliable transport to the other link, because a link may pass voice and drop QUIC.
+    pub fn toggle_transport_link(&mut self, now: LocalTime) {
+        if let Some(backup) = &mut self.backup {
+            let is_used = backup.carries_transport_until <= now
+                && backup.paths.iter().any(|backup| !backup.path.is_probing());
+            backup.carries_transport_until = now + TRANSPORT_DETOUR_DURATION * is_used.into();
         }
     }
 
@@ -148,7 +163,9 @@ impl Connections {
         if backup.update_loss(now, &self.sessions) {
             outputs.emit_event(Event::LinkChanged { link: backup.index, is_lost: backup.is_lost });
         }
-        if backup.should_switch(now, &self.sessions) {
+        if backup.is_lost && now < std::mem::take(&mut backup.carries_transport_until) {
+            self.broadcast_message(HeadsetMessage::Probe(()), outputs);
+        } else if backup.should_switch(now, &self.sessions) {
             backup.swap_links(&mut self.link, &mut self.sessions);
             self.update_plan(now, true);
             self.announce_change(now);

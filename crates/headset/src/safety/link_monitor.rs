@@ -123,6 +123,11 @@ impl LinkMonitor {
         true
     }
 
+    /// Returns whether the pending probe has used a third of its time.
+    pub fn is_probe_overdue(&self, now: LocalTime) -> bool {
+        self.probe.as_ref().is_some_and(|probe| probe.deadline - now <= PROBE_TIMEOUT * 2 / 3)
+    }
+
     pub fn poll_timeout(&self) -> Option<LocalTime> {
         self.probe.as_ref().map(|probe| probe.repeats_at)
     }

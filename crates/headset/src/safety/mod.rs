@@ -101,6 +101,9 @@ impl Headset {
 
     pub(crate) fn update_link_alarm(&mut self, now: LocalTime) {
         if self.link_monitor.take_due_probe(now) {
+            if self.link_monitor.is_probe_overdue(now) {
+                self.connections.toggle_transport_link(now);
+            }
             self.connections.broadcast_message(HeadsetMessage::Probe(()), &mut self.outputs);
         }
         let is_lost = now >= self.get_link_deadline();

@@ -153,6 +153,21 @@ fn starts_with_either_link_absent() {
 }
 
 #[test]
+#[ignore = "needs root, and an idle machine"]
+fn an_alert_takes_the_second_link_if_the_first_drops_only_quic() {
+    Fixture::start(INTERFACE_OPTIONS, &[0, 1]).assert_continuous_speech("no QUIC", |fixture| {
+        for selector in ["iifname", "oifname"] {
+            fixture.network.router.run_script(&format!(
+                "nft 'add rule ip test faults {selector} link0 @th,64,8 >= 0x40 drop'"
+            ));
+        }
+        fixture.headsets[0].send_command("emergency");
+        fixture.headsets[1].wait_for_event(json!({"event": "emergency"}));
+        fixture.assert_messages_pass("yard");
+    });
+}
+
+#[test]
 #[ignore = "needs root"]
 fn marks_only_voice_and_headset_signalling_as_voice() {
     let mut fixture = Fixture::start(INTERFACE_OPTIONS, &[0, 1]);

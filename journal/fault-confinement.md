@@ -48,4 +48,4 @@ forwarder table that the test shortens.
 - A faulty talker's first test failed on "played twice". The talker had given two frames one id, across a change of its stream id; the check now
   covers the intact talker. A talker whose sequence jumps far ahead still silences its own stream, because a listener never plays out of order.
 - `relay_port` makes a real handshake for each input, so it runs about 180 a second. libFuzzer's length control kept its inputs at 8 bytes for
-  a whole run, and is now off. 64,000 inputs found nothing.
+  a whole run, and is now off. 64,000 inputs found nothing; with the stateless reset fix removed, it found that overrun after 2,445.

@@ -29,6 +29,7 @@ lint: test-packages .venv/test.installed crates/console/node_modules
 	$(PYTHON) -m mypy
 	$(PYTHON) -m doctest tools/licences.py
 	$(PYTHON) tools/licences.py
+	$(PYTHON) tools/seed_bugs.py --check
 	npm --prefix crates/console run --silent lint
 	shellcheck .ci/run tools/*.sh packaging/*.sh packaging/debian/p*
 

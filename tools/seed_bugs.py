@@ -26,6 +26,18 @@ class Bug(TypedDict):
     edits: list[Edit]
 
 
+def check_edits(bugs: list[Bug]) -> None:
+    """Exit unless the `old` text of each edit occurs exactly once in its file."""
+    errors = [
+        f"{bug['name']}: {edit['file']} has {edit['old']!r} {match_count} times, expected once"
+        for bug in bugs
+        for edit in bug["edits"]
+        if (match_count := (ROOT / edit["file"]).read_text().count(edit["old"])) != 1
+    ]
+    if errors:
+        sys.exit("\n".join([*errors, "update tools/seeded_bugs.toml"]))
+
+
 def copy_source() -> None:
     COPY_DIRECTORY.mkdir(parents=True, exist_ok=True)
     paths = ["Cargo.toml", "Cargo.lock", "crates", "scenarios"]
@@ -36,10 +48,7 @@ def build_with_edits(edits: list[Edit]) -> None:
     originals = {edit["file"]: (COPY_DIRECTORY / edit["file"]).read_text() for edit in edits}
     for edit in edits:
         path = COPY_DIRECTORY / edit["file"]
-        text = path.read_text()
-        if edit["old"] not in text:
-            sys.exit(f"{edit['file']} does not contain {edit['old']!r}; update seeded_bugs.toml")
-        path.write_text(text.replace(edit["old"], edit["new"]))
+        path.write_text(path.read_text().replace(edit["old"], edit["new"]))
     command = ["cargo", "build", "--package", "quayvox", "--target-dir", "target"]
     build = subprocess.run(command, cwd=COPY_DIRECTORY, capture_output=True, text=True)
     if build.returncode != 0:
@@ -59,8 +68,12 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seed-count", type=int, default=1000)
     parser.add_argument("--only", default="", help="text in the names of the bugs to seed")
+    parser.add_argument("--check", action="store_true", help="only check that each edit applies")
     arguments = parser.parse_args()
     bugs: list[Bug] = tomllib.loads((ROOT / "tools/seeded_bugs.toml").read_text())["bugs"]
+    check_edits(bugs)
+    if arguments.check:
+        return 0
     copy_source()
     is_success = True
     for bug in bugs:

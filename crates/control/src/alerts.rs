@@ -29,14 +29,7 @@ impl UnloggedAlerts {
         let is_recent = |record: &&AlertRecord| {
             record.get_acknowledgement_time_ms().is_none_or(|time_ms| time_ms > since_ms)
         };
-        // A late offer can commit an old acknowledgement after a recent one.
-        const MAX_SKIPPED_COUNT: usize = 64;
-        let mut skipped_count = 0;
-        let logged = log.iter_records().rev().take_while(|record| {
-            skipped_count += usize::from(!is_recent(record));
-            skipped_count <= MAX_SKIPPED_COUNT
-        });
-        let candidates = logged.chain(self.offered.values());
+        let candidates = log.iter_records_since(since_ms).chain(self.offered.values());
         let merged = candidates.filter_map(|record| self.find_record(log, record.alert.id));
         let mut records: Vec<_> = merged.filter(is_recent).collect();
         records.sort_by_key(|record| (record.raised_at_ms, record.alert.id));

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use imbl::{OrdMap, OrdSet, Vector};
+use imbl::{OrdMap, OrdSet};
 use prost::Message;
 use quayvox_protocol::access::{Alert, AlertId};
 
@@ -61,8 +61,8 @@ impl AlertRecord {
 pub struct AlertLog {
     records: OrdMap<AlertId, Arc<AlertRecord>>,
     open_ids: OrdSet<AlertId>,
-    /// In the order in which their acknowledgements were committed.
-    closed_ids: Vector<AlertId>,
+    /// With the time of the acknowledgement, which a late offer can commit after a newer one.
+    closed_ids: OrdSet<(i64, AlertId)>,
 }
 
 impl AlertLog {
@@ -71,8 +71,14 @@ impl AlertLog {
     }
 
     /// Yields the closed alerts, oldest first, and then the open ones.
-    pub fn iter_records(&self) -> impl DoubleEndedIterator<Item = &AlertRecord> {
-        self.closed_ids.iter().chain(&self.open_ids).map(|id| &*self.records[id])
+    pub fn iter_records(&self) -> impl Iterator<Item = &AlertRecord> {
+        self.iter_records_since(i64::MIN)
+    }
+
+    /// Like `iter_records`, without the alerts that were acknowledged before `since_ms`.
+    pub fn iter_records_since(&self, since_ms: i64) -> impl Iterator<Item = &AlertRecord> {
+        let closed_ids = self.closed_ids.range((since_ms, AlertId::default())..).map(|(_, id)| id);
+        closed_ids.chain(&self.open_ids).map(|id| &*self.records[id])
     }
 
     pub fn iter_open_records(&self) -> impl Iterator<Item = &AlertRecord> {
@@ -104,21 +110,23 @@ impl AlertLog {
             Some(_) => return events,
         };
         merged.alert.is_logged = true;
+        // Before the insertion, so that even the oldest acknowledgement appears in the log.
+        if !merged.alert.is_open()
+            && self.closed_ids.len() >= MAX_CLOSED_COUNT
+            && let Some((_, oldest)) = self.closed_ids.remove_min()
+        {
+            self.records.remove(&oldest);
+        }
         match merged.alert.acknowledged_by.clone().zip(merged.get_acknowledgement_time_ms()) {
             Some((actor, time_ms)) => {
                 let summary = format!("acknowledge emergency {id} of {:?}", merged.alert.user_name);
                 events.push(AlertEvent { actor, time_ms, summary });
                 self.open_ids.remove(&id);
-                self.closed_ids.push_back(id);
+                self.closed_ids.insert((time_ms, id));
             }
             None => drop(self.open_ids.insert(id)),
         }
         self.records.insert(id, Arc::new(merged));
-        if self.closed_ids.len() > MAX_CLOSED_COUNT
-            && let Some(oldest) = self.closed_ids.pop_front()
-        {
-            self.records.remove(&oldest);
-        }
         events
     }
 }

@@ -1,6 +1,7 @@
 //! Tests of whole control groups. They are inside the crate to select messages by type.
 
 mod agreement;
+mod alerts;
 pub(crate) mod cluster;
 mod damage;
 mod degraded_nodes;

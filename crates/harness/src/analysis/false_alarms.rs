@@ -10,7 +10,7 @@ use super::model::Right;
 use super::route::build_routes;
 use super::statistics::Violations;
 use crate::history::{AlarmKind, FaultRecord, FaultTarget};
-use crate::scenario::NodeRole;
+use crate::scenario::{LinkKind, NodeRole};
 use crate::time::{HarnessTime, Interval};
 
 /// A cause can lead to an alarm until this long after its end.
@@ -67,20 +67,30 @@ fn is_partitioned(index: &HistoryIndex, ends: &[&IndexedHeadset], time: HarnessT
         FaultTarget::Partition { site, .. } => {
             (1..ends.len()).contains(&ends.iter().filter(|end| end.spec.site == site).count())
         }
+        FaultTarget::Links { link: LinkKind::Wan, is_severe: true, .. } => {
+            ends.iter().any(|end| end.spec.site != ends[0].spec.site)
+        }
         _ => false,
     })
 }
 
-/// The failure of one relay is no cause, unless it leaves the site with none or with one more failed.
+/// The failure of one of two links is no cause. Nor is that of one relay, unless it leaves the site with none or with one more failed.
 fn is_disconnected(index: &HistoryIndex, headset: &IndexedHeadset, time: HarnessTime) -> bool {
     let is_recent = |outage: Interval| outage.extend_end(DETECTION_TIME).contains(time);
     let is_cause = |roam: &Interval| {
         roam.contains(time) || roam.end - roam.start >= MIN_ROAM_DURATION && is_recent(*roam)
     };
     let mut failed_relay_count = 0;
+    let mut is_wifi_down = headset.record.roams.iter().any(is_cause);
+    let mut is_cellular_down = !headset.record.has_cellular;
     for fault in iter_recent_faults(index, time) {
         match fault.target {
-            FaultTarget::Links => return true,
+            FaultTarget::Links { link, site, is_severe: true }
+                if site.is_none_or(|site| site == headset.spec.site) =>
+            {
+                is_wifi_down |= link == LinkKind::Wifi;
+                is_cellular_down |= link == LinkKind::Cellular;
+            }
             FaultTarget::Site { site } if site == headset.spec.site => return true,
             FaultTarget::Node { node_index } => {
                 let node = &index.history.population.nodes[node_index];
@@ -94,7 +104,7 @@ fn is_disconnected(index: &HistoryIndex, headset: &IndexedHeadset, time: Harness
     let failures = headset.record.device_failures.iter().map(|failure| failure.interval);
     failed_relay_count >= index.history.scenario.cluster.relays_per_site.min(2)
         || outages.chain(failures).any(is_recent)
-        || !headset.record.has_cellular && headset.record.roams.iter().any(is_cause)
+        || is_wifi_down && is_cellular_down
 }
 
 /// Returns whether a change has just cut a burst of `user`, or taken away the last other speaker of

@@ -220,7 +220,7 @@ impl<'a> HistoryIndex<'a> {
                     FaultTarget::Partition { site, one_way } => {
                         self.partitions.push(Partition { site, one_way, interval: fault.interval });
                     }
-                    FaultTarget::Node { .. } | FaultTarget::Links => {}
+                    FaultTarget::Node { .. } | FaultTarget::Links { .. } => {}
                 }
             }
         }

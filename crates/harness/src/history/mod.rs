@@ -25,7 +25,7 @@ pub use talk::TalkEvent;
 pub use crate::network::Traffic;
 use crate::network::WirelessUsage;
 use crate::population::Population;
-use crate::scenario::Scenario;
+use crate::scenario::{LinkKind, Scenario};
 use crate::time::{HarnessTime, Interval};
 
 /// `ScenarioScheduler::into_history` fills the fields down to `events`, and the executor the others.
@@ -38,6 +38,9 @@ pub struct History {
     pub finished_at: HarnessTime,
     pub changes: Vec<ChangeRecord>,
     pub events: Vec<EventRecord>,
+    /// The index of each node that restarted after a reboot, or with a changed disk.
+    #[serde(default)]
+    pub rebooted_nodes: Vec<usize>,
     /// The results of `Agent::into_record`, in any order.
     #[serde(skip)]
     pub headsets: Vec<HeadsetRecord>,
@@ -71,6 +74,7 @@ impl History {
             finished_at: measured.end,
             changes: Vec::new(),
             events: Vec::new(),
+            rebooted_nodes: Vec::new(),
             headsets: Vec::new(),
             relay_revisions: Vec::new(),
             effects: Vec::new(),
@@ -185,7 +189,13 @@ pub enum FaultTarget {
     Site {
         site: usize,
     },
-    Links,
+    /// A `set_network` event.
+    Links {
+        link: LinkKind,
+        site: Option<usize>,
+        /// See `LinkOverride::is_severe`.
+        is_severe: bool,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -80,6 +80,20 @@ pub struct LinkOverride {
 }
 
 impl LinkOverride {
+    /// Returns whether a key exceeds the loss or delay under which speech is promised to pass.
+    pub fn is_severe(&self) -> bool {
+        let limits = [
+            (self.loss_percent, 5.0),
+            (self.loss_burst_ms, 100.0),
+            (self.delay_median_ms, 50.0),
+            (self.delay_p99_ms, 100.0),
+            (self.late_extra_ms.map(|[_, max_ms]| max_ms), 100.0),
+            (self.capacity_mbit_s, 0.0),
+            (self.queue_ms, 100.0),
+        ];
+        limits.into_iter().any(|(value, limit)| value > Some(limit))
+    }
+
     pub fn apply_to(&self, base: LinkConfig) -> LinkConfig {
         LinkConfig {
             loss_percent: self.loss_percent.unwrap_or(base.loss_percent),

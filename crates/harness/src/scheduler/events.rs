@@ -184,7 +184,12 @@ impl ScenarioScheduler {
                     NetworkFault::Split { site } | NetworkFault::Flood { site, .. } => {
                         vec![FaultTarget::Site { site }]
                     }
-                    _ => vec![FaultTarget::Links],
+                    NetworkFault::Override { link, site, keys } => {
+                        vec![FaultTarget::Links { link, site, is_severe: keys.is_severe() }]
+                    }
+                    NetworkFault::Isolation { node_index, .. } => {
+                        vec![FaultTarget::Node { node_index }]
+                    }
                 };
                 let records = targets.into_iter().map(|target| FaultRecord { interval, target });
                 self.history.events[event_index].faults.extend(records);

@@ -106,6 +106,9 @@ impl ScenarioScheduler {
             Resume => (node.is_down, node.is_paused) = (false, false),
             SetDiskDelay(_) | SetDiskFull(_) | StepWallClock { .. } => {}
         }
+        if matches!(command, Start { disk } if disk != crate::scenario::DiskMode::Intact) {
+            self.history.rebooted_nodes.push(node_index);
+        }
         self.actions.push_back(Action::Node { node_index, command });
     }
 }

@@ -209,3 +209,86 @@ impl Emergencies {
         alerts.filter(|alert| alert.id.user == self.user.0 && alert.is_open()).count()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const USER: UserId = UserId(1);
+
+    fn get_time(millis: u64) -> LocalTime {
+        LocalTime::MIN_START + Duration::from_millis(millis)
+    }
+
+    fn build_alert(nonce: u64) -> Alert {
+        Alert { id: AlertId { user: USER.0, nonce }, ..Alert::default() }
+    }
+
+    fn build_closed_alert(nonce: u64) -> Alert {
+        Alert { is_logged: true, ..build_alert(nonce).into_acknowledged("dora") }
+    }
+
+    fn take_offered_nonces(table: &mut Emergencies, millis: u64) -> Vec<u64> {
+        let mut nonces = Vec::new();
+        table.handle_timeout(get_time(millis), |message| {
+            if let HeadsetMessage::OfferAlert(alert) = message {
+                nonces.push(alert.id.nonce);
+            }
+        });
+        nonces
+    }
+
+    #[test]
+    fn repeated_presses_share_one_id_that_an_earlier_acknowledgement_cannot_end() {
+        let mut table = Emergencies::new(get_time(0), USER, &[]);
+        for nonce in 0..4 {
+            table.raise_alert(get_time(400 * nonce), nonce);
+            assert_eq!(take_offered_nonces(&mut table, 400 * nonce), [0]);
+        }
+        table.merge_alert(get_time(1500), &build_closed_alert(0));
+        assert_eq!(take_offered_nonces(&mut table, 2000), [1]);
+    }
+
+    #[test]
+    fn a_press_past_the_limit_waits_for_an_acknowledgement() {
+        let mut table = Emergencies::new(get_time(0), USER, &[]);
+        for nonce in 0..12 {
+            table.raise_alert(get_time(2000 * nonce), nonce);
+            let expected = Vec::from_iter(0..=nonce.min(7));
+            assert_eq!(take_offered_nonces(&mut table, 2000 * nonce), expected);
+        }
+        table.merge_alert(get_time(23_000), &build_closed_alert(0));
+        assert_eq!(take_offered_nonces(&mut table, 24_000), Vec::from_iter(1..=8));
+    }
+
+    #[test]
+    fn a_restored_alert_is_offered_as_stale_and_stored_until_it_is_logged() {
+        let mut table = Emergencies::new(get_time(0), USER, &[]);
+        table.raise_alert(get_time(0), 7);
+        let stored = table.poll_write(get_time(0)).unwrap();
+        let mut table = Emergencies::new(get_time(0), USER, &stored);
+        table.expedite_offers(get_time(0));
+        assert_eq!(take_offered_nonces(&mut table, 0), [7]);
+        assert_eq!(table.entries[&build_alert(7).id].alert.age_ms, STALE_ALERT_AGE_MS);
+        assert_eq!(table.iter_open().count(), 0);
+
+        assert!(table.merge_alert(get_time(1), &build_alert(7).into_acknowledged("dora")));
+        assert_eq!(table.poll_write(get_time(1)).unwrap().len(), 1);
+        assert!(!table.merge_alert(get_time(2), &build_closed_alert(7)));
+        assert!(table.poll_write(get_time(2)).unwrap().is_empty());
+        assert_eq!(table.poll_timeout(), None);
+    }
+
+    #[test]
+    fn a_late_copy_does_not_reopen_an_ended_alert() {
+        for holder in [USER, UserId(2)] {
+            for ended in [build_alert(1).into_acknowledged("dora"), build_closed_alert(1)] {
+                let mut table = Emergencies::new(get_time(0), holder, &[]);
+                let results = [&build_alert(1), &build_alert(1), &ended, &build_alert(1)]
+                    .map(|alert| table.merge_alert(get_time(0), alert));
+                assert_eq!(results, [true, false, true, false]);
+                assert_eq!(table.iter_open().count(), 0);
+            }
+        }
+    }
+}

@@ -39,9 +39,11 @@ pub fn check_alerts(history: &History, violations: &mut Violations) {
     if !has_path_since(history, cutoff) {
         return;
     }
+    // Without a majority or a relay that kept its state, no node can vouch for a headset's rights.
+    let has_no_current_node = history.final_state.is_none()
+        && iter_remaining_relays(history).all(|index| history.rebooted_nodes.contains(&index));
     let is_reachable = |headset: &&HeadsetRecord| {
-        // With no majority, relays that lost their disks cannot serve, and the link alarm says so.
-        let is_unserved = history.final_state.is_none()
+        let is_unserved = has_no_current_node
             && headset
                 .alarms
                 .iter()
@@ -93,13 +95,20 @@ pub fn check_alerts(history: &History, violations: &mut Violations) {
 
 /// Returns whether each fault has ended by `time`, and a relay remains.
 fn has_path_since(history: &History, time: HarnessTime) -> bool {
-    let faults = history.events.iter().flat_map(|event| &event.faults);
-    let is_stopped = |node_index| {
-        let mut permanent =
-            faults.clone().filter(|fault| fault.interval.start == fault.interval.end);
-        permanent.any(|fault| fault.target == FaultTarget::Node { node_index })
-    };
-    let mut nodes = history.population.nodes.iter().enumerate();
-    nodes.any(|(index, node)| node.role == NodeRole::Relay && !is_stopped(index))
-        && faults.clone().all(|fault| fault.interval.end <= time)
+    let mut faults = history.events.iter().flat_map(|event| &event.faults);
+    iter_remaining_relays(history).next().is_some()
+        && faults.all(|fault| fault.interval.end <= time)
+}
+
+/// Yields the node index of each relay that was not stopped permanently.
+fn iter_remaining_relays(history: &History) -> impl Iterator<Item = usize> {
+    let nodes = &history.population.nodes;
+    (0..nodes.len()).filter(|&node_index| {
+        let mut faults = history.events.iter().flat_map(|event| &event.faults);
+        nodes[node_index].role == NodeRole::Relay
+            && !faults.any(|fault| {
+                fault.interval.start == fault.interval.end
+                    && fault.target == FaultTarget::Node { node_index }
+            })
+    })
 }

@@ -184,7 +184,8 @@ fn invalidates_run_whose_decoded_delay_differs_from_record() {
 fn reads_written_history_and_rejects_other_version() {
     let mut history = build_flawless_history();
     history.add_change(10..12, build_mute(true), acknowledge_version(3));
-    history.add_fault(5..60, FaultTarget::Links);
+    let link = crate::scenario::LinkKind::Wifi;
+    history.add_fault(5..60, FaultTarget::Links { link, site: None, is_severe: true });
     let directory = tempfile::tempdir().unwrap();
     history.write_directory(directory.path()).unwrap();
     assert_eq!(History::read_directory(directory.path()).unwrap(), history);

@@ -1,5 +1,6 @@
 //! Each test alters a flawless history, and checks the report.
 
+mod alerts;
 mod figures;
 mod scale;
 mod violations;

@@ -64,3 +64,24 @@ fn an_alarm_is_false_unless_the_history_shows_a_cause() {
         assert_eq!(analyze(&history).false_alarm_count, expected);
     }
 }
+
+#[test]
+fn a_network_event_is_a_cause_only_if_it_is_severe_and_leaves_no_other_path() {
+    use crate::scenario::LinkKind::{Cellular, Wan, Wifi};
+    for (link, is_local, is_severe, has_cellular, expected) in [
+        (Wifi, true, true, false, 0),
+        (Wifi, false, true, false, 1),
+        (Wifi, true, false, false, 1),
+        (Wifi, true, true, true, 1),
+        (Cellular, true, true, true, 1),
+        (Wan, true, true, false, 1),
+    ] {
+        let mut history = build_lift_history(0..FRAME_COUNT);
+        let site = Some(history.population.users[0].site ^ usize::from(!is_local));
+        history.add_fault(100..300, FaultTarget::Links { link, site, is_severe });
+        let talker = history.get_headset(TALKER);
+        talker.has_cellular = has_cellular;
+        talker.alarms.push(AlarmRecord { kind: AlarmKind::Link, interval: get_interval(200..210) });
+        assert_eq!(analyze(&history).false_alarm_count, expected);
+    }
+}

@@ -1,0 +1,114 @@
+//! `AlertRecorder` on one node of a control group.
+
+use quayvox_protocol::access::{Alert, AlertId, AlertProgress};
+use quayvox_protocol::distribution::{ControlToRelay, RelayToControl};
+use quayvox_protocol::machine::MessageEndpoint;
+use quayvox_protocol::transport::TransportEvent;
+use quayvox_routing::{NodeId, Role};
+
+use super::cluster::*;
+use super::distribution::take_messages;
+use crate::AlertRecorder;
+
+struct Fixture {
+    cluster: Cluster,
+    recorder: AlertRecorder,
+    node: u32,
+    relay: NodeId,
+    time_ms: i64,
+}
+
+impl Fixture {
+    fn start(mut cluster: Cluster, node: u32) -> Self {
+        cluster.commit_operation(node, build_add_node(9, Role::Relay));
+        cluster.outcomes.clear();
+        let relay = NodeId(cluster.hosts.len() as u32 + 1);
+        let (connection, now) = (cluster.connect_relay(relay.0, node), cluster.now);
+        let message = RelayToControl::Unsubscribe(()).into_bytes();
+        cluster
+            .get_node(node)
+            .handle_transport(now, TransportEvent::Message { connection, message });
+        Self { cluster, relay, recorder: AlertRecorder::new(1), node, time_ms: 1_000_000 }
+    }
+
+    fn offer_alert(&mut self, alert: Alert) {
+        let (control, message) = (self.cluster.get_node(self.node), RelayToControl::Alert(alert));
+        self.recorder.handle_relay_message(control, self.time_ms, self.relay, &message);
+    }
+
+    /// Returns the progress of each alert that the relay was sent.
+    fn advance_ms(&mut self, duration_ms: u64) -> Vec<AlertProgress> {
+        for _ in 0..duration_ms {
+            let now = self.cluster.now;
+            self.recorder.synchronize(self.cluster.get_node(self.node), now, self.time_ms);
+            self.cluster.advance_ms(1);
+            self.time_ms += 1;
+            for id in std::mem::take(&mut self.cluster.outcomes).into_keys() {
+                assert!(self.recorder.handle_response(id));
+            }
+        }
+        let get_progress = |message| match message {
+            ControlToRelay::Alert(alert) => Some(alert.get_progress()),
+            _ => None,
+        };
+        take_messages(&mut self.cluster).into_iter().filter_map(get_progress).collect()
+    }
+
+    /// Returns the time of each listed press, and its progress.
+    fn list_alerts(&mut self, since_ms: i64) -> Vec<(i64, AlertProgress)> {
+        let log = &self.cluster.get_node(self.node).get_state().alerts;
+        let records = self.recorder.get_unlogged().collect_records(log, since_ms).into_iter();
+        records.map(|record| (record.raised_at_ms, record.alert.get_progress())).collect()
+    }
+}
+
+fn build_alert(nonce: u64) -> Alert {
+    Alert { id: AlertId { user: 1, nonce }, ..Alert::default() }
+}
+
+#[test]
+fn a_stale_offer_is_answered_from_the_log_and_reopens_nothing() {
+    let mut fixture = Fixture::start(Cluster::start(1, 1), 1);
+    fixture.offer_alert(build_alert(1));
+    assert_eq!(fixture.advance_ms(100), [AlertProgress::OpenAndLogged]);
+    for offer in [build_alert(1).into_acknowledged("dora"), build_alert(1)] {
+        fixture.offer_alert(offer);
+        assert_eq!(fixture.advance_ms(3000), [AlertProgress::Closed]);
+        assert_eq!(fixture.list_alerts(0), [(1_000_000, AlertProgress::Closed)]);
+    }
+}
+
+#[test]
+fn an_acknowledgement_without_a_majority_is_repeated_and_logged_later() {
+    let mut cluster = Cluster::start(3, 1);
+    let [_, follower, _] = cluster.get_roles();
+    let mut fixture = Fixture::start(cluster, follower);
+    fixture.cluster.isolated.insert(follower);
+    fixture.offer_alert(build_alert(1));
+    let control = fixture.cluster.get_node(follower);
+    fixture.recorder.acknowledge_alert(control, fixture.time_ms, build_alert(1).id, "dora");
+    assert_eq!(
+        fixture.advance_ms(1500),
+        [AlertProgress::Acknowledged, AlertProgress::Open, AlertProgress::Acknowledged]
+    );
+    // No relay has confirmed it, so a crash would lose it.
+    assert_eq!(fixture.list_alerts(0), [(1_000_000, AlertProgress::Open)]);
+    fixture.cluster.isolated.clear();
+    fixture.advance_ms(10_000);
+    assert_eq!(fixture.list_alerts(0), [(1_000_000, AlertProgress::Closed)]);
+    assert_eq!(fixture.advance_ms(20_000), []);
+}
+
+#[test]
+fn late_offers_of_old_acknowledgements_hide_no_recent_one() {
+    let mut fixture = Fixture::start(Cluster::start(1, 1), 1);
+    fixture.offer_alert(build_alert(0).into_acknowledged("dora"));
+    fixture.advance_ms(100);
+    for nonce in 1..=200 {
+        let alert = build_alert(nonce).into_acknowledged("dora");
+        fixture.offer_alert(Alert { age_ms: 900_000, ..alert });
+    }
+    fixture.advance_ms(100);
+    assert_eq!(fixture.list_alerts(500_000), [(1_000_000, AlertProgress::Closed)]);
+    assert_eq!(fixture.list_alerts(0).len(), 201);
+}

@@ -1,0 +1,71 @@
+//! The `alert` checker.
+
+use quayvox_protocol::access::AlertId;
+
+use super::*;
+use crate::analyze;
+use crate::report::ViolationKind;
+use crate::scenario::NodeRole;
+
+const DISPATCHER: UserId = LOCAL_LISTENER;
+
+/// `TALKER` raises an emergency, and `DISPATCHER` acknowledges it. No majority remains.
+fn build_alert_history() -> History {
+    let mut history = build_flawless_history();
+    for user in &mut Arc::get_mut(&mut history.population).unwrap().users {
+        user.dispatcher = user.id == DISPATCHER;
+    }
+    let id = AlertId { user: TALKER.0, nonce: 1 };
+    let build_event = |frame_index| AlertEvent::new(get_time(frame_index), id);
+    history.get_headset(TALKER).emergencies.presses.push(get_time(10));
+    history.get_headset(DISPATCHER).emergencies.acknowledgements.push(build_event(20));
+    for user in [TALKER, DISPATCHER] {
+        history.get_headset(user).emergencies.starts.push(build_event(11));
+        history.get_headset(user).emergencies.ends.push(build_event(21));
+    }
+    history
+}
+
+fn count_violations(history: &History) -> u64 {
+    analyze(history).violations[&ViolationKind::Alert]
+}
+
+#[test]
+fn an_alert_must_arrive_and_end_exactly_when_it_is_acknowledged() {
+    type Edit = fn(&mut EmergencyRecord);
+    let cases: [(Edit, u64); 4] = [
+        (|_| {}, 0),
+        (|record| record.starts.clear(), 1),
+        (|record| record.ends.clear(), 1),
+        (|record| record.acknowledgements.clear(), 2),
+    ];
+    for (edit_record, expected) in cases {
+        let mut history = build_alert_history();
+        edit_record(&mut history.get_headset(DISPATCHER).emergencies);
+        assert_eq!(count_violations(&history), expected);
+    }
+}
+
+#[test]
+fn a_majority_must_have_logged_the_acknowledgement() {
+    let mut history = build_alert_history();
+    history.final_state = Some(FinalState { revision: SETUP_REVISION, users: Vec::new() });
+    assert_eq!(count_violations(&history), 1);
+    history.closed_alerts = vec![history.get_headset(TALKER).emergencies.ends[0].id.clone()];
+    assert_eq!(count_violations(&history), 0);
+}
+
+#[test]
+fn a_link_alarm_excuses_a_lost_alert_only_if_every_relay_has_rebooted() {
+    let mut history = build_alert_history();
+    let dispatcher = history.get_headset(DISPATCHER);
+    dispatcher.emergencies.starts.clear();
+    dispatcher.alarms.push(AlarmRecord { kind: AlarmKind::Link, interval: get_interval(0..500) });
+    for (index, node) in history.population.clone().nodes.iter().enumerate() {
+        if node.role == NodeRole::Relay {
+            assert_eq!(count_violations(&history), 1);
+            history.rebooted_nodes.push(index);
+        }
+    }
+    assert_eq!(count_violations(&history), 0);
+}

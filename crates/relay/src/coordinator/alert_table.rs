@@ -14,7 +14,7 @@ use quayvox_protocol::transport::ConnectionId;
 use quayvox_routing::{Revision, SiteId, Snapshot, UserId};
 
 pub(super) const ALERTS_KEY: &[u8] = b"alerts";
-/// A closed alert stays in memory this long, for headsets that were out of reach.
+/// A closed alert is kept this long, for headsets that were out of reach.
 const CLOSED_RETENTION: Duration = Duration::from_secs(600);
 /// How long a stale alert waits for the audit log's answer before it sounds.
 const LOG_ANSWER_TIMEOUT: Duration = Duration::from_millis(250);
@@ -161,7 +161,9 @@ impl AlertTable {
             if has_new_audience || entry.pending_offer.is_some() || entry.sounds_at.is_some() {
                 self.pending_ids.insert(*id);
             }
-            !is_closed || now - entry.changed_at < CLOSED_RETENTION
+            let is_expired = is_closed && now - entry.changed_at >= CLOSED_RETENTION;
+            self.has_unwritten_change |= is_expired;
+            !is_expired
         });
     }
 
@@ -169,9 +171,7 @@ impl AlertTable {
     pub fn poll_write(&mut self) -> Option<Vec<u8>> {
         std::mem::take(&mut self.has_unwritten_change).then(|| {
             let now = self.entries.values().map(|entry| entry.changed_at).max().unwrap_or_default();
-            let alerts =
-                self.iter_alerts(now).filter(|alert| alert.get_progress() != AlertProgress::Closed);
-            StoredAlerts { alerts: alerts.collect() }.encode_to_vec()
+            StoredAlerts { alerts: self.iter_alerts(now).collect() }.encode_to_vec()
         })
     }
 

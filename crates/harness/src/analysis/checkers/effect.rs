@@ -6,6 +6,8 @@ use crate::analysis::model::{Right, RoutingModel};
 use crate::analysis::statistics::Violations;
 use crate::history::{History, OperationRecord};
 use crate::report::ViolationKind;
+use crate::scenario::{DiskMode, EventAction};
+use crate::time::HarnessTime;
 
 pub fn check_effects(history: &History, model: &RoutingModel, violations: &mut Violations) {
     let mut effect_times = BTreeMap::new();
@@ -13,6 +15,7 @@ pub fn check_effects(history: &History, model: &RoutingModel, violations: &mut V
         let earliest = effect_times.entry(effect.revision).or_insert(effect.reported_at);
         *earliest = effect.reported_at.min(*earliest);
     }
+    let rollback_times = collect_unrepaired_rollbacks(history);
     for listener in history.headsets.iter().filter(|_| !effect_times.is_empty()) {
         for run in &listener.plays {
             let Some(view) = run.view_index.and_then(|index| listener.views.get(index as usize))
@@ -44,7 +47,9 @@ pub fn check_effects(history: &History, model: &RoutingModel, violations: &mut V
                                 matches!(*operation, OperationRecord::Move { user: moved, to, .. } if (moved, to) == (user, stamp.channel))
                             })
                     });
-                if !may_have_returned {
+                let is_rolled_back =
+                    rollback_times.iter().any(|time| (reported_at..played_at).contains(time));
+                if !may_have_returned && !is_rolled_back {
                     violations.record_violation(ViolationKind::FalseEffect, || {
                         format!(
                             "user {} played user {} {:?} after {revision}, which ended {right:?} of user {user}, was in effect",
@@ -55,4 +60,16 @@ pub fn check_effects(history: &History, model: &RoutingModel, violations: &mut V
             }
         }
     }
+}
+
+/// Returns when relays restarted from an older copy of their disk, if no majority remained to update
+/// them. Such a relay has lost what it confirmed, and cannot know that.
+fn collect_unrepaired_rollbacks(history: &History) -> Vec<HarnessTime> {
+    let events =
+        history.scenario.expand_events().into_iter().filter(|_| history.final_state.is_none());
+    let restart_times = events.filter_map(|event| match event.action {
+        EventAction::KillRelay { disk: DiskMode::Stale, for_s, .. } => Some(event.at_s + for_s?),
+        _ => None,
+    });
+    restart_times.map(|time_s| history.measured.start.add_seconds(time_s)).collect()
 }

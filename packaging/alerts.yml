@@ -8,6 +8,11 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Speech does not pass at {{ $labels.subject }} ({{ $labels.kind }}). Run `quayvox ctl status`."
+      - alert: QuayvoxLineImpaired
+        expr: max by (kind, subject, severity) (quayvox_problem{kind=~"line_.*"})
+        for: 30s
+        annotations:
+          summary: "A line from {{ $labels.subject }} is impaired ({{ $labels.kind }}). Run `quayvox ctl status`."
       - alert: QuayvoxSiteWithoutRedundancy
         expr: max by (subject) (quayvox_problem{kind="no_redundancy"})
         for: 2m
@@ -25,7 +30,7 @@ groups:
         expr: |
           max by (kind, subject, severity) (quayvox_problem{
             kind!~"site_unreachable|headsets_unreachable|sites_disconnected|trunk_down|no_redundancy",
-            kind!~"node_unreachable|node_recovering|disk_failing|late_speech"})
+            kind!~"line_.*|node_unreachable|node_recovering|disk_failing|late_speech"})
         for: 1m
         annotations:
           summary: "{{ $labels.subject }} has the problem {{ $labels.kind }}. Run `quayvox ctl status`."

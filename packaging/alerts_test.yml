@@ -25,6 +25,19 @@ tests:
       - { eval_time: 2m, alertname: QuayvoxProblem, exp_alerts: [] }
       - { eval_time: 3m, alertname: QuayvoxSpeechInterrupted, exp_alerts: [] }
 
+  - name: a full line alerts once, with its own rule
+    interval: 15s
+    input_series:
+      - series: quayvox_problem{instance="a",kind="line_full",severity="critical",subject="North"}
+        values: 1x8
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: QuayvoxLineImpaired
+        exp_alerts:
+          - exp_labels: { severity: critical, kind: line_full, subject: North }
+            exp_annotations: { summary: "A line from North is impaired (line_full). Run `quayvox ctl status`." }
+      - { eval_time: 2m, alertname: QuayvoxProblem, exp_alerts: [] }
+
   - name: unreachable relays alert although Prometheus reaches them
     interval: 15s
     input_series:

@@ -24,10 +24,12 @@ const MIN_FRAGMENT_SIZE: f64 = 550.0;
 const PACKET_FRAGMENT_SIZE: f64 = 1140.0;
 /// Credit accumulates for at most this long, which covers a late timer.
 const MAX_BURST_DURATION: Duration = Duration::from_millis(10);
-/// After its first reduction, the rate grows by a factor of e in this many round trips.
-const GROWTH_ROUND_TRIPS: f64 = 10.0;
-const MIN_ROUND_TRIP: Duration = Duration::from_millis(1);
-const REDUCTION_FACTOR: f64 = 0.65;
+/// The rate grows by a factor of e in this many round trips: in slow start, and after a reduction.
+const GROWTH_ROUND_TRIPS: [f64; 2] = [1.8, 25.0];
+/// Slow start resumes after this many round trips with no reduction.
+const RECOVERY_ROUND_TRIPS: u32 = 40;
+const MIN_ROUND_TRIP: Duration = Duration::from_millis(3);
+const REDUCTION_FACTOR: f64 = 0.8;
 /// The base round trip is the minimum over one or two such windows.
 const BASE_WINDOW: Duration = Duration::from_secs(5);
 /// After this long with nothing released, the line may have changed, and the rate starts again.
@@ -56,6 +58,8 @@ struct RateController {
     /// `None` during slow start.
     reduced_at: Option<LocalTime>,
     jitter: JitterEstimator,
+    /// The latest acknowledgement that met no queue.
+    timely_at: LocalTime,
     /// Of the current and the previous window.
     least_round_trips: Option<[Duration; 2]>,
     window_started_at: LocalTime,
@@ -73,10 +77,11 @@ impl RateController {
         (self.reduced_at, self.loss_ratio) = (None, 0.0);
     }
 
-    fn reduce_rate(&mut self, now: LocalTime, sent_at: LocalTime, is_severe: bool) {
+    fn reduce_rate(&mut self, now: LocalTime, sent_at: LocalTime, delivered_share: f64) {
         if self.reduced_at.is_none_or(|time| sent_at > time) {
-            let step_count = 1 + i32::from(is_severe || self.reduced_at.is_none());
-            self.rate = (self.rate * REDUCTION_FACTOR.powi(step_count)).max(MIN_RATE);
+            let step_count = if self.reduced_at.is_none() { 3 } else { 1 };
+            self.rate =
+                (self.rate * delivered_share * REDUCTION_FACTOR.powi(step_count)).max(MIN_RATE);
             self.reduced_at = Some(now);
         }
     }
@@ -94,12 +99,20 @@ impl RateController {
         self.loss_ratio -= self.loss_ratio / LOSS_WINDOW;
         let recent = self.jitter.record_delay(round_trip).into_iter().fold(round_trip, Ord::min);
         let (base, allowance) = (self.get_base_round_trip(), self.jitter.get_allowance());
-        if recent > base + allowance {
-            self.reduce_rate(now, sent_at, recent > base + allowance * 2);
-        } else if self.reduced_at.is_none_or(|time| sent_at > time) {
-            let round_trips = if self.reduced_at.is_some() { GROWTH_ROUND_TRIPS } else { 1.0 };
-            self.rate =
-                (self.rate + paced_size as f64 / (base.as_secs_f64() * round_trips)).min(MAX_RATE);
+        if round_trip <= base + allowance {
+            self.timely_at = now;
+            self.reduced_at.take_if(|time| {
+                now - *time > base * RECOVERY_ROUND_TRIPS
+                    && paced_size > 0
+                    && self.rate > MIN_RATE * 4.0
+            });
+            if self.reduced_at.is_none_or(|time| sent_at > time) {
+                let seconds =
+                    base.as_secs_f64() * GROWTH_ROUND_TRIPS[usize::from(self.reduced_at.is_some())];
+                self.rate = (self.rate + paced_size as f64 / seconds).min(MAX_RATE);
+            }
+        } else if recent > base + allowance && now - self.timely_at >= MAX_BURST_DURATION {
+            self.reduce_rate(now, sent_at, (base + allowance).div_duration_f64(recent).max(0.5));
         }
     }
 }
@@ -147,7 +160,7 @@ impl TransferQueue {
         let decay = (1.0 - LOSS_WINDOW.recip()).powf(packet_count.into());
         controller.loss_ratio = 1.0 - (1.0 - controller.loss_ratio) * decay;
         if controller.loss_ratio > MAX_LOSS_RATIOS[usize::from(controller.rate > REORDERING_RATE)] {
-            controller.reduce_rate(now, sent_at, false);
+            controller.reduce_rate(now, sent_at, REDUCTION_FACTOR);
         }
     }
 

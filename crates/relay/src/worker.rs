@@ -203,8 +203,8 @@ pub(crate) struct SessionState {
 pub(crate) struct TrunkState {
     /// Datagrams pass in both directions.
     pub is_up: bool,
-    /// They pass, but in at least one direction only through a third relay.
-    pub is_bypassed: bool,
+    /// They pass, but in at least one direction only through this relay.
+    pub detour: Option<NodeId>,
     pub revision: Option<Revision>,
     pub readiness: Readiness,
 }

@@ -72,6 +72,7 @@ impl Recorder {
                 self.is_link_alarm_active = true;
                 self.record.link_alarms.push(now);
             }
+            Event::Cue(Cue::NotHeard) => self.record.not_heard_cues.push(now),
             Event::Cue(Cue::LinkRestored) => self.is_link_alarm_active = false,
             _ => {}
         }

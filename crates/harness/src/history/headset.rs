@@ -33,6 +33,9 @@ pub struct HeadsetRecord {
     /// Changes of the primary relay.
     pub failovers: Vec<HarnessTime>,
     pub link_alarms: Vec<HarnessTime>,
+    /// When the talker was told that a relay leaves the speech out.
+    #[serde(default)]
+    pub not_heard_cues: Vec<HarnessTime>,
     #[serde(default)]
     pub alarms: Vec<AlarmRecord>,
     #[serde(default)]

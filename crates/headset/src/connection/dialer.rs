@@ -19,7 +19,7 @@ use super::path::{PING_INTERVAL, Path};
 use super::{Connections, RelaySession, send_message};
 use crate::Event;
 use crate::outputs::Outputs;
-use crate::repair::CongestionLevel;
+use crate::repair::{CongestionLevel, LineUse};
 
 const SESSION_COUNT: usize = 2;
 const MAX_ATTEMPT_COUNT: usize = 8;
@@ -36,6 +36,8 @@ const URGENT_RECONNECT_DELAY: Duration = Duration::from_millis(300);
 const REPLACEMENT_DELAY: Duration = Duration::from_millis(60);
 /// While relays are tried one at a time, one turn in this many also tries another site.
 const REMOTE_TURN_PERIOD: usize = 3;
+/// After this long with no datagram from any relay, another site is tried.
+const SITE_SILENCE: Duration = Duration::from_millis(450);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// Replaces `RETRY_DELAY` while no session is live, after a timeout or the end of a session.
 const URGENT_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -196,6 +198,10 @@ impl Connections {
         }
         if is_complete {
             self.dialer.pacer.reset_backoff();
+            self.line_sensor.measure_baseline(now, || {
+                let relay = self.sites.iter_other_sites().flatten().next()?;
+                Some(self.sites.topology.nodes.get(&relay)?.address)
+            });
         }
         let is_settled = is_complete && self.dialer.attempts.is_empty();
         let get_attach_time = |attempt: &Attempt| {
@@ -203,7 +209,12 @@ impl Connections {
             handshake.pending_attach.map(|_| handshake.attach_at)
         };
         let poll_time = now + if is_settled { PING_INTERVAL } else { POLL_INTERVAL };
-        self.dialer.attempts.iter().filter_map(get_attach_time).fold(poll_time, Ord::min)
+        self.dialer
+            .attempts
+            .iter()
+            .filter_map(get_attach_time)
+            .chain(self.line_sensor.poll_timeout(now))
+            .fold(poll_time, Ord::min)
     }
 
     /// Returns whether a relay has failed, another one serves the headset, and it is too early to
@@ -226,6 +237,9 @@ impl Connections {
         let silent_paths = paths.filter(|path| path.is_silent(now));
         Service {
             is_served: self.is_served(now),
+            has_live_session: self.has_live_session(now) && !self.is_site_silent(now),
+            is_supervised: self.link.is_supervised,
+            is_line_full: self.link.controller.line == LineUse::Full,
             is_standby_deferred: self.has_been_balanced
                 && self.get_primary().is_some_and(|primary| primary.defers_standby),
             is_collapsed: self.link.is_collapsed(),
@@ -241,6 +255,9 @@ impl Connections {
         if self.sessions.iter().all(|session| session.path.is_silent(now))
             && self.dialer.pacer.needs_single_attempts(now, self.get_service(now))
         {
+            if self.line_sensor.is_searching() {
+                self.connect_other_site(now, outputs);
+            }
             return self.connect_next_relay(now, outputs);
         }
         let mut relays = self.sites.ranked_relays.clone();
@@ -253,15 +270,12 @@ impl Connections {
         if self.get_local_site().is_none() && has_lasting_session {
             self.connect_site(now, &self.sites.rank_serving_relays(), outputs);
         } else if (available_count == 0
+            || self.is_site_silent(now)
             || self.sessions.iter().any(|session| session.path.is_last_of_site))
             && !has_lasting_session
             && !self.dialer.awaits_enrolment(now)
         {
-            for relays in self.sites.iter_other_sites().collect::<Vec<_>>() {
-                if self.connect_site(now, &relays[..relays.len().min(SESSION_COUNT)], outputs) > 0 {
-                    break;
-                }
-            }
+            self.connect_other_site(now, outputs);
         }
         let is_urgent = self.count_live_sessions(now, self.sites.site) == 0;
         let min_delay = if is_urgent { URGENT_RECONNECT_DELAY } else { RECONNECT_DELAY };
@@ -271,6 +285,23 @@ impl Connections {
             let path = &self.sessions[index].path;
             if path.get_unanswered_duration(now).min(now - path.datagram_at) > reconnect_delay {
                 self.connect_relay(now, self.sessions[index].node, false, outputs);
+            }
+        }
+    }
+
+    /// An idle headset's first ping after a failure is late, so it does not wait for the whole timeout.
+    fn is_site_silent(&self, now: LocalTime) -> bool {
+        let is_unanswered =
+            |session: &RelaySession| session.path.get_unanswered_duration(now) >= SITE_SILENCE / 3;
+        self.get_primary().is_some()
+            && now - self.link.datagram_at >= SITE_SILENCE
+            && self.sessions.iter().all(is_unanswered)
+    }
+
+    fn connect_other_site(&mut self, now: LocalTime, outputs: &mut Outputs) {
+        for relays in self.sites.iter_other_sites().collect::<Vec<_>>() {
+            if self.connect_site(now, &relays[..relays.len().min(SESSION_COUNT)], outputs) > 0 {
+                break;
             }
         }
     }
@@ -336,6 +367,8 @@ impl Connections {
         if !self.is_handshake_due(now) {
             return false;
         }
+        let (service, is_fallback) =
+            (self.get_service(now), !is_discovery && relay.site != self.sites.site);
         let attempts = &mut self.dialer.attempts;
         let site_attempt_count =
             attempts.iter().filter(|attempt| attempt.site == relay.site).count();
@@ -343,8 +376,23 @@ impl Connections {
             || site_attempt_count >= MAX_ATTEMPT_COUNT / 2
             || attempts.iter().any(|attempt| attempt.node == node)
             || self.dialer.retry_times.contains_key(&node)
+            || is_fallback && !self.dialer.pacer.is_fallback_due(now, service)
         {
             return false;
+        }
+        if is_fallback {
+            // Safety-critical crews get the line first.
+            if (!service.is_supervised || service.has_live_session)
+                && !self.line_sensor.check_line(
+                    now,
+                    relay.address,
+                    service.link_silence,
+                    &mut self.rng,
+                )
+            {
+                return false;
+            }
+            self.dialer.pacer.record_fallback(now);
         }
         attempts.push(Attempt {
             node,
@@ -563,7 +611,11 @@ impl Connections {
 
     /// `was_long_lived` is false for an attempt that failed at once, and so could repeat rapidly.
     fn choose_retry_delay(&self, now: LocalTime, was_long_lived: bool) -> Duration {
-        if was_long_lived && !self.has_live_session(now) { URGENT_RETRY_DELAY } else { RETRY_DELAY }
+        if was_long_lived && (!self.has_live_session(now) || self.is_site_silent(now)) {
+            URGENT_RETRY_DELAY
+        } else {
+            RETRY_DELAY
+        }
     }
 
     fn delay_retry(&mut self, now: LocalTime, node: NodeId, mean_delay: Duration) {

@@ -15,6 +15,10 @@ const MAX_BACKOFF_STEP_COUNT: u32 = 6;
 const SYNCHRONIZATION_TIME: Duration = Duration::from_millis(400);
 /// The second handshake then waits this many times the excess.
 const SECOND_HANDSHAKE_FACTOR: f32 = 10.0;
+/// The longest interval between two handshakes with another site, whose line all of this site's
+/// headsets share: for a supervised headset with no relay, for any other with none, and for a standby.
+const FALLBACK_INTERVALS: [Duration; 3] =
+    [Duration::from_millis(600), Duration::from_secs(4), Duration::from_secs(10)];
 
 /// The state of the headset's sessions and link.
 #[derive(Clone, Copy)]
@@ -23,6 +27,9 @@ pub(super) struct Service {
     pub is_served: bool,
     /// See `Pong::defers_standby`.
     pub is_standby_deferred: bool,
+    pub has_live_session: bool,
+    pub is_supervised: bool,
+    pub is_line_full: bool,
     pub is_contended: bool,
     pub is_collapsed: bool,
     /// The time since the latest datagram from any relay.
@@ -43,6 +50,8 @@ pub(super) struct HandshakePacer {
     /// When an attempt last made progress or ended, and a factor that was drawn then.
     progressed_at: LocalTime,
     jitter: f32,
+    /// The start of the latest handshake with another site.
+    fallback_started_at: LocalTime,
 }
 
 impl HandshakePacer {
@@ -55,7 +64,7 @@ impl HandshakePacer {
     }
 
     pub fn reset_backoff(&mut self) {
-        self.timeout_count = 0;
+        (self.timeout_count, self.fallback_started_at) = (0, LocalTime::default());
     }
 
     /// Records that a session which attached at `attached_at` is synchronized.
@@ -88,6 +97,27 @@ impl HandshakePacer {
             && service.silence.is_none_or(|silence| {
                 silence >= backoff && (service.is_served || service.link_silence >= queue_time)
             })
+    }
+
+    /// Returns whether a handshake with another site may start.
+    pub fn is_fallback_due(&self, now: LocalTime, service: Service) -> bool {
+        let [supervised, ordinary, standby] = FALLBACK_INTERVALS;
+        let interval = match (service.has_live_session, service.is_supervised) {
+            (true, false) if service.is_line_full => return false,
+            (true, _) => standby,
+            (false, true) => supervised,
+            (false, false) => ordinary,
+        };
+        let interval = interval.mul_f32(self.jitter.midpoint(1.0));
+        // On a full line, a short silence is more likely loss than a failed relay.
+        now - self.fallback_started_at >= interval
+            && (service.has_live_session
+                || !service.is_line_full
+                || service.link_silence >= interval / 2)
+    }
+
+    pub fn record_fallback(&mut self, now: LocalTime) {
+        self.fallback_started_at = now;
     }
 
     /// A headset that has lost its service backs off only in a collapsed cell, because speech must

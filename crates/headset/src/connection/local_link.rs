@@ -10,7 +10,7 @@ use rand::rngs::SmallRng;
 
 use super::path::{PING_INTERVAL, PROBE_INTERVAL, Path};
 use super::session::RelaySession;
-use crate::repair::{CongestionLevel, Observation, RepairController};
+use crate::repair::{CongestionLevel, LineUse, Observation, RepairController};
 use crate::{LinkQuality, RepairConfig};
 
 /// For an overloaded relay, and on a lossy link once the budget has run out.
@@ -53,7 +53,9 @@ impl LocalLink {
     /// Returns how long after its previous ping a path may ping with no charge to the budget.
     pub(super) fn get_free_ping_interval(&self, path: &Path) -> Duration {
         let plan = self.controller.get_plan();
-        if plan.has_measured_loss && !plan.is_fast && plan.level == CongestionLevel::Clear {
+        if plan.has_measured_loss && !plan.is_fast && plan.level == CongestionLevel::Clear
+            || self.controller.line != LineUse::Unused && plan.level < CongestionLevel::Congested
+        {
             SLOW_PROBE_INTERVAL
         } else if self.is_supervised || !path.is_probing() {
             PING_INTERVAL / 3

@@ -9,7 +9,7 @@ use rand::RngExt;
 
 use super::path::{Comparison, PING_INTERVAL, PROBE_INTERVAL};
 use super::{Connections, Outgoing, RelaySession};
-use crate::repair::{CongestionLevel, Observation, Request};
+use crate::repair::{CongestionLevel, LineUse, Observation, Request};
 
 /// A new plan is announced at a random time within this, so that a cell's pings do not collide.
 const MAX_ANNOUNCEMENT_DELAY: Duration = Duration::from_millis(200);
@@ -27,6 +27,7 @@ impl Connections {
     pub fn record_datagram(&mut self, now: LocalTime, session_index: usize, opened: &Opened<'_>) {
         let session = &mut self.sessions[session_index];
         session.path.datagram_at = now;
+        session.link.clock.crosses_line = session.site != self.sites.site;
         if session.path.is_synchronized()
             && let Some(delay) = session.link.clock.estimate_excess_delay(now, opened.sent_at)
         {
@@ -75,6 +76,11 @@ impl Connections {
     }
 
     pub(super) fn update_plan(&mut self, now: LocalTime, has_new_estimates: bool) {
+        self.link.controller.line = match self.get_primary() {
+            Some(primary) if primary.warning.is_line_full => LineUse::Full,
+            Some(primary) if primary.site != self.sites.site => LineUse::Shared,
+            _ => LineUse::Unused,
+        };
         let previous_count = self.get_plan().policy.frames_per_datagram;
         if self.link.controller.update_plan(now, &self.link.estimator, has_new_estimates) {
             self.next_timeout = now;

@@ -123,11 +123,14 @@ impl Connections {
 
     pub(super) fn close_unused_sessions(&mut self, now: LocalTime, outputs: &mut Outputs) {
         let roles = [self.primary, self.standby];
+        let has_fallen_back = self.get_primary().is_some_and(|primary| {
+            primary.site != self.sites.site && primary.path.is_synchronized()
+        });
         self.sessions.retain_mut(|session| {
             // A failed relay may only be paused, so its session is kept until it is replaced.
             let is_unused = !roles.contains(&Some(session.node))
                 && if session.path.is_silent(now) {
-                    self.standby.is_some()
+                    self.standby.is_some() || has_fallen_back
                 } else {
                     self.primary.is_some() && session.path.is_synchronized()
                 };

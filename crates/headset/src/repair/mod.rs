@@ -8,8 +8,8 @@ mod plan;
 
 use std::time::Duration;
 
-use quayvox_protocol::datagram::Deadline;
 use quayvox_protocol::datagram::estimator::LinkEstimator;
+use quayvox_protocol::datagram::{Deadline, RepairPolicy};
 use quayvox_protocol::time::LocalTime;
 
 pub(crate) use budget::Request;
@@ -22,10 +22,20 @@ use budget::Budget;
 use congestion::{Congestion, CongestionDetector};
 use outages::OutageDetector;
 
+/// Whether the link's datagrams also cross the line to another site, as a whole site's then do.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum LineUse {
+    Unused,
+    Shared,
+    /// See `RelayWarning::is_line_full`.
+    Full,
+}
+
 pub(crate) struct RepairController {
     config: RepairConfig,
     /// The on-site transit that this headset's sound devices leave.
     pub max_transit: Duration,
+    pub line: LineUse,
     congestion: CongestionDetector,
     pub outages: OutageDetector,
     budget: Budget,
@@ -41,6 +51,7 @@ impl RepairController {
         Self {
             config,
             max_transit,
+            line: LineUse::Unused,
             congestion: CongestionDetector::new(seed),
             outages: OutageDetector::default(),
             budget: Budget::default(),
@@ -81,10 +92,16 @@ impl RepairController {
     ) -> bool {
         let planned_at = self.planned_at.replace(now).unwrap_or(now);
         self.level_durations[self.plan.level as usize] += now - planned_at;
-        let congestion = self.congestion.update_level(now, link);
+        let mut congestion = self.congestion.update_level(now, link);
+        if self.line != LineUse::Unused {
+            congestion.level = congestion.level.max(CongestionLevel::Contended);
+        }
         let is_changed = congestion.level != self.plan.level;
         if is_changed || has_new_estimates {
             self.plan = RepairPlan::new(&self.config, link, congestion, self.max_transit);
+            if self.line != LineUse::Unused {
+                self.plan.policy.frames_per_datagram = RepairPolicy::MAX_FRAMES_PER_DATAGRAM;
+            }
         }
         is_changed
     }

@@ -134,6 +134,8 @@ impl Filter {
 
 #[derive(Clone, Debug, Default)]
 pub struct LinkClock {
+    /// The link crosses the line between two sites, so its peer needs echoes of the present queue.
+    pub crosses_line: bool,
     filter: Option<Filter>,
     /// Valid while `filter` is set.
     bound: OffsetBound,
@@ -151,7 +153,8 @@ impl LinkClock {
     pub(super) fn record_arrival(&mut self, now: LocalTime, sent_at: PeerTime) {
         let candidate =
             ClockEcho { sent_at_micros: sent_at.0, received_at_micros: now.as_micros() };
-        let is_long = self.get_best_round_trip_micros() > MAX_FILTERED_ROUND_TRIP_MICROS;
+        let is_long =
+            self.crosses_line || self.get_best_round_trip_micros() > MAX_FILTERED_ROUND_TRIP_MICROS;
         for best in [&mut self.echo, &mut self.inbound] {
             if is_long || best.is_none_or(|best| candidate.is_better_than(best)) {
                 *best = Some(candidate);

@@ -28,6 +28,8 @@ pub enum TrunkMessage {
     /// A recipient at another site copies it within its own site.
     #[prost(message, tag = "6")]
     Alert(Alert),
+    #[prost(message, tag = "13")]
+    Tunnel(super::TunnelMessage),
     /// Rights that are newer than the sender's routes. They spread as alerts do.
     #[prost(message, tag = "14")]
     Rights(SignedRights),
@@ -35,7 +37,7 @@ pub enum TrunkMessage {
 
 #[derive(Clone, PartialEq, Message)]
 struct Envelope {
-    #[prost(oneof = "TrunkMessage", tags = "1, 2, 3, 4, 5, 6, 14")]
+    #[prost(oneof = "TrunkMessage", tags = "1, 2, 3, 4, 5, 6, 13, 14")]
     message: Option<TrunkMessage>,
 }
 

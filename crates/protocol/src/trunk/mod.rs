@@ -6,8 +6,10 @@ pub mod envelope;
 mod feedback;
 mod heartbeat;
 mod message;
+mod tunnel;
 
 pub use detour::{ENCAPSULATION_SIZE, EncapsulatedDatagram, Routing, encapsulate_datagram};
 pub use feedback::Feedback;
 pub use heartbeat::Heartbeat;
 pub use message::{Availability, Hello, Presence, TRUNK_VERSION, TrunkMessage};
+pub use tunnel::{TunnelBody, TunnelMessage, TunnelSetup};

@@ -108,7 +108,15 @@ impl CatchUp {
         peers: &Peers,
         outbox: &mut Outbox,
     ) -> Option<LocalTime> {
-        let may_use_remote = self.is_distributor(now, peers);
+        // A second remote source would send the same bytes over lines that may be slow.
+        let has_remote_source = self.requested_at.iter().any(|(node, requested_at)| {
+            now - *requested_at < SUBSCRIPTION_DURATION
+                && self.can_serve(*node, peers)
+                && peers.by_node.get(node).is_some_and(|peer| {
+                    peer.scope == Some(Scope::Remote) && peer.state.revision > revision
+                })
+        });
+        let may_use_remote = !has_remote_source && self.is_distributor(now, peers);
         let is_overdue = self.awaited_revision.take() > revision;
         let sources = peers.by_node.iter().filter(|(node, peer)| {
             peer.state.revision > revision

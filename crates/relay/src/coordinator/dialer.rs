@@ -1,6 +1,8 @@
 //! Opens connections to other relays, a few at a time. Without that limit, the handshakes of a cold
 //! start delay each other until all time out. See `journal/relay-scale.md`.
 
+use std::time::Duration;
+
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::{CONNECT_TIMEOUT, Identity, TransportCommand};
 use quayvox_routing::NodeId;
@@ -13,6 +15,8 @@ use super::peers::{Peer, Scope};
 const MAX_PENDING_DIAL_COUNT: usize = 8;
 /// With this many failed peers the network is partitioned or congested, and one dial is pending.
 const MAX_FAILED_PEER_COUNT: usize = 12;
+/// An unanswered handshake takes 50 kbit/s of a limited line. A relay that returns dials by itself.
+const LIMITED_LINE_DELAY: Duration = Duration::from_secs(30);
 
 impl Coordinator {
     pub(super) fn dial_peers(&mut self, now: LocalTime) {
@@ -43,7 +47,15 @@ impl Coordinator {
             for (node, address, peer) in
                 candidates.into_iter().take(max_pending_count.saturating_sub(pending_count))
             {
-                if peer.backoff.try_attempt(now, node, MIN_DELAY..=max_delay) {
+                let mut line_levels =
+                    self.reports.traffic.values().flat_map(|traffic| &traffic.line_levels);
+                let min_delay =
+                    if peer.has_dial_failed && line_levels.any(|(site, _)| *site == peer.site) {
+                        LIMITED_LINE_DELAY
+                    } else {
+                        MIN_DELAY
+                    };
+                if peer.backoff.try_attempt(now, node, min_delay..=max_delay.max(min_delay)) {
                     peer.is_dialing = true;
                     self.outbox.transport.push_back(TransportCommand::Connect {
                         peer: Identity::Relay(node),

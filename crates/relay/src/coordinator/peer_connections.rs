@@ -268,7 +268,9 @@ impl Coordinator {
                 let source = peer.scope.or(Some(Scope::Mesh));
                 self.accept_rights(now, &signed, source);
             }
-            Ok(TrunkMessage::Hello(_)) | Err(DecodeEnvelopeError::UnknownKind) => {}
+            Ok(TrunkMessage::Hello(_))
+            | Ok(TrunkMessage::Tunnel(_))
+            | Err(DecodeEnvelopeError::UnknownKind) => {}
             Err(error) => tracing::error!(%node, %error, "ignoring a relay's message"),
         }
     }

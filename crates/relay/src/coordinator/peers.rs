@@ -186,7 +186,7 @@ impl Peers {
     }
 
     pub fn iter_bypassed_peers(&self) -> impl Iterator<Item = NodeId> {
-        self.by_node.iter().filter(|(_, peer)| peer.state.is_bypassed).map(|(node, _)| *node)
+        self.by_node.iter().filter(|(_, peer)| peer.state.detour.is_some()).map(|(node, _)| *node)
     }
 
     pub fn rank_relays(&mut self, topology: &Topology, own_node: NodeId) {

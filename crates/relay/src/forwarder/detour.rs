@@ -84,7 +84,7 @@ impl DetourSearch {
     }
 }
 
-/// Sealed datagrams that wait for the socket: probes, and those of other relays.
+/// Sealed datagrams that wait for the socket: probes, their replies, and those of other relays.
 #[derive(Default)]
 pub(super) struct DatagramQueue {
     transmits: VecDeque<Transmit>,

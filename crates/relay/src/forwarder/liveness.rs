@@ -179,7 +179,7 @@ impl Forwarder {
             self.trunks.trunks[index].reported_state = state;
             self.observations.push_back(Observation::TrunkChanged(node, state));
         }
-        if (state.is_up, state.is_bypassed) != (previous_state.is_up, previous_state.is_bypassed) {
+        if (state.is_up, state.detour) != (previous_state.is_up, previous_state.detour) {
             if is_mesh && !self.cache.is_empty() && self.trunks.is_mesh_silent(now) {
                 // The failure may be this relay's own.
                 self.trunks.monitor_mesh(now, usize::MAX);

@@ -126,12 +126,12 @@ impl Trunk {
         self.detector.is_receiving() && self.heartbeat.is_receiving
     }
 
-    pub fn is_bypassed(&self) -> bool {
-        self.is_up() && self.via.or(self.inbound_path.via).is_some()
+    fn get_detour(&self) -> Option<NodeId> {
+        self.via.or(self.inbound_path.via).filter(|_| self.is_up())
     }
 
     pub fn is_directly_up(&self) -> bool {
-        self.is_up() && !self.is_bypassed()
+        self.is_up() && self.get_detour().is_none()
     }
 
     /// `via` is the carrying relay, with its site unless that is this relay's.
@@ -173,7 +173,7 @@ impl Trunk {
         let Heartbeat { revision, is_current, accepts_ingress, .. } = self.heartbeat;
         TrunkState {
             is_up: self.is_up(),
-            is_bypassed: self.is_bypassed(),
+            detour: self.get_detour(),
             revision: revision.map(Into::into),
             readiness: Readiness { is_current, accepts_ingress },
         }

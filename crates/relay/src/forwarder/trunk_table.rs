@@ -73,7 +73,10 @@ impl OutgoingFrame<'_> {
         lines: &mut Lines,
     ) -> Result<bool, DropReason> {
         let Some(line) = trunk.line.map(|id| lines.use_line(now, id)) else { return Ok(true) };
-        if self.is_second_copy {
+        if !trunk.is_up() && self.frame.stamp.site.is_none() {
+            // The talker has lost its own relays, and needs the line to them itself.
+            return Ok(false);
+        } else if self.is_second_copy {
             return Ok(line.get_level() == LineLevel::Clear);
         }
         let size = self.frame.get_payload_size() + FRAME_OVERHEAD;
@@ -350,9 +353,12 @@ impl TrunkTable {
             let substitutes =
                 ranking.skip(INGRESS_COUNT).filter(|index| self.trunks[*index].is_up());
             selected.extend(substitutes.take(INGRESS_COUNT));
-            if selected.iter().any(|index| self.trunks[*index].is_up()) {
-                selected.retain(|index| self.trunks[*index].is_up() || !is_limited(*index));
-            }
+            // A site whose headsets are attached here has lost its relays, and not its line.
+            let is_line_up = selected.iter().any(|index| self.trunks[*index].is_up());
+            selected.retain(|index| {
+                self.trunks[*index].is_up()
+                    || !(lines.has_headsets(site) || is_line_up && is_limited(*index))
+            });
             return selected;
         }
         // A substitute may be the partner's ingress too, so a relay that needs one sends to both.

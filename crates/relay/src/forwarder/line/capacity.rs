@@ -27,6 +27,8 @@ const MIN_DELIVERY_RATIO: f32 = 0.5;
 /// longer route and a full queue look alike, so that takes longer.
 const ACCEPTANCE_DELAY: Duration = Duration::from_millis(1000);
 const BLIND_ACCEPTANCE_DELAY: Duration = Duration::from_secs(8);
+/// The time in which transfers yield, and remove a queue that they have caused.
+const YIELD_DELAY: Duration = Duration::from_millis(300);
 /// The reductions for a queue that no loss confirms.
 const MAX_UNCONFIRMED_COUNT: u32 = 2;
 /// The confirmed reductions in a row after which priority speech is shed too, and then safety-critical speech.
@@ -40,7 +42,7 @@ const PROBE_LAG: Duration = Duration::from_millis(120);
 const PROBE_GROWTH: [f32; 2] = [0.4, 1.3];
 const PROBE_ACCELERATION_SECONDS: f32 = 0.7;
 /// Other senders find the same spare capacity, so each takes only this share of it.
-const SPARE_SHARE: f32 = 0.6;
+const SPARE_SHARE: f32 = 0.75;
 const MAX_PROBE_DURATION: Duration = Duration::from_secs(4);
 /// A probe stops growing after this long with no sample, and ends after twice as long.
 const SAMPLE_TIMEOUT: Duration = Duration::from_millis(150);
@@ -93,6 +95,11 @@ pub(super) struct CapacityEstimator {
 impl CapacityEstimator {
     pub fn is_congested(&self) -> bool {
         self.episode.is_some()
+    }
+
+    pub fn stop_shedding(&mut self, now: LocalTime) {
+        (self.level, self.probe) = (LineLevel::Limited, None);
+        self.next_probe_at = now + COPY_PROBE_INTERVAL;
     }
 
     /// Returns the rate up to which padding fills the line.
@@ -184,7 +191,7 @@ impl CapacityEstimator {
         if is_unrelieved {
             self.observer.accept_present_loss();
             self.observer.restart_observation(now);
-            (self.episode, self.rebased_at) = (None, now);
+            (self.episode, self.rebased_at, self.next_probe_at) = (None, now, now);
             return false;
         }
         let reference = *episode.reference.get_or_insert(latest);
@@ -207,7 +214,8 @@ impl CapacityEstimator {
         let is_confirmed = loss.is_some()
             || !latest.has_loss_reports
             || latest.queueing_delay > Deadline::CrossSite.get_max_transit();
-        let is_suspected = (is_growing || self.level == LineLevel::Full)
+        let is_suspected = (self.level == LineLevel::Full
+            || is_growing && now - episode.started_at > YIELD_DELAY)
             && episode.unconfirmed_count < MAX_UNCONFIRMED_COUNT;
         let is_long = latest.queueing_delay > latest.allowance + SHEDDING_MARGIN;
         let start = self.observer.started_at.max(latest.sent_at - MAX_RATE_WINDOW);

@@ -24,12 +24,17 @@ use crate::worker::{LineLevel, SpeechClass};
 /// What a datagram takes of a line besides its records, and a frame's record besides its payload.
 pub(super) const DATAGRAM_OVERHEAD: usize = IP_HEADER_SIZE + 36;
 pub(super) const FRAME_OVERHEAD: usize = 30;
-/// The shares of the capacity up to which bursts are admitted, and that drain a queue.
-const ADMISSION_SHARE: f32 = 0.93;
+/// The shares of the capacity up to which bursts are admitted, above which they are shed, and that
+/// drain a queue.
+const ADMISSION_SHARE: f32 = 1.0;
+const MAX_SHARE: f32 = 1.15;
 const DRAIN_SHARE: f32 = 0.85;
+/// Shed bursts resume only with this margin, so that they are not cut again.
+const RESUMPTION_SHARE: f32 = 0.9;
 const LOAD_INTERVAL: Duration = Duration::from_millis(100);
 /// A line with no speech for this long counts as clear again.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+const HEADSET_TIMEOUT: Duration = Duration::from_secs(1);
 /// The line's own round trip is the least of its headsets' within this time.
 const ROUND_TRIP_WINDOW: Duration = Duration::from_secs(30);
 
@@ -58,6 +63,7 @@ pub(super) struct Line {
     overhead_rate: f32,
     /// The padding that a probe is owed, in bytes, and since when it has not been increased.
     padding_credit: (LocalTime, f32),
+    headset_sampled_at: LocalTime,
     least_round_trip: Option<(Duration, LocalTime)>,
     /// The highest level since `Lines::take_levels`.
     peak_level: LineLevel,
@@ -82,7 +88,7 @@ impl Line {
         class: SpeechClass,
         size: usize,
     ) -> bool {
-        let budget = (self.get_level() == LineLevel::Full).then(|| self.compute_budget(1.0));
+        let budget = (self.get_level() == LineLevel::Full).then(|| self.compute_budget(MAX_SHARE));
         self.bursts.admit_frame(now, copy, class, size, budget)
     }
 
@@ -159,6 +165,7 @@ impl Line {
         mut sample: Sample,
         round_trip: Duration,
     ) {
+        self.headset_sampled_at = now;
         let valid_from = self.get_rebase_time().max(now - ROUND_TRIP_WINDOW);
         self.least_round_trip.take_if(|(least, time)| round_trip <= *least || *time < valid_from);
         let (least, _) = *self.least_round_trip.get_or_insert((round_trip, now));
@@ -180,23 +187,23 @@ impl Line {
             self.bursts.shed_bursts(now, self.compute_budget(DRAIN_SHARE));
             (self.load_window, self.burst_rate) = ((now, 0), self.bursts.get_admitted_rate());
         } else if self.get_level() == LineLevel::Full && !self.estimator.is_congested() {
-            self.resume_fitting_classes();
+            self.resume_fitting_classes(now);
         }
         self.peak_level = self.peak_level.max(self.get_level());
     }
 
     /// Resumes each class of which all bursts fit. Resuming only some would cut them into pieces.
-    fn resume_fitting_classes(&mut self) {
-        let budget = self.compute_budget(1.0);
+    fn resume_fitting_classes(&mut self, now: LocalTime) {
+        let budget = self.compute_budget(MAX_SHARE);
         let class = budget.sheddable_class;
-        if self.bursts.get_offered_rate(class) <= budget.admission_rate {
+        if self.bursts.get_offered_rate(class) <= budget.admission_rate * RESUMPTION_SHARE {
             self.bursts.resume_bursts(class);
             match class {
                 SpeechClass::SafetyCritical => {
                     self.estimator.sheddable_class = SpeechClass::Priority
                 }
                 SpeechClass::Priority => self.estimator.sheddable_class = SpeechClass::Ordinary,
-                SpeechClass::Ordinary => self.estimator.level = LineLevel::Limited,
+                SpeechClass::Ordinary => self.estimator.stop_shedding(now),
             }
         }
     }
@@ -215,6 +222,12 @@ impl Lines {
 
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    pub fn has_headsets(&self, site: SiteId) -> bool {
+        self.0
+            .get(&site.into())
+            .is_some_and(|line| line.last_frame_at - line.headset_sampled_at < HEADSET_TIMEOUT)
     }
 
     /// `id` is `None` within this site.

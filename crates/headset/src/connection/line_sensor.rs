@@ -1,0 +1,136 @@
+//! Defers a handshake with another site while the line to it has a queue. When a site loses its
+//! relays, all of its headsets dial at once, and on a slow line none would finish.
+
+use std::net::SocketAddr;
+use std::ops::Range;
+use std::time::Duration;
+
+use quayvox_protocol::datagram::LineProbe;
+use quayvox_protocol::machine::Transmit;
+use quayvox_protocol::time::LocalTime;
+use rand::RngExt;
+use rand::rngs::SmallRng;
+
+/// How often the line's own round trip is measured, once it is known and before.
+const BASELINE_INTERVALS: [Duration; 2] = [Duration::from_secs(120), Duration::from_millis(700)];
+/// Each unanswered measurement doubles the second interval, this often.
+const MAX_BASELINE_DOUBLING_COUNT: u32 = 8;
+/// The first round starts in this range of time after the site's last datagram.
+const FIRST_ROUND_DELAY: Range<Duration> = Duration::from_millis(340)..Duration::from_millis(540);
+const PROBE_INTERVAL: Duration = Duration::from_millis(20);
+const PROBES_PER_ROUND: u32 = 3;
+/// A round trip this far above the line's own shows a queue.
+const MAX_EXCESS_DELAY: Duration = Duration::from_millis(20);
+/// The longest wait after the first round that fails. It doubles in the next two.
+const FIRST_BACKOFF: Duration = Duration::from_millis(1500);
+/// After this many rounds, the line's own round trip has probably changed.
+const MAX_ROUND_COUNT: u32 = 6;
+/// A result is valid this long, and a search that nothing continues ends after the second value.
+const RESULT_LIFETIME: Duration = Duration::from_millis(150);
+const SEARCH_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub(crate) struct LineSensor {
+    /// The two latest round trips of a line that this site did not depend on.
+    baselines: [Option<Duration>; 2],
+    next_baseline_at: LocalTime,
+    unanswered_count: u32,
+    /// The start of the current or next round.
+    round_at: Option<LocalTime>,
+    round_count: u32,
+    sent_count: u32,
+    clear_at: LocalTime,
+    has_late_reply: bool,
+    pending_destination: Option<SocketAddr>,
+}
+
+impl LineSensor {
+    /// Call it while the headset has its own site's relays.
+    pub fn measure_baseline(
+        &mut self,
+        now: LocalTime,
+        find_relay: impl FnOnce() -> Option<SocketAddr>,
+    ) {
+        self.round_at = None;
+        if now >= self.next_baseline_at {
+            let [known, unknown] = BASELINE_INTERVALS;
+            let unknown = unknown * (1 << self.unanswered_count.min(MAX_BASELINE_DOUBLING_COUNT));
+            self.next_baseline_at = now + if self.baselines[1].is_some() { known } else { unknown };
+            (self.pending_destination, self.unanswered_count) =
+                (find_relay(), self.unanswered_count.saturating_add(1));
+        }
+    }
+
+    pub fn is_searching(&self) -> bool {
+        self.round_at.is_some()
+    }
+
+    fn get_max_round_trip(&self) -> Option<Duration> {
+        Some(self.baselines.into_iter().flatten().min()? + MAX_EXCESS_DELAY)
+    }
+
+    /// Returns whether a handshake with `relay` may start, and otherwise continues to probe it.
+    pub fn check_line(
+        &mut self,
+        now: LocalTime,
+        relay: SocketAddr,
+        link_silence: Duration,
+        rng: &mut SmallRng,
+    ) -> bool {
+        let Some(max_round_trip) = self.get_max_round_trip() else { return true };
+        self.round_at.take_if(|time| now - *time > SEARCH_TIMEOUT);
+        let round_at = *self.round_at.get_or_insert_with(|| {
+            (self.round_count, self.sent_count, self.has_late_reply) = (0, 0, false);
+            now + rng.random_range(FIRST_ROUND_DELAY).saturating_sub(link_silence)
+        });
+        if now - self.clear_at < RESULT_LIFETIME || self.round_count >= MAX_ROUND_COUNT {
+            self.round_at = None;
+            return true;
+        }
+        if self.sent_count < PROBES_PER_ROUND {
+            if now >= round_at + PROBE_INTERVAL * self.sent_count {
+                self.round_at = Some(now - PROBE_INTERVAL * self.sent_count);
+                (self.pending_destination, self.sent_count) = (Some(relay), self.sent_count + 1);
+                self.unanswered_count = 0;
+            }
+        } else if now
+            >= round_at + PROBE_INTERVAL * PROBES_PER_ROUND + max_round_trip + RESULT_LIFETIME
+        {
+            // With no reply at all, the cause is more likely loss or a stopped relay than a queue.
+            let backoff = if std::mem::take(&mut self.has_late_reply) {
+                FIRST_BACKOFF * (1 << self.round_count.min(2))
+            } else {
+                PROBE_INTERVAL
+            };
+            self.round_at = Some(now + rng.random_range(backoff / 4..backoff));
+            (self.round_count, self.sent_count) = (self.round_count + 1, 0);
+        }
+        false
+    }
+
+    pub fn handle_reply(&mut self, now: LocalTime, reply: LineProbe) {
+        let round_trip =
+            Duration::from_micros((now.as_micros() as u32).wrapping_sub(reply.token).into());
+        if self.round_at.is_some() {
+            if Some(round_trip) <= self.get_max_round_trip() {
+                self.clear_at = now;
+            } else {
+                self.has_late_reply = true;
+            }
+        } else if round_trip < SEARCH_TIMEOUT && std::mem::take(&mut self.unanswered_count) > 0 {
+            self.baselines = [Some(round_trip), self.baselines[0]];
+        }
+    }
+
+    /// Returns when to call `check_line` again.
+    pub fn poll_timeout(&self, now: LocalTime) -> Option<LocalTime> {
+        Some(self.round_at? + PROBE_INTERVAL * self.sent_count).filter(|time| *time > now)
+    }
+
+    pub fn poll_transmit(&mut self, now: LocalTime, buffer: &mut [u8]) -> Option<Transmit> {
+        let destination = self.pending_destination.take()?;
+        let probe = LineProbe { is_reply: false, token: now.as_micros() as u32 }.encode();
+        buffer[..probe.len()].copy_from_slice(&probe);
+        Some(Transmit { destination, length: probe.len() })
+    }
+}

@@ -1,9 +1,11 @@
-//! A server's CPU budget: input waits while earlier work runs. See `journal/load-level.md`.
+//! A server's CPU budget: input waits while earlier work runs. As in the real process, voice and
+//! reliable messages have a thread each. See `journal/load-level.md`.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use quayvox_harness::HarnessTime;
+use quayvox_protocol::transport::CONNECT_TIMEOUT;
 
 use super::SOCKET_BUFFER_PACKET_COUNT;
 use crate::network::{HostEvent, Payload};
@@ -11,18 +13,34 @@ use crate::network::{HostEvent, Payload};
 const RECEIVE_COST: Duration = Duration::from_micros(3);
 const SEND_COST: Duration = Duration::from_micros(7);
 const SEGMENT_COST: Duration = Duration::from_micros(10);
-pub(super) const HANDSHAKE_COST: Duration = Duration::from_micros(400);
+const HANDSHAKE_COST: Duration = Duration::from_micros(400);
 /// As in the relay process. They scale with the speed, so that a tenth of a core behaves like a
 /// whole one with ten times the load.
 const RECEIVE_BATCH_SIZE: usize = 256;
 const SEND_BATCH_SIZE: usize = 32;
 const OVERLOAD_BATCH_COUNT: usize = 6;
 
+#[derive(Default)]
+struct ThreadQueue {
+    busy_until: HarnessTime,
+    inputs: VecDeque<HostEvent>,
+}
+
+impl ThreadQueue {
+    fn take_inputs(&mut self, max_count: usize) -> impl Iterator<Item = HostEvent> {
+        self.inputs.drain(..self.inputs.len().min(max_count))
+    }
+}
+
+#[derive(Default)]
 pub struct CpuBudget {
     /// Relative to the core on which the costs were measured.
     speed: f64,
-    busy_until: HarnessTime,
-    inputs: VecDeque<HostEvent>,
+    voice: ThreadQueue,
+    messages: ThreadQueue,
+    /// The first segments of connections, with their arrival times. As in the real transport, they
+    /// get idle time, the newest first.
+    handshakes: VecDeque<(HarnessTime, HostEvent)>,
     full_batch_count: usize,
 }
 
@@ -36,61 +54,75 @@ pub(super) struct Round {
 impl CpuBudget {
     /// Returns `None` if `cpu_percent` is 0, which means unlimited.
     pub fn new(cpu_percent: f64) -> Option<Self> {
-        (cpu_percent > 0.0).then(|| Self {
-            speed: cpu_percent / 100.0,
-            busy_until: HarnessTime::default(),
-            inputs: VecDeque::new(),
-            full_batch_count: 0,
-        })
+        (cpu_percent > 0.0).then(|| Self { speed: cpu_percent / 100.0, ..Self::default() })
     }
 
-    pub(super) fn push_input(&mut self, event: HostEvent) {
-        match event {
+    pub(super) fn push_input(&mut self, now: HarnessTime, event: HostEvent) {
+        let thread = match &event {
             // Each round runs the timers.
-            HostEvent::Timer => {}
-            HostEvent::Packet(_) if self.inputs.len() >= SOCKET_BUFFER_PACKET_COUNT => {}
-            event => self.inputs.push_back(event),
+            HostEvent::Timer => return,
+            HostEvent::Packet(packet) => match &packet.payload {
+                Payload::Voice(_) => &mut self.voice,
+                Payload::Segment(segment) if segment.is_first() => {
+                    return self.handshakes.push_back((now, event));
+                }
+                _ => &mut self.messages,
+            },
+            _ => return self.messages.inputs.push_back(event),
+        };
+        if thread.inputs.len() < SOCKET_BUFFER_PACKET_COUNT {
+            thread.inputs.push_back(event);
         }
     }
 
     pub(super) fn clear_inputs(&mut self) {
-        self.inputs.clear();
+        *self = Self { speed: self.speed, ..Self::default() };
     }
 
     /// Returns `None` while the previous round runs.
     pub(super) fn start_round(&mut self, now: HarnessTime) -> Option<Round> {
-        self.busy_until = Some(now).filter(|now| *now >= self.busy_until)?;
+        self.voice.busy_until = Some(now).filter(|now| *now >= self.voice.busy_until)?;
         let [receive_size, send_size] = [RECEIVE_BATCH_SIZE, SEND_BATCH_SIZE]
             .map(|size| (size as f64 * self.speed).ceil() as usize);
-        let is_full = self.inputs.len() >= receive_size;
+        let is_full = self.voice.inputs.len() >= receive_size;
         self.full_batch_count = if is_full { self.full_batch_count + 1 } else { 0 };
         let is_overloaded = self.full_batch_count >= OVERLOAD_BATCH_COUNT;
-        let max_input_count = receive_size * if is_overloaded { 4 } else { 1 };
-        Some(Round {
-            inputs: self.inputs.drain(..self.inputs.len().min(max_input_count)).collect(),
-            is_overloaded,
-            max_datagram_count: if is_full { receive_size } else { send_size },
-        })
+        let mut inputs = Vec::from_iter(
+            self.voice.take_inputs(receive_size * if is_overloaded { 4 } else { 1 }),
+        );
+        while self.handshakes.pop_front_if(|(time, _)| now - *time > CONNECT_TIMEOUT).is_some() {}
+        if now >= self.messages.busy_until {
+            self.messages.busy_until = now;
+            if self.messages.inputs.len() < send_size {
+                inputs.extend(self.handshakes.pop_back().map(|(_, event)| event));
+            }
+            inputs.extend(self.messages.take_inputs(send_size));
+        }
+        let max_datagram_count = if is_full { receive_size } else { send_size };
+        Some(Round { inputs, is_overloaded, max_datagram_count })
     }
 
-    pub(super) fn charge_time(&mut self, cost: Duration) {
-        self.busy_until = self.busy_until + cost.div_f64(self.speed);
+    pub(super) fn charge_handshakes(&mut self, count: u32) {
+        self.messages.busy_until =
+            self.messages.busy_until + (HANDSHAKE_COST * count).div_f64(self.speed);
     }
 
     pub(super) fn charge_packet(&mut self, payload: &Payload, is_sent: bool) {
-        self.charge_time(match payload {
-            Payload::Voice(_) if is_sent => SEND_COST,
-            Payload::Voice(_) => RECEIVE_COST,
-            _ => SEGMENT_COST,
-        });
+        let (thread, cost) = match payload {
+            Payload::Voice(_) => (&mut self.voice, if is_sent { SEND_COST } else { RECEIVE_COST }),
+            _ => (&mut self.messages, SEGMENT_COST),
+        };
+        thread.busy_until = thread.busy_until + cost.div_f64(self.speed);
     }
 
     /// Returns when the next round starts, given the process's own `deadline`.
     pub(super) fn get_next_round_time(&self, deadline: Option<HarnessTime>) -> Option<HarnessTime> {
-        if self.inputs.is_empty() {
-            deadline.map(|time| time.max(self.busy_until))
-        } else {
-            Some(self.busy_until)
-        }
+        let has_messages = !self.messages.inputs.is_empty() || !self.handshakes.is_empty();
+        let times = [
+            deadline,
+            has_messages.then_some(self.messages.busy_until),
+            (!self.voice.inputs.is_empty()).then_some(self.voice.busy_until),
+        ];
+        Some(times.into_iter().flatten().min()?.max(self.voice.busy_until))
     }
 }

@@ -8,7 +8,7 @@ mod relay;
 use std::sync::Arc;
 
 pub use control::{ControlProgram, create_genesis};
-use cpu::{CpuBudget, HANDSHAKE_COST};
+use cpu::CpuBudget;
 use quayvox_harness::history::{EffectRecord, RelayRevision, Traffic};
 use quayvox_harness::random::{SeededRng, create_rng};
 use quayvox_harness::scenario::DiskMode;
@@ -126,7 +126,7 @@ impl<P: Program> Server<P> {
 
     fn accept_event(&mut self, now: HarnessTime, event: HostEvent) {
         match &mut self.cpu {
-            Some(cpu) if self.process.is_some() => cpu.push_input(event),
+            Some(cpu) if self.process.is_some() => cpu.push_input(now, event),
             _ => self.deliver_event(now, event),
         }
     }
@@ -224,7 +224,7 @@ impl<P: Program> Server<P> {
         let mut is_exiting = program.flush_output(now, shell, &mut self.environment);
         let has_unsent_output = shell.outgoing.len() >= shell.max_datagram_count;
         if let Some(cpu) = &mut self.cpu {
-            cpu.charge_time(HANDSHAKE_COST * std::mem::take(&mut shell.handshake_count));
+            cpu.charge_handshakes(std::mem::take(&mut shell.handshake_count));
             shell.outgoing.iter().for_each(|(_, payload)| cpu.charge_packet(payload, true));
         }
         for (destination, payload) in shell.outgoing.drain(..) {

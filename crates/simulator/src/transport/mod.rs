@@ -29,6 +29,10 @@ enum Body {
 }
 
 impl Segment {
+    pub fn is_first(&self) -> bool {
+        matches!(self.body, Body::Data { sequence: 0, .. })
+    }
+
     pub fn count_bytes(&self) -> usize {
         match &self.body {
             Body::Data { chunk, .. } => OVERHEAD_SIZE + chunk.byte_count,

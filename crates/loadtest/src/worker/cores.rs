@@ -173,8 +173,8 @@ mod tests {
             ..PEAK
         };
         let plan = load.divide_cores(&CPUS, 8, None);
-        assert_eq!(plan.headset_cpus, [[8, 9, 10]]);
-        assert_eq!((&plan.proxy_cpus[..], &plan.server_cpus[..]), CPUS.split_at(3));
+        assert_eq!(plan.headset_cpus, [[8]]);
+        assert_eq!((&plan.proxy_cpus[..], &plan.server_cpus[..]), CPUS[1..].split_at(2));
     }
 
     #[test]

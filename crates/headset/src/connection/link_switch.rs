@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use quayvox_protocol::access::HeadsetMessage;
-use quayvox_protocol::datagram::{Link, LinkIndex, Pong};
+use quayvox_protocol::datagram::{FRAME_DURATION, Link, LinkIndex, Pong};
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::{CONNECT_TIMEOUT, ConnectionId};
 
@@ -148,10 +148,15 @@ impl Connections {
         repairs: impl Iterator<Item = Outgoing>,
     ) {
         let connection = self.sessions[session_index].connection;
+        let Some(backup) = &mut self.backup else { return };
         for repair in repairs {
-            self.backup.iter_mut().for_each(|backup| backup.send_repair(now, connection, repair));
+            backup.send_repair(now, connection, repair);
+            // The relay has sent this NACK on both links.
+            if now - self.link.datagram_at > FRAME_DURATION * 2 {
+                backup.lease.start_lease(now);
+            }
         }
-        if self.backup.as_ref().is_some_and(|backup| backup.lease.is_active(now)) {
+        if backup.lease.is_active(now) {
             self.check_primary(now);
         }
     }

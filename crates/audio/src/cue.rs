@@ -35,10 +35,11 @@ pub enum Cue {
     EarpieceLost,
     TalkControlLost,
     NoTalkChannel,
+    CredentialsRefused,
 }
 
 impl Cue {
-    pub const ALL: [Self; 19] = [
+    pub const ALL: [Self; 20] = [
         Self::Moved,
         Self::Muted,
         Self::Unmuted,
@@ -58,6 +59,7 @@ impl Cue {
         Self::EarpieceLost,
         Self::TalkControlLost,
         Self::NoTalkChannel,
+        Self::CredentialsRefused,
     ];
 
     /// Returns the length of the sound, with the pause that separates it from the next cue.
@@ -83,6 +85,7 @@ impl Cue {
             Self::EarpieceLost => (&[(494, 320), (0, 40), (740, 60), (0, 40), (740, 60)], 1),
             Self::TalkControlLost => (&[(740, 60), (0, 40), (494, 180), (0, 60)], 2),
             Self::NoTalkChannel => (&[(587, 200), (0, 90)], 2),
+            Self::CredentialsRefused => (&[(1175, 90), (415, 420), (0, 80)], 2),
             Self::MemberLeft => (&[(990, 70), (784, 110)], 1),
             Self::NotHeard => (&[(620, 110), (0, 70)], 3),
             Self::Emergency => (&[(1400, 110), (1900, 110)], 4),

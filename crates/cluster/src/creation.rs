@@ -9,7 +9,6 @@ use quayvox_api::{ClusterFile, ClusterNode};
 use quayvox_node::disk::DiskOwner;
 use quayvox_node::pki::{CertificateAuthority, Subject};
 use quayvox_node::{Credentials, Disk};
-use quayvox_protocol::transport::Identity;
 use quayvox_routing::{Lineage, Role, Snapshot};
 
 use crate::layout::write_cluster_file;
@@ -57,11 +56,7 @@ fn write_cluster(
     for (described, node) in description.nodes.iter().zip(snapshot.topology.nodes.values()) {
         let path = NodeDirectory::new(directory, &node.name, node.role).path;
         fs::create_dir(&path)?;
-        let identity = match node.role {
-            Role::Control => Identity::Control(node.id),
-            Role::Relay => Identity::Relay(node.id),
-        };
-        let tls = authority.issue_credentials(&Subject::new(identity))?;
+        let tls = authority.issue_credentials(&Subject::new(node.into()))?;
         let credentials = Credentials::new(&node.name, node.site, snapshot.topology.clone(), tls);
         credentials.save(&path.join(NodeDirectory::CREDENTIALS))?;
         described.build_config().save(&path.join(NodeDirectory::CONFIG))?;

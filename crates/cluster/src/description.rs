@@ -6,11 +6,11 @@ use std::path::{Path, PathBuf};
 use anyhow::ensure;
 use quayvox_node::NodeConfig;
 use quayvox_node::files::{FileError, parse_file};
-use quayvox_routing::operation::AddNode;
+use quayvox_routing::operation::{AddNode, SetNodeHost};
 use quayvox_routing::{Change, Operation, Role};
 use serde::Deserialize;
 
-use crate::NodeDirectory;
+use crate::{NodeAddress, NodeDirectory};
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -28,7 +28,7 @@ pub struct NodeDescription {
     pub role: Role,
     pub site: String,
     /// The UDP address at which peers and headsets reach the node.
-    pub address: SocketAddr,
+    pub address: NodeAddress,
     /// A control node's HTTPS address; the default is `address`, over TCP.
     pub api_address: Option<SocketAddr>,
     pub listen: Option<SocketAddr>,
@@ -41,12 +41,12 @@ pub struct NodeDescription {
 }
 
 impl NodeDescription {
-    pub fn new(name: &str, role: Role, site: &str, address: SocketAddr) -> Self {
+    pub fn new(name: &str, role: Role, site: &str, address: impl Into<NodeAddress>) -> Self {
         Self {
             name: name.into(),
             role,
             site: site.into(),
-            address,
+            address: address.into(),
             api_address: None,
             listen: None,
             api_listen: None,
@@ -74,28 +74,33 @@ impl NodeDescription {
         config
     }
 
-    pub fn to_operation(&self) -> anyhow::Result<Operation> {
+    /// Returns the operations that add the node.
+    pub fn to_operations(&self) -> anyhow::Result<Vec<Operation>> {
         let Self { name, role, .. } = self;
         let is_portable = |character: char| character.is_alphanumeric() || "-_".contains(character);
         ensure!(
             name.chars().all(is_portable),
             "a node's name must consist of letters, digits, '-' and '_', got {name:?}"
         );
-        let api_address = self.api_address.or((*role == Role::Control).then_some(self.address));
-        for address in api_address.into_iter().chain([self.address]) {
+        let api_address =
+            self.api_address.or((*role == Role::Control).then_some(self.address.socket));
+        for address in api_address.into_iter().chain([self.address.socket]) {
             ensure!(
                 !address.ip().is_unspecified() && address.port() != 0,
                 "the address of node {name:?} must be one that its peers can reach, got {address}; \
                  set listen to bind another address"
             );
         }
-        Ok(Operation::from(AddNode {
+        let addition = Operation::from(AddNode {
             name: name.clone(),
             role: (*role).into(),
             site: self.site.clone(),
-            address: self.address.to_string(),
+            address: self.address.socket.to_string(),
             api_address: api_address.map(|address| address.to_string()),
-        }))
+        });
+        let naming =
+            self.address.host.clone().map(|host| SetNodeHost { node: name.clone(), host }.into());
+        Ok([addition].into_iter().chain(naming).collect())
     }
 }
 
@@ -110,7 +115,10 @@ impl ClusterDescription {
             self.nodes.iter().any(|node| node.role == Role::Control),
             "nodes must include one with role = \"control\"; use 3 or 5 in production"
         );
-        let sites = self.sites.iter().map(|site| Ok(Operation::add_site(site)));
-        sites.chain(self.nodes.iter().map(NodeDescription::to_operation)).collect()
+        let mut change = Change::from_iter(self.sites.iter().map(|site| Operation::add_site(site)));
+        for node in &self.nodes {
+            change.operations.extend(node.to_operations()?);
+        }
+        Ok(change)
     }
 }

@@ -6,10 +6,12 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
-use quayvox_control::{MAX_REQUEST_SIZE, State, create_genesis_from_backup};
+use quayvox_control::{DeviceId, MAX_REQUEST_SIZE, State, create_genesis_from_backup};
 use quayvox_node::disk::is_same_cluster;
-use quayvox_node::pki::{AuthoritySubject, CertificateAuthority, Subject};
+use quayvox_node::pki::{AuthoritySubject, CertificateAuthority, Subject, TlsCredentials};
+use quayvox_node::trust::split_pem;
 use quayvox_node::{Credentials, NodeConfig};
+use quayvox_protocol::transport::Identity;
 use quayvox_routing::{Node, NodeId, Role, Topology};
 
 /// A restored node gets a new certificate if less than this remains of its own.
@@ -49,8 +51,7 @@ fn resolve_new_addresses(
 ) -> anyhow::Result<Vec<(NodeId, SocketAddr)>> {
     let (mut moved, mut resolved) = (topology.clone(), Vec::new());
     for &(ref name, address) in new_addresses {
-        let node = topology.find_node(name).filter(|node| node.role == Role::Control);
-        let node = node.with_context(|| format!("the backup lists no control node {name:?}"))?;
+        let node = find_control_node(topology, name)?;
         ensure!(
             !address.ip().is_unspecified() && address.port() != 0,
             "the new address of {name:?} must be one that its peers can reach, got {address}"
@@ -62,6 +63,49 @@ fn resolve_new_addresses(
     Ok(resolved)
 }
 
+fn read_backup(path: &Path) -> anyhow::Result<Vec<u8>> {
+    std::fs::read(path).with_context(|| format!("cannot read {path:?}"))
+}
+
+/// Certifies a new key for `node`, with the oldest CA in `ca_certificate` whose key it holds.
+fn issue_credentials(
+    config: &NodeConfig,
+    ca_certificate: &str,
+    node: &Node,
+) -> anyhow::Result<TlsCredentials> {
+    let ca_key = config.control.ca_key.as_ref().context("control.ca_key must name the CA's key")?;
+    let authorities = split_pem(ca_certificate)
+        .map(|certificate| CertificateAuthority::load(certificate, ca_key));
+    let authority =
+        authorities.reduce(Result::or).context("ca_certificate holds no certificate")??;
+    Ok(authority.issue_credentials(&Subject::new(node.into()))?)
+}
+
+/// Creates the credentials file of the backup's control node `name` from the CA's key, unless it exists.
+pub fn restore_credentials(
+    config: &NodeConfig,
+    backup_path: &Path,
+    name: &str,
+) -> anyhow::Result<()> {
+    let backup = read_backup(backup_path)?;
+    let topology = decode_backup(&backup)?.snapshot.topology;
+    let node = find_control_node(&topology, name)?;
+    if config.credentials.exists() {
+        let is_same = Credentials::load(&config.credentials)?.parse_identity()? == node.into();
+        ensure!(is_same, "{:?} belongs to another node than {name:?}", config.credentials);
+        return Ok(());
+    }
+    let ca_certificate = State::read_backup_ca_certificate(&backup)?
+        .context("a backup of format 1 or 2 needs the node's saved credentials file")?;
+    let tls = issue_credentials(config, &ca_certificate, node)?;
+    Ok(Credentials::new(&node.name, node.site, topology.clone(), tls).save(&config.credentials)?)
+}
+
+fn find_control_node<'a>(topology: &'a Topology, name: &str) -> anyhow::Result<&'a Node> {
+    let node = topology.find_node(name).filter(|node| node.role == Role::Control);
+    node.with_context(|| format!("the backup lists no control node {name:?}"))
+}
+
 /// Writes a backup to a stopped control node's empty or damaged `data_dir`, for a cluster that has
 /// lost every control disk. The node then starts as recovering. `new_addresses` are by node name.
 pub fn restore_disk(
@@ -69,14 +113,14 @@ pub fn restore_disk(
     backup_path: &Path,
     new_addresses: &[(String, SocketAddr)],
 ) -> anyhow::Result<()> {
-    let backup =
-        std::fs::read(backup_path).with_context(|| format!("cannot read {backup_path:?}"))?;
-    let state = decode_backup(&backup)?;
+    let backup = read_backup(backup_path)?;
+    let mut state = decode_backup(&backup)?;
     let mut credentials = Credentials::load(&config.credentials)?;
     let (node, _) = crate::find_own_node(&credentials)?;
-    let is_own_backup = match State::read_backup_cluster(&backup)? {
-        Some(cluster) => {
-            cluster == AuthoritySubject::from_pem(&credentials.tls.ca_certificate)?.cluster
+    let is_own_backup = match State::read_backup_ca_certificate(&backup)? {
+        Some(certificate) => {
+            AuthoritySubject::from_pem(&certificate)?.cluster
+                == AuthoritySubject::from_pem(&credentials.tls.ca_certificate)?.cluster
         }
         None => is_same_cluster(&credentials.topology, &state.snapshot.topology),
     };
@@ -98,12 +142,15 @@ pub fn restore_disk(
         config.data_dir
     );
     // The saved certificate may have expired, and no node is left to renew it.
-    let ca_key = config.control.ca_key.as_ref().context("control.ca_key must name the CA's key")?;
-    let authority = CertificateAuthority::load(&credentials.tls.ca_certificate, ca_key)?;
     if credentials.tls.parse_subject()?.expires_at < SystemTime::now() + MIN_CERTIFICATE_LIFETIME {
-        credentials.tls =
-            authority.issue_credentials(&Subject::new(credentials.parse_identity()?))?;
+        let ca_certificate = credentials.tls.ca_certificate.clone();
+        let tls = issue_credentials(config, &ca_certificate, &node)?;
+        credentials.replace_tls(TlsCredentials { ca_certificate, ..tls });
         credentials.save(&config.credentials)?;
+    }
+    // A restored node may have a new key, which its first check records.
+    for node in state.snapshot.topology.iter_nodes(Role::Control) {
+        state.certificates.records.remove(&DeviceId::from(Identity::from(node)));
     }
     Ok(disk.write(&create_genesis_from_backup(state, &new_addresses))?)
 }

@@ -183,7 +183,7 @@ impl Driver {
         snapshot_cache.record_snapshot(Instant::now(), &replicated.snapshot);
         // A removed node may stay a voter for a while, and restarts only if its credentials list it.
         if topology.nodes.contains_key(&status.node) || !status.voters.contains(&status.node) {
-            self.renewal.synchronize(topology, self.event_loop.get_transport());
+            self.renewal.synchronize(self.clock.now(), topology, self.event_loop.get_transport());
         }
         *transport = self.event_loop.get_transport().get_statistics();
     }

@@ -4,6 +4,7 @@
 mod analysis;
 mod archive_verification;
 mod audit_archive;
+mod authorities;
 mod backup;
 mod board;
 mod cluster_clock;
@@ -34,21 +35,20 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use quayvox_control::{Config, Control};
+use quayvox_node::config::find_local_address;
 use quayvox_node::disk::DiskOwner;
 use quayvox_node::monitoring::spawn_monitoring_server;
-use quayvox_node::pki::CertificateAuthority;
 use quayvox_node::process::{abort_on_panic, raise_file_limit, register_shutdown_flag};
 use quayvox_node::udp::bind_server_socket;
-use quayvox_node::{
-    Clock, ClusterKeyring, Credentials, Disk, EventLoop, NodeConfig, QuicTransport, Renewal,
-};
+use quayvox_node::{Clock, Credentials, Disk, EventLoop, NodeConfig, QuicTransport, Renewal};
 use quayvox_protocol::storage::DiskState;
 use quayvox_protocol::transport::Identity;
 use quayvox_routing::Node;
 use tokio::net::TcpListener;
 use tokio::time::sleep;
 
-pub use crate::backup::restore_disk;
+use crate::authorities::Authorities;
+pub use crate::backup::{restore_credentials, restore_disk};
 use crate::driver::Driver;
 use crate::handle::ControlHandle;
 use crate::http::SignInLimiter;
@@ -68,8 +68,7 @@ struct Server {
     data_directory: PathBuf,
     /// The DNS names and IP addresses at which clients reach this node.
     api_hosts: Vec<String>,
-    authority: Arc<CertificateAuthority>,
-    secret: ClusterSecret,
+    authorities: Arc<Authorities>,
     board: board::Board,
     previews: previews::PreviewSnapshots,
     name_changes: analysis::name_history::NameChangeCache,
@@ -85,7 +84,7 @@ pub fn run_control_node(config: &NodeConfig, mut api_hosts: Vec<String>) -> anyh
     let (node, api_address) = find_own_node(&credentials)
         .with_context(|| format!("cannot use credentials {}", config.credentials.display()))?;
     let ca_key = config.control.ca_key.as_ref().context("control.ca_key must name the CA's key")?;
-    let authority = Arc::new(CertificateAuthority::load(&credentials.tls.ca_certificate, ca_key)?);
+    let authorities = Arc::new(Authorities::load(&credentials.tls, ca_key)?);
 
     let clock = Clock::new();
     let (mut disk, disk_state) = open_disk(config, &credentials)?;
@@ -93,15 +92,20 @@ pub fn run_control_node(config: &NodeConfig, mut api_hosts: Vec<String>) -> anyh
     // Every acknowledgement would wait for it.
     disk.disable_compaction();
     let is_disk_current = disk_state.is_current;
-    let keyring = Arc::new(ClusterKeyring::from_authority(&authority)?);
+    let keyring = authorities.keyring.clone();
     let control_config = Config::new(node.id, credentials.topology.clone(), keyring);
     let control = Control::new(control_config, disk_state, rand::random(), clock.now())
         .with_context(|| format!("cannot use data_dir {}", config.data_dir.display()))?;
-    let (address, api_address) = control.get_addresses().unwrap_or((node.address, api_address));
+    let (listed, mut api_address) = control.get_addresses().unwrap_or((node.address, api_address));
+    let address = find_local_address(&Node { address: listed, ..node.clone() });
+    if api_address.ip() == listed.ip() {
+        api_address.set_ip(address.ip());
+    }
     let socket = bind_server_socket(config.resolve_listen_address(address))?;
     let transport = QuicTransport::new(&credentials.tls, clock.now())?;
     let event_loop = EventLoop::new(clock, socket, transport, disk)?;
-    let renewal = Renewal::spawn(config.credentials.clone(), credentials.clone())?;
+    let renewal =
+        Renewal::spawn(config.credentials.clone(), credentials.clone(), Some(authorities.clone()))?;
     let mut state = state::NodeState { seed_topology: credentials.topology, ..Default::default() };
     state.soft.quality = QualityStore::new(&config.data_dir).load_history();
     let (driver, control) = Driver::new(control, clock, event_loop, renewal, state)?;
@@ -120,8 +124,7 @@ pub fn run_control_node(config: &NodeConfig, mut api_hosts: Vec<String>) -> anyh
         control,
         api_hosts,
         data_directory: config.data_dir.clone(),
-        secret: ClusterSecret::new(&authority.export_private_key()),
-        authority,
+        authorities,
         board: board::Board::default(),
         previews: previews::PreviewSnapshots::default(),
         name_changes: Default::default(),

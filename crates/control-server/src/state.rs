@@ -1,5 +1,6 @@
 //! Everything that a control node knows at one instant, and its summary as a status.
 
+mod certificate_problems;
 mod problems;
 #[cfg(test)]
 mod tests;
@@ -159,6 +160,7 @@ impl NodeState {
             site: self.get_site_name(node.site),
             address: node.address.to_string(),
             api_address: node.api_address.map(|address| address.to_string()),
+            host: node.host.as_deref().map(Into::into),
             health: match is_recovering {
                 None => NodeHealth::Unreachable,
                 _ if report.is_some_and(|report| report.has_detected_fork) => NodeHealth::Forked,

@@ -45,7 +45,7 @@ pub struct Request {
     pub availability: Option<Availability>,
     #[prost(
         oneof = "Command",
-        tags = "10, 11, 12, 13, 14, 16, 17, 18, 19, 20, 21, 30, 50, 51, 52, 53, 54, 55, 56, 57, 40"
+        tags = "10, 11, 12, 13, 14, 16, 17, 18, 19, 20, 21, 30, 50, 51, 52, 53, 54, 55, 56, 57, 40, 70"
     )]
     pub command: Option<Command>,
 }
@@ -140,6 +140,8 @@ pub enum Command {
     /// Merges emergency alerts into the log.
     #[prost(message, tag = 40)]
     RecordAlerts(AlertRecords),
+    #[prost(message, tag = 70)]
+    RecordCertificates(crate::CertificateRecords),
 }
 
 #[derive(Clone, PartialEq, Message)]

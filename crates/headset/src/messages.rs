@@ -2,10 +2,13 @@
 
 use std::sync::Arc;
 
+use quayvox_audio::Cue;
 use quayvox_protocol::access::{DecodeMessageError, HeadsetMessage, RefusalReason, RelayMessage};
 use quayvox_protocol::machine::MessageEndpoint;
 use quayvox_protocol::time::LocalTime;
-use quayvox_protocol::transport::{ConnectionId, Identity, TransportCommand, TransportEvent};
+use quayvox_protocol::transport::{
+    ConnectionId, ENROLMENT_REMEDY, Identity, TransportCommand, TransportEvent,
+};
 use quayvox_routing::{ApplyViewError, Topology, View, ViewUpdate};
 
 use crate::connection::send_message;
@@ -34,6 +37,10 @@ impl MessageEndpoint for Headset {
                 self.views.add_connection(connection, |connection| connections.is_open(connection));
             }
             TransportEvent::ConnectFailed { peer: Identity::Relay(relay), reason } => {
+                // One relay with old credentials of its own must not alarm a working headset.
+                if reason.contains(ENROLMENT_REMEDY) && self.alarms.is_link_lost() {
+                    self.alarms.set_active(now, Cue::CredentialsRefused, true, outputs);
+                }
                 connections.handle_connect_failed(now, relay, reason, outputs);
             }
             TransportEvent::ConnectFailed { .. } => {}
@@ -60,6 +67,7 @@ impl Headset {
         let (connections, outputs) = (&mut self.connections, &mut self.outputs);
         match message {
             RelayMessage::Attached(attached) => {
+                self.alarms.set_active(now, Cue::CredentialsRefused, false, outputs);
                 connections.handle_attached(now, connection, attached, outputs);
                 send_message(
                     connection,
@@ -98,10 +106,7 @@ impl Headset {
             }
             RelayMessage::Drain(()) => connections.handle_drain(now, connection),
             RelayMessage::Topology(bytes) => match Topology::decode(&bytes).map(Arc::new) {
-                Ok(topology) if connections.update_topology(now, &topology) => {
-                    outputs.emit_event(Event::TopologyChanged(topology));
-                }
-                Ok(_) => {}
+                Ok(topology) => self.update_topology(now, topology),
                 Err(_) => outputs.counters.malformed_message_count += 1,
             },
             RelayMessage::Rights(statement) => self.rights.record_statement(statement),

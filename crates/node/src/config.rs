@@ -87,13 +87,22 @@ fn is_default<T: Default + PartialEq>(value: &T) -> bool {
     *value == T::default()
 }
 
+/// Returns the address of `node`, or that of its DNS name if only that is on this host.
+pub fn find_local_address(node: &quayvox_routing::Node) -> SocketAddr {
+    let resolved = std::iter::once_with(|| crate::renewal::resolve_host(node)).flatten();
+    std::iter::once(node.address).chain(resolved).find(is_local_address).unwrap_or(node.address)
+}
+
+fn is_local_address(address: &SocketAddr) -> bool {
+    std::net::UdpSocket::bind((address.ip(), 0)).is_ok()
+}
+
 impl NodeConfig {
     /// Returns the UDP address to bind. A wildcard socket may reply from any of the host's addresses,
     /// which peers ignore, so it is replaced by `advertised`'s IP address if the host has that.
     pub fn resolve_listen_address(&self, advertised: SocketAddr) -> SocketAddr {
-        let is_local = || std::net::UdpSocket::bind((advertised.ip(), 0)).is_ok();
         match self.listen {
-            Some(listen) if listen.ip().is_unspecified() && is_local() => {
+            Some(listen) if listen.ip().is_unspecified() && is_local_address(&advertised) => {
                 (advertised.ip(), listen.port()).into()
             }
             listen => listen.unwrap_or(advertised),

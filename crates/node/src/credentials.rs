@@ -32,11 +32,41 @@ pub struct Credentials {
     /// The sites and nodes at the time of issue, used until the cluster supplies newer ones.
     pub topology: Arc<Topology>,
     pub tls: TlsCredentials,
+    /// The private key of the first certificate, once `tls` has another.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    device_key: Option<DeviceKey>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct DeviceKey(String);
+
+impl std::fmt::Debug for DeviceKey {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("DeviceKey(redacted)")
+    }
 }
 
 impl Credentials {
     pub fn new(name: &str, site: SiteId, topology: Arc<Topology>, tls: TlsCredentials) -> Self {
-        Self { format_version: FORMAT_VERSION, name: name.into(), site, topology, tls }
+        Self {
+            format_version: FORMAT_VERSION,
+            name: name.into(),
+            site,
+            topology,
+            tls,
+            device_key: None,
+        }
+    }
+
+    /// Returns the private key whose hash the control group has recorded. It never changes, so
+    /// neither a lost answer nor a restored backup can separate a device from its record.
+    pub fn get_device_key(&self) -> &str {
+        self.device_key.as_ref().map_or(&self.tls.private_key, |key| &key.0)
+    }
+
+    pub fn replace_tls(&mut self, tls: TlsCredentials) {
+        let previous = std::mem::replace(&mut self.tls, tls);
+        self.device_key.get_or_insert(DeviceKey(previous.private_key));
     }
 
     pub fn parse_identity(&self) -> Result<Identity, PkiError> {

@@ -17,6 +17,7 @@ pub mod process;
 pub mod quic;
 pub mod renewal;
 pub mod side_output;
+pub mod trust;
 pub mod udp;
 pub mod waker;
 

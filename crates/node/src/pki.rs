@@ -18,8 +18,9 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use serde::{Deserialize, Serialize};
 
 use crate::files::{FileError, parse_file, write_private_file};
-use crate::keyring::{read_public_key, verify_certificate};
+use crate::keyring::read_public_key;
 use crate::name_constraints::build_name_constraints;
+use crate::trust::{TrustBundle, split_pem};
 
 const NAME_SUFFIX: &str = ".quayvox.internal";
 /// Followed by the cluster id, in hexadecimal.
@@ -97,6 +98,11 @@ impl Subject {
         Self { identity, expires_at: issued_at + lifetime }
     }
 
+    /// Returns whether less than half of a certificate's lifetime remains.
+    pub fn is_renewal_due(&self, now: SystemTime) -> bool {
+        self.expires_at <= now + NODE_CERTIFICATE_LIFETIME / 2
+    }
+
     /// Parses `certificate` without verifying its signature.
     pub fn from_pem(certificate: &str) -> Result<Self, PkiError> {
         Self::from_der(&decode_certificate(certificate)?)
@@ -160,6 +166,7 @@ pub fn decode_certificate(pem: &str) -> Result<CertificateDer<'static>, PkiError
 /// What one end of a mutually authenticated connection needs.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TlsCredentials {
+    /// The trusted CAs: two during a rotation, and otherwise one.
     pub ca_certificate: String,
     pub certificate: String,
     pub private_key: String,
@@ -170,14 +177,14 @@ impl TlsCredentials {
         Subject::from_pem(&self.certificate)
     }
 
-    /// Fails unless the CA's key signed both certificates. They may have expired.
+    /// Fails unless a trusted CA signed each certificate. They may have expired.
     pub fn verify_signatures(&self) -> Result<(), PkiError> {
-        let authority_key = read_public_key(&self.ca_certificate)?;
-        verify_certificate(&authority_key, &decode_certificate(&self.ca_certificate)?)
-            .ok_or(PkiError::from_cause("ca_certificate is damaged"))?;
-        verify_certificate(&authority_key, &decode_certificate(&self.certificate)?)
-            .ok_or(PkiError::Mismatch("the certificate"))?;
-        Ok(())
+        let trusted = TrustBundle::from_pem(&self.ca_certificate)?;
+        for authority in trusted.get_authorities() {
+            let issuer = trusted.find_issuer(&authority.certificate);
+            issuer.map_err(|_| PkiError::from_cause("ca_certificate is damaged"))?;
+        }
+        trusted.find_issuer(&self.certificate).map(drop)
     }
 }
 
@@ -216,6 +223,18 @@ impl CertificateAuthority {
     pub fn generate_for_hosts(hosts: &[String]) -> Result<Self, PkiError> {
         let subject =
             AuthoritySubject { cluster: ClusterId(rand::random()), predates_format_3: false };
+        Self::generate_with_subject(subject, hosts)
+    }
+
+    /// Creates a CA with this one's name, and so its cluster id, and a new key.
+    pub fn generate_successor(&self, hosts: &[String]) -> Result<Self, PkiError> {
+        Self::generate_with_subject(AuthoritySubject::from_pem(&self.certificate)?, hosts)
+    }
+
+    fn generate_with_subject(
+        subject: AuthoritySubject,
+        hosts: &[String],
+    ) -> Result<Self, PkiError> {
         let (key, parameters) = (generate_key()?, create_authority_parameters(subject, hosts)?);
         let certificate = parameters.self_signed(&key)?.pem();
         Ok(Self { certificate, issuer: Issuer::new(parameters, key) })
@@ -228,11 +247,12 @@ impl CertificateAuthority {
         Ok(create_authority_parameters(subject, hosts)?.self_signed(self.issuer.key())?.pem())
     }
 
-    pub fn from_pem(certificate: &str, private_key: &str) -> Result<Self, PkiError> {
-        let key = KeyPair::from_pem(private_key)?;
-        if key.public_key_raw() != read_public_key(certificate)? {
-            return Err(PkiError::Mismatch("the CA's key"));
-        }
+    /// `private_keys` may also hold the keys of other CAs.
+    pub fn from_pem(certificate: &str, private_keys: &str) -> Result<Self, PkiError> {
+        let public_key = read_public_key(certificate)?;
+        let mut keys = split_pem(private_keys).flat_map(KeyPair::from_pem);
+        let key = keys.find(|key| key.public_key_raw() == public_key);
+        let key = key.ok_or(PkiError::Mismatch("the CA's key"))?;
         let issuer = Issuer::from_ca_cert_pem(certificate, key)?;
         Ok(Self { certificate: certificate.into(), issuer })
     }

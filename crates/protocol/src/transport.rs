@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
-use quayvox_routing::{HeadsetId, NodeId, UserId};
+use quayvox_routing::{HeadsetId, Node, NodeId, Role, UserId};
 
 /// Assigned by the shell, and never reused within one run of a process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -17,6 +17,15 @@ pub enum Identity {
     Control(NodeId),
     Relay(NodeId),
     Headset { user: UserId, headset: HeadsetId },
+}
+
+impl From<&Node> for Identity {
+    fn from(node: &Node) -> Self {
+        match node.role {
+            Role::Control => Self::Control(node.id),
+            Role::Relay => Self::Relay(node.id),
+        }
+    }
 }
 
 /// AES-128-GCM keys for one connection's voice datagrams. `send` is the peer's `receive`.
@@ -71,6 +80,8 @@ pub enum TransportCommand {
     Close { connection: ConnectionId },
 }
 
+/// Ends the reason of a `ConnectFailed` that only new credentials can correct.
+pub const ENROLMENT_REMEDY: &str = "issue new credentials";
 pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Returns the least congestion window in bytes. Wi-Fi loss is not congestion: a view or a delta must

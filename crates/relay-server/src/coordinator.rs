@@ -60,7 +60,11 @@ impl CoordinatorThread {
                 }
                 self.handle_event(event);
             }
-            self.renewal.synchronize(&self.topology, self.event_loop.get_transport());
+            self.renewal.synchronize(
+                self.clock.now(),
+                &self.topology,
+                self.event_loop.get_transport(),
+            );
             self.limit_wake_ups();
             self.event_loop.run_once(&mut self.coordinator, MAX_WAIT)?;
         }

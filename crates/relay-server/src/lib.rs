@@ -88,7 +88,7 @@ pub fn run_relay(config: &NodeConfig) -> anyhow::Result<()> {
     );
     let coordinator = Coordinator::new(settings.relay, disk_state, rand::random(), clock.now());
     let topology = credentials.topology.clone();
-    let renewal = Renewal::spawn(config.credentials.clone(), credentials)?;
+    let renewal = Renewal::spawn(config.credentials.clone(), credentials, Some(settings.keyring))?;
     CoordinatorThread {
         coordinator,
         clock,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use quayvox_node::config::Backend;
+use quayvox_node::config::{Backend, find_local_address};
 use quayvox_node::{ClusterKeyring, Credentials, NodeConfig};
 use quayvox_protocol::transport::Identity;
 use quayvox_relay::RelayConfig;
@@ -16,6 +16,7 @@ const MAX_BATCH_INTERVAL_US: u64 = 5000;
 
 pub(crate) struct Settings {
     pub relay: RelayConfig,
+    pub keyring: Arc<ClusterKeyring>,
     pub listen: SocketAddr,
     pub batch_interval: Duration,
     pub backend: Backend,
@@ -32,7 +33,8 @@ impl Settings {
         let topology = &credentials.topology;
         let keyring = ClusterKeyring::from_credentials(&credentials.tls)
             .with_context(|| format!("cannot use credentials {}", config.credentials.display()))?;
-        let mut relay = RelayConfig::new(node, Arc::new(keyring));
+        let keyring = Arc::new(keyring);
+        let mut relay = RelayConfig::new(node, keyring.clone());
         relay.set_seeds(topology, credentials.site);
         relay.worker_count = config.relay.workers.unwrap_or(1);
         ensure!(
@@ -48,11 +50,12 @@ impl Settings {
         );
         let listed = topology.nodes.get(&node);
         let listen = (listed
-            .map(|node| config.resolve_listen_address(node.address))
+            .map(|node| config.resolve_listen_address(find_local_address(node)))
             .or(config.listen))
         .with_context(|| format!("the credentials list no address of node {node}; set listen"))?;
         Ok(Self {
             relay,
+            keyring,
             listen,
             batch_interval: Duration::from_micros(interval_us),
             backend: config.relay.backend,

@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 
+use crate::operation::RotateAuthority;
 use crate::{Node, Role, Site, SiteId, Topology, compute_rendezvous_score};
 
 /// After one crash, each headset still has a primary and a standby.
@@ -50,7 +51,12 @@ impl Topology {
     /// Returns what a headset needs: the control nodes, the relays of `complete_sites`, and the
     /// first relays of each other site, for fallback and discovery.
     pub fn build_headset_slice(&self, complete_sites: &[SiteId]) -> Self {
-        let mut slice = Self { revision: self.revision, ..Self::default() };
+        let rotation = self.rotation.as_ref().map(|rotation| RotateAuthority {
+            authority: rotation.authority.clone(),
+            phase: rotation.phase,
+            ..RotateAuthority::default()
+        });
+        let mut slice = Self { revision: self.revision, rotation, ..Self::default() };
         let mut nodes = Vec::from_iter(self.iter_nodes(Role::Control));
         for site in self.sites.values() {
             let mut relays = self.rank_site_relays(site.id);

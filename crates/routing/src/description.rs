@@ -29,6 +29,16 @@ pub fn describe_operation(operation: &Operation) -> String {
             format_field("api_address", api_address),
             format_field("draining", draining),
         ),
+        O::SetNodeHost(SetNodeHost { node, host }) => {
+            format!("set the DNS name of node {node} to {host:?}")
+        }
+        O::RotateAuthority(rotation) => {
+            format!(
+                "rotate to CA {}, phase {} of 4",
+                rotation.authority,
+                rotation.phase() as i32 + 1
+            )
+        }
         O::RemoveNode(RemoveNode { node }) => format!("remove node {node}"),
         O::AddUser(add) => format!("add user {}{}", add.name, format_field("site", &add.site)),
         O::UpdateUser(UpdateUser { user, name, site, dispatcher }) => format!(

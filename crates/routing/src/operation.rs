@@ -105,6 +105,11 @@ define_operations! { public {
         #[serde(skip_serializing_if = "Option::is_none")]
         #[prost(bool, optional, tag = 4)] pub draining: Option<bool>,
     }
+    /// Sets the DNS name that is resolved when the node's address fails. An empty `host` clears it.
+    SetNodeHost = 40 {
+        #[prost(string, tag = 1)] pub node: String,
+        #[prost(string, tag = 2)] pub host: String,
+    }
     RemoveNode = 5 {
         #[prost(string, tag = 1)] pub node: String,
     }
@@ -182,6 +187,14 @@ define_operations! { public {
         #[prost(uint32, tag = 2)] pub headset: u32,
     }
 } internal {
+    /// Begins a phase of the rotation to the CA with the id `authority`. Certificates are PEM.
+    RotateAuthority = 41 {
+        #[prost(string, tag = 1)] pub authority: String,
+        #[prost(enumeration = "crate::RotationPhase", tag = 2)] pub phase: i32,
+        #[prost(string, tag = 3)] pub certificate: String,
+        /// Empty once the rotation has finished.
+        #[prost(string, tag = 4)] pub previous_certificate: String,
+    }
     /// Makes a certificate valid, so only its issuer adds one.
     AddHeadset = 17 {
         #[prost(string, tag = 1)] pub user: String,
@@ -235,7 +248,14 @@ impl Operation {
         use Operation::{AddNode, AddSite, RemoveNode, RemoveSite, UpdateNode, UpdateSite};
         matches!(
             self,
-            AddSite(_) | UpdateSite(_) | RemoveSite(_) | AddNode(_) | UpdateNode(_) | RemoveNode(_)
+            AddSite(_)
+                | UpdateSite(_)
+                | RemoveSite(_)
+                | AddNode(_)
+                | UpdateNode(_)
+                | RemoveNode(_)
+                | Self::SetNodeHost(_)
+                | Self::RotateAuthority(_)
         )
     }
 

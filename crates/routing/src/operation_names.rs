@@ -23,7 +23,10 @@ macro_rules! visit_names {
             O::AddNode(add) => {
                 (Node, None, Some($($borrow)+ add.name), Some($($borrow)+ add.site), [None, None])
             }
-            O::UpdateNode(UpdateNode { node, .. }) | O::RemoveNode(RemoveNode { node }) => {
+            O::RotateAuthority(_) => (Node, None, None, None, [None, None]),
+            O::UpdateNode(UpdateNode { node, .. })
+            | O::SetNodeHost(SetNodeHost { node, .. })
+            | O::RemoveNode(RemoveNode { node }) => {
                 (Node, Some(node), None, None, [None, None])
             }
             O::AddUser(AddUser { name, site, .. }) => {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::operation::RotateAuthority;
 use crate::{NodeId, Revision, SiteId, fold_name};
 
 #[derive(
@@ -65,6 +66,9 @@ pub struct Node {
     pub api_address: Option<SocketAddr>,
     /// Headsets and trunks leave a draining relay.
     pub draining: bool,
+    /// A DNS name, which is resolved when `address` fails.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub host: Option<Arc<str>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -73,6 +77,9 @@ pub struct Topology {
     pub revision: Revision,
     pub sites: BTreeMap<SiteId, Site>,
     pub nodes: BTreeMap<NodeId, Node>,
+    /// The newest step of a rotation of the CA. A headset's slice omits its certificates.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rotation: Option<RotateAuthority>,
 }
 
 impl Node {

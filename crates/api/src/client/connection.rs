@@ -72,6 +72,10 @@ fn parse_pem<T: PemObject>(field: &'static str, pem: &str) -> Result<T, ConfigEr
 fn build_tls_config(config: &ClientConfig) -> Result<rustls::ClientConfig, ConfigError> {
     let mut roots = rustls::RootCertStore::empty();
     roots.add(parse_pem("ca_certificate", &config.ca_certificate)?)?;
+    // A second CA is trusted during a rotation.
+    for certificate in CertificateDer::pem_slice_iter(config.ca_certificate.as_bytes()).skip(1) {
+        roots.add(certificate.map_err(|error| ConfigError::Pem("ca_certificate", error))?)?;
+    }
     let provider = Arc::new(build_crypto_provider());
     let builder = rustls::ClientConfig::builder_with_provider(provider)
         .with_safe_default_protocol_versions()?

@@ -66,15 +66,3 @@ async fn fetch_ca_certificate(
         Err(_) => Err(format!("cannot reach control node {address}; check the network")),
     }
 }
-
-/// Like [`Client::renew_certificate`], for a thread with no Tokio runtime. `config.identity` must
-/// hold the current certificate.
-pub fn renew_certificate_blocking(
-    config: ClientConfig,
-    certificate_request: &str,
-) -> Result<String, RequestError> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-    let runtime = runtime.map_err(|error| RequestError::Refused(error.to_string()))?;
-    let client = Client::new(config).map_err(|error| RequestError::Refused(error.to_string()))?;
-    runtime.block_on(client.renew_certificate(certificate_request))
-}

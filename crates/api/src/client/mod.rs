@@ -3,6 +3,7 @@
 mod calls;
 mod connection;
 mod enrolment;
+mod renewal;
 mod request;
 mod retry;
 
@@ -12,7 +13,8 @@ use std::time::Duration;
 
 pub use connection::ConfigError;
 use connection::Connection;
-pub use enrolment::{enrol_headset, enrol_node, renew_certificate_blocking};
+pub use enrolment::{enrol_headset, enrol_node};
+pub use renewal::{check_credentials_blocking, fetch_topology_blocking};
 pub use request::Request;
 
 use crate::types::ApiError;

@@ -2,6 +2,7 @@
 
 mod access;
 mod board;
+mod certificates;
 mod changes;
 mod credentials;
 mod directory;
@@ -12,6 +13,7 @@ mod status;
 
 pub use access::*;
 pub use board::*;
+pub use certificates::*;
 pub use changes::*;
 pub use credentials::*;
 pub use directory::*;

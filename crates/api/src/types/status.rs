@@ -55,6 +55,9 @@ pub struct NodeStatus {
     pub site: String,
     pub address: String,
     pub api_address: Option<String>,
+    /// The node's DNS name.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub host: Option<String>,
     pub health: NodeHealth,
     pub leader: bool,
     /// A relay that takes headsets only when active relays of its site have failed.
@@ -115,6 +118,10 @@ pub enum ProblemKind {
     ClockSkew,
     /// A scheduled change will not run until someone keeps it.
     ScheduleSuspended,
+    /// Less than 90 days remain of a node's certificate, or of some headsets'.
+    CertificateExpiring,
+    /// Two CAs are trusted.
+    RotationUnfinished,
     /// A kind that this client does not know.
     #[serde(other)]
     Other,

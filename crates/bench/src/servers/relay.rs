@@ -66,7 +66,7 @@ impl RelaySite {
     ) -> anyhow::Result<Self> {
         let describe_node = |index| {
             let role = if index == 0 { Role::Control } else { Role::Relay };
-            let address = (SERVER_IP, FIRST_PORT + index).into();
+            let address: std::net::SocketAddr = (SERVER_IP, FIRST_PORT + index).into();
             let node = NodeDescription::new(&format!("{role}-{index}"), role, SITE, address);
             NodeDescription {
                 runtime_dir: Some(NodeDirectory::RUNTIME.into()),

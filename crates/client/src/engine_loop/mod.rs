@@ -110,7 +110,7 @@ impl EngineLoop {
                 now,
             )?,
             controls: Controls::new(&credentials, options, context),
-            renewal: Renewal::spawn(credentials_path.into(), credentials)?,
+            renewal: Renewal::spawn(credentials_path.into(), credentials, None)?,
             context: context.clone(),
             inputs,
             sockets: ClientSockets::new(sockets, context.clock),
@@ -182,7 +182,13 @@ impl EngineLoop {
         }
         if self.stack.poll_timeout().is_some_and(|deadline| deadline <= now) {
             self.stack.handle_timeout(now);
-            self.renewal.synchronize(&self.controls.directory.topology, &mut self.stack.transport);
+            let HeadsetStack { engine, transport } = &mut self.stack;
+            self.renewal.synchronize(now, &self.controls.directory.topology, transport);
+            if let Some(topology) =
+                self.renewal.discover_topology(now, engine.is_link_up(now), transport)
+            {
+                engine.update_topology(now, topology);
+            }
         }
         self.state_file.exchange_writes(now, &mut self.stack.engine);
         self.controls.send_replies(now, self.state_file.is_writing);

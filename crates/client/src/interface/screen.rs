@@ -209,6 +209,7 @@ fn describe_cue(cue: Cue) -> &'static str {
         Cue::MicrophoneLost => "The microphone is disconnected or muted",
         Cue::EarpieceLost => "The earpiece is disconnected or muted",
         Cue::TalkControlLost => "The talk button is disconnected",
+        Cue::CredentialsRefused => "This headset must be enrolled again",
         Cue::NoTalkChannel => "No channel is selected",
     }
 }

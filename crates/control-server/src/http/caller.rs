@@ -50,7 +50,7 @@ pub fn authenticate_token(server: &Arc<Server>, state: &State, text: &str) -> Ht
         let credential = Credential::Token(Token::clone(token).into());
         return Ok(Caller { server, actor, permissions, session: None, credential, bearer_token });
     }
-    let session = verify_session_token(&server.secret, state, text, now)
+    let session = verify_session_token(&server.authorities.get_local().secret, state, text, now)
         .map_err(|error| HttpError::new(ErrorCode::Unauthenticated, error))?;
     let account = state.find_account(&session.account).expect("a valid session has an account");
     let Account { name, role, sites, .. } = Account::clone(account);
@@ -144,7 +144,11 @@ impl Caller {
 
     /// Returns unpredictable bytes that are the same for each attempt with this caller's `key`.
     pub fn derive_bytes<const N: usize>(&self, purpose: &str, key: &str) -> [u8; N] {
-        self.server.secret.derive_bytes(purpose, &[self.actor.as_bytes(), key.as_bytes()])
+        self.server
+            .authorities
+            .get_local()
+            .secret
+            .derive_bytes(purpose, &[self.actor.as_bytes(), key.as_bytes()])
     }
 
     pub fn require_role(&self, required: AccessRole) -> HttpResult<()> {
@@ -165,15 +169,20 @@ impl Caller {
         } else {
             AccessRole::Dispatcher
         })?;
-        if operations.iter().any(|operation| matches!(operation, Operation::UpdateSite(_))) {
+        if operations.iter().any(|operation| {
+            matches!(operation, Operation::UpdateSite(_) | Operation::SetNodeHost(_))
+        }) {
             let state = self.get_state();
-            // A relay that predates this operation reports no health.
+            // A relay that predates these operations reports neither its health nor its certificate.
             let mut relays = state.snapshot.topology.iter_nodes(quayvox_routing::Role::Relay);
-            if let Some(relay) =
-                relays.find(|relay| state.soft.get_relay_health(relay.id).is_none())
-            {
+            if let Some(relay) = relays.find(|relay| {
+                let mut tokens = state.enrolments.tokens.values();
+                state.soft.get_relay_health(relay.id).is_none()
+                    && state.certificates.find_record((*relay).into()).is_none()
+                    && !tokens.any(|token| token.node == Some(relay.id.0) && token.origin.is_some())
+            }) {
                 return Err(HttpError::invalid(format!(
-                    "update_site needs every relay to be upgraded and reachable; upgrade, start or remove {}",
+                    "update_site or a DNS name needs every relay to be upgraded and reachable; upgrade, start or remove {}",
                     relay.name
                 )));
             }

@@ -2,7 +2,7 @@
 
 use std::net::IpAddr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::extract::Request;
 use axum::middleware::Next;
@@ -15,6 +15,7 @@ use hyper_util::service::TowerToHyperService;
 use quayvox_api::types::ErrorCode;
 use quayvox_node::pki::Subject;
 use quayvox_node::process::raise_file_limit;
+use quayvox_node::trust::{KeyHash, hash_certificate_key};
 use quayvox_protocol::confinement::confine_panic;
 use quayvox_protocol::transport::Identity;
 use tokio::net::{TcpListener, TcpStream};
@@ -35,8 +36,10 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 #[derive(Clone, Copy)]
 pub struct Peer {
     pub address: IpAddr,
-    /// The subject of a verified client certificate.
+    /// The subject of a verified client certificate; see `Authorities::authenticate_peer`.
     pub identity: Option<Identity>,
+    pub key_hash: Option<KeyHash>,
+    pub accepted_at: Instant,
 }
 
 /// Serves until `shutdown` completes, and then until open requests have been answered.
@@ -100,12 +103,14 @@ async fn serve_connection(
 ) -> Result<(), axum::BoxError> {
     stream.set_nodelay(true)?;
     socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(STALL_TIMEOUT))?;
-    let address = stream.peer_addr()?.ip();
+    let (address, accepted_at) = (stream.peer_addr()?.ip(), Instant::now());
     let stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??;
     let session = stream.get_ref().1;
     let certificate = session.peer_certificates().and_then(<[_]>::first);
     let subject = certificate.and_then(|certificate| Subject::from_der(certificate).ok());
-    let peer = Peer { address, identity: subject.map(|subject| subject.identity) };
+    let key_hash = certificate.and_then(|certificate| hash_certificate_key(certificate).ok());
+    let peer =
+        Peer { address, key_hash, accepted_at, identity: subject.map(|subject| subject.identity) };
 
     // Protocol detection has no timeout, so ALPN decides.
     let builder = Builder::new(TokioExecutor::new());

@@ -1,5 +1,7 @@
 //! The HTTPS server's certificates, and verification of optional client certificates.
 
+mod client_verifier;
+
 use std::collections::HashMap;
 use std::net::IpAddr;
 use std::path::PathBuf;
@@ -10,14 +12,15 @@ use anyhow::{Context, bail};
 use jiff::{SignedDuration, Timestamp};
 use quayvox_api::API_SERVER_NAME;
 use quayvox_node::NodeConfig;
-use quayvox_node::pki::{create_crypto_provider, decode_certificate, decode_private_key};
+use quayvox_node::pki::{create_crypto_provider, decode_private_key};
+use rustls::ServerConfig;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
-use rustls::server::{ClientHello, ResolvesServerCert, WebPkiClientVerifier};
+use rustls::server::{ClientHello, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
-use rustls::{RootCertStore, ServerConfig};
 use tokio_rustls::TlsAcceptor;
 
+use self::client_verifier::ClientVerifier;
 use crate::Server;
 
 /// A certificate is issued again once the clock is this far from its issue, in either direction.
@@ -35,14 +38,12 @@ pub(crate) fn build_acceptor(
         _ => bail!("control.api_certificate and control.api_key must be set together"),
     };
     let provider = Arc::new(create_crypto_provider());
-    let mut roots = RootCertStore::empty();
-    roots.add(decode_certificate(server.authority.get_certificate())?)?;
-    let verifier = WebPkiClientVerifier::builder_with_provider(roots.into(), provider.clone());
+    let verifier = Arc::new(ClientVerifier::new(server.authorities.clone()));
     let resolver = CertificateResolver { server, operator_certificate, issued: Mutex::default() };
     resolver.issue_certificate(resolver.server.api_hosts.clone()).context("invalid --api-host")?;
     let mut config = ServerConfig::builder_with_provider(provider)
         .with_safe_default_protocol_versions()?
-        .with_client_cert_verifier(verifier.allow_unauthenticated().build()?)
+        .with_client_cert_verifier(verifier)
         .with_cert_resolver(Arc::new(resolver));
     config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
     Ok(Arc::new(config).into())
@@ -59,6 +60,7 @@ struct CertificateResolver {
 
 struct IssuedCertificate {
     issued_at: Timestamp,
+    ca_certificate: String,
     key: Arc<CertifiedKey>,
 }
 
@@ -76,16 +78,25 @@ impl CertificateResolver {
     fn issue_certificate(&self, mut hosts: Vec<String>) -> anyhow::Result<Arc<CertifiedKey>> {
         hosts.extend([API_SERVER_NAME, "localhost"].map(String::from));
         let now = self.server.control.get_time().max(Timestamp::now());
+        let issuer = &self.server.authorities.get_local().issuer;
         let mut issued = self.issued.lock().expect("no panic while locked");
         issued.retain(|_, certificate| {
             now.duration_since(certificate.issued_at).abs() < MAX_CERTIFICATE_AGE
+                && certificate.ca_certificate == issuer.get_certificate()
         });
         if let Some(certificate) = issued.get(&hosts) {
             return Ok(certificate.key.clone());
         }
-        let tls = self.server.authority.issue_https_credentials(hosts.clone(), now.into())?;
+        let tls = issuer.issue_https_credentials(hosts.clone(), now.into())?;
         let key = decode_certified_key(&tls.certificate, &tls.private_key)?;
-        issued.insert(hosts, IssuedCertificate { issued_at: now, key: key.clone() });
+        issued.insert(
+            hosts,
+            IssuedCertificate {
+                issued_at: now,
+                ca_certificate: tls.ca_certificate,
+                key: key.clone(),
+            },
+        );
         Ok(key)
     }
 }

@@ -1,13 +1,11 @@
-//! Issue, enrolment and renewal of certificates.
+//! Issue of certificates, and enrolment.
 
 use std::collections::{BTreeSet, HashMap};
 
-use axum::Extension;
 use data_encoding::HEXLOWER;
 use quayvox_api::types::*;
 use quayvox_api::{EnrolmentToken, compute_ca_fingerprint};
-use quayvox_control::{self as control, Command, Redemption, Request, hash_token};
-use quayvox_node::pki::Subject;
+use quayvox_control::{self as control, Command, DeviceId, Redemption, Request, hash_token};
 use quayvox_protocol::transport::Identity;
 use quayvox_routing::operation::AddHeadset;
 use quayvox_routing::{
@@ -18,9 +16,10 @@ use tokio::task::block_in_place;
 
 use super::directory::require_user;
 use super::prelude::*;
+use super::renewal::{build_record, build_subject, sign_request, submit_records};
 use super::{compute_expiry, to_timestamp};
 use crate::Server;
-use crate::http::Peer;
+use crate::authorities::TrustPolicy;
 
 const DEFAULT_TOKEN_LIFETIME_S: u64 = 24 * 3600;
 const MAX_TOKEN_LIFETIME_S: u64 = 30 * DEFAULT_TOKEN_LIFETIME_S;
@@ -33,13 +32,12 @@ pub fn build_router() -> ApiRouter {
         .routes(routes!(create_enrolment_token))
         .routes(routes!(enrol_headset))
         .routes(routes!(enrol_node))
-        .routes(routes!(renew_certificate))
 }
 
 /// Get the cluster CA's certificate
 #[utoipa::path(get, path = "/ca.pem", security(()), responses((status = OK, body = String)))]
 async fn get_ca_certificate(server: Anonymous) -> String {
-    server.authority.get_certificate().into()
+    server.authorities.get_local().issuer.get_certificate().into()
 }
 
 /// Get a root certificate for browsers, which vouches only for the control nodes' hosts
@@ -57,7 +55,9 @@ async fn get_console_ca(caller: Admin, Query(query): Query<ConsoleCaQuery>) -> H
     }
     caller
         .server
-        .authority
+        .authorities
+        .get_local()
+        .issuer
         .issue_constrained_root(&Vec::from_iter(hosts))
         .map_err(HttpError::invalid)
 }
@@ -91,17 +91,22 @@ async fn issue_credentials(
     let revision = caller.submit_command(&key, &change).await?;
     caller.authorize_sites(&state.snapshot, &change.operations)?;
     let (server, state) = (&caller.server, caller.get_state());
+    let policy = server.authorities.get_policy(&state.snapshot.topology);
+    let issuer = policy.select_issuer(Identity::Headset { user: UserId(0), headset: HeadsetId(0) });
+    let signer = server.authorities.load_signer(issuer)?;
     let issue_headset = |operation: &AddHeadset| {
         let user = require_user(&state.snapshot, &operation.user)?;
         let headset = HeadsetId(operation.headset);
         let identity = Identity::Headset { user: user.id, headset };
         require_member(&state.snapshot, identity)?;
         let subject = build_subject(server, identity);
-        let tls = server.authority.issue_credentials(&subject).map_err(HttpError::invalid)?;
-        Ok(describe_headset(user, headset, tls.certificate, tls.private_key))
+        let tls = signer.issue_credentials(&subject)?;
+        let record = build_record(&tls.certificate, issuer, &policy.trusted)?;
+        Ok((describe_headset(user, headset, tls.certificate, tls.private_key), record))
     };
-    let headsets =
+    let (headsets, records) =
         block_in_place(|| operations.iter().map(issue_headset).collect::<HttpResult<_>>())?;
+    submit_records(server, records, true).await?;
     if is_retry {
         let operations = summarize_operations(&change.operations);
         let summary =
@@ -110,7 +115,7 @@ async fn issue_credentials(
             .submit_command(&quayvox_api::generate_key(), Command::LogAdministration(summary))
             .await?;
     }
-    Ok(build_response(server, &state.snapshot, revision.version, headsets))
+    Ok(build_response(&policy, &state.snapshot, revision.version, headsets))
 }
 
 /// Create a one-time enrolment token for a user's headset or for a node
@@ -140,7 +145,9 @@ async fn create_enrolment_token(
     let expires_at_ms = compute_expiry(&caller.server, lifetime_s, MAX_TOKEN_LIFETIME_S)?;
     let token = EnrolmentToken {
         secret: caller.derive_bytes(&format!("enrolment token {user:?} {node:?}"), &request.key),
-        ca_fingerprint: compute_ca_fingerprint(caller.server.authority.get_certificate()),
+        ca_fingerprint: compute_ca_fingerprint(
+            caller.server.authorities.get_local().issuer.get_certificate(),
+        ),
         addresses: topology.iter_nodes(Role::Control).filter_map(|node| node.api_address).collect(),
     };
     let hash = hash_secret(&token);
@@ -173,11 +180,11 @@ async fn enrol_headset(
         let headset = choose_headset_id(random_id, &user.headsets);
         Some((Identity::Headset { user: user.id, headset }, (user, headset)))
     };
-    let ((user, headset), certificate) =
+    let ((user, headset), certificate, policy) =
         redeem_token(&server, &request, "user", find_subject).await?;
     let snapshot = &server.control.get_state().snapshot;
     let headsets = vec![describe_headset(&user, headset, certificate, String::new())];
-    Ok(build_response(&server, snapshot, snapshot.revision.version, headsets))
+    Ok(build_response(&policy, snapshot, snapshot.revision.version, headsets))
 }
 
 /// Redeem a node's enrolment token
@@ -189,43 +196,27 @@ async fn enrol_node(
 ) -> JsonResult<EnrolledNode> {
     let find_subject = |snapshot: &Snapshot, token: &control::EnrolmentToken| {
         let node = snapshot.topology.nodes.get(&NodeId(token.node?))?.clone();
-        let to_identity =
-            if node.role == Role::Control { Identity::Control } else { Identity::Relay };
-        Some((to_identity(node.id), node))
+        Some((Identity::from(&node), node))
     };
-    let (node, certificate) = redeem_token(&server, &request, "node", find_subject).await?;
+    let (node, certificate, policy) = redeem_token(&server, &request, "node", find_subject).await?;
+    let ca_private_key = (node.role == Role::Control)
+        .then(|| server.authorities.export_private_keys(&policy.trusted));
     Ok(Json(EnrolledNode {
         node: node.id,
         certificate,
-        ca_certificate: server.authority.get_certificate().into(),
-        ca_private_key: (node.role == Role::Control).then(|| server.authority.export_private_key()),
+        ca_certificate: policy.trusted.to_pem(),
+        ca_private_key: ca_private_key.transpose()?,
         topology: (*server.control.get_state().snapshot.topology).clone(),
     }))
 }
 
-/// Renew the certificate with which the client authenticated its TLS connection
-#[utoipa::path(post, path = "/v1/certificates/renew", security(()), request_body = RenewalRequest,
-    responses((status = OK, body = RenewedCertificate)))]
-async fn renew_certificate(
-    server: Anonymous,
-    Extension(peer): Extension<Peer>,
-    Json(request): Json<RenewalRequest>,
-) -> JsonResult<RenewedCertificate> {
-    let identity = peer.identity.ok_or_else(|| {
-        HttpError::new(ErrorCode::Unauthenticated, "renewal needs a TLS client certificate")
-    })?;
-    require_member(&server.control.read_state_anonymously().await?.snapshot, identity)?;
-    let certificate = sign_request(&server, &request.certificate_request, identity)?;
-    Ok(Json(RenewedCertificate { certificate }))
-}
-
-/// Returns the subject that `find_subject` picks, and its certificate.
+/// Returns the subject that `find_subject` picks, its certificate, and the CAs that it must trust.
 async fn redeem_token<T>(
     server: &Server,
     request: &EnrolmentRequest,
     subject_kind: &str,
     find_subject: impl FnOnce(&Snapshot, &control::EnrolmentToken) -> Option<(Identity, T)>,
-) -> HttpResult<(T, String)> {
+) -> HttpResult<(T, String, TrustPolicy)> {
     let hash = hash_secret(&request.token.parse().map_err(HttpError::invalid)?);
     let state = server.control.read_state_anonymously().await?;
     let token = state.enrolments.tokens.get(&hash);
@@ -235,14 +226,18 @@ async fn redeem_token<T>(
                 format!("the enrolment token was revoked, or belongs to no {subject_kind}; ask for a new one");
             HttpError::new(ErrorCode::Forbidden, message)
         })?;
+    let policy = server.authorities.get_policy(&state.snapshot.topology);
+    let issuer = policy.select_issuer(identity);
     // Signed first, so that a malformed request does not use up the token.
-    let certificate = sign_request(server, &request.certificate_request, identity)?;
+    let certificate = sign_request(server, issuer, &request.certificate_request, identity)?;
     let headset = if let Identity::Headset { headset, .. } = identity { headset.0 } else { 0 };
     let key = HEXLOWER.encode(&derive_from_request::<16>(server, "enrolment key", request));
     let redemption = Request::new(key, Command::RedeemEnrolmentToken(Redemption { hash, headset }));
     server.control.submit_request(Request { actor: "enrolment".into(), ..redemption }).await?;
     require_member(&server.control.get_state().snapshot, identity)?;
-    Ok((subject, certificate))
+    submit_records(server, vec![build_record(&certificate, issuer, &policy.trusted)?], true)
+        .await?;
+    Ok((subject, certificate, policy))
 }
 
 fn derive_from_request<const N: usize>(
@@ -251,6 +246,8 @@ fn derive_from_request<const N: usize>(
     request: &EnrolmentRequest,
 ) -> [u8; N] {
     server
+        .authorities
+        .get_local()
         .secret
         .derive_bytes(purpose, &[request.token.as_bytes(), request.certificate_request.as_bytes()])
 }
@@ -268,23 +265,9 @@ fn hash_secret(token: &EnrolmentToken) -> bytes::Bytes {
     hash_token(&HEXLOWER.encode(&token.secret))
 }
 
-fn build_subject(server: &Server, identity: Identity) -> Subject {
-    Subject::from_issue_time(identity, server.control.get_time().into())
-}
-
-fn sign_request(server: &Server, request: &str, identity: Identity) -> HttpResult<String> {
-    let certificate = server.authority.sign_request(request, &build_subject(server, identity));
-    certificate.map_err(|error| HttpError::invalid(format!("certificate_request: {error}")))
-}
-
 /// Fails for a revoked headset or a removed node.
 pub fn require_member(snapshot: &Snapshot, identity: Identity) -> HttpResult<()> {
-    let get_role = |id| snapshot.topology.nodes.get(&id).map(|node| node.role);
-    let is_member = match identity {
-        Identity::Control(id) => get_role(id) == Some(Role::Control),
-        Identity::Relay(id) => get_role(id) == Some(Role::Relay),
-        Identity::Headset { user, headset } => snapshot.is_enrolled(user, headset),
-    };
+    let is_member = DeviceId::from(identity).find_identity(snapshot) == Some(identity);
     let message = "the headset was revoked, or the node removed; enrol it again";
     is_member.then_some(()).ok_or_else(|| HttpError::new(ErrorCode::Forbidden, message))
 }
@@ -300,12 +283,12 @@ fn describe_headset(
 }
 
 fn build_response(
-    server: &Server,
+    policy: &TrustPolicy,
     snapshot: &Snapshot,
     version: Version,
     headsets: Vec<IssuedHeadset>,
 ) -> Json<IssuedCredentials> {
-    let ca_certificate = server.authority.get_certificate().into();
+    let ca_certificate = policy.trusted.to_pem();
     Json(IssuedCredentials {
         version,
         ca_certificate,

@@ -10,7 +10,9 @@ mod enrolments;
 mod explain;
 mod live;
 mod recovery;
+mod renewal;
 mod rosters;
+mod rotation;
 mod schedules;
 mod sessions;
 
@@ -64,7 +66,9 @@ pub(crate) fn build_router(server: Arc<crate::Server>) -> Router {
         .merge(explain::build_router())
         .merge(live::build_router())
         .merge(recovery::build_router())
+        .merge(renewal::build_router())
         .merge(rosters::build_router())
+        .merge(rotation::build_router())
         .merge(schedules::build_router())
         .merge(sessions::build_router())
         .split_for_parts();

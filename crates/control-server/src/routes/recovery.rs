@@ -8,7 +8,6 @@ use axum::http::request::Parts;
 use quayvox_api::generate_key;
 use quayvox_api::types::*;
 use quayvox_control::{self as control, Command, Restore};
-use quayvox_node::pki::AuthoritySubject;
 use quayvox_protocol::transport::Identity;
 use quayvox_routing::Revision;
 use tokio::task::block_in_place;
@@ -38,9 +37,9 @@ pub fn build_router() -> ApiRouter {
     responses((status = OK, content_type = "application/octet-stream")))]
 async fn get_backup(caller: Admin) -> HttpResult<Vec<u8>> {
     let state = caller.read_state().await?;
-    let subject = AuthoritySubject::from_pem(caller.server.authority.get_certificate());
-    let cluster = subject.map_err(HttpError::invalid)?.cluster;
-    Ok(block_in_place(|| state.encode_backup(cluster)))
+    let ca_certificate =
+        caller.server.authorities.get_policy(&state.snapshot.topology).trusted.to_pem();
+    Ok(block_in_place(|| state.encode_backup(ca_certificate)))
 }
 
 /// Replace users and channels with a backup's, in a new lineage
@@ -81,7 +80,10 @@ impl FromRequestParts<Arc<Server>> for Operator {
 
     async fn from_request_parts(parts: &mut Parts, server: &Arc<Server>) -> HttpResult<Self> {
         let state = server.control.get_state();
-        let identity = parts.extensions.get::<Peer>().and_then(|peer| peer.identity);
+        let identity = parts
+            .extensions
+            .get::<Peer>()
+            .and_then(|peer| server.authorities.authenticate_peer(*peer));
         let caller =
             get_bearer_token(parts).and_then(|token| authenticate_token(server, &state, token));
         let is_admin =
@@ -120,7 +122,9 @@ async fn issue_recovery_token(
     let message =
         "a recovery token needs a present control node's credentials; ctl takes --node-credentials";
     let error = HttpError::new(ErrorCode::Forbidden, message);
-    let Some(Identity::Control(node)) = peer.identity else { return Err(error) };
+    let Some(Identity::Control(node)) = server.authorities.authenticate_peer(peer) else {
+        return Err(error);
+    };
     server.control.read_state().await?.snapshot.topology.nodes.get(&node).ok_or(error)?;
     let (key, text) = (generate_key(), format!("{API_TOKEN_PREFIX}{}", generate_key()));
     let token = control::Token {

@@ -57,7 +57,7 @@ async fn sign_in(
         start_revision: Some(state.snapshot.revision.into()),
         ..SignInSession::default()
     };
-    let token = issue_session_token(&server.secret, account, &session);
+    let token = issue_session_token(&server.authorities.get_local().secret, account, &session);
     session.id = get_session_id(&token);
     if !has_majority || !record_session(server.0.clone(), session.clone()).await {
         tracing::warn!(account = account.name, address = %peer.address, "session is not listed yet");
@@ -120,9 +120,9 @@ async fn revoke_session(
 fn describe_valid_sessions(caller: &Caller, state: &NodeState) -> Json<Vec<Session>> {
     // The id depends on the password hash, so a new password invalidates the record too.
     let is_valid = |session: &SignInSession| {
-        let token = state
-            .find_account(&session.account)
-            .map(|account| issue_session_token(&caller.server.secret, account, session));
+        let token = state.find_account(&session.account).map(|account| {
+            issue_session_token(&caller.server.authorities.get_local().secret, account, session)
+        });
         token.is_some_and(|token| get_session_id(&token) == session.id)
             && !session.is_revoked
             && caller.server.control.get_time().as_millisecond() < session.expires_at_ms

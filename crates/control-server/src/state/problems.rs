@@ -44,6 +44,7 @@ pub fn collect_problems(state: &NodeState, nodes: &[NodeStatus]) -> Vec<Problem>
         problems.push(Problem::new(Kind::NoHeadsets, "cluster", message.into()));
     }
     check_supervision(state, &mut problems);
+    super::certificate_problems::check_certificates(state, &mut problems);
     for schedule in
         state.schedules.records.values().filter(|schedule| schedule.is_suspended(&state.principals))
     {

@@ -158,6 +158,12 @@ impl Control {
     fn handle_relay_message(&mut self, relay: NodeId, message: RelayToControl) {
         let verification = self.leadership.as_mut().map(|leadership| &mut leadership.verification);
         let store = self.consensus.get_store();
+        self.expulsion.observe_message(
+            self.now,
+            &message,
+            store.state.snapshot.revision.lineage,
+            &self.relays,
+        );
         match message {
             RelayToControl::Update(update) => {
                 if let Some((verification, base)) = verification.zip(self.application.get_hashed())
@@ -177,7 +183,9 @@ impl Control {
                     verification.add_rejections(relay, rejections, store);
                 }
             }
-            RelayToControl::Subscribe(_) | RelayToControl::Unsubscribe(()) => {}
+            RelayToControl::Subscribe(_)
+            | RelayToControl::Unsubscribe(())
+            | RelayToControl::Removed(_) => {}
             message => self.announcer.events.push_back(Event::RelayMessage { relay, message }),
         }
     }
@@ -281,6 +289,7 @@ impl Control {
         }
         self.peers.connect_silent_peers(self.now);
         self.addresses.connect_relays(self.now, &mut self.consensus, &mut self.relays);
+        self.expulsion.dial_relays(self.now, self.addresses.get_topology(), &mut self.relays);
         self.relays.replenish_budget();
         self.relays.close_removed_connections(self.now);
         if self.announcer.poll_heartbeat(self.now) {

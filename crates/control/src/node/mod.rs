@@ -7,6 +7,7 @@ mod application;
 mod consensus;
 mod dispatch;
 mod election_timer;
+mod expulsion;
 mod jobs;
 mod leadership;
 mod membership;
@@ -23,6 +24,7 @@ use addresses::Addresses;
 use announcer::Announcer;
 use application::Application;
 use consensus::Consensus;
+use expulsion::Expulsion;
 use jobs::Jobs;
 pub use jobs::{Job, JobResult};
 use leadership::Leadership;
@@ -65,6 +67,7 @@ pub struct Control {
     requests: Requests,
     jobs: Jobs,
     addresses: Addresses,
+    expulsion: Expulsion,
     peers: Peers,
     relays: Relays,
     announcer: Announcer,
@@ -94,6 +97,7 @@ impl Control {
             requests: Requests::new(rng.random()),
             jobs: Jobs::default(),
             addresses: Addresses::new(config.topology),
+            expulsion: Expulsion::default(),
             peers: Peers::new(node),
             relays: Relays::default(),
             announcer: Announcer::default(),
@@ -261,7 +265,7 @@ impl Control {
             revision,
             is_recovering: self.is_recovering(),
             is_unverified: store.is_unverified(),
-            is_expelled: store.metadata.is_expelled(node),
+            is_expelled: store.metadata.is_expelled(node) || self.expulsion.is_reported,
             has_disputed_routes: self.agreement.is_disputed(),
             awaited_nodes: awaited_nodes.into_iter().flatten().collect(),
             awaited_sites: verification.collect_awaited_sites(self.now, store, &self.relays),
@@ -333,7 +337,7 @@ impl Control {
             Some(Refusal::DiskFailure)
         } else if self.is_recovering() {
             Some(Refusal::Recovering)
-        } else if self.agreement.is_disputed() {
+        } else if self.agreement.is_disputed() || self.expulsion.is_reported {
             Some(Refusal::NoMajority)
         } else if self.consensus.get_store().is_unverified() {
             Some(Refusal::AwaitingRelays)

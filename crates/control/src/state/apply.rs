@@ -100,6 +100,10 @@ impl State {
                 }
                 return Ok(());
             }
+            Command::RecordCertificates(records) => {
+                self.certificates.merge_records(records, snapshot);
+                return Ok(());
+            }
             Command::PutAccount(account) => {
                 principals.put_account(request, account.clone(), next_version)?
             }

@@ -7,7 +7,6 @@ use bytes::Bytes;
 use imbl::{OrdMap, Vector};
 use prost::Message;
 use quayvox_protocol::access::WireRevision;
-use quayvox_protocol::storage::ClusterId;
 use quayvox_routing::{DecodeError, HeadsetId, NodeId, Revision, Snapshot, UserId, fold_name};
 use ring::digest::{SHA256, SHA256_OUTPUT_LEN, digest};
 
@@ -73,13 +72,15 @@ struct StateRecord {
     enrolment_revocation_count: u64,
     #[prost(btree_map = "string, message", tag = 52)]
     session_cutoffs: BTreeMap<String, WireRevision>,
+    #[prost(message, repeated, tag = 70)]
+    certificates: Vec<CertificateRecord>,
 }
 
 /// One more protobuf field of a backup's `StateRecord`, from format 3 on.
 #[derive(Message)]
 struct BackupTrailer {
-    #[prost(fixed64, optional, tag = 100)]
-    cluster: Option<u64>,
+    #[prost(string, optional, tag = 101)]
+    ca_certificate: Option<String>,
 }
 
 #[derive(Message)]
@@ -105,17 +106,17 @@ fn index_records<K: Ord + Clone, T>(records: Vec<T>, get_key: fn(&T) -> K) -> Or
 }
 
 impl State {
-    /// Like `encode`, and names the `cluster` that the backup is from.
-    pub fn encode_backup(&self, cluster: ClusterId) -> Vec<u8> {
+    /// Like `encode`, and includes `ca_certificate`, which names the cluster.
+    pub fn encode_backup(&self, ca_certificate: String) -> Vec<u8> {
         let mut bytes = self.encode();
         bytes.truncate(bytes.len() - SHA256_OUTPUT_LEN);
-        bytes.extend(BackupTrailer { cluster: Some(cluster.0) }.encode_to_vec());
+        bytes.extend(BackupTrailer { ca_certificate: Some(ca_certificate) }.encode_to_vec());
         append_checksum(bytes)
     }
 
     /// Returns `None` for a backup of format 1 or 2.
-    pub fn read_backup_cluster(backup: &[u8]) -> Result<Option<ClusterId>, StoredDataError> {
-        Ok(BackupTrailer::decode(verify_container(backup)?)?.cluster.map(ClusterId))
+    pub fn read_backup_ca_certificate(backup: &[u8]) -> Result<Option<String>, StoredDataError> {
+        Ok(BackupTrailer::decode(verify_container(backup)?)?.ca_certificate)
     }
 
     pub fn encode(&self) -> Vec<u8> {
@@ -137,6 +138,7 @@ impl State {
             enrolment_tokens: clone_records(self.enrolments.tokens.values()),
             headsets: clone_records(self.enrolments.headsets.values()),
             enrolment_revocation_count: self.enrolments.revocation_count,
+            certificates: clone_records(self.certificates.records.values()),
             schedules: clone_records(self.schedules.records.values()),
             audit_tail: clone_records(&self.audit.tail),
             audit_segments: Vec::new(),
@@ -183,6 +185,9 @@ impl State {
                     (UserId(record.user), HeadsetId(record.headset))
                 }),
                 revocation_count: record.enrolment_revocation_count,
+            },
+            certificates: Certificates {
+                records: index_records(record.certificates, |record| record.device),
             },
             schedules: Schedules {
                 records: index_records(record.schedules, |schedule| schedule.id.clone()),

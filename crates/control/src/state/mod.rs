@@ -5,6 +5,7 @@ mod alert_log;
 mod apply;
 mod audit_log;
 mod audit_segment;
+mod certificates;
 mod changes;
 mod digests;
 mod encoding;
@@ -38,6 +39,7 @@ pub use alert_log::{AlertLog, AlertRecord, AlertRecords};
 pub(crate) use apply::CommandResult;
 pub use audit_log::{AuditLog, MAX_AUDIT_SIZE};
 pub use audit_segment::AuditSegment;
+pub use certificates::{CertificateRecord, CertificateRecords, Certificates, DeviceId};
 pub use changes::{SiteLimit, describe_change_error};
 pub(crate) use encoding::FORMAT_VERSION;
 pub use encoding::StoredDataError;
@@ -54,6 +56,7 @@ pub struct State {
     pub principals: Principals,
     pub sessions: SignInSessions,
     pub enrolments: Enrolments,
+    pub certificates: Certificates,
     pub schedules: Schedules,
     pub audit: AuditLog,
     pub alerts: AlertLog,

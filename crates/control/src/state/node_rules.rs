@@ -1,6 +1,6 @@
 //! The changes to nodes that a cluster can survive.
 
-use quayvox_routing::{Role, Topology};
+use quayvox_routing::{Node, Role, Topology};
 
 use super::validation::reject_as_invalid;
 use crate::{Availability, Rejection};
@@ -24,6 +24,17 @@ pub(super) fn check_nodes(
         return Ok(());
     };
     after.check_new_addresses(before).map_err(reject_as_invalid)?;
+    // A node is unreachable from the change of its address until its restart, or for good if that is wrong.
+    let (unmoved, moved): (Vec<&&Node>, Vec<_>) = (retained.iter())
+        .filter(|node| available_nodes.contains(&node.id.0))
+        .partition(|node| after.nodes[&node.id].address == node.address);
+    if !moved.is_empty() && retained.len() > 1 && unmoved.len() * 2 <= retained.len() {
+        return Err(reject_as_invalid(format!(
+            "while {:?} moves, the other control nodes would have no majority; move one at a time, \
+             while the others run",
+            moved[0].name
+        )));
+    }
     let available_count =
         retained.iter().filter(|node| available_nodes.contains(&node.id.0)).count();
     let unavailable = retained.iter().filter(|node| unavailable_voters.contains(&node.id.0));

@@ -36,6 +36,7 @@ impl State {
         restored.sessions.records.extend(self.sessions.records.clone());
         restored.sessions.cutoffs.extend(self.sessions.cutoffs.clone());
         restored.enrolments.tokens.clear();
+        restored.certificates.records.extend(self.certificates.records.clone());
         restored.enrolments.headsets.extend(self.enrolments.headsets.clone());
         restored.enrolments.revocation_count =
             self.enrolments.revocation_count + u64::from(request.has_format_3_rules());

@@ -257,7 +257,8 @@ impl Cluster {
     }
 
     fn connect_nodes(&mut self, from: u32, peer: Identity) {
-        let Identity::Control(NodeId(to)) = peer else { panic!("unexpected peer {peer:?}") };
+        // A test connects its own relays.
+        let Identity::Control(NodeId(to)) = peer else { return };
         let is_running =
             self.hosts.get(&to).is_some_and(|host| host.control.is_some() && !host.is_paused);
         if !is_running || self.isolated.contains(&from) != self.isolated.contains(&to) {

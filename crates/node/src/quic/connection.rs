@@ -1,14 +1,16 @@
 //! The life cycle of one QUIC connection, from handshake to close.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use quayvox_protocol::access::decode_service_message;
 use quayvox_protocol::machine::{MAX_DATAGRAM_SIZE, Transmit};
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::{CONNECT_TIMEOUT, ConnectionId, Identity, TransportEvent};
+use quayvox_routing::NodeId;
 use quinn_proto::Event;
 
 use super::congestion::{CongestionControl, PacketOutcome, drain_outcomes};
@@ -22,6 +24,8 @@ use crate::Clock;
 const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 /// Nodes decrypt at most this many QUIC datagrams of one headset per second.
 const MAX_HEADSET_DATAGRAM_RATE: u32 = 1000;
+/// A relay drops a headset's service message that follows another within this time.
+const MIN_SERVICE_INTERVAL: Duration = Duration::from_millis(400);
 
 /// The state that all connections of a transport share.
 pub(super) struct Context {
@@ -30,6 +34,9 @@ pub(super) struct Context {
     pub clock: Clock,
     pub congestion: Arc<CongestionControl>,
     pub events: VecDeque<TransportEvent>,
+    pub service_messages: VecDeque<(ConnectionId, Bytes)>,
+    /// The nodes to which a handshake has failed.
+    pub unreachable_nodes: BTreeSet<NodeId>,
     pub statistics: Statistics,
     pub datagram: Vec<u8>,
 }
@@ -59,6 +66,11 @@ pub(super) struct Connection {
     pub is_headset: bool,
     /// Replaces the first address with the second as a destination, until quinn migrates.
     pub redirect: Option<(SocketAddr, SocketAddr)>,
+    /// The only message of a connection that the state machine never sees. The reply closes it.
+    pub query: Option<Bytes>,
+    /// The state machine has received a message.
+    pub has_answered: bool,
+    next_service_message_at: LocalTime,
     state: State,
     probe_deadline: Option<LocalTime>,
     is_probe_pending: bool,
@@ -80,6 +92,9 @@ impl Connection {
             is_in_transmit_queue: false,
             is_headset: false,
             redirect: None,
+            query: None,
+            has_answered: false,
+            next_service_message_at: now,
             state: State::Handshaking { expected_peer, deadline: now + CONNECT_TIMEOUT },
             probe_deadline: None,
             is_probe_pending: false,
@@ -145,8 +160,22 @@ impl Connection {
         }
         if let State::Open { streams, .. } = &mut self.state {
             let connection = self.id;
-            let deliver =
-                |message| context.events.push_back(TransportEvent::Message { connection, message });
+            let is_access = self.is_headset || matches!(context.identity, Identity::Headset { .. });
+            let deliver = |message: Bytes| {
+                loss_reason = loss_reason.take().or(self.query.as_ref().map(|_| "answered".into()));
+                match decode_service_message(&message).filter(|_| is_access) {
+                    Some(_) if self.is_headset && now < self.next_service_message_at => {}
+                    Some(payload) => {
+                        self.next_service_message_at = now + MIN_SERVICE_INTERVAL;
+                        context.service_messages.push_back((connection, payload));
+                    }
+                    None if self.query.is_some() => {}
+                    None => {
+                        self.has_answered = true;
+                        context.events.push_back(TransportEvent::Message { connection, message });
+                    }
+                }
+            };
             let result = streams
                 .read_messages(&mut self.quic, deliver)
                 .and_then(|()| streams.write_backlog(now, &mut self.quic));
@@ -188,7 +217,8 @@ impl Connection {
 
     fn open(&mut self, now: LocalTime, expected_peer: Option<Identity>, context: &mut Context) {
         let session = tls::export_session(&self.quic)
-            .filter(|(peer, _)| expected_peer.is_none_or(|expected| expected == *peer));
+            .filter(|(peer, _)| expected_peer.is_none_or(|expected| expected == *peer))
+            .filter(|(peer, _)| self.query.is_none() || matches!(peer, Identity::Relay(_)));
         let Some((peer, keys)) = session else {
             return self.fail(now, "the peer's certificate has the wrong subject".into(), context);
         };
@@ -205,6 +235,9 @@ impl Connection {
             MessageStreams::new(context.identity, peer, tls::supports_fragments(&self.quic));
         self.state = State::Open { peer, streams, liveness: Liveness::new(now) };
         context.statistics.completed_handshakes += 1;
+        if let Some(query) = self.query.clone() {
+            return self.send_message(now, query, false, context);
+        }
         context.events.push_back(TransportEvent::Connected {
             connection: self.id,
             peer,
@@ -223,7 +256,11 @@ impl Connection {
     pub fn report_failure(&mut self, now: LocalTime, reason: &str, context: &mut Context) {
         let address = self.quic.remote_address();
         match self.state {
+            _ if self.query.is_some() => {}
             State::Handshaking { expected_peer, .. } => {
+                if let Some(Identity::Control(node) | Identity::Relay(node)) = expected_peer {
+                    context.unreachable_nodes.insert(node);
+                }
                 context.statistics.record_failed_handshake(now, address, reason);
                 let create_event =
                     |peer| TransportEvent::ConnectFailed { peer, reason: reason.into() };

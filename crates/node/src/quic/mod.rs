@@ -6,6 +6,7 @@ mod connection;
 pub mod framing;
 mod handshake_thread;
 mod liveness;
+mod server_verifier;
 mod settings;
 mod statistics;
 mod streams;
@@ -28,6 +29,7 @@ use quayvox_protocol::machine::{
 };
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::{ConnectionId, Identity, TransportCommand, TransportEvent};
+use quayvox_routing::NodeId;
 use quinn_proto::{
     ClientConfig, ConnectionEvent, ConnectionHandle, DatagramEvent, Endpoint, EndpointEvent,
     Incoming,
@@ -61,6 +63,8 @@ pub struct QuicTransport {
     connections: FxHashMap<ConnectionHandle, Box<Connection>>,
     handles: FxHashMap<ConnectionId, ConnectionHandle>,
     next_id: u64,
+    /// The address to dial in place of a listed one.
+    replaced_addresses: FxHashMap<SocketAddr, (NodeId, SocketAddr)>,
     accept_queue: AcceptQueue,
     accepts_per_timeout: usize,
     handshake_thread: Option<HandshakeThread>,
@@ -104,12 +108,15 @@ impl QuicTransport {
                 clock: Clock::starting_at(now),
                 congestion,
                 events: VecDeque::new(),
+                service_messages: VecDeque::new(),
+                unreachable_nodes: BTreeSet::new(),
                 statistics,
                 datagram: Vec::new(),
             },
             connections: FxHashMap::default(),
             handles: FxHashMap::default(),
             next_id: 0,
+            replaced_addresses: FxHashMap::default(),
             accept_queue: AcceptQueue::default(),
             accept_time: None,
             handshake_thread: None,
@@ -151,6 +158,52 @@ impl QuicTransport {
 
     pub fn poll_event(&mut self) -> Option<TransportEvent> {
         self.context.events.pop_front()
+    }
+
+    /// Returns the payload of a message from `encode_service_message`.
+    pub(crate) fn poll_service_message(&mut self) -> Option<(ConnectionId, Bytes)> {
+        self.context.service_messages.pop_front()
+    }
+
+    pub(crate) fn poll_unreachable_node(&mut self) -> Option<NodeId> {
+        self.context.unreachable_nodes.pop_first()
+    }
+
+    /// Makes later connections to `node` at `listed` go to `next`.
+    pub(crate) fn replace_address(&mut self, node: NodeId, listed: SocketAddr, next: SocketAddr) {
+        self.replaced_addresses.insert(listed, (node, next));
+    }
+
+    /// With `needs_answer`, returns only the connections on which the peer has sent a message.
+    pub(crate) fn collect_connections(&self, needs_answer: bool) -> Vec<ConnectionId> {
+        let connections = self.connections.values().filter(|connection| {
+            !connection.quic.is_closed() && (connection.has_answered || !needs_answer)
+        });
+        connections.map(|connection| connection.id).collect()
+    }
+
+    /// Closes `connection`, and reports that to both state machines.
+    pub(crate) fn abort_connection(
+        &mut self,
+        now: LocalTime,
+        connection: ConnectionId,
+        reason: &str,
+    ) {
+        let Some(&handle) = self.handles.get(&connection) else { return };
+        self.update_connection(now, handle, |connection, context| {
+            connection.fail(now, reason.into(), context)
+        });
+    }
+
+    /// Sends the service message `query` to whichever relay of the cluster is at `address`.
+    pub(crate) fn query_relay(&mut self, now: LocalTime, address: SocketAddr, query: Bytes) {
+        let (instant, config) = (self.context.clock.to_instant(now), self.client_config.clone());
+        if let Ok((handle, quic)) =
+            self.endpoint.connect(instant, config, address, server_verifier::ANY_NODE_NAME)
+        {
+            self.insert_connection(now, handle, quic, None);
+            self.update_connection(now, handle, |connection, _| connection.query = Some(query));
+        }
     }
 
     pub fn handle_command(&mut self, now: LocalTime, command: TransportCommand) {
@@ -241,6 +294,12 @@ impl QuicTransport {
     }
 
     fn connect(&mut self, now: LocalTime, peer: Identity, address: SocketAddr) {
+        let address = match (peer, self.replaced_addresses.get(&address)) {
+            (Identity::Control(id) | Identity::Relay(id), Some(&(node, next))) if id == node => {
+                next
+            }
+            _ => address,
+        };
         let (instant, config) = (self.context.clock.to_instant(now), self.client_config.clone());
         match self.endpoint.connect(instant, config, address, &format_identity(peer)) {
             Ok((handle, quic)) => self.insert_connection(now, handle, quic, Some(peer)),

@@ -2,17 +2,20 @@
 
 use std::sync::Arc;
 
-use quayvox_protocol::transport::{Identity, VoiceKeys};
+use quayvox_protocol::transport::{ENROLMENT_REMEDY, Identity, VoiceKeys};
 use quinn_proto::crypto::rustls::{HandshakeData, QuicClientConfig, QuicServerConfig};
 use quinn_proto::{ConnectionError, TransportErrorCode};
 use rustls::AlertDescription;
+use rustls::client::WebPkiServerVerifier;
 use rustls::pki_types::CertificateDer;
 use rustls::server::WebPkiClientVerifier;
 
+use super::server_verifier::NodeVerifier;
 use crate::pki::{
     PkiError, Subject, TlsCredentials, create_crypto_provider, decode_certificate,
     decode_private_key,
 };
+use crate::trust::TrustBundle;
 
 const EXPORTER_LABEL: &[u8] = b"EXPORTER-quayvox-voice-keys";
 
@@ -28,9 +31,10 @@ impl TlsConfigs {
         let mut provider = create_crypto_provider();
         provider.cipher_suites = vec![rustls::crypto::ring::cipher_suite::TLS13_AES_128_GCM_SHA256];
         let provider = Arc::new(provider);
-        let mut roots = rustls::RootCertStore::empty();
-        roots.add(decode_certificate(&credentials.ca_certificate)?)?;
-        let roots = Arc::new(roots);
+        let roots =
+            Arc::new(TrustBundle::from_pem(&credentials.ca_certificate)?.build_root_store()?);
+        let verifier = WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone());
+        let verifier = NodeVerifier(verifier.build().map_err(PkiError::from_cause)?);
         let chain = vec![decode_certificate(&credentials.certificate)?];
         let key = decode_private_key(&credentials.private_key)?;
         let protocols: Vec<Vec<u8>> =
@@ -38,7 +42,8 @@ impl TlsConfigs {
 
         let mut client = rustls::ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])?
-            .with_root_certificates(roots.clone())
+            .dangerous()
+            .with_custom_certificate_verifier(Arc::new(verifier))
             .with_client_auth_cert(chain.clone(), key.clone_key())?;
         client.alpn_protocols = protocols.clone();
         // A resumed session would skip the check of the certificate's expiry.
@@ -104,7 +109,11 @@ pub(super) fn describe_error(error: &ConnectionError) -> String {
             super::PROTOCOL_VERSIONS
         )
     } else if is_alert(AlertDescription::CertificateExpired) {
-        format!("{holder} certificate has expired; check both clocks, or issue new credentials")
+        format!("{holder} certificate has expired; check both clocks, or {ENROLMENT_REMEDY}")
+    } else if is_alert(AlertDescription::DecryptError) {
+        format!(
+            "{holder} certificate is from another CA of this cluster; one end has missed a rotation, so {ENROLMENT_REMEDY}"
+        )
     } else if is_alert(AlertDescription::UnknownCA) {
         format!("{holder} certificate is from another cluster; use credentials of one cluster")
     } else {

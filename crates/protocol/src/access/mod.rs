@@ -7,6 +7,7 @@
 mod alert;
 mod headset;
 mod relay;
+mod service;
 
 use std::time::Duration;
 
@@ -22,6 +23,7 @@ pub use headset::{
     AccessPoint, Attach, DeviceFaults, HeadsetMessage, Instance, ListenerStatistics, format_bssid,
 };
 pub use relay::{Attached, Reachability, RefusalReason, Refused, RelayMessage};
+pub use service::{decode_service_message, encode_service_message};
 
 /// The first byte of each message.
 pub const ACCESS_VERSION: u8 = 1;

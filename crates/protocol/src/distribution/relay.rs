@@ -30,11 +30,14 @@ pub enum RelayToControl {
     /// Sent after connecting, and whenever it changes.
     #[prost(message, tag = "20")]
     Health(RelayHealth),
+    /// The only message to a control node that the topology of this verified revision has removed.
+    #[prost(message, tag = "30")]
+    Removed(WireRevision),
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
 struct Envelope {
-    #[prost(oneof = "RelayToControl", tags = "1, 2, 3, 4, 5, 6, 7, 20")]
+    #[prost(oneof = "RelayToControl", tags = "1, 2, 3, 4, 5, 6, 7, 20, 30")]
     message: Option<RelayToControl>,
 }
 

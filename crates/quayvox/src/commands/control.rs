@@ -35,6 +35,9 @@ pub struct Arguments {
     /// After the loss of every control disk: write this backup to the empty data_dir, and exit
     #[arg(long, value_name = "BACKUP")]
     restore_disk: Option<PathBuf>,
+    /// With --restore-disk: create the credentials file of this control node, from the CA's key
+    #[arg(long, value_name = "NAME", requires = "restore_disk")]
+    node: Option<String>,
     /// With --restore-disk: where a control node now runs; give every restored node the same list
     #[arg(long = "new-address", value_name = "NAME=ADDRESS", requires = "restore_disk")]
     #[arg(value_parser = parse_new_address)]
@@ -52,6 +55,9 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     config.listen = arguments.listen.or(config.listen);
     config.monitoring_listen = arguments.monitoring_listen.or(config.monitoring_listen);
     if let Some(backup_path) = arguments.restore_disk {
+        if let Some(name) = &arguments.node {
+            quayvox_control_server::restore_credentials(&config, &backup_path, name)?;
+        }
         quayvox_control_server::restore_disk(&config, &backup_path, &arguments.new_addresses)?;
         println!("Restored {}. Now start all control nodes.", config.data_dir.display());
         return Ok(ExitCode::SUCCESS);

@@ -4,6 +4,8 @@
 mod support;
 
 mod access;
+#[cfg(feature = "sound")]
+mod certificates;
 mod clocks;
 mod disks;
 #[cfg(feature = "sound")]

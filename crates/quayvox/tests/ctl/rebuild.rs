@@ -34,7 +34,8 @@ fn expire_certificate(node_directory: &Path) {
     credentials.save(&path).unwrap();
 }
 
-/// Restores `port.backup` on the stopped nodes `names`, and starts them at new addresses.
+/// Restores `port.backup` on the stopped nodes `names`, and starts them at new addresses. The first
+/// has only the CA's key; the others also have expired credentials.
 fn restore_at_new_addresses(cluster: &mut DevCluster, names: &[String]) -> Vec<SocketAddr> {
     let mut ports = PortAllocator::new(Ipv4Addr::LOCALHOST.into(), DEFAULT_PORT_RANGE);
     let addresses = Vec::from_iter(names.iter().map(|_| ports.allocate_address().unwrap()));
@@ -42,9 +43,15 @@ fn restore_at_new_addresses(cluster: &mut DevCluster, names: &[String]) -> Vec<S
         let node = cluster.file.nodes.iter_mut().find(|node| node.name == *name).unwrap();
         node.api_address = Some(*address);
         fs::remove_dir_all(&node.data_dir).unwrap();
-        expire_certificate(node.data_dir.parent().unwrap());
+        let directory = &node.data_dir.parent().unwrap().to_owned();
         let mut command = create_command(&[]);
         command.args(&node.command[1..]).arg("--restore-disk").arg(cluster.get_path("port.backup"));
+        if *name == names[0] {
+            fs::remove_file(directory.join(NodeDirectory::CREDENTIALS)).unwrap();
+            command.args(["--node", name]);
+        } else {
+            expire_certificate(directory);
+        }
         for (name, address) in names.iter().zip(&addresses) {
             command.arg(format!("--new-address={name}={address}"));
         }
@@ -74,6 +81,18 @@ fn one_survivor_rebuilds_the_group_and_the_lost_nodes_return_to_no_effect() {
     });
     add_user(&cluster, "Carl");
     assert_eq!(collect_field(&cluster.run_line("user list"), "name"), ["Anna", "Bo", "Carl"]);
+}
+
+#[test]
+fn relays_stop_expelled_voters_that_cannot_reach_the_new_group() {
+    let mut cluster = DevCluster::start(&[]);
+    add_user(&cluster, "Anna");
+    let names = cluster.kill_majority();
+    cluster.run_line("recover --confirm");
+    add_user(&cluster, "Bo");
+    cluster.kill_node(&names[0]);
+    names[1..].iter().for_each(|name| cluster.restart_node(name));
+    cluster.expect_failure("user add Carl", 3, "rebuilt without");
 }
 
 #[test]

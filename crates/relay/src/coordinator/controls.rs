@@ -93,6 +93,10 @@ pub(super) struct Controls {
 }
 
 impl Controls {
+    pub fn has_node(&self, node: NodeId) -> bool {
+        self.nodes.contains_key(&node)
+    }
+
     pub fn iter_connections(&self) -> impl Iterator<Item = ConnectionId> {
         self.nodes.values().filter_map(|control| Some(control.connection.as_ref()?.id))
     }

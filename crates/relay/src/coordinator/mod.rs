@@ -30,6 +30,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use quayvox_protocol::access::Attach;
+use quayvox_protocol::distribution::RelayToControl;
 use quayvox_protocol::machine::{MessageEndpoint, Persistent, Timed};
 use quayvox_protocol::storage::{DiskState, WriteBatch, WriteError};
 use quayvox_protocol::time::LocalTime;
@@ -47,6 +48,8 @@ use crate::{RelayConfig, RelayEvent, RelayStatus, WorkerCommand, WorkerEvent};
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
 const FIRST_MESSAGE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Closing a connection discards its unsent messages.
+const REMOVAL_CLOSE_DELAY: Duration = Duration::from_secs(2);
 
 /// An established connection.
 struct Handshake {
@@ -255,7 +258,14 @@ impl MessageEndpoint for Coordinator {
     fn handle_transport(&mut self, now: LocalTime, event: TransportEvent) {
         match event {
             TransportEvent::Connected { connection, peer: Identity::Control(node), .. } => {
-                if self.controls.accept_connection(now, node, connection, &mut self.outbox) {
+                let routes = self.snapshot.as_ref().filter(|_| self.replica.is_applied_verified());
+                if let Some(routes) = routes.filter(|routes| routes.has_removed_node(node))
+                    && !self.controls.has_node(node)
+                {
+                    let message = RelayToControl::Removed(routes.revision.into());
+                    self.outbox.send_message(connection, message.into_bytes());
+                    self.close_deadlines.insert(connection, now + REMOVAL_CLOSE_DELAY);
+                } else if self.controls.accept_connection(now, node, connection, &mut self.outbox) {
                     self.send_complete_report(now, connection);
                 }
             }

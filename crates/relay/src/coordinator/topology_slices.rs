@@ -31,6 +31,7 @@ impl TopologySlices {
             let topology = whole.build_headset_slice(&[site, relay_site]);
             let unchanged = previous.filter(|slice| {
                 (&slice.topology.sites, &slice.topology.nodes) == (&topology.sites, &topology.nodes)
+                    && slice.topology.rotation == topology.rotation
             });
             let changed_at = unchanged.map_or(whole.revision, |slice| slice.changed_at);
             let message = RelayMessage::Topology(topology.encode().into()).into_bytes();

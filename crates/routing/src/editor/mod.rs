@@ -50,6 +50,10 @@ pub enum OperationError {
     InvalidAddress { field: &'static str, value: String },
     #[error("site {0:?} still has nodes, users or channels; move or remove them first")]
     SiteInUse(String),
+    #[error("host must be a DNS name of at most 253 characters, got {0:?}")]
+    InvalidHost(String),
+    #[error("phase {0:?} does not follow the present phase of the CA's rotation")]
+    UnexpectedPhase(crate::RotationPhase),
 }
 
 type EditResult<T = ()> = Result<T, OperationError>;
@@ -81,6 +85,8 @@ impl Snapshot {
             Operation::RemoveSite(operation) => self.remove_site(&operation.site),
             Operation::AddNode(operation) => self.add_node(operation),
             Operation::UpdateNode(operation) => self.update_node(operation),
+            Operation::SetNodeHost(operation) => self.set_node_host(operation),
+            Operation::RotateAuthority(operation) => self.rotate_authority(operation),
             Operation::RemoveNode(operation) => self.remove_node(&operation.node),
             Operation::AddUser(operation) => self.add_user(operation),
             Operation::UpdateUser(operation) => self.update_user(operation),

@@ -5,16 +5,22 @@ use std::net::SocketAddr;
 
 use super::*;
 use crate::active_relays::compute_active_relay_count;
-use crate::operation::{AddNode, UpdateNode, UpdateSite};
+use crate::operation::{AddNode, RotateAuthority, SetNodeHost, UpdateNode, UpdateSite};
 
 /// Sizing visits every user, so additions and removals cause it once per this many users.
 const SIZING_USER_INTERVAL: usize = 128;
+const MAX_HOST_LENGTH: usize = 253;
 
 impl Snapshot {
     fn edit_topology(&mut self) -> &mut Topology {
         let topology = Arc::make_mut(&mut self.topology);
         topology.revision = self.revision;
         topology
+    }
+
+    /// Returns whether `node` was in the topology, and no longer is.
+    pub fn has_removed_node(&self, node: NodeId) -> bool {
+        node.0 <= self.created.node_count && !self.topology.nodes.contains_key(&node)
     }
 
     fn resolve_site(&self, name: &str) -> EditResult<SiteId> {
@@ -98,6 +104,7 @@ impl Snapshot {
             address: parse_address("address", &operation.address)?,
             api_address: parse_api_address(operation.api_address.as_deref())?,
             draining: false,
+            host: None,
         };
         self.edit_topology().nodes.insert(node.id, node);
         Ok(())
@@ -112,6 +119,36 @@ impl Snapshot {
             parse_api_address(operation.api_address.as_deref())?.or(node.api_address);
         node.draining = operation.draining.unwrap_or(node.draining);
         self.edit_topology().nodes.insert(node.id, node);
+        Ok(())
+    }
+
+    pub(super) fn set_node_host(&mut self, SetNodeHost { node, host }: &SetNodeHost) -> EditResult {
+        let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"-._".contains(&byte);
+        if host.len() > MAX_HOST_LENGTH || !host.bytes().all(is_allowed) {
+            return Err(OperationError::InvalidHost(host.chars().take(MAX_HOST_LENGTH).collect()));
+        }
+        let host = (!host.is_empty()).then(|| host.as_str().into());
+        let node = Node { host, ..self.resolve_node(node)?.clone() };
+        self.edit_topology().nodes.insert(node.id, node);
+        Ok(())
+    }
+
+    pub(super) fn rotate_authority(&mut self, next: &RotateAuthority) -> EditResult {
+        let current = self.topology.rotation.as_ref();
+        let is_expected = match next.phase() {
+            // Devices may already depend on the CA that this would replace.
+            crate::RotationPhase::AddingTrust => current.is_none_or(|current| {
+                current.phase == next.phase
+                    || current.previous_certificate != next.previous_certificate
+            }),
+            phase => current.is_some_and(|current| {
+                current.authority == next.authority && current.phase().get_next() == Some(phase)
+            }),
+        };
+        if !is_expected {
+            return Err(OperationError::UnexpectedPhase(next.phase()));
+        }
+        self.edit_topology().rotation = Some(next.clone());
         Ok(())
     }
 

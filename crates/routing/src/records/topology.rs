@@ -16,6 +16,8 @@ pub(crate) struct TopologyRecord {
     sites: Vec<SiteRecord>,
     #[prost(message, repeated, tag = 4)]
     nodes: Vec<NodeRecord>,
+    #[prost(message, optional, tag = 10)]
+    rotation: Option<operation::RotateAuthority>,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
@@ -48,6 +50,8 @@ struct NodeRecord {
     api_address: Option<String>,
     #[prost(bool, tag = 7)]
     draining: bool,
+    #[prost(string, optional, tag = 10)]
+    host: Option<String>,
 }
 
 impl Topology {
@@ -77,6 +81,7 @@ impl From<&Topology> for TopologyRecord {
             address: node.address.to_string(),
             api_address: node.api_address.map(|address| address.to_string()),
             draining: node.draining,
+            host: node.host.as_deref().map(Into::into),
         });
         let Revision { lineage, version } = topology.revision;
         Self {
@@ -84,6 +89,7 @@ impl From<&Topology> for TopologyRecord {
             version: version.0,
             sites: sites.collect(),
             nodes: nodes.collect(),
+            rotation: topology.rotation.clone(),
         }
     }
 }
@@ -93,7 +99,7 @@ impl TryFrom<TopologyRecord> for Topology {
 
     fn try_from(record: TopologyRecord) -> Result<Self, DecodeError> {
         let revision = Revision::new(record.lineage, record.version);
-        let mut topology = Self { revision, ..Self::default() };
+        let mut topology = Self { revision, rotation: record.rotation, ..Self::default() };
         for record in record.sites {
             let site = Site {
                 id: SiteId(record.id),
@@ -113,6 +119,7 @@ impl TryFrom<TopologyRecord> for Topology {
                 address: decode_address(&record.address)?,
                 api_address: record.api_address.as_deref().map(decode_address).transpose()?,
                 draining: record.draining,
+                host: record.host.map(Into::into),
             };
             topology.nodes.insert(node.id, node);
         }

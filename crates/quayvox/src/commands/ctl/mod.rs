@@ -2,6 +2,7 @@
 
 mod access;
 mod audit;
+mod authority;
 mod changes;
 mod channels;
 mod context;
@@ -66,6 +67,9 @@ enum Command {
     /// List and revoke enrolment tokens, and list headsets
     #[command(subcommand, after_help = "Example:\n  quayvox ctl enrolment list")]
     Enrolment(enrolments::EnrolmentCommand),
+    /// List certificates, and rotate the certificate authority
+    #[command(subcommand, after_help = "Example:\n  quayvox ctl ca certificates")]
+    Ca(authority::AuthorityCommand),
     /// Apply changes at a set time
     #[command(subcommand, after_help = "Example:\n  quayvox ctl schedule list")]
     Schedule(schedules::ScheduleCommand),
@@ -118,6 +122,7 @@ async fn dispatch_command(
         Command::Status(command) => status::run_command(command, &context?).await,
         Command::Audit(command) => audit::run_command(command, &context?).await,
         Command::Enrolment(command) => enrolments::run_command(command, &context?).await,
+        Command::Ca(command) => authority::run_command(command, &context?).await,
         Command::Schedule(command) => schedules::run_command(command, &context?).await,
         Command::Roster(command) => rosters::run_command(command, &context?).await,
         Command::Site(command) => sites::run_command(command, &context?).await,

@@ -3,9 +3,9 @@
 use std::net::SocketAddr;
 
 use anyhow::{Context as _, ensure};
-use quayvox_api::types::{EnrolmentTokenRequest, IssuedEnrolmentToken, NodeStatus};
+use quayvox_api::types::{EnrolmentTokenRequest, IssuedEnrolmentToken, NodeStatus, RotationStatus};
 use quayvox_api::{ClusterFile, ClusterNode, Request};
-use quayvox_cluster::NodeDescription;
+use quayvox_cluster::{NodeAddress, NodeDescription};
 use quayvox_node::files::write_private_file;
 use quayvox_routing::operation::{RemoveNode, UpdateNode};
 use quayvox_routing::{Change, Operation, Role, fold_name};
@@ -27,9 +27,9 @@ pub enum NodeCommand {
         /// The node's site
         #[arg(long)]
         site: String,
-        /// The UDP address at which peers and headsets reach the node
+        /// The UDP address at which peers and headsets reach the node: IP:PORT or NAME:PORT
         #[arg(long)]
-        address: SocketAddr,
+        address: NodeAddress,
         /// A control node's HTTPS address [default: --address, over TCP]
         #[arg(long, value_name = "ADDRESS")]
         api_address: Option<SocketAddr>,
@@ -48,8 +48,21 @@ pub enum NodeCommand {
         name: String,
         /// The new UDP address [default: the old one]
         #[arg(long)]
-        address: Option<SocketAddr>,
+        address: Option<NodeAddress>,
         /// The new HTTPS address [default: --address if given, else the old one]
+        #[arg(long, value_name = "ADDRESS")]
+        api_address: Option<SocketAddr>,
+    },
+    /// Change a node's address, and keep its identity and data; then restart it at that address
+    #[command(
+        after_help = "Example:\n  quayvox ctl node update north-1 --address north-1.port.example:7400"
+    )]
+    Update {
+        name: String,
+        /// The new UDP address: IP:PORT or NAME:PORT
+        #[arg(long)]
+        address: NodeAddress,
+        /// A control node's new HTTPS address [default: --address, over TCP]
         #[arg(long, value_name = "ADDRESS")]
         api_address: Option<SocketAddr>,
     },
@@ -62,7 +75,7 @@ pub enum NodeCommand {
     /// Remove a node, which invalidates its certificate
     #[command(after_help = "Example:\n  quayvox ctl node remove north-1")]
     Remove { name: String },
-    /// Update the cluster file's list of nodes from the cluster
+    /// Update the cluster file's nodes and CAs from the cluster
     #[command(after_help = "Example:\n  quayvox ctl node refresh")]
     Refresh,
 }
@@ -88,19 +101,14 @@ pub async fn run_command(
         }
         NodeCommand::Replace { name, address, api_address } => {
             let context = &context?;
-            let old = get_node_status(&name, context).await?;
-            let old_api_address =
-                old.api_address.filter(|_| address.is_none()).map(|text| text.parse());
-            let node = NodeDescription {
-                api_address: api_address.or(old_api_address.transpose()?),
-                ..NodeDescription::new(
-                    &old.name,
-                    old.role,
-                    &old.site,
-                    address.unwrap_or(old.address.parse()?),
-                )
-            };
+            let (_, node) = describe_successor(&name, address, api_address, context).await?;
             add_node(&node, Some(RemoveNode { node: name }.into()), context).await
+        }
+        NodeCommand::Update { name, address, api_address } => {
+            let context = &context?;
+            let (old, node) =
+                describe_successor(&name, Some(address), api_address, context).await?;
+            update_node(&old, node, context).await
         }
         NodeCommand::Drain { name } => drain_node(&name, &context?).await,
         NodeCommand::Undrain { name } => context?.submit_change(build_drain(&name, false)).await,
@@ -116,12 +124,52 @@ async fn get_node_status(name: &str, context: &Context) -> anyhow::Result<NodeSt
         .with_context(|| format!("node {name:?} does not exist; `ctl status` lists the nodes"))
 }
 
+/// Returns the node `name`, and its description with the given addresses. Without `address`, its DNS
+/// name is resolved again.
+async fn describe_successor(
+    name: &str,
+    address: Option<NodeAddress>,
+    api_address: Option<SocketAddr>,
+    context: &Context,
+) -> anyhow::Result<(NodeStatus, NodeDescription)> {
+    let old = get_node_status(name, context).await?;
+    let old_address: SocketAddr = old.address.parse()?;
+    let address = match (address, &old.host) {
+        (Some(address), _) => address,
+        (None, Some(host)) => format!("{host}:{}", old_address.port()).parse()?,
+        (None, None) => old_address.into(),
+    };
+    let old_api_address = old.api_address.as_ref().filter(|_| address.socket == old_address);
+    let api_address = api_address.or(old_api_address.map(|text| text.parse()).transpose()?);
+    let node = NodeDescription::new(&old.name, old.role, &old.site, address);
+    Ok((old, NodeDescription { api_address, ..node }))
+}
+
+async fn update_node(
+    old: &NodeStatus,
+    mut node: NodeDescription,
+    context: &Context,
+) -> anyhow::Result<()> {
+    // An empty name clears the old one.
+    node.address.host = node.address.host.or(old.host.as_ref().map(|_| String::new()));
+    let operations = node.to_operations()?.into_iter().map(|operation| match operation {
+        Operation::AddNode(added) => Operation::from(UpdateNode {
+            node: added.name,
+            address: Some(added.address),
+            api_address: added.api_address,
+            draining: None,
+        }),
+        naming => naming,
+    });
+    context.submit_change(Change::from_iter(operations)).await
+}
+
 async fn add_node(
     node: &NodeDescription,
     removal: Option<Operation>,
     context: &Context,
 ) -> anyhow::Result<()> {
-    let change: Change = removal.into_iter().chain([node.to_operation()?]).collect();
+    let change: Change = removal.into_iter().chain(node.to_operations()?).collect();
     let version =
         context.get_client().submit_change(&context.build_change_request(change)).await?.version;
     let key = format!("{}/token", context.key);
@@ -195,6 +243,9 @@ async fn refresh_cluster_file(context: &Context) -> anyhow::Result<()> {
         file.nodes.iter().find(is_same).cloned().unwrap_or(new)
     });
     file.nodes = nodes.collect();
+    let request = Request::get(super::authority::ROTATION_PATH);
+    file.ca_certificate =
+        context.get_client().fetch_json::<RotationStatus>(request).await?.ca_certificate;
     write_private_file(&context.cluster_path, &serde_json::to_vec_pretty(&file)?)?;
     context.print_value(&file.nodes, |nodes| {
         format!("{:?} lists {} nodes", context.cluster_path, nodes.len())

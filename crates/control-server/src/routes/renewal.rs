@@ -1,0 +1,179 @@
+//! The endpoints that a node or headset calls with its own certificate.
+
+use axum::Extension;
+use bytes::Bytes;
+use quayvox_api::types::*;
+use quayvox_control::{CertificateRecord, CertificateRecords, Command, Request};
+use quayvox_node::pki::{PkiError, Subject, decode_certificate};
+use quayvox_node::renewal::{sign_update, verify_check};
+use quayvox_node::trust::{TrustBundle, TrustedAuthority, hash_certificate_key, hash_public_key};
+use quayvox_protocol::transport::Identity;
+use quayvox_routing::Topology;
+
+use super::credentials::require_member;
+use super::prelude::*;
+use crate::Server;
+use crate::http::Peer;
+
+pub fn build_router() -> ApiRouter {
+    ApiRouter::new()
+        .routes(routes!(get_topology))
+        .routes(routes!(check_credentials))
+        .routes(routes!(renew_certificate))
+}
+
+/// Get the sites and nodes; needs a TLS client certificate, and no majority
+#[utoipa::path(get, path = "/v1/topology", security(()), responses((status = OK, body = Object)))]
+async fn get_topology(server: Anonymous, Extension(peer): Extension<Peer>) -> JsonResult<Topology> {
+    let snapshot = &server.control.get_state().snapshot;
+    require_member(snapshot, require_certificate(&server, peer)?)?;
+    Ok(Json((*snapshot.topology).clone()))
+}
+
+/// Get a device's CAs, and a new certificate if one is due; needs a TLS client certificate
+#[utoipa::path(post, path = "/v1/certificates/check", security(()), request_body = CredentialsCheck,
+    responses((status = OK, body = CredentialsUpdate)))]
+async fn check_credentials(
+    server: Anonymous,
+    Extension(peer): Extension<Peer>,
+    Json(check): Json<CredentialsCheck>,
+) -> JsonResult<CredentialsUpdate> {
+    let sender = require_certificate(&server, peer)?;
+    let state = server.control.read_state_anonymously().await?;
+    require_member(&state.snapshot, sender)?;
+    let policy = server.authorities.get_policy(&state.snapshot.topology);
+    let issuer = verify_check(&check, &policy.trusted)
+        .map_err(|error| HttpError::new(ErrorCode::Forbidden, error))?;
+    let subject = Subject::from_pem(&check.certificate)?;
+    let (identity, now) = (subject.identity, server.control.get_time().into());
+    require_member(&state.snapshot, identity)?;
+
+    let key_hash = Bytes::copy_from_slice(&hash_public_key(&check.device_key));
+    let recorded = state.certificates.find_record(identity);
+    let has_recorded_key = recorded.is_some_and(|record| record.key_hashes.contains(&key_hash));
+    // Whoever holds a CA's key can certify any key, so a certificate alone earns only its equal.
+    let is_retiring = issuer.id != policy.trusted.get_newest().id;
+    if !has_recorded_key && (is_retiring || subject.expires_at < now) {
+        let message = "the device lacks the key with which it enrolled; enrol it again";
+        return Err(HttpError::new(ErrorCode::Forbidden, message));
+    }
+    let trusted = TrustBundle::from_pem(&check.ca_certificate)?;
+    if has_recorded_key || recorded.is_none() {
+        let key_hashes = recorded.map_or(vec![key_hash], |record| record.key_hashes.clone());
+        let record =
+            CertificateRecord { key_hashes, ..build_record(&check.certificate, issuer, &trusted)? };
+        if recorded != Some(&record) {
+            submit_records(&server, vec![record], false).await?;
+        }
+    }
+
+    let next_issuer = if is_retiring { policy.select_issuer(identity) } else { issuer };
+    let is_due = subject.is_renewal_due(now) || next_issuer.id != issuer.id;
+    let certificate =
+        is_due.then(|| sign_request(&server, next_issuer, &check.certificate_request, identity));
+    let needs_keys =
+        matches!(identity, Identity::Control(_)) && !trusted.includes_bundle(&policy.trusted);
+    if needs_keys
+        && peer.key_hash != Some(hash_certificate_key(&decode_certificate(&check.certificate)?)?)
+    {
+        return Err(HttpError::new(ErrorCode::Forbidden, "a control node must send its own check"));
+    }
+    let ca_private_key =
+        needs_keys.then(|| server.authorities.export_private_keys(&policy.trusted));
+    let mut update = CredentialsUpdate {
+        ca_certificate: policy.trusted.to_pem(),
+        certificate: certificate.transpose()?,
+        ca_private_key: ca_private_key.transpose()?,
+        signature: Vec::new(),
+    };
+    sign_update(&mut update, &check, &server.authorities.load_signer(issuer)?)?;
+    Ok(Json(update))
+}
+
+/// Renew the certificate with which the client authenticated its TLS connection, under the oldest CA
+#[utoipa::path(post, path = "/v1/certificates/renew", security(()), request_body = RenewalRequest,
+    responses((status = OK, body = RenewedCertificate)))]
+async fn renew_certificate(
+    server: Anonymous,
+    Extension(peer): Extension<Peer>,
+    Json(request): Json<RenewalRequest>,
+) -> JsonResult<RenewedCertificate> {
+    let identity = require_certificate(&server, peer)?;
+    let state = server.control.read_state_anonymously().await?;
+    require_member(&state.snapshot, identity)?;
+    let policy = server.authorities.get_policy(&state.snapshot.topology);
+    if !server.authorities.has_retired_other_authorities(&policy) {
+        return Err(HttpError::new(
+            ErrorCode::Refused,
+            "this control node is retiring a CA; retry",
+        ));
+    }
+    require_certificate(&server, peer)?;
+    let issuer = &policy.trusted.get_authorities()[0];
+    let certificate = sign_request(&server, issuer, &request.certificate_request, identity)?;
+    // Such a client discards its previous key, so the new one is recorded too.
+    if state.certificates.find_record(identity).is_some() {
+        let mut record =
+            build_record(&certificate, issuer, &TrustBundle::from_pem(&issuer.certificate)?)?;
+        record.key_hashes.extend(peer.key_hash.map(|hash| Bytes::copy_from_slice(&hash)));
+        submit_records(&server, vec![record], false).await?;
+    }
+    Ok(Json(RenewedCertificate { certificate }))
+}
+
+fn require_certificate(server: &Server, peer: Peer) -> HttpResult<Identity> {
+    server.authorities.authenticate_peer(peer).ok_or_else(|| {
+        HttpError::new(ErrorCode::Unauthenticated, "this endpoint needs a TLS client certificate")
+    })
+}
+
+pub(super) fn build_subject(server: &Server, identity: Identity) -> Subject {
+    Subject::from_issue_time(identity, server.control.get_time().into())
+}
+
+pub(super) fn sign_request(
+    server: &Server,
+    issuer: &TrustedAuthority,
+    request: &str,
+    identity: Identity,
+) -> HttpResult<String> {
+    let signer = server.authorities.load_signer(issuer)?;
+    let certificate = signer.sign_request(request, &build_subject(server, identity));
+    certificate.map_err(|error| HttpError::invalid(format!("certificate_request: {error}")))
+}
+
+pub(super) fn build_record(
+    certificate: &str,
+    issuer: &TrustedAuthority,
+    trusted: &TrustBundle,
+) -> Result<CertificateRecord, PkiError> {
+    let certificate = decode_certificate(certificate)?;
+    let Subject { identity, expires_at } = Subject::from_der(&certificate)?;
+    Ok(CertificateRecord {
+        device: identity.into(),
+        key_hashes: vec![Bytes::copy_from_slice(&hash_certificate_key(&certificate)?)],
+        expires_at_ms: jiff::Timestamp::try_from(expires_at).unwrap_or_default().as_millisecond(),
+        issuer_id: issuer.id,
+        trusted_ids: trusted.collect_ids(),
+    })
+}
+
+pub(super) async fn submit_records(
+    server: &Server,
+    records: Vec<CertificateRecord>,
+    is_enrolment: bool,
+) -> HttpResult<()> {
+    let command = Command::RecordCertificates(CertificateRecords { records, is_enrolment });
+    let request = Request::new(quayvox_api::generate_key(), command);
+    match server.control.submit_request(Request { actor: "renewal".into(), ..request }).await {
+        // The enrolment itself is committed, so the client must repeat it.
+        Err(error) if is_enrolment => Err(HttpError::new(ErrorCode::Unknown, error.0.message)),
+        result => result.map(drop),
+    }
+}
+
+impl From<PkiError> for HttpError {
+    fn from(error: PkiError) -> Self {
+        Self::invalid(error)
+    }
+}

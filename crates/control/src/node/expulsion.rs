@@ -1,0 +1,65 @@
+//! Learns from relays that the group was rebuilt without this node. The new group says so too, but it
+//! may be unreachable while the expelled voters reach each other.
+
+use std::time::Duration;
+
+use quayvox_protocol::distribution::RelayToControl;
+use quayvox_protocol::time::LocalTime;
+use quayvox_protocol::transport::{Identity, TransportCommand};
+use quayvox_routing::{Lineage, Revision, Role, Topology};
+
+use crate::relays::Relays;
+
+const DIAL_INTERVAL: Duration = Duration::from_millis(500);
+const RELAYS_PER_INTERVAL: usize = 2;
+
+#[derive(Default)]
+pub(super) struct Expulsion {
+    /// It is not stored, and any relay that accepts the node clears it, so one faulty relay cannot
+    /// stop a group.
+    pub is_reported: bool,
+    next_dial_at: LocalTime,
+    dial_count: usize,
+}
+
+impl Expulsion {
+    /// Relays dial only the nodes in their topology, so a node that hears none dials them.
+    pub fn dial_relays(&mut self, now: LocalTime, topology: &Topology, relays: &mut Relays) {
+        if now < self.next_dial_at || relays.iter_reports(now).next().is_some() {
+            return;
+        }
+        self.next_dial_at = now + DIAL_INTERVAL;
+        let listed = Vec::from_iter(topology.iter_nodes(Role::Relay));
+        for _ in 0..RELAYS_PER_INTERVAL.min(listed.len()) {
+            let relay = listed[self.dial_count % listed.len()];
+            self.dial_count += 1;
+            let (peer, address) = (Identity::Relay(relay.id), relay.address);
+            relays.commands.push_back(TransportCommand::Connect { peer, address });
+        }
+    }
+
+    /// `lineage` is this node's.
+    pub fn observe_message(
+        &mut self,
+        now: LocalTime,
+        message: &RelayToControl,
+        lineage: Lineage,
+        relays: &Relays,
+    ) {
+        match *message {
+            RelayToControl::Removed(revision) => {
+                let revision = Revision::from(revision);
+                if revision.lineage > lineage
+                    && relays.iter_reports(now).next().is_none()
+                    && !std::mem::replace(&mut self.is_reported, true)
+                {
+                    tracing::error!(
+                        "a relay reports that {revision} rebuilt the control group without this node"
+                    );
+                }
+            }
+            RelayToControl::Status(_) => self.is_reported = false,
+            _ => {}
+        }
+    }
+}

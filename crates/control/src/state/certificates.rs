@@ -1,0 +1,103 @@
+//! The key and the newest certificate of each node and headset.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use imbl::OrdMap;
+use prost::Message;
+use quayvox_protocol::transport::Identity;
+use quayvox_routing::{HeadsetId, NodeId, Snapshot, UserId};
+
+use super::revocations::retain_records;
+
+/// Each retry of a request for credentials issues another key for the same headset.
+const MAX_KEY_COUNT: usize = 8;
+/// Records of removed devices are dropped once per this many new records.
+const PRUNE_INTERVAL: usize = 256;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Message)]
+pub struct DeviceId {
+    /// `None` for a node.
+    #[prost(uint32, optional, tag = 1)]
+    user: Option<u32>,
+    #[prost(uint32, tag = 2)]
+    id: u32,
+}
+
+impl From<Identity> for DeviceId {
+    fn from(identity: Identity) -> Self {
+        match identity {
+            Identity::Control(node) | Identity::Relay(node) => Self { user: None, id: node.0 },
+            Identity::Headset { user, headset } => Self { user: Some(user.0), id: headset.0 },
+        }
+    }
+}
+
+impl DeviceId {
+    /// Returns `None` for a revoked headset or a removed node.
+    pub fn find_identity(self, snapshot: &Snapshot) -> Option<Identity> {
+        let Some(user) = self.user.map(UserId) else {
+            return snapshot.topology.nodes.get(&NodeId(self.id)).map(Identity::from);
+        };
+        let headset = HeadsetId(self.id);
+        snapshot.is_enrolled(user, headset).then_some(Identity::Headset { user, headset })
+    }
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct CertificateRecord {
+    #[prost(message, required, tag = 1)]
+    pub device: DeviceId,
+    /// The SHA-256 of each public key that identifies the device.
+    #[prost(bytes = "bytes", repeated, tag = 2)]
+    pub key_hashes: Vec<Bytes>,
+    #[prost(int64, tag = 3)]
+    pub expires_at_ms: i64,
+    /// The id of the CA that issued the certificate.
+    #[prost(fixed64, tag = 4)]
+    pub issuer_id: u64,
+    /// The ids of the CAs that the device trusts.
+    #[prost(fixed64, repeated, tag = 5)]
+    pub trusted_ids: Vec<u64>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct CertificateRecords {
+    #[prost(message, repeated, tag = 1)]
+    pub records: Vec<CertificateRecord>,
+    /// The records add keys. Otherwise each needs a key that is recorded, unless none is.
+    #[prost(bool, tag = 2)]
+    pub is_enrolment: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Certificates {
+    pub records: OrdMap<DeviceId, Arc<CertificateRecord>>,
+}
+
+impl Certificates {
+    pub fn find_record(&self, identity: Identity) -> Option<&CertificateRecord> {
+        self.records.get(&DeviceId::from(identity)).map(Arc::as_ref)
+    }
+
+    pub(super) fn merge_records(&mut self, update: &CertificateRecords, snapshot: &Snapshot) {
+        let previous_count = self.records.len();
+        for mut record in update.records.iter().cloned() {
+            if let Some(previous) = self.records.get(&record.device) {
+                let (shared, others): (Vec<_>, Vec<_>) = (previous.key_hashes.iter().cloned())
+                    .partition(|hash| record.key_hashes.contains(hash));
+                if shared.is_empty() && !update.is_enrolment {
+                    continue;
+                }
+                record.key_hashes.extend(others);
+                record.key_hashes.truncate(MAX_KEY_COUNT);
+            }
+            self.records.insert(record.device, Arc::new(record));
+        }
+        if self.records.len() / PRUNE_INTERVAL > previous_count / PRUNE_INTERVAL {
+            retain_records(&mut self.records, |record| {
+                record.device.find_identity(snapshot).is_some()
+            });
+        }
+    }
+}

@@ -1,0 +1,40 @@
+# Rotating the certificate authority
+
+## Problem
+
+Each control host holds the CA's key. After one was stolen, the only remedy was a new cluster, and enrolling each device by hand.
+
+## Order of the phases
+
+A headset in a drawer trusts only the old CA, and must connect during the overlap. Cross-signing the new CA would allow
+that, but existing CAs have a path length of 0, and it adds a certificate to each handshake. The order of the phases makes
+it unnecessary: nodes trust both, **headsets renew first**, nodes renew last, and then the old CA is dropped. The overlap
+is the second phase, in which nodes still present old certificates. A phase is a routing change, so the last one is also
+the revision that the new key signs. A device counts as done only when a later check *presents* the new certificate, which
+it sends only after its credentials file is durable.
+
+## How the new key reaches the control nodes
+
+Putting it in the Raft log was the simple option. But the log goes into backups, and whoever holds the old key can certify
+a peer that receives the log. So the key stays in `ca-key.pem`: one node generates it, and each other fetches it over
+HTTPS with its own recorded key. If the first node is lost before that, the first phase can start again.
+
+## The recorded key
+
+| Option | Failure |
+| --- | --- |
+| Record the key of the newest certificate | A lost answer, or a restored backup, leaves the record at a key that the device has discarded |
+| Never change the TLS key | A key that is in daily use would live for ever |
+| **Keep the first key as the device's key, and sign each check with it** | None of these; the credentials file gains a field |
+
+The key is required only where it adds something: to move from the retiring CA to the new one, or to renew a certificate
+that has expired on an open connection. Under one CA, its key's holder can certify anything without asking, so refusing a
+renewal stops no thief, and would strand a device whose record was lost. Such a renewal never replaces a recorded key.
+A device that has no record, because it enrolled under version 0.1, gets one at its first check outside a rotation. A
+rotation therefore does not start until each device has one, or the operator confirms.
+
+## Open connections
+
+TLS checks a certificate once, so a thief's connection would outlive the rotation. When a node drops a CA, it closes each
+connection that it has, in random order over 30 s. Tracking each connection's issuer would spare almost none, because
+connections live for months.

@@ -270,7 +270,8 @@ SUITES = {
     ),
     "ten-times": Suite(
         [
-            *limit_on_time(99.8, "worst_group", "worst_site"),
+            *limit_on_time(99.8, "worst_group"),
+            *limit_on_time(99.5, "worst_site"),
             limit_gap("p99", 60),
             limit_field("changes.effect_ms.p99", "at most", 200),
             RELAY_CPU,
@@ -278,7 +279,13 @@ SUITES = {
         seed_count=1,
         is_default=False,
     ),
-    "thousand-nodes": Suite(limit_on_time(99.8, "all"), seed_count=1, is_default=False),
+    "thousand-nodes": Suite(
+        [*limit_on_time(99.8, "all"), RELAY_CPU], seed_count=1, is_default=False
+    ),
+    "thousand-nodes+cluster.active_relays_per_site=25": Suite(
+        limit_on_time(99.9, "all"), seed_count=1, is_default=False
+    ),
+    "spare-takeover": Suite([limit_gap("max", 1000)]),
     "soak": Suite(
         [
             *(

@@ -73,7 +73,8 @@ fn measure_rounds(
 fn add_targets(runs: &Runs, summary: &mut Summary) {
     let iter_runs = |shape, kind| runs.get(&(shape, kind)).into_iter().flatten();
     for (shape, kind, reference, max_ratio) in [
-        (Shape::Teams, Relay, Mumble, 0.5),
+        (Shape::Teams, Relay, Mumble, 0.333),
+        (Shape::Teams, Relay, Bare, 1.4),
         (Shape::Dispatch, Relay, Bare, 1.2),
         (Shape::Dispatch, RelayAfXdp, Mumble, 0.5),
     ] {

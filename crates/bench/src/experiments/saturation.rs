@@ -60,7 +60,7 @@ pub fn measure_saturation(
             }
         }
         summary.add_figure(format!("{shape:?} saturation, k pairs/s: {pair_rates:.0?}"));
-        for (kind, min_ratio) in [(ServerKind::Relay, 8.0), (ServerKind::RelayAfXdp, 20.0)] {
+        for (kind, min_ratio) in [(ServerKind::Relay, 12.0), (ServerKind::RelayAfXdp, 20.0)] {
             let rates = pair_rates.get(&kind).zip(pair_rates.get(&ServerKind::Mumble));
             let name = format!("Saturation, {shape:?}, {kind:?}/Mumble");
             summary.add_target(&name, min_ratio.., rates.map(|(relay, mumble)| relay / mumble));

@@ -1,0 +1,62 @@
+# Active relays and spares
+
+## Problem
+
+With 25 relays per site a pair cost 441 µs, against 14.6 at `peak`, and 1,000 relays on one machine never finished starting.
+We blamed idle trunks. Counted, they were 15% of the datagrams between relays. Headsets hashed over all 25 relays, so a crew of
+four spanned eight: 60% were mesh copies, and 22% the fast heartbeats that speech starts.
+
+## Options
+
+Datagrams between relays per second, in a simulated study of `thousand-nodes` on `0f748c5`:
+
+| Option | Datagrams | Drawback |
+| --- | --- | --- |
+| All relays active | 626,000 | |
+| Silent idle trunks, or gossip (by subtraction) | At least 531,000 | A first syllable needs keys and a clock estimate |
+| Two gateways per site (by subtraction) | At least 542,000 | A fourth relay on the path |
+| Hash headsets by crew | 379,000 | A handshake for each move |
+| Three active relays, and spares (chosen) | 123,000 | A crash affects more headsets |
+
+A headset or a remote sender activates a spare by using it, so a takeover needs no agreement and no new message.
+
+**Who sizes a site.** A leader that commits a number from measured load would add versions that nobody asked for, and would size
+for the last shift. Refusing headsets at a session limit makes each retry its first choice for ever. Instead the change that adds
+users or nodes also derives the number, from enrolled users. The delta says whether it did, so replayed history keeps its content.
+The 1,250 users per relay are an estimate from `peak`'s cost, not a measured limit.
+
+**Order.** With the spares last, a headset at a site with ten dead active relays would spend its attempts on those. The first spare is therefore
+fourth, and a remote sender that has lost both ingresses dials that same spare at once.
+
+## Results
+
+| Change | Before | After |
+| --- | --- | --- |
+| Spares: simulated `thousand-nodes`, packets sent per relay and second, those to headsets included | 945 | 306 |
+| Refused headsets dial no spare: connections per relay after that cold start | 58 | 32, in a run with three crashes |
+| The same: datagrams between relays during that start and run | 3,386,000 | 765,000 |
+| All three active relays crash, longest gap: 40 sites; 3 sites with no majority, six seeds | | 680 ms; 680-700 ms |
+| Messages for one acknowledgement by a control node, 1,000 relays, with the [new alerts](emergency-alerts.md) | 1,974,000 | 17,263 |
+| Relays in a headset's topology, at 40 sites of 25 | 1,000 | 142, and no message for a change outside them |
+
+The second row was a surprise: in a cold start every relay refuses at first, so each headset walked through the spares and stayed on
+whichever was ready first.
+
+## Start-up
+
+Handshakes collapsed for three reasons, and fixing one alone gave no readiness. The load test's proxy starved. A relay with no routes installs no
+trunk, so it redialled its connected mesh for ever, and counted itself a distributor. Retries never slowed down, and had no jitter.
+
+With all three fixed, and spares, 1,005 real servers on 32 cores were ready after 10 s, and 5,000 headsets after 49 s. Ten crew talkers were
+100% on time, and all relays together used 4.8 cores (one run, `87598ac`). We did not measure each fix alone at that size.
+
+Fixing the second cause removed an accident: only the redial told a relay with no trunks that its peer had got routes. It now subscribes to its seeds.
+
+## The Raft thread
+
+Snapshots for relays are encoded by a job, once for all waiting subscribers. Presence and quality have their own thread, and a reconnecting
+relay costs its own sessions instead of a scan of all. QUIC, and the evidence for "in effect", remain on the Raft thread; both are linear in the reports.
+
+## What still grows
+
+Each active relay holds every user's presence, and refreshes its channels when a trunk changes. With spares that is 120 relays instead of 1,000.

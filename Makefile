@@ -6,11 +6,18 @@ QUAYVOX := target/release/quayvox
 PYTHON := .venv/bin/python
 ACCEPTANCE_TARGETS := $(addprefix acceptance-,scenarios faults wifi audio console sweeps)
 
-.PHONY: $(ACCEPTANCE_TARGETS) build demo test lint acceptance bench package build-packages test-packages
+.PHONY: $(ACCEPTANCE_TARGETS) build c-library aarch64 demo test lint acceptance bench package build-packages test-packages
 .NOTPARALLEL:
 
 build: build-packages
 	cargo build --locked --release --package quayvox
+
+c-library: build-packages
+	cargo build --locked --release --package quayvox-ffi
+
+aarch64: build-packages
+	@tools/install-packages.sh g++-aarch64-linux-gnu
+	tools/build-aarch64.sh
 
 demo: build
 	$(QUAYVOX) loadtest scenarios/demo.toml --report output/demo/report.json \

@@ -7,7 +7,7 @@ heal, and each Wi-Fi datagram costs airtime. QUIC's defaults are tuned for bulk 
 
 We use `quinn-proto` directly, with no async runtime. One UDP port can then carry both QUIC and voice, a load test can run
 thousands of headsets on a few threads, and the transport can be tested in virtual time. All figures below come from
-`cargo test -p quayvox-node --test quic -- --nocapture`, on a simulated reference link (median 2 ms, p99 8 ms, 1% late by
+`cargo test -p quayvox-transport --test quic -- --nocapture`, on a simulated reference link (median 2 ms, p99 8 ms, 1% late by
 20-60 ms, 5% loss each way). Each row changes one setting and leaves the others as adopted.
 
 ## Options

@@ -115,7 +115,7 @@ impl Testbed {
         }
         while let Some(transmit) = self.relay.poll_transmit(now, &mut buffer) {
             let datagram = &mut buffer[..transmit.length];
-            if quayvox_node::udp::is_quic_datagram(datagram) {
+            if quayvox_node::quic::is_quic_datagram(datagram) {
                 self.headset.handle_datagram(now, get_address(RELAY_PORT), datagram);
             } else if let Some(link) = &mut self.link {
                 let opened = link.open(now, datagram).unwrap();

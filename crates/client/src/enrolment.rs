@@ -5,11 +5,10 @@ use std::sync::Arc;
 
 use anyhow::{Context as _, ensure};
 use quayvox_api::EnrolmentToken;
+use quayvox_client_core::check_writable;
 use quayvox_node::Credentials;
 use quayvox_node::pki::{SigningRequest, TlsCredentials};
 use quayvox_routing::Role;
-
-use crate::state_file::check_writable;
 
 /// Redeems `token` for a certificate of a new private key, and writes both to `path`.
 pub fn enrol_headset(token: &str, path: &Path, overwrites: bool) -> anyhow::Result<Credentials> {

@@ -4,17 +4,14 @@
 //! commands and receive its notices through bounded channels.
 
 mod button_binding;
-mod command;
 mod context;
 mod engine_loop;
 mod enrolment;
 mod interface;
 mod logging;
 mod network;
-mod notice;
 mod options;
 mod sound;
-mod state_file;
 
 use std::thread;
 
@@ -26,6 +23,7 @@ pub use sound::{DeviceSummary, WavReader, list_devices};
 
 use context::Context;
 use engine_loop::EngineLoop;
+use quayvox_client_core::{command, notice};
 
 /// The interface's thread blocks while nothing reads its events.
 const INTERFACE_EXIT_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(5);

@@ -104,8 +104,12 @@ pub fn run_control_node(config: &NodeConfig, mut api_hosts: Vec<String>) -> anyh
     let socket = bind_server_socket(config.resolve_listen_address(address))?;
     let transport = QuicTransport::new(&credentials.tls, clock.now())?;
     let event_loop = EventLoop::new(clock, socket, transport, disk)?;
-    let renewal =
-        Renewal::spawn(config.credentials.clone(), credentials.clone(), Some(authorities.clone()))?;
+    let renewal = Renewal::spawn(
+        config.credentials.clone(),
+        credentials.clone(),
+        Some(authorities.clone()),
+        Some(&quayvox_node::HttpsControlApi),
+    )?;
     let mut state = state::NodeState { seed_topology: credentials.topology, ..Default::default() };
     state.soft.quality = QualityStore::new(&config.data_dir).load_history();
     let (driver, control) = Driver::new(control, clock, event_loop, renewal, state)?;

@@ -2,8 +2,8 @@
 
 use std::sync::atomic::Ordering;
 
-use quayvox_node::files::read_available_space;
-use quayvox_node::monitoring::{Metric, Monitor};
+use quayvox_node::monitoring::{Metric, Monitor, build_transport_metrics};
+use quayvox_node::process::read_available_space;
 
 use crate::Server;
 use crate::audit_archive::ArchiveStatus;
@@ -54,7 +54,7 @@ impl Monitor for Server {
             .into()
         });
         let (expected, on_time): (Vec<_>, Vec<_>) = sites.unzip();
-        [metrics, expected, on_time, state.transport.to_metrics()].concat()
+        [metrics, expected, on_time, build_transport_metrics(&state.transport)].concat()
     }
 
     fn check_health(&self) -> Result<(), String> {

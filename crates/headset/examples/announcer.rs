@@ -54,6 +54,11 @@ impl Client {
         Ok(client)
     }
 
+    pub fn press_talk(&mut self) -> Result<()> {
+        self.stack.engine.press_talk(self.clock.now())?;
+        Ok(())
+    }
+
     /// Serves the network for one block, then takes `microphone` and returns the earpiece's block.
     pub fn exchange_block(
         &mut self,
@@ -97,7 +102,7 @@ pub fn announce_tone(credentials_path: &Path) -> Result<()> {
     let tone = std::array::from_fn(|index| {
         0.3 * (index as f32 * 400.0 / 48_000.0 * std::f32::consts::TAU).sin()
     });
-    client.stack.engine.press_talk(client.clock.now())?;
+    client.press_talk()?;
     for _ in 0..200 {
         client.exchange_block(&tone)?;
     }

@@ -1,6 +1,6 @@
 //! The process's monotonic clock.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use nix::time::ClockId;
 use quayvox_protocol::time::LocalTime;
@@ -10,7 +10,6 @@ use quayvox_protocol::time::LocalTime;
 #[derive(Clone, Copy, Debug)]
 pub struct Clock {
     start_uptime: Duration,
-    start_instant: Instant,
     start_time: LocalTime,
 }
 
@@ -22,22 +21,11 @@ impl Clock {
 
     /// Creates a clock that reads `start_time` at the time of the call.
     pub fn starting_at(start_time: LocalTime) -> Self {
-        Self { start_uptime: read_uptime(), start_instant: Instant::now(), start_time }
+        Self { start_uptime: read_uptime(), start_time }
     }
 
     pub fn now(&self) -> LocalTime {
         self.start_time + read_uptime().saturating_sub(self.start_uptime)
-    }
-
-    /// The inverse of `to_instant`.
-    pub(crate) fn to_local_time(self, instant: Instant) -> LocalTime {
-        self.start_time + instant.saturating_duration_since(self.start_instant)
-    }
-
-    /// For a library that takes its time as an argument. After a suspend, the result is ahead of
-    /// `Instant::now`.
-    pub(crate) fn to_instant(self, time: LocalTime) -> Instant {
-        self.start_instant + (time - self.start_time)
     }
 }
 

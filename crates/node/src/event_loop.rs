@@ -33,10 +33,12 @@ impl EventLoop {
     pub fn new(
         clock: Clock,
         socket: UdpSocket,
-        transport: QuicTransport,
+        mut transport: QuicTransport,
         disk: Disk,
     ) -> io::Result<Self> {
         let waker = Waker::new()?;
+        // At any other priority it delays voice; see `journal/connection-storm.md`.
+        transport.set_handshake_thread_setup(crate::process::set_idle_priority);
         Ok(Self {
             clock,
             socket,

@@ -86,6 +86,34 @@ impl Collector for Samples {
     }
 }
 
+pub fn build_transport_metrics(statistics: &crate::quic::Statistics) -> Vec<Metric> {
+    let count_handshakes = |result, value| {
+        Metric::new_counter("quic_handshakes", "QUIC handshakes", value)
+            .with_label("result", result)
+    };
+    let count_datagrams = |event, value| {
+        Metric::new_counter("quic_datagrams", "QUIC datagrams", value).with_label("event", event)
+    };
+    vec![
+        Metric::new_gauge(
+            "quic_connections",
+            "QUIC connections",
+            statistics.connection_count as f64,
+        ),
+        count_handshakes("completed", statistics.completed_handshakes),
+        count_handshakes("failed", statistics.failed_handshakes),
+        count_datagrams("received", statistics.received_datagrams),
+        count_datagrams("dropped", statistics.dropped_datagrams),
+        count_datagrams("sent", statistics.sent_datagrams),
+        Metric::new_counter("quic_sent_bytes", "UDP payload sent by QUIC", statistics.sent_bytes),
+        Metric::new_gauge(
+            "certificate_expiry_timestamp_seconds",
+            "Unix time at which the node's certificate expires",
+            statistics.certificate_expiry as f64,
+        ),
+    ]
+}
+
 /// Encodes `metrics`, and those that every process has, in the OpenMetrics text format.
 pub fn encode_metrics(mut metrics: Vec<Metric>) -> String {
     metrics.extend([

@@ -78,3 +78,9 @@ pub(crate) fn set_idle_priority() {
     // SAFETY: zero is a valid `sched_param`, and it outlives the call.
     unsafe { libc::sched_setscheduler(0, libc::SCHED_IDLE, &std::mem::zeroed()) };
 }
+
+/// Returns the bytes that an unprivileged process can still write to the file system of `path`.
+pub fn read_available_space(path: &std::path::Path) -> io::Result<u64> {
+    let statistics = rustix::fs::statvfs(path)?;
+    Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
+}

@@ -88,7 +88,12 @@ pub fn run_relay(config: &NodeConfig) -> anyhow::Result<()> {
     );
     let coordinator = Coordinator::new(settings.relay, disk_state, rand::random(), clock.now());
     let topology = credentials.topology.clone();
-    let renewal = Renewal::spawn(config.credentials.clone(), credentials, Some(settings.keyring))?;
+    let renewal = Renewal::spawn(
+        config.credentials.clone(),
+        credentials,
+        Some(settings.keyring),
+        Some(&quayvox_node::HttpsControlApi),
+    )?;
     CoordinatorThread {
         coordinator,
         clock,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::mpsc;
 use std::time::Duration;
 
-use quayvox_node::monitoring::{Metric, Monitor};
+use quayvox_node::monitoring::{Metric, Monitor, build_transport_metrics};
 use quayvox_relay::{Counters, RelayStatus};
 use serde_json::json;
 
@@ -60,7 +60,7 @@ impl RelayMonitor {
 impl Monitor for RelayMonitor {
     fn collect_metrics(&self) -> Vec<Metric> {
         let Ok(report) = self.collect_report() else { return Vec::new() };
-        let mut metrics = report.coordinator.transport.to_metrics();
+        let mut metrics = build_transport_metrics(&report.coordinator.transport);
         metrics.push(quayvox_node::disk::build_damage_metric(&self.data_directory));
         metrics.extend(convert_status(&report.coordinator.status));
         metrics.extend(report.totals.into_iter().map(|(event, count)| {

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use quayvox_headset::Headset;
 use quayvox_node::HeadsetStack;
-use quayvox_node::udp::is_quic_datagram;
+use quayvox_node::quic::is_quic_datagram;
 use quayvox_protocol::datagram::{FRAME_DURATION, Link, Record};
 use quayvox_protocol::machine::{DatagramEndpoint, MessageEndpoint, Timed, Transmit};
 use quayvox_protocol::time::LocalTime;

@@ -1,8 +1,8 @@
 //! The thread that drives the engine with datagrams, audio blocks, commands and timers.
 
 mod command_queue;
-mod commands;
 mod devices;
+mod requests;
 mod socket;
 mod wake_plan;
 
@@ -12,16 +12,16 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use anyhow::{Context as _, bail};
+use anyhow::bail;
 use crossbeam_channel::Receiver;
-use quayvox_headset::{Event, Headset, HeadsetConfig, TalkMode};
+use quayvox_client_core::{ClientCore, ClientSettings, Controls};
+use quayvox_headset::TalkMode;
 use quayvox_node::process::register_shutdown_flag;
-use quayvox_node::{Credentials, HeadsetStack, Renewal, Waker};
+use quayvox_node::{HttpsControlApi, Waker};
 use quayvox_protocol::confinement::LoopConfinement;
 use quayvox_protocol::machine::Timed;
 use quayvox_protocol::time::LocalTime;
-use quayvox_protocol::transport::Identity;
-use quayvox_routing::{Role, SiteId, Topology};
+use quayvox_routing::{Role, Topology};
 
 use crate::command::Command;
 use crate::context::{Context, Input};
@@ -29,10 +29,9 @@ use crate::network::links::open_links;
 use crate::network::radio::spawn_radio_monitor;
 use crate::notice::Notice;
 use crate::options::Options;
-use crate::state_file::StateFile;
 use command_queue::{CommandQueue, Step};
-use commands::{Controls, Request};
 use devices::Devices;
+use requests::{Request, Responder};
 use socket::ClientSockets;
 use wake_plan::WakePlanner;
 
@@ -40,22 +39,16 @@ use wake_plan::WakePlanner;
 /// reply can place its next command at the same position in the audio.
 const MAX_REPLY_DELAY: Duration = Duration::from_millis(15);
 const MAX_RENDER_LATENESS: Duration = Duration::from_millis(1);
-/// After its first view, the headset waits this long for a standby relay before it counts as ready.
-const STANDBY_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub struct EngineLoop {
     context: Context,
     inputs: Receiver<Input>,
-    renewal: Renewal,
-    stack: HeadsetStack<Headset>,
+    core: ClientCore,
     sockets: ClientSockets,
-    state_file: StateFile,
     wake_planner: WakePlanner,
     devices: Devices,
-    controls: Controls,
+    responder: Responder,
     requests: CommandQueue<Request>,
-    has_been_ready: bool,
-    ready_deadline: Option<LocalTime>,
     end_time: Option<LocalTime>,
     is_stopping: Arc<AtomicBool>,
 }
@@ -67,18 +60,11 @@ impl EngineLoop {
         context: &Context,
         inputs: Receiver<Input>,
     ) -> anyhow::Result<Self> {
-        let credentials = Credentials::load(credentials_path)?;
-        let Identity::Headset { user, headset } = credentials.parse_identity()? else {
-            bail!(
-                "{} holds a node's credentials; create a headset's with `quayvox headset enrol`",
-                credentials_path.display()
-            );
-        };
-        let topology = credentials.topology.clone();
-        let site = options
-            .site
-            .as_deref()
-            .map_or(Ok(credentials.site), |name| find_site(&topology, name))?;
+        let mut settings = ClientSettings::load(credentials_path)?;
+        if let Some(name) = &options.site {
+            settings.select_site("--site", name)?;
+        }
+        let topology = settings.engine.topology.clone();
         for address in options.bind.iter().filter(|address| address.ip() != Ipv6Addr::UNSPECIFIED) {
             if !topology
                 .iter_nodes(Role::Relay)
@@ -92,33 +78,23 @@ impl EngineLoop {
         spawn_radio_monitor(sources.clone(), context.clone())?;
         let devices = Devices::open(options, context)?;
 
-        let mut config = HeadsetConfig::new(user, headset, site, topology.clone());
-        config.talk_mode =
-            if options.channel.is_some() { TalkMode::Off } else { options.talk.into() };
-        config.has_second_link = sources.len() == 2;
-        config.plays_cues = !options.no_cues;
-        config.has_gain_control = !options.no_gain_control;
-        let state_path = options.state_file.clone();
-        let state_path = state_path.unwrap_or(credentials_path.with_added_extension("state"));
-        let (state_file, state) = StateFile::open(state_path, context);
-        let now = context.clock.now();
+        settings.talk_mode = options.talk;
+        settings.channel = options.channel.clone();
+        settings.state_path = options.state_file.clone().unwrap_or(settings.state_path);
+        settings.control_api = Some(&HttpsControlApi);
+        settings.engine.has_second_link = sources.len() == 2;
+        settings.engine.plays_cues = !options.no_cues;
+        settings.engine.has_gain_control = !options.no_gain_control;
+        let (now, waker) = (context.clock.now(), context.waker.clone());
         Ok(Self {
-            state_file,
-            stack: HeadsetStack::new(
-                Headset::with_state(config, Some(state), rand::random(), now),
-                &credentials.tls,
-                now,
-            )?,
-            controls: Controls::new(&credentials, options, context),
-            renewal: Renewal::spawn(credentials_path.into(), credentials, None)?,
+            core: ClientCore::start(settings, now, move || waker.wake())?,
+            responder: Responder::new(context.clone()),
             context: context.clone(),
             inputs,
             sockets: ClientSockets::new(sockets, context.clock),
             wake_planner: WakePlanner::default(),
             devices,
             requests: CommandQueue::new(),
-            has_been_ready: false,
-            ready_deadline: None,
             end_time: options.duration.map(|seconds| now + Duration::from_secs(seconds.into())),
             is_stopping: register_shutdown_flag()?,
         })
@@ -134,16 +110,19 @@ impl EngineLoop {
         }
         // An exit with an error is not planned, so the crew must get its alarm.
         if result.is_ok() {
-            self.stack.engine.start_power_off(self.context.clock.now());
+            self.core.start_power_off(self.context.clock.now());
+        } else {
+            self.core.stack.engine.set_talk_mode(self.context.clock.now(), TalkMode::Off);
         }
-        self.stack.engine.set_talk_mode(self.context.clock.now(), TalkMode::Off);
-        while result.is_ok() && !self.stack.engine.is_power_off_complete(self.context.clock.now()) {
+        while result.is_ok()
+            && !self.core.stack.engine.is_power_off_complete(self.context.clock.now())
+        {
             result = self.run_iteration();
         }
         self.send_datagrams();
-        self.stack.transport.close_all(self.context.clock.now());
+        self.core.stack.transport.close_all(self.context.clock.now());
         self.send_datagrams();
-        self.state_file.flush_writes(self.context.clock.now(), &mut self.stack.engine);
+        self.core.flush_writes(self.context.clock.now());
         self.context.publish_notice(Notice::Stopped);
         result
     }
@@ -154,13 +133,13 @@ impl EngineLoop {
         if input.is_ok() || self.devices.source.is_read_due(now, self.get_missing_sample_count()) {
             self.capture_audio(now);
         }
-        let is_idle = self.sockets.receive_datagrams(&mut self.stack)? && input.is_err();
+        let is_idle = self.sockets.receive_datagrams(&mut self.core.stack)? && input.is_err();
         let now = self.context.clock.now();
         if now > self.devices.sink.get_deadline() + MAX_RENDER_LATENESS {
             // Gives the engine the time, so that it drops the frames that have expired meanwhile.
-            self.stack.handle_timeout(now);
+            self.core.stack.handle_timeout(now);
         }
-        self.devices.render_audio(now, self.controls.talk_mode, &mut self.stack.engine);
+        self.devices.render_audio(now, self.core.controls.talk_mode, &mut self.core.stack.engine);
         match input {
             Ok(Input::Command(command, reply)) => {
                 self.handle_request(Request { command, received_at: now, reply: Some(reply) });
@@ -168,30 +147,20 @@ impl EngineLoop {
             Ok(Input::TalkButtons { are_lost }) => self.devices.are_talk_buttons_lost = are_lost,
             Ok(Input::LinkSocket(link, socket)) => {
                 self.sockets.replace_socket(link, socket);
-                self.stack.engine.handle_address_change(now);
-                self.stack.transport.handle_address_change(now);
+                self.core.handle_address_change(now);
             }
             Ok(Input::Radio(state)) => {
-                self.stack.engine.set_power_save(now, state.has_power_save);
-                self.stack.engine.set_access_point(state.access_point);
+                self.core.stack.engine.set_power_save(now, state.has_power_save);
+                self.core.stack.engine.set_access_point(state.access_point);
             }
             Ok(Input::Stop(result)) => {
                 result.map(|()| self.is_stopping.store(true, Ordering::Relaxed))?
             }
             Err(_) => {}
         }
-        if self.stack.poll_timeout().is_some_and(|deadline| deadline <= now) {
-            self.stack.handle_timeout(now);
-            let HeadsetStack { engine, transport } = &mut self.stack;
-            self.renewal.synchronize(now, &self.controls.directory.topology, transport);
-            if let Some(topology) =
-                self.renewal.discover_topology(now, engine.is_link_up(now), transport)
-            {
-                engine.update_topology(now, topology);
-            }
-        }
-        self.state_file.exchange_writes(now, &mut self.stack.engine);
-        self.controls.send_replies(now, self.state_file.is_writing);
+        self.core.handle_timeout(now);
+        self.core.exchange_writes(now);
+        self.responder.send_replies(now, self.core.is_writing_state());
         self.send_datagrams();
         self.publish_events(now);
         if is_idle {
@@ -202,12 +171,17 @@ impl EngineLoop {
 
     /// Queues a talk command at its position in the audio, and executes any other at once.
     fn handle_request(&mut self, mut request: Request) {
-        let (now, engine) = (request.received_at, &mut self.stack.engine);
+        let (now, engine) = (request.received_at, &mut self.core.stack.engine);
         self.is_stopping.fetch_or(request.command == Command::Quit, Ordering::Relaxed);
         let follows_request = request.command == Command::GetStatus
             && self.requests.get_last().is_some_and(|last| last.reply.is_some());
         if !request.command.affects_talk() && !follows_request {
-            return self.controls.execute_request(engine, request, self.devices.get_status());
+            return self.responder.execute_request(
+                &mut self.core.controls,
+                engine,
+                request,
+                self.devices.get_status(),
+            );
         }
         let mark = self.devices.source.get_mark(now);
         if let Some(reply) =
@@ -219,33 +193,35 @@ impl EngineLoop {
     }
 
     fn capture_audio(&mut self, now: LocalTime) {
-        let (engine, status) = (&mut self.stack.engine, self.devices.get_status());
+        let (engine, status) = (&mut self.core.stack.engine, self.devices.get_status());
         self.devices.read_blocks(now, |block| {
             engine.set_capture_delay(block.latency);
             self.requests.merge_block(block, |step| match step {
                 Step::Capture(end_time, samples) => engine.capture(end_time, samples),
-                Step::Execute(request) => self.controls.execute_request(engine, request, status),
+                Step::Execute(request) => {
+                    self.responder.execute_request(&mut self.core.controls, engine, request, status)
+                }
             });
         });
         while let Some(request) = self.requests.pop_overdue(now, self.devices.source.get_mark(now))
         {
-            self.controls.execute_request(engine, request, status);
+            self.responder.execute_request(&mut self.core.controls, engine, request, status);
         }
     }
 
     /// Returns how many more samples the engine or a queued command needs.
     fn get_missing_sample_count(&self) -> usize {
-        self.requests.get_last().map_or(self.stack.engine.get_missing_sample_count(), |_| 1)
+        self.requests.get_last().map_or(self.core.stack.engine.get_missing_sample_count(), |_| 1)
     }
 
     fn wait_for_input(&mut self) -> std::io::Result<()> {
-        let (now, engine) = (self.context.clock.now(), &self.stack.engine);
+        let (now, engine) = (self.context.clock.now(), &self.core.stack.engine);
         self.wake_planner.device_delay = self.devices.get_delay();
         self.wake_planner.record_nack_count(now, engine.get_counters().sent_nack_count);
         let plan = self.wake_planner.plan_wake_up(
             now,
             self.devices.get_deadline(),
-            self.stack.poll_timeout(),
+            self.core.stack.poll_timeout(),
         );
         let capture_socket = self.devices.source.request_wake_up(self.get_missing_sample_count());
         let sockets = self.sockets.iter_descriptors().filter(|_| plan.wakes_for_datagram);
@@ -254,43 +230,17 @@ impl EngineLoop {
     }
 
     fn send_datagrams(&mut self) {
-        self.sockets.send_datagrams(&mut self.stack);
+        self.sockets.send_datagrams(&mut self.core.stack);
     }
 
     fn publish_events(&mut self, now: LocalTime) {
-        let mut has_new_view = false;
-        while let Some(event) = self.stack.engine.poll_event() {
-            has_new_view |= matches!(event, Event::ViewApplied(_));
-            let is_overridden = matches!(event, Event::TalkChannelChanged { .. })
-                && self.controls.pending_channel.is_some();
-            if !is_overridden
-                && let Some(notice) =
-                    self.controls.directory.convert_event(event, &self.stack.engine)
-            {
-                self.context.publish_notice(notice);
+        self.core.drain_notices(now, |notice| {
+            if let Notice::Ready = notice {
+                self.devices.source.mark_ready();
             }
-        }
-        if has_new_view {
-            self.ready_deadline.get_or_insert(now + STANDBY_TIMEOUT);
-            self.controls.select_pending_channel(&mut self.stack.engine, now);
-            return self.publish_events(now);
-        }
-        if !self.has_been_ready
-            && (self.stack.engine.is_ready()
-                || self.ready_deadline.is_some_and(|deadline| deadline <= now))
-        {
-            self.has_been_ready = true;
-            self.devices.source.mark_ready();
-            self.context.publish_notice(Notice::Ready);
-        }
+            self.context.publish_notice(notice);
+        });
     }
-}
-
-fn find_site(topology: &Topology, name: &str) -> anyhow::Result<SiteId> {
-    topology.find_site(name).map(|site| site.id).with_context(|| {
-        let names: Vec<_> = topology.sites.values().map(|site| &*site.name).collect();
-        format!("--site must be one of {names:?}, got {name:?}")
-    })
 }
 
 fn get_wildcard_address(topology: &Topology) -> SocketAddr {

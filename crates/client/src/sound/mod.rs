@@ -1,7 +1,6 @@
 //! Sources and sinks of audio, and the clocks that pace the engine's capture and rendering.
 
 mod alsa;
-mod clock;
 mod converter;
 mod device;
 mod downmix;

@@ -21,11 +21,6 @@ pub const VOICE_TRAFFIC_CLASS: u8 = 46 << 2;
 /// Holds the first flight of several thousand simultaneous handshakes.
 const SERVER_BUFFER_SIZE: usize = 8 << 20;
 
-/// Returns whether `datagram` is QUIC. The first byte of a voice datagram is below 0x40.
-pub fn is_quic_datagram(datagram: &[u8]) -> bool {
-    datagram.first().is_some_and(|&byte| byte >= 0x40)
-}
-
 /// Binds a headset's socket, with the system's default buffer sizes.
 pub fn bind_client_socket(address: SocketAddr) -> io::Result<UdpSocket> {
     bind_interface_socket(address, None)

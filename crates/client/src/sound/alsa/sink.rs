@@ -155,8 +155,8 @@ impl Sink for AlsaSink {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::sound::clock::DeviceClock;
     use crate::sound::converter::RateConverter;
+    use quayvox_client_core::DeviceClock;
 
     #[test]
     fn renders_no_backlog_after_a_device_stall() {

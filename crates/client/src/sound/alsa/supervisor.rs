@@ -9,13 +9,13 @@ use cpal::traits::StreamTrait;
 use cpal::{Device, FromSample, SampleFormat, SizedSample, Stream, StreamConfig};
 use crossbeam_channel::{Receiver, Sender};
 use quayvox_audio::SAMPLE_RATE;
+use quayvox_client_core::DeviceClock;
 use rtrb::{Consumer, RingBuffer};
 
 use super::callback::{Callback, CallbackReport};
 use super::selection::{find_device, select_format};
 use crate::context::Context;
 use crate::notice::Notice;
-use crate::sound::clock::DeviceClock;
 use crate::sound::converter::RateConverter;
 use crate::sound::device::{DeviceOptions, Direction, REOPEN_INTERVAL, START_TIMEOUT};
 use crate::sound::stream::STALL_TIMEOUT;

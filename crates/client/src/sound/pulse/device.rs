@@ -5,13 +5,13 @@ use std::thread;
 
 use crossbeam_channel::Receiver;
 use quayvox_audio::SAMPLE_RATE;
+use quayvox_client_core::DeviceClock;
 use quayvox_protocol::time::LocalTime;
 
 use super::handshake::{NoSoundCard, open_stream};
 use super::stream::PulseStream;
 use crate::context::Context;
 use crate::notice::Notice;
-use crate::sound::clock::DeviceClock;
 use crate::sound::device::{DeviceOptions, Direction, REOPEN_INTERVAL, START_TIMEOUT};
 use crate::sound::stream::STALL_TIMEOUT;
 

@@ -1,0 +1,176 @@
+//! A headset from start to power-off, apart from its sockets, clock and sound devices.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context as _, bail};
+use quayvox_headset::{Event, Headset, HeadsetConfig, TalkMode};
+use quayvox_protocol::machine::Timed;
+use quayvox_protocol::time::LocalTime;
+use quayvox_protocol::transport::Identity;
+use quayvox_transport::renewal::ControlApi;
+use quayvox_transport::{Credentials, HeadsetStack, Renewal};
+
+use crate::command::TalkOption;
+use crate::controls::Controls;
+use crate::notice::Notice;
+use crate::state_file::StateFile;
+
+/// After its first view, the headset waits this long for a standby relay before it counts as ready.
+const STANDBY_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub struct ClientSettings {
+    credentials_path: PathBuf,
+    credentials: Credentials,
+    pub state_path: PathBuf,
+    /// Its `talk_mode` is ignored.
+    pub engine: HeadsetConfig,
+    pub talk_mode: TalkOption,
+    /// The channel to talk on, in place of the stored selection.
+    pub channel: Option<String>,
+    /// With `None`, renewal and the discovery of new relays use only relays.
+    pub control_api: Option<&'static dyn ControlApi>,
+}
+
+impl ClientSettings {
+    /// Reads a headset's credentials file, and returns the default settings.
+    pub fn load(credentials_path: &Path) -> anyhow::Result<Self> {
+        let credentials = Credentials::load(credentials_path)?;
+        let Identity::Headset { user, headset } = credentials.parse_identity()? else {
+            bail!(
+                "{} holds a node's credentials; create a headset's with `quayvox headset enrol`",
+                credentials_path.display()
+            );
+        };
+        Ok(Self {
+            credentials_path: credentials_path.into(),
+            state_path: credentials_path.with_added_extension("state"),
+            engine: HeadsetConfig::new(
+                user,
+                headset,
+                credentials.site,
+                credentials.topology.clone(),
+            ),
+            credentials,
+            talk_mode: TalkOption::Ptt,
+            channel: None,
+            control_api: None,
+        })
+    }
+
+    /// Sets the site whose relays are tried first. An error names the setting as `option_name`.
+    pub fn select_site(&mut self, option_name: &str, name: &str) -> anyhow::Result<()> {
+        let topology = &self.engine.topology;
+        self.engine.site = topology.find_site(name).map(|site| site.id).with_context(|| {
+            let names: Vec<_> = topology.sites.values().map(|site| &*site.name).collect();
+            format!("{option_name} must be one of {names:?}, got {name:?}")
+        })?;
+        Ok(())
+    }
+}
+
+/// Background threads write its files, so only `flush_writes` blocks.
+pub struct ClientCore {
+    pub stack: HeadsetStack<Headset>,
+    pub controls: Controls,
+    renewal: Renewal,
+    state_file: StateFile,
+    has_been_ready: bool,
+    ready_deadline: Option<LocalTime>,
+}
+
+impl ClientCore {
+    /// Another thread calls `wake_shell` when `exchange_writes` has a result to process.
+    pub fn start(
+        settings: ClientSettings,
+        now: LocalTime,
+        wake_shell: impl Fn() + Send + 'static,
+    ) -> anyhow::Result<Self> {
+        let ClientSettings { credentials, mut engine, talk_mode, channel, .. } = settings;
+        engine.talk_mode = if channel.is_some() { TalkMode::Off } else { talk_mode.into() };
+        let (state_file, state) = StateFile::open(settings.state_path, wake_shell);
+        let engine = Headset::with_state(engine, Some(state), rand::random(), now);
+        Ok(Self {
+            stack: HeadsetStack::new(engine, &credentials.tls, now)?,
+            controls: Controls::new(&credentials, talk_mode, channel),
+            renewal: Renewal::spawn(
+                settings.credentials_path,
+                credentials,
+                None,
+                settings.control_api,
+            )?,
+            state_file,
+            has_been_ready: false,
+            ready_deadline: None,
+        })
+    }
+
+    /// Has no effect before the time of `stack.poll_timeout`.
+    pub fn handle_timeout(&mut self, now: LocalTime) {
+        if self.stack.poll_timeout().is_none_or(|deadline| deadline > now) {
+            return;
+        }
+        self.stack.handle_timeout(now);
+        let HeadsetStack { engine, transport } = &mut self.stack;
+        self.renewal.synchronize(now, &self.controls.directory.topology, transport);
+        if let Some(topology) =
+            self.renewal.discover_topology(now, engine.is_link_up(now), transport)
+        {
+            engine.update_topology(now, topology);
+        }
+    }
+
+    pub fn handle_address_change(&mut self, now: LocalTime) {
+        self.stack.engine.handle_address_change(now);
+        self.stack.transport.handle_address_change(now);
+    }
+
+    /// Finishes and starts writes of the state file. Call it after each input.
+    pub fn exchange_writes(&mut self, now: LocalTime) {
+        self.state_file.exchange_writes(now, &mut self.stack.engine);
+    }
+
+    pub fn is_writing_state(&self) -> bool {
+        self.state_file.is_writing
+    }
+
+    /// Passes each new notice to `publish_notice`. Call it after each input.
+    pub fn drain_notices(&mut self, now: LocalTime, mut publish_notice: impl FnMut(Notice)) {
+        self.state_file.notices.drain(..).for_each(&mut publish_notice);
+        let (engine, mut has_new_view) = (&mut self.stack.engine, false);
+        while let Some(event) = engine.poll_event() {
+            has_new_view |= matches!(event, Event::ViewApplied(_));
+            let is_overridden = matches!(event, Event::TalkChannelChanged { .. })
+                && self.controls.pending_channel.is_some();
+            if !is_overridden
+                && let Some(notice) = self.controls.directory.convert_event(event, engine)
+            {
+                publish_notice(notice);
+            }
+        }
+        if has_new_view {
+            self.ready_deadline.get_or_insert(now + STANDBY_TIMEOUT);
+            if let Err(error) = self.controls.select_pending_channel(engine, now) {
+                publish_notice(Notice::from_error(error));
+            }
+            return self.drain_notices(now, publish_notice);
+        }
+        if !self.has_been_ready
+            && (engine.is_ready() || self.ready_deadline.is_some_and(|deadline| deadline <= now))
+        {
+            self.has_been_ready = true;
+            publish_notice(Notice::Ready);
+        }
+    }
+
+    /// Announces a planned exit. Keep running until `Headset::is_power_off_complete`.
+    pub fn start_power_off(&mut self, now: LocalTime) {
+        self.stack.engine.start_power_off(now);
+        self.stack.engine.set_talk_mode(now, TalkMode::Off);
+    }
+
+    /// Waits until the state is stored, for at most 2 s.
+    pub fn flush_writes(&mut self, now: LocalTime) {
+        self.state_file.flush_writes(now, &mut self.stack.engine);
+    }
+}

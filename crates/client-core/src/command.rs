@@ -1,0 +1,118 @@
+//! What a user can ask of the client, from a key, a button or a line of text.
+
+use std::str::FromStr;
+
+use quayvox_headset::{TalkMode, Volume};
+use serde::Deserialize;
+use serde::de::value::{Error as ValueError, StringDeserializer};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, Deserialize)]
+#[cfg_attr(feature = "clap", derive(clap::ValueEnum))]
+#[serde(rename_all = "lowercase")]
+pub enum TalkOption {
+    /// Push-to-talk
+    Ptt,
+    /// Voice activation
+    Vox,
+    /// Open microphone
+    Open,
+    /// Listen only
+    Off,
+}
+
+impl From<TalkOption> for TalkMode {
+    fn from(option: TalkOption) -> Self {
+        match option {
+            TalkOption::Ptt => Self::PushToTalk,
+            TalkOption::Vox => Self::VoiceActivation,
+            TalkOption::Open => Self::OpenMicrophone,
+            TalkOption::Off => Self::Off,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Command {
+    PressTalk,
+    ReleaseTalk,
+    SelectChannel(String),
+    SelectNextChannel,
+    SetTalkMode(TalkOption),
+    /// Sets the volume of the named channel, or else the master volume, in percent.
+    SetVolume(Option<String>, u32),
+    /// Changes the master volume by this many percentage points.
+    ChangeVolume(i32),
+    RaiseEmergency,
+    AcknowledgeAlarms,
+    /// Acknowledges the named user's emergency alert, or else the first alert of another user.
+    AcknowledgeEmergency(Option<String>),
+    StartRadioCheck,
+    GetStatus,
+    Quit,
+}
+
+impl Command {
+    pub const VOLUME_UP: Self = Self::ChangeVolume(10);
+    pub const VOLUME_DOWN: Self = Self::ChangeVolume(-10);
+
+    /// Returns whether the command changes where captured audio goes.
+    pub fn affects_talk(&self) -> bool {
+        use Command::*;
+        matches!(
+            self,
+            PressTalk
+                | ReleaseTalk
+                | SelectChannel(_)
+                | SelectNextChannel
+                | SetTalkMode(_)
+                | StartRadioCheck
+        )
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "unknown command {0:?}; use press, release, channel NAME, next-channel, mode ptt|vox|open|off, \
+     volume up|down, volume 0-200 [CHANNEL], \
+     emergency, acknowledge, acknowledge-emergency [USER], radio-check, status or quit"
+)]
+pub struct ParseCommandError(String);
+
+impl FromStr for Command {
+    type Err = ParseCommandError;
+
+    /// Ignores letter case and surrounding white space.
+    fn from_str(line: &str) -> Result<Self, Self::Err> {
+        let line = line.trim();
+        let (verb, argument) = line.split_once(char::is_whitespace).unwrap_or((line, ""));
+        let create_error = || ParseCommandError(line.into());
+        Ok(match (verb.to_lowercase().replace('_', "-").as_str(), argument.trim()) {
+            ("press", "") => Self::PressTalk,
+            ("release", "") => Self::ReleaseTalk,
+            ("channel", name) if !name.is_empty() => Self::SelectChannel(name.into()),
+            ("next-channel", "") => Self::SelectNextChannel,
+            ("mode", mode) => {
+                let mode = StringDeserializer::<ValueError>::new(mode.to_lowercase());
+                Self::SetTalkMode(TalkOption::deserialize(mode).map_err(|_| create_error())?)
+            }
+            ("volume", step) if step.eq_ignore_ascii_case("up") => Self::VOLUME_UP,
+            ("volume", step) if step.eq_ignore_ascii_case("down") => Self::VOLUME_DOWN,
+            ("volume", text) => {
+                let (percent, channel) = text.split_once(char::is_whitespace).unwrap_or((text, ""));
+                let percent = percent.trim_end_matches('%').parse().ok();
+                let percent = percent
+                    .filter(|percent| *percent <= Volume::MAX_PERCENT && !text.starts_with('+'));
+                let channel = (!channel.is_empty()).then(|| channel.trim().into());
+                Self::SetVolume(channel, percent.ok_or_else(create_error)?)
+            }
+            ("emergency", "") => Self::RaiseEmergency,
+            ("acknowledge", "") => Self::AcknowledgeAlarms,
+            ("acknowledge-emergency", "") => Self::AcknowledgeEmergency(None),
+            ("acknowledge-emergency", user) => Self::AcknowledgeEmergency(Some(user.into())),
+            ("radio-check", "") => Self::StartRadioCheck,
+            ("status", "") => Self::GetStatus,
+            ("quit", "") => Self::Quit,
+            _ => return Err(create_error()),
+        })
+    }
+}

@@ -1,0 +1,228 @@
+//! Executes the user's commands on the engine.
+
+use std::sync::Arc;
+
+use anyhow::{Context as _, ensure};
+use quayvox_headset::{Headset, Status, TalkError, Volume};
+use quayvox_protocol::time::LocalTime;
+use quayvox_routing::{ChannelId, ChannelSlice, View, fold_name};
+use quayvox_transport::Credentials;
+
+use crate::command::{Command, TalkOption};
+use crate::notice::{
+    ChannelStatus, ClientStatus, DeviceStatus, Directory, Notice, TalkerFigures, convert_to_millis,
+};
+
+/// The user's settings that the engine does not hold.
+pub struct Controls {
+    pub(crate) directory: Directory,
+    pub talk_mode: TalkOption,
+    /// `ClientSettings::channel` until it is selected. Nothing is sent meanwhile, so that no speech
+    /// goes to another channel.
+    pub(crate) pending_channel: Option<String>,
+    user_name: Arc<str>,
+}
+
+impl Controls {
+    pub(crate) fn new(
+        credentials: &Credentials,
+        talk_mode: TalkOption,
+        channel: Option<String>,
+    ) -> Self {
+        Self {
+            directory: Directory::new(credentials.topology.clone()),
+            talk_mode,
+            pending_channel: channel,
+            user_name: credentials.name.as_str().into(),
+        }
+    }
+
+    /// Returns the reply for a command that applies much later. A later failure is an `error` event.
+    pub fn check_command(command: &Command, engine: &Headset) -> Notice {
+        let result = match command {
+            Command::SelectChannel(name) => find_channel(engine, name).map(drop),
+            Command::PressTalk => match get_view(engine) {
+                Ok(view) if view.user.muted => Err(TalkError::Muted),
+                result => result.map(drop),
+            }
+            .context("cannot talk"),
+            _ => Ok(()),
+        };
+        result.map_or_else(Notice::from_error, |()| Notice::Done)
+    }
+
+    /// Returns `Done` or `Status`.
+    pub fn execute_command(
+        &mut self,
+        engine: &mut Headset,
+        now: LocalTime,
+        command: Command,
+        devices: DeviceStatus,
+    ) -> anyhow::Result<Notice> {
+        match command {
+            Command::PressTalk => _ = engine.press_talk(now).context("cannot talk")?,
+            Command::ReleaseTalk => engine.release_talk(now),
+            Command::SelectChannel(name) => {
+                self.select_channel(engine, now, find_channel(engine, &name)?)?
+            }
+            Command::SelectNextChannel => self.select_next_channel(engine, now)?,
+            Command::SetTalkMode(mode) => {
+                self.talk_mode = mode;
+                if self.pending_channel.is_none() {
+                    engine.set_talk_mode(now, mode.into());
+                }
+            }
+            Command::SetVolume(name, percent) => {
+                let channel = name.map(|name| find_heard_channel(engine, &name)).transpose()?;
+                engine.set_volume(channel, percent);
+            }
+            Command::ChangeVolume(step) => engine.set_volume(
+                None,
+                engine.get_volume().get_percent(None).saturating_add_signed(step),
+            ),
+            Command::RaiseEmergency => engine.raise_emergency(now),
+            Command::AcknowledgeAlarms => engine.acknowledge_alarms(),
+            Command::AcknowledgeEmergency(user) => {
+                self.acknowledge_emergency(engine, now, user.as_deref())?
+            }
+            Command::StartRadioCheck => engine.start_radio_check(now),
+            Command::GetStatus => {
+                return Ok(Notice::Status(Box::new(self.get_status(engine, now, devices))));
+            }
+            Command::Quit => {} // The shell stops itself.
+        }
+        Ok(Notice::Done)
+    }
+
+    pub(crate) fn select_pending_channel(
+        &mut self,
+        engine: &mut Headset,
+        now: LocalTime,
+    ) -> anyhow::Result<()> {
+        let Some(name) = &self.pending_channel else { return Ok(()) };
+        find_channel(engine, name)
+            .and_then(|channel| self.select_channel(engine, now, channel))
+            .context("cannot talk on --channel")
+    }
+
+    fn select_next_channel(&mut self, engine: &mut Headset, now: LocalTime) -> anyhow::Result<()> {
+        let current = engine.get_status(now).talk_channel;
+        let channels = get_view(engine)?.iter_talk_channels().map(|channel| channel.id);
+        let next = channels.min_by_key(|channel| (Some(*channel) <= current, *channel));
+        self.select_channel(engine, now, next.context("the user has no speak right")?)
+    }
+
+    fn select_channel(
+        &mut self,
+        engine: &mut Headset,
+        now: LocalTime,
+        channel: ChannelId,
+    ) -> anyhow::Result<()> {
+        engine.select_channel(channel)?;
+        if self.pending_channel.take().is_some() {
+            engine.set_talk_mode(now, self.talk_mode.into());
+        }
+        Ok(())
+    }
+
+    fn acknowledge_emergency(
+        &mut self,
+        engine: &mut Headset,
+        now: LocalTime,
+        user_name: Option<&str>,
+    ) -> anyhow::Result<()> {
+        let user = &get_view(engine)?.user;
+        ensure!(user.dispatcher, "only a dispatcher can acknowledge an emergency");
+        let alerts = engine.get_status(now).alerts;
+        let alert = alerts.iter().find(|alert| match user_name {
+            Some(name) => fold_name(name) == fold_name(&alert.user_name),
+            None => alert.id.user != user.id.0,
+        });
+        engine.acknowledge_alert(now, alert.context("no such emergency is open")?.id);
+        Ok(())
+    }
+
+    fn get_status(&self, engine: &Headset, now: LocalTime, devices: DeviceStatus) -> ClientStatus {
+        let status = engine.get_status(now);
+        let view = get_view(engine).ok();
+        let channels = view.iter().flat_map(|view| {
+            view.channels
+                .iter()
+                .map(|channel| self.describe_channel(view, channel, &status, engine.get_volume()))
+        });
+        ClientStatus {
+            channels: channels.collect(),
+            user: view.map_or(&self.user_name, |view| &view.user.name).clone(),
+            site: self.directory.get_site_name(status.site),
+            is_fallback: status.is_fallback,
+            is_replaced: status.is_replaced,
+            is_link_up: status.is_link_up,
+            primary: status.primary.map(|relay| self.directory.get_relay_name(relay)),
+            standby: status.standby.map(|relay| self.directory.get_relay_name(relay)),
+            link: status.link.into(),
+            active_link: status.active_link,
+            lost_link: status.lost_link,
+            version: status.applied.map(|revision| revision.version.0),
+            muted: view.is_some_and(|view| view.user.muted),
+            talk_mode: self.talk_mode,
+            is_talking: status.is_talking,
+            volume_percent: engine.get_volume().get_percent(None),
+            input_level: status.input_level,
+            output_level: status.output_level,
+            devices,
+            lost_members: status
+                .lost_members
+                .iter()
+                .map(|(_, user)| self.directory.get_member_name(*user, engine))
+                .collect(),
+            alarms: status.alarms,
+            emergencies: status.alerts.into_iter().map(|alert| alert.user_name).collect(),
+            counters: *engine.get_counters(),
+        }
+    }
+
+    fn describe_channel(
+        &self,
+        view: &View,
+        channel: &ChannelSlice,
+        status: &Status,
+        volume: &Volume,
+    ) -> ChannelStatus {
+        let talkers =
+            status.talkers.iter().filter(|talker| talker.channel == channel.id).map(|talker| {
+                TalkerFigures {
+                    name: self.directory.get_user_name(talker.talker),
+                    delay_ms: convert_to_millis(talker.delay),
+                }
+            });
+        ChannelStatus {
+            name: channel.name.clone(),
+            can_speak: channel.speakers.contains_key(&view.user.id),
+            is_selected: status.talk_channel == Some(channel.id),
+            volume_percent: volume.get_percent(Some(channel.id)),
+            priority: channel.priority,
+            safety_critical: channel.safety_critical,
+            talkers: talkers.collect(),
+        }
+    }
+}
+
+fn get_view(engine: &Headset) -> Result<&View, TalkError> {
+    engine.get_view().map(AsRef::as_ref).ok_or(TalkError::NoView)
+}
+
+fn find_channel(engine: &Headset, name: &str) -> anyhow::Result<ChannelId> {
+    let view = get_view(engine)?;
+    let channel =
+        view.iter_talk_channels().find(|channel| fold_name(&channel.name) == fold_name(name));
+    channel.map(|channel| channel.id).with_context(|| {
+        let names: Vec<_> = view.iter_talk_channels().map(|channel| &channel.name).collect();
+        format!("the user has no speak right on {name:?}, only on {names:?}")
+    })
+}
+
+fn find_heard_channel(engine: &Headset, name: &str) -> anyhow::Result<ChannelId> {
+    let mut channels = get_view(engine)?.channels.iter();
+    let channel = channels.find(|channel| fold_name(&channel.name) == fold_name(name));
+    Ok(channel.with_context(|| format!("the user is in no channel named {name:?}"))?.id)
+}

@@ -1,0 +1,17 @@
+//! What every headset client shares: the engine with its transport, credentials and stored state,
+//! the text commands and JSON events, and the sample clock. A shell adds sockets, a clock and sound
+//! devices. `docs/embedding.md` shows how.
+
+mod client;
+pub mod command;
+mod controls;
+mod device_clock;
+mod device_monitor;
+pub mod notice;
+mod state_file;
+
+pub use client::{ClientCore, ClientSettings};
+pub use controls::Controls;
+pub use device_clock::DeviceClock;
+pub use device_monitor::{DeviceMonitor, InputKind};
+pub use state_file::check_writable;

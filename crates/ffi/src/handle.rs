@@ -1,0 +1,205 @@
+//! The state behind a `quayvox_headset`, in safe Rust.
+
+use std::collections::VecDeque;
+use std::ffi::{CStr, CString};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use quayvox_client_core::command::Command;
+use quayvox_client_core::notice::{DeviceStatus, Notice, convert_to_millis};
+use quayvox_client_core::{ClientCore, ClientSettings, DeviceClock, DeviceMonitor, InputKind};
+use quayvox_headset::{DeviceFaults, LinkIndex};
+use quayvox_protocol::machine::{DatagramEndpoint, MAX_DATAGRAM_SIZE, Timed};
+use quayvox_protocol::time::LocalTime;
+
+use crate::types::{Datagram, Options};
+
+const NOTICE_CAPACITY: usize = 1024;
+const MAX_LATENCY_MICROS: u32 = 1_000_000;
+
+fn convert_time(now_us: u64) -> Result<LocalTime> {
+    ensure!(now_us < 1 << 62, "now_us must be below 2^62, got {now_us}");
+    Ok(LocalTime::MIN_START + Duration::from_micros(now_us))
+}
+
+/// One direction of the host's audio.
+struct AudioStream {
+    clock: DeviceClock,
+    position: u64,
+    latency: Duration,
+}
+
+impl AudioStream {
+    fn new(option_name: &str, latency_us: u32) -> Result<Self> {
+        ensure!(
+            latency_us <= MAX_LATENCY_MICROS,
+            "{option_name} must be at most {MAX_LATENCY_MICROS}, got {latency_us}"
+        );
+        let latency = Duration::from_micros(latency_us.into());
+        Ok(Self { clock: DeviceClock::new(quayvox_audio::SAMPLE_RATE), position: 0, latency })
+    }
+
+    /// Returns `now` without its scheduling jitter. `sample_count` samples have passed since the
+    /// previous call.
+    fn advance_position(&mut self, now: LocalTime, sample_count: usize) -> LocalTime {
+        let start = self.position;
+        self.position += sample_count as u64;
+        self.clock.record_transfer(now, start..self.position);
+        self.clock.get_time(self.position).unwrap_or(now)
+    }
+}
+
+#[derive(PartialEq)]
+enum Phase {
+    Running,
+    PoweringOff,
+    Stopped,
+}
+
+pub struct Handle {
+    pub(crate) core: ClientCore,
+    /// The latest time of any call, because the engine's time must not decrease.
+    pub(crate) now: LocalTime,
+    pub(crate) reported_faults: DeviceFaults,
+    phase: Phase,
+    monitor: DeviceMonitor,
+    input: AudioStream,
+    output: AudioStream,
+    rendered_block_length: usize,
+    sample_buffer: Vec<f32>,
+    datagram_buffer: Vec<u8>,
+    notices: VecDeque<Notice>,
+    event_json: CString,
+}
+
+impl Handle {
+    pub(crate) fn new(settings: ClientSettings, options: &Options, now_us: u64) -> Result<Self> {
+        let now = convert_time(now_us)?;
+        let input = AudioStream::new("input_latency_us", options.input_latency_us)?;
+        let output = AudioStream::new("output_latency_us", options.output_latency_us)?;
+        let input_kind =
+            if options.is_listen_only { InputKind::None } else { InputKind::Microphone };
+        // The host calls for each audio block, so it needs no wake-up.
+        let mut core = ClientCore::start(settings, now, || {})?;
+        core.stack.engine.set_capture_delay(input.latency);
+        core.stack.engine.set_device_delay(output.latency);
+        Ok(Self {
+            core,
+            now,
+            reported_faults: DeviceFaults::default(),
+            phase: Phase::Running,
+            monitor: DeviceMonitor::new(input_kind, now),
+            input,
+            output,
+            rendered_block_length: 0,
+            sample_buffer: Vec::new(),
+            datagram_buffer: Vec::new(),
+            notices: VecDeque::new(),
+            event_json: CString::default(),
+        })
+    }
+
+    pub(crate) fn advance_time(&mut self, now_us: u64) -> Result<()> {
+        self.now = self.now.max(convert_time(now_us)?);
+        Ok(())
+    }
+
+    pub(crate) fn get_deadline_micros(&self) -> u64 {
+        let deadline = self.core.stack.poll_timeout();
+        deadline.map_or(u64::MAX, |time| (time - LocalTime::MIN_START).as_micros() as u64)
+    }
+
+    pub(crate) fn handle_datagram(&mut self, source: std::net::SocketAddr, bytes: &[u8]) {
+        bytes.clone_into(&mut self.datagram_buffer);
+        self.core.stack.handle_datagram(self.now, source, &mut self.datagram_buffer);
+    }
+
+    pub(crate) fn poll_datagram(&mut self) -> Option<Datagram> {
+        let (now, core) = (self.now, &mut self.core);
+        let faults = self.monitor.add_stalls(now, self.reported_faults);
+        self.monitor.update_faults(now, faults, core.controls.talk_mode, &mut core.stack.engine);
+        if self.phase != Phase::Stopped {
+            core.handle_timeout(now);
+        }
+        core.exchange_writes(now);
+        self.queue_notices();
+
+        let (stack, mut bytes) = (&mut self.core.stack, [0; MAX_DATAGRAM_SIZE]);
+        if let Some(transmit) = stack.poll_transmit(now, &mut bytes) {
+            let (destination, length) = (transmit.destination.into(), transmit.length);
+            let links = stack.engine.select_links(now, &bytes[..length]);
+            let uses_link = LinkIndex::ALL.map(|link| links.contains(&link));
+            return Some(Datagram { destination, uses_link, length, bytes });
+        }
+        if self.phase == Phase::PoweringOff && stack.engine.is_power_off_complete(now) {
+            stack.transport.close_all(now);
+            self.phase = Phase::Stopped;
+            push_notice(&mut self.notices, Notice::Stopped);
+            return self.poll_datagram();
+        }
+        None
+    }
+
+    pub(crate) fn capture_audio(&mut self, samples: &[f32]) {
+        if samples.is_empty() {
+            return;
+        }
+        let limit_sample =
+            |sample: &f32| if sample.is_nan() { 0.0 } else { sample.clamp(-1.0, 1.0) };
+        self.sample_buffer.clear();
+        self.sample_buffer.extend(samples.iter().map(limit_sample));
+        self.monitor.record_input(self.now, &self.sample_buffer);
+        let end_time = self.input.advance_position(self.now, samples.len()) - self.input.latency;
+        self.core.stack.engine.capture(end_time, &self.sample_buffer);
+    }
+
+    pub(crate) fn render_audio(&mut self, samples: &mut [f32]) {
+        if samples.is_empty() {
+            return;
+        }
+        // After a stall, this drops the frames that have expired meanwhile.
+        self.core.handle_timeout(self.now);
+        let previous_length = std::mem::replace(&mut self.rendered_block_length, samples.len());
+        let start_time = self.output.advance_position(self.now, previous_length);
+        self.core.stack.engine.render(start_time, samples);
+        self.monitor.record_output_position(self.now, self.output.position);
+    }
+
+    pub(crate) fn execute_command(&mut self, command: Command) -> Result<()> {
+        ensure!(self.phase == Phase::Running, "no command is accepted after quit");
+        if command == Command::Quit {
+            self.phase = Phase::PoweringOff;
+            self.core.start_power_off(self.now);
+        }
+        let devices = DeviceStatus {
+            device_delay_ms: convert_to_millis(self.input.latency + self.output.latency),
+            output_dropout_count: 0,
+            faults: self.monitor.get_faults(),
+        };
+        self.queue_notices();
+        let ClientCore { controls, stack, .. } = &mut self.core;
+        match controls.execute_command(&mut stack.engine, self.now, command, devices)? {
+            Notice::Done => {}
+            reply => push_notice(&mut self.notices, reply),
+        }
+        Ok(())
+    }
+
+    pub(crate) fn poll_event(&mut self) -> Result<Option<&CStr>> {
+        self.queue_notices();
+        let Some(notice) = self.notices.pop_front() else { return Ok(None) };
+        self.event_json = CString::new(serde_json::to_vec(&notice)?)?;
+        Ok(Some(&self.event_json))
+    }
+
+    fn queue_notices(&mut self) {
+        self.core.drain_notices(self.now, |notice| push_notice(&mut self.notices, notice));
+    }
+}
+
+fn push_notice(notices: &mut VecDeque<Notice>, notice: Notice) {
+    if notices.len() == NOTICE_CAPACITY {
+        notices.pop_front();
+    }
+    notices.push_back(notice);
+}

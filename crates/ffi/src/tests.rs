@@ -1,0 +1,127 @@
+use std::collections::BTreeSet;
+use std::ffi::{CStr, CString};
+use std::net::SocketAddr;
+use std::ptr::{null, null_mut};
+
+use quayvox_protocol::machine::MAX_DATAGRAM_SIZE;
+use quayvox_protocol::transport::Identity;
+use quayvox_routing::{HeadsetId, SiteId, UserId};
+use quayvox_transport::Credentials;
+use quayvox_transport::pki::{CertificateAuthority, Subject};
+use serde_json::Value;
+
+use super::*;
+
+const HEADER: &str = include_str!("../include/quayvox.h");
+
+/// Opens a headset whose cluster has no relay.
+fn open_headset(directory: &tempfile::TempDir) -> Box<Handle> {
+    let subject = Subject::new(Identity::Headset { user: UserId(1), headset: HeadsetId(1) });
+    let tls = CertificateAuthority::generate().unwrap().issue_credentials(&subject).unwrap();
+    let path = directory.path().join("alice.json");
+    Credentials::new("alice", SiteId(0), Default::default(), tls).save(&path).unwrap();
+    let path = CString::new(path.to_str().unwrap()).unwrap();
+    let options = Options {
+        abi_version: ABI_VERSION,
+        credentials_path: path.as_ptr(),
+        state_path: null(),
+        site: null(),
+        channel: null(),
+        input_latency_us: 0,
+        output_latency_us: 0,
+        is_listen_only: false,
+        has_second_link: false,
+    };
+    let mut headset = null_mut();
+    // SAFETY: all pointers are valid, and a successful call returns a boxed `Handle`.
+    unsafe {
+        assert_eq!(quayvox_open_headset(&options, 0, &mut headset), 0);
+        Box::from_raw(headset)
+    }
+}
+
+fn get_status(headset: &mut Handle) -> Value {
+    while headset.poll_datagram().is_some() || headset.poll_event().unwrap().is_some() {}
+    headset.execute_command("status".parse().unwrap()).unwrap();
+    serde_json::from_slice(headset.poll_event().unwrap().unwrap().to_bytes()).unwrap()
+}
+
+#[test]
+fn a_panic_returns_a_code_and_leaves_the_headset_usable() {
+    // A panic that left this function would abort the process.
+    extern "C" fn panic_in_call(headset: Option<&mut Handle>) -> c_int {
+        call_headset(headset, 0, |headset| panic!("seeded at {:?}", headset.now))
+    }
+    let directory = tempfile::tempdir().unwrap();
+    let mut headset = open_headset(&directory);
+    assert_eq!(panic_in_call(Some(&mut headset)), PANIC);
+    // SAFETY: the result is valid until the next failure.
+    let message = unsafe { CStr::from_ptr(quayvox_get_error()) }.to_str().unwrap();
+    assert!(message.starts_with("internal error: seeded at"), "{message}");
+    assert_eq!(get_status(&mut headset)["user"], "alice");
+    quayvox_close_headset(Some(headset));
+}
+
+#[test]
+fn reports_each_stalled_device_until_it_recovers() {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut headset, mut times) = (open_headset(&directory), (0..).step_by(5_000));
+    for (is_capturing, is_rendering) in [(true, true), (false, true), (true, false), (true, true)] {
+        for now_us in times.by_ref().take(250) {
+            headset.advance_time(now_us).unwrap();
+            headset.capture_audio(&[0.1; 240][..usize::from(is_capturing) * 240]);
+            headset.render_audio(&mut [0.0; 240][..usize::from(is_rendering) * 240]);
+        }
+        let status = get_status(&mut headset);
+        assert_eq!(status["is_microphone_lost"], !is_capturing);
+        assert_eq!(status["is_earpiece_lost"], !is_rendering);
+    }
+}
+
+#[test]
+fn converts_addresses_of_both_ip_versions() {
+    let cases = [
+        ("127.0.0.9:7", "127.0.0.9:7"),
+        ("[::1]:7", "[::1]:7"),
+        ("[::ffff:127.0.0.9]:7", "127.0.0.9:7"),
+    ];
+    for (text, expected) in cases {
+        let address = Address::from(text.parse::<SocketAddr>().unwrap());
+        assert_eq!(SocketAddr::from(address).to_string(), expected);
+    }
+}
+
+#[test]
+fn the_header_declares_each_function_and_constant() {
+    let collect_functions = |source: &'static str| -> BTreeSet<_> {
+        let names = source.split('(').filter_map(|prefix| prefix.rsplit([' ', '*']).next());
+        names.filter(|name| name.starts_with("quayvox_")).collect()
+    };
+    assert!(collect_functions(HEADER).contains("quayvox_get_error"));
+    assert_eq!(collect_functions(HEADER), collect_functions(include_str!("lib.rs")));
+    for definition in [
+        format!("ABI_VERSION {ABI_VERSION}"),
+        format!("SAMPLE_RATE {}", quayvox_audio::SAMPLE_RATE),
+        format!("MAX_SAMPLE_COUNT {MAX_SAMPLE_COUNT}"),
+        format!("MAX_DATAGRAM_SIZE {MAX_DATAGRAM_SIZE}"),
+        format!("ERROR ({})", boundary::ERROR),
+        format!("PANIC ({PANIC})"),
+    ] {
+        assert!(HEADER.contains(&format!("#define QUAYVOX_{definition}\n")), "{definition}");
+    }
+}
+
+#[test]
+fn depends_on_no_server_or_linux_crate() {
+    let output = std::process::Command::new(env!("CARGO"))
+        .args(["tree", "--frozen", "--package=quayvox-ffi", "--edges=normal", "--prefix=none"])
+        .output()
+        .unwrap();
+    let tree = String::from_utf8(output.stdout).unwrap();
+    let packages: BTreeSet<_> = tree.lines().flat_map(|line| line.split(' ').next()).collect();
+    assert!(packages.contains("quinn-proto"), "{}", String::from_utf8_lossy(&output.stderr));
+    for package in ["alsa", "axum", "nix", "quayvox-api", "quayvox-node", "redb", "tokio", "utoipa"]
+    {
+        assert!(!packages.contains(package), "quayvox-ffi depends on {package}");
+    }
+}

@@ -1,0 +1,283 @@
+//! Keeps a device's credentials usable: its certificate, its CAs, and the addresses of its cluster.
+//! A headset needs to reach only relays for that. See `journal/renewal-through-relays.md`.
+
+mod control_api;
+mod discovery;
+mod file;
+mod proof;
+mod resolver;
+mod worker;
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, Sender, SyncSender, channel};
+use std::time::Duration;
+
+use bytes::Bytes;
+use quayvox_protocol::access::encode_service_message;
+use quayvox_protocol::renewal::{CredentialsCheck, CredentialsUpdate};
+use quayvox_protocol::time::LocalTime;
+use quayvox_protocol::transport::{ConnectionId, Identity, TransportCommand};
+use quayvox_routing::{Node, NodeId, SiteId, Topology};
+use rand::seq::{IndexedRandom, SliceRandom};
+use serde::{Deserialize, Serialize};
+
+use crate::pki::TlsCredentials;
+use crate::trust::TrustBundle;
+use crate::{Credentials, QuicTransport};
+pub use control_api::ControlApi;
+use discovery::Discovery;
+use file::CredentialsFile;
+pub use proof::{build_check, sign_update, verify_check};
+pub use resolver::resolve_host;
+use resolver::{Lookup, spawn_resolver};
+use worker::{Input, Worker};
+
+/// After a CA is retired, the connections that it may have authenticated close one at a time over
+/// this period, so that each peer's other connections carry speech meanwhile.
+const RECONNECTION_PERIOD: Duration = Duration::from_secs(30);
+
+pub type Error = Box<dyn std::error::Error + Send + Sync>;
+
+/// A part of a node, other than its transport, that uses its keys. Called on the renewal thread.
+pub trait KeyHolder: Send + Sync {
+    /// Called before `tls` is saved. `ca_private_key` holds the keys of its CAs, if one is new.
+    fn adopt_credentials(
+        &self,
+        tls: &TlsCredentials,
+        ca_private_key: Option<&str>,
+    ) -> Result<(), Error>;
+
+    /// Called after the credentials are saved.
+    fn delete_retired_keys(&self) -> Result<(), Error> {
+        Ok(())
+    }
+}
+
+/// Passes between a headset and a relay, as JSON. An unknown kind is ignored.
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum ServiceMessage {
+    GetTopology(SiteId),
+    Topology(Arc<Topology>),
+    Check(CredentialsCheck),
+    Answer(Result<CredentialsUpdate, String>),
+}
+
+impl ServiceMessage {
+    fn to_bytes(&self) -> Bytes {
+        encode_service_message(
+            serde_json::to_vec(self).expect("all fields are JSON-compatible").into(),
+        )
+    }
+
+    fn to_command(&self, connection: ConnectionId) -> TransportCommand {
+        TransportCommand::Send { connection, message: self.to_bytes() }
+    }
+}
+
+/// From the threads to the event loop.
+enum Output {
+    Credentials(TlsCredentials),
+    Topology(Arc<Topology>),
+    SendCheck(CredentialsCheck),
+    Reply(ConnectionId, ServiceMessage),
+    QueryRelays(Vec<SocketAddr>),
+    Redirect { node: NodeId, listed: SocketAddr, next: SocketAddr },
+}
+
+/// The event loop's end of the renewal and resolver threads, which exit when this value is dropped.
+pub struct Renewal {
+    identity: Identity,
+    site: SiteId,
+    topology: Arc<Topology>,
+    trusted: TrustBundle,
+    inputs: Sender<Input>,
+    lookups: SyncSender<(Lookup, Node)>,
+    outputs: Receiver<Output>,
+    discovery: Option<Discovery>,
+    discovered_topology: Option<Arc<Topology>>,
+    was_link_up: bool,
+    /// When to close each connection that predates the retirement of a CA; the earliest is last.
+    close_times: Vec<(LocalTime, ConnectionId)>,
+}
+
+impl Renewal {
+    /// `credentials` must be the contents of the file at `path`. A node needs `control_api`; a
+    /// headset uses it only while no relay answers.
+    pub fn spawn(
+        path: PathBuf,
+        credentials: Credentials,
+        key_holder: Option<Arc<dyn KeyHolder>>,
+        control_api: Option<&'static dyn ControlApi>,
+    ) -> std::io::Result<Self> {
+        let identity = credentials.parse_identity().map_err(std::io::Error::other)?;
+        let ((inputs, input_receiver), (output_sender, outputs)) = (channel(), channel());
+        let renewal = Self {
+            identity,
+            site: credentials.site,
+            topology: credentials.topology.clone(),
+            trusted: TrustBundle::from_pem(&credentials.tls.ca_certificate)
+                .map_err(std::io::Error::other)?,
+            inputs,
+            lookups: spawn_resolver(output_sender.clone())?,
+            outputs,
+            discovery: None,
+            discovered_topology: None,
+            was_link_up: false,
+            close_times: Vec::new(),
+        };
+        let file = CredentialsFile::new(path, credentials, key_holder);
+        let worker = Worker::new(file, identity, control_api, output_sender);
+        let thread = std::thread::Builder::new().name("renewal".into());
+        thread.spawn(move || worker.run_until_disconnected(&input_receiver))?;
+        Ok(renewal)
+    }
+
+    /// Passes a newer `topology` and the inputs of `transport` to the threads, and their outputs to
+    /// `transport`. Never blocks.
+    pub fn synchronize(
+        &mut self,
+        now: LocalTime,
+        topology: &Arc<Topology>,
+        transport: &mut QuicTransport,
+    ) {
+        if topology.revision > self.topology.revision {
+            self.topology = topology.clone();
+            let _ = self.inputs.send(Input::Topology(topology.clone()));
+        }
+        while let Some((connection, payload)) = transport.poll_service_message() {
+            if let Ok(message) = serde_json::from_slice(&payload)
+                && let Some(reply) = self.handle_message(connection, message)
+            {
+                transport.handle_command(now, reply.to_command(connection));
+            }
+        }
+        while let Some(id) = transport.poll_unreachable_node() {
+            if let Some(node) = self.topology.nodes.get(&id).filter(|node| node.host.is_some()) {
+                let _ = self.lookups.try_send((Lookup::Redirect, node.clone()));
+            }
+        }
+        while let Ok(output) = self.outputs.try_recv() {
+            self.handle_output(now, output, transport);
+        }
+        if let Some((_, connection)) = self.close_times.pop_if(|(time, _)| *time <= now) {
+            transport.abort_connection(now, connection, "the CA was rotated");
+        }
+    }
+
+    /// For a headset. While `is_link_up` is false, it asks each known relay address and name, and the
+    /// control nodes, for their topology. Returns one that is newer than the headset's.
+    pub fn discover_topology(
+        &mut self,
+        now: LocalTime,
+        is_link_up: bool,
+        transport: &mut QuicTransport,
+    ) -> Option<Arc<Topology>> {
+        let discovery = self.discovery.get_or_insert_with(|| Discovery::new(now));
+        if !std::mem::replace(&mut self.was_link_up, is_link_up) && is_link_up {
+            let _ = self.inputs.send(Input::LinkRestored);
+        }
+        if is_link_up {
+            discovery.postpone_rounds(now);
+        } else if let Some(relays) = discovery.poll_round(now, &self.topology, self.site) {
+            let _ = self.inputs.send(Input::FetchTopology);
+            for relay in relays {
+                self.query_relay(now, relay.address, transport);
+                if relay.host.is_some() {
+                    let _ = self.lookups.try_send((Lookup::Discover, relay.clone()));
+                }
+            }
+        }
+        self.discovered_topology.take()
+    }
+
+    fn query_relay(&self, now: LocalTime, address: SocketAddr, transport: &mut QuicTransport) {
+        transport.query_relay(now, address, ServiceMessage::GetTopology(self.site).to_bytes());
+    }
+
+    /// Returns the reply, if it needs no control node.
+    fn handle_message(
+        &mut self,
+        connection: ConnectionId,
+        message: ServiceMessage,
+    ) -> Option<ServiceMessage> {
+        match (message, self.identity) {
+            (ServiceMessage::GetTopology(site), Identity::Relay(_)) => {
+                return Some(ServiceMessage::Topology(
+                    self.topology.build_headset_slice(&[site, self.site]).into(),
+                ));
+            }
+            (ServiceMessage::Check(check), Identity::Relay(_)) => {
+                let _ = self.inputs.send(Input::Forward(connection, check));
+            }
+            (ServiceMessage::Topology(topology), Identity::Headset { .. }) => {
+                self.record_topology(topology)
+            }
+            (ServiceMessage::Answer(answer), Identity::Headset { .. }) => {
+                let _ = self.inputs.send(Input::Answer(answer));
+            }
+            _ => {}
+        }
+        None
+    }
+
+    fn record_topology(&mut self, topology: Arc<Topology>) {
+        if topology.revision > self.discovered_topology.as_ref().unwrap_or(&self.topology).revision
+        {
+            self.discovered_topology = Some(topology);
+        }
+    }
+
+    fn handle_output(&mut self, now: LocalTime, output: Output, transport: &mut QuicTransport) {
+        match output {
+            Output::Credentials(tls) => {
+                if let Err(error) = self.install_credentials(now, &tls, transport) {
+                    tracing::error!(%error, "cannot use the renewed certificate");
+                }
+            }
+            Output::Topology(topology) => self.record_topology(topology),
+            Output::SendCheck(check) => {
+                if let Some(&connection) =
+                    transport.collect_connections(true).choose(&mut rand::rng())
+                {
+                    transport
+                        .handle_command(now, ServiceMessage::Check(check).to_command(connection));
+                }
+            }
+            Output::Reply(connection, reply) => {
+                transport.handle_command(now, reply.to_command(connection))
+            }
+            Output::QueryRelays(addresses) => {
+                addresses.into_iter().for_each(|address| self.query_relay(now, address, transport))
+            }
+            Output::Redirect { node, listed, next } => {
+                transport.replace_address(node, listed, next)
+            }
+        }
+    }
+
+    fn install_credentials(
+        &mut self,
+        now: LocalTime,
+        tls: &TlsCredentials,
+        transport: &mut QuicTransport,
+    ) -> Result<(), Error> {
+        transport.set_credentials(tls)?;
+        let previous =
+            std::mem::replace(&mut self.trusted, TrustBundle::from_pem(&tls.ca_certificate)?);
+        if !self.trusted.includes_bundle(&previous)
+            && !matches!(self.identity, Identity::Headset { .. })
+        {
+            let mut connections = transport.collect_connections(false);
+            connections.shuffle(&mut rand::rng());
+            let interval = RECONNECTION_PERIOD / (connections.len() as u32 + 1);
+            let start = now + interval.mul_f32(rand::random());
+            let times =
+                (0..connections.len() as u32).rev().map(|index| start + interval * (index + 1));
+            self.close_times = times.zip(connections).collect();
+        }
+        Ok(())
+    }
+}

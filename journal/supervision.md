@@ -30,6 +30,8 @@ and relays store them for the next pong. A relay keeps only the recipient's echo
 | A joiner's first record had waited in a relay for up to 1.8 s, so frames from before the join counted as missed | 20 of 30 runs with 60 moves | Count from the first record that has an echo: 7 of 40. From the first whose echo is later than the first contact: 0 of 60 |
 | A resumed relay's late pongs counted as the link's round trip, so a lost ping was retried after 660 ms | 4 of 300 | An overtaken pong is no sample, and polls cut the backoff short. The two were not measured apart |
 | A device fault waited for the next ping, and a network fault came first | 3 of 6,000 random seeds | It is sent at once, and repeated for 0.7 s |
+| A relay that resumed or restarted with old routes omitted a recent joiner, which passed for a planned departure and ended the supervision | 6 of 40,000 random seeds | A report states its revision, and an older one removes nobody |
+| At a cluster's start, presence preceded a trunk's first heartbeats, and sounded the partition alarm for 0.2 s | 2 of 6 runs | A new trunk has 1 s to come up |
 
 A network cut that began before a device's failure had been detected still delayed the other end's alarm, to 1.8 s after the cut, so up to 3 s
 after the fault. We first thought that closing it needs an echo timeout of 1 s, which is the normal age of an echo. It does not: a headset stops

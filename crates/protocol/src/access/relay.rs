@@ -6,7 +6,8 @@ use bytes::Bytes;
 use quayvox_routing::ViewUpdate;
 
 use super::{
-    ACCESS_VERSION, Alert, DecodeMessageError, Instance, decode_envelope, encode_envelope,
+    ACCESS_VERSION, Alert, DecodeMessageError, Instance, WireRevision, decode_envelope,
+    encode_envelope,
 };
 use crate::signing::SignedRights;
 
@@ -121,6 +122,9 @@ pub struct Reachability {
     /// The names of the present members who were not in the previous report on this connection.
     #[prost(btree_map = "uint32, string", tag = "7")]
     pub names: BTreeMap<u32, String>,
+    /// On a safety-critical channel, the relay's revision. A relay that lags lacks recent joiners.
+    #[prost(message, optional, tag = "8")]
+    pub revision: Option<WireRevision>,
 }
 
 impl Reachability {

@@ -190,9 +190,11 @@ impl Coordinator {
                 faulty_members: faulty_members.clone(),
                 members: members.clone(),
                 names: BTreeMap::new(),
+                revision: None,
             };
             if sent.as_ref() != Some(&reachability) {
                 let previous = sent.replace(reachability.clone()).unwrap_or_default();
+                reachability.revision = is_safety_critical.then(|| snapshot.revision.into());
                 reachability.names = (reachability.iter_present_members())
                     .filter(|id| !previous.is_present(*id))
                     .filter_map(|id| Some((id, snapshot.users.get(&UserId(id))?.name.to_string())))
@@ -249,6 +251,7 @@ impl Coordinator {
                     insert_sorted(&mut destinations.remote_sites, peer.site);
                     is_partitioned |= attachment.availability.can_hear()
                         && !peer.state.is_up
+                        && !self.presence.starting_trunks.contains_key(&attachment.node)
                         && !self.peers.is_site_up(peer.site);
                 }
             }

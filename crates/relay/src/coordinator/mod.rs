@@ -179,6 +179,9 @@ impl Coordinator {
     fn run_maintenance(&mut self, now: LocalTime) {
         self.timers.schedule(Timer::Maintenance, now + MAINTENANCE_INTERVAL);
         self.maintain_peers(now);
+        if self.presence.expire_starting_trunks(now, &self.peers) {
+            self.invalidate_presence(now);
+        }
         self.maintain_controls(now);
         self.renew_subscriptions(now);
         self.update_readiness(now);

@@ -14,10 +14,11 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::Coordinator;
-use super::peers::Scope;
+use super::peers::{Peers, Scope};
 use super::sessions::AttachedSession;
 use super::timers::Timer;
 
+const FIRST_HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(1);
 const MESH_BATCH_DELAY: Duration = Duration::from_millis(2);
 const SITE_BATCH_DELAY: Duration = Duration::from_millis(100);
 const SITE_BATCH_DELAY_PER_PEER: Duration = Duration::from_millis(6);
@@ -59,9 +60,18 @@ pub(super) struct PresenceTable {
     attachments: FxHashMap<UserId, SmallVec<[Attachment; 2]>>,
     /// Indexed by `Scope`.
     announcements: [Announcement; 2],
+    /// The peers whose presence preceded their first heartbeats, and when that becomes a partition.
+    pub starting_trunks: BTreeMap<NodeId, LocalTime>,
 }
 
 impl PresenceTable {
+    /// Returns whether a trunk has failed to come up in time.
+    pub fn expire_starting_trunks(&mut self, now: LocalTime, peers: &Peers) -> bool {
+        let is_down = |node: &NodeId| peers.by_node.get(node).is_some_and(|peer| !peer.state.is_up);
+        self.starting_trunks.retain(|node, _| is_down(node));
+        self.starting_trunks.extract_if(.., |_, deadline| *deadline <= now).count() > 0
+    }
+
     pub fn get_attachments(&self, user: UserId) -> &[Attachment] {
         self.attachments.get(&user).map_or(&[], SmallVec::as_slice)
     }
@@ -96,6 +106,7 @@ impl Coordinator {
         node: NodeId,
         presence: &Presence,
     ) {
+        let had_presence = self.peers.by_node.get(&node).is_some_and(|peer| peer.has_presence);
         if presence.is_complete {
             self.clear_peer_presence(now, node);
         }
@@ -103,6 +114,9 @@ impl Coordinator {
             return;
         };
         peer.has_presence |= presence.is_complete;
+        if !had_presence && !peer.state.is_up {
+            self.presence.starting_trunks.insert(node, now + FIRST_HEARTBEAT_TIMEOUT);
+        }
         if peer.has_presence {
             let is_on_site = peer.scope == Some(Scope::Mesh);
             for (user, availability) in presence.iter_users() {

@@ -1,5 +1,6 @@
 //! The members of one safety-critical channel: who is supervised, who is lost, and who has left.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use quayvox_protocol::access::Reachability;
@@ -8,7 +9,7 @@ use quayvox_protocol::datagram::{
     SupervisionRecord,
 };
 use quayvox_protocol::time::LocalTime;
-use quayvox_routing::{ChannelSlice, UserId};
+use quayvox_routing::{ChannelSlice, Revision, UserId};
 
 use super::MemberChange;
 use super::frame_window::SequenceSet;
@@ -61,8 +62,12 @@ pub(super) struct SupervisedChannel {
     frozen_echoes: Option<(EchoList, LocalTime)>,
     /// The users whom the primary relay can reach.
     present_users: Vec<UserId>,
-    /// `Reachability::members` of the latest report.
-    listed_users: Option<Vec<u32>>,
+    /// The greatest `Reachability::revision` so far.
+    report_revision: Option<Revision>,
+    /// `Reachability::members` at that revision, and of each report adopted since.
+    reported_users: BTreeSet<UserId>,
+    /// `reported_users` and the view's speakers; `None` before the first report.
+    listed_users: Option<BTreeSet<UserId>>,
     used_at: LocalTime,
     is_over_limit: bool,
 }
@@ -108,7 +113,7 @@ impl SupervisedChannel {
     }
 
     fn is_listed(&self, user: UserId) -> bool {
-        self.listed_users.as_ref().is_none_or(|users| users.binary_search(&user.0).is_ok())
+        self.listed_users.as_ref().is_none_or(|users| users.contains(&user))
     }
 
     /// Returns whether the members are waiting for this headset's next record.
@@ -168,19 +173,28 @@ impl SupervisedChannel {
         channel: &ChannelSlice,
         own: OwnState,
     ) {
+        // A relay that lags omits a recent joiner, which must not pass for a planned departure.
+        let revision = report.revision.map(Revision::from);
+        if revision >= self.report_revision {
+            self.report_revision = revision;
+            self.reported_users.clear();
+        }
+        self.reported_users.extend(report.members.iter().copied().map(UserId));
+        let listed_users =
+            BTreeSet::from_iter(self.reported_users.iter().chain(channel.speakers.keys()).copied());
         for index in (0..self.members.len()).rev() {
             let Member { user, stream, confirmed_at, .. } = self.members[index];
             let is_corrected = stream.is_none()
                 && now - confirmed_at < REPORT_CORRECTION_TIME
                 && !report.is_present(user.0);
-            if is_corrected || report.members.binary_search(&user.0).is_err() {
+            if is_corrected || !listed_users.contains(&user) {
                 if !is_corrected && self.listed_users.is_some() {
                     self.add_departure(now, index, own);
                 }
                 self.members.remove(index);
             }
         }
-        self.listed_users = Some(report.members.clone());
+        self.listed_users = Some(listed_users);
         let present_users = report.iter_present_members().map(UserId).collect();
         let previous_users = std::mem::replace(&mut self.present_users, present_users);
         if !self.sends_records() {
@@ -342,5 +356,29 @@ impl SupervisedChannel {
             .map(|time| (time + ECHO_TIMEOUT).max(own.alarms_from));
         let undecided = self.departures.iter().filter(|departure| !departure.is_sounding);
         undecided.map(|departure| departure.at + DEPARTURE_DELAY).chain(echo_deadline).min()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_newer_report_removes_a_member() {
+        let (start, slice) = (LocalTime::MIN_START, ChannelSlice::default());
+        let own = OwnState { user: UserId(1), role: MemberRole::Speaker, alarms_from: start };
+        let build_report = |version, members: &[u32]| Reachability {
+            revision: Some(Revision::new(1, version).into()),
+            members: members.into(),
+            online_members: members.into(),
+            ..Reachability::default()
+        };
+        for (version, expected) in [(4, MemberChange::Lost), (6, MemberChange::Left)] {
+            let (mut channel, mut changes) = (SupervisedChannel::default(), Vec::new());
+            channel.apply_report(start, &build_report(5, &[1, 2]), &slice, own);
+            channel.apply_report(start + POLL_AGE, &build_report(version, &[1]), &slice, own);
+            channel.update_alarms(start + ECHO_TIMEOUT, own, |_, change| changes.push(change));
+            assert!(changes == [expected], "version {version}");
+        }
     }
 }

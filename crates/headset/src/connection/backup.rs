@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use quayvox_protocol::datagram::{
-    CopyLease, Delivery, FRAME_DURATION, FrameId, Link, LinkIndex, LinkUse, Pong,
+    CopyLease, Delivery, FRAME_DURATION, FrameId, Link, LinkIndex, LinkUse, Pong, RepairPolicy,
 };
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::ConnectionId;
@@ -29,6 +29,7 @@ const LOSS_TIMEOUT: Duration = Duration::from_secs(1);
 const SWITCH_PONG_COUNTS: [u32; 2] = [8, 5];
 /// A round trip on the first link is too long if it exceeds that on the second by this.
 const ROUND_TRIP_TOLERANCE: Duration = Duration::from_millis(30);
+const MAX_NACK_DELAY_MICROS: u32 = 15_000;
 
 pub(crate) struct BackupPath {
     pub connection: ConnectionId,
@@ -71,6 +72,14 @@ impl BackupLink {
 
     pub fn get_link_use(&self) -> LinkUse {
         LinkUse { active: self.index.get_other(), has_copies: self.has_copies }
+    }
+
+    /// With no copies, only the relay's NACK shows a talker in time that the active link has failed.
+    pub fn adjust_policy(&self, policy: &mut RepairPolicy) {
+        if !self.is_lost && !self.has_copies {
+            policy.nack_count = policy.nack_count.max(1);
+            policy.nack_delay_micros = policy.nack_delay_micros.min(MAX_NACK_DELAY_MICROS);
+        }
     }
 
     pub fn find_path(&mut self, connection: ConnectionId) -> Option<&mut BackupPath> {

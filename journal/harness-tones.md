@@ -60,3 +60,17 @@ guess was concealment, but a small run with 100 ms outages showed none. Decoding
 start frames and with 20 loss patterns, at a third of the detector's threshold, found the cause: the 1,900 Hz tone
 produced 2,000 Hz in 417 of 640 windows, 38 of them with no loss. No other carrier reached a neighbour in more than 15
 windows, and none without loss. The carriers now skip 1,900 Hz. The threshold and the checker are unchanged.
+
+## Frames that start late
+
+With decoding listeners, `cell-overload` was invalid: 7.6% of its tones disagreed with the record, and a real run showed carriers 100 Hz beside
+a talker's. Batched frames may play without up to 10 ms of their start.
+
+| Change | Mismatched tones, 3 simulated seeds |
+| --- | --- |
+| No such grace while the delay limit falls, where it cut 8 ms from every frame; the likely source of those carriers | Not measured alone |
+| Also skip windows whose delay varies by over 5 ms (a wrong guess) | 4.6% to 4.8% |
+| Instead skip windows with any frame that starts late, as windows with a gap are | 0.1% to 1.4%, of about a fifth fewer windows |
+
+So even a 1 ms cut disturbs the decoder, because concealment has advanced its state. In one run, warm-up included, 1.8% of the played frames
+were cut. The report counts such a frame as on time if its remainder starts within the deadline.

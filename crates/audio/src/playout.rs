@@ -262,7 +262,10 @@ impl<T: Copy> Playout<T> {
             let frame = self.queue.frames.front()?;
             let start = self.compute_start_offset(frame, delay, origin).max(cursor);
             let tolerance = if self.is_segment_end(start) { JOIN_TOLERANCE_SAMPLES } else { 0.0 };
-            let tolerance = tolerance.max(delay.get_grace_samples());
+            // While the limit falls, the grace would cut every frame, which is audible as a buzz.
+            let is_limit_falling = self.get_limit(delay) > delay.limit;
+            let tolerance =
+                if is_limit_falling { tolerance } else { tolerance.max(delay.get_grace_samples()) };
             if !self.queue.is_first_frame_overtaken()
                 && origin.add_samples(start) + self.pipeline_delay <= frame.expiry_time
                 && start

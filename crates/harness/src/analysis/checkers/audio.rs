@@ -17,6 +17,8 @@ use crate::tone::{
 /// Concealment can be audible, and a decoder can need to converge, for this long after a frame.
 const SETTLING_TIME: Duration = Duration::from_millis(200);
 const SETTLING_FRAME_COUNT: usize = 10;
+/// Drift correction stretches a frame by at most 100 µs.
+const MAX_FRAME_PERIOD: Duration = Duration::from_micros(20_127);
 /// The mixer's gain for other talkers is back to normal this long after a priority frame.
 const DUCKING_TIME: Duration = Duration::from_millis(700);
 
@@ -108,7 +110,11 @@ fn find_frames<'a>(
 fn predict_phase(route: &Route, frames: &[PlayedFrame], window: &ToneWindow) -> Option<u64> {
     let (first, last) = (frames.first()?.key, frames.last()?.key);
     let burst = route.talker.get_burst(first.burst_index);
-    let is_continuous = frames.len() >= SETTLING_FRAME_COUNT + CYCLE_FRAME_COUNT
+    // Concealment precedes a frame that starts late, and the decoder converges again as after a gap.
+    let is_joined =
+        |pair: &[PlayedFrame]| pair[1].played_at - pair[0].played_at <= MAX_FRAME_PERIOD;
+    let is_continuous = frames.windows(2).all(is_joined)
+        && frames.len() >= SETTLING_FRAME_COUNT + CYCLE_FRAME_COUNT
         && first.burst_index == last.burst_index
         && (last.frame_index - first.frame_index) as usize + 1 == frames.len()
         && last.frame_index + 1 < burst.frame_count;

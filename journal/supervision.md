@@ -45,6 +45,8 @@ in no sample, so its poll went from 300 to 150 ms.
   With a 3 s fault added, 4 and 7 of 300 seeds detect them.
 - Waiting for frames in flight before judging them looked necessary. It would add 300 ms, and exceed 2 s. Counting them as missed adds about 3 to 40.
 - A member with another channel selected first counted as a listener for microphone faults too. That dropped the warning when such a member joined.
+- A departure was judged only by those who stayed. A driver who was moved out in the middle of the signaller's burst heard one "moved" cue. Now
+  the burst's only listener gets the alarm. Alarming every such listener was rejected: it would sound for a relieved driver, and after a tandem lift.
 
 ## False alarms
 

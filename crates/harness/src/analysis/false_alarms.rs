@@ -117,6 +117,7 @@ fn has_disruptive_departure(
 ) -> bool {
     let (model, rights) = (&index.model, [Right::Speak(channel), Right::Unmuted]);
     let ends = rights.iter().flat_map(|right| model.iter_spans(user, *right));
+    let ends = ends.chain(model.iter_spans(headset.spec.id, Right::Listen(channel)));
     ends.filter(|span| span.interval.end <= time).any(|span| {
         let view = headset.record.views.iter().find(|view| view.revision >= span.revisions.end);
         let change = Interval::new(span.interval.end - DETECTION_TIME / 10, time);
@@ -141,7 +142,9 @@ fn has_disruptive_departure(
             && (bursts
                 .clone()
                 .any(|(talker, _, speech)| *talker == user && speech.overlaps(change))
-                || bursts.any(|(.., speech)| speech.extend_end(IN_USE_DURATION).overlaps(change))
+                || span.right != Right::Listen(channel)
+                    && bursts
+                        .any(|(.., speech)| speech.extend_end(IN_USE_DURATION).overlaps(change))
                     && !has_successor())
     })
 }

@@ -94,6 +94,22 @@ fn the_departure_of_the_last_other_speaker_sounds_the_alarm_only_in_a_channel_in
 }
 
 #[test]
+fn a_listener_who_is_taken_out_of_a_burst_is_alarmed_unless_another_remains() {
+    for (has_relief, expected) in [(false, vec!["user-0"]), (true, vec![])] {
+        let mut testbed = start_lift(3, 0);
+        if has_relief {
+            testbed.apply_change([move_to_crane(THIRD)]);
+        }
+        testbed.press_talk(SIGNALLER);
+        testbed.advance_millis(1000);
+        testbed.apply_change([Operation::move_user("user-1", "crane", "crew")]);
+        assert_eq!(list_lost_members(&testbed, DRIVER), expected);
+        testbed.advance_millis(10_000);
+        assert_eq!(testbed.get_alarms(DRIVER), []);
+    }
+}
+
+#[test]
 fn a_power_off_that_cuts_a_burst_sounds_the_alarm() {
     let mut testbed = start_lift(3, 0);
     testbed.apply_change([move_to_crane(THIRD)]);

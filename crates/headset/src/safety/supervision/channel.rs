@@ -24,7 +24,7 @@ const REPORT_CORRECTION_TIME: Duration = Duration::from_millis(500);
 /// Echoes that were frozen for less time can wait for the next regular ping.
 const LONG_FREEZE_DURATION: Duration = Duration::from_millis(200);
 /// A channel counts as in use for this long after its latest speech.
-const IN_USE_DURATION: Duration = Duration::from_secs(10);
+pub(super) const IN_USE_DURATION: Duration = Duration::from_secs(10);
 
 /// The planned end of a member's speech.
 struct Departure {
@@ -153,6 +153,14 @@ impl SupervisedChannel {
                 is_sounding: was_lost,
             });
         }
+    }
+
+    /// Returns the user who is in a burst that only this headset hears.
+    pub fn find_sole_talker(&self, now: LocalTime, own_user: UserId) -> Option<UserId> {
+        let mut others =
+            self.members.iter().filter(|member| member.user != own_user && member.is_online(now));
+        let talker = others.clone().find(|member| member.is_in_burst(now))?.user;
+        others.all(|member| member.user == talker).then_some(talker)
     }
 
     pub fn apply_view(&mut self, now: LocalTime, channel: &ChannelSlice, own: OwnState) {

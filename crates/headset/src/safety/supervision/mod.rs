@@ -19,7 +19,7 @@ use quayvox_protocol::datagram::{
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{ChannelId, Route, UserId, Verdict, View};
 
-use channel::{OwnState, SupervisedChannel};
+use channel::{IN_USE_DURATION, OwnState, SupervisedChannel};
 use member::{AlarmState, Member};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -63,6 +63,14 @@ pub(crate) struct MemberRecord {
     pub name: String,
 }
 
+/// A burst that lost its only listener, because a change took this headset out of its channel.
+struct CutBurst {
+    channel: ChannelId,
+    talker: UserId,
+    at: LocalTime,
+    is_sounding: bool,
+}
+
 struct PowerOff {
     started_at: LocalTime,
     pong_count: u32,
@@ -74,6 +82,7 @@ pub(crate) struct Supervision {
     stream: StreamId,
     view: Option<Arc<View>>,
     channels: BTreeMap<ChannelId, SupervisedChannel>,
+    cut_bursts: Vec<CutBurst>,
     /// The members of the previous run, until the first view.
     restored_members: Vec<MemberRecord>,
     /// Of the latest frame on any channel.
@@ -103,7 +112,7 @@ impl Supervision {
     }
 
     pub fn is_active(&self) -> bool {
-        !self.channels.is_empty()
+        !(self.channels.is_empty() && self.cut_bursts.is_empty())
     }
 
     pub fn is_supervised(&self, channel: ChannelId) -> bool {
@@ -143,6 +152,17 @@ impl Supervision {
             }
             self.channels.insert(slice.id, channel);
         }
+        for (&channel, state) in previous.iter().filter(|(id, _)| view.get_channel(**id).is_none())
+        {
+            if let Some(talker) = state.find_sole_talker(now, view.user.id) {
+                self.cut_bursts.push(CutBurst { channel, talker, at: now, is_sounding: false });
+            }
+        }
+        // A crew that moves together, or is put back, is supervised again.
+        self.cut_bursts.retain(|cut| {
+            let mut slices = view.channels.iter().filter(|slice| slice.safety_critical);
+            !slices.any(|slice| slice.speakers.contains_key(&cut.talker))
+        });
         self.restored_members = Vec::new();
         self.view = Some(view.clone());
     }
@@ -272,6 +292,12 @@ impl Supervision {
                 self.alarm_at = self.alarm_at.into_iter().chain(channel.get_alarm_time(own)).min();
             }
         }
+        self.cut_bursts.retain_mut(|cut| {
+            if !std::mem::replace(&mut cut.is_sounding, true) {
+                report_change(cut.channel, cut.talker, MemberChange::Lost);
+            }
+            now < cut.at + IN_USE_DURATION
+        });
         let is_ping_due = std::mem::take(&mut self.is_ping_urgent)
             || self.get_next_poll_time().is_some_and(|time| time <= now);
         if is_ping_due {
@@ -286,16 +312,20 @@ impl Supervision {
     }
 
     pub fn poll_timeout(&self) -> Option<LocalTime> {
-        self.alarm_at.into_iter().chain(self.get_next_poll_time()).min()
+        let cut_ends = self.cut_bursts.iter().map(|cut| cut.at + IN_USE_DURATION);
+        cut_ends.chain(self.alarm_at).chain(self.get_next_poll_time()).min()
     }
 
     pub fn acknowledge_alarms(&mut self) {
+        self.cut_bursts.clear();
         self.channels.values_mut().for_each(SupervisedChannel::acknowledge_alarms);
     }
 
     pub fn iter_lost_members(&self) -> impl Iterator<Item = (ChannelId, UserId)> {
         let channels = self.channels.iter();
-        channels.flat_map(|(id, channel)| channel.iter_lost_users().map(|user| (*id, user)))
+        channels
+            .flat_map(|(id, channel)| channel.iter_lost_users().map(|user| (*id, user)))
+            .chain(self.cut_bursts.iter().map(|cut| (cut.channel, cut.talker)))
     }
 
     pub fn start_power_off(&mut self, now: LocalTime, was_talking: bool) {

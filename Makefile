@@ -4,7 +4,7 @@ TEST_PACKAGES := libnss3-tools nftables prometheus \
 	openssl python3-dev python3-venv shellcheck tmux dbus-daemon pipewire-pulse wireplumber
 QUAYVOX := target/release/quayvox
 PYTHON := .venv/bin/python
-ACCEPTANCE_TARGETS := $(addprefix acceptance-,scenarios faults wifi audio console sweeps)
+ACCEPTANCE_TARGETS := $(addprefix acceptance-,scenarios faults wifi audio console sweeps years)
 
 .PHONY: $(ACCEPTANCE_TARGETS) build c-library aarch64 demo test lint acceptance bench package build-packages test-packages
 .NOTPARALLEL:
@@ -71,6 +71,9 @@ acceptance-audio: .venv/acceptance.installed
 
 acceptance-console:
 	QUAYVOX=$(QUAYVOX) $(PYTHON) tools/console_benchmark.py shift-change
+
+acceptance-years:
+	QUAYVOX=$(QUAYVOX) $(PYTHON) tools/operate_for_years.py
 
 acceptance-sweeps:
 	$(PYTHON) tools/sweep.py --output-directory output/sweeps --jobs 8

@@ -1,12 +1,16 @@
 //! `cluster.json`: how to reach a cluster and, for a local one, how to restart its nodes.
 
-use std::net::SocketAddr;
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use quayvox_routing::{Node, Role, Topology};
 use serde::{Deserialize, Serialize};
 
 use crate::ClientConfig;
+
+/// The longest that a DNS outage delays a client.
+const LOOKUP_TIMEOUT: Duration = Duration::from_millis(300);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ClusterFile {
@@ -30,6 +34,9 @@ pub struct ClusterNode {
     /// The HTTPS address of a control node.
     #[serde(default)]
     pub api_address: Option<SocketAddr>,
+    /// The node's DNS name.
+    #[serde(default)]
+    pub host: Option<String>,
     /// The process that `quayvox dev` started.
     #[serde(default)]
     pub pid: Option<u32>,
@@ -51,6 +58,7 @@ impl ClusterNode {
             site: topology.sites[&node.site].name.to_string(),
             address: node.address,
             api_address: node.api_address,
+            host: node.host.as_deref().map(Into::into),
             pid: None,
             data_dir: PathBuf::new(),
             runtime_dir: PathBuf::new(),
@@ -83,9 +91,24 @@ impl ClusterFile {
         Ok(file)
     }
 
+    /// Lists each control node's address, and any other that its DNS name has now.
     pub fn to_client_config(&self) -> ClientConfig {
-        let control_nodes = self.nodes.iter().filter(|node| node.role == Role::Control);
-        let addresses = control_nodes.filter_map(|node| node.api_address).collect();
+        let (mut addresses, (sender, answers)) = (Vec::new(), std::sync::mpsc::channel());
+        for node in self.nodes.iter().filter(|node| node.role == Role::Control) {
+            addresses.extend(node.api_address);
+            if let Some((host, address)) = node.host.clone().zip(node.api_address) {
+                let sender = sender.clone();
+                std::thread::spawn(move || sender.send((host, address.port()).to_socket_addrs()));
+            }
+        }
+        drop(sender);
+        let deadline = Instant::now() + LOOKUP_TIMEOUT;
+        let answers = std::iter::from_fn(|| answers.recv_timeout(deadline - Instant::now()).ok());
+        for address in answers.flatten().flatten() {
+            if !addresses.contains(&address) {
+                addresses.push(address);
+            }
+        }
         ClientConfig::new(addresses, self.ca_certificate.clone(), self.token.clone())
     }
 }

@@ -44,13 +44,13 @@ pub struct Site {
     pub id: SiteId,
     pub name: Arc<str>,
     /// How many relays take headsets while none has failed. `None` means all of them.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(default)]
     pub active_relay_count: Option<u32>,
     /// An operator has set `active_relay_count`.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[serde(default)]
     pub has_fixed_relay_count: bool,
     /// In a headset's slice: some relays of the site are omitted.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[serde(default)]
     pub is_partial: bool,
 }
 
@@ -67,7 +67,7 @@ pub struct Node {
     /// Headsets and trunks leave a draining relay.
     pub draining: bool,
     /// A DNS name, which is resolved when `address` fails.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(default)]
     pub host: Option<Arc<str>>,
 }
 
@@ -78,7 +78,7 @@ pub struct Topology {
     pub sites: BTreeMap<SiteId, Site>,
     pub nodes: BTreeMap<NodeId, Node>,
     /// The newest step of a rotation of the CA. A headset's slice omits its certificates.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(default)]
     pub rotation: Option<RotateAuthority>,
 }
 

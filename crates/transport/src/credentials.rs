@@ -33,7 +33,7 @@ pub struct Credentials {
     pub topology: Arc<Topology>,
     pub tls: TlsCredentials,
     /// The private key of the first certificate, once `tls` has another.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(default)]
     device_key: Option<DeviceKey>,
 }
 

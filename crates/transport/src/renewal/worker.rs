@@ -18,9 +18,11 @@ const CHECK_INTERVAL: Duration = Duration::from_hours(1);
 const CLOCK_POLL_INTERVAL: Duration = Duration::from_secs(5);
 /// Also the time that a relay has to answer.
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(2);
+/// The first failures are routine: an election, or a relay that answers late.
+const MIN_LOGGED_RETRY_DELAY: Duration = Duration::from_secs(10);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
 /// Spreads the checks of headsets that start together.
-const MAX_HEADSET_START_DELAY: Duration = Duration::from_secs(20);
+const MAX_HEADSET_START_DELAY: Duration = Duration::from_secs(10);
 const MAX_CHECK_DELAY: Duration = Duration::from_secs(1);
 /// Merges a series of topology changes into one write, and forwarded checks into one connection.
 const BATCH_INTERVAL: Duration = Duration::from_millis(500);
@@ -50,7 +52,8 @@ pub(super) struct Worker {
     next_save_at: Instant,
     /// `None` unless the last check has failed or is pending.
     retry_delay: Option<Duration>,
-    was_due: bool,
+    /// Since when the local clock has called for a renewal.
+    due_since: Option<Instant>,
 }
 
 impl Worker {
@@ -73,7 +76,7 @@ impl Worker {
             next_check_at: draw_time(max_delay) + MAX_CHECK_DELAY,
             next_save_at: Instant::now(),
             retry_delay: None,
-            was_due: false,
+            due_since: None,
         }
     }
 
@@ -156,7 +159,8 @@ impl Worker {
 
     fn check_if_due(&mut self) {
         let is_due = self.is_due_by_clock();
-        let has_become_due = !std::mem::replace(&mut self.was_due, is_due) && is_due;
+        let has_become_due = is_due && self.due_since.is_none();
+        self.due_since = is_due.then(|| self.due_since.unwrap_or_else(Instant::now));
         if Instant::now() < self.next_check_at && !has_become_due {
             return;
         }
@@ -201,8 +205,12 @@ impl Worker {
                 // The next check reports them.
                 self.next_check_at = Instant::now() + BATCH_INTERVAL;
             }
-            Ok(false) => self.next_check_at = Instant::now() + CHECK_INTERVAL,
-            Err(error) if self.was_due || self.retry_delay == Some(MAX_RETRY_DELAY) => {
+            // The cluster's time may be just behind the local clock, so the interval starts short.
+            Ok(false) => {
+                let delay = self.due_since.map_or(CHECK_INTERVAL, |since| since.elapsed());
+                self.next_check_at = Instant::now() + delay.clamp(MIN_RETRY_DELAY, CHECK_INTERVAL);
+            }
+            Err(error) if self.retry_delay >= Some(MIN_LOGGED_RETRY_DELAY) => {
                 tracing::warn!(%error, "cannot renew the certificate")
             }
             Err(error) => tracing::debug!(%error, "cannot check the credentials"),

@@ -26,7 +26,8 @@ pub enum AuthorityCommand {
     /// Replace the CA, or continue doing so, and update the cluster file
     ///
     /// Exits with status 5 while devices lack the new CA. With --confirm it ends the old CA's trust
-    /// without the remaining headsets, which must then enrol again.
+    /// without the remaining headsets, which must then enrol again. It also restarts a rotation whose
+    /// CA has not reached every node.
     #[command(after_help = "Example:\n  quayvox ctl ca rotate")]
     Rotate,
 }
@@ -47,15 +48,20 @@ pub async fn run_command(command: AuthorityCommand, context: &Context) -> anyhow
 async fn rotate_authority(context: &Context) -> anyhow::Result<()> {
     let mut client = RotationClient { context, config: context.client_config.clone() };
     let mut status = client.wait_for_devices().await?;
+    // The only control node that held the new key may be lost.
+    if context.options.confirm
+        && status.phase == Some(RotationPhase::AddingTrust)
+        && !status.pending_devices.is_empty()
+    {
+        client.begin_phase(RotationPhase::AddingTrust).await?;
+        status = client.wait_for_devices().await?;
+    }
     let mut is_finished = false;
     let may_skip = |device: &DeviceCertificate| context.options.confirm && device.headset.is_some();
     while !is_finished && status.pending_devices.iter().all(may_skip) {
         let phase =
             status.phase.and_then(RotationPhase::get_next).unwrap_or(RotationPhase::AddingTrust);
-        let key = format!("{}/{}", context.key, phase as i32);
-        let body = RotationRequest { key, phase, confirmed: context.options.confirm };
-        is_finished =
-            !client.fetch_status(Request::post_json(ROTATION_PATH, &body)).await?.is_rotating();
+        is_finished = !client.begin_phase(phase).await?.is_rotating();
         status = client.wait_for_devices().await?;
     }
     context.print_value(&status, format_status)?;
@@ -77,6 +83,12 @@ struct RotationClient<'a> {
 }
 
 impl RotationClient<'_> {
+    async fn begin_phase(&mut self, phase: RotationPhase) -> anyhow::Result<RotationStatus> {
+        let key = format!("{}/{}", self.context.key, phase as i32);
+        let body = RotationRequest { key, phase, confirmed: self.context.options.confirm };
+        self.fetch_status(Request::post_json(ROTATION_PATH, &body)).await
+    }
+
     async fn fetch_status(&mut self, request: Request) -> anyhow::Result<RotationStatus> {
         let status: RotationStatus = Client::new(self.config.clone())?.fetch_json(request).await?;
         if status.ca_certificate != self.config.ca_certificate {

@@ -1,5 +1,7 @@
 # Loss repair
 
+These rules assumed unlimited airtime. [One controller](repair-controller.md) has since replaced them.
+
 ## Problem
 
 On site, Opus and the devices leave 28.5 ms for two Wi-Fi legs and the buffer. With 5% loss on each

@@ -25,7 +25,7 @@ const PACKET_FRAGMENT_SIZE: f64 = 1140.0;
 /// Credit accumulates for at most this long, which covers a late timer.
 const MAX_BURST_DURATION: Duration = Duration::from_millis(10);
 /// The rate grows by a factor of e in this many round trips: in slow start, and after a reduction.
-const GROWTH_ROUND_TRIPS: [f64; 2] = [1.8, 25.0];
+const GROWTH_ROUND_TRIPS: [f64; 2] = [2.0, 25.0];
 /// Slow start resumes after this many round trips with no reduction.
 const RECOVERY_ROUND_TRIPS: u32 = 40;
 const MIN_ROUND_TRIP: Duration = Duration::from_millis(3);
@@ -35,11 +35,11 @@ const BASE_WINDOW: Duration = Duration::from_secs(5);
 /// After this long with nothing released, the line may have changed, and the rate starts again.
 const RESTART_TIMEOUT: Duration = Duration::from_secs(1);
 /// The time constant of the loss ratio, in packets.
-const LOSS_WINDOW: f64 = 24.0;
+const LOSS_WINDOW: f64 = 64.0;
 /// The loss that shows a queue too short to delay. Above `REORDERING_RATE`, QUIC also reports
 /// packets as lost that jitter has only reordered, so the second value applies.
-const MAX_LOSS_RATIOS: [f64; 2] = [0.1, 0.4];
-const REORDERING_RATE: f64 = 5e5;
+const MAX_LOSS_RATIOS: [f64; 2] = [0.08, 0.5];
+const REORDERING_RATE: f64 = 2.5e5;
 
 /// What the transport appends to its stream next.
 #[derive(Debug, PartialEq, Eq)]

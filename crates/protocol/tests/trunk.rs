@@ -3,10 +3,15 @@
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 use prost::Message;
-use quayvox_protocol::datagram::DatagramWriter;
+use quayvox_protocol::datagram::{DatagramWriter, LineProbe, Link};
 use quayvox_protocol::machine::MAX_DATAGRAM_SIZE;
-use quayvox_protocol::trunk::{Availability, Heartbeat, Presence, TRUNK_VERSION, TrunkMessage};
-use quayvox_routing::{Revision, UserId};
+use quayvox_protocol::time::LocalTime;
+use quayvox_protocol::transport::VoiceKeys;
+use quayvox_protocol::trunk::{
+    Availability, ENCAPSULATION_SIZE, EncapsulatedDatagram, Feedback, Heartbeat, Presence, Routing,
+    TRUNK_VERSION, TrunkMessage, encapsulate_datagram,
+};
+use quayvox_routing::{NodeId, Revision, UserId};
 
 const AVAILABILITIES: &[Availability] = &[
     Availability::Unreachable,
@@ -26,6 +31,26 @@ proptest! {
         if let Ok(heartbeat) = Heartbeat::parse(&body) {
             prop_assert_eq!(Heartbeat::parse(&heartbeat.encode_to_vec()), Ok(heartbeat));
         }
+    }
+
+    #[test]
+    fn a_datagram_of_any_permitted_size_survives_encapsulation(expected in prop::collection::vec(any::<u8>(), 0..=MAX_DATAGRAM_SIZE - ENCAPSULATION_SIZE), node: u32) {
+        let (now, mut buffer) = (LocalTime::MIN_START, [0; MAX_DATAGRAM_SIZE]);
+        let mut link = Link::new(&VoiceKeys { send: [1; 16], receive: [1; 16] }, Default::default());
+        let mut writer = DatagramWriter::new(&mut buffer);
+        encapsulate_datagram(&mut writer, NodeId(node), &expected);
+        let length = link.seal(now, writer);
+        let records = link.open(now, &mut buffer[..length]).unwrap().records;
+        let actual = EncapsulatedDatagram::from_records(records.clone()).unwrap();
+        prop_assert_eq!((actual.destination, actual.as_bytes()), (NodeId(node), &expected[..]));
+        prop_assert_eq!(Routing::from_records(records), Ok(Routing::default()));
+        prop_assert_eq!(Feedback::parse(&expected).is_ok(), expected.len() >= 10);
+    }
+
+    #[test]
+    fn a_line_probe_survives_encoding_and_not_truncation(is_reply: bool, token: u32) {
+        let probe = LineProbe { is_reply, token };
+        prop_assert_eq!([LineProbe::parse(&probe.encode()), LineProbe::parse(&probe.encode()[..11])], [Some(probe), None]);
     }
 
     #[test]

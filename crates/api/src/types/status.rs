@@ -90,6 +90,8 @@ pub enum ProblemKind {
     SitesDisconnected,
     /// One relay has no trunk to another site, or to a relay of its own.
     TrunkDown,
+    /// A line from the site is so slow that bursts are shed.
+    LineFull,
     DiskFailing,
     DiskDamaged,
     Forked,
@@ -100,6 +102,10 @@ pub enum ProblemKind {
     /// A second process runs with a relay's credentials, and is refused.
     DuplicateRelay,
     NodeUnreachable,
+    /// A line from the site, or its own network, is cut, and speech takes a detour.
+    LineBypassed,
+    /// A line from the site carries all speech, but no second copies.
+    LineLimited,
     LateSpeech,
     /// A relay has more load than its CPU can carry.
     RelayOverloaded,
@@ -134,6 +140,7 @@ impl ProblemKind {
             | Self::HeadsetsUnreachable
             | Self::SitesDisconnected
             | Self::TrunkDown
+            | Self::LineFull
             | Self::DiskFailing
             | Self::DiskDamaged
             | Self::Forked => Severity::Critical,

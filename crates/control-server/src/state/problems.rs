@@ -32,6 +32,7 @@ pub fn collect_problems(state: &NodeState, nodes: &[NodeStatus]) -> Vec<Problem>
     for site in &sites {
         site.check_relays(&mut problems);
         site.check_trunks(&mut problems);
+        site.check_lines(&mut problems);
         site.check_quality(&mut problems);
         if lost_count >= MIN_LOST_HEADSET_COUNT {
             site.check_headsets(&mut problems);
@@ -235,6 +236,54 @@ impl<'a> SiteRelays<'a> {
             let message =
                 format!("Only {percent:.1}% of speech was on time at {name} in the last minute.");
             problems.push(Problem::new(Kind::LateSpeech, name, message));
+        }
+    }
+
+    fn check_lines(&self, problems: &mut Vec<Problem>) {
+        let collect_ids = |select: fn(&RelayHealth) -> &[u32]| {
+            BTreeSet::from_iter(self.iter_health().flat_map(|(_, health)| select(health)).copied())
+        };
+        let full = collect_ids(|health| &health.full_sites);
+        let limited = &collect_ids(|health| &health.limited_sites) - &full;
+        let find_site = |relay| Some(self.state.get_topology().nodes.get(&NodeId(relay))?.site.0);
+        let mut bypassed: BTreeSet<_> = collect_ids(|health| &health.bypassed_relays)
+            .into_iter()
+            .filter_map(find_site)
+            .collect();
+        let name = &self.name;
+        let describe_line = |sites: &BTreeSet<u32>, predicate: &str| {
+            let names =
+                Vec::from_iter(sites.iter().map(|site| self.state.get_site_name(SiteId(*site))));
+            (!names.is_empty())
+                .then(|| format!("The line from {name} to {} {predicate}.", names.join(", ")))
+        };
+        let split = bypassed.remove(&self.id.0).then(|| {
+            format!("Relays of {name} reach each other only by a detour. Check its network.")
+        });
+        for (kind, sentences) in [
+            (
+                Kind::LineFull,
+                [describe_line(&full, "is full: some talkers are not heard there"), None],
+            ),
+            (
+                Kind::LineLimited,
+                [
+                    describe_line(
+                        &limited,
+                        "is nearly full: speech crosses it with no second copy",
+                    ),
+                    None,
+                ],
+            ),
+            (
+                Kind::LineBypassed,
+                [describe_line(&bypassed, "is cut: speech takes a detour"), split],
+            ),
+        ] {
+            let sentences = Vec::from_iter(sentences.into_iter().flatten());
+            problems.extend(
+                (!sentences.is_empty()).then(|| Problem::new(kind, name, sentences.join(" "))),
+            );
         }
     }
 

@@ -94,6 +94,24 @@ fn late_wake_ups_and_overload_are_problems() {
 }
 
 #[test]
+fn full_and_bypassed_lines_are_named() {
+    let mut state = create_state();
+    let [north, south] = [1, 3].map(|relay| state.snapshot.topology.nodes[&NodeId(relay)].site.0);
+    send_health(&mut state, 1, |health| health.limited_sites = vec![south]);
+    send_health(&mut state, 2, |health| health.full_sites = vec![south]);
+    send_health(&mut state, 3, |health| health.limited_sites = vec![north]);
+    send_health(&mut state, 4, |health| health.bypassed_relays = vec![1]);
+    assert_problems(
+        &state,
+        &[(Kind::LineFull, "North"), (Kind::LineBypassed, "South"), (Kind::LineLimited, "South")],
+    );
+    assert_eq!(
+        state.build_status().problems[1].message,
+        "The line from South to North is cut: speech takes a detour."
+    );
+}
+
+#[test]
 fn late_speech_is_a_problem() {
     let mut state = create_state();
     let north = state.snapshot.topology.nodes[&NodeId(1)].site;

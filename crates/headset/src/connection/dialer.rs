@@ -36,7 +36,8 @@ const URGENT_RECONNECT_DELAY: Duration = Duration::from_millis(300);
 const REPLACEMENT_DELAY: Duration = Duration::from_millis(60);
 /// While relays are tried one at a time, one turn in this many also tries another site.
 const REMOTE_TURN_PERIOD: usize = 3;
-/// After this long with no datagram from any relay, another site is tried.
+/// After this long with no datagram from any relay, another site is tried. A supervised headset
+/// waits half as long, and so dials before the others.
 const SITE_SILENCE: Duration = Duration::from_millis(450);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// Replaces `RETRY_DELAY` while no session is live, after a timeout or the end of a session.
@@ -266,7 +267,8 @@ impl Connections {
         }
         let available_count = self.connect_site(now, &relays, outputs);
         let has_lasting_session =
-            self.sessions.iter().any(|session| session.path.is_live(now) && !session.is_draining);
+            self.sessions.iter().any(|session| session.path.is_live(now) && !session.is_draining)
+                && !self.is_site_silent(now);
         if self.get_local_site().is_none() && has_lasting_session {
             self.connect_site(now, &self.sites.rank_serving_relays(), outputs);
         } else if (available_count == 0
@@ -294,7 +296,8 @@ impl Connections {
         let is_unanswered =
             |session: &RelaySession| session.path.get_unanswered_duration(now) >= SITE_SILENCE / 3;
         self.get_primary().is_some()
-            && now - self.link.datagram_at >= SITE_SILENCE
+            && now - self.link.datagram_at
+                >= SITE_SILENCE / (1 + u32::from(self.link.is_supervised))
             && self.sessions.iter().all(is_unanswered)
     }
 
@@ -611,11 +614,7 @@ impl Connections {
 
     /// `was_long_lived` is false for an attempt that failed at once, and so could repeat rapidly.
     fn choose_retry_delay(&self, now: LocalTime, was_long_lived: bool) -> Duration {
-        if was_long_lived && (!self.has_live_session(now) || self.is_site_silent(now)) {
-            URGENT_RETRY_DELAY
-        } else {
-            RETRY_DELAY
-        }
+        if was_long_lived && !self.has_live_session(now) { URGENT_RETRY_DELAY } else { RETRY_DELAY }
     }
 
     fn delay_retry(&mut self, now: LocalTime, node: NodeId, mean_delay: Duration) {

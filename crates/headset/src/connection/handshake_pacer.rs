@@ -52,6 +52,7 @@ pub(super) struct HandshakePacer {
     jitter: f32,
     /// The start of the latest handshake with another site.
     fallback_started_at: LocalTime,
+    fallback_count: u32,
 }
 
 impl HandshakePacer {
@@ -65,6 +66,7 @@ impl HandshakePacer {
 
     pub fn reset_backoff(&mut self) {
         (self.timeout_count, self.fallback_started_at) = (0, LocalTime::default());
+        self.fallback_count = 0;
     }
 
     /// Records that a session which attached at `attached_at` is synchronized.
@@ -106,6 +108,8 @@ impl HandshakePacer {
             (true, false) if service.is_line_full => return false,
             (true, _) => standby,
             (false, true) => supervised,
+            // The `LineSensor` admits this one only on a line with no queue.
+            (false, false) if self.fallback_count == 1 && !service.is_line_full => Duration::ZERO,
             (false, false) => ordinary,
         };
         let interval = interval.mul_f32(self.jitter.midpoint(1.0));
@@ -117,7 +121,8 @@ impl HandshakePacer {
     }
 
     pub fn record_fallback(&mut self, now: LocalTime) {
-        self.fallback_started_at = now;
+        (self.fallback_started_at, self.fallback_count) =
+            (now, self.fallback_count.saturating_add(1));
     }
 
     /// A headset that has lost its service backs off only in a collapsed cell, because speech must

@@ -16,13 +16,13 @@ const BASELINE_INTERVALS: [Duration; 2] = [Duration::from_secs(120), Duration::f
 /// Each unanswered measurement doubles the second interval, this often.
 const MAX_BASELINE_DOUBLING_COUNT: u32 = 8;
 /// The first round starts in this range of time after the site's last datagram.
-const FIRST_ROUND_DELAY: Range<Duration> = Duration::from_millis(340)..Duration::from_millis(540);
+const FIRST_ROUND_DELAY: Range<Duration> = Duration::from_millis(320)..Duration::from_millis(460);
 const PROBE_INTERVAL: Duration = Duration::from_millis(20);
 const PROBES_PER_ROUND: u32 = 3;
 /// A round trip this far above the line's own shows a queue.
 const MAX_EXCESS_DELAY: Duration = Duration::from_millis(20);
 /// The longest wait after the first round that fails. It doubles in the next two.
-const FIRST_BACKOFF: Duration = Duration::from_millis(1500);
+const FIRST_BACKOFF: Duration = Duration::from_secs(1);
 /// After this many rounds, the line's own round trip has probably changed.
 const MAX_ROUND_COUNT: u32 = 6;
 /// A result is valid this long, and a search that nothing continues ends after the second value.

@@ -13,6 +13,8 @@ use crate::repair::{CongestionLevel, LineUse, Observation, Request};
 
 /// A new plan is announced at a random time within this, so that a cell's pings do not collide.
 const MAX_ANNOUNCEMENT_DELAY: Duration = Duration::from_millis(200);
+/// While speech crosses the line to this headset, its pings tell the relay of the queue this often.
+const LINE_FEEDBACK_INTERVAL: Duration = Duration::from_millis(230);
 
 impl Connections {
     pub fn build_ping(&mut self, session_index: usize, applied: Option<Revision>) -> Ping {
@@ -47,6 +49,13 @@ impl Connections {
             self.link.controller.record_answer();
         }
         let warning = opened.get_warning();
+        if session.link.clock.crosses_line
+            && now - session.path.last_ping_at >= LINE_FEEDBACK_INTERVAL
+            && opened.records.clone().any(|record| matches!(record, Ok(Record::Frame(_))))
+        {
+            session.path.request_ping(now);
+            self.next_timeout = self.next_timeout.min(session.path.next_ping_at);
+        }
         if opened.is_newest
             && std::mem::replace(&mut session.warning, warning) != warning
             && warning != Default::default()

@@ -94,13 +94,15 @@ impl RepairController {
         self.level_durations[self.plan.level as usize] += now - planned_at;
         let mut congestion = self.congestion.update_level(now, link);
         if self.line != LineUse::Unused {
-            congestion.level = congestion.level.max(CongestionLevel::Contended);
+            // The queue is the line's, and the relay removes it by shedding ordinary speech.
+            congestion = Congestion { level: CongestionLevel::Contended, ..Congestion::default() };
         }
         let is_changed = congestion.level != self.plan.level;
         if is_changed || has_new_estimates {
             self.plan = RepairPlan::new(&self.config, link, congestion, self.max_transit);
             if self.line != LineUse::Unused {
                 self.plan.policy.frames_per_datagram = RepairPolicy::MAX_FRAMES_PER_DATAGRAM;
+                self.plan.has_batch_redundancy = self.line != LineUse::Full;
             }
         }
         is_changed

@@ -148,12 +148,7 @@ impl<'a> Frame<'a> {
     #[inline]
     pub(super) fn encode(&self, output: &mut &mut [u8]) {
         let stamp = &self.stamp;
-        output.put_u8(
-            self.delivery as u8
-                | stamp.level.0 << LEVEL_SHIFT
-                | if stamp.is_last { IS_LAST_FLAG } else { 0 }
-                | if self.is_recovered { IS_RECOVERED_FLAG } else { 0 },
-        );
+        output.put_u8(self.encode_flags());
         output.put_u8(stamp.burst_index);
         stamp.get_id().encode(output);
         write_varint(output, stamp.route.lineage.0);
@@ -170,14 +165,6 @@ impl<'a> Frame<'a> {
     #[inline]
     pub(super) fn decode(mut input: &'a [u8]) -> Result<Self, DatagramError> {
         let flags = input.try_get_u8()?;
-        let delivery = match flags & DELIVERY_MASK {
-            0 => Delivery::First,
-            1 => Delivery::Second,
-            2 => Delivery::Redundant,
-            3 => Delivery::Repair,
-            4 => Delivery::Takeover,
-            _ => return Err(DatagramError::Malformed),
-        };
         let burst_index = input.try_get_u8()?;
         let FrameId { talker, stream, sequence } = FrameId::decode(&mut input)?;
         let stamp = Stamp {
@@ -193,15 +180,39 @@ impl<'a> Frame<'a> {
             next_due_micros: read_varint(&mut input)?,
             site: read_optional(&mut input)?.map(SiteId),
             burst_index,
-            is_last: flags & IS_LAST_FLAG != 0,
-            level: SpeechLevel(flags >> LEVEL_SHIFT),
+            is_last: false,
+            level: SpeechLevel(0),
         };
         let age =
             FrameAge { micros: read_varint(&mut input)?, error_micros: read_varint(&mut input)? };
         if input.len() > MAX_PAYLOAD_SIZE {
             return Err(DatagramError::Malformed);
         }
-        let is_recovered = flags & IS_RECOVERED_FLAG != 0;
-        Ok(Self { stamp, age, delivery, is_recovered, payload: input })
+        Self { stamp, age, delivery: Delivery::First, is_recovered: false, payload: input }
+            .with_flags(flags)
+    }
+
+    #[inline]
+    pub(super) fn encode_flags(&self) -> u8 {
+        self.delivery as u8
+            | self.stamp.level.0 << LEVEL_SHIFT
+            | if self.stamp.is_last { IS_LAST_FLAG } else { 0 }
+            | if self.is_recovered { IS_RECOVERED_FLAG } else { 0 }
+    }
+
+    #[inline]
+    pub(super) fn with_flags(mut self, flags: u8) -> Result<Self, DatagramError> {
+        self.delivery = match flags & DELIVERY_MASK {
+            0 => Delivery::First,
+            1 => Delivery::Second,
+            2 => Delivery::Redundant,
+            3 => Delivery::Repair,
+            4 => Delivery::Takeover,
+            _ => return Err(DatagramError::Malformed),
+        };
+        self.stamp.is_last = flags & IS_LAST_FLAG != 0;
+        self.stamp.level = SpeechLevel(flags >> LEVEL_SHIFT);
+        self.is_recovered = flags & IS_RECOVERED_FLAG != 0;
+        Ok(self)
     }
 }

@@ -3,12 +3,15 @@
 use ring::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use ring::hmac;
 
+use super::continuation::FrameOffset;
 use super::header::HEADER_SIZE;
+use super::record::encode_continuation;
 use super::replay::ReplayWindow;
 use super::{
     DatagramError, Header, LinkClock, LinkIndex, PeerTime, Record, Records, RelayWarning,
     SessionAddress,
 };
+use super::{Frame, FrameAge, Stamp};
 use crate::machine::MAX_DATAGRAM_SIZE;
 use crate::time::LocalTime;
 use crate::transport::VoiceKeys;
@@ -68,6 +71,29 @@ impl<'a> DatagramWriter<'a> {
     pub fn push(&mut self, record: &Record<'_>) -> bool {
         let end = self.buffer.len() - TAG_SIZE;
         let size = record.encode(&mut self.buffer[self.length..end]);
+        self.length += size.unwrap_or(0);
+        size.is_some()
+    }
+
+    /// Like `push`, but encodes `frame` relative to `base` if it can, and otherwise makes it the base.
+    /// `base` starts as `None`. Released programs skip such a continuation.
+    pub fn push_compact_frame(
+        &mut self,
+        frame: &Frame<'_>,
+        base: &mut Option<(Stamp, FrameAge)>,
+    ) -> bool {
+        let get_bound = |age: FrameAge| age.micros.saturating_add(age.error_micros);
+        let offset = base.and_then(|(stamp, age)| {
+            FrameOffset::from_stamps(&stamp, &frame.stamp)
+                .filter(|offset| get_bound(offset.apply_to_age(age)) >= get_bound(frame.age))
+        });
+        let Some(offset) = offset else {
+            let is_written = self.push(&Record::Frame(*frame));
+            *base = is_written.then_some((frame.stamp, frame.age));
+            return is_written;
+        };
+        let end = self.buffer.len() - TAG_SIZE;
+        let size = encode_continuation(frame, offset, &mut self.buffer[self.length..end]);
         self.length += size.unwrap_or(0);
         size.is_some()
     }

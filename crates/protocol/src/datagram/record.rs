@@ -3,6 +3,7 @@
 
 use bytes::{Buf, BufMut};
 
+use super::continuation::{FrameOffset, decode_continuation};
 use super::{
     ClockEcho, DatagramError, Frame, FrameId, LinkUse, MAX_PAYLOAD_SIZE, Ping, Pong, RelayWarning,
 };
@@ -19,6 +20,7 @@ const SUPERVISION_KIND: u8 = 9;
 const PADDING_KIND: u8 = 10;
 const NOT_FORWARDED_KIND: u8 = 11;
 const WARNING_KIND: u8 = 12;
+const CONTINUATION_KIND: u8 = 19;
 const LINK_USE_KIND: u8 = 20;
 const CHALLENGE_KIND: u8 = 21;
 const PROOF_KIND: u8 = 22;
@@ -143,24 +145,53 @@ impl<'a> Record<'a> {
     }
 }
 
+/// Like `Record::encode`.
+pub(super) fn encode_continuation(
+    frame: &Frame<'_>,
+    offset: FrameOffset,
+    buffer: &mut [u8],
+) -> Option<usize> {
+    let max_size = PREFIX_SIZE + FrameOffset::MAX_HEADER_SIZE + frame.payload.len();
+    let mut output = buffer
+        .get_mut(PREFIX_SIZE..max_size)
+        .filter(|_| frame.payload.len() <= MAX_PAYLOAD_SIZE)?;
+    offset.encode_frame(frame, &mut output);
+    let size = max_size - output.len();
+    (buffer[0], buffer[1]) = (CONTINUATION_KIND, (size - PREFIX_SIZE) as u8);
+    Some(size)
+}
+
 /// Iterates over the records of a decrypted datagram, and ends after the first error.
 #[derive(Clone, Debug)]
-pub struct Records<'a>(&'a [u8]);
+pub struct Records<'a> {
+    input: &'a [u8],
+    /// The body of the latest whole frame.
+    base: &'a [u8],
+}
 
 impl<'a> Records<'a> {
     pub fn new(plaintext: &'a [u8]) -> Self {
-        Self(plaintext)
+        Self { input: plaintext, base: &[] }
     }
 
     #[inline]
     fn read_record(&mut self) -> Result<Option<Record<'a>>, DatagramError> {
-        let mut input = std::mem::take(&mut self.0);
+        let mut input = std::mem::take(&mut self.input);
         while !input.is_empty() {
             let kind = input.try_get_u8()?;
             let size = usize::from(input.try_get_u8()?);
             let (body, rest) = input.split_at_checked(size).ok_or(DatagramError::Malformed)?;
-            if let Some(record) = Record::decode(kind, body)? {
-                self.0 = rest;
+            if kind == FRAME_KIND {
+                self.base = body;
+            }
+            let record = match kind {
+                CONTINUATION_KIND => {
+                    Some(Record::Frame(decode_continuation(&Frame::decode(self.base)?, body)?))
+                }
+                _ => Record::decode(kind, body)?,
+            };
+            if let Some(record) = record {
+                self.input = rest;
                 return Ok(Some(record));
             }
             input = rest;

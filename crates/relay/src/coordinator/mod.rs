@@ -22,6 +22,7 @@ mod stated_rights;
 mod store;
 mod timers;
 mod topology_slices;
+mod tunnels;
 mod views;
 
 use std::collections::BTreeMap;
@@ -83,6 +84,7 @@ pub struct Coordinator {
     channels: channels::Channels,
     presence: presence::PresenceTable,
     peers: peers::Peers,
+    tunnels: tunnels::Tunnels,
     controls: controls::Controls,
     reports: reports::Reports,
     alerts: alert_table::AlertTable,
@@ -115,6 +117,7 @@ impl Coordinator {
             channels: Default::default(),
             presence: Default::default(),
             peers: peers::Peers::new(&config),
+            tunnels: tunnels::Tunnels::new(seed),
             controls: Default::default(),
             reports: Default::default(),
             alerts: alert_table::AlertTable::load(now, &disk.entries),
@@ -225,6 +228,10 @@ impl Coordinator {
         self.close_deadlines.remove(&connection);
         self.remove_session(now, connection);
         self.remove_peer_connection(connection);
+        for tunnel in self.tunnels.close_tunnels(|carrier| carrier == connection, &mut self.outbox)
+        {
+            self.remove_connection(now, tunnel);
+        }
         self.controls.remove_connection(connection);
     }
 }
@@ -308,7 +315,8 @@ impl MessageEndpoint for Coordinator {
     }
 
     fn poll_transport(&mut self) -> Option<TransportCommand> {
-        self.outbox.transport.pop_front()
+        std::iter::from_fn(|| self.outbox.transport.pop_front())
+            .find_map(|command| self.tunnels.translate_command(command))
     }
 }
 

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use quayvox_protocol::datagram::{Link, SessionAddress};
+use quayvox_protocol::machine::MessageEndpoint;
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::ConnectionId;
 use quayvox_protocol::trunk::envelope::DecodeEnvelopeError;
@@ -23,7 +24,9 @@ const SUBSCRIBER_TIMEOUT: Duration = Duration::from_secs(3600);
 
 impl Coordinator {
     pub(super) fn maintain_peers(&mut self, now: LocalTime) {
-        let needed = self.peers.select_needed(now, !self.sessions.by_connection.is_empty());
+        let mut needed = self.peers.select_needed(now, !self.sessions.by_connection.is_empty());
+        needed.extend(self.tunnels.iter_destinations());
+        needed.sort_unstable();
         for &node in &needed {
             if !self.peers.by_node.contains_key(&node) {
                 self.register_peer(now, node);
@@ -48,6 +51,10 @@ impl Coordinator {
         }
         released.into_iter().for_each(|node| self.clear_peer_presence(now, node));
         unused.into_iter().for_each(|node| self.remove_peer(now, node));
+        for tunnel in self.tunnels.close_failed_tunnels(&self.peers, &mut self.outbox) {
+            self.remove_connection(now, tunnel);
+        }
+        self.tunnels.maintain_tunnels(now, &mut self.peers, &mut self.outbox);
         self.dial_peers(now);
     }
 
@@ -268,9 +275,16 @@ impl Coordinator {
                 let source = peer.scope.or(Some(Scope::Mesh));
                 self.accept_rights(now, &signed, source);
             }
-            Ok(TrunkMessage::Hello(_))
-            | Ok(TrunkMessage::Tunnel(_))
-            | Err(DecodeEnvelopeError::UnknownKind) => {}
+            Ok(TrunkMessage::Tunnel(message)) => {
+                let Some(snapshot) = &self.snapshot else { return };
+                let context = (&self.peers, &*snapshot.topology);
+                for event in
+                    self.tunnels.handle_message(now, node, message, context, &mut self.outbox)
+                {
+                    self.handle_transport(now, event);
+                }
+            }
+            Ok(TrunkMessage::Hello(_)) | Err(DecodeEnvelopeError::UnknownKind) => {}
             Err(error) => tracing::error!(%node, %error, "ignoring a relay's message"),
         }
     }

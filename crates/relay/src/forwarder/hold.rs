@@ -24,7 +24,7 @@ pub(super) struct FrameTiming {
     due_at: LocalTime,
     /// `None` for the last frame of a burst.
     next_due_at: Option<LocalTime>,
-    /// The listener is behind a limited line, so ordinary frames share datagrams whatever it requests.
+    /// The listener is behind a limited line, so frames share datagrams whatever it requests.
     pub is_line_limited: bool,
 }
 
@@ -44,6 +44,11 @@ impl FrameTiming {
             is_line_limited: false,
         }
     }
+}
+
+/// Returns the frames of one stream that share a datagram on a limited line.
+pub(super) fn get_line_batch_size(is_priority: bool) -> u8 {
+    RepairPolicy::MAX_FRAMES_PER_DATAGRAM - u8::from(is_priority)
 }
 
 #[derive(Default)]
@@ -71,13 +76,13 @@ impl HoldPlanner {
         held_until: Option<LocalTime>,
     ) -> Option<LocalTime> {
         let frame_count = if frame.is_line_limited {
-            RepairPolicy::MAX_FRAMES_PER_DATAGRAM
+            get_line_batch_size(frame.is_priority)
         } else {
             self.frames_per_datagram
         };
         let batch_delay = FRAME_DURATION * frame_count.checked_sub(1)?.into();
         self.record_frame(now, frame);
-        let is_batched = !batch_delay.is_zero() && !frame.is_priority;
+        let is_batched = !batch_delay.is_zero() && (!frame.is_priority || frame.is_line_limited);
         let max_hold = match frame.deadline {
             _ if is_batched => batch_delay + ARRIVAL_MARGIN * 2,
             Deadline::OnSite => Duration::from_millis(self.hold_millis.into()),

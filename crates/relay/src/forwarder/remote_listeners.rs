@@ -1,10 +1,10 @@
 //! Decides which headsets at other sites get a frame. Each one's stream crosses the line by itself.
 
-use quayvox_protocol::datagram::RepairPolicy;
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::SiteId;
 use smallvec::SmallVec;
 
+use super::hold::get_line_batch_size;
 use super::line::{DATAGRAM_OVERHEAD, FRAME_OVERHEAD, Lines, Recipient};
 use super::session::Listener;
 use crate::worker::{LineLevel, SpeechClass, StoredFrame};
@@ -12,6 +12,7 @@ use crate::worker::{LineLevel, SpeechClass, StoredFrame};
 /// A channel with more listeners is admitted in groups of about this size, so that a line too slow
 /// for all of them still serves some.
 const GROUP_SIZE: usize = 16;
+const CONTINUATION_OVERHEAD: usize = 10;
 
 /// Returns the group of the session with `index`, among a channel's `listener_count` sessions.
 pub(super) fn find_group(index: u32, listener_count: usize) -> Recipient {
@@ -51,10 +52,13 @@ impl RemoteAdmission {
                 }
             }
         }
-        let batch_size =
-            if class == SpeechClass::Ordinary { RepairPolicy::MAX_FRAMES_PER_DATAGRAM } else { 1 };
+        let is_priority = class > SpeechClass::Ordinary;
+        let batch_size = usize::from(get_line_batch_size(is_priority));
+        // Priority speech keeps its redundant frame.
+        let frames_size = (frame.get_payload_size() + CONTINUATION_OVERHEAD)
+            * (batch_size + usize::from(is_priority));
         let size =
-            frame.get_payload_size() + FRAME_OVERHEAD + DATAGRAM_OVERHEAD / usize::from(batch_size);
+            (DATAGRAM_OVERHEAD + FRAME_OVERHEAD - CONTINUATION_OVERHEAD + frames_size) / batch_size;
         for Group { key: (site, recipient), primary_count, level } in &mut groups {
             let line = lines.use_line(now, *site);
             let is_admitted =

@@ -73,10 +73,7 @@ impl OutgoingFrame<'_> {
         lines: &mut Lines,
     ) -> Result<bool, DropReason> {
         let Some(line) = trunk.line.map(|id| lines.use_line(now, id)) else { return Ok(true) };
-        if !trunk.is_up() && self.frame.stamp.site.is_none() {
-            // The talker has lost its own relays, and needs the line to them itself.
-            return Ok(false);
-        } else if self.is_second_copy {
+        if self.is_second_copy {
             return Ok(line.get_level() == LineLevel::Clear);
         }
         let size = self.frame.get_payload_size() + FRAME_OVERHEAD;

@@ -47,10 +47,14 @@ fn a_transfer_keeps_the_queue_of_a_slow_line_short_and_delays_no_small_message()
 
 #[test]
 fn a_transfer_uses_a_fast_line() {
-    for (size, limit_ms) in [(300_000, 500), (20_000_000, 8000)] {
+    for size in [300_000, 20_000_000] {
         let mut link = connect_over_line(Link::with_client(CONTROL), 0);
         let expected = start_transfer(&mut link, size);
-        assert!(measure_transfer(&mut link, &expected) < Duration::from_millis(limit_ms));
+        let paced = measure_transfer(&mut link, &expected);
+        link.client.messages.clear();
+        link.server.send_message(link.now, expected.clone());
+        let unpaced = measure_transfer(&mut link, &expected);
+        assert!(paced < unpaced * 3 / 2 + Duration::from_millis(250));
     }
 }
 

@@ -63,6 +63,7 @@ pub(super) struct Load {
 struct Probe {
     started_at: LocalTime,
     first_rate: f32,
+    growth_factor: f32,
 }
 
 /// An uninterrupted time with a queue or with loss.
@@ -111,7 +112,7 @@ impl CapacityEstimator {
             (PROBE_GROWTH, seconds.min(PROBE_ACCELERATION_SECONDS));
         let growth = first + (last - first) * early_seconds / PROBE_ACCELERATION_SECONDS;
         let exponent = first.midpoint(growth) * early_seconds + last * (seconds - early_seconds);
-        Some(probe.first_rate * exponent.exp())
+        Some(probe.first_rate * (exponent * probe.growth_factor).exp())
     }
 
     /// Returns whether `capacity` was reduced because of a queue, which must now drain.
@@ -159,7 +160,9 @@ impl CapacityEstimator {
             if is_due && observation.is_drained() {
                 let known_rate = if self.level == LineLevel::Full { self.capacity } else { 0.0 };
                 let first_rate = load.admitted.max(known_rate * 0.85).max(MIN_CAPACITY);
-                self.probe = Some(Probe { started_at: now, first_rate });
+                // Headsets give fewer samples than trunks, so a queue is detected later.
+                let growth_factor = if observation.has_loss_reports { 1.0 } else { 0.75 };
+                self.probe = Some(Probe { started_at: now, first_rate, growth_factor });
             }
             return;
         };

@@ -1,5 +1,5 @@
 //! The lines to other sites, as one forwarder sees them. A line carries trunks, and the streams of
-//! headsets that have lost their own site's relays. See "Slow lines" in `docs/relay.md`.
+//! headsets that have lost their own site's relays. See "Slow lines" in `docs/wan.md`.
 
 mod admission;
 mod capacity;
@@ -158,20 +158,15 @@ impl Line {
     }
 
     /// A session that started behind a queue takes that queue for its minimum. Its `round_trip`,
-    /// compared with the line's, shows by how much.
-    pub fn record_headset_sample(
-        &mut self,
-        now: LocalTime,
-        mut sample: Sample,
-        round_trip: Duration,
-    ) {
+    /// compared with the line's, shows that, and its samples are then ignored.
+    pub fn record_headset_sample(&mut self, now: LocalTime, sample: Sample, round_trip: Duration) {
         self.headset_sampled_at = now;
         let valid_from = self.get_rebase_time().max(now - ROUND_TRIP_WINDOW);
         self.least_round_trip.take_if(|(least, time)| round_trip <= *least || *time < valid_from);
         let (least, _) = *self.least_round_trip.get_or_insert((round_trip, now));
-        sample.excess_delay =
-            sample.excess_delay.max((round_trip - least).saturating_sub(FRAME_DURATION / 2));
-        self.record_sample(now, sample);
+        if round_trip <= least + FRAME_DURATION / 2 {
+            self.record_sample(now, sample);
+        }
     }
 
     pub fn record_sample(&mut self, now: LocalTime, sample: Sample) {

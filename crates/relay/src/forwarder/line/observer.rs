@@ -12,6 +12,7 @@ use super::samples::{DeliveryCounts, Sample};
 /// `LinkEstimator` has forgotten the earlier rate after this many samples, this far apart.
 const MIN_SAMPLE_COUNT: u32 = 4;
 const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(5);
+const MAX_HEADSET_ALLOWANCE: Duration = Duration::from_millis(22);
 const MIN_LOSS_WINDOW_COUNT: u32 = 16;
 const MIN_LOSS_WINDOW_DURATION: Duration = Duration::from_millis(120);
 /// Loss above the line's own that confirms a full queue, and that shows one too short to delay.
@@ -85,7 +86,10 @@ impl LineObserver {
             self.estimator.record_excess_delay(now, sample.excess_delay);
         }
         let queueing_delay = self.estimator.get_queueing_delay();
-        let allowance = self.jitter.get_allowance();
+        // The samples of several headsets are not in time order, which looks like jitter.
+        let max_allowance =
+            if sample.counts.is_some() { Duration::MAX } else { MAX_HEADSET_ALLOWANCE };
+        let allowance = self.jitter.get_allowance().min(max_allowance);
         if let Some(counts) = sample.counts {
             self.loss_reported_at = now;
             self.record_counts(now, counts, queueing_delay > allowance);

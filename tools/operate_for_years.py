@@ -259,7 +259,7 @@ def move_nodes(port: Port) -> None:
 
 def count_listeners(port: Port, name: str) -> int:
     node = next(node for node in port.run_ctl("status")["nodes"] if node["name"] == name)
-    return int(node["load"]["listener_count"])
+    return int(node["load"]["listener_count"]) if node["load"] else 0
 
 
 def replace_site(port: Port) -> None:

@@ -105,6 +105,8 @@ impl Control {
         };
         control.addresses.update_peers(control.consensus.get_store(), &mut control.peers);
         control.process_pending_work();
+        // The replayed log may have changed this node's own address, which the shell binds next.
+        control.addresses.update_peers(control.consensus.get_store(), &mut control.peers);
         Ok(control)
     }
 

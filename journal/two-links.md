@@ -48,9 +48,10 @@ on the 7 ms link alone, about 97.7% is on time: two such legs exceed the deadlin
 
 ## Real clients
 
-In network namespaces, with NAT and a small MTU on the second link, a cut or removal of the first link silenced a tone for 0 to 55 ms; one concealed frame
-measures 25 ms. One run, with four runnable threads per core, had 70 and 85 ms on the uplink, and 25 ms with no fault. Stalls lengthen the relay's NACK delay,
-or stop its NACKs as congestion would, so a headset with an idle backup now limits that delay to 15 ms.
+In network namespaces, with NAT and an MTU of 576 on the second link, a cut or removal of the first link silences a tone for 25 to 40 ms; one concealed frame
+measures 25 ms. The uplink at first had 65 to 85 ms. The first guess was the loaded machine, since stalls lengthen the relay's NACK delay, but a limit of 15 ms on that
+delay left 65 ms. A talker who also listens has just heard from Wi-Fi when the NACK arrives, so it still waited for a second one. Any NACK now starts 60 ms of
+copies, which gave 25 to 30 ms. The table above predates this, which adds about 0.01 datagrams per pair on clean Wi-Fi.
 
 QUIC needs 1,200 bytes, so headsets' and relays' QUIC sockets let IPv4 routers fragment. A link that silently drops such datagrams carries voice but no handshake.
 

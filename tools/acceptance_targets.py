@@ -9,6 +9,8 @@ Report = dict[str, Any]
 Bound = Literal["at least", "at most"]
 
 MAX_GROWTH_RATIO = 1.1
+# The audit record and key of one change, from docs/control.md.
+RETAINED_BYTES_PER_CHANGE = 100
 
 
 @dataclass(frozen=True)
@@ -100,6 +102,14 @@ def limit_growth(role: str, key: str) -> Target:
     return Target(
         f"{role} `{key}`, last third over middle third", read_ratio, "at most", MAX_GROWTH_RATIO
     )
+
+
+def read_control_bytes_per_change(report: Report) -> float:
+    """Return the control disks' growth after a run's first third, for evenly spaced changes."""
+    samples = read_usage_samples(report, "control", "disk_mb")
+    third = len(samples) // 3
+    change_count = int(report["changes"]["acknowledged"]) * (1 - third / len(samples))
+    return (max(samples) - max(samples[:third])) * 1e6 / change_count
 
 
 def limit_disk_use(role: str, limit_mb: float) -> Target:
@@ -288,13 +298,15 @@ SUITES = {
     "spare-takeover": Suite([limit_gap("max", 1000)]),
     "soak": Suite(
         [
-            *(
-                limit_growth(role, key)
-                for role in ("relay", "control")
-                for key in ("rss_mb", "disk_mb", "descriptor_count")
+            *(limit_growth("relay", key) for key in ("rss_mb", "disk_mb", "descriptor_count")),
+            *(limit_growth("control", key) for key in ("rss_mb", "descriptor_count")),
+            # An hour reaches no retention limit. `measure_growth.py` checks the sizes past them.
+            Target(
+                "control disk, bytes per change",
+                read_control_bytes_per_change,
+                "at most",
+                RETAINED_BYTES_PER_CHANGE * MAX_GROWTH_RATIO,
             ),
-            # Keys and audit records are still accumulating after an hour, so disk use can miss its
-            # ratio with no leak. These budgets detect a leak; see journal/storage-growth.md.
             limit_disk_use("relay", 1.65),
             limit_disk_use("control", 3.1),
         ],

@@ -27,6 +27,8 @@ CHANNEL_COUNT = 600
 CLIENT_COUNT = 300
 ROW_COUNT = 6
 SAMPLE_INTERVAL_S = 0.5
+# From docs/install.md.
+DISK_LIMITS_MB = {"relay disk MB": 2, "control disk MB": 55}
 
 Usage = dict[str, float]
 
@@ -156,8 +158,12 @@ def main() -> None:
     )
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory, run_cluster(Path(directory)) as cluster:
-        if labels := list_growing_columns(measure_cluster(cluster, arguments)):
-            sys.exit(f"still growing: {', '.join(labels)}")
+        rows = measure_cluster(cluster, arguments)
+    for label, limit in DISK_LIMITS_MB.items():
+        if (peak := max(row[label] for row in rows)) > limit:
+            sys.exit(f"{label} is {peak:.3g}, expected at most {limit}")
+    if labels := list_growing_columns(rows):
+        sys.exit(f"still growing: {', '.join(labels)}")
 
 
 if __name__ == "__main__":

@@ -58,6 +58,9 @@ pub struct PipeSource {
     backlog: Backlog,
     ticker: Ticker,
     consecutive_underrun_count: usize,
+    /// The underruns since the last stall, less the blocks taken since. It grows for a writer that
+    /// delivers under half of the speech.
+    block_deficit: usize,
     /// The ticks since the last underrun for which `latency` has been below `BLOCK_TIMEOUT`.
     prompt_tick_count: usize,
     phase: Phase,
@@ -80,6 +83,7 @@ impl PipeSource {
             backlog: Backlog::default(),
             ticker: Ticker::default(),
             consecutive_underrun_count: 0,
+            block_deficit: 0,
             phase: Phase::Waiting { tick_count: 0 },
             prompt_tick_count: 0,
             is_recording: false,
@@ -179,6 +183,11 @@ impl PipeSource {
                 }
                 self.consecutive_underrun_count =
                     if block_count > 0 { 0 } else { self.consecutive_underrun_count + 1 };
+                self.block_deficit = match self.consecutive_underrun_count {
+                    0 => self.block_deficit.saturating_sub(1),
+                    STALL_BLOCK_COUNT.. => 0,
+                    _ => (self.block_deficit + 1).min(2 * STALL_BLOCK_COUNT),
+                };
                 if let Some(notice) = self.end_notice.take_if(|_| block_count == 0) {
                     self.context.publish_notice(notice);
                 }
@@ -259,7 +268,7 @@ impl Source for PipeSource {
     }
 
     fn is_lost(&self) -> bool {
-        self.consecutive_underrun_count >= STALL_BLOCK_COUNT
+        self.consecutive_underrun_count.max(self.block_deficit) >= STALL_BLOCK_COUNT
     }
 }
 
@@ -348,6 +357,25 @@ mod tests {
                         (source.get_mark(get_time(millis)).position - end_position) / 48;
                     assert!((0..20).contains(&(age_millis - mark_millis as i16)));
                 }
+            }
+        }
+    }
+
+    #[test]
+    fn is_lost_while_the_writer_delivers_under_half_of_the_blocks() {
+        let (reader, mut writer) = std::io::pipe().unwrap();
+        let mut source =
+            PipeSource::new(OwnedFd::from(reader).into(), &Context::create().unwrap().0);
+        source.mark_ready();
+        let mut now = LocalTime::MIN_START;
+        for (third_count, expected) in [(3, false), (2, false), (1, true), (3, false)] {
+            for tick in 0..600 {
+                if tick / 4 % 3 < third_count {
+                    writer.write_all(&[1; 2 * BLOCK_LENGTH]).unwrap();
+                }
+                now += Duration::from_millis(5);
+                source.read_blocks(now, &mut |_| {});
+                assert!(tick < 400 || source.is_lost() == expected, "{third_count}/3, tick {tick}");
             }
         }
     }

@@ -155,8 +155,6 @@ pub fn generate_small_scenario(seed: u64) -> Scenario {
     scenario.events = scenario.expand_events();
     scenario.random_faults = None;
     if seed % DAMAGED_MAJORITY_PERIOD == DAMAGED_MAJORITY_PERIOD - 1 {
-        // Changes then wait for an operator, so liveness is not promised.
-        scenario.liveness_s = 0.0;
         let action = EventAction::KillControl {
             count: scenario.cluster.control_nodes / 2 + 1,
             for_s: Some(rng.random()),

@@ -7,7 +7,7 @@ use std::time::Duration;
 use crate::analysis::statistics::Violations;
 use crate::history::{AlarmKind, AlertEvent, FaultTarget, HeadsetRecord, History};
 use crate::report::ViolationKind;
-use crate::scenario::NodeRole;
+use crate::scenario::{DiskMode, Event, EventAction, NodeRole};
 use crate::time::HarnessTime;
 
 /// The time without a fault in which a press or an acknowledgement must arrive.
@@ -39,16 +39,9 @@ pub fn check_alerts(history: &History, violations: &mut Violations) {
     if !has_path_since(history, cutoff) {
         return;
     }
-    // Without a majority or a relay that kept its state, no node can vouch for a headset's rights.
-    let has_no_current_node = history.final_state.is_none()
-        && iter_remaining_relays(history).all(|index| history.rebooted_nodes.contains(&index));
     let is_reachable = |headset: &&HeadsetRecord| {
-        let is_unserved = has_no_current_node
-            && headset
-                .alarms
-                .iter()
-                .any(|alarm| alarm.kind == AlarmKind::Link && alarm.interval.end > cutoff);
-        !is_unserved && headset.power_offs.last().is_none_or(|off| off.end <= cutoff)
+        !is_unserved(history, headset, cutoff)
+            && headset.power_offs.last().is_none_or(|off| off.end <= cutoff)
     };
     let dispatcher_ids: Vec<_> = history
         .population
@@ -59,13 +52,14 @@ pub fn check_alerts(history: &History, violations: &mut Violations) {
         .collect();
     let dispatchers: Vec<_> =
         history.headsets.iter().filter(|headset| dispatcher_ids.contains(&headset.user)).collect();
+    let sites: BTreeMap<_, _> =
+        history.population.users.iter().map(|user| (user.id, user.site)).collect();
     for headset in history.headsets.iter().filter(is_reachable) {
         let (user, record) = (headset.user, &headset.emergencies);
-        for time in record
-            .presses
-            .iter()
-            .filter(|time| **time <= cutoff && dispatchers.iter().all(is_reachable))
-        {
+        let has_dispatcher = (dispatchers.iter().copied().filter(is_reachable))
+            .any(|dispatcher| sites[&dispatcher.user] == sites[&user])
+            || dispatchers.iter().all(is_reachable);
+        for time in record.presses.iter().filter(|time| **time <= cutoff && has_dispatcher) {
             let mut starts =
                 dispatchers.iter().flat_map(|dispatcher| &dispatcher.emergencies.starts);
             if !starts.any(|start| start.sender == user && start.time + clock_error >= *time) {
@@ -91,6 +85,20 @@ pub fn check_alerts(history: &History, violations: &mut Violations) {
             report(format!("alert {id} was acknowledged, but the audit log lacks that"));
         }
     }
+}
+
+/// Returns whether `headset` sounds its link alarm after `time` because no node can vouch for its
+/// rights: there is no majority, each relay has rebooted, and the headset or a relay lost its routes.
+pub(super) fn is_unserved(history: &History, headset: &HeadsetRecord, time: HarnessTime) -> bool {
+    let loses_routes = |event: &Event| matches!(event.action, EventAction::KillRelay { disk, .. } if !matches!(disk, DiskMode::Intact | DiskMode::Rebooted));
+    history.final_state.is_none()
+        && iter_remaining_relays(history).all(|index| history.rebooted_nodes.contains(&index))
+        && headset
+            .alarms
+            .iter()
+            .any(|alarm| alarm.kind == AlarmKind::Link && alarm.interval.end > time)
+        && (!headset.power_offs.is_empty()
+            || history.scenario.expand_events().iter().any(loses_routes))
 }
 
 /// Returns whether each fault has ended by `time`, and a relay remains.

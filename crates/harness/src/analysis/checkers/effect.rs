@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use crate::analysis::model::{Right, RoutingModel};
 use crate::analysis::statistics::Violations;
-use crate::history::{History, OperationRecord};
+use crate::history::{HeadsetRecord, History, OperationRecord};
 use crate::report::ViolationKind;
 use crate::scenario::{DiskMode, EventAction};
 use crate::time::HarnessTime;
@@ -47,8 +47,16 @@ pub fn check_effects(history: &History, model: &RoutingModel, violations: &mut V
                                 matches!(*operation, OperationRecord::Move { user: moved, to, .. } if (moved, to) == (user, stamp.channel))
                             })
                     });
+                let has_missed_change = |headset: &HeadsetRecord| {
+                    let mut views = headset.views.iter();
+                    !views.any(|view| view.revision >= *revision && view.applied_at <= reported_at)
+                };
                 let is_rolled_back =
-                    rollback_times.iter().any(|time| (reported_at..played_at).contains(time));
+                    rollback_times.iter().any(|time| (reported_at..played_at).contains(time))
+                        && has_missed_change(listener)
+                        && (history.headsets.iter())
+                            .filter(|headset| headset.user == stamp.talker && !headset.is_second)
+                            .all(has_missed_change);
                 if !may_have_returned && !is_rolled_back {
                     violations.record_violation(ViolationKind::FalseEffect, || {
                         format!(
@@ -63,7 +71,7 @@ pub fn check_effects(history: &History, model: &RoutingModel, violations: &mut V
 }
 
 /// Returns when relays restarted from an older copy of their disk, if no majority remained to update
-/// them. Such a relay has lost what it confirmed, and cannot know that.
+/// them. Only a headset that has the change can then enforce it.
 fn collect_unrepaired_rollbacks(history: &History) -> Vec<HarnessTime> {
     let events =
         history.scenario.expand_events().into_iter().filter(|_| history.final_state.is_none());

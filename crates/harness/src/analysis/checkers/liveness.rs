@@ -1,17 +1,32 @@
 //! In the final fault-free phase, changes are acknowledged and applied, and each route carries voice.
 
+use super::alerts::is_unserved;
 use crate::analysis::changes::iter_applications;
 use crate::analysis::index::HistoryIndex;
 use crate::analysis::route::Route;
 use crate::analysis::statistics::Violations;
+use crate::history::History;
 use crate::report::ViolationKind::Liveness;
+use crate::scenario::{DiskMode, EventAction};
 use crate::scheduler::ChangeOutcome;
 
 /// Half a second of speech, of which a working route plays some even on a bursty link.
 const MIN_PAIR_COUNT: usize = 25;
 
+/// Returns whether changes wait for an operator, because a majority of control disks was damaged.
+fn is_awaiting_operator(history: &History) -> bool {
+    let node_count = history.scenario.cluster.control_nodes;
+    history.final_state.is_none()
+        && history.scenario.events.iter().any(|event| {
+            matches!(event.action, EventAction::KillControl { count, disk: DiskMode::Corrupt, .. } if 2 * count > node_count)
+        })
+}
+
 pub fn check_change_liveness(index: &HistoryIndex, violations: &mut Violations) {
     let Some(phase) = index.history.get_liveness_phase() else { return };
+    if is_awaiting_operator(index.history) {
+        return;
+    }
     for change in &index.history.changes {
         let problem = match change.outcome {
             ChangeOutcome::Unknown => "never got a result".to_owned(),
@@ -41,6 +56,9 @@ pub fn check_route_liveness(index: &HistoryIndex, route: &Route, violations: &mu
     let pair_count = route.count_pairs(phase);
     if pair_count >= MIN_PAIR_COUNT
         && route.played.last().is_none_or(|frame| frame.played_at < phase.start)
+        && ![route.listener, route.talker]
+            .iter()
+            .any(|end| is_unserved(index.history, end.record, phase.start))
     {
         let (listener, talker) = (route.listener.spec.id, route.talker.spec.id);
         violations.record_violation(Liveness, || {

@@ -56,16 +56,23 @@ fn a_majority_must_have_logged_the_acknowledgement() {
 }
 
 #[test]
-fn a_link_alarm_excuses_a_lost_alert_only_if_every_relay_has_rebooted() {
-    let mut history = build_alert_history();
-    let dispatcher = history.get_headset(DISPATCHER);
-    dispatcher.emergencies.starts.clear();
-    dispatcher.alarms.push(AlarmRecord { kind: AlarmKind::Link, interval: get_interval(0..500) });
-    for (index, node) in history.population.clone().nodes.iter().enumerate() {
-        if node.role == NodeRole::Relay {
-            assert_eq!(count_violations(&history), 1);
-            history.rebooted_nodes.push(index);
-        }
-    }
-    assert_eq!(count_violations(&history), 0);
+fn a_link_alarm_excuses_a_lost_alert_only_if_its_headset_and_every_relay_have_restarted() {
+    let count_with = |user, has_restarted: bool, rebooted_relay_count| {
+        let mut history = build_alert_history();
+        let population = Arc::get_mut(&mut history.population).unwrap();
+        population.users[REMOTE_LISTENER.0 as usize - 1].dispatcher = true;
+        let nodes = population.nodes.iter().enumerate();
+        let relays = nodes.filter(|(_, node)| node.role == NodeRole::Relay);
+        history.rebooted_nodes =
+            relays.map(|(index, _)| index).take(rebooted_relay_count).collect();
+        history.get_headset(DISPATCHER).emergencies.starts.clear();
+        let headset = history.get_headset(user);
+        headset.alarms.push(AlarmRecord { kind: AlarmKind::Link, interval: get_interval(0..500) });
+        headset.power_offs.extend(has_restarted.then(|| get_interval(0..1)));
+        count_violations(&history)
+    };
+    assert_eq!(count_with(DISPATCHER, true, 2), 0);
+    assert_eq!(count_with(DISPATCHER, true, 1), 1);
+    assert_eq!(count_with(DISPATCHER, false, 2), 1);
+    assert_eq!(count_with(REMOTE_LISTENER, true, 2), 1);
 }

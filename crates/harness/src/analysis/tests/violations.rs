@@ -1,6 +1,7 @@
 use super::*;
 use crate::analyze;
 use crate::report::ViolationKind::{self, *};
+use crate::scenario::{DiskMode, Event, EventAction};
 use crate::tone::get_carrier_index;
 
 #[track_caller]
@@ -207,4 +208,19 @@ fn detects_speech_on_a_channel_that_was_announced_after_its_burst_began() {
     assert_violations(&history, &[]);
     history.get_headset(TALKER).talk_events.swap(0, 1);
     assert_violations(&history, &[(WrongChannel, 1)]);
+}
+
+#[test]
+fn a_relay_rollback_excuses_a_false_effect_only_if_both_headsets_missed_the_change() {
+    let count_violations = |history: &History| analyze(history).violations[&FalseEffect];
+    let mut history = build_silent_history();
+    history.add_change(10..12, build_mute(true), acknowledge_version(3));
+    history.effects.push(EffectRecord { revision: Revision::new(1, 3), reported_at: get_time(30) });
+    history.play_frames(LOCAL_LISTENER, [200]);
+    assert_eq!(count_violations(&history), 1);
+    let action = EventAction::KillRelay { site: 0, for_s: Some(1.0), disk: DiskMode::Stale };
+    history.scenario.events.push(Event { at_s: 1.0, repeat_every_s: None, action });
+    assert_eq!(count_violations(&history), 0);
+    history.apply_view(TALKER, 13, 3).muted = true;
+    assert_eq!(count_violations(&history), 1);
 }

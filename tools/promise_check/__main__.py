@@ -1,6 +1,6 @@
 """Record clients of a local cluster while its nodes fail, and check the record.
 
-Exit status: 0 if each promise held, 1 on a violation, 2 if a check missed its mutation.
+Exit status: 0 if each promise held, 1 on a violation, 2 if a full run missed a mutation.
 Example: python -m tools.promise_check --binary target/release/quayvox --seed 1 --duration-s 120
 """
 
@@ -23,8 +23,9 @@ from .clients import Clients
 from .cluster import Cluster
 from .faults import Faults, stop_nodes
 from .headsets import Headset
-from .history import LISTENERS, REVOKED_LISTENER, TALKERS, History, Interval
+from .history import DISPATCHER, LISTENERS, REVOKED_LISTENER, TALKERS, History, Interval
 from .mutations import build_mutations
+from .schedule import inject_faults
 
 
 def record_scheduler_stalls(history: History, is_stopping: threading.Event) -> None:
@@ -36,9 +37,9 @@ def record_scheduler_stalls(history: History, is_stopping: threading.Event) -> N
 
 
 def run_workload(
-    clients: Clients, headsets: dict[str, Headset], seed: int, duration_s: float
+    clients: Clients, headsets: dict[str, Headset], arguments: argparse.Namespace
 ) -> None:
-    cluster, history = clients.cluster, clients.history
+    cluster, history, seed = clients.cluster, clients.history, arguments.seed
     with ThreadPoolExecutor(16) as pool:
         tasks = [pool.submit(record_scheduler_stalls, history, clients.is_stopping)]
         tasks += [pool.submit(clients.run_reader, node, seed) for node in cluster.controls]
@@ -47,7 +48,12 @@ def run_workload(
             tasks.append(pool.submit(clients.run_writer, index, seed))
         try:
             time.sleep(3)
-            Faults(clients, headsets, seed).inject_faults(duration_s)
+            inject_faults(
+                Faults(clients, headsets, seed),
+                arguments.duration_s,
+                arguments.only,
+                slice(arguments.shard_index, None, arguments.shard_count),
+            )
             headset = cluster.retry_ctl("user", "show", REVOKED_LISTENER)["headsets"][0]
             operation = {"op": "revoke_headset", "user": REVOKED_LISTENER, "headset": headset}
             clients.run_ctl_change("revocation", operation)
@@ -83,7 +89,7 @@ def describe_exits(cluster: Cluster, headsets: dict[str, Headset]) -> Iterator[s
             yield f"{user} exited with status {status}"
 
 
-def record_history(binary: Path, directory: Path, seed: int, duration_s: float) -> History:
+def record_history(binary: Path, directory: Path, arguments: argparse.Namespace) -> History:
     history = History()
     with contextlib.ExitStack() as cleanup:
         cluster = Cluster(binary, directory / "cluster", cleanup)
@@ -96,13 +102,16 @@ def record_history(binary: Path, directory: Path, seed: int, duration_s: float) 
             with stop_nodes([node], "paused"):
                 node.save_disk()
         clients.revoke_tokens(tokens)
-        headsets = {user: Headset(cluster, user, history) for user in TALKERS + LISTENERS}
+        clients.record_audit_log()
+        headsets = {
+            user: Headset(cluster, user, history) for user in [*TALKERS, *LISTENERS, DISPATCHER]
+        }
         for headset in headsets.values():
             headset.wait_until_ready()
         time.sleep(1)
         history.start = time.time()
         try:
-            run_workload(clients, headsets, seed, duration_s)
+            run_workload(clients, headsets, arguments)
             clients.record_audit_log()
         except TimeoutError as error:
             history.process_failures.append(str(error))
@@ -111,12 +120,15 @@ def record_history(binary: Path, directory: Path, seed: int, duration_s: float) 
         history.process_failures += describe_exits(cluster, headsets)
         # The running headsets keep appending to the original lists.
         history = History(**{name: copy.copy(value) for name, value in vars(history).items()})
+        history.views = {user: list(views) for user, views in history.views.items()}
         if not history.process_failures:
+            headsets[LISTENERS[0]].kill_process()
             history.after_restore = record_restore(cluster, backup_path, tokens)
     return history
 
 
-def report_results(history: History) -> int:
+def report_results(history: History, has_all_faults: bool) -> int:
+    """Return the exit status. Some mutations need a particular fault in `history`."""
     outcomes = dict(collections.Counter(write.outcome for write in history.writes))
     gap_s = max(gap.end - gap.start for gap in collect_gaps(history))
     print(f"writes {outcomes}, {len(history.reads)} reads, {len(history.tones)} tones")
@@ -129,7 +141,7 @@ def report_results(history: History) -> int:
         for violation in violations[:5]:
             print(f"    {violation}")
         has_violation |= bool(violations)
-        has_missed_mutation |= not is_detected
+        has_missed_mutation |= has_all_faults and not is_detected
     return 1 if has_violation else 2 if has_missed_mutation else 0
 
 
@@ -142,13 +154,16 @@ def main() -> int:
     parser.add_argument(
         "--duration-s", type=float, default=0, help="minimum; each fault runs at least once"
     )
+    parser.add_argument("--only", default="", help="run the faults whose name matches this pattern")
+    parser.add_argument("--shard-count", type=int, default=1, help="divides a seed's faults")
+    parser.add_argument("--shard-index", type=int, default=0)
     arguments = parser.parse_args()
     directory = Path(tempfile.mkdtemp(prefix="promise-check-"))
     print(f"logs and history.json: {directory}", flush=True)
     binary = arguments.binary.resolve()
-    history = record_history(binary, directory, arguments.seed, arguments.duration_s)
+    history = record_history(binary, directory, arguments)
     (directory / "history.json").write_text(json.dumps(dataclasses.asdict(history)))
-    return report_results(history)
+    return report_results(history, arguments.shard_count == 1 and not arguments.only)
 
 
 if __name__ == "__main__":

@@ -1,5 +1,6 @@
 """Each check yields a message for each violation of one promise."""
 
+import bisect
 import itertools
 import math
 from collections.abc import Iterator
@@ -20,6 +21,8 @@ MAX_CTL_DURATION_S = 5.0
 def sum_stalls(history: History, start: float, end: float) -> float:
     """Return how long this tool itself was not scheduled between `start` and `end`."""
     stalls = history.scheduler_stalls
+    first_index = bisect.bisect(stalls, start, key=lambda stall: stall.end)
+    stalls = stalls[first_index : bisect.bisect(stalls, end, key=lambda stall: stall.start)]
     return sum(max(0.0, min(end, stall.end) - max(start, stall.start)) for stall in stalls)
 
 
@@ -147,34 +150,46 @@ def check_ctl_duration(history: History) -> Iterator[str]:
 
 
 def check_view_order(history: History) -> Iterator[str]:
+    """Versions increase within each headset process."""
     versions: dict[str, int] = {}
-    for view in history.views:
-        if view.version < versions.get(view.listener, 0):
-            yield f"{view} follows version {versions[view.listener]}"
-        versions[view.listener] = view.version
+    for event in history.events:
+        if event.fields["event"] == "started":
+            versions[event.user] = 0
+        elif event.fields["event"] == "view_applied":
+            if event.fields["version"] < versions[event.user]:
+                yield f"{event} follows version {versions[event.user]}"
+            versions[event.user] = event.fields["version"]
 
 
 def get_applied_version(history: History, listener: str, time: float) -> int:
-    views = (view for view in history.views if view.listener == listener and view.time <= time)
-    return max((view.version for view in views), default=0)
+    views = history.views.get(listener, [])
+    count = bisect.bisect(views, time, key=lambda view: view.time)
+    return views[count - 1].version if count else 0
+
+
+def get_play_versions(history: History, tone: Tone) -> range:
+    """Return the versions that the listener may have had while `tone` played."""
+    times = (get_earliest_play_time(history, tone), tone.time)
+    versions = [get_applied_version(history, tone.listener, time) for time in times]
+    return range(min(versions), max(versions) + 1)
 
 
 def check_routing(history: History) -> Iterator[str]:
     routes = build_routes(history)
     for tone in history.tones:
-        oldest = get_applied_version(history, tone.listener, get_earliest_play_time(history, tone))
-        newest = get_applied_version(history, tone.listener, tone.time)
-        candidates = (routes.get(version, {}) for version in range(oldest, newest + 1))
+        versions = get_play_versions(history, tone)
+        candidates = (routes.get(version, {}) for version in versions)
         if not any(is_routed(candidate, tone.talker, tone.listener) for candidate in candidates):
-            yield f"{tone} is unrouted at versions {oldest} to {newest}"
+            yield f"{tone} is unrouted at versions {versions}"
 
 
 def get_effect_time(history: History, write: Write, listener: str) -> float:
     """`--wait` covers online headsets. An offline one must apply `write` as it resumes."""
-    for pause in (
-        outage for outage in history.audio_outages if outage.name == f"{listener} paused"
-    ):
-        if pause.start + MIN_OFFLINE_PAUSE_S < write.end < pause.end:
+    for pause in (outage for outage in history.audio_outages if outage.user == listener):
+        if (
+            pause.name in ("paused", "killed")
+            and pause.start + MIN_OFFLINE_PAUSE_S < write.end < pause.end
+        ):
             return pause.end
     return write.end
 
@@ -199,6 +214,38 @@ def check_effect(history: History) -> Iterator[str]:
                 and not is_routed(routes[write.version], talker, listener)
             ):
                 yield f"{listener} still hears {talker} at version {version} after {write}"
+
+
+def check_audio_after_effect(history: History) -> Iterator[str]:
+    """No headset plays a talker from when its mute is in effect until an unmute is requested."""
+    versions = collect_versions_by_key(history)
+    writes = [write for write in history.writes if write.is_in_effect]
+    for write in (write for write in writes if write.operations[0]["op"] == "mute"):
+        talker = write.operations[0]["user"]
+        unmutes = [
+            other.start
+            for other in history.writes
+            if {"op": "unmute", "user": talker} in other.operations
+            and max(versions.get(other.key, {0})) > write.version
+        ]
+        end = min(unmutes, default=math.inf)
+        for tone in history.tones:
+            if tone.talker == talker and write.end < tone.time < end:
+                if get_earliest_play_time(history, tone) > write.end:
+                    yield f"{tone} follows {write}"
+
+
+def check_unconfirmed_effects(history: History) -> Iterator[str]:
+    for effect in history.unconfirmed_effects:
+        users = [headset["user"] for headset in effect.get("lagging_headsets", [])]
+        if TALKERS[1] not in users or effect["in_effect"] or not effect["lagging_relays"]:
+            yield f"expected {TALKERS[1]} and a relay to lag, got {effect}"
+
+
+def check_damage_reports(history: History) -> Iterator[str]:
+    for report in history.damage_reports:
+        if not (report.set_aside_file_count and report.is_in_status):
+            yield f"expected the damage to be set aside and reported, got {report}"
 
 
 def find_revocation(history: History) -> Write | None:
@@ -242,7 +289,7 @@ def collect_routed_intervals(history: History) -> Iterator[tuple[str, str, float
     routes = build_routes(history)
     for talker, listener in itertools.product(TALKERS, LISTENERS[:-1]):
         start = history.start if talker == TALKERS[0] else None
-        for view in (view for view in history.views if view.listener == listener):
+        for view in history.views[listener]:
             if is_always_audible(routes.get(view.version, {}), talker, listener):
                 start = start or max(view.time, history.start)
             elif start:
@@ -252,19 +299,40 @@ def collect_routed_intervals(history: History) -> Iterator[tuple[str, str, float
             yield talker, listener, start, history.end
 
 
-def collect_gaps(history: History) -> Iterator[Interval]:
-    """Yield the intervals between each route's tones. An audio outage restarts the interval."""
-    outages = history.audio_outages
+def collect_deselections(history: History) -> Iterator[Interval]:
+    """Yield the intervals in which a talker has no channel. `check_selection` verifies each."""
+    starts: dict[str, float] = {}
+    for event in (event for event in history.events if event.user in TALKERS):
+        if event.fields["event"] == "channel_deselected":
+            starts.setdefault(event.user, event.time)
+        elif event.fields["event"] == "channel_selected" and event.user in starts:
+            yield Interval("deselected", starts.pop(event.user), event.time, event.user)
+    yield from (Interval("deselected", start, math.inf, user) for user, start in starts.items())
+
+
+def collect_silences(history: History) -> Iterator[tuple[str, str, float, float]]:
+    """Yield the talker, listener, start and end of each interval between a route's tones."""
     for talker, listener, route_start, route_end in collect_routed_intervals(history):
         tones = (tone for tone in history.tones if route_start < tone.time < route_end)
         times = [tone.time for tone in tones if (tone.talker, tone.listener) == (talker, listener)]
         for start, end in itertools.pairwise([route_start, *times, route_end]):
-            ends = [outage.end for outage in outages if start < outage.end and outage.start < end]
-            yield Interval(f"{talker} to {listener}", max([start, *ends]), end)
+            yield talker, listener, start, end
+
+
+def collect_gaps(history: History) -> Iterator[Interval]:
+    """Yield each route's silences. An audio outage of either end restarts the interval."""
+    outages = [*history.audio_outages, *collect_deselections(history)]
+    for talker, listener, start, end in collect_silences(history):
+        ends = [
+            outage.end
+            for outage in outages
+            if start < outage.end and outage.start < end and outage.user in (None, talker, listener)
+        ]
+        yield Interval(f"{talker} to {listener}", min(end, max([start, *ends])), end)
 
 
 def check_audio_gaps(history: History) -> Iterator[str]:
-    for gap in collect_gaps(history):
+    for gap in (gap for gap in collect_gaps(history) if gap.end - gap.start > MAX_GAP_S):
         if gap.end - gap.start - sum_stalls(history, gap.start, gap.end) > MAX_GAP_S:
             offset_s = gap.start - history.start
             yield f"{gap.name} was silent for {gap.end - gap.start:.2f} s from {offset_s:.1f} s"

@@ -1,5 +1,6 @@
 """Concurrent API and `ctl` clients that make conflicting changes to the same users."""
 
+import itertools
 import random
 import threading
 import time
@@ -7,13 +8,17 @@ import uuid
 from dataclasses import replace
 from http.client import HTTPSConnection
 
-from .cluster import Cluster, Node
+from .cluster import Cluster, Node, wait_until
 from .history import (
     CHANNELS,
+    DISPATCHER,
     FAULTY_MEMBER,
+    LATE_LISTENER,
     LISTENERS,
+    PRIORITY_CHANNEL,
     SIGNALLER,
     TALKERS,
+    AlertListing,
     History,
     Json,
     Outcome,
@@ -55,7 +60,12 @@ class Clients:
     def create_users(self) -> None:
         operations: list[Json] = [{"op": "add_channel", "name": name} for name in CHANNELS]
         operations.append({"op": "add_channel", "name": "fixed", "safety_critical": True})
-        headset_users = [*TALKERS, *LISTENERS, SIGNALLER, FAULTY_MEMBER]
+        operations.append({"op": "add_channel", "name": PRIORITY_CHANNEL, "priority": True})
+        operations.append(
+            {"op": "add_user", "name": DISPATCHER, "site": "site-0", "dispatcher": True}
+        )
+        operations.append({"op": "join", "user": DISPATCHER, "channel": PRIORITY_CHANNEL})
+        headset_users = [*TALKERS, *LISTENERS, SIGNALLER, FAULTY_MEMBER, LATE_LISTENER]
         for index, user in enumerate(headset_users + CONTENDED_USERS):
             operations.append({"op": "add_user", "name": user, "site": f"site-{index % 2}"})
             if user != TALKERS[0]:
@@ -65,7 +75,7 @@ class Clients:
         self.post_change(
             self.cluster.create_connection(self.cluster.controls[0]), "setup", operations
         )
-        for user in headset_users:
+        for user in [*headset_users, DISPATCHER]:
             output_option = f"--output={self.cluster.directory / user}.json"
             self.cluster.retry_ctl("user", "credentials", user, output_option)
 
@@ -165,6 +175,16 @@ class Clients:
         self.history.writes.append(write)
         return outcome
 
+    def apply_change(self, *operations: Json) -> None:
+        """Repeat a change until it is acknowledged."""
+        key, nodes = uuid.uuid4().hex, itertools.cycle(self.cluster.controls)
+
+        def is_acknowledged() -> bool:
+            connection = self.cluster.create_connection(next(nodes))
+            return self.post_change(connection, key, list(operations)) == "acknowledged"
+
+        wait_until(is_acknowledged, f"the acknowledgement of {operations}")
+
     def run_writer(self, index: int, seed: int) -> None:
         rng, uses_ctl = random.Random(f"{seed}/writer/{index}"), index < 2
         while not self.is_stopping.wait(0.4 if uses_ctl else 0.03):
@@ -194,7 +214,12 @@ class Clients:
             if status == 200:
                 self.history.reads.append(Read(start, time.time(), body))
 
+    def record_alerts(self) -> None:
+        alerts = self.cluster.retry_ctl("alert", "list", "--since=2000-01-01T00:00:00Z")["items"]
+        self.history.alert_listings.append(AlertListing(time.time(), alerts))
+
     def record_audit_log(self) -> None:
+        self.record_alerts()
         arguments = ["audit", "--limit=10000"]
         while True:
             page = self.cluster.retry_ctl(*arguments)

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import random
 import select
 import shutil
 import signal
@@ -16,6 +17,7 @@ from pathlib import Path
 from .history import Json
 
 PASSWORD = "the password of each account"
+PAGE_SIZE = 4096
 
 
 def wait_until(condition: Callable[[], bool], description: str, timeout_s: float = 30) -> None:
@@ -52,8 +54,18 @@ class Node:
     def save_disk(self) -> None:
         shutil.copytree(self.data_directory, self.stale_directory, dirs_exist_ok=True)
 
+    def corrupt_disk(self, rng: random.Random, page_share: float) -> None:
+        """Kill the node, and flip a bit near the start of `page_share` of its database's pages."""
+        self.kill_process()
+        path = self.data_directory / "state.redb"
+        content = bytearray(path.read_bytes())
+        for offset in range(PAGE_SIZE, len(content), PAGE_SIZE):
+            if rng.random() < page_share:
+                content[offset + rng.randrange(32)] ^= 1 << rng.randrange(8)
+        path.write_bytes(content)
+
     def restart_process(self, disk_state: str) -> None:
-        """Start the node on a disk that is `intact`, `rebooted`, `stale` or `empty`."""
+        """Start the node. A `disk_state` of `rebooted`, `stale` or `empty` alters its disk."""
         if disk_state == "rebooted":
             shutil.rmtree(self.entry["runtime_dir"], ignore_errors=True)
         if disk_state in ("stale", "empty"):
@@ -91,7 +103,7 @@ class Cluster:
         command = [self.binary, "ctl", "--cluster", str(self.file), "--json", *arguments]
         result = subprocess.run(command, input=PASSWORD, capture_output=True, text=True, timeout=60)
         body = json.loads(result.stdout) if result.stdout else {"message": result.stderr}
-        return result.returncode, body
+        return result.returncode, {"items": body} if isinstance(body, list) else body
 
     def retry_ctl(self, *arguments: str) -> Json:
         """Repeat a command with one key until it succeeds."""

@@ -2,22 +2,33 @@
 
 import contextlib
 import itertools
+import math
 import random
 import signal
 import threading
 import time
 import uuid
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 from .clients import CONTENDED_USERS, Clients
 from .cluster import Node, wait_until
-from .headsets import Headset
-from .history import CHANNELS, FAULTY_MEMBER, LISTENERS, SIGNALLER, TALKERS, ExpectedEvent, Interval
+from .headsets import DeviceState, Headset
+from .history import (
+    CHANNELS,
+    FAULTY_MEMBER,
+    LISTENERS,
+    LOST_DISK_STATES,
+    TALKERS,
+    DamageReport,
+    ExpectedEvent,
+    Interval,
+)
 
-DISK_STATES = ["intact", "rebooted", "stale", "empty"]
+DISK_STATES = ["intact", "rebooted", "stale", "empty", "corrupt"]
 WARNING_TIMEOUT_S = 2.0
+LOSS_WARNING_TIMEOUT_S = 4.0
 LINK_ALARM_TIMEOUT_S = 1.0
 
 
@@ -42,42 +53,80 @@ class Faults:
         self.clients, self.cluster, self.history = clients, clients.cluster, clients.history
         self.rng = random.Random(f"{seed}/faults")
 
-    def expect_event(self, timeout_s: float, **fields: str) -> None:
-        for user in LISTENERS:
+    def expect_event(self, users: list[str], timeout_s: float, **fields: str) -> None:
+        for user in users:
             self.history.expected_events.append(ExpectedEvent(user, time.time(), timeout_s, fields))
 
     @contextlib.contextmanager
-    def record_audio_outage(self, name: str) -> Iterator[None]:
-        start = time.time()
+    def record_audio_outage(self, name: str, user: str | None = None) -> Iterator[None]:
+        outage = Interval(name, time.time(), math.inf, user)
+        self.history.audio_outages.append(outage)
         yield
-        self.history.audio_outages.append(Interval(name, start, time.time()))
+        outage.end = time.time()
 
-    def pause_headset(self, user: str) -> None:
-        with self.record_audio_outage(f"{user} paused"):
+    @contextlib.contextmanager
+    def stop_headset(self, user: str) -> Iterator[None]:
+        with self.record_audio_outage("killed", user):
+            self.headsets[user].kill_process()
+            yield
+            self.headsets[user].start_process()
+            self.headsets[user].wait_until_ready()
+
+    def stop_any_relay(self) -> contextlib.AbstractContextManager[None]:
+        return stop_nodes([self.rng.choice(self.cluster.relays)], "intact")
+
+    def wait_for_status(self, **expected: object) -> None:
+        """Wait until the status of each headset includes `expected`."""
+
+        def has_status(headset: Headset) -> bool:
+            return expected.items() <= headset.send_command("status").items()
+
+        for user, headset in self.headsets.items():
+            wait_until(partial(has_status, headset), f"the status {expected} of {user}")
+
+    def pause_headset(self, user: str, duration_s: float) -> None:
+        with self.record_audio_outage("paused", user):
             self.headsets[user].process.send_signal(signal.SIGSTOP)
-            time.sleep(self.rng.uniform(0.6, 3))
+            time.sleep(duration_s)
             self.headsets[user].process.send_signal(signal.SIGCONT)
 
-    def stall_microphone(self) -> None:
-        with self.record_audio_outage("microphone stalled"):
-            self.expect_event(WARNING_TIMEOUT_S, event="member_dropped", user=TALKERS[0])
-            self.headsets[TALKERS[0]].is_plugged_in.clear()
-            with stop_nodes([self.rng.choice(self.cluster.relays)], "intact"):
-                time.sleep(WARNING_TIMEOUT_S + 0.5)
-            self.headsets[TALKERS[0]].is_plugged_in.set()
+    def restart_headset(self, user: str) -> None:
+        with self.stop_headset(user), self.stop_any_relay():
+            time.sleep(WARNING_TIMEOUT_S + 0.5)
+
+    def fail_device(self, user: str, state: DeviceState) -> None:
+        """Fail a talker's microphone or a listener's earpiece, and a relay at the same time."""
+        timeout_s = LOSS_WARNING_TIMEOUT_S if state == "lossy" else WARNING_TIMEOUT_S
+        peers, cue = (
+            (LISTENERS, "microphone_lost") if user in TALKERS else (TALKERS[:1], "earpiece_lost")
+        )
+        with self.record_audio_outage(state, user):
+            self.expect_event(peers, timeout_s, event="member_dropped", user=user)
+            self.expect_event([user], timeout_s, event="cue", cue=cue)
+            self.headsets[user].device_state = state
+            with self.stop_any_relay():
+                time.sleep(timeout_s + 0.5)
+            self.headsets[user].device_state = "working"
 
     def join_with_stalled_microphone(self) -> None:
-        """A member whose microphone has already stalled joins the safety-critical channel."""
+        """A member whose microphone has already stalled moves to the safety-critical channel."""
         headset = Headset(self.cluster, FAULTY_MEMBER, self.history)
         headset.wait_until_ready()
         time.sleep(1)
-        operation = {"op": "join", "user": FAULTY_MEMBER, "channel": "fixed"}
-        with stop_nodes([self.rng.choice(self.cluster.relays)], "intact"):
-            self.expect_event(WARNING_TIMEOUT_S, event="member_dropped", user=FAULTY_MEMBER)
-            self.clients.run_ctl_change(uuid.uuid4().hex, operation)
+        # After a `join` the member would keep its selection, and count as listen-only.
+        move = {"op": "move", "user": FAULTY_MEMBER, "from": CHANNELS[0], "to": "fixed"}
+        with self.stop_any_relay():
+            members = [*LISTENERS, TALKERS[0]]
+            self.expect_event(
+                members, WARNING_TIMEOUT_S, event="member_dropped", user=FAULTY_MEMBER
+            )
+            self.clients.run_ctl_change(uuid.uuid4().hex, move)
             time.sleep(WARNING_TIMEOUT_S)
-        self.clients.run_ctl_change(uuid.uuid4().hex, operation | {"op": "leave"})
-        headset.process.kill()
+        self.clients.run_ctl_change(uuid.uuid4().hex, move | {"from": "fixed", "to": CHANNELS[0]})
+        headset.kill_process()
+        # The talker has lost its last other speaker, so its alarm continues until acknowledged.
+        self.cluster.wait_for_recovery()
+        self.headsets[TALKERS[0]].send_command("acknowledge")
 
     def restart_relays_in_turn(self) -> None:
         for node in self.cluster.relays:
@@ -102,22 +151,9 @@ class Faults:
                 pool.submit(self.send_rapid_changes, user, deadline) for user in CONTENDED_USERS * 4
             ]
             time.sleep(2.5)
-            self.stall_microphone()
+            self.fail_device(TALKERS[0], "stalled")
         for task in tasks:
             task.result()
-
-    def raise_emergency(self) -> None:
-        """With no control node, start a headset, raise its emergency alert, and kill it."""
-        with stop_nodes(self.cluster.controls, "intact"):
-            headset = Headset(self.cluster, SIGNALLER, self.history)
-            headset.wait_until_ready()
-            with stop_nodes([self.rng.choice(self.cluster.relays)], "intact"):
-                self.expect_event(WARNING_TIMEOUT_S, event="emergency", user=SIGNALLER)
-                headset.send_command("emergency")
-                time.sleep(WARNING_TIMEOUT_S)
-            self.expect_event(WARNING_TIMEOUT_S, event="member_dropped", user=SIGNALLER)
-            headset.process.kill()
-            time.sleep(WARNING_TIMEOUT_S)
 
     def fail_controls(self, node_count: int, state: str) -> None:
         """Stop the leader and `node_count - 1` others, and meanwhile one relay."""
@@ -125,8 +161,10 @@ class Faults:
         nodes = self.rng.sample(self.cluster.controls, len(self.cluster.controls))
         nodes.sort(key=lambda node: node.name != leader)
         is_majority = 2 * node_count > len(nodes)
+        relay = self.rng.choice(self.cluster.relays)
+        damaged_nodes = [*nodes[:node_count], relay] if state == "corrupt" else []
         with contextlib.ExitStack() as locks:
-            if is_majority and state in ("stale", "empty"):
+            if is_majority and state in LOST_DISK_STATES:
                 # The documented limit: only changes that reached a relay survive.
                 for lock in self.clients.writer_locks:
                     locks.enter_context(lock)
@@ -135,13 +173,39 @@ class Faults:
             with stop_nodes(nodes[:node_count], state):
                 locks.close()
                 start = time.time()
-                with stop_nodes([self.rng.choice(self.cluster.relays)], state):
+                with stop_nodes([relay], state):
+                    for node in damaged_nodes:
+                        node.corrupt_disk(random.Random(self.rng.random()), 1)
                     time.sleep(1.5)
                 time.sleep(self.rng.uniform(0, 2))
                 if is_majority:
                     self.history.majority_outages.append(Interval(state, start, time.time()))
-        if is_majority and state == "empty":
+        if is_majority and state in ("empty", "corrupt"):
             self.confirm_recovery()
+        self.history.damage_reports += self.remove_damaged_files(damaged_nodes)
+
+    def corrupt_some_pages(self) -> None:
+        """The pages may be unused, so a node need not report this damage."""
+        nodes = [*self.rng.sample(self.cluster.controls, 2), self.rng.choice(self.cluster.relays)]
+        with stop_nodes(nodes, "corrupt"):
+            for node in nodes:
+                node.corrupt_disk(random.Random(self.rng.random()), 0.1)
+        self.remove_damaged_files(nodes)
+
+    def remove_damaged_files(self, nodes: list[Node]) -> list[DamageReport]:
+        """Remove the files that `nodes` set aside, as an operator does once they have caught up."""
+        self.cluster.wait_for_recovery()
+        problems, reports = self.cluster.retry_ctl("status")["problems"], []
+        for node in nodes:
+            paths = list(node.data_directory.glob("state.redb.damaged-*"))
+            is_in_status = any(
+                problem["kind"] == "disk_repaired" and node.name in str(problem)
+                for problem in problems
+            )
+            reports.append(DamageReport(node.name, len(paths), is_in_status))
+            for path in paths:
+                path.unlink()
+        return reports
 
     def confirm_recovery(self) -> None:
         """Check that each control node waits for an operator, and then confirm."""
@@ -154,6 +218,7 @@ class Faults:
 
         time.sleep(3)
         wait_until(is_each_node_waiting, "each control node to wait for an operator")
+        self.history.majority_outages[-1].end = time.time()
         self.cluster.retry_ctl(*command, "--confirm")
 
     def use_revoked_token(self) -> None:
@@ -183,36 +248,8 @@ class Faults:
             for operation in [*operations, {"op": "unmute", "user": TALKERS[1]}]:
                 self.clients.run_ctl_change(uuid.uuid4().hex, operation)
             with self.record_audio_outage("no relay"), stop_nodes(self.cluster.relays, "paused"):
-                self.expect_event(LINK_ALARM_TIMEOUT_S, event="cue", cue="link_lost")
+                self.expect_event(LISTENERS, LINK_ALARM_TIMEOUT_S, event="cue", cue="link_lost")
                 for _ in range(2):
                     key = f"lagging-{uuid.uuid4().hex}"
                     self.clients.run_ctl_change(key, {"op": "mute", "user": TALKERS[1]})
                 time.sleep(1.5)
-
-    def inject_faults(self, duration_s: float) -> None:
-        """Run each fault once, and then repeat them until `duration_s` has passed."""
-        faults: dict[str, Callable[[], None]] = {
-            f"{count} of 5 controls and 1 relay {state}": partial(self.fail_controls, count, state)
-            for state in ["paused", *DISK_STATES]
-            for count in (self.rng.randint(1, 2), self.rng.randint(3, 4 if state == "empty" else 5))
-        }
-        faults["revoked token"] = self.use_revoked_token
-        faults["5 of 5 controls and 1 relay stale"] = partial(self.fail_controls, 5, "stale")
-        faults["all relays paused"] = self.repeat_lagging_mute
-        faults["talker paused"] = partial(self.pause_headset, TALKERS[0])
-        faults["listener paused"] = partial(self.pause_headset, LISTENERS[0])
-        faults["microphone stalled"] = self.stall_microphone
-        faults["join with a stalled microphone"] = self.join_with_stalled_microphone
-        faults["microphone stalled during rapid changes"] = (
-            self.stall_microphone_during_rapid_changes
-        )
-        faults["rolling restart of the relays"] = self.restart_relays_in_turn
-        faults["emergency without control nodes"] = self.raise_emergency
-        names, deadline = self.rng.sample(list(faults), len(faults)), time.time() + duration_s
-        while len(self.history.faults) < len(names) or time.time() < deadline:
-            name, start = names[len(self.history.faults) % len(names)], time.time()
-            print(f"{start - self.history.start:6.1f} s: {name}", flush=True)
-            faults[name]()
-            self.history.faults.append(Interval(name, start, time.time()))
-            time.sleep(1.5)
-            self.cluster.wait_for_recovery()

@@ -13,7 +13,12 @@ REVOKED_LISTENER = LISTENERS[-1]
 SIGNALLER = "signaller"
 # Its input pipe never gets a sample.
 FAULTY_MEMBER = "faulty-member"
+DISPATCHER = "dispatcher"
+# It starts only after a change, so its own gate cannot enforce that change.
+LATE_LISTENER = "late-listener"
 CHANNELS = ["crew-0", "crew-1"]
+PRIORITY_CHANNEL = "all-call"
+LOST_DISK_STATES = ("stale", "empty", "corrupt")
 
 
 @dataclass
@@ -49,7 +54,6 @@ class Read:
 class View:
     """A `view_applied` event."""
 
-    listener: str
     time: float
     version: int
 
@@ -66,7 +70,7 @@ class Tone:
 
 @dataclass
 class Event:
-    """A line that a headset printed."""
+    """A line that a headset printed, or a `command` or `started` event of this tool."""
 
     user: str
     time: float
@@ -88,6 +92,25 @@ class Interval:
     name: str
     start: float
     end: float
+    # The only user whom an audio outage affects, or `None` for all users.
+    user: str | None = None
+
+
+@dataclass
+class AlertListing:
+    """The alerts on record at `time`, when each earlier press has been acknowledged."""
+
+    time: float
+    alerts: list[Json]
+
+
+@dataclass
+class DamageReport:
+    """What a node showed after it started on a corrupt disk."""
+
+    node: str
+    set_aside_file_count: int
+    is_in_status: bool
 
 
 @dataclass
@@ -96,13 +119,17 @@ class History:
     end: float = 0.0
     writes: list[Write] = field(default_factory=list)
     reads: list[Read] = field(default_factory=list)
-    views: list[View] = field(default_factory=list)
+    views: dict[str, list[View]] = field(default_factory=dict)
     tones: list[Tone] = field(default_factory=list)
     events: list[Event] = field(default_factory=list)
     expected_events: list[ExpectedEvent] = field(default_factory=list)
     # Intervals in which a fault leaves no path for audio.
     audio_outages: list[Interval] = field(default_factory=list)
     audit_records: list[Json] = field(default_factory=list)
+    alert_listings: list[AlertListing] = field(default_factory=list)
+    damage_reports: list[DamageReport] = field(default_factory=list)
+    # The effect of each mute of `TALKERS[1]` while its headset and a relay were both stopped.
+    unconfirmed_effects: list[Json] = field(default_factory=list)
     faults: list[Interval] = field(default_factory=list)
     majority_outages: list[Interval] = field(default_factory=list)
     scheduler_stalls: list[Interval] = field(default_factory=list)

@@ -1,8 +1,11 @@
 """The routes at each version, rebuilt from acknowledgements and the audit log."""
 
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 
-from .history import History, Json
+from .history import PRIORITY_CHANNEL, History, Json
+
+# The version and the channel at which a speak right was created.
+RightId = tuple[int, str]
 
 
 @dataclass(frozen=True)
@@ -10,6 +13,12 @@ class User:
     channels: frozenset[str] = frozenset()
     is_muted: bool = False
     is_revoked: bool = False
+    right_ids: dict[str, RightId] = field(default_factory=dict)
+
+    def resolve_selection(self, right_id: RightId | None, channel: str) -> str:
+        """Return the channel that has `right_id`, else `channel` if the user has it, else ""."""
+        matches = (name for name, other_id in self.right_ids.items() if other_id == right_id)
+        return next(matches, channel if channel in self.channels else "")
 
 
 Routes = dict[str, User]
@@ -30,6 +39,17 @@ def apply_operation(routes: Routes, operation: Json) -> None:
         routes[name] = replace(routes[name], channels=channels)
 
 
+def update_right_ids(user: User, version: int) -> User:
+    """An ended right passes its id to its single successor, unless that has priority."""
+    ended, gained = user.right_ids.keys() - user.channels, user.channels - user.right_ids.keys()
+    if not (ended or gained):
+        return user
+    right_ids = {name: user.right_ids.get(name, (version, name)) for name in user.channels}
+    if len(ended) == len(gained) == 1 and PRIORITY_CHANNEL not in gained:
+        right_ids[min(gained)] = user.right_ids[min(ended)]
+    return replace(user, right_ids=right_ids)
+
+
 def build_routes(history: History) -> dict[int, Routes]:
     """The audit log supplies only the versions for which no client has an acknowledgement."""
     changes = {
@@ -41,6 +61,8 @@ def build_routes(history: History) -> dict[int, Routes]:
     for version, operations in sorted(changes.items()):
         for operation in operations:
             apply_operation(routes, operation)
+        for name in routes.keys() & {operation.get("user") for operation in operations}:
+            routes[name] = update_right_ids(routes[name], version)
         routes_by_version[version] = dict(routes)
     return routes_by_version
 

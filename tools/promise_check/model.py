@@ -14,6 +14,7 @@ class User:
     is_muted: bool = False
     is_revoked: bool = False
     right_ids: dict[str, RightId] = field(default_factory=dict)
+    ended_right_id: RightId | None = None
 
     def resolve_selection(self, right_id: RightId | None, channel: str) -> str:
         """Return the channel that has `right_id`, else `channel` if the user has it, else ""."""
@@ -40,14 +41,19 @@ def apply_operation(routes: Routes, operation: Json) -> None:
 
 
 def update_right_ids(user: User, version: int) -> User:
-    """An ended right passes its id to its single successor, unless that has priority."""
+    """The last ended right passes its id to its single successor, unless that has priority."""
     ended, gained = user.right_ids.keys() - user.channels, user.channels - user.right_ids.keys()
     if not (ended or gained):
         return user
     right_ids = {name: user.right_ids.get(name, (version, name)) for name in user.channels}
-    if len(ended) == len(gained) == 1 and PRIORITY_CHANNEL not in gained:
-        right_ids[min(gained)] = user.right_ids[min(ended)]
-    return replace(user, right_ids=right_ids)
+    ended_id = user.ended_right_id
+    if ended:
+        ended_id = user.right_ids[min(ended)] if len(ended) == 1 else None
+    if successors := gained - {PRIORITY_CHANNEL}:
+        if ended_id and len(successors) == 1:
+            right_ids[min(successors)] = ended_id
+        ended_id = None
+    return replace(user, right_ids=right_ids, ended_right_id=ended_id)
 
 
 def build_routes(history: History) -> dict[int, Routes]:

@@ -141,7 +141,9 @@ class Headset:
             connection.settimeout(10)
             connection.connect(str(self.socket_path))
             connection.sendall(f"{command}\n".encode())
-            return dict(json.loads(replies.readline()))
+            reply: Json = json.loads(replies.readline())
+        self.history.events.append(Event(self.user, time.time(), reply))
+        return reply
 
     def record_events(self, pipe: IO[bytes]) -> None:
         for line in pipe:

@@ -42,3 +42,11 @@ outage nor a wrong answer removes a way to connect.
 A draining relay counted as a live session, which suppressed the fallback, and "wrong site" was a worse penalty than
 "draining". Both are reversed. A headset whose site is removed adopts the one that serves it; otherwise it would have stayed
 in fallback for good.
+
+## What the tests found
+
+- `tools/operate_for_years.py` stalled in three runs of three. A node whose clock was a second ahead of the cluster's was told
+  "not due", and waited an hour. While the local clock calls for a renewal, the interval now starts at 2 s and doubles. Two runs
+  then passed 1,110 days with three headsets; their longest silences were 70 and 237 ms, on an overloaded machine.
+- A control node that restarted just after a move came up at its old address. It read the address before it replayed its
+  log, and had depended on the credentials file being rewritten first. A check that blocked that thread exposed the race.

@@ -87,3 +87,25 @@ tests:
         exp_alerts:
           - exp_labels: { severity: critical, kind: disk_damaged, subject: control-2 }
             exp_annotations: { summary: "control-2 has the problem disk_damaged. Run `quayvox ctl status`." }
+
+  - name: certificates alert before they expire
+    interval: 1m
+    input_series:
+      - series: quayvox_problem{instance="a",kind="certificate_expiring",severity="warning",subject="headsets"}
+        values: 1x70
+      # 100 and 200 days ahead.
+      - series: quayvox_certificate_expiry_timestamp_seconds{instance="a"}
+        values: 8640000x70
+      - series: quayvox_certificate_expiry_timestamp_seconds{instance="b"}
+        values: 17280000x70
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: QuayvoxProblem
+        exp_alerts:
+          - exp_labels: { severity: warning, kind: certificate_expiring, subject: headsets }
+            exp_annotations: { summary: "headsets has the problem certificate_expiring. Run `quayvox ctl status`." }
+      - eval_time: 65m
+        alertname: QuayvoxCertificateNotRenewed
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: a }
+            exp_annotations: { summary: "a cannot renew its certificate. Check that it reaches the API." }

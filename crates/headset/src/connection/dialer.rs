@@ -315,7 +315,10 @@ impl Connections {
         let turn = self.dialer.turn_count;
         let select_relay =
             |relays: &[NodeId], index: usize| relays.get(index % relays.len().max(1)).copied();
-        if !self.dialer.attempts.is_empty() || !self.is_handshake_due(now) {
+        // An attempt across a failed line must not delay the local ones.
+        let is_blocking =
+            |attempt: &Attempt| attempt.site == self.sites.site || attempt.handshake.is_some();
+        if self.dialer.attempts.iter().any(is_blocking) || !self.is_handshake_due(now) {
             return;
         }
         let local = select_relay(&self.sites.ranked_relays, turn);

@@ -154,7 +154,7 @@ impl ArrivalEstimator {
         let limit = budget.deadline.max(extended_delay * self.is_extended.into()).min(max_limit);
         let max_age = limit.saturating_sub(budget.lead_time);
         let nacks = plan.schedule_nacks(
-            (median_age + spread.min(round_trip.p90) * 3 / 4).max(if plan.uplink_copy_count == 1 {
+            (median_age + spread.min(round_trip.p90)).max(if plan.uplink_copy_count == 1 {
                 self.recent_age + MIN_SPREAD * 2
             } else {
                 Duration::ZERO

@@ -248,7 +248,11 @@ impl CongestionDetector {
         {
             self.level = CongestionLevel::ALL[self.level as usize - 1];
         }
-        let is_busy = self.delayed_share > BUSY_SHARE && is_fast(link);
+        // A standing queue makes a link seem slower, but unlike a weak signal it loses little.
+        let has_queued = now - self.sign_times[CongestionLevel::Contended as usize]
+            < LONG_HOLD_TIME
+            && link.inbound_loss.get_ratio() + link.late_share.get_ratio() < HIGH_LOSS;
+        let is_busy = self.delayed_share > BUSY_SHARE && (is_fast(link) || has_queued);
         let history = if !self.is_recurrent(now) || !self.is_medium_shared(now, link) {
             CollapseHistory::Rare
         } else if self.collapsed_duration > CHRONIC_DURATION
@@ -261,9 +265,9 @@ impl CongestionDetector {
         Congestion { level: self.level, history, is_busy }
     }
 
-    /// On a slow link with no collisions, delay is the link's own, and sending less does not help.
+    /// On a slow link with no repeated collisions, delay is the link's own, and sending less does not help.
     fn is_medium_shared(&self, now: LocalTime, link: &LinkEstimator) -> bool {
-        is_fast(link) || now - self.collided_at < LONG_HOLD_TIME * 4
+        is_fast(link) || self.is_recurrent(now) && now - self.collided_at < LONG_HOLD_TIME * 4
     }
 
     pub fn get_hold_end(&self, now: LocalTime, link: &LinkEstimator) -> Option<LocalTime> {

@@ -106,7 +106,9 @@ impl RepairPlan {
             Quantiles { p50, p90, p98: measured.p98.clamp(p50 * 2, p50 * 6), ..measured };
 
         let (is_fast, loss) = (is_fast(link), estimate_repairable_loss(link));
-        let (is_lossy, is_clear) = (loss >= LOW_LOSS, level == CongestionLevel::Clear);
+        let is_clear = level == CongestionLevel::Clear;
+        // In a busy cell, a little loss comes from collisions, which repair would multiply.
+        let is_lossy = loss >= LOW_LOSS && (!is_busy || link.inbound_loss.get_ratio() >= HIGH_LOSS);
         let is_collapsed = level >= CongestionLevel::Congested;
         let is_stable = history == CollapseHistory::Rare;
 

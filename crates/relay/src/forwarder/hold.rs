@@ -86,7 +86,8 @@ impl HoldPlanner {
         let max_hold = match frame.deadline {
             _ if is_batched => batch_delay + ARRIVAL_MARGIN * 2,
             Deadline::OnSite => Duration::from_millis(self.hold_millis.into()),
-            Deadline::CrossSite => FRAME_DURATION,
+            // Long enough for the next frame of the same stream.
+            Deadline::CrossSite => FRAME_DURATION + ARRIVAL_MARGIN * 3,
         };
         // Between sites, half of the transit remains for the listener's repair.
         let limit = (frame.due_at + max_hold)

@@ -27,3 +27,5 @@ The supervisor gives a worker that used over 80% of 20 ms ordinary priority for 
 
 The receiver of a standard channel spins while a sender is preempted in the middle of a send. With real-time priority on that sender's CPU, it would
 spin until demoted. The workers' input queue is therefore a mutex that they only try.
+
+Under a flood of invalid datagrams, a worker on one CPU of a busy host had `SCHED_FIFO` in 82% of the samples, and got 94% of that CPU. We did not repeat the study's runs with the bound.

@@ -81,3 +81,31 @@ with sessions before the next was rejected, because a session's load is unknown 
 | After a pause, a backup mesh copy leaves at once, not after 4 ms (`59a84d3`). Dispatch, CPU | 6.3 | 6.1, on another machine | Kept: it needs no timer, and repairs sooner |
 
 The first pair of runs for the ping change read 15.7 and 9.0. That was other work on the measured CPUs.
+
+## A longer interval, with holds
+
+`quayvox loadtest scenarios/peak.toml --set duration_s=8 --threads 20`, alternating with `0f748c5`, in two series on unselected idle 32-vCPU machines.
+All runs were valid. The host withheld CPU time during the second series' first round.
+
+| Build | CPU per pair, µs | Second series | On time, % | Wi-Fi datagrams per pair |
+| --- | --- | --- | --- | --- |
+| `0f748c5` | 12.9, 13.6, 13.1 | 13.9, 12.5, 11.6 | 99.999 | 1.75 |
+| `87598ac`; `0fd75f4`, 600 µs | 11.8, 11.6, 12.5 | 12.7, 11.4, 11.8 | 99.997-99.998, once 99.984 | 1.50 |
+| 1,300 µs | 10.2, 10.7, 10.8 | 13.1, 10.2, 10.9 | 99.994-99.997 | 1.56 |
+| 2,000 µs | 10.2, 10.1, 10.5 | | 99.992-99.994 | 1.58 |
+
+A longer interval lengthens each repair, so listeners send NACKs sooner: 0.175, 0.20 and 0.22 per pair, simulated. Airtime is scarcer than CPU,
+and was above its target, so the default stays at 600 µs.
+
+**The limit.** A sent datagram costs about 6 µs on loopback and a received one 1.7. The fewest datagrams that `peak` allows, 0.64 sent and 0.36 received per pair,
+cost 4.5 µs. We send about 1.1 and receive 0.56, which is 7.6 µs, where the whole target is 7.8. That floor needs each listener's streams to share
+every datagram, but with 5% loss, repair uses nearly all of the 25 ms of on-site transit. The next gain is the NACKs, of which about 0.05 per pair are useful.
+
+A profile of one site, on a busy host, had 69% in the worker's kernel time, 23% in its user space and 8% in the coordinator. No function of ours had over 1.3%. Hold planning and its timers
+had 0.9%, and supervision, talker limits and estimators were not among the first 60 symbols; that load has no safety-critical channel.
+
+| Simulated change at `peak` | Gain | Decision |
+| --- | --- | --- |
+| At least 8 ms between batches to other sites | Datagrams between relays: 0.057 to 0.037 per pair | Adopted |
+| With it, a frame with no slack skips mesh and trunk batches | On time between sites with a 100 ms WAN: 99.1% to 99.6%, one seed, two builds minutes apart | Adopted |
+| Hold frames from other sites for 26 ms; 46 ms | 2.6%; 3.8% fewer datagrams to headsets | Not adopted: listeners plan for 20 ms |

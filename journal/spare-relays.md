@@ -50,6 +50,9 @@ trunk, so it redialled its connected mesh for ever, and counted itself a distrib
 With all three fixed, and spares, 1,005 real servers on 32 cores were ready after 10 s, and 5,000 headsets after 49 s. Ten crew talkers were
 100% on time, and all relays together used 4.8 cores (one run, `87598ac`). We did not measure each fix alone at that size.
 
+Two further runs failed (`0fd75f4`). With all 400 talkers that machine was saturated, and its host withheld CPU time: an invalid run, 1% on time, at 168 µs per pair. With all 1,000
+relays active, the servers were ready after 10 s, but adding the users took until 63 s and the headsets until 108 s, and our time limit ended the run before its report.
+
 Fixing the second cause removed an accident: only the redial told a relay with no trunks that its peer had got routes. It now subscribes to its seeds.
 
 ## The Raft thread

@@ -4,6 +4,7 @@ mod coordinator;
 mod load;
 mod mailbox;
 mod mesh;
+mod moderation;
 mod monitor;
 mod placement;
 mod realtime;

@@ -10,7 +10,8 @@ use quayvox_node::{ClusterKeyring, Credentials, NodeConfig};
 use quayvox_protocol::transport::Identity;
 use quayvox_relay::RelayConfig;
 
-/// See journal/relay-batching.md for the CPU time and delay at other values.
+/// 1300 saves about a tenth of the CPU time at `peak`, but causes 4% more Wi-Fi datagrams. Select it
+/// when a relay is short of CPU. See journal/relay-batching.md.
 const DEFAULT_BATCH_INTERVAL_US: u64 = 600;
 const MAX_BATCH_INTERVAL_US: u64 = 5000;
 

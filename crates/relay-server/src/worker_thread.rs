@@ -11,9 +11,9 @@ use quayvox_node::process::pin_thread;
 use quayvox_node::{Clock, Waker};
 use quayvox_protocol::confinement::LoopConfinement;
 use quayvox_protocol::time::LocalTime;
-use quayvox_relay::Moderation;
 
 use crate::load::{LoadMonitor, SharedLoad};
+use crate::moderation::Moderation;
 use crate::worker::{Round, Worker};
 
 const MAX_WAIT: Duration = Duration::from_secs(10);

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use quayvox_protocol::time::LocalTime;
 
-pub struct Moderation {
+pub(crate) struct Moderation {
     interval: Duration,
     /// The end of the last period that had an arrival.
     last_activity: LocalTime,

@@ -48,10 +48,10 @@ on the 7 ms link alone, about 97.7% is on time: two such legs exceed the deadlin
 
 ## Real clients
 
-In network namespaces, with NAT and an MTU of 576 on the second link, a cut or removal of the first link silences a tone for 25 to 40 ms; one concealed frame
+In network namespaces, with NAT and an MTU of 576 on the second link, a cut or removal of the first link silences a tone for 20 to 45 ms; one concealed frame
 measures 25 ms. The uplink at first had 65 to 85 ms. The first guess was the loaded machine, since stalls lengthen the relay's NACK delay, but a limit of 15 ms on that
 delay left 65 ms. A talker who also listens has just heard from Wi-Fi when the NACK arrives, so it still waited for a second one. Any NACK now starts 60 ms of
-copies, which gave 25 to 30 ms. The table above predates this, which adds about 0.01 datagrams per pair on clean Wi-Fi.
+copies, which gave 25 to 30 ms. The table above predates this, after which clean Wi-Fi costs 0.034 datagrams per pair.
 
 QUIC needs 1,200 bytes, so headsets' and relays' QUIC sockets let IPv4 routers fragment. A link that silently drops such datagrams carries voice but no handshake.
 

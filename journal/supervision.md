@@ -47,6 +47,9 @@ in no sample, so its poll went from 300 to 150 ms.
 - A member with another channel selected first counted as a listener for microphone faults too. That dropped the warning when such a member joined.
 - A departure was judged only by those who stayed. A driver who was moved out in the middle of the signaller's burst heard one "moved" cue. Now
   the burst's only listener gets the alarm. Alarming every such listener was rejected: it would sound for a relieved driver, and after a tandem lift.
+- The checker first required both alarms from a pair's first played frame. In 1 of 4,000 seeds, the talker's relay crashed 150 ms after a join, before
+  any message said that the joiner was online. No protocol can close that, short of alarming for each rostered member who is off. The talker's
+  obligation now starts at its recorded first contact, or after 2 s of played speech.
 
 ## False alarms
 

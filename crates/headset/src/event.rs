@@ -16,6 +16,12 @@ use crate::status::LinkQuality;
 #[derive(Clone, Debug)]
 #[non_exhaustive]
 pub enum Event {
+    /// The headset first learned that a member of a safety-critical channel is online. Like the
+    /// frame events, it needs `HeadsetConfig::reports_frames`.
+    MemberContacted {
+        channel: ChannelId,
+        user: UserId,
+    },
     /// `captured_at` is when the frame's first sample entered the engine.
     FrameCaptured {
         stamp: Stamp,

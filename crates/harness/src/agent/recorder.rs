@@ -73,6 +73,9 @@ impl Recorder {
                 self.record.link_alarms.push(now);
             }
             Event::Cue(Cue::NotHeard) => self.record.not_heard_cues.push(now),
+            Event::MemberContacted { channel, user } => {
+                self.record.contacts.push((now, channel, user))
+            }
             Event::Cue(Cue::LinkRestored) => self.is_link_alarm_active = false,
             _ => {}
         }

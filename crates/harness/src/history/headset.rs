@@ -38,6 +38,9 @@ pub struct HeadsetRecord {
     pub not_heard_cues: Vec<HarnessTime>,
     #[serde(default)]
     pub alarms: Vec<AlarmRecord>,
+    /// Each `Event::MemberContacted`.
+    #[serde(default)]
+    pub contacts: Vec<(HarnessTime, ChannelId, UserId)>,
     #[serde(default)]
     pub emergencies: super::EmergencyRecord,
     pub tone_windows: Vec<ToneWindow>,

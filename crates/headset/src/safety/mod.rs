@@ -159,15 +159,21 @@ impl Headset {
     fn update_member_alarms(&mut self, now: LocalTime) {
         let local = self.get_local_state(now);
         let (alarms, outputs) = (&mut self.alarms, &mut self.outputs);
-        let needs_ping = self.supervision.update_members(now, local, |channel, user, change| {
-            if change == MemberChange::Lost {
-                outputs.emit_event(Event::MemberDropped { channel, user });
-                alarms.raise_alarm(now, Cue::MemberDropped, outputs);
-            } else {
-                outputs.emit_event(Event::MemberLeft { channel, user });
-                outputs.play_cue(Cue::MemberLeft);
-            }
-        });
+        let needs_ping =
+            self.supervision.update_members(now, local, |channel, user, change| match change {
+                MemberChange::Contacted if self.config.reports_frames => {
+                    outputs.emit_event(Event::MemberContacted { channel, user })
+                }
+                MemberChange::Contacted => {}
+                MemberChange::Lost => {
+                    outputs.emit_event(Event::MemberDropped { channel, user });
+                    alarms.raise_alarm(now, Cue::MemberDropped, outputs);
+                }
+                MemberChange::Left => {
+                    outputs.emit_event(Event::MemberLeft { channel, user });
+                    outputs.play_cue(Cue::MemberLeft);
+                }
+            });
         if needs_ping {
             self.connections.poll_primary(now);
         }

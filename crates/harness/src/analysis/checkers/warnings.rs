@@ -59,8 +59,11 @@ pub fn check_warnings(index: &HistoryIndex, route: &Route, violations: &mut Viol
         let (mut cuts, lossy_windows) = find_lost_speech(pairs);
         cuts.extend(outages.iter().filter_map(|outage| outage.intersect(period)));
         for (end, other) in [(listener, talker), (talker, listener)] {
-            let covered =
+            let mut covered =
                 list_covered_intervals(end, AlarmKind::Member { channel, user: other.spec.id });
+            if std::ptr::eq(end, talker) {
+                covered.extend(find_contact_wait(index, route, channel, period.start));
+            }
             let silences = cuts.iter().flat_map(|cut| cut.subtract_all(covered.iter().copied()));
             let is_unwarned =
                 |window: &Interval| !covered.iter().any(|part| part.overlaps(*window));
@@ -80,6 +83,29 @@ pub fn check_warnings(index: &HistoryIndex, route: &Route, violations: &mut Viol
             }
         }
     }
+}
+
+/// A joiner can play a frame, and lose the path before any message about it reaches the talker, who
+/// cannot tell that from a headset that is off. Returns the time from the frame at `start` until
+/// their first contact, or until speech has passed for `CUT_DEADLINE`.
+fn find_contact_wait(
+    index: &HistoryIndex,
+    route: &Route,
+    channel: ChannelId,
+    start: HarnessTime,
+) -> Option<Interval> {
+    let spans = [route.talker, route.listener]
+        .into_iter()
+        .flat_map(|end| index.model.iter_spans(end.spec.id, Right::Listen(channel)));
+    let left_at = spans.map(|span| span.interval.end).filter(|end| *end <= start).max();
+    let contact = route.talker.record.contacts.iter().find(|contact| {
+        Some(contact.0) >= left_at && (contact.1, contact.2) == (channel, route.listener.spec.id)
+    });
+    let mut play_times = route.played.iter().map(|frame| frame.played_at);
+    let ends =
+        [contact.map(|contact| contact.0), play_times.find(|time| *time > start + CUT_DEADLINE)];
+    let end = ends.into_iter().flatten().min().unwrap_or(HarnessTime::NEVER);
+    (start < end).then(|| Interval::new(start, end))
 }
 
 /// A period lasts from a played frame until a right ends, or the talker selects another channel.

@@ -268,7 +268,7 @@ impl SupervisedChannel {
         is_waiting
     }
 
-    /// Starts and ends alarms, and calls `report_change` for each new alarm or planned departure.
+    /// Starts and ends alarms, and calls `report_change` for each `MemberChange`.
     pub fn update_alarms(
         &mut self,
         now: LocalTime,
@@ -277,6 +277,9 @@ impl SupervisedChannel {
     ) {
         self.update_limit(now);
         for member in &mut self.members {
+            if !std::mem::replace(&mut member.is_contact_reported, true) {
+                report_change(member.user, MemberChange::Contacted);
+            }
             if !(own.supervises_member(member) && member.has_failed(now)) {
                 member.alarm = AlarmState::Inactive;
             } else if member.alarm == AlarmState::Inactive && now >= own.alarms_from {
@@ -386,7 +389,7 @@ mod tests {
             channel.apply_report(start, &build_report(5, &[1, 2]), &slice, own);
             channel.apply_report(start + POLL_AGE, &build_report(version, &[1]), &slice, own);
             channel.update_alarms(start + ECHO_TIMEOUT, own, |_, change| changes.push(change));
-            assert!(changes == [expected], "version {version}");
+            assert!(changes == [MemberChange::Contacted, expected], "version {version}");
         }
     }
 }

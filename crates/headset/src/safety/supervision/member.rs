@@ -29,6 +29,7 @@ pub(super) struct Member {
     pub confirmed_at: LocalTime,
     pub alarm: AlarmState,
     first_contact_at: LocalTime,
+    pub is_contact_reported: bool,
     /// The timestamp of the newest record, and when it arrived.
     newest_record: Option<(u32, LocalTime)>,
     /// Like `newest_record`, for the newest record whose speech was played too.
@@ -51,6 +52,7 @@ impl Member {
             role,
             confirmed_at: now,
             first_contact_at: now,
+            is_contact_reported: false,
             alarm: AlarmState::Inactive,
             newest_record: None,
             echoed_record: None,

@@ -33,6 +33,7 @@ const POWER_OFF_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum MemberChange {
+    Contacted,
     Lost,
     /// A planned departure that needs no alarm.
     Left,
@@ -266,7 +267,7 @@ impl Supervision {
         }
     }
 
-    /// Calls `report_change` for each new alarm or planned departure. Returns whether to ping now.
+    /// Calls `report_change` for each `MemberChange`. Returns whether to ping now.
     pub fn update_members(
         &mut self,
         now: LocalTime,

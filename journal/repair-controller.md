@@ -48,8 +48,8 @@ All figures are simulated on-time percentages, from 2 to 20 seeds. Each gain was
 ## Limits
 
 - On the reference link, datagrams and on-time share trade against each other. With 0.3 ms more delay on each leg, a first NACK at 0.75, 1.1 and
-  1.5 times the arrival spread gives 99.994, 99.991 and 99.984 for 1.54, 1.48 and 1.43 datagrams per pair. We use 1.0. Most NACKs are for frames
-  that were only late.
+  1.5 times the arrival spread gives 99.994, 99.991 and 99.984 for 1.54, 1.48 and 1.43 datagrams per pair. We use 1.0, and 0.75 on a slow
+  link (5 ms, p99 40: 99.3, against 98.9). Most NACKs are for frames that were only late.
 - A cell that is both full and on the reference link starts with two copies, and can collapse before any headset has a delay sample. To each
   headset that looks like an outage, from which it must recover within a second, so it keeps dialling. With 96 headsets it often never recovers.
 - Four dispatch talkers at once can still collapse `cell-dispatch` for a second or two, in about one run of ten.

@@ -153,14 +153,13 @@ impl ArrivalEstimator {
         let extended_delay = self.peak_age + round_trip.p90.min(FRAME_DURATION) + budget.lead_time;
         let limit = budget.deadline.max(extended_delay * self.is_extended.into()).min(max_limit);
         let max_age = limit.saturating_sub(budget.lead_time);
-        let nacks = plan.schedule_nacks(
-            (median_age + spread.min(round_trip.p90)).max(if plan.uplink_copy_count == 1 {
-                self.recent_age + MIN_SPREAD * 2
-            } else {
-                Duration::ZERO
-            }),
-            max_age,
-        );
+        // A link with doubled copies has little time for NACKs, so they start sooner.
+        let margin_factor = if plan.uplink_copy_count > 2 { 0.75 } else { 1.0 };
+        let mut overdue_age = median_age + spread.min(round_trip.p90).mul_f32(margin_factor);
+        if plan.uplink_copy_count == 1 {
+            overdue_age = overdue_age.max(self.recent_age + MIN_SPREAD * 2);
+        }
+        let nacks = plan.schedule_nacks(overdue_age, max_age);
         let grace = self.get_grace();
         if self.is_extended || !grace.is_zero() && budget.kind == Deadline::OnSite {
             return (DelayTarget { target: limit, limit, grace }, nacks);

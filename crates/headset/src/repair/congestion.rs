@@ -9,7 +9,7 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use serde::Serialize;
 
-use super::plan::{HIGH_LOSS, is_fast};
+use super::plan::{HIGH_LOSS, estimate_repairable_loss, is_fast};
 
 /// How long a level outlasts its last sign, if it makes frames late, and if it does not.
 const SHORT_HOLD_TIME: Duration = Duration::from_millis(400);
@@ -251,7 +251,7 @@ impl CongestionDetector {
         // A standing queue makes a link seem slower, but unlike a weak signal it loses little.
         let has_queued = now - self.sign_times[CongestionLevel::Contended as usize]
             < LONG_HOLD_TIME
-            && link.inbound_loss.get_ratio() + link.late_share.get_ratio() < HIGH_LOSS;
+            && estimate_repairable_loss(link) < HIGH_LOSS;
         let is_busy = self.delayed_share > BUSY_SHARE && (is_fast(link) || has_queued);
         let history = if !self.is_recurrent(now) || !self.is_medium_shared(now, link) {
             CollapseHistory::Rare

@@ -70,7 +70,7 @@ pub(super) fn is_fast(link: &LinkEstimator) -> bool {
 }
 
 /// Returns the loss that repair can reduce.
-fn estimate_repairable_loss(link: &LinkEstimator) -> f32 {
+pub(super) fn estimate_repairable_loss(link: &LinkEstimator) -> f32 {
     let (uplink, downlink) = (&link.outbound_loss, &link.inbound_loss);
     if is_fast(link) {
         return downlink.get_ratio() - uplink.get_ratio() * DOWNLINK_COLLISION_SHARE;

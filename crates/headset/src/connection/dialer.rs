@@ -256,7 +256,7 @@ impl Connections {
         if self.sessions.iter().all(|session| session.path.is_silent(now))
             && self.dialer.pacer.needs_single_attempts(now, self.get_service(now))
         {
-            if self.line_sensor.is_searching() {
+            if self.line_sensor.is_searching() || self.needs_initial_fallback() {
                 self.connect_other_site(now, outputs);
             }
             return self.connect_next_relay(now, outputs);
@@ -333,6 +333,12 @@ impl Connections {
         self.dialer.turn_count += 1;
     }
 
+    fn needs_initial_fallback(&self) -> bool {
+        self.sessions.is_empty()
+            && self.dialer.attempts.iter().all(|attempt| attempt.handshake.is_none())
+            && self.dialer.pacer.has_initial_fallback()
+    }
+
     fn is_handshake_due(&self, now: LocalTime) -> bool {
         self.dialer.pacer.is_handshake_due(now, self.get_service(now))
     }
@@ -370,11 +376,11 @@ impl Connections {
         if is_draining && self.sessions.iter().any(is_alternative) {
             return false;
         }
-        if !self.is_handshake_due(now) {
-            return false;
-        }
         let (service, is_fallback) =
             (self.get_service(now), !is_discovery && relay.site != self.sites.site);
+        if !(self.is_handshake_due(now) || is_fallback && self.needs_initial_fallback()) {
+            return false;
+        }
         let attempts = &mut self.dialer.attempts;
         let site_attempt_count =
             attempts.iter().filter(|attempt| attempt.site == relay.site).count();
@@ -509,9 +515,13 @@ impl Connections {
         outputs: &mut Outputs,
     ) {
         let attempt = self.dialer.attempts.extract_if(.., |attempt| attempt.node == relay).next();
+        // These run beside the site's own attempts, whose timeouts already raise the backoff.
+        let is_starting_fallback = self.primary.is_none()
+            && self.get_local_site().is_some()
+            && attempt.as_ref().is_some_and(|attempt| attempt.site != self.sites.site);
         let has_timed_out =
             attempt.is_some_and(|attempt| now - attempt.started_at >= CONNECT_TIMEOUT);
-        if has_timed_out {
+        if has_timed_out && !is_starting_fallback {
             self.dialer.pacer.record_timeout();
         }
         self.delay_retry(now, relay, self.choose_retry_delay(now, has_timed_out));

@@ -19,6 +19,9 @@ const SECOND_HANDSHAKE_FACTOR: f32 = 10.0;
 /// headsets share: for a supervised headset with no relay, for any other with none, and for a standby.
 const FALLBACK_INTERVALS: [Duration; 3] =
     [Duration::from_millis(600), Duration::from_secs(4), Duration::from_secs(10)];
+/// A starting headset tries this many relays of other sites outside its backoff, because a timeout
+/// does not tell a collapsed cell from a failed site.
+const INITIAL_FALLBACK_COUNT: u32 = 2;
 
 /// The state of the headset's sessions and link.
 #[derive(Clone, Copy)]
@@ -118,6 +121,10 @@ impl HandshakePacer {
             && (service.has_live_session
                 || !service.is_line_full
                 || service.link_silence >= interval / 2)
+    }
+
+    pub fn has_initial_fallback(&self) -> bool {
+        self.second_handshake_at.is_none() && self.fallback_count < INITIAL_FALLBACK_COUNT
     }
 
     pub fn record_fallback(&mut self, now: LocalTime) {

@@ -269,3 +269,14 @@ fn a_link_outage_replaces_no_session() {
         }
     }
 }
+
+#[test]
+fn a_starting_headset_finds_the_only_running_relay_at_another_site() {
+    for running_index in 2..4 {
+        let mut testbed = Testbed::start(1);
+        (0..4).filter(|index| *index != running_index).for_each(|index| testbed.kill_relay(index));
+        testbed.restart_client(0);
+        testbed.advance_millis(6000);
+        assert_eq!(testbed.get_primary_index(0), running_index);
+    }
+}

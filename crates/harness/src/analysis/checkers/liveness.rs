@@ -5,7 +5,8 @@ use crate::analysis::changes::iter_applications;
 use crate::analysis::index::HistoryIndex;
 use crate::analysis::route::Route;
 use crate::analysis::statistics::Violations;
-use crate::history::History;
+use crate::history::OperationRecord::{Move, SetMember, SetMuted};
+use crate::history::{HeadsetRecord, History};
 use crate::report::ViolationKind::Liveness;
 use crate::scenario::{DiskMode, EventAction};
 use crate::scheduler::ChangeOutcome;
@@ -19,6 +20,18 @@ fn is_awaiting_operator(history: &History) -> bool {
     history.final_state.is_none()
         && history.scenario.events.iter().any(|event| {
             matches!(event.action, EventAction::KillControl { count, disk: DiskMode::Corrupt, .. } if 2 * count > node_count)
+        })
+}
+
+/// Returns whether a change to the rights of `headset` cannot reach it until an operator acts.
+fn has_undelivered_change(history: &History, headset: &HeadsetRecord) -> bool {
+    let applied = headset.views.last().map(|view| view.revision);
+    let later_changes = (history.changes.iter())
+        .filter(|change| change.get_acknowledgement().map(|(_, revision)| revision) > applied);
+    is_awaiting_operator(history)
+        && later_changes.flat_map(|change| &change.operations).any(|operation| {
+            let (Move { user, .. } | SetMember { user, .. } | SetMuted { user, .. }) = operation;
+            *user == headset.user
         })
 }
 
@@ -56,9 +69,10 @@ pub fn check_route_liveness(index: &HistoryIndex, route: &Route, violations: &mu
     let pair_count = route.count_pairs(phase);
     if pair_count >= MIN_PAIR_COUNT
         && route.played.last().is_none_or(|frame| frame.played_at < phase.start)
-        && ![route.listener, route.talker]
-            .iter()
-            .any(|end| is_unserved(index.history, end.record, phase.start))
+        && ![route.listener, route.talker].iter().any(|end| {
+            is_unserved(index.history, end.record, phase.start)
+                || has_undelivered_change(index.history, end.record)
+        })
     {
         let (listener, talker) = (route.listener.spec.id, route.talker.spec.id);
         violations.record_violation(Liveness, || {

@@ -29,7 +29,13 @@ python -m tools.promise_check.storage --binary target/release/quayvox
 | A headset starts, and its emergency arrives, with no control node | promises, 5 | `warnings`, `processes` |
 | Nothing is acknowledged without a majority | promises, 5 | `majority` |
 | `ctl` ends within 5 s | ctl | `ctl_duration` |
-| A node recovers from any disk with no operator, and none exits | control | `processes` |
+| A node recovers from any disk, and none exits; an empty or damaged majority waits for an operator | control | `processes`, `majority` |
+| Damaged data is set aside and reported | operations | `damage_reports` |
+| A mute that is in effect holds for headsets that start on a relay that lacks it | api | `audio_after_effect` |
+| While a relay lags, a headset that is off prevents "in effect", and is named | api | `unconfirmed_effects` |
+| Each running end is warned within 2 s of a cut, or 4 s of two-thirds loss; alarms have a cause, and end | promises, 6 | `speech_or_alarm`, `warnings`, `false_alarms`, `processes` |
+| A burst uses the announced channel, which follows the talker's choice across restarts and skipped versions | promises, 7 | `selection`, `burst_audience` |
+| An emergency survives its sender and the relays, ends everywhere only once acknowledged, and is on record | promises, 8 | `warnings`, `alert_lifetime`, `alert_records` |
 
 ## Method
 
@@ -285,3 +291,32 @@ replay of only the relay faults was invalid, with 24% of its timers late. Simula
 these changes and 460 ms after them.
 
 Not covered: a relay at saturation, and power loss during a compaction, which has only its unit test.
+
+## Fifth review
+
+A fifth reviewer, a model that wrote none of the code, added promises 6 to 8, "in effect" and corrupt disks: 31 checks and 31 faults. The tool now
+needs only Python's standard library. A seed takes about 5 minutes, and `--shard-count` divides it. Two-thirds loss is made at the pipes, not in the
+network. The reviewer's model of the selection was corrected twice from the product's code, so it is less independent than the rest.
+
+Not covered by this tool: signatures, foreign directories, the talker limit, spares, two links, the WAN, key rotation and rebuilds.
+
+| First result | Cause |
+| --- | --- |
+| Gaps of up to 6.2 s | The check. A talker who loses the selected channel now has none, and says so. Such intervals are excused only because `selection` verifies each against a model |
+| No `member_dropped` for a joiner or a killed member | The check. Both were listen-only, and listeners do not supervise each other. The joiner is now moved, so that it speaks, and the talker must warn of both |
+| A microphone pipe that delivered a third of its blocks warned no one | The product. Only consecutive underruns counted; it now keeps a deficit, as the output pipe does |
+| A starting headset did not dial the only running relay in 30 s | The product. After one timeout it tried another site on each third turn, with up to 18 s between turns. Its first two fallbacks now skip that backoff |
+| A restarted headset applied an older version on a lagging relay | The check. Order is promised for a running process, and the view had the newer mute |
+| One of two acknowledged alerts left the record after each control disk rolled back | A limit, now stated: relays do not hold the audit log |
+| One gap of 1.72 s after a relay's crash, with seed 11001 | Unexplained, at a load average near 200. The talker seems to have had no standby. It did not recur in 21 further crashes, with gaps up to 0.41 s. Those did show headsets that read a busy host as a contended link, and lacked a standby |
+
+### Changed tests
+
+| Change | Verdict |
+| --- | --- |
+| 963ab56 excuses `false_effect` after a relay's rollback with no majority | Wider than its stated limit, and untested. Now both headsets must have missed the change |
+| 0316f94, narrowed in c57218b, excuses an emergency of an unserved headset | Wider than its limit: one unserved dispatcher excused each press, and the headset need not have restarted. Both are narrowed |
+| Seeds that damage a majority had no liveness phase | Weaker than promise 5. Voice is checked again, except for a user whose change could not be delivered, which 3 of 600 such seeds had. Dropping their stale disks is accepted: promise 1 states that limit |
+| cdec365 corrects three tests | As strict: there are 24 actions, the array only sizes a fixture, and message tag 15 is now in use |
+| Five effect tests moved to `control/src/effect/tests.rs` | Three are as strict or stricter. The inverted one asserted what the promise now forbids. A mute after a leave waits for every relay plus the 300 ms age limit, which implies the same silence |
+| 44cac82 checks no tone's phase across a frame that starts late | Accepted: `unrecorded_audio` still covers each window. The delay of those frames is now known only from the record |

@@ -1,6 +1,6 @@
 //! Real control nodes on a scripted network and scripted disks, in steps of 1 ms.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,6 +12,7 @@ use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::*;
 use quayvox_routing::operation::AddNode;
 use quayvox_routing::*;
+use quayvox_virtual_network::{Endpoint, VirtualNetwork};
 
 use crate::wire::PeerMessage;
 use crate::*;
@@ -64,10 +65,9 @@ pub struct Cluster {
     /// What was sent on connections that [`Cluster::connect_relay`] opened.
     pub relay_messages: Vec<Bytes>,
     relay_connections: BTreeSet<ConnectionId>,
-    connections: BTreeMap<ConnectionId, [u32; 2]>,
-    queues: BTreeMap<(u32, u32), VecDeque<TransportEvent>>,
-    /// Connection ids and seeds.
-    next_id: u64,
+    network: VirtualNetwork<u32>,
+    /// With the connection count, it gives each start of a node its own seed.
+    seed: u64,
 }
 
 impl Cluster {
@@ -75,7 +75,7 @@ impl Cluster {
     pub fn start(control_count: u32, seed: u64) -> Self {
         let snapshot = build_snapshot(control_count);
         let (now, topology) = (LocalTime::MIN_START, snapshot.topology.clone());
-        let mut cluster = Self { now, topology, next_id: seed << 32, ..Self::default() };
+        let mut cluster = Self { now, topology, seed: seed << 32, ..Self::default() };
         for id in 1..=control_count {
             create_genesis(&snapshot, "secret").apply_to(&mut cluster.get_host(id).disk.entries);
             cluster.start_node(id);
@@ -94,7 +94,8 @@ impl Cluster {
 
     pub fn start_node(&mut self, id: u32) {
         self.crash_node(id);
-        self.next_id += 1;
+        self.seed += 1;
+        let seed = self.seed + self.network.get_connection_count();
         let config = Config {
             compaction_entry_count: 20,
             min_compaction_interval: Duration::ZERO,
@@ -104,7 +105,7 @@ impl Cluster {
                 SimulatedKeyring::new(Signer::Authority),
             )
         };
-        let control = Control::new(config, self.get_host(id).disk.clone(), self.next_id, self.now);
+        let control = Control::new(config, self.get_host(id).disk.clone(), seed, self.now);
         self.get_host(id).control.insert(control.unwrap()).offload_jobs();
     }
 
@@ -113,8 +114,7 @@ impl Cluster {
         let host = self.get_host(id);
         (host.control, host.write, host.is_paused) = (None, None, false);
         host.jobs.clear();
-        self.connections.retain(|_, ends| !ends.contains(&id));
-        self.queues.retain(|(_, to), _| *to != id);
+        self.network.disconnect_host(id);
     }
 
     /// Starts the node on `entries`, with no runtime record.
@@ -124,7 +124,7 @@ impl Cluster {
     }
 
     pub fn drop_messages(&mut self, from: u32, to: u32) {
-        self.queues.remove(&(from, to));
+        self.network.drop_events((from, to));
     }
 
     pub fn copy_disk(&self, id: u32) -> Entries {
@@ -150,10 +150,11 @@ impl Cluster {
     }
 
     pub fn connect_relay(&mut self, relay: u32, control: u32) -> ConnectionId {
-        self.next_id += 1;
-        let (connection, now) = (ConnectionId(self.next_id), self.now);
+        let relay = Endpoint { identity: Identity::Relay(NodeId(relay)), ..build_endpoint(relay) };
+        let (connection, [_, (_, event)]) =
+            self.network.open_connection([relay, build_endpoint(control)]);
         self.relay_connections.insert(connection);
-        let event = build_connected(connection, Identity::Relay(NodeId(relay)), false);
+        let now = self.now;
         self.get_node(control).handle_transport(now, event);
         connection
     }
@@ -169,7 +170,7 @@ impl Cluster {
     }
 
     fn deliver_events(&mut self) {
-        for (&(from, to), queue) in &mut self.queues {
+        for (from, to) in self.network.collect_busy_paths() {
             let host = self.hosts.get_mut(&to).unwrap();
             let is_blocked =
                 host.is_paused || self.isolated.contains(&from) != self.isolated.contains(&to);
@@ -183,7 +184,9 @@ impl Cluster {
                     ),
                     _ => false,
                 };
-            while let Some(event) = queue.pop_front_if(|event| !is_selected(event, &self.hold)) {
+            while let Some(event) =
+                self.network.pop_event_if((from, to), |_, event| !is_selected(event, &self.hold))
+            {
                 if !is_selected(&event, &self.discard) {
                     control.handle_transport(self.now, event);
                 }
@@ -234,25 +237,20 @@ impl Cluster {
     }
 
     fn execute_command(&mut self, from: u32, command: TransportCommand) {
-        let (ends, event) = match command {
-            TransportCommand::Connect { peer, .. } => return self.connect_nodes(from, peer),
-            TransportCommand::Close { connection } => {
-                (self.connections.remove(&connection), TransportEvent::Closed { connection })
-            }
+        match command {
             TransportCommand::Send { connection, message }
             | TransportCommand::SendBulk { connection, message }
                 if self.relay_connections.contains(&connection) =>
             {
-                return self.relay_messages.push(message);
+                self.relay_messages.push(message)
             }
-            TransportCommand::Send { connection, message }
-            | TransportCommand::SendBulk { connection, message } => (
-                self.connections.get(&connection).copied(),
-                TransportEvent::Message { connection, message },
-            ),
-        };
-        if let Some(to) = ends.into_iter().flatten().find(|end| *end != from) {
-            self.queues.entry((from, to)).or_default().push_back(event);
+            TransportCommand::Close { connection }
+                if self.relay_connections.contains(&connection) => {}
+            command => {
+                if let Some((peer, _)) = self.network.execute_command(self.now, from, command) {
+                    self.connect_nodes(from, peer);
+                }
+            }
         }
     }
 
@@ -264,14 +262,7 @@ impl Cluster {
         if !is_running || self.isolated.contains(&from) != self.isolated.contains(&to) {
             return;
         }
-        self.next_id += 1;
-        let connection = ConnectionId(self.next_id);
-        self.connections.insert(connection, [from, to]);
-        for (sender, receiver) in [(from, to), (to, from)] {
-            let event =
-                build_connected(connection, Identity::Control(NodeId(sender)), receiver == from);
-            self.queues.entry((sender, receiver)).or_default().push_back(event);
-        }
+        self.network.connect_endpoints(self.now, [from, to].map(build_endpoint));
     }
 
     #[track_caller]
@@ -349,13 +340,10 @@ impl Cluster {
     }
 }
 
-fn build_connected(connection: ConnectionId, peer: Identity, is_initiator: bool) -> TransportEvent {
-    let keys = VoiceKeys { send: [0; 16], receive: [0; 16] };
-    TransportEvent::Connected {
-        connection,
-        peer,
+fn build_endpoint(host: u32) -> Endpoint<u32> {
+    Endpoint {
+        host,
+        identity: Identity::Control(NodeId(host)),
         address: ([192, 0, 2, 1], 7400).into(),
-        keys,
-        is_initiator,
     }
 }

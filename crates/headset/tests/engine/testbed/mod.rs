@@ -18,11 +18,12 @@ use quayvox_routing::operation::{AddChannel, AddHeadset, AddNode};
 use quayvox_routing::{
     Change, ChannelId, HeadsetId, Lineage, NodeId, Operation, Role, SiteId, Snapshot, UserId,
 };
+use quayvox_virtual_network::VirtualNetwork;
 
 use client::{BLOCK_DURATION, Client, create_reference_link};
 pub use client::{LinkState, create_clean_link, create_lossy_link};
 pub use mutation::RecordMutator;
-use network::{Host, Network};
+use network::Host;
 
 pub const TALKER: usize = 0;
 pub const LISTENER: usize = 1;
@@ -54,7 +55,9 @@ pub struct Testbed {
     pub datagram_count: u64,
     relays_per_site: usize,
     pub control: Control,
-    network: Network,
+    network: VirtualNetwork<Host>,
+    /// The initiator, the acceptor and the start time of each handshake.
+    handshakes: Vec<(Host, Host, LocalTime)>,
 }
 
 fn build_setup_change(client_count: usize, relays_per_site: usize) -> Change {
@@ -120,7 +123,8 @@ impl Testbed {
                 START_TIME,
             )
             .unwrap(),
-            network: Network::default(),
+            network: VirtualNetwork::default(),
+            handshakes: Vec::new(),
         };
         (0..2 * relays_per_site).for_each(|index| testbed.start_relay(index));
         testbed.advance_millis(3000);
@@ -197,7 +201,7 @@ impl Testbed {
 
     pub fn kill_relay(&mut self, index: usize) {
         self.relays[index] = None;
-        self.network.disconnect_host(Host::Relay(index));
+        self.disconnect_host(Host::Relay(index));
     }
 
     /// Submits the enrolment of a second headset for the user of `client_index`, and appends its
@@ -224,7 +228,7 @@ impl Testbed {
         let config = self.build_config(index, HEADSET_ID, self.clients[index].site);
         self.clients[index] =
             Client::new(config, self.clients[index].stored_state.clone(), self.now);
-        self.network.disconnect_host(Host::Client(index));
+        self.disconnect_host(Host::Client(index));
     }
 
     pub fn get_primary_index(&self, client_index: usize) -> usize {

@@ -1,15 +1,15 @@
 //! Carries datagrams and reliable messages between the hosts of a testbed.
 
-use std::collections::{BTreeMap, VecDeque};
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
-use quayvox_harness::{HarnessTime, TimerQueue};
+use quayvox_harness::HarnessTime;
 use quayvox_protocol::access::HeadsetMessage;
 use quayvox_protocol::machine::{DatagramEndpoint, MAX_DATAGRAM_SIZE, MessageEndpoint, Timed};
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::*;
 use quayvox_routing::{NodeId, SiteId};
+use quayvox_virtual_network::{Endpoint, derive_keys};
 
 use super::{LinkState, Testbed};
 
@@ -40,34 +40,15 @@ impl Host {
     }
 }
 
-fn derive_send_key(connection: ConnectionId, is_initiator: bool) -> [u8; 16] {
-    (u128::from(connection.0) << 1 | u128::from(is_initiator)).to_be_bytes()
-}
-
 trait Machine: Timed + MessageEndpoint {}
 impl<T: Timed + MessageEndpoint> Machine for T {}
 
-#[derive(Default)]
-pub(super) struct Network {
-    datagrams: TimerQueue<(Host, Host, Vec<u8>)>,
-    /// The initiator, the acceptor and the start time of each handshake.
-    handshakes: Vec<(Host, Host, LocalTime)>,
-    connections: BTreeMap<ConnectionId, [Host; 2]>,
-    connection_count: u64,
-    /// The events in flight from one host to another, with their send times.
-    streams: BTreeMap<(Host, Host), VecDeque<(LocalTime, TransportEvent)>>,
-}
-
-impl Network {
-    /// Drops the connections of a crashed `host`, without telling its peers.
-    pub fn disconnect_host(&mut self, host: Host) {
-        self.handshakes.retain(|(initiator, ..)| *initiator != host);
-        self.connections.retain(|_, hosts| !hosts.contains(&host));
-        self.streams.retain(|(_, destination), _| *destination != host);
-    }
-}
-
 impl Testbed {
+    pub(super) fn disconnect_host(&mut self, host: Host) {
+        self.handshakes.retain(|(initiator, ..)| *initiator != host);
+        self.network.disconnect_host(host);
+    }
+
     fn get_identity(&self, host: Host) -> Identity {
         match host {
             Host::Control => Identity::Control(NodeId(1)),
@@ -170,8 +151,8 @@ impl Testbed {
     fn mutate_datagram(&mut self, hosts: [Host; 2], datagram: &mut [u8]) -> Option<Vec<u8>> {
         let Host::Client(index) = hosts[0] else { return None };
         let mutator = self.clients[index].mutator.as_mut()?;
-        let (connection, _) = self.network.connections.iter().rfind(|(_, pair)| **pair == hosts)?;
-        Some(mutator.mutate_datagram(derive_send_key(*connection, true), datagram))
+        let keys = derive_keys(self.network.find_connection(hosts)?, true);
+        Some(mutator.mutate_datagram(keys.send, datagram))
     }
 
     fn execute_command(&mut self, source: Host, command: TransportCommand) {
@@ -180,38 +161,16 @@ impl Testbed {
         {
             self.clients[index].statistics_report_count += 1;
         }
-        let connections = &mut self.network.connections;
-        let (hosts, event) = match command {
-            TransportCommand::Connect { address, .. } => {
-                return self.network.handshakes.push((
-                    source,
-                    Host::from_address(address),
-                    self.now,
-                ));
-            }
-            TransportCommand::Send { connection, message }
-            | TransportCommand::SendBulk { connection, message } => (
-                connections.get(&connection).copied(),
-                TransportEvent::Message { connection, message },
-            ),
-            TransportCommand::Close { connection } => {
-                (connections.remove(&connection), TransportEvent::Closed { connection })
-            }
-        };
-        if let Some(destination) = hosts.into_iter().flatten().find(|host| *host != source) {
-            self.network
-                .streams
-                .entry((source, destination))
-                .or_default()
-                .push_back((self.now, event));
+        if let Some((_, address)) = self.network.execute_command(self.now, source, command) {
+            self.handshakes.push((source, Host::from_address(address), self.now));
         }
     }
 
     fn send_datagram(&mut self, source: Host, destination: Host, datagram: &[u8]) {
         let Some(wired_delay) = self.get_wired_delay(source, destination) else { return };
-        let mut sent_at = HarnessTime(self.now.as_micros()) + wired_delay;
+        let mut sent_at = self.now + wired_delay;
         let ((Host::Client(index), _) | (_, Host::Client(index))) = (source, destination) else {
-            return self.network.datagrams.push(sent_at, (source, destination, datagram.to_vec()));
+            return self.network.send_datagram(sent_at, (source, destination), datagram.to_vec());
         };
         self.datagram_count += 1;
         let client = &mut self.clients[index];
@@ -226,33 +185,30 @@ impl Testbed {
         match state {
             LinkState::Up => {}
             LinkState::Down => return,
-            LinkState::StalledUntil(time) => sent_at = sent_at.max(HarnessTime(time.as_micros())),
+            LinkState::StalledUntil(time) => sent_at = sent_at.max(time),
         }
-        for arrival in link.transmit_packet(sent_at, &client.profile) {
-            self.network.datagrams.push(arrival, (source, destination, datagram.to_vec()));
+        for arrival in link.transmit_packet(HarnessTime(sent_at.as_micros()), &client.profile) {
+            let arrival = LocalTime::from_micros(arrival.0);
+            self.network.send_datagram(arrival, (source, destination), datagram.to_vec());
         }
     }
 
     pub(super) fn deliver_due_input(&mut self) {
         let now = self.now;
         self.complete_handshakes();
-        for ((source, destination), mut events) in std::mem::take(&mut self.network.streams) {
+        for (source, destination) in self.network.collect_busy_paths() {
             while let Some(delay) = self.get_message_delay(source, destination)
-                && let Some((_, event)) =
-                    events.pop_front_if(|(sent_at, _)| *sent_at + delay <= now)
+                && let Some(event) = self
+                    .network
+                    .pop_event_if((source, destination), |sent_at, _| sent_at + delay <= now)
             {
                 self.get_machine(destination).unwrap().handle_transport(now, event);
             }
-            if !events.is_empty() {
-                self.network.streams.insert((source, destination), events);
-            }
         }
-        while let Some((_, (source, destination, mut datagram))) =
-            self.network.datagrams.pop_due(HarnessTime(now.as_micros()))
-        {
+        while let Some(((source, destination), mut datagram)) = self.network.pop_due_datagram(now) {
             if self.is_paused(destination) {
-                let retry_at = HarnessTime(now.as_micros() + 1);
-                self.network.datagrams.push(retry_at, (source, destination, datagram));
+                let retry_at = now + Duration::from_micros(1);
+                self.network.send_datagram(retry_at, (source, destination), datagram);
             } else if let Some(endpoint) = self.get_datagram_endpoint(destination) {
                 endpoint.handle_datagram(now, source.get_address(), &mut datagram);
             }
@@ -261,7 +217,7 @@ impl Testbed {
 
     fn complete_handshakes(&mut self) {
         let now = self.now;
-        for (initiator, acceptor, started_at) in std::mem::take(&mut self.network.handshakes) {
+        for (initiator, acceptor, started_at) in std::mem::take(&mut self.handshakes) {
             let delay = self
                 .get_message_delay(initiator, acceptor)
                 .and(self.get_message_delay(acceptor, initiator));
@@ -274,24 +230,19 @@ impl Testbed {
                 };
                 self.get_machine(initiator).unwrap().handle_transport(now, event);
             } else {
-                self.network.handshakes.push((initiator, acceptor, started_at));
+                self.handshakes.push((initiator, acceptor, started_at));
             }
         }
     }
 
     fn open_connection(&mut self, initiator: Host, acceptor: Host) {
-        self.network.connection_count += 1;
-        let (now, connection) = (self.now, ConnectionId(self.network.connection_count));
-        self.network.connections.insert(connection, [initiator, acceptor]);
-        let derive_key = |sender| derive_send_key(connection, sender == initiator);
-        for (host, peer) in [(initiator, acceptor), (acceptor, initiator)] {
-            let event = TransportEvent::Connected {
-                connection,
-                peer: self.get_identity(peer),
-                address: peer.get_address(),
-                keys: VoiceKeys { send: derive_key(host), receive: derive_key(peer) },
-                is_initiator: host == initiator,
-            };
+        let build_endpoint = |host| Endpoint {
+            host,
+            identity: self.get_identity(host),
+            address: host.get_address(),
+        };
+        let (now, endpoints) = (self.now, [initiator, acceptor].map(build_endpoint));
+        for ((_, host), event) in self.network.open_connection(endpoints).1 {
             self.get_machine(host).unwrap().handle_transport(now, event);
         }
     }

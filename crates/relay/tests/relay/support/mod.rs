@@ -3,7 +3,7 @@
 mod headset;
 mod network;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use quayvox_protocol::access::{Attach, HeadsetMessage};
@@ -16,9 +16,9 @@ use quayvox_protocol::transport::{Identity, TransportCommand};
 use quayvox_relay::{Counter, DropReason, Relay, RelayConfig, RelayEvent};
 use quayvox_routing::operation::{AddHeadset, AddNode, AddUser, UpdateSite};
 use quayvox_routing::*;
+use quayvox_virtual_network::VirtualNetwork;
 
 use self::headset::MockHeadset;
-use self::network::Packet;
 pub use self::network::{FIRST_HEADSET_PORT, get_address};
 
 const CONTROL_PORT: u16 = 9_999;
@@ -50,10 +50,8 @@ pub struct Cluster {
     pub one_way_delay: Duration,
     /// The reliable messages between nodes.
     pub message_count: u64,
-    delayed_packets: VecDeque<(LocalTime, Packet)>,
     hosts: BTreeMap<u16, Host>,
-    connections: Vec<[u16; 2]>,
-    packets: Vec<(u16, u16, Packet)>,
+    network: VirtualNetwork<u16>,
     delivered_count: u64,
 }
 
@@ -91,9 +89,7 @@ impl Cluster {
             is_blocked: |_, _| false,
             hosts: ports.clone().map(|port| (port, Host::default())).collect(),
             one_way_delay: Duration::ZERO,
-            delayed_packets: VecDeque::new(),
-            connections: Vec::new(),
-            packets: Vec::new(),
+            network: VirtualNetwork::default(),
             delivered_count: 0,
             message_count: 0,
         };

@@ -1,11 +1,11 @@
 //! Runs voice servers in one network namespace and their clients in another, and checks and times
 //! each delivery. docs/relay-performance.md describes the method.
 
+mod client_pool;
 mod client_socket;
 mod cpus;
 mod delivery;
 pub mod experiments;
-mod fleet;
 mod measurement;
 pub mod network;
 mod reception;

@@ -11,8 +11,8 @@ use nix::unistd::Pid;
 use quayvox_node::Clock;
 use quayvox_protocol::time::LocalTime;
 
+use crate::client_pool::ClientPool;
 use crate::cpus::Cpus;
-use crate::fleet::Fleet;
 use crate::measurement::{DropCounts, Measurement};
 use crate::network::Network;
 use crate::reception::Reception;
@@ -79,7 +79,7 @@ pub struct BenchmarkSession<'a> {
     pub testbed: &'a Testbed,
     pub server: Rc<dyn Server>,
     pub workload: Arc<Workload>,
-    pub fleet: Fleet,
+    pub client_pool: ClientPool,
 }
 
 impl<'a> BenchmarkSession<'a> {
@@ -91,10 +91,11 @@ impl<'a> BenchmarkSession<'a> {
         let (start_time, client_count) = (Instant::now(), workload.count_clients());
         let participants =
             server.create_participants(client_count)?.into_iter().enumerate().collect();
-        let fleet = Fleet::spawn(participants, workload, testbed.clock, &testbed.client_cpus)?;
-        fleet.connect_clients(CONNECT_INTERVAL * client_count as u32)?;
+        let client_pool =
+            ClientPool::spawn(participants, workload, testbed.clock, &testbed.client_cpus)?;
+        client_pool.connect_clients(CONNECT_INTERVAL * client_count as u32)?;
         println!("  {client_count} clients created and connected in {:.2?}", start_time.elapsed());
-        Ok(Self { testbed, server, workload: workload.clone(), fleet })
+        Ok(Self { testbed, server, workload: workload.clone(), client_pool })
     }
 
     pub fn warm_up(&self) -> anyhow::Result<()> {
@@ -102,7 +103,7 @@ impl<'a> BenchmarkSession<'a> {
             self.start_run(self.workload.default_talker_count, self.server.get_warm_up_duration());
         self.testbed.sleep_until(plan.end_time);
         ensure!(
-            self.fleet.collect_deliveries().wrong_count == 0,
+            self.client_pool.collect_deliveries().wrong_count == 0,
             "the warm-up had wrong deliveries"
         );
         Ok(())
@@ -115,8 +116,8 @@ impl<'a> BenchmarkSession<'a> {
 
     fn start_run(&self, talker_count: usize, duration: Duration) -> RunPlan {
         let plan = self.workload.plan_run(talker_count, self.testbed.clock.now(), duration);
-        self.fleet.start_run(&plan);
-        self.server.start_run(&plan, &self.fleet.addresses);
+        self.client_pool.start_run(&plan);
+        self.server.start_run(&plan, &self.client_pool.addresses);
         plan
     }
 
@@ -152,7 +153,7 @@ impl<'a> BenchmarkSession<'a> {
         let measurement = Measurement {
             drop_counts,
             plan,
-            deliveries: self.fleet.collect_deliveries(),
+            deliveries: self.client_pool.collect_deliveries(),
             total_cpu_seconds: end_times[0] - start_times[0],
             process_cpu_seconds: end_times[1] - start_times[1],
             steal_seconds: end_times[2] - start_times[2],

@@ -282,7 +282,7 @@ pub struct Restore {
     pub min_lineage: u32,
     /// Gives users who were removed after the backup their headsets back.
     #[prost(bool, tag = 3)]
-    pub revives_removed_users: bool,
+    pub restores_removed_users: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use super::Options;
 use super::summary::Summary;
-use crate::fleet::Fleet;
+use crate::client_pool::ClientPool;
 use crate::servers::Server;
 use crate::servers::relay::RelaySite;
 use crate::session::{BenchmarkSession, Testbed};
@@ -26,20 +26,21 @@ pub fn measure_storm(
     let (cpus, talker_cpu_count) = (&testbed.client_cpus, testbed.client_cpus.0.len().div_ceil(4));
     let talker_cpus = cpus.select(0, talker_cpu_count);
     let storm_cpus = cpus.select(talker_cpu_count, cpus.0.len() - talker_cpu_count);
-    let spawn_fleet = |clients, cpus| Fleet::spawn(clients, &workload, testbed.clock, cpus);
+    let spawn_client_pool =
+        |clients, cpus| ClientPool::spawn(clients, &workload, testbed.clock, cpus);
     let mut durations = Vec::new();
     for _ in 0..options.runs {
         let server = RelaySite::start(testbed, &workload, options.get_site_config())?;
         let participants = server.create_participants(workload.count_clients())?;
         let mut clients: Vec<_> = participants.into_iter().enumerate().collect();
-        let new_clients = spawn_fleet(clients.split_off(clients.len() / 2), &storm_cpus)?;
+        let new_clients = spawn_client_pool(clients.split_off(clients.len() / 2), &storm_cpus)?;
         let session = BenchmarkSession {
             testbed,
             server: Rc::new(server),
             workload: workload.clone(),
-            fleet: spawn_fleet(clients, &talker_cpus)?,
+            client_pool: spawn_client_pool(clients, &talker_cpus)?,
         };
-        session.fleet.connect_clients(Duration::from_secs(3))?;
+        session.client_pool.connect_clients(Duration::from_secs(3))?;
         // These talkers and their listeners are all in the first half of the population.
         let talker_count = workload.default_talker_count / 2;
         session.measure_run_during(

@@ -14,8 +14,8 @@ use quayvox_protocol::time::LocalTime;
 use quayvox_relay_server::sender::{SEND_BATCH_SIZE, SEND_RETRY_INTERVAL, Sender, create_senders};
 
 use super::Server;
+use crate::client_pool::{ClientAddresses, Participant};
 use crate::delivery::{PAYLOAD_SIZE, Payload};
-use crate::fleet::{ClientAddresses, Participant};
 use crate::network::{INTERFACE, SERVER_IP};
 use crate::session::Testbed;
 use crate::workload::RunPlan;

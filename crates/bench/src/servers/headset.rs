@@ -9,7 +9,7 @@ use quayvox_protocol::datagram::{FRAME_DURATION, Link, Record};
 use quayvox_protocol::machine::{DatagramEndpoint, MessageEndpoint, Timed, Transmit};
 use quayvox_protocol::time::LocalTime;
 
-use crate::fleet::Participant;
+use crate::client_pool::Participant;
 
 const FRAME_SAMPLE_COUNT: usize = 960;
 

@@ -13,7 +13,7 @@ use nix::time::ClockId;
 use nix::unistd::Pid;
 use quayvox_node::config::Backend;
 
-use crate::fleet::{ClientAddresses, Participant};
+use crate::client_pool::{ClientAddresses, Participant};
 use crate::measurement::DropCounts;
 use crate::session::Testbed;
 use crate::workload::{RunPlan, Workload};

@@ -22,7 +22,7 @@ use tokio::runtime::Runtime;
 
 use super::Server;
 use super::headset::TappedHeadset;
-use crate::fleet::Participant;
+use crate::client_pool::Participant;
 use crate::measurement::DropCounts;
 use crate::network::{INTERFACE, SERVER_IP};
 use crate::session::Testbed;

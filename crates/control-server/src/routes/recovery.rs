@@ -65,7 +65,7 @@ async fn restore_backup(
     let command = Command::Restore(Restore {
         backup,
         min_lineage,
-        revives_removed_users: revive_removed_users,
+        restores_removed_users: revive_removed_users,
     });
     let Revision { lineage, version } = caller.submit_command(&key, command).await?;
     Ok(Json(Acknowledgement { version, lineage, key }))

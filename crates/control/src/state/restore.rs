@@ -25,7 +25,7 @@ impl State {
         let summary = format!("restore {} as lineage {lineage}", restored.snapshot.revision);
         let mut snapshot = self.snapshot.restore_routes(&restored.snapshot, lineage);
         if request.rules_version > 0 {
-            self.keep_running_headsets(&mut snapshot, restore.revives_removed_users);
+            self.keep_running_headsets(&mut snapshot, restore.restores_removed_users);
         }
         restored.results = self.results.clone();
         restored.alerts =
@@ -71,11 +71,11 @@ impl State {
     }
 
     /// Leaves in `restored` only headsets that are enrolled now. A user's removal revokes them too.
-    fn keep_running_headsets(&self, restored: &mut Snapshot, revives_removed_users: bool) {
+    fn keep_running_headsets(&self, restored: &mut Snapshot, restores_removed_users: bool) {
         for (id, user) in restored.users.clone() {
             let mut headsets = match self.snapshot.users.get(&id) {
                 Some(running) => running.headsets.clone(),
-                None if revives_removed_users => continue,
+                None if restores_removed_users => continue,
                 None => Vec::new(),
             };
             // In another cluster's backup, the id can belong to a different person.

@@ -110,9 +110,9 @@ fn restore_keeps_revocations_and_newer_enrolments() {
     let revocation = RevokeHeadset { user: "anna".into(), headset: 1 }.into();
     let removal = RemoveUser { user: "bo".into() }.into();
     apply_command(&mut state, &Change::from_iter([revocation, enrol("anna", 4), removal])).unwrap();
-    for (revives_removed_users, expected) in [(false, vec![]), (true, vec![HeadsetId(3)])] {
+    for (restores_removed_users, expected) in [(false, vec![]), (true, vec![HeadsetId(3)])] {
         let (mut state, backup) = (state.clone(), backup.clone());
-        let restore = Restore { backup, min_lineage: 0, revives_removed_users };
+        let restore = Restore { backup, min_lineage: 0, restores_removed_users };
         apply_command(&mut state, Command::Restore(restore)).unwrap();
         let get_headsets = |name| state.snapshot.find_user(name).unwrap().headsets.clone();
         assert_eq!(["anna", "bo"].map(get_headsets), [vec![HeadsetId(2), HeadsetId(4)], expected]);

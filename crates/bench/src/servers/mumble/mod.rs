@@ -16,7 +16,7 @@ use tokio::runtime::Runtime;
 use tokio::sync::Semaphore;
 
 use super::Server;
-use crate::fleet::Participant;
+use crate::client_pool::Participant;
 use crate::network::SERVER_IP;
 use crate::session::Testbed;
 use crate::workload::Workload;

@@ -9,8 +9,8 @@ use quayvox_protocol::time::LocalTime;
 
 use super::PORT;
 use super::ocb2::{Direction, Ocb2};
+use crate::client_pool::Participant;
 use crate::delivery::PAYLOAD_SIZE;
-use crate::fleet::Participant;
 use crate::network::SERVER_IP;
 
 const PING_TYPE: u8 = 1 << 5;

@@ -55,13 +55,13 @@ enum Command {
     Report(mpsc::Sender<Deliveries>),
 }
 
-pub struct Fleet {
+pub struct ClientPool {
     pub addresses: ClientAddresses,
     shards: Vec<(mpsc::Sender<Command>, JoinHandle<()>)>,
     unready_count: Arc<AtomicUsize>,
 }
 
-impl Fleet {
+impl ClientPool {
     /// Divides `participants`, which are pairs of a client index and a protocol, among one thread for
     /// each of `cpus`. Clients send nothing before `connect_clients`.
     pub fn spawn(
@@ -132,12 +132,12 @@ impl Fleet {
 
     fn broadcast_command(&self, create_command: impl Fn() -> Command) {
         for (shard, _) in &self.shards {
-            shard.send(create_command()).expect("client threads outlive the fleet");
+            shard.send(create_command()).expect("client threads outlive the client_pool");
         }
     }
 }
 
-impl Drop for Fleet {
+impl Drop for ClientPool {
     fn drop(&mut self) {
         for (commands, thread) in self.shards.drain(..) {
             drop(commands);

@@ -172,6 +172,7 @@ COMMON_TARGETS = [
 ]
 RELAY_CPU = limit_field("relay_cpu_us_per_pair")
 FAILOVER_TARGETS = [*limit_on_time(99.8, "all"), limit_gap("p99", 60), limit_gap("max", 200)]
+SLOW_LINE = "{at_s=15,action='set_network',link='wan',capacity_mbit_s=0.6,for_s=20}"
 CRASH_AND_RESTART = "{at_s=10,action='kill_relay',site=0,for_s=8}"
 
 # A name is that of a scenario file, followed by "+KEY=VALUE" for each key that the suite replaces.
@@ -256,6 +257,26 @@ SUITES = {
     ),
     "peak-cells": Suite([*limit_on_time(99.9, "all"), limit_gap("p99", 60)]),
     "wan-limited": Suite([*limit_on_time(99, "cross_site"), *limit_on_time(99.9, "on_site")]),
+    "wan-limited+network.wan.capacity_mbit_s=0.6": Suite(
+        [
+            *(limit_group(name, "on_time_percent", 99) for name in ("lift", "all_call")),
+            *limit_on_time(50, "cross_site"),
+            *limit_on_time(99.9, "on_site"),
+        ]
+    ),
+    f"wan-limited+network.wan.capacity_mbit_s=0+events=[{SLOW_LINE}]": Suite(
+        [limit_each_second(37, 99.9)]
+    ),
+    "wan-transfers": Suite(
+        [
+            *limit_on_time(99.9, "all"),
+            limit_field("changes.refused", "at most", 0),
+            limit_field("changes.ack_ms.max", "at most", 60_000),
+        ]
+    ),
+    "wan-fallback+network.wan.capacity_mbit_s=0": Suite(
+        [limit_field("silence_ms.max", "at most", 1000)]
+    ),
     "wan-fallback": Suite(
         [limit_group("lift", "played_percent", 97), limit_group("team", "played_percent", 60)]
     ),

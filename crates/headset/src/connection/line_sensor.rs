@@ -16,7 +16,7 @@ const BASELINE_INTERVALS: [Duration; 2] = [Duration::from_secs(120), Duration::f
 /// Each unanswered measurement doubles the second interval, this often.
 const MAX_BASELINE_DOUBLING_COUNT: u32 = 8;
 /// The first round starts in this range of time after the site's last datagram.
-const FIRST_ROUND_DELAY: Range<Duration> = Duration::from_millis(320)..Duration::from_millis(460);
+const FIRST_ROUND_DELAY: Range<Duration> = Duration::from_millis(400)..Duration::from_millis(500);
 const PROBE_INTERVAL: Duration = Duration::from_millis(20);
 const PROBES_PER_ROUND: u32 = 3;
 /// A round trip this far above the line's own shows a queue.

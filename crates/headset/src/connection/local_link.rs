@@ -27,6 +27,8 @@ pub(crate) struct LocalLink {
     pub has_power_save: bool,
     /// Pings carry supervision records, so they come before the budget.
     pub is_supervised: bool,
+    /// The latest uplink frame that a relay has not forwarded.
+    pub shed_sequence: Option<u32>,
     pub datagram_at: LocalTime,
     /// Of the latest pong or attachment at this site. It needs no synchronized clock.
     pub latest_round_trip: Duration,
@@ -39,6 +41,7 @@ impl LocalLink {
             controller: RepairController::new(config, seed),
             has_power_save: false,
             is_supervised: false,
+            shed_sequence: None,
             datagram_at: LocalTime::default(),
             latest_round_trip: Duration::ZERO,
         }

@@ -20,6 +20,8 @@ const CLOCK_SMOOTHING_DIVISOR: i64 = 8;
 const CAPTURE_DELAY_STEP: Duration = Duration::from_millis(1);
 /// A talker whose capture is delayed this long has no time left for repairs, so it plays that much later.
 const MAX_ABSORBED_DELAY: Duration = Duration::from_millis(14);
+/// Behind a full line, this leaves time for a batch, a short queue and one repair across the line.
+const FULL_LINE_DEADLINE: Duration = Duration::from_millis(230);
 /// A mapping is replaced when it is this old, or differs this much from a new estimate.
 const CLOCK_MAPPING_LIFETIME_MICROS: i64 = 1_000_000;
 const CLOCK_STEP_MICROS: i64 = 10_000;
@@ -92,6 +94,9 @@ impl Talker {
         let capture_delay = *self.capture_delay.insert(send_delay.min(max_delay));
         if capture_delay >= MAX_ABSORBED_DELAY {
             budget.deadline = budget.deadline.max(Deadline::OnSite.get_duration() + capture_delay);
+        }
+        if plan.is_line_full {
+            budget.deadline = budget.deadline.max(FULL_LINE_DEADLINE);
         }
         let captured_at = self.smooth_capture_time(&stamp, capture.estimate).min(now);
         let age = now - captured_at;

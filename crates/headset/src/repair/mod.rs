@@ -102,7 +102,11 @@ impl RepairController {
             self.plan = RepairPlan::new(&self.config, link, congestion, self.max_transit);
             if self.line != LineUse::Unused {
                 self.plan.policy.frames_per_datagram = RepairPolicy::MAX_FRAMES_PER_DATAGRAM;
-                self.plan.has_batch_redundancy = self.line != LineUse::Full;
+                self.plan.is_line_full = self.line == LineUse::Full;
+                // A single round starts late enough not to request a frame that only waits for its batch.
+                if self.plan.is_line_full {
+                    self.plan.nack_count = self.plan.nack_count.min(1);
+                }
             }
         }
         is_changed

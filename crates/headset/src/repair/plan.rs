@@ -38,10 +38,10 @@ pub(crate) struct RepairPlan {
     /// The same for the first frame of a burst, for which no relay has a NACK timer.
     pub start_copy_count: u8,
     pub has_uplink_redundancy: bool,
-    /// That also holds for a datagram with several frames, which are ordinary speech.
-    pub has_batch_redundancy: bool,
+    /// See `LineUse::Full`.
+    pub is_line_full: bool,
     /// The NACKs that a listener sends for one frame.
-    nack_count: u32,
+    pub(super) nack_count: u32,
     /// The relays' part.
     pub policy: RepairPolicy,
 }
@@ -150,7 +150,7 @@ impl RepairPlan {
             uplink_copy_count: 1 << (u8::from(has_second_copy) + u8::from(has_double_copies)),
             start_copy_count: 1
                 << (u8::from(has_second_copy) + u8::from(has_start_copies || has_double_copies)),
-            has_batch_redundancy: true,
+            is_line_full: false,
             has_uplink_redundancy: has_redundancy
                 && (is_lossy || link.outbound_loss.get_ratio() >= LOW_LOSS && !is_busy),
             nack_count,

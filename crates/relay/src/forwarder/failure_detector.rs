@@ -28,6 +28,8 @@ const TIMER_GRANULARITY_MICROS: u64 = 10_000;
 pub(super) struct FailureDetector {
     pub fast_interval: Duration,
     pub trunk_count: u32,
+    /// The peer's headsets have fallen back to this site, and need the line themselves.
+    pub is_peer_stopped: bool,
     pub round_trip: Duration,
     is_receiving: bool,
     last_received: LocalTime,
@@ -42,6 +44,7 @@ impl FailureDetector {
         Self {
             fast_interval,
             trunk_count: 1,
+            is_peer_stopped: false,
             round_trip: Duration::ZERO,
             is_receiving: false,
             last_received: now,
@@ -153,7 +156,7 @@ impl FailureDetector {
             self.fast_interval
         } else if is_monitoring || self.is_suspecting(now) {
             PROBE_INTERVAL
-        } else if !self.is_receiving {
+        } else if !self.is_receiving && !self.is_peer_stopped {
             (IDLE_INTERVAL * self.trunk_count / MAX_PROBES_PER_SECOND)
                 .clamp(PROBE_INTERVAL, IDLE_INTERVAL)
         } else {

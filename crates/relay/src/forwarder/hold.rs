@@ -84,14 +84,17 @@ impl HoldPlanner {
         self.record_frame(now, frame);
         let is_batched = !batch_delay.is_zero() && (!frame.is_priority || frame.is_line_limited);
         let max_hold = match frame.deadline {
+            _ if frame.is_line_limited => batch_delay + FRAME_DURATION / 2,
             _ if is_batched => batch_delay + ARRIVAL_MARGIN * 2,
             Deadline::OnSite => Duration::from_millis(self.hold_millis.into()),
             // Long enough for the next frame of the same stream.
             Deadline::CrossSite => FRAME_DURATION + ARRIVAL_MARGIN * 3,
         };
         // Between sites, half of the transit remains for the listener's repair.
-        let limit = (frame.due_at + max_hold)
-            .min(frame.ended_at + Deadline::CrossSite.get_max_transit() / 2);
+        let limit = (frame.due_at + max_hold).min(
+            frame.ended_at
+                + Deadline::CrossSite.get_max_transit() / (2 - u32::from(frame.is_line_limited)),
+        );
         let limit = held_until.map_or(limit, |time| time.min(limit));
         let is_worthwhile = now < limit
             && self.due_times.first()?.0 + ARRIVAL_MARGIN <= limit

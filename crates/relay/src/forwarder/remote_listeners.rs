@@ -54,9 +54,7 @@ impl RemoteAdmission {
         }
         let is_priority = class > SpeechClass::Ordinary;
         let batch_size = usize::from(get_line_batch_size(is_priority));
-        // Priority speech keeps its redundant frame.
-        let frames_size = (frame.get_payload_size() + CONTINUATION_OVERHEAD)
-            * (batch_size + usize::from(is_priority));
+        let frames_size = (frame.get_payload_size() + CONTINUATION_OVERHEAD) * batch_size;
         let size =
             (DATAGRAM_OVERHEAD + FRAME_OVERHEAD - CONTINUATION_OVERHEAD + frames_size) / batch_size;
         for Group { key: (site, recipient), primary_count, level } in &mut groups {

@@ -204,6 +204,8 @@ impl Forwarder {
         loop {
             let index = self.trunks.pop_queued_trunk()?;
             let trunk = &mut self.trunks.trunks[index];
+            trunk.detector.is_peer_stopped = !trunk.is_up()
+                && trunk.remote_site.is_some_and(|site| self.lines.has_headsets(site));
             let (via, line) = (trunk.via, self.lines.find_line(trunk.line));
             let mut writer =
                 DatagramWriter::with_reserve(buffer, via.map_or(0, |_| ENCAPSULATION_SIZE));

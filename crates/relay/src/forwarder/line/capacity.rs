@@ -48,6 +48,8 @@ const MAX_PROBE_DURATION: Duration = Duration::from_secs(4);
 const SAMPLE_TIMEOUT: Duration = Duration::from_millis(150);
 /// Between the probes of a line that carries all speech, and after the first sign of a queue.
 const COPY_PROBE_INTERVAL: Duration = Duration::from_secs(5);
+/// With no probe, the capacity's relative growth per second rises by this in each second with no queue.
+const BLIND_ACCELERATION: f32 = 0.4;
 /// Second copies and smaller datagrams multiply the load by about this.
 const CLEAR_LOAD_FACTOR: f32 = 3.5;
 /// About two streams. No line is assumed to be slower.
@@ -63,7 +65,6 @@ pub(super) struct Load {
 struct Probe {
     started_at: LocalTime,
     first_rate: f32,
-    growth_factor: f32,
 }
 
 /// An uninterrupted time with a queue or with loss.
@@ -91,6 +92,9 @@ pub(super) struct CapacityEstimator {
     episode: Option<Episode>,
     probe: Option<Probe>,
     next_probe_at: LocalTime,
+    /// The latest queue that only headsets showed, and the latest blind increase.
+    queued_at: LocalTime,
+    raised_at: LocalTime,
 }
 
 impl CapacityEstimator {
@@ -112,7 +116,7 @@ impl CapacityEstimator {
             (PROBE_GROWTH, seconds.min(PROBE_ACCELERATION_SECONDS));
         let growth = first + (last - first) * early_seconds / PROBE_ACCELERATION_SECONDS;
         let exponent = first.midpoint(growth) * early_seconds + last * (seconds - early_seconds);
-        Some(probe.first_rate * (exponent * probe.growth_factor).exp())
+        Some(probe.first_rate * exponent.exp())
     }
 
     /// Returns whether `capacity` was reduced because of a queue, which must now drain.
@@ -123,6 +127,9 @@ impl CapacityEstimator {
         let is_queued = observation.queueing_delay > observation.allowance
             || self.episode.is_some() && !observation.is_drained()
             || self.probe.is_some() && observation.recent_delay > observation.allowance * 5 / 4;
+        if is_queued && !observation.has_loss_reports {
+            (self.queued_at, self.raised_at) = (now, now);
+        }
         if !is_queued && !is_lossy {
             self.handle_free_line(now, observation, load);
         } else if self.probe.take().is_some() {
@@ -151,6 +158,9 @@ impl CapacityEstimator {
             return;
         }
         self.episode = None;
+        if self.level == LineLevel::Full && !observation.has_loss_reports {
+            return self.raise_capacity_blindly(now, observation, load);
+        }
         let Some(probe) = &self.probe else {
             let is_due = match self.level {
                 LineLevel::Clear => false,
@@ -160,9 +170,7 @@ impl CapacityEstimator {
             if is_due && observation.is_drained() {
                 let known_rate = if self.level == LineLevel::Full { self.capacity } else { 0.0 };
                 let first_rate = load.admitted.max(known_rate * 0.85).max(MIN_CAPACITY);
-                // Headsets give fewer samples than trunks, so a queue is detected later.
-                let growth_factor = if observation.has_loss_reports { 1.0 } else { 0.75 };
-                self.probe = Some(Probe { started_at: now, first_rate, growth_factor });
+                self.probe = Some(Probe { started_at: now, first_rate });
             }
             return;
         };
@@ -176,6 +184,24 @@ impl CapacityEstimator {
             }
         }
         self.probe.take_if(|_| elapsed > MAX_PROBE_DURATION);
+    }
+
+    /// Headsets give too few samples to stop a probe in time, so new bursts test the line instead.
+    fn raise_capacity_blindly(&mut self, now: LocalTime, observation: Observation, load: Load) {
+        self.probe = None;
+        let elapsed = (now - std::mem::replace(&mut self.raised_at, now)).min(SAMPLE_TIMEOUT * 2);
+        if !observation.is_drained() {
+            self.queued_at = now;
+        }
+        let calm_seconds = (now - self.queued_at).min(COPY_PROBE_INTERVAL).as_secs_f32();
+        let base_rate = load.admitted + MIN_CAPACITY;
+        let increase = base_rate * BLIND_ACCELERATION * calm_seconds * elapsed.as_secs_f32();
+        self.capacity = (self.capacity + increase).min(base_rate * (1.0 + calm_seconds / 5.0));
+    }
+
+    /// Returns whether `capacity` is only a guess, on a line that had a queue lately.
+    pub fn is_unproved(&self, now: LocalTime) -> bool {
+        now - self.queued_at < COPY_PROBE_INTERVAL
     }
 
     fn handle_congestion(&mut self, now: LocalTime, latest: Observation, is_lossy: bool) -> bool {
@@ -203,7 +229,9 @@ impl CapacityEstimator {
         let awaits_loss = latest.has_loss_reports && latest.excess_loss.is_none();
         let is_growing = growth > latest.allowance.as_secs_f32();
         let loss = latest.excess_loss.filter(|loss| *loss > 0.0);
-        if duration < MIN_TREND_DURATION * if is_growing || loss.is_some() { 1 } else { 2 }
+        if duration
+            < MIN_TREND_DURATION
+                * if is_growing || loss.is_some() || !latest.has_loss_reports { 1 } else { 2 }
             || awaits_loss && !is_growing
         {
             return false;

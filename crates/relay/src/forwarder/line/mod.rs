@@ -198,6 +198,7 @@ impl Line {
                     self.estimator.sheddable_class = SpeechClass::Priority
                 }
                 SpeechClass::Priority => self.estimator.sheddable_class = SpeechClass::Ordinary,
+                SpeechClass::Ordinary if self.estimator.is_unproved(now) => {}
                 SpeechClass::Ordinary => self.estimator.stop_shedding(now),
             }
         }

@@ -97,7 +97,12 @@ fn find_contact_wait(
     let spans = [route.talker, route.listener]
         .into_iter()
         .flat_map(|end| index.model.iter_spans(end.spec.id, Right::Listen(channel)));
-    let left_at = spans.map(|span| span.interval.end).filter(|end| *end <= start).max();
+    let spans = Vec::from_iter(spans);
+    let run = Interval::new(index.history.measured.start, start);
+    if !spans.iter().any(|span| run.contains(span.interval.start)) {
+        return None;
+    }
+    let left_at = spans.iter().map(|span| span.interval.end).filter(|end| *end <= start).max();
     let contact = route.talker.record.contacts.iter().find(|contact| {
         Some(contact.0) >= left_at && (contact.1, contact.2) == (channel, route.listener.spec.id)
     });

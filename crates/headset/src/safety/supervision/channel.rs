@@ -387,6 +387,7 @@ mod tests {
         for (version, expected) in [(4, MemberChange::Lost), (6, MemberChange::Left)] {
             let (mut channel, mut changes) = (SupervisedChannel::default(), Vec::new());
             channel.apply_report(start, &build_report(5, &[1, 2]), &slice, own);
+            channel.update_alarms(start, own, |_, change| changes.push(change));
             channel.apply_report(start + POLL_AGE, &build_report(version, &[1]), &slice, own);
             channel.update_alarms(start + ECHO_TIMEOUT, own, |_, change| changes.push(change));
             assert!(changes == [MemberChange::Contacted, expected], "version {version}");

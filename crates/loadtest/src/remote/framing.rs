@@ -1,4 +1,5 @@
-//! Length-prefixed messages on an authenticated stream.
+//! Length-prefixed messages on an authenticated stream. The format is self-describing, because
+//! history types use tagged enums and flattened fields.
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -8,7 +9,7 @@ pub async fn write_message(
     writer: &mut (impl AsyncWrite + Unpin),
     message: &impl Serialize,
 ) -> anyhow::Result<()> {
-    let body = postcard::to_vec(message)?;
+    let body = rmp_serde::to_vec_named(message)?;
     writer.write_all(&[&(body.len() as u64).to_be_bytes()[..], &body].concat()).await?;
     Ok(writer.flush().await?)
 }
@@ -19,5 +20,5 @@ pub async fn read_message<Message: DeserializeOwned>(
     let length = reader.read_u64().await?;
     let mut body = Vec::new();
     reader.take(length).read_to_end(&mut body).await?;
-    Ok(postcard::from_bytes(&body)?)
+    Ok(rmp_serde::from_slice(&body)?)
 }

@@ -265,6 +265,11 @@ impl Connections {
         if now < self.dialer.spares_allowed_at {
             relays.truncate(MIN_ACTIVE_RELAY_COUNT);
         }
+        // Speech from another site is late, so a spare gets the time for one attachment first.
+        let prefers_spare = relays.len() > MIN_ACTIVE_RELAY_COUNT
+            && self.is_site_silent(now)
+            && now - self.link.datagram_at < SITE_SILENCE + URGENT_ATTEMPT_DELAY * 2;
+        relays.retain(|node| !prefers_spare || self.find_session(*node).is_none());
         let available_count = self.connect_site(now, &relays, outputs);
         let has_lasting_session =
             self.sessions.iter().any(|session| session.path.is_live(now) && !session.is_draining)
@@ -272,7 +277,7 @@ impl Connections {
         if self.get_local_site().is_none() && has_lasting_session {
             self.connect_site(now, &self.sites.rank_serving_relays(), outputs);
         } else if (available_count == 0
-            || self.is_site_silent(now)
+            || (self.is_site_silent(now) && !prefers_spare)
             || self.sessions.iter().any(|session| session.path.is_last_of_site))
             && !has_lasting_session
             && !self.dialer.awaits_enrolment(now)

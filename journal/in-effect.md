@@ -27,7 +27,7 @@ It reported none in 1,200 random seeds. With the seeded bug that counts an unrea
 
 Larger runs failed about 1 seed in 700, by 3 to 5 ms. A headset confirmed a view at once, while a block that it had mixed before was still
 playing. It now confirms when that block has left the earpiece. A fixed wait in the control node was the alternative, but only the headset knows
-its output buffer, which can hold 100 ms.
+its output buffer, which can hold 100 ms. The first fix omitted the codec's and the mixer's delay. It passed 4,000 seeds, and failed 2 of 2,500 after later changes.
 
 On real processes, with the cut above made by packet filters, `mute --wait` exits with 5, and names both headsets and the relay. It succeeds
 0.3 s after the filters are removed.

@@ -100,6 +100,11 @@ impl<T: Copy> Playout<T> {
         }
     }
 
+    /// Returns the time by which a frame's `play_time` follows its position in a block.
+    pub fn get_pipeline_delay(&self) -> Duration {
+        self.pipeline_delay
+    }
+
     pub fn insert_frame(&mut self, frame: Frame<T>) -> InsertOutcome {
         self.queue.insert_frame(frame)
     }

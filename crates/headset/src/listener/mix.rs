@@ -78,7 +78,8 @@ impl Listener {
             outputs.counters.missed_frame_count += u64::from(counters.expired_frame_count);
         };
         for talker in self.active.iter_mut().filter(|talker| !talker.playout.is_idle()) {
-            self.speech_ends_at = self.rendered_until + self.device_delay;
+            self.speech_ends_at =
+                self.rendered_until + talker.playout.get_pipeline_delay() + self.device_delay;
             talker.confine_panic(|talker| mix_talker(talker, outputs));
             if talker.playout.get_playing_tag().is_none() {
                 report_silence(talker, outputs);

@@ -52,5 +52,7 @@ All figures are simulated on-time percentages, from 2 to 20 seeds. Each gain was
   link (5 ms, p99 40: 99.3, against 98.9). Most NACKs are for frames that were only late.
 - A cell that is both full and on the reference link starts with two copies, and can collapse before any headset has a delay sample. To each
   headset that looks like an outage, from which it must recover within a second, so it keeps dialling. With 96 headsets it often never recovers.
-- Four dispatch talkers at once can still collapse `cell-dispatch` for a second or two, in about one run of ten.
+- Four dispatch talkers at once can still collapse `cell-dispatch` for a second or two, and `cell-dispatch-lossy` misses 99% in about one run of ten.
+- Past capacity, 12 of the sweep's 88 points are over 2 points below repair off.
+- With a WAN delay of 100 ms (p99 133), 45% of the pairs between sites are on time, against 85% before. Most of the rest now play late.
 - A cell of 72 headsets that restart together takes about 11 s to recover.

@@ -11,7 +11,7 @@ import sys
 import tempfile
 import tomllib
 from concurrent.futures import ProcessPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, fields
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -37,14 +37,14 @@ class Sweep:
 
     def format_overrides(self, value: float, scenario: dict[str, Any]) -> list[str]:
         """Return the assignments for one point of the sweep."""
-        fields = {
+        values = {
             "value": value,
             "wan_p99_ms": value * 4 / 3,
             "half_of_users": scenario["population"]["online_users"] // 2,
         }
         group_indexes = range(len(scenario["channel_groups"]))
         assignments = {
-            template.format(group=group_index, **fields)
+            template.format(group=group_index, **values)
             for template in self.overrides
             for group_index in group_indexes
         }
@@ -101,7 +101,10 @@ SWEEPS = {
 
 def estimate_limits(scenario: dict[str, Any]) -> dict[str, float]:
     """Return the link's limit for each site relation."""
-    wifi, wan = (Link(**scenario["network"][name]) for name in ("wifi", "wan"))
+    wifi, wan = (
+        Link(**{field.name: scenario["network"][name][field.name] for field in fields(Link)})
+        for name in ("wifi", "wan")
+    )
     device_delay_ms = scenario["population"]["device_delay_ms"]
     return {
         "on_site": estimate_limit_percent([wifi, wifi], 60, device_delay_ms),

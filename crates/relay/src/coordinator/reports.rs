@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use quayvox_protocol::distribution::{
-    RelayReport, RelayToControl, STATUS_INTERVAL, SessionReport, SessionReports,
+    RelayHealth, RelayReport, RelayToControl, STATUS_INTERVAL, SessionReport, SessionReports,
 };
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::ConnectionId;
@@ -122,7 +122,11 @@ impl Coordinator {
         let sessions = self.sessions.by_connection.values().map(describe_session).collect();
         let messages = [
             self.build_status_message(),
-            RelayToControl::Health(self.reports.health.get_health().clone()),
+            // A connection can open before the first sample.
+            RelayToControl::Health(RelayHealth {
+                has_found_disk_damage: self.replica.store.has_found_damage,
+                ..self.reports.health.get_health().clone()
+            }),
         ];
         for message in
             messages.into_iter().chain(self.alerts.iter_alerts(now).map(RelayToControl::Alert))

@@ -27,7 +27,12 @@ It reported none in 1,200 random seeds. With the seeded bug that counts an unrea
 
 Larger runs failed about 1 seed in 700, by 3 to 5 ms. A headset confirmed a view at once, while a block that it had mixed before was still
 playing. It now confirms when that block has left the earpiece. A fixed wait in the control node was the alternative, but only the headset knows
-its output buffer, which can hold 100 ms. The first fix omitted the codec's and the mixer's delay. It passed 4,000 seeds, and failed 2 of 2,500 after later changes.
+its output buffer, which can hold 100 ms. The first fix omitted the codec's and the mixer's delay. It passed 4,000 seeds, and failed a few later ones.
+
+Of 40,000 seeds, three had a relay with a damaged disk serve the intact prefix of its routes, which was older than what it had confirmed. Such a relay now
+starts with no routes. That fixed one: in the others, a lagging control node supplied old routes. So a relay that starts empty stores nothing and
+serves nobody until it is current. In a fourth, a control node overlooked a session that it had never known as reachable. Our first guess was a slow
+listener that an earlier change had moved. That is possible too, so the 300 ms are skipped only once the previous revision has settled.
 
 On real processes, with the cut above made by packet filters, `mute --wait` exits with 5, and names both headsets and the relay. It succeeds
 0.3 s after the filters are removed.

@@ -31,6 +31,7 @@ and relays store them for the next pong. A relay keeps only the recipient's echo
 | A resumed relay's late pongs counted as the link's round trip, so a lost ping was retried after 660 ms | 4 of 300 | An overtaken pong is no sample, and polls cut the backoff short. The two were not measured apart |
 | A device fault waited for the next ping, and a network fault came first | 3 of 6,000 random seeds | It is sent at once, and repeated for 0.7 s |
 | A relay that resumed or restarted with old routes omitted a recent joiner, which passed for a planned departure and ended the supervision | 6 of 40,000 random seeds | A report states its revision, and an older one removes nobody |
+| A joiner who was cut off within 0.5 s was forgotten, as if the report of its presence had been outdated | 3 of 40,000 | A report with a new revision is never taken as outdated |
 | At a cluster's start, presence preceded a trunk's first heartbeats, and sounded the partition alarm for 0.2 s | 2 of 6 runs | A new trunk has 1 s to come up |
 
 A network cut that began before a device's failure had been detected still delayed the other end's alarm, to 1.8 s after the cut, so up to 3 s

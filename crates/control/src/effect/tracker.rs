@@ -28,8 +28,8 @@ pub struct TrackedHeadset {
 /// Its cost depends on the headsets that the change affects, and on the number of relays.
 pub struct EffectTracker {
     revision: Revision,
-    /// The last earlier change to a user who loses a right. A headset that this change does not
-    /// affect may still hold that user's frames from before it.
+    /// The revision before a change that ends a right. A headset that this change does not affect
+    /// may still hold that user's frames from before an earlier move of either of them.
     previous_revision: Option<Revision>,
     topology: Arc<Topology>,
     headsets: Vec<TrackedHeadset>,
@@ -84,11 +84,9 @@ impl EffectTracker {
                 });
             }
         }
-        let previous_version = restricted.iter().map(|id| before.users[id].changed_at).max();
         Self {
             revision: after.revision,
-            previous_revision: previous_version
-                .map(|version| Revision { version, ..before.revision }),
+            previous_revision: (!restricted.is_empty()).then_some(before.revision),
             topology: after.topology.clone(),
             headsets,
         }
@@ -130,11 +128,11 @@ impl EffectTracker {
                     }
                 };
             tracked.is_lagging = (may_play && !has_applied) || !(is_on_all_relays || has_stored);
-            // A headset that no relay hears may still receive.
+            // A headset that no relay hears may still receive, even if none has heard it since this node started.
             may_hold_old_frames |= !has_applied
                 && evidence
                     .find_last_contact(tracked.user.id, tracked.headset)
-                    .is_some_and(|contact| now - contact.time < SESSION_TIMEOUT);
+                    .map_or(headset.is_some(), |contact| now - contact.time < SESSION_TIMEOUT);
         }
         let is_enforced_by_relays =
             settled >= Some(self.revision) || (is_on_all_relays && !may_hold_old_frames);

@@ -84,6 +84,8 @@ pub(super) struct Replica {
     current_at: Option<Revision>,
     newest_known_revision: Revision,
     has_detected_fork: bool,
+    /// The disk had no routes, so it may have lost a revision that this relay confirmed.
+    has_started_empty: bool,
     pub store: Store,
 }
 
@@ -108,6 +110,7 @@ impl Replica {
             current_at: routes.as_ref().filter(|_| is_current).map(|routes| routes.revision),
             newest_known_revision: Revision::default(),
             has_detected_fork: false,
+            has_started_empty: routes.is_none(),
             store,
         };
         if let Some(routes) = routes {
@@ -140,6 +143,11 @@ impl Replica {
     pub fn is_current(&self) -> bool {
         self.current_at.is_some()
             && self.current_at <= self.applied.as_ref().map(|applied| applied.revision)
+    }
+
+    /// Returns whether its only routes came from a node that may lag.
+    pub fn may_have_rolled_back(&self) -> bool {
+        self.has_started_empty && !self.is_current()
     }
 
     pub fn get_applied(&self) -> Option<&Snapshot> {
@@ -298,6 +306,10 @@ impl Replica {
     pub fn poll_write(&mut self) -> Option<WriteBatch> {
         let released = self.released.as_ref()?;
         let is_current = self.current_at.is_some_and(|revision| revision <= released.revision);
+        if self.has_started_empty && !is_current {
+            // After a restart, these routes would pass for the ones that it had confirmed.
+            return None;
+        }
         self.store.poll_write(released, is_current)
     }
 

@@ -163,7 +163,7 @@ impl Coordinator {
         let applied = attach.applied.map(Revision::from);
         let snapshot = self.snapshot.clone().ok_or(RefusalReason::Unavailable)?;
         self.check_enrolment(user, headset, applied)?;
-        if !self.readiness.is_current && applied.is_none() {
+        if !self.readiness.is_current && applied.is_none() || self.replica.may_have_rolled_back() {
             return Err(RefusalReason::Unavailable);
         } else if self.is_draining {
             return Err(RefusalReason::Draining);

@@ -71,39 +71,36 @@ pub(super) struct Store {
 }
 
 impl Store {
-    /// Of a damaged disk, it keeps the snapshot and the deltas up to the last signature before
-    /// a missing one.
+    /// A damaged disk yields no routes: what remains may be older than a revision that this relay
+    /// has confirmed, and would restore a lost right.
     pub fn load(disk: &DiskState, keyring: &dyn Keyring) -> (Self, Option<Routes>) {
-        let (mut store, mut routes) = (Self::default(), None);
-        let result = store.read_entries(&disk.entries, keyring, &mut routes);
+        let mut store = Self::default();
+        let result = store.read_entries(&disk.entries, keyring);
         if let Err(error) = &result {
             tracing::error!(%error, "ignoring stored routes; a current node will supply them");
         }
         store.has_found_damage = disk.is_damaged || result.is_err();
         (store.needs_snapshot, store.has_unwritten_rejections) =
             (store.has_found_damage, store.has_found_damage);
-        (store, routes)
+        (store, result.ok().flatten().filter(|_| !disk.is_damaged))
     }
 
-    /// Leaves in `head` the routes that are usable despite any error.
     fn read_entries(
         &mut self,
         entries: &Entries,
         keyring: &dyn Keyring,
-        head: &mut Option<Routes>,
-    ) -> Result<(), LoadError> {
+    ) -> Result<Option<Routes>, LoadError> {
         if let Some(format) = entries.get(FORMAT_KEY).filter(|format| ***format != [FORMAT_VERSION])
         {
             return Err(LoadError::UnsupportedFormat(format.to_vec()));
         }
-        let Some(encoded) = entries.get(SNAPSHOT_KEY) else { return Ok(()) };
+        let Some(encoded) = entries.get(SNAPSHOT_KEY) else { return Ok(None) };
         self.snapshot_size = encoded.len();
         let base = Snapshot::decode(encoded)?;
         // With the number of deltas that it covers.
         let mut signature = SignatureTrailer::decode(&**encoded)?.signature.zip(Some(0));
         let mut deltas = Vec::<Delta>::new();
-        let mut stored = entries.range(DELTA_KEY_PREFIX.to_vec()..DELTA_KEY_END.to_vec());
-        let result = stored.try_for_each(|(_, encoded)| {
+        for (_, encoded) in entries.range(DELTA_KEY_PREFIX.to_vec()..DELTA_KEY_END.to_vec()) {
             self.delta_size += encoded.len();
             let delta = Delta::decode(encoded.clone())?;
             let expected = deltas.last().map_or(base.revision, Delta::get_revision);
@@ -114,19 +111,18 @@ impl Store {
             if let Some(newer) = SignatureTrailer::decode(&**encoded)?.signature {
                 signature = Some((newer, deltas.len()));
             }
-            Ok(())
-        });
-        *head = Some(match signature {
+        }
+        let routes = match signature {
             Some((signature, count)) => {
                 Routes::Verified(signature.verify_snapshot::<LoadError>(keyring, || {
                     Ok(HashedSnapshot::new(base.apply_deltas(&deltas[..count])?.snapshot))
                 })?)
             }
             None => Routes::Unverified(base.apply_deltas(&deltas)?.snapshot),
-        });
+        };
         self.rejections =
             RejectionDigests::decode(entries.get(REJECTIONS_KEY).cloned().unwrap_or_default())?;
-        result
+        Ok(Some(routes))
     }
 
     pub fn append_delta(&mut self, delta: &Delta) {

@@ -103,9 +103,11 @@ fn find_contact_wait(
         return None;
     }
     let left_at = spans.iter().map(|span| span.interval.end).filter(|end| *end <= start).max();
-    let contact = route.talker.record.contacts.iter().find(|contact| {
+    let mut contacts = route.talker.record.contacts.iter().filter(|contact| {
         Some(contact.0) >= left_at && (contact.1, contact.2) == (channel, route.listener.spec.id)
     });
+    // Each headset of the user has its own contact.
+    let contact = contacts.nth(index.iter_user_headsets(route.listener.spec.id).count() - 1);
     let mut play_times = route.played.iter().map(|frame| frame.played_at);
     let ends =
         [contact.map(|contact| contact.0), play_times.find(|time| *time > start + CUT_DEADLINE)];

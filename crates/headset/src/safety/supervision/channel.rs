@@ -76,6 +76,13 @@ fn may_speak(channel: &ChannelSlice, user: UserId) -> bool {
     channel.get_speak_right(user).is_some_and(|right| !right.muted)
 }
 
+/// Returns whether `member` is known only from a report that a newer one may yet correct.
+fn is_tentative(now: LocalTime, member: &Member) -> bool {
+    member.stream.is_none()
+        && !member.was_present
+        && now - member.confirmed_at < REPORT_CORRECTION_TIME
+}
+
 impl SupervisedChannel {
     pub fn is_supervised(&self) -> bool {
         !self.is_over_limit
@@ -183,6 +190,9 @@ impl SupervisedChannel {
     ) {
         // A relay that lags omits a recent joiner, which must not pass for a planned departure.
         let revision = report.revision.map(Revision::from);
+        let joined_at = channel.get_speak_right(own.user).map(|right| right.speak_since);
+        let is_current = revision > self.report_revision
+            && revision.map(|revision| revision.version) >= joined_at;
         if revision >= self.report_revision {
             self.report_revision = revision;
             self.reported_users.clear();
@@ -191,10 +201,9 @@ impl SupervisedChannel {
         let listed_users =
             BTreeSet::from_iter(self.reported_users.iter().chain(channel.speakers.keys()).copied());
         for index in (0..self.members.len()).rev() {
-            let Member { user, stream, confirmed_at, .. } = self.members[index];
-            let is_corrected = stream.is_none()
-                && now - confirmed_at < REPORT_CORRECTION_TIME
-                && !report.is_present(user.0);
+            let user = self.members[index].user;
+            let is_corrected =
+                is_tentative(now, &self.members[index]) && !report.is_present(user.0);
             if is_corrected || !listed_users.contains(&user) {
                 if !is_corrected && self.listed_users.is_some() {
                     self.add_departure(now, index, own);
@@ -223,6 +232,9 @@ impl SupervisedChannel {
                 };
                 self.members.push(Member::new(now, user, None, role));
             }
+        }
+        for member in &mut self.members {
+            member.was_present |= is_current && report.is_present(member.user.0);
         }
     }
 
@@ -277,7 +289,9 @@ impl SupervisedChannel {
     ) {
         self.update_limit(now);
         for member in &mut self.members {
-            if !std::mem::replace(&mut member.is_contact_reported, true) {
+            if !is_tentative(now, member)
+                && !std::mem::replace(&mut member.is_contact_reported, true)
+            {
                 report_change(member.user, MemberChange::Contacted);
             }
             if !(own.supervises_member(member) && member.has_failed(now)) {
@@ -375,7 +389,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_a_newer_report_removes_a_member() {
+    fn only_a_newer_report_that_omits_a_joiner_ends_its_supervision() {
         let (start, slice) = (LocalTime::MIN_START, ChannelSlice::default());
         let own = OwnState { user: UserId(1), role: MemberRole::Speaker, alarms_from: start };
         let build_report = |version, members: &[u32]| Reachability {
@@ -384,13 +398,18 @@ mod tests {
             online_members: members.into(),
             ..Reachability::default()
         };
-        for (version, expected) in [(4, MemberChange::Lost), (6, MemberChange::Left)] {
+        let offline = Reachability { online_members: vec![1], ..build_report(5, &[1, 2]) };
+        for (report, delay, expected) in [
+            (build_report(4, &[1]), POLL_AGE, MemberChange::Lost),
+            (build_report(6, &[1]), POLL_AGE, MemberChange::Left),
+            (offline, REPORT_CORRECTION_TIME / 2, MemberChange::Lost),
+        ] {
             let (mut channel, mut changes) = (SupervisedChannel::default(), Vec::new());
             channel.apply_report(start, &build_report(5, &[1, 2]), &slice, own);
             channel.update_alarms(start, own, |_, change| changes.push(change));
-            channel.apply_report(start + POLL_AGE, &build_report(version, &[1]), &slice, own);
+            channel.apply_report(start + delay, &report, &slice, own);
             channel.update_alarms(start + ECHO_TIMEOUT, own, |_, change| changes.push(change));
-            assert!(changes == [MemberChange::Contacted, expected], "version {version}");
+            assert!(changes == [MemberChange::Contacted, expected], "{report:?}");
         }
     }
 }

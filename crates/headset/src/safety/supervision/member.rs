@@ -30,6 +30,8 @@ pub(super) struct Member {
     pub alarm: AlarmState,
     first_contact_at: LocalTime,
     pub is_contact_reported: bool,
+    /// A report that cannot have been outdated has listed the user as present.
+    pub was_present: bool,
     /// The timestamp of the newest record, and when it arrived.
     newest_record: Option<(u32, LocalTime)>,
     /// Like `newest_record`, for the newest record whose speech was played too.
@@ -53,6 +55,7 @@ impl Member {
             confirmed_at: now,
             first_contact_at: now,
             is_contact_reported: false,
+            was_present: false,
             alarm: AlarmState::Inactive,
             newest_record: None,
             echoed_record: None,

@@ -34,3 +34,9 @@ schedules, and a failure must replay exactly.
   duplicates, because the checker counts a replayed frame as that. The order checker got a defect of its own.
 - Acknowledging before the sync was expected to fail often. It failed 1 seed in 500, and voting while recovering 4: a
   majority must lose the same entry, and relays then restore it. Directed tests of the control node cover both.
+
+## A `too_old` violation that was the model's
+
+One of 40,000 seeds played a frame that was 810 ms old. We first suspected a trunk's clock after a change of keys. A trace showed a datagram
+of a relay's previous process opening on the new process's link. Simulated keys depended only on the initiator's connection id, and a delayed
+first flight had reached both processes. TLS adds the responder's randomness, so the model now does too, and a handshake cannot span a restart.

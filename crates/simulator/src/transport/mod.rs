@@ -43,6 +43,8 @@ impl Segment {
 
 /// The connections of one run of one process.
 pub struct Transport {
+    /// Differs between runs of a process, so that a restarted responder derives other keys, as in TLS.
+    nonce: u64,
     next_connection: u64,
     connections: BTreeMap<ConnectionId, Box<Connection>>,
     /// Keeps a delayed `ClientHello` from reusing an id.
@@ -57,6 +59,7 @@ pub struct Transport {
 impl Transport {
     pub fn new(host_index: usize, incarnation: u32) -> Self {
         Self {
+            nonce: incarnation.into(),
             next_connection: (host_index as u64) << 44 | u64::from(incarnation) << 28,
             connections: BTreeMap::new(),
             accepted: BTreeSet::new(),
@@ -141,6 +144,11 @@ impl Transport {
                 self.update_connection(now, id, |state| state.receive_ack(now, acknowledgement))
             }
             Body::Data { sequence, chunk } => {
+                let is_foreign = |item: &Item| matches!(item, Item::Certificate(_, nonce) if *nonce != self.nonce);
+                if self.accepted.contains(&id) && chunk.items.iter().any(is_foreign) {
+                    self.remove_connection(id);
+                    return self.push_segment(now, id, source, Body::Reset);
+                }
                 let (acknowledgement, items) =
                     self.get_connection(id).receive_chunk(sequence, sent_at, chunk);
                 self.push_segment(now, id, source, Body::Ack(acknowledgement));
@@ -168,7 +176,7 @@ impl Transport {
     fn deliver_item(&mut self, now: HarnessTime, identity: Identity, id: ConnectionId, item: Item) {
         match item {
             Item::Ping => {}
-            Item::ClientHello => self.queue_item(id, Item::Certificate(identity)),
+            Item::ClientHello => self.queue_item(id, Item::Certificate(identity, self.nonce)),
             Item::Message(message) => {
                 self.events.push_back(TransportEvent::Message { connection: id, message })
             }
@@ -180,7 +188,7 @@ impl Transport {
                     self.events.push_back(TransportEvent::Message { connection: id, message });
                 }
             }
-            Item::Certificate(peer) => {
+            Item::Certificate(peer, nonce) => {
                 self.update_connection(now, id, |connection| {
                     connection.is_established = true;
                     []
@@ -188,8 +196,10 @@ impl Transport {
                 let connection = self.get_connection(id);
                 let (address, is_initiator) =
                     (connection.address, connection.dialed_peer.take().is_some());
-                let derive_key =
-                    |direction: bool| (u128::from(id.0) << 1 | u128::from(direction)).to_le_bytes();
+                let derive_key = |direction: bool| {
+                    (u128::from(nonce) << 65 | u128::from(id.0) << 1 | u128::from(direction))
+                        .to_le_bytes()
+                };
                 let keys = VoiceKeys {
                     send: derive_key(is_initiator),
                     receive: derive_key(!is_initiator),
@@ -202,7 +212,7 @@ impl Transport {
                     is_initiator,
                 });
                 if is_initiator {
-                    self.queue_item(id, Item::Certificate(identity));
+                    self.queue_item(id, Item::Certificate(identity, nonce));
                 }
             }
         }

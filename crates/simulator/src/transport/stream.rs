@@ -21,9 +21,13 @@ const DECREASE_FACTOR: f64 = 0.7;
 #[derive(Clone)]
 pub enum Item {
     ClientHello,
-    Certificate(Identity),
+    /// With the responder's nonce, which the initiator echoes.
+    Certificate(Identity, u64),
     Message(Bytes),
-    Fragment { data: Bytes, is_last: bool },
+    Fragment {
+        data: Bytes,
+        is_last: bool,
+    },
     Ping,
 }
 
@@ -31,7 +35,7 @@ impl Item {
     fn count_bytes(&self) -> usize {
         match self {
             Self::ClientHello => MAX_CHUNK_SIZE,
-            Self::Certificate(_) => CERTIFICATE_SIZE,
+            Self::Certificate(..) => CERTIFICATE_SIZE,
             Self::Message(data) | Self::Fragment { data, .. } => LENGTH_PREFIX_SIZE + data.len(),
             Self::Ping => 1,
         }

@@ -45,7 +45,7 @@ depend on a correct list of affected channels.
 
 Without events, the ratio to `peak` was 1.34, against 2.0 with them, both with even sites. So batching between sites was
 never the whole answer. With `site_skew = 0.3`, whose largest site was split between machines, one run gave 99.89% on time
-and a gap p99 of 440 ms at the crash. [Scale](../docs/scale.md) has the final runs.
+and a gap p99 of 440 ms at the crash. [Scale](first-release-figures.md#scale) has the final runs.
 
 ## One valid run was not enough
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Plots control load, and each relay's peers and background cost, against the number of relays.
 
-Example: tools/scaling.py --output docs/plots/scaling.svg --loaded loaded-*.json --idle idle-*.json
+Example: tools/scaling.py --output output/scaling.svg --loaded loaded-*.json --idle idle-*.json
 
 Each input is a report of `quayvox loadtest`. The same figures are printed as a Markdown table.
 """

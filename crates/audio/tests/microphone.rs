@@ -114,7 +114,7 @@ fn voice_activation_separates_speech_from_noise_of_the_same_level() {
         let sent_share = compute_share(speech_frames.map(|(is_sent, _)| is_sent));
         let open_share = compute_share(sent_flags);
         println!("measured: {noise:?}: open {open_share:.3}, speech sent {sent_share:.3}");
-        // Gusts that reach 800 Hz mask a whole phrase; `docs/audio-quality.md` states this limit.
+        // Gusts that reach 800 Hz mask a whole phrase; `docs/headset.md` states this limit.
         let min_sent_share = if noise.corner_hz == 800.0 { 0.75 } else { 0.9 };
         assert!(open_share < 0.25 && sent_share > min_sent_share);
     }

@@ -1,5 +1,5 @@
 //! Runs voice servers in one network namespace and their clients in another, and checks and times
-//! each delivery. docs/relay-performance.md describes the method.
+//! each delivery. docs/benchmarks.md describes the method.
 
 mod client_pool;
 mod client_socket;

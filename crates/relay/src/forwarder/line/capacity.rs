@@ -7,7 +7,7 @@ use quayvox_protocol::datagram::Deadline;
 use quayvox_protocol::time::LocalTime;
 
 use super::meter::RateMeter;
-use super::observer::{LineObserver, Observation};
+use super::observer::{LineObserver, MAX_OWN_LOSS, Observation};
 use super::samples::Sample;
 use crate::worker::{LineLevel, SpeechClass};
 
@@ -20,9 +20,10 @@ const MIN_GRADIENT: f32 = 0.04;
 const MAX_RATE_WINDOW: Duration = Duration::from_millis(250);
 /// The share that a standing queue is assumed to drop, if no loss is reported.
 const ASSUMED_LOSS: f32 = 0.15;
-/// A full line delivers the same rate whatever it is offered. Below this share of the first
+/// A full line delivers the same rate whatever it is offered. Below this share of an earlier
 /// estimate, the delay and the loss have another cause.
-const MIN_DELIVERY_RATIO: f32 = 0.5;
+const MIN_DELIVERY_RATIO: f32 = 0.6;
+const MIN_REDUCTION_COUNT: u32 = 3;
 /// Delay or loss that nothing has relieved for this long is the line's own. Without loss reports, a
 /// longer route and a full queue look alike, so that takes longer.
 const ACCEPTANCE_DELAY: Duration = Duration::from_millis(1000);
@@ -49,7 +50,7 @@ const SAMPLE_TIMEOUT: Duration = Duration::from_millis(150);
 /// Between the probes of a line that carries all speech, and after the first sign of a queue.
 const COPY_PROBE_INTERVAL: Duration = Duration::from_secs(5);
 /// With no probe, the capacity's relative growth per second rises by this in each second with no queue.
-const BLIND_ACCELERATION: f32 = 0.4;
+const BLIND_ACCELERATION: f32 = 0.8;
 /// Second copies and smaller datagrams multiply the load by about this.
 const CLEAR_LOAD_FACTOR: f32 = 3.5;
 /// About two streams. No line is assumed to be slower.
@@ -72,7 +73,8 @@ struct Episode {
     started_at: LocalTime,
     /// The first observation of the present trend.
     reference: Option<Observation>,
-    first_delivered_rate: Option<f32>,
+    /// The delivered rate at the second confirmed reduction.
+    reference_rate: f32,
     reduction_count: u32,
     unconfirmed_count: u32,
 }
@@ -122,7 +124,11 @@ impl CapacityEstimator {
     /// Returns whether `capacity` was reduced because of a queue, which must now drain.
     pub fn record_sample(&mut self, now: LocalTime, sample: Sample, load: Load) -> bool {
         self.sampled_at = now;
-        let Some(observation) = self.observer.record_sample(now, sample) else { return false };
+        let Some(observation) =
+            self.observer.record_sample(now, sample, self.level == LineLevel::Clear)
+        else {
+            return false;
+        };
         let is_lossy = observation.lossy_window_count > u32::from(self.probe.is_none());
         let is_queued = observation.queueing_delay > observation.allowance
             || self.episode.is_some() && !observation.is_drained()
@@ -134,7 +140,8 @@ impl CapacityEstimator {
             self.handle_free_line(now, observation, load);
         } else if self.probe.take().is_some() {
             if let Some(rate) = self.compute_carried_rate(observation) {
-                self.capacity = compute_share(rate, load);
+                self.capacity =
+                    compute_share(rate * (1.0 - observation.excess_loss.unwrap_or(0.0)), load);
             }
             self.next_probe_at = now + COPY_PROBE_INTERVAL;
             self.observer.restart_observation(now);
@@ -208,30 +215,51 @@ impl CapacityEstimator {
         let episode = self.episode.get_or_insert(Episode {
             started_at: now,
             reference: None,
-            first_delivered_rate: None,
+            reference_rate: 0.0,
             reduction_count: 0,
             unconfirmed_count: 0,
         });
         let is_unrelieved = if latest.has_loss_reports {
-            now - self.observer.started_at.max(episode.started_at) > ACCEPTANCE_DELAY
+            let is_tested = latest.excess_loss.is_some_and(|loss| {
+                latest.lossy_window_count == 0
+                    || episode.reduction_count >= MIN_REDUCTION_COUNT && loss <= MAX_OWN_LOSS
+            });
+            is_tested && now - self.observer.started_at.max(episode.started_at) > ACCEPTANCE_DELAY
         } else {
             now - episode.started_at > BLIND_ACCEPTANCE_DELAY
         };
-        if is_unrelieved {
-            self.observer.accept_present_loss();
+        if latest.has_loss_reports
+            && now - self.observer.started_at.max(episode.started_at) > ACCEPTANCE_DELAY * 3
+        {
+            self.episode = None;
+            return false;
+        } else if is_unrelieved {
+            // Accepting both at once would make a full queue invisible.
+            if latest.excess_loss.is_some_and(|loss| loss > 0.0) {
+                self.observer.accept_present_loss();
+            } else {
+                self.rebased_at = now;
+            }
             self.observer.restart_observation(now);
-            (self.episode, self.rebased_at, self.next_probe_at) = (None, now, now);
+            self.episode = None;
             return false;
         }
         let reference = *episode.reference.get_or_insert(latest);
         let duration = latest.sent_at - reference.sent_at;
         let growth = latest.queueing_delay.as_secs_f32() - reference.queueing_delay.as_secs_f32();
-        let awaits_loss = latest.has_loss_reports && latest.excess_loss.is_none();
+        // On a line that is known to be full, the first reduction needs no confirmation.
+        let is_expected = self.level == LineLevel::Full
+            && episode.reduction_count + episode.unconfirmed_count == 0;
+        let awaits_loss = latest.has_loss_reports && latest.excess_loss.is_none() && !is_expected;
         let is_growing = growth > latest.allowance.as_secs_f32();
         let loss = latest.excess_loss.filter(|loss| *loss > 0.0);
         if duration
             < MIN_TREND_DURATION
-                * if is_growing || loss.is_some() || !latest.has_loss_reports { 1 } else { 2 }
+                * if is_growing || is_expected || loss.is_some() || !latest.has_loss_reports {
+                    1
+                } else {
+                    2
+                }
             || awaits_loss && !is_growing
         {
             return false;
@@ -258,8 +286,12 @@ impl CapacityEstimator {
         let assumed_loss = if latest.has_loss_reports || is_growing { 0.0 } else { ASSUMED_LOSS };
         let delivered_rate =
             rate * (1.0 - loss.unwrap_or(assumed_loss)) / (1.0 + gradient.max(0.0));
-        let first_rate = *episode.first_delivered_rate.get_or_insert(delivered_rate);
-        let is_futile = delivered_rate < (first_rate * MIN_DELIVERY_RATIO).max(MIN_CAPACITY / 2.0)
+        // The first loss is also that of other senders, which have not reacted yet.
+        if episode.reduction_count == 1 && loss.is_some() {
+            episode.reference_rate = delivered_rate;
+        }
+        let is_futile = episode.reduction_count >= MIN_REDUCTION_COUNT
+            && delivered_rate < episode.reference_rate * MIN_DELIVERY_RATIO
             || episode.reduction_count > SAFETY_REDUCTION_COUNT;
         if latest.has_loss_reports && is_futile {
             return false;

@@ -18,7 +18,8 @@ const MIN_LOSS_WINDOW_DURATION: Duration = Duration::from_millis(120);
 /// Loss above the line's own that confirms a full queue, and that shows one too short to delay.
 const CONFIRMING_LOSS: f32 = 0.01;
 const SUFFICIENT_LOSS: f32 = 0.08;
-const MAX_OWN_LOSS: f32 = 0.3;
+/// A higher loss is never taken as the line's own.
+pub(super) const MAX_OWN_LOSS: f32 = 0.25;
 
 #[derive(Clone, Copy)]
 pub(super) struct Observation {
@@ -76,7 +77,12 @@ impl LineObserver {
     }
 
     /// Returns `None` until there are enough samples.
-    pub fn record_sample(&mut self, now: LocalTime, sample: Sample) -> Option<Observation> {
+    pub fn record_sample(
+        &mut self,
+        now: LocalTime,
+        sample: Sample,
+        is_clear: bool,
+    ) -> Option<Observation> {
         let [previous, _] = self.jitter.record_delay(sample.excess_delay);
         if sample.sent_at < self.started_at {
             return None;
@@ -92,7 +98,7 @@ impl LineObserver {
         let allowance = self.jitter.get_allowance().min(max_allowance);
         if let Some(counts) = sample.counts {
             self.loss_reported_at = now;
-            self.record_counts(now, counts, queueing_delay > allowance);
+            self.record_counts(now, counts, is_clear && queueing_delay <= allowance);
         }
         (self.sample_count >= MIN_SAMPLE_COUNT).then(|| Observation {
             sent_at: sample.sent_at,
@@ -116,7 +122,8 @@ impl LineObserver {
         if excess > tolerance + margin { excess } else { 0.0 }
     }
 
-    fn record_counts(&mut self, now: LocalTime, counts: DeliveryCounts, is_queued: bool) {
+    /// The line's own loss rises only while it `is_unloaded`.
+    fn record_counts(&mut self, now: LocalTime, counts: DeliveryCounts, is_unloaded: bool) {
         // The first reports also cover datagrams from before `started_at`.
         if self.sample_count < MIN_SAMPLE_COUNT {
             self.loss_window = (now, DeliveryCounts::default());
@@ -125,7 +132,10 @@ impl LineObserver {
         let (started_at, window) = &mut self.loss_window;
         window.sent = window.sent.saturating_add(counts.sent);
         window.received = window.received.saturating_add(counts.received);
-        if window.sent >= MIN_LOSS_WINDOW_COUNT && now - *started_at >= MIN_LOSS_WINDOW_DURATION {
+        // A lossy line needs more datagrams to show an increase.
+        let min_count = MIN_LOSS_WINDOW_COUNT
+            + (self.estimator.outbound_loss.get_ratio().min(MAX_OWN_LOSS) * 200.0) as u32;
+        if window.sent >= min_count && now - *started_at >= MIN_LOSS_WINDOW_DURATION {
             let loss = DatagramCounts {
                 lost: window.sent.saturating_sub(window.received),
                 expected: window.sent,
@@ -134,7 +144,10 @@ impl LineObserver {
             let is_lossy = self.compute_excess(loss, SUFFICIENT_LOSS) > 0.0;
             self.lossy_window_count = if is_lossy { self.lossy_window_count + 1 } else { 0 };
             self.window_loss = Some(loss);
-            if !is_lossy && !is_queued {
+            if !is_lossy && is_unloaded
+                || (loss.lost as f32)
+                    < self.estimator.outbound_loss.get_ratio() * loss.expected as f32 / 3.0 + 0.5
+            {
                 self.estimator.outbound_loss.record_counts(loss);
             }
         }

@@ -25,7 +25,7 @@ const PACKET_FRAGMENT_SIZE: f64 = 1140.0;
 /// Credit accumulates for at most this long, which covers a late timer.
 const MAX_BURST_DURATION: Duration = Duration::from_millis(10);
 /// The rate grows by a factor of e in this many round trips: in slow start, and after a reduction.
-const GROWTH_ROUND_TRIPS: [f64; 2] = [2.0, 25.0];
+const GROWTH_ROUND_TRIPS: [f64; 2] = [2.0, 18.0];
 /// Slow start resumes after this many round trips with no reduction.
 const RECOVERY_ROUND_TRIPS: u32 = 40;
 const MIN_ROUND_TRIP: Duration = Duration::from_millis(3);
@@ -78,7 +78,8 @@ impl RateController {
     }
 
     fn reduce_rate(&mut self, now: LocalTime, sent_at: LocalTime, delivered_share: f64) {
-        if self.reduced_at.is_none_or(|time| sent_at > time) {
+        // The queue needs some round trips to drain after a reduction.
+        if self.reduced_at.is_none_or(|time| sent_at > time + (now - sent_at) * 2) {
             let step_count = if self.reduced_at.is_none() { 3 } else { 1 };
             self.rate =
                 (self.rate * delivered_share * REDUCTION_FACTOR.powi(step_count)).max(MIN_RATE);

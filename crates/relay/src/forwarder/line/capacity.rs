@@ -94,6 +94,8 @@ pub(super) struct CapacityEstimator {
     episode: Option<Episode>,
     probe: Option<Probe>,
     next_probe_at: LocalTime,
+    /// When shedding last stopped.
+    full_at: LocalTime,
     /// The latest queue that only headsets showed, and the latest blind increase.
     queued_at: LocalTime,
     raised_at: LocalTime,
@@ -105,7 +107,7 @@ impl CapacityEstimator {
     }
 
     pub fn stop_shedding(&mut self, now: LocalTime) {
-        (self.level, self.probe) = (LineLevel::Limited, None);
+        (self.level, self.probe, self.full_at) = (LineLevel::Limited, None, now);
         self.next_probe_at = now + COPY_PROBE_INTERVAL;
     }
 
@@ -248,7 +250,8 @@ impl CapacityEstimator {
         let duration = latest.sent_at - reference.sent_at;
         let growth = latest.queueing_delay.as_secs_f32() - reference.queueing_delay.as_secs_f32();
         // On a line that is known to be full, the first reduction needs no confirmation.
-        let is_expected = self.level == LineLevel::Full
+        let is_expected = (self.level == LineLevel::Full
+            || now - self.full_at < COPY_PROBE_INTERVAL)
             && episode.reduction_count + episode.unconfirmed_count == 0;
         let awaits_loss = latest.has_loss_reports && latest.excess_loss.is_none() && !is_expected;
         let is_growing = growth > latest.allowance.as_secs_f32();
@@ -274,9 +277,11 @@ impl CapacityEstimator {
             || !latest.has_loss_reports
             || latest.queueing_delay > Deadline::CrossSite.get_max_transit();
         let is_suspected = (self.level == LineLevel::Full
-            || is_growing && now - episode.started_at > YIELD_DELAY)
+            || is_growing && now - episode.started_at > YIELD_DELAY
+            || is_expected)
             && episode.unconfirmed_count < MAX_UNCONFIRMED_COUNT;
-        let is_long = latest.queueing_delay > latest.allowance + SHEDDING_MARGIN;
+        let is_long = latest.queueing_delay
+            > latest.allowance + SHEDDING_MARGIN / (1 + u32::from(is_expected));
         let start = self.observer.started_at.max(latest.sent_at - MAX_RATE_WINDOW);
         let rate = self.meter.compute_rate(start, latest.sent_at);
         let Some(rate) = rate.filter(|_| is_lossy || is_long && (is_confirmed || is_suspected))

@@ -19,7 +19,8 @@ Simulated `wan-limited` at 0.6 Mbit/s, 16 to 40 s, one to three seeds. Each row 
 | First version (99.98% at 1.8 Mbit/s) | 14% | 48% |
 | Feedback in each batch; a sender takes 60% of the spare capacity that it finds; a probe's growth is capped, and two samples end it | 43-46% | 99.9% |
 | Admit up to the whole share, and shed above 110% of it | 50.2% | 100% |
-| Adopted: 75% of the spare capacity, 115%, and no wait for loss before a full line's first reduction | 49.2-50.0% | 99.9% |
+| 75% of the spare capacity, 115%, and no wait for loss before a full line's first reduction | 49.2-50.0% | 99.9% |
+| React at a shorter queue on a line that was full in the last 5 s | 46.9-49.5% | 99.9% |
 
 The four changes of the second row were not measured separately.
 
@@ -34,7 +35,7 @@ The four changes of the second row were not measured separately.
 - **Sending ordinary frames in pairs** made the load burstier: 47-49%, and safety-critical speech fell to 97% in one of twelve small runs. That was measured
   without the shared header that pairs allow, which would save 11% of a frame.
 
-At 0.5 Mbit/s one stream is 7% of the line, and a brief queue still makes priority speech late: 98.5% in the worst of twelve small runs.
+At 0.5 Mbit/s one stream is 7% of the line, and a brief queue still makes priority speech late: 97% in the worst of twelve small runs, and at least 99.4% in the others.
 
 ## A site with no relay
 
@@ -52,6 +53,9 @@ At 0.5 Mbit/s one stream is 7% of the line, and a brief queue still makes priori
 | Play up to 230 ms late, with repair in place of redundancy | 58% | 97.4-97.9% |
 | One NACK round; slow heartbeats to the stopped relays | 59.7-60.9% | 97.5-97.9% |
 | Twice the blind growth | 60.0-61.3% | 97.3-98.0% |
+| React sooner on a line that was full (six seeds from here) | 59.6-60.5% | 97.0-98.1% |
+| Admit a group if half of it fits | 60.3-61.2% | 97.2-98.2% |
+| Echoes every 450 ms, not 230 | 61.1-62.2% | 97.1-98.1% |
 
 We expected the listeners' streams to be the problem. It was the handshakes: behind a full queue each flight was sent three times, none finished in 3 s, and all began again.
 Redundancy looked safe, but four safety-critical talkers then filled the line by themselves. Three such frames in a datagram gained 0.1 points, and cost that group 0.4.

@@ -14,7 +14,7 @@ use crate::repair::{CongestionLevel, LineUse, Observation, Request};
 /// A new plan is announced at a random time within this, so that a cell's pings do not collide.
 const MAX_ANNOUNCEMENT_DELAY: Duration = Duration::from_millis(200);
 /// While speech crosses the line to this headset, its pings tell the relay of the queue this often.
-const LINE_FEEDBACK_INTERVAL: Duration = Duration::from_millis(230);
+const LINE_FEEDBACK_INTERVAL: Duration = Duration::from_millis(450);
 
 impl Connections {
     pub fn build_ping(&mut self, session_index: usize, applied: Option<Revision>) -> Ping {

@@ -81,10 +81,13 @@ impl BurstTable {
             }
             burst.is_admitted = false;
         }
+        // A group's rate is a large part of a budget, so rounding down would leave the line idle.
+        let required_rate =
+            if matches!(recipient, Recipient::ListenerGroup(_)) { rate / 2.0 } else { rate };
         let is_admitted = budget.is_none_or(|budget| {
             let competing_rate = self.sum_rates(|burst| burst.is_admitted && burst.class >= class);
             class > budget.sheddable_class
-                || competing_rate + rate <= budget.admission_rate
+                || competing_rate + required_rate <= budget.admission_rate
                 || competing_rate == 0.0
         });
         let (decided_at, last_frame_at, sequence) = (now, now, stamp.sequence);

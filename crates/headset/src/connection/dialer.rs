@@ -14,6 +14,7 @@ use quayvox_protocol::transport::{
 use quayvox_routing::{MIN_ACTIVE_RELAY_COUNT, NodeId, Revision, SiteId};
 use rand::RngExt;
 
+use super::cell_sensor::MIN_PROBE_SILENCE;
 use super::handshake_pacer::{HandshakePacer, Service};
 use super::path::{PING_INTERVAL, Path};
 use super::{Connections, RelaySession, send_message};
@@ -244,6 +245,7 @@ impl Connections {
             is_standby_deferred: self.has_been_balanced
                 && self.get_primary().is_some_and(|primary| primary.defers_standby),
             is_collapsed: self.link.is_collapsed(),
+            is_cell_clear: self.cell_sensor.is_clear(now),
             link_silence: now - self.link.datagram_at,
             is_contended: self.get_plan().level > CongestionLevel::Clear,
             is_congested: self.link.is_congested(),
@@ -323,8 +325,17 @@ impl Connections {
         // An attempt across a failed line must not delay the local ones.
         let is_blocking =
             |attempt: &Attempt| attempt.site == self.sites.site || attempt.handshake.is_some();
-        if self.dialer.attempts.iter().any(is_blocking) || !self.is_handshake_due(now) {
+        if self.dialer.attempts.iter().any(is_blocking) {
             return;
+        }
+        if !self.is_handshake_due(now) {
+            if now - self.link.datagram_at < MIN_PROBE_SILENCE {
+                return;
+            }
+            return self.cell_sensor.schedule_probe(now, &mut self.rng, |index| {
+                let relay = select_relay(&self.sites.ranked_relays, index)?;
+                Some(self.sites.topology.nodes.get(&relay)?.address)
+            });
         }
         let local = select_relay(&self.sites.ranked_relays, turn);
         let remote = select_relay(

@@ -35,6 +35,8 @@ pub(super) struct Service {
     pub is_line_full: bool,
     pub is_contended: bool,
     pub is_collapsed: bool,
+    /// The `CellSensor` has just found no queue, which overrides earlier signs of congestion.
+    pub is_cell_clear: bool,
     /// The time since the latest datagram from any relay.
     pub link_silence: Duration,
     /// The link showed congestion when it was last heard.
@@ -94,6 +96,9 @@ impl HandshakePacer {
     }
 
     pub fn is_handshake_due(&self, now: LocalTime, service: Service) -> bool {
+        if service.is_cell_clear && !service.is_served {
+            return true;
+        }
         let backoff = self.compute_backoff(service);
         // A queue explains a silence of a second or two.
         let queue_time =

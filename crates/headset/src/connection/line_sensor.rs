@@ -6,10 +6,11 @@ use std::ops::Range;
 use std::time::Duration;
 
 use quayvox_protocol::datagram::LineProbe;
-use quayvox_protocol::machine::Transmit;
 use quayvox_protocol::time::LocalTime;
 use rand::RngExt;
 use rand::rngs::SmallRng;
+
+use super::cell_sensor::CELL_TOKEN_BIT;
 
 /// How often the line's own round trip is measured, once it is known and before.
 const BASELINE_INTERVALS: [Duration; 2] = [Duration::from_secs(120), Duration::from_millis(700)];
@@ -127,10 +128,8 @@ impl LineSensor {
         Some(self.round_at? + PROBE_INTERVAL * self.sent_count).filter(|time| *time > now)
     }
 
-    pub fn poll_transmit(&mut self, now: LocalTime, buffer: &mut [u8]) -> Option<Transmit> {
-        let destination = self.pending_destination.take()?;
-        let probe = LineProbe { is_reply: false, token: now.as_micros() as u32 }.encode();
-        buffer[..probe.len()].copy_from_slice(&probe);
-        Some(Transmit { destination, length: probe.len() })
+    pub fn take_probe(&mut self, now: LocalTime) -> Option<(SocketAddr, LineProbe)> {
+        let token = now.as_micros() as u32 & !CELL_TOKEN_BIT;
+        Some((self.pending_destination.take()?, LineProbe { is_reply: false, token }))
     }
 }

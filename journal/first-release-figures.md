@@ -98,7 +98,7 @@ late. It was 98.63% on time, and 99.999% in the median second. Its faults overla
 
 A figure counts as flat if the last third's peak is within 1.1 times the middle third's. **The control nodes' disk use is not, so
 `tools/acceptance.py soak` reports a miss.** An hour's changes do not reach the retention limits of audit records and keys, at
-which both kinds of disk [level off](#growth-1).
+which both kinds of disk [level off](#storage-growth).
 
 ## Scale
 
@@ -433,7 +433,7 @@ that starts as a majority is killed or paused is refused in 1.42-1.46 s.
 From a leader's crash to the next acknowledgement takes 411 ms at the median and at most 461 ms, over 200 seeds on simulated
 1 ms links (`--lib during_an_election -- --nocapture`). The [API section](#api) has the throughput.
 
-### Growth
+### Storage growth
 
 `tools/measure_growth.py` sends 2,500 requests a second for 9,000 users, with no voice, and passes every retention limit at about request
 500,000. On a 32-vCPU AMD EPYC virtual machine:

@@ -1,6 +1,6 @@
 # Independent check of the promises
 
-The harness and the product have the same authors, so they can share a wrong assumption. A reviewer who wrote neither
+The harness and the product have the same authors, so they can share a wrong assumption. An independent review, by a model,
 listed the promises, recorded real clients while nodes failed, and read the riskiest code.
 
 ```sh
@@ -118,8 +118,8 @@ tone's mean amplitude. `recovers_talkers_and_phases_from_decoded_mix` detects ea
 
 ## Second review
 
-A second reviewer checked the causal age bound (668b647), keys and revocations across a rollback (9c7c545), and the
-device-fault warning (854c594). The reviewer also ran the main commands with good and bad input, and generated unusual but legal
+A second review checked the causal age bound (668b647), keys and revocations across a rollback (9c7c545), and the
+device-fault warning (854c594). The review also ran the main commands with good and bad input, and generated unusual but legal
 scenarios: 2 to 100 users, 1 to 6 relays per site, 1 to 7 control nodes, and each action and link key in combination. About
 8,000 ran in the simulator, and 210 on real processes.
 
@@ -130,7 +130,7 @@ Violation counts found only the drift defect. Listing the runs on the reference 
 | After a talker's pause, its input pipe counted as a recording for good. Speech stayed 316-356 ms old, and a stalled microphone gave no warning | Pause `headset --input -` for 1.5 s under a live writer | Fixed in 69428a9 and 6648391; `audio_age` went from 1,437 violations to 0, and `warnings` from 4 to 0 |
 | Loss between sites was not repaired | 5% WAN loss: 96.1% on time with 10 ms outages, and 95.3% with independent loss and one relay per site | Fixed in f15ae63: 99.75% and 99.62%. With 40 ms outages, 95.7% became 99.22% at 63cc8bf |
 | Frames played up to 466 ms after capture | `clock_drift_ppm = 10000` on slow links; 16 of 500 runs | The bound now covers 1,000 ppm, and scenarios refuse more (104cc74) |
-| The clock stopped during system suspend, which hides a frame's age | By reading; the test machine cannot suspend | Fixed in ae3163b; not tested by the reviewer |
+| The clock stopped during system suspend, which hides a frame's age | By reading; the test machine cannot suspend | Fixed in ae3163b; not tested in the review |
 | A site's only relay restarted after 50 ms, and the longest gap was 1,080 ms; 1,900 ms with two sites | `kill_relay` with `relays_per_site = 1` | Fixed from ceebcce on: 620 and 760 ms at 63cc8bf |
 | That fix kept headsets from connecting on slow links | One relay, and 80 ms of Wi-Fi delay | Fixed in 583dbe9 |
 | A key applied twice | Restore, roll each control disk back, retry | Fixed in 72c3b80 |
@@ -150,7 +150,7 @@ Violation counts found only the drift defect. Listing the runs on the reference 
 | 69428a9 paced a test's single write to the input pipe | Weaker: it hid the loss of piped recordings. Restored in 6648391 |
 | 583dbe9 counted only unplayed frames after a relay's restart | Weaker: late frames passed. Restored |
 | 5a61299 starts test headsets once the relays have their enrolment | Accepted: the assertions are unchanged. A headset that starts sooner can still fall back to another site, with a cue |
-| 4f360d5, in this tool, drops a window that spans a listener's pause | The check was wrong: seed 103 timed 22 ms from before a pause as after it. Another reviewer found the replacement as strict |
+| 4f360d5, in this tool, drops a window that spans a listener's pause | The check was wrong: seed 103 timed 22 ms from before a pause as after it. Another review found the replacement as strict |
 | `seed_bugs.py` runs 6,000 seeds for "acknowledge before sync" | 1,000 seeds gave no `version_order`; 6,000 gave 10, and 22 `lost_change`. Both checkers must still fire, but on a larger sample |
 
 ### Runs after the last fixes
@@ -186,7 +186,7 @@ in turn, kept an earlier key's result, and the tone's longest gap was 14 ms.
 
 ## Third review
 
-A third reviewer read each change after 231222e, and added the checks `rejections` and `undo`, and three faults. At 231222e, which
+A third review read each change after 231222e, and added the checks `rejections` and `undo`, and three faults. At 231222e, which
 did not yet promise either, seed 9001 has 22 violations of `rejections`, and 4 of `warnings` for a join with a stalled microphone.
 
 | Finding | Reproduction | State |
@@ -239,7 +239,7 @@ simulator's checkers detected all 9 of its bugs.
 
 ## Fourth review
 
-A fourth reviewer, a model that wrote none of the code, read the product and test changes from e50e9ec to a1d8909, and added
+A fourth review, by a model that wrote none of the code, read the product and test changes from e50e9ec to a1d8909, and added
 `tools.promise_check.storage`. It fails a database with a file size limit, and an archive with a regular file in place of its
 directory; no file system was really full.
 
@@ -294,9 +294,9 @@ Not covered: a relay at saturation, and power loss during a compaction, which ha
 
 ## Fifth review
 
-A fifth reviewer, a model that wrote none of the code, added promises 6 to 8, "in effect" and corrupt disks: 31 checks and 31 faults. The tool now
+A fifth review, by a model that wrote none of the code, added promises 6 to 8, "in effect" and corrupt disks: 31 checks and 31 faults. The tool now
 needs only Python's standard library. A seed takes about 5 minutes, and `--shard-count` divides it. Two-thirds loss is made at the pipes, not in the
-network. The reviewer's model of the selection was corrected twice from the product's code, so it is less independent than the rest.
+network. The tool's model of the selection was corrected twice from the product's code, so it is less independent than the rest.
 
 Not covered by this tool: signatures, foreign directories, the talker limit, spares, two links, the WAN, key rotation and rebuilds.
 

@@ -104,7 +104,7 @@ budgets, but they were fitted to the run that had failed. It stays, as a miss, a
 - The soak has budgets: 1.65 MB for a relay, and 3.1 MB for a control node. Those are the figures of the soak above, plus 0.11 and
   0.2 MB for the whole hour. The ratio allows 0.12 and 0.24 MB in 20 minutes.
 
-An independent reviewer then replaced the control disk's ratio, which tested a flat disk that the manual never promised. The soak now
+An independent review then replaced the control disk's ratio, which tested a flat disk that the manual never promised. The soak now
 limits growth after its first third to the documented 100 bytes per change, with the same 10% tolerance. The recorded soak has 90, so a leak of
 0.12 MB in 20 minutes fails, where the ratio allowed 0.24 MB above a flat disk. With format 3, 18,000 moves on real nodes gave 83. The
 relay's ratio and both budgets stay. `measure_growth.py` now also fails above the install page's 2 MB and 55 MB, which nothing had checked.

@@ -47,3 +47,16 @@ A listener counts as priority only while such speech flows. By membership, one p
 
 The last row has the 40 ms rounds. With scaled batches and 400 headsets at 10%, 8% and 6%, priority speech was 99.96%, 99.71% and 99.94% on time, and
 ordinary speech 93%, 78% and 23%. Just below overload, NACKs rise from 0.2 to 0.6 per pair and push the relay into it; that loop remains.
+
+That one seed misled us. On others, at 6%, priority speech fell to half. Its on-time share after each further change:
+
+| Change | Seeds 1, 2, ... |
+| --- | --- |
+| None | 99.9, 56 |
+| No NACKs while both relays are overloaded | 99.98, 85, 98.5, 68 |
+| One uplink copy then too: overload looked like a slow link | 99.1, 99.3, 99.9, 96.3, 98.7, 64 |
+| A priority listener's pongs, NACKs and repairs skip the shared queues, and a shedding worker reads more per round | 99.5, 98.9, 86, 99.6, 80, 91 |
+| A fault of the simulator: it always sent for the first of two workers first. A budget now means one worker | 99.5, 99.96, 99.96, 99.96, 99.92, 99.92 |
+| A priority burst's first frame keeps its copies | 99.88, 99.96, 100, 99.98, 99.96, 99.88 |
+
+We took the simulator's fault for a loop in the product, so the three changes before it were measured through its noise, and their own gains are unproven. None was measured on real processes.

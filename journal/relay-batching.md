@@ -109,3 +109,6 @@ had 0.9%, and supervision, talker limits and estimators were not among the first
 | At least 8 ms between batches to other sites | Datagrams between relays: 0.057 to 0.037 per pair | Adopted |
 | With it, a frame with no slack skips mesh and trunk batches | On time between sites with a 100 ms WAN: 99.1% to 99.6%, one seed, two builds minutes apart | Adopted |
 | Hold frames from other sites for 26 ms; 46 ms | 2.6%; 3.8% fewer datagrams to headsets | Not adopted: listeners plan for 20 ms |
+
+Beside Mumble, on teams (`cbc5276`; our time limit cut the series short): 11.8 and 11.1 µs on sockets, 9.2 with `af_xdp`, 21.9 for Mumble's process and 4.5 to 4.7 for the bare loop.
+That is no gain. A crew's listener has one stream, so holds merge nothing: 1.12 datagrams leave per pair.

@@ -42,6 +42,9 @@ fourth, and a remote sender that has lost both ingresses dials that same spare a
 The second row was a surprise: in a cold start every relay refuses at first, so each headset walked through the spares and stayed on
 whichever was ready first.
 
+An early fallback to another site later raced the spare, and 3 of 12 seeds had late speech for 1.2 to 1.9 s. With the spare 400 ms ahead, 24 seeds have gaps of 580 to 820 ms.
+A site with spares that fails whole falls back up to that much later.
+
 ## Start-up
 
 Handshakes collapsed for three reasons, and fixing one alone gave no readiness. The load test's proxy starved. A relay with no routes installs no

@@ -98,7 +98,7 @@ impl Worker {
         round.arrival_count += self.receive_datagrams()?;
         // Under overload the forwarder defers ordinary speech, so the socket empties quickly.
         for _ in 0..MAX_EXTRA_BATCH_COUNT {
-            if self.full_batch_count < OVERLOAD_BATCH_COUNT {
+            if self.full_batch_count == 0 || !self.forwarder.is_overloaded(self.clock.now()) {
                 break;
             }
             round.arrival_count += self.receive_datagrams()?;

@@ -47,6 +47,10 @@ impl Relay {
         self.forwarders.iter_mut().for_each(|forwarder| forwarder.report_overload(now));
     }
 
+    pub fn is_overloaded(&self, now: LocalTime) -> bool {
+        self.forwarders.iter().any(|forwarder| forwarder.is_overloaded(now))
+    }
+
     /// Moves commands, events and messages between the parts until none is left.
     fn exchange_values(&mut self, now: LocalTime) {
         let mut has_moved = true;

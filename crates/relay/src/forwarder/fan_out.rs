@@ -173,7 +173,10 @@ impl Forwarder {
         let Some((indices, speech_class)) = audience else { return };
         let is_priority = speech_class > SpeechClass::Ordinary;
         let class = TrafficClass::from_fan_out(indices.len(), is_priority);
-        let has_capacity = self.scheduler.get_load_level(now) == LoadLevel::Normal;
+        let level = self.scheduler.get_load_level(now);
+        // No NACK timer covers the first frame of a burst, so its copies are its repair.
+        let has_capacity = level == LoadLevel::Normal
+            || (is_priority && frame.stamp.burst_index == 0 && level.permits_repair(true));
         let deadline = Deadline::from_sites(frame.stamp.site, self.site);
         let mut timing = FrameTiming::new(now, frame, deadline, is_priority);
         let routed_frame_count = self.cache.advance_burst(handle, &frame.stamp);

@@ -162,6 +162,14 @@ impl Scheduler {
         class: TrafficClass,
         (index, listener): (u32, &mut Listener),
     ) {
+        // The NACKs, repairs and pongs that serve priority speech must not wait behind everyone's.
+        let is_promoted = now < listener.priority_speech_until
+            && match class {
+                TrafficClass::Signalling | TrafficClass::Repair => true,
+                TrafficClass::Copy => self.load.get_level(now) == LoadLevel::Overloaded,
+                _ => false,
+            };
+        let class = if is_promoted { TrafficClass::SmallPriority } else { class };
         if listener.queue_mask & class.get_mask() == 0 {
             listener.queue_mask |= class.get_mask();
             self.non_empty_mask |= class.get_mask();

@@ -80,7 +80,7 @@ impl CpuBudget {
     }
 
     /// Returns `None` while the previous round runs.
-    pub(super) fn start_round(&mut self, now: HarnessTime) -> Option<Round> {
+    pub(super) fn start_round(&mut self, now: HarnessTime, is_shedding: bool) -> Option<Round> {
         self.voice.busy_until = Some(now).filter(|now| *now >= self.voice.busy_until)?;
         let [receive_size, send_size] = [RECEIVE_BATCH_SIZE, SEND_BATCH_SIZE]
             .map(|size| (size as f64 * self.speed).ceil() as usize);
@@ -88,7 +88,7 @@ impl CpuBudget {
         self.full_batch_count = if is_full { self.full_batch_count + 1 } else { 0 };
         let is_overloaded = self.full_batch_count >= OVERLOAD_BATCH_COUNT;
         let mut inputs = Vec::from_iter(
-            self.voice.take_inputs(receive_size * if is_overloaded { 4 } else { 1 }),
+            self.voice.take_inputs(receive_size * if is_overloaded || is_shedding { 4 } else { 1 }),
         );
         while self.handshakes.pop_front_if(|(time, _)| now - *time > CONNECT_TIMEOUT).is_some() {}
         if now >= self.messages.busy_until {

@@ -42,6 +42,9 @@ pub trait Program {
     /// Handles a packet that is not a segment.
     fn handle_packet(&mut self, now: HarnessTime, packet: Packet, shell: &mut Shell);
     fn handle_sigterm(&mut self, now: LocalTime);
+    fn is_overloaded(&self, _now: LocalTime) -> bool {
+        false
+    }
     fn report_overload(&mut self, _now: LocalTime) {}
     /// Returns whether the process exits.
     fn flush_output(
@@ -59,6 +62,7 @@ pub struct Environment {
     topology: Arc<Topology>,
     incarnation: u32,
     wall_clock_offset_us: i64,
+    has_cpu_budget: bool,
     pub revisions: Vec<RelayRevision>,
     pub effects: Vec<EffectRecord>,
 }
@@ -97,6 +101,7 @@ impl<P: Program> Server<P> {
                 topology,
                 incarnation: 0,
                 wall_clock_offset_us: 0,
+                has_cpu_budget: scenario.cluster.cpu_percent > 0.0,
                 revisions: Vec::new(),
                 effects: Vec::new(),
             },
@@ -133,7 +138,9 @@ impl<P: Program> Server<P> {
 
     fn run_round(&mut self, now: HarnessTime, network: &mut Network) {
         if let Some((cpu, (program, shell))) = self.cpu.as_mut().zip(self.process.as_mut()) {
-            let Some(round) = cpu.start_round(now) else {
+            let Some(round) =
+                cpu.start_round(now, program.is_overloaded(shell.clock.to_local(now)))
+            else {
                 let deadline = cpu.get_next_round_time(Some(now));
                 return self.timer.set_deadline(deadline, now, self.environment.host, network);
             };

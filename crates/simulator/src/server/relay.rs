@@ -18,8 +18,9 @@ impl Program for RelayProgram {
         let Environment { node, topology, .. } = environment;
         let mut config = RelayConfig::new(*node, SimulatedKeyring::new(Signer::Relay(*node)));
         config.set_seeds(topology, topology.nodes[node].site);
-        // Covers the paths within one worker, and between workers.
-        config.worker_count = 1 + (seed % 2) as usize;
+        // Covers the paths within one worker, and between workers. `Relay` sends for its first
+        // worker first, so a CPU budget would starve a second.
+        config.worker_count = if environment.has_cpu_budget { 1 } else { 1 + (seed % 2) as usize };
         Self(Relay::new(config, disk, seed, now))
     }
 
@@ -32,6 +33,10 @@ impl Program for RelayProgram {
         if let Payload::Voice(mut datagram) = packet.payload {
             self.0.handle_datagram(shell.clock.to_local(now), packet.source, &mut datagram);
         }
+    }
+
+    fn is_overloaded(&self, now: LocalTime) -> bool {
+        self.0.is_overloaded(now)
     }
 
     fn report_overload(&mut self, now: LocalTime) {

@@ -24,6 +24,8 @@ use crate::http::{HttpError, HttpResult, Peer};
 pub struct LocalAuthority {
     /// The CA of this node's certificate. It signs revisions and HTTPS certificates.
     pub issuer: CertificateAuthority,
+    /// This node's certificate, in PEM.
+    pub certificate: String,
     pub secret: ClusterSecret,
     pub client_verifier: Arc<dyn ClientCertVerifier>,
     trusted: TrustBundle,
@@ -44,6 +46,7 @@ impl LocalAuthority {
         Ok(Self {
             secret: ClusterSecret::new(&issuer.export_private_key()),
             issuer,
+            certificate: tls.certificate.clone(),
             client_verifier: verifier.build()?,
             trusted,
             trusted_since: Instant::now(),

@@ -67,18 +67,26 @@ fn read_backup(path: &Path) -> anyhow::Result<Vec<u8>> {
     std::fs::read(path).with_context(|| format!("cannot read {path:?}"))
 }
 
-/// Certifies a new key for `node`, with the oldest CA in `ca_certificate` whose key it holds.
+/// Certifies a new key for `node`. It trusts each CA in `ca_certificate` whose key it holds, and the
+/// oldest of them is the issuer.
 fn issue_credentials(
     config: &NodeConfig,
     ca_certificate: &str,
     node: &Node,
 ) -> anyhow::Result<TlsCredentials> {
     let ca_key = config.control.ca_key.as_ref().context("control.ca_key must name the CA's key")?;
-    let authorities = split_pem(ca_certificate)
+    let authorities = Vec::from_iter(split_pem(ca_certificate))
+        .into_iter()
         .map(|certificate| CertificateAuthority::load(certificate, ca_key));
+    let trusted =
+        authorities.clone().flatten().map(|authority| authority.get_certificate().to_owned());
+    let ca_certificate = trusted.collect();
     let authority =
         authorities.reduce(Result::or).context("ca_certificate holds no certificate")??;
-    Ok(authority.issue_credentials(&Subject::new(node.into()))?)
+    Ok(TlsCredentials {
+        ca_certificate,
+        ..authority.issue_credentials(&Subject::new(node.into()))?
+    })
 }
 
 /// Creates the credentials file of the backup's control node `name` from the CA's key, unless it exists.

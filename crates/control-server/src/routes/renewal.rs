@@ -50,8 +50,12 @@ async fn check_credentials(
 
     let key_hash = Bytes::copy_from_slice(&hash_public_key(&check.device_key));
     let recorded = state.certificates.find_record(identity);
-    let has_recorded_key = recorded.is_some_and(|record| record.key_hashes.contains(&key_hash));
-    // Whoever holds a CA's key can certify any key, so a certificate alone earns only its equal.
+    // A restored control node has no record, so it vouches for its own key.
+    let is_own_check = check.certificate == server.authorities.get_local().certificate;
+    let has_recorded_key =
+        recorded.map_or(is_own_check, |record| record.key_hashes.contains(&key_hash));
+    // Whoever holds a CA's key can certify any key, so without the recorded key, only an
+    // unexpired certificate of the newest CA renews.
     let is_retiring = issuer.id != policy.trusted.get_newest().id;
     if !has_recorded_key && (is_retiring || subject.expires_at < now) {
         let message = "the device lacks the key with which it enrolled; enrol it again";
@@ -111,11 +115,15 @@ async fn renew_certificate(
     require_certificate(&server, peer)?;
     let issuer = &policy.trusted.get_authorities()[0];
     let certificate = sign_request(&server, issuer, &request.certificate_request, identity)?;
-    // Such a client discards its previous key, so the new one is recorded too.
-    if state.certificates.find_record(identity).is_some() {
+    // Such a client discards its previous key, so the new one is recorded too. Only the handshake
+    // proves possession of a recorded key, because a signing request can be replayed.
+    if let Some(recorded) = state.certificates.find_record(identity)
+        && let Some(key_hash) = peer.key_hash.map(|hash| Bytes::copy_from_slice(&hash))
+        && recorded.key_hashes.contains(&key_hash)
+    {
         let mut record =
             build_record(&certificate, issuer, &TrustBundle::from_pem(&issuer.certificate)?)?;
-        record.key_hashes.extend(peer.key_hash.map(|hash| Bytes::copy_from_slice(&hash)));
+        record.key_hashes.push(key_hash);
         submit_records(&server, vec![record], false).await?;
     }
     Ok(Json(RenewedCertificate { certificate }))

@@ -112,9 +112,11 @@ fn build_status(caller: &Caller, state: &NodeState) -> RotationStatus {
         None | Some(RotationPhase::Finished) => record.is_none_or(|record| {
             is_node && !policy.is_rotating() && record.trusted_ids != [newest_id]
         }),
-        Some(RotationPhase::AddingTrust) => {
-            is_node && record.is_none_or(|record| !record.trusted_ids.contains(&newest_id))
+        // A node that was restored during the overlap may have lost the new CA.
+        Some(RotationPhase::AddingTrust | RotationPhase::RenewingHeadsets) if is_node => {
+            record.is_none_or(|record| !record.trusted_ids.contains(&newest_id))
         }
+        Some(RotationPhase::AddingTrust) => false,
         Some(phase) => {
             is_node == (phase == RotationPhase::RenewingNodes)
                 && record.is_none_or(|record| record.issuer_id != newest_id)

@@ -65,7 +65,8 @@ pub struct CertificateRecord {
 pub struct CertificateRecords {
     #[prost(message, repeated, tag = 1)]
     pub records: Vec<CertificateRecord>,
-    /// The records add keys. Otherwise each needs a key that is recorded, unless none is.
+    /// The records add a key of a headset, or replace the keys of a node. Otherwise each needs a key
+    /// that is recorded, unless none is.
     #[prost(bool, tag = 2)]
     pub is_enrolment: bool,
 }
@@ -83,7 +84,9 @@ impl Certificates {
     pub(super) fn merge_records(&mut self, update: &CertificateRecords, snapshot: &Snapshot) {
         let previous_count = self.records.len();
         for mut record in update.records.iter().cloned() {
-            if let Some(previous) = self.records.get(&record.device) {
+            // A node is listed before it enrols, so a forged certificate may have made its record.
+            let replaces_keys = update.is_enrolment && record.device.user.is_none();
+            if let Some(previous) = self.records.get(&record.device).filter(|_| !replaces_keys) {
                 let (shared, others): (Vec<_>, Vec<_>) = (previous.key_hashes.iter().cloned())
                     .partition(|hash| record.key_hashes.contains(hash));
                 if shared.is_empty() && !update.is_enrolment {

@@ -5,12 +5,14 @@ use std::process::Stdio;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use quayvox_api::{ClientConfig, ClusterFile, check_credentials_blocking};
+use quayvox_api::types::IssuedCredentials;
+use quayvox_api::{Client, ClientConfig, ClusterFile, check_credentials_blocking};
 use quayvox_node::Credentials;
 use quayvox_node::pki::{CertificateAuthority, SigningRequest, Subject};
 use quayvox_node::renewal::build_check;
 use quayvox_node::trust::split_pem;
-use quayvox_routing::Role;
+use quayvox_protocol::transport::Identity;
+use quayvox_routing::{Role, SiteId};
 
 use crate::fixture::*;
 use crate::operations::start_new_node;
@@ -63,11 +65,15 @@ fn spawn_headset(
     ChildGuard::spawn(command.stdout(fs::File::create(path.with_extension("events")).unwrap()))
 }
 
-/// Returns whether the API answers a check of `credentials` with a certificate.
-fn send_check(cluster: &DevCluster, credentials: &Credentials) -> Result<bool, String> {
+fn build_device_config(cluster: &DevCluster, credentials: &Credentials) -> ClientConfig {
     let identity = Some((credentials.tls.certificate.clone(), credentials.tls.private_key.clone()));
     let config = ClusterFile::read_file(&cluster.get_cluster_path()).unwrap().to_client_config();
-    let config = ClientConfig { identity, token: None, timeout: TIMEOUT, ..config };
+    ClientConfig { identity, token: None, timeout: TIMEOUT, ..config }
+}
+
+/// Returns whether the API answers a check of `credentials` with a certificate.
+fn send_check(cluster: &DevCluster, credentials: &Credentials) -> Result<bool, String> {
+    let config = build_device_config(cluster, credentials);
     let check = build_check(credentials, &SigningRequest::generate().unwrap().request).unwrap();
     let result = check_credentials_blocking(config, &[check]).unwrap().remove(0);
     result.map(|update| update.certificate.is_some()).map_err(|error| error.to_string())
@@ -153,6 +159,44 @@ fn a_node_keeps_its_identity_at_a_new_address_with_a_dns_name() {
     cluster.wait_for_result("status", |status| has_problem(status, "node_unreachable"));
     let address = ports.allocate_address().unwrap();
     cluster.expect_failure(&format!("node update control-1 --address {address}"), 1, "no majority");
+}
+
+#[test]
+fn only_the_key_that_enrolled_is_accepted_in_a_rotation() {
+    let cluster = DevCluster::start(&["--control-nodes=1", "--relays-per-site=1"]);
+    let authority = load_authority(&cluster);
+    let certify_other_key = |identity| {
+        let tls = authority.issue_credentials(&Subject::new(identity)).unwrap();
+        Credentials::new("other", SiteId(0), Arc::default(), tls)
+    };
+
+    // Another key checks in between a node's replacement and its enrolment.
+    cluster.kill_node("relay-0-0");
+    let token = get_text(&cluster.run_line("node replace relay-0-0")["token"]);
+    let topology = block_on(cluster.create_client().get_snapshot()).unwrap().topology;
+    let other_relay = certify_other_key(topology.find_node("relay-0-0").unwrap().into());
+    assert_eq!(send_check(&cluster, &other_relay), Ok(false));
+    cluster.run_line(&format!("node enrol {token} --directory new --runtime-dir new-run"));
+
+    // Another key repeats the signing request with which a headset enrolled.
+    cluster.run_line("user add Anna");
+    let request = SigningRequest::generate().unwrap().request;
+    let token = &cluster.run_line("user enrol Anna")["token"];
+    let body = json!({ "token": token, "certificate_request": request });
+    let issued = cluster.post_json("/v1/enrol/headset", body).unwrap();
+    let anna = &serde_json::from_value::<IssuedCredentials>(issued).unwrap().headsets[0];
+    let other_headset =
+        certify_other_key(Identity::Headset { user: anna.user, headset: anna.headset });
+    let client = Client::new(build_device_config(&cluster, &other_headset)).unwrap();
+    block_on(client.renew_certificate(&request)).unwrap();
+
+    cluster.wait_for_result("ca status", |status| status["pending_devices"] == json!([]));
+    let body = json!({ "key": "rotation", "phase": "adding_trust", "confirmed": false });
+    cluster.post_json("/v1/ca/rotation", body).unwrap();
+    let refusals = [other_relay, other_headset].map(|credentials| {
+        send_check(&cluster, &credentials).is_err_and(|error| error.contains("lacks the key"))
+    });
+    assert_eq!(refusals, [true, true]);
 }
 
 #[test]

@@ -126,6 +126,23 @@ fn backup_rebuilds_the_group_at_new_addresses() {
 }
 
 #[test]
+fn a_rotation_finishes_after_a_rebuild_from_a_backup_of_its_overlap() {
+    let mut cluster = DevCluster::start(&[]);
+    for phase in ["adding_trust", "renewing_headsets"] {
+        cluster.wait_for_result("ca status", |status| status["pending_devices"] == json!([]));
+        let body = json!({ "key": phase, "phase": phase, "confirmed": false });
+        cluster.post_json("/v1/ca/rotation", body).unwrap();
+    }
+    cluster.run_line("backup --output port.backup");
+    let names = cluster.list_node_names(Role::Control);
+    names.iter().for_each(|name| cluster.kill_node(name));
+    restore_at_new_addresses(&mut cluster, &names);
+    add_user(&cluster, "Anna");
+    assert_eq!(cluster.run_line("ca rotate")["phase"], "finished");
+    add_user(&cluster, "Bo");
+}
+
+#[test]
 fn rebuild_is_refused_while_a_relay_hears_an_excluded_node() {
     let mut cluster = DevCluster::start(&[]);
     cluster.run_line("backup --output port.backup");

@@ -56,7 +56,7 @@ pub struct CertificateRecord {
     /// The id of the CA that issued the certificate.
     #[prost(fixed64, tag = 4)]
     pub issuer_id: u64,
-    /// The ids of the CAs that the device trusts.
+    /// The ids of the CAs that the device trusts, the oldest first.
     #[prost(fixed64, repeated, tag = 5)]
     pub trusted_ids: Vec<u64>,
 }
@@ -89,7 +89,9 @@ impl Certificates {
             if let Some(previous) = self.records.get(&record.device).filter(|_| !replaces_keys) {
                 let (shared, others): (Vec<_>, Vec<_>) = (previous.key_hashes.iter().cloned())
                     .partition(|hash| record.key_hashes.contains(hash));
-                if shared.is_empty() && !update.is_enrolment {
+                // A retransmitted check can arrive after the one that reported the new CA's certificate.
+                let is_stale = previous.trusted_ids == [record.issuer_id, previous.issuer_id];
+                if (shared.is_empty() || is_stale) && !update.is_enrolment {
                     continue;
                 }
                 record.key_hashes.extend(others);

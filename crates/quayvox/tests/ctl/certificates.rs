@@ -221,6 +221,9 @@ fn rotation_waits_for_headsets_and_ends_the_old_authoritys_trust() {
     assert!(send_check(&cluster, &unrecorded).unwrap_err().contains("lacks the key"));
     let _bo = spawn_headset(&cluster, "Bo", &bo, None);
     wait_for_pending(&["Carl"]);
+    // A slow relay delivers a check of Bo's previous certificate.
+    assert_eq!(send_check(&cluster, &bo), Ok(true));
+    assert_eq!(collect_field(&cluster.run_line("ca status")["pending_devices"], "name"), ["Carl"]);
 
     let status = cluster.run_line("ca rotate --confirm");
     assert_eq!(status["phase"], "finished");

@@ -2,7 +2,8 @@
 """Does each routine job of docs/operations.md on a local cluster that carries `peak`.
 
 The exit status is 1 if the run is invalid, breaks a promise, or is less than 99.9% on time.
-QUAYVOX names the binary. With --upgrade-from, the only job is the upgrade from an older binary.
+QUAYVOX names the binary. With --upgrade-from, the only job is the upgrade from an older binary;
+with --rotate-ca, it is a rotation of the CA.
 """
 
 import argparse
@@ -26,6 +27,8 @@ from local_cluster import QUAYVOX, REPOSITORY, Cluster, run_cluster, run_process
 MIN_ON_TIME_PERCENT = 99.9
 # Separates the start of speech from the first job in the report's timeline.
 LEAD_IN_S = 5
+# After a rotation, each node closes its older connections over this period.
+RECONNECTION_PERIOD_S = 30
 # The servers get a third of these, and the headsets the rest.
 CPUS = sorted(os.sched_getaffinity(0))
 
@@ -103,6 +106,15 @@ class Operator:
 
         wait_until(lambda: get_oldest_version() >= version)
 
+    def rotate_authority(self) -> Iterator[str]:
+        """Rotate the CA. `ctl` fails unless every headset has a certificate of the new one."""
+        self.cluster.run_ctl("ca", "rotate")
+        yield "rotated the CA"
+        time.sleep(RECONNECTION_PERIOD_S)
+        wait_until(self.is_healthy)
+        self.wait_for_relays(self.cluster.run_ctl("user", "add", "after-rotation")["version"])
+        yield "replaced every connection"
+
     def run_jobs(self) -> Iterator[str]:
         """Yield the name of each job once it is complete."""
         for role, new_name, old_name in [
@@ -137,6 +149,7 @@ def run_load_test(cluster: Cluster, processes: ExitStack, arguments: argparse.Na
     command = [QUAYVOX, "loadtest", str(scenario), f"--cluster={cluster.directory}/cluster.json"]
     command += [f"--report={report}", f"--seed={arguments.seed}"]
     command += [f"--set=duration_s={arguments.duration_s}"]
+    command += ["--renew-credentials"] if arguments.rotate_ca else []
     headset_cpus = CPUS[len(CPUS) // 3 :]
     command += [f"--threads={len(headset_cpus)}"]
     command = ["taskset", "--cpu-list", ",".join(map(str, headset_cpus)), *command]
@@ -149,7 +162,8 @@ def run_load_test(cluster: Cluster, processes: ExitStack, arguments: argparse.Na
     start_time = time.monotonic()
     time.sleep(LEAD_IN_S)
     operator = Operator(cluster, processes)
-    for job in operator.upgrade_nodes() if arguments.upgrade_from else operator.run_jobs():
+    jobs = operator.upgrade_nodes() if arguments.upgrade_from else operator.run_jobs()
+    for job in operator.rotate_authority() if arguments.rotate_ca else jobs:
         print(f"{time.monotonic() - start_time:5.1f} s: {job}", flush=True)
     if time.monotonic() - start_time > arguments.duration_s:
         raise TimeoutError(f"the jobs outlasted --duration-s={arguments.duration_s}")
@@ -164,7 +178,9 @@ def main() -> int:
     parser.add_argument("--duration-s", type=int, default=60)
     parser.add_argument("--report", type=Path, help="keep the load test's JSON report here")
     parser.add_argument("--scenario", type=Path, default=REPOSITORY / "scenarios/peak.toml")
-    parser.add_argument("--upgrade-from", metavar="BINARY", help="start the cluster with this one")
+    job = parser.add_mutually_exclusive_group()
+    job.add_argument("--upgrade-from", metavar="BINARY", help="start the cluster with this one")
+    job.add_argument("--rotate-ca", action="store_true", help="needs about --duration-s=90")
     arguments = parser.parse_args()
     os.sched_setaffinity(0, CPUS[: max(1, len(CPUS) // 3)])
     with ExitStack() as processes:

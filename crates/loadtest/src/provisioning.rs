@@ -73,6 +73,7 @@ pub async fn enrol_headsets(
         pairs_per_s: pair_rates[agent.user_index],
         id: headset.headset,
         site: headset.site.unwrap_or_default(),
+        renews_credentials: false,
         tls: TlsCredentials {
             ca_certificate: issued.ca_certificate.clone(),
             certificate: headset.certificate,

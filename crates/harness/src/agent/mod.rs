@@ -43,6 +43,8 @@ pub struct Agent {
     stored_bytes: Option<Vec<u8>>,
     /// The time of the engine's latest input.
     input_at: HarnessTime,
+    /// From the engine's latest `TopologyChanged`.
+    pub topology: Option<std::sync::Arc<quayvox_routing::Topology>>,
 }
 
 impl Agent {
@@ -62,6 +64,7 @@ impl Agent {
             emergencies: EmergencyActions::default(),
             alarms: AlarmRecorder::default(),
             stored_bytes: None,
+            topology: None,
             recorder: Recorder::new(HeadsetRecord {
                 user: config.user,
                 is_second: config.is_second(),
@@ -214,6 +217,8 @@ impl Agent {
         while let Some(event) = headset.poll_event() {
             if let quayvox_headset::Event::Alert(alert) = &event {
                 self.emergencies.handle_alert(time, alert, &mut self.recorder.record.emergencies);
+            } else if let quayvox_headset::Event::TopologyChanged(topology) = &event {
+                self.topology = Some(topology.clone());
             }
             self.alarms.record_event(time, &event);
             self.recorder.record_event(time, self.input_at - time, self.clock, event);

@@ -68,6 +68,10 @@ pub struct LoadtestOptions {
         conflicts_with = "wav_directory"
     )]
     pub listen: Option<SocketAddr>,
+    /// Let the headsets follow a rotation of the CA during the run, at two threads each
+    // Off by default for that cost. See `journal/ca-rotation.md`.
+    #[arg(long, requires = "cluster")]
+    pub renew_credentials: bool,
 }
 
 pub async fn coordinate_run(
@@ -95,7 +99,8 @@ pub async fn coordinate_run(
     }
     let decode_percent = compute_decode_percent(&population, core_count);
     let agents = options.run.build_agent_configs(scenario, &population, decode_percent)?;
-    let headsets = enrol_headsets(&client, &population, agents).await?;
+    let mut headsets = enrol_headsets(&client, &population, agents).await?;
+    headsets.iter_mut().for_each(|spec| spec.renews_credentials = options.renew_credentials);
 
     let min_warm_up_s =
         if MachineLoad::new(&headsets, 0).needs_balancing() { BALANCING_WARM_UP_S } else { 0.0 };
@@ -135,6 +140,11 @@ pub async fn coordinate_run(
     executor.run_scheduler(&mut scheduler).await?;
 
     let mut history = scheduler.into_history();
+    // An operator may have rotated the CA during the run.
+    let client = match &options.cluster {
+        Some(path) => Client::new(quayvox_api::ClusterFile::read_file(path)?.to_client_config())?,
+        None => client,
+    };
     let snapshot = client.with_timeout(FINAL_READ_TIMEOUT).get_snapshot().await;
     history.final_state = snapshot.ok().as_ref().map(FinalState::from_snapshot);
     let query = quayvox_api::types::AlertQuery { since: Some(Default::default()) };

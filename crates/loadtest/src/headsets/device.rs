@@ -10,11 +10,12 @@ use quayvox_harness::scheduler::HeadsetCommand;
 use quayvox_harness::time::FRAME;
 use quayvox_harness::{Agent, AgentConfig, HarnessTime};
 use quayvox_headset::{Headset, HeadsetConfig};
-use quayvox_node::HeadsetStack;
+use quayvox_node::{Credentials, HeadsetStack};
 use quayvox_protocol::machine::{DatagramEndpoint, MAX_DATAGRAM_SIZE, Timed};
 use quayvox_routing::Topology;
 
 use super::radio::Radio;
+use super::renewal::DeviceRenewal;
 use super::{DeviceStatus, HeadsetSpec};
 
 const STATUS_INTERVAL: Duration = Duration::from_millis(250);
@@ -55,6 +56,7 @@ pub struct Device {
     agent: Agent,
     /// `None` while the headset is switched off.
     stack: Option<HeadsetStack<Headset>>,
+    renewal: Option<Box<DeviceRenewal>>,
     /// The time of the latest input or timer.
     time: HarnessTime,
     /// The earlier of the engine's and the transport's timers.
@@ -78,6 +80,7 @@ impl Device {
             spec,
             topology,
             stack: None,
+            renewal: None,
             time: HarnessTime(0),
             stack_deadline: HarnessTime::NEVER,
             captures_until: HarnessTime(0),
@@ -109,7 +112,12 @@ impl Device {
             self.time = self.time.max(if now - deadline > MAX_TIMER_LAG { now } else { deadline });
             self.agent.handle_timeout(self.time, &mut stack.engine);
             if self.stack_deadline <= self.time {
-                stack.handle_timeout(self.agent.get_local_time(self.time));
+                let local_time = self.agent.get_local_time(self.time);
+                stack.handle_timeout(local_time);
+                if let Some(renewal) = &mut self.renewal {
+                    let topology = self.agent.topology.as_ref().unwrap_or(&self.topology);
+                    renewal.handle.synchronize(local_time, topology, &mut stack.transport);
+                }
             }
             self.drain_stack(radio);
         }
@@ -136,6 +144,12 @@ impl Device {
             }
             (Input::Rebind, Some(stack)) => stack.transport.handle_address_change(local_time),
             (Input::Boot, _) => {
+                if let Some(renewal) = &self.renewal {
+                    self.spec.tls = Credentials::load(&renewal.credentials_path)?.tls;
+                } else if self.spec.renews_credentials {
+                    self.renewal =
+                        Some(DeviceRenewal::spawn(&self.spec, self.topology.clone())?.into());
+                }
                 let HeadsetSpec { agent, id, site, tls, .. } = &self.spec;
                 let config = agent.build_headset_config(*site, self.topology.clone());
                 let config = HeadsetConfig { headset: *id, ..config };

@@ -2,6 +2,7 @@
 
 mod device;
 mod radio;
+mod renewal;
 mod runner;
 mod shard;
 
@@ -46,6 +47,7 @@ pub struct HeadsetSpec {
     pub id: HeadsetId,
     pub site: SiteId,
     pub tls: TlsCredentials,
+    pub renews_credentials: bool,
     /// The frames that the headset is expected to play.
     pub pairs_per_s: f64,
 }

@@ -25,3 +25,4 @@ Real QUIC in virtual time, over 30 ms with Wi-Fi's jitter.
 
 The cost is on fast lines: unpaced, 300 kB takes about 160 ms, and 20 MB the same 10 s. In a scaled-down `wan-transfers`, speech between sites was 98.3% on time with the first row. With the third, one remote
 source per relay, and speech that waits for transfers to yield, it was 99.97%, and the slowest change took 10 s instead of 5.
+With the fourth row and another seed it was 98.1%; we have not separated the two causes.

@@ -14,6 +14,7 @@ pub(crate) struct ViewStore {
     pub applied: Option<Arc<View>>,
     /// The applied revisions that no relay has been told of, and when to tell them; oldest first.
     confirmations: VecDeque<(LocalTime, Revision)>,
+    pub confirmed_revision: Option<Revision>,
     bases: BTreeMap<ConnectionId, Arc<View>>,
 }
 
@@ -29,7 +30,8 @@ impl ViewStore {
 
     pub fn take_due_confirmation(&mut self, now: LocalTime) -> Option<Revision> {
         let pop_due = || self.confirmations.pop_front_if(|(due_at, _)| *due_at <= now);
-        std::iter::from_fn(pop_due).last().map(|(_, revision)| revision)
+        self.confirmed_revision = Some(std::iter::from_fn(pop_due).last()?.1);
+        self.confirmed_revision
     }
 
     pub fn poll_timeout(&self) -> Option<LocalTime> {

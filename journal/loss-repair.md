@@ -161,3 +161,9 @@ sites. With 60% of the channels between sites and 80 ms roams, recovery at p95 f
 One uplink copy saves 9% (1.553 to 1.410), but a relay crash then left gaps of 840 ms at p99 instead of
 none. Fewer pings would leave the link alarm less time to probe. Both stay. A talker's pings now share
 its frames' datagrams, and a lone relay gets one copy on a clean link.
+
+## Open: a burst that collides from its first frame
+
+In random seed 400416, two hidden talkers' frames left 0.36 ms apart, and none of the later one's 39 frames played. Only NACKs change a send
+offset, and a relay sends none for a burst that it has not seen. A random offset for each burst's third frame was tried. It passed the seed, but
+still lost 237 pairs in place of 316, changed `cell-hidden` by less than its seeds differ, and cost a buffered microphone one frame. It was not kept.

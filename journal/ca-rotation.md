@@ -38,3 +38,33 @@ rotation therefore does not start until each device has one, or the operator con
 TLS checks a certificate once, so a thief's connection would outlive the rotation. When a node drops a CA, it closes each
 connection that it has, in random order over 30 s. Tracking each connection's issuer would spare almost none, because
 connections live for months.
+
+## What a review found
+
+Renewal under one CA without the recorded key is sound, but only if nothing else can record a key. Two things could.
+
+| Fault | Fix |
+| --- | --- |
+| A forged certificate checked in between `node replace` and the enrolment, which then only added a key | A node's enrolment replaces its keys |
+| A forged certificate replayed a device's signing request to `/v1/certificates/renew`, and its key was recorded too | The handshake's key must be recorded |
+| Control nodes restored during the overlap had no record, so they never took the new CA, while the relays moved to it | A control node vouches for its own key, trusts each CA whose key it holds, and the overlap waits for nodes too |
+| At `peak`, 24 of 2,500 headsets had renewed and stayed pending: a retransmitted check overwrote the newer record | A record never returns to the retiring CA |
+
+A thief who stays active on the network is not excluded until the rotation finishes: the old key yields an admin token, and
+that can enrol a control node, which gets the new key. The manual says so.
+
+## Under load
+
+`tools/operate_under_load.py --rotate-ca`, in the dev profile, on 32 cores with a load average of 80 to 300. The harness
+marked every run invalid, so none shows whether speech meets its target during a rotation.
+
+| Headsets | Renewal threads start | Rotation | On time | Late harness timers |
+| --- | --- | --- | --- | --- |
+| 250 | With the rotation | 15 s | 99.899%, longest silence 100 ms | 2% |
+| 2,500 | With the rotation | 39 s | 55%, and 2 `unrecorded_audio` violations | 28% |
+| 250 | At boot | 22 s | 31% | 55% |
+| 2,500 | At boot | `ctl` timed out with headsets pending | Not reported | Not reported |
+
+Starting 5,000 threads during the run may itself stall the generator, so `loadtest --renew-credentials` starts them at boot.
+A device's retry delay grows to 60 s, but `ctl` waited only 15 s for progress, and with `--confirm` would have excluded running
+headsets. Its timeout now grows with the phase's duration.

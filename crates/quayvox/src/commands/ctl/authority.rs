@@ -12,8 +12,10 @@ use super::{CommandError, Context};
 
 pub const ROTATION_PATH: &str = "/v1/ca/rotation";
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
-/// The wait for a phase ends once no device has completed it for this long.
-const PROGRESS_TIMEOUT: Duration = Duration::from_secs(15);
+/// The wait for a phase ends once no device has completed it for a time in this range.
+const MIN_PROGRESS_TIMEOUT: Duration = Duration::from_secs(15);
+/// Exceeds a device's longest retry delay.
+const MAX_PROGRESS_TIMEOUT: Duration = Duration::from_secs(75);
 
 #[derive(clap::Subcommand)]
 pub enum AuthorityCommand {
@@ -102,13 +104,17 @@ impl RotationClient<'_> {
     }
 
     async fn wait_for_devices(&mut self) -> anyhow::Result<RotationStatus> {
-        let (mut min_count, mut progress_at) = (usize::MAX, Instant::now());
+        let started_at = Instant::now();
+        let (mut min_count, mut progress_at) = (usize::MAX, started_at);
         loop {
             let status = self.fetch_status(Request::get(ROTATION_PATH)).await?;
             if status.pending_devices.len() < min_count {
                 (min_count, progress_at) = (status.pending_devices.len(), Instant::now());
             }
-            if min_count == 0 || progress_at.elapsed() >= PROGRESS_TIMEOUT {
+            // A device's retry delay grows with the time for which its checks have failed.
+            let timeout =
+                (progress_at - started_at).clamp(MIN_PROGRESS_TIMEOUT, MAX_PROGRESS_TIMEOUT);
+            if min_count == 0 || progress_at.elapsed() >= timeout {
                 return Ok(status);
             }
             tokio::time::sleep(POLL_INTERVAL).await;

@@ -307,8 +307,24 @@ Not covered by this tool: signatures, foreign directories, the talker limit, spa
 | A microphone pipe that delivered a third of its blocks warned no one | The product. Only consecutive underruns counted; it now keeps a deficit, as the output pipe does |
 | A starting headset did not dial the only running relay in 30 s | The product. After one timeout it tried another site on each third turn, with up to 18 s between turns. Its first two fallbacks now skip that backoff |
 | A restarted headset applied an older version on a lagging relay | The check. Order is promised for a running process, and the view had the newer mute |
-| One of two acknowledged alerts left the record after each control disk rolled back | A limit, now stated: relays do not hold the audit log |
-| One gap of 1.72 s after a relay's crash, with seed 11001 | Unexplained, at a load average near 200. The talker seems to have had no standby. It did not recur in 21 further crashes, with gaps up to 0.41 s. Those did show headsets that read a busy host as a contended link, and lacked a standby |
+| After each control disk rolled back, an acknowledged alert left the record, or returned 13.6 s too late | A limit, now stated: relays hold only recent alerts, and their ages. The check first took the late one for a duplicate; across such a loss it now compares counts |
+| A repaired relay was shown as healthy with no disk problem | The product. Its first status could precede its first health sample |
+| Gaps of 1.7 to 3.5 s after one relay's crash or return | The product, although we first blamed the busy host. A relay's pause reads as a collapsed cell, and one headset stayed `congested` for 200 s at a round trip of 0.1 ms. It then had no standby, and delayed its handshakes. Since 0d68bb6, probes end that delay. **The level still lasts, and still delays the standby** |
+
+### Runs
+
+Development profile, at a load average of 90 to 160. Each run has every fault, and each check detected its corrupted history.
+
+| Commit | Seed | Acknowledged | Longest gap | Tool not scheduled | Checks with violations |
+| --- | --- | --- | --- | --- | --- |
+| 02e4a3e | 11001 | 8,565 | 3.47 s | 1.4 s | `audio_gaps`, and `false_alarms` for those gaps |
+| 02e4a3e | 11002 | 8,094 | 0.44 s | 1.3 s | `damage_reports` |
+| e119af8 | 11001 | 3,496 | 2.25 s | 22 s | `audio_gaps`, `false_alarms`; `alert_records` before its correction |
+| e119af8 | 11002 | 3,363 | 2.20 s | 25 s | `audio_gaps`, `false_alarms` |
+| 0d68bb6 | 11001 | 3,779 | 0.75 s | 15 s | `alert_records` before its correction |
+| 0d68bb6 | 11004 | 3,767 | 2.00 s | 17 s | None; that gap is under 1 s without the stalls |
+
+The six storage checks passed at 1b02d8b. With the narrower checkers below, `simulate --random 2000 --seed 800` passed at 0d68bb6.
 
 ### Changed tests
 

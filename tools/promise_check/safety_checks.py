@@ -161,10 +161,16 @@ def check_alert_records(history: History) -> Iterator[str]:
         if closed_alerts != listing.alerts:
             yield f"{listing} has an alert that is open or not logged"
         times = [datetime.fromisoformat(alert["raised_at"]).timestamp() for alert in closed_alerts]
-        for press in find_events(history, command="emergency"):
+        presses = [
+            press
+            for press in find_events(history, command="emergency")
+            if press.time < listing.time
+        ]
+        if len(times) > len(presses):
+            yield f"{listing} has more records than the {len(presses)} presses"
+        # A relay that returns an earlier alert after a loss can understate its age.
+        loss_time = max((time for time in losses if time < listing.time), default=0)
+        for press in (press for press in presses if press.time > loss_time):
             record_count = sum(-1 < time - press.time < MAX_PRESS_TIME_ERROR_S for time in times)
-            is_required = press.time < listing.time and not any(
-                press.time < time < listing.time for time in losses
-            )
-            if not is_required <= record_count <= 1:
+            if record_count != 1:
                 yield f"{press} has {record_count} records in {listing}"

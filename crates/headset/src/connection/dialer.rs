@@ -409,12 +409,15 @@ impl Connections {
             return false;
         }
         if is_fallback {
+            // After a drain or another relay's failure, silence is unlikely to be a Wi-Fi outage.
+            let is_site_failing = (self.sessions.iter())
+                .any(|session| session.is_draining || session.path.is_last_of_site);
             // Safety-critical crews get the line first.
             if (!service.is_supervised || service.has_live_session)
                 && !self.line_sensor.check_line(
                     now,
                     relay.address,
-                    service.link_silence,
+                    service.link_silence + SITE_SILENCE * is_site_failing.into(),
                     &mut self.rng,
                 )
             {

@@ -1,5 +1,7 @@
 //! In the final fault-free phase, changes are acknowledged and applied, and each route carries voice.
 
+use std::collections::BTreeMap;
+
 use super::alerts::is_unserved;
 use crate::analysis::changes::iter_applications;
 use crate::analysis::index::HistoryIndex;
@@ -26,8 +28,12 @@ fn is_awaiting_operator(history: &History) -> bool {
 /// Returns whether a change to the rights of `headset` cannot reach it until an operator acts.
 fn has_undelivered_change(history: &History, headset: &HeadsetRecord) -> bool {
     let applied = headset.views.last().map(|view| view.revision);
+    // A revision that a relay still holds can be delivered.
+    let relay_revisions: BTreeMap<_, _> =
+        history.relay_revisions.iter().map(|entry| (entry.node_index, entry.revision)).collect();
+    let available = applied.max(relay_revisions.into_values().max());
     let later_changes = (history.changes.iter())
-        .filter(|change| change.get_acknowledgement().map(|(_, revision)| revision) > applied);
+        .filter(|change| change.get_acknowledgement().map(|(_, revision)| revision) > available);
     is_awaiting_operator(history)
         && later_changes.flat_map(|change| &change.operations).any(|operation| {
             let (Move { user, .. } | SetMember { user, .. } | SetMuted { user, .. }) = operation;

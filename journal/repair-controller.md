@@ -32,6 +32,26 @@ All figures are simulated on-time percentages, from 2 to 20 seeds. Each gain was
 | Late datagrams count as loss | `sweep` with 0.5% loss | 99.86 | 99.97 |
 | Timely datagrams refill the budget too | `bursty-wifi`, a fifth of its size | 93.06 | 93.68 |
 
+## Ending a handshake backoff
+
+A relay that stalled and then restarted left its headsets with a stale congestion level, and they did not dial for up to 18 s (3 of 40,000
+random seeds). After 3 s with no datagram, a headset in backoff now sends a line probe to its own site about every 2 s. Eight replies within
+20 ms end the backoff, and a miss cancels two. In those seeds the last link alarm ends by 14.6 s, with faults until 8 s; that is still slow.
+
+The cost is in a cell far past capacity (160 crew headsets, 20 s, mean on-time percentage of 7 seeds, which range from 0 to 77):
+
+| Probes | On time |
+| --- | --- |
+| None | 36 |
+| At once, every 660 ms; 4 replies | 6 |
+| Every 660 ms or 2 s, with the replies ignored | 20; 27 |
+| After 3 s, every 2 s; 8 consecutive replies. Slow at 5% loss | 29 |
+| The same, in place of pings. It would delay the return from an outage | 31 |
+| **After 3 s, every 2 s; a miss cancels two replies** | 26 |
+
+We assumed that 12-byte probes cost nothing, but their load does most of the harm. A relay that answered an unknown session's ping would add
+no uplink load; that was not tried.
+
 ## Rejected
 
 | Option | Result |

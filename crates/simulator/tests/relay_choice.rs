@@ -33,3 +33,22 @@ fn a_crash_fails_over_only_the_headsets_of_that_relay() {
     // About half of the 100 headsets have that primary.
     assert!((35..=65).contains(&report.failover_count), "{} failovers", report.failover_count);
 }
+
+#[test]
+fn a_queue_before_a_relay_restart_does_not_keep_headsets_in_backoff() {
+    let events = "events=[{at_s=1, action='set_network', link='wifi', for_s=1, delay_median_ms=40, delay_p99_ms=60}, \
+                  {at_s=2, action='kill_relay', site=0, for_s=1}]";
+    let report = run_scenario(
+        "slow-relay",
+        &[
+            "duration_s=14",
+            "cluster.sites=1",
+            "cluster.relays_per_site=1",
+            "channel_groups.0.cross_site_percent=0",
+            events,
+        ],
+    );
+    for entry in &report.timeline[10..14] {
+        assert!(entry.played_percent > Some(99.5), "{entry:?}");
+    }
+}

@@ -14,12 +14,14 @@ use super::path::PING_INTERVAL;
 
 /// Set in this sensor's tokens, and clear in those of the `LineSensor`.
 pub(super) const CELL_TOKEN_BIT: u32 = 1;
-/// This many consecutive replies, each within `FRAME_DURATION`, show that the cell is clear.
+/// This many replies, each within `FRAME_DURATION`, show that the cell is clear.
 const REQUIRED_REPLY_COUNT: u32 = 8;
+/// A lost or late reply cancels this many, so that a link with 5% loss still passes.
+const MISS_PENALTY: u32 = 2;
 /// Probing starts after this long with no datagram, because any added load prolongs a collapse.
 pub(super) const MIN_PROBE_SILENCE: Duration = Duration::from_secs(3);
 const PROBE_INTERVAL: Range<Duration> = Duration::from_secs(1)..Duration::from_secs(3);
-/// Replaces `PROBE_INTERVAL` after a timely reply.
+/// Replaces `PROBE_INTERVAL` while `timely_reply_count` is positive.
 const CONFIRMATION_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
@@ -30,7 +32,7 @@ pub(super) struct CellSensor {
     sent_at: LocalTime,
     is_awaiting_reply: bool,
     timely_reply_count: u32,
-    /// Advances after each probe with no timely reply.
+    /// Advances after a series that ends with no timely reply.
     relay_index: usize,
     pending_destination: Option<SocketAddr>,
 }
@@ -50,11 +52,17 @@ impl CellSensor {
         if now < self.next_probe_at {
             return;
         }
-        if self.is_awaiting_reply || now - self.sent_at >= PING_INTERVAL {
+        if now - self.sent_at >= PING_INTERVAL {
             self.timely_reply_count = 0;
+            self.relay_index += usize::from(self.is_awaiting_reply);
+        } else if self.is_awaiting_reply {
+            self.timely_reply_count = self.timely_reply_count.saturating_sub(MISS_PENALTY);
         }
-        self.relay_index += usize::from(self.is_awaiting_reply);
-        (self.sent_at, self.next_probe_at) = (now, now + rng.random_range(PROBE_INTERVAL));
+        let interval = match self.timely_reply_count {
+            0 => rng.random_range(PROBE_INTERVAL),
+            _ => CONFIRMATION_INTERVAL,
+        };
+        (self.sent_at, self.next_probe_at) = (now, now + interval);
         (self.is_awaiting_reply, self.pending_destination) = (true, find_relay(self.relay_index));
     }
 
@@ -106,12 +114,12 @@ mod tests {
     }
 
     #[test]
-    fn only_consecutive_timely_replies_show_a_clear_cell() {
+    fn a_late_reply_cancels_two_timely_ones() {
         for (round_trips_ms, expected) in [
-            (&[4, 4, 4][..], false),
-            (&[4, 4, 4, 4], true),
-            (&[4, 4, 30, 4, 4], false),
-            (&[4, 30, 4, 4, 4, 4], true),
+            (&[4; 7][..], false),
+            (&[4; 8], true),
+            (&[4, 4, 4, 4, 30, 4, 4, 4, 4, 4], false),
+            (&[4, 4, 4, 4, 30, 4, 4, 4, 4, 4, 4], true),
         ] {
             let (sensor, now) = run_probes(round_trips_ms);
             assert_eq!(sensor.is_clear(now), expected, "{round_trips_ms:?}");

@@ -74,5 +74,5 @@ no uplink load; that was not tried.
   headset that looks like an outage, from which it must recover within a second, so it keeps dialling. With 96 headsets it often never recovers.
 - Four dispatch talkers at once can still collapse `cell-dispatch` for a second or two, and `cell-dispatch-lossy` misses 99% in about one run of ten.
 - Past capacity, 12 of the sweep's 88 points are over 2 points below repair off.
-- With a WAN delay of 100 ms (p99 133), 45% of the pairs between sites are on time, against 85% before. Most of the rest now play late.
+- Long lines and short outages needed [further changes](little-slack.md).
 - A cell of 72 headsets that restart together takes about 11 s to recover.

@@ -18,9 +18,11 @@ const MIN_SPREAD: Duration = Duration::from_millis(1);
 const EXPIRY_MARGIN: Duration = Duration::from_millis(10);
 /// A stream counts as lossy for this many frames after an earlier hop repaired a frame.
 const LOSSY_FRAME_COUNT: u16 = 250;
-/// The delay passes the deadline once this many of that many latest arrivals were late: after a
-/// step in the delay, or on a link whose jitter exceeds the deadline.
-const EXTENSION_THRESHOLDS: [(u32, u32); 2] = [(4, 4), (20, 100)];
+/// The delay passes the deadline after this many late arrivals in a row, which show a delay step.
+const MIN_STEP_RUN_LENGTH: u32 = 4;
+/// It also does once this many of the latest `LATENESS_WINDOW` frames were late: too many to conceal.
+const EXTENSION_LATE_COUNT: u32 = 20;
+const LATENESS_WINDOW: u32 = 100;
 /// The delay returns to the deadline after this many timely arrivals in a row.
 const RESTORATION_COUNT: u32 = 25;
 
@@ -53,9 +55,11 @@ pub(super) struct ArrivalEstimator {
     last_arrival_at: LocalTime,
     /// The greatest recent age. It falls by `MIN_SPREAD` with each frame.
     recent_age: Duration,
-    /// Bit `n` is set if the `n`th latest arrival was late. Frames that arrive together count once,
-    /// so the backlog of a stall never extends the delay.
+    /// Bit `n` is set if the `n`th latest frame was late. Late frames that arrive together count
+    /// once, so the backlog of a stall never extends the delay. Every timely frame counts.
     late_bitmap: u128,
+    /// The consecutive arrivals whose first frame was late.
+    late_run_length: u32,
     /// The greatest age since the latest run of `RESTORATION_COUNT` timely arrivals; it decays.
     peak_age: Duration,
     /// The delay is past the deadline, because too many frames arrive late.
@@ -90,30 +94,27 @@ impl ArrivalEstimator {
 
     /// Records the first copy of a frame, unless a hop repaired it.
     pub fn record_first_copy(&mut self, now: LocalTime, age: Duration, budget: Budget) {
-        if now - self.last_arrival_at < FRAME_DURATION / 2 {
+        let is_late = budget.is_late(age.saturating_sub(self.get_grace()));
+        if now - self.last_arrival_at >= FRAME_DURATION / 2 {
+            self.last_arrival_at = now;
+            self.late_run_length = if is_late { self.late_run_length.saturating_add(1) } else { 0 };
+        } else if is_late && self.late_run_length > 0 {
             return;
         }
-        let period_count = (now - std::mem::replace(&mut self.last_arrival_at, now))
-            .div_duration_f32(FRAME_DURATION)
-            .round() as u8;
-        let is_late = budget.is_late(age.saturating_sub(self.get_grace()));
-        self.late_bitmap = self.late_bitmap
-            << if is_late {
-                1
-            } else {
-                period_count.clamp(1, RepairPolicy::MAX_FRAMES_PER_DATAGRAM)
-            }
-            | u128::from(is_late);
+        self.late_bitmap = self.late_bitmap << 1 | u128::from(is_late);
         // One stall raises the peak by at most three frames.
         self.peak_age = age
             .min(self.peak_age.max(budget.deadline) + FRAME_DURATION * 3)
             .max(self.peak_age.saturating_sub(FRAME_DURATION / 100));
-        let is_reached = |(late_count, arrival_count): (u32, u32)| {
-            (self.late_bitmap & ((1 << arrival_count) - 1)).count_ones() >= late_count
-        };
+        let count_late =
+            |frame_count: u32| (self.late_bitmap & ((1 << frame_count) - 1)).count_ones();
         if is_late {
-            self.is_extended |= EXTENSION_THRESHOLDS.into_iter().any(is_reached)
-                || self.remaining_batched_frames > 0 && is_reached((2, RESTORATION_COUNT));
+            let late_count = count_late(LATENESS_WINDOW);
+            // Jitter makes short runs too, but then most late frames lie outside the run.
+            let is_step = self.late_run_length >= MIN_STEP_RUN_LENGTH.max(late_count * 2 / 3);
+            self.is_extended |= is_step
+                || late_count >= EXTENSION_LATE_COUNT
+                || self.remaining_batched_frames > 0 && count_late(RESTORATION_COUNT) >= 2;
         } else if self.late_bitmap.trailing_zeros() >= RESTORATION_COUNT {
             (self.is_extended, self.peak_age) = (false, age);
         }
@@ -250,6 +251,30 @@ mod tests {
                 stream.record_arrivals([24]);
             }
         }
+    }
+
+    #[test]
+    fn jitter_extends_the_delay_only_if_a_fifth_of_the_frames_are_late() {
+        // Two timely frames arrive together with each late one.
+        for (period, is_expected_extended) in [(7, false), (6, false), (4, true)] {
+            let mut stream = Stream::default();
+            for _ in 0..100 {
+                stream.record_arrivals([64, 44, 24, 36, 24, 36, 24].into_iter().take(period));
+            }
+            assert_eq!(stream.arrivals.is_extended, is_expected_extended, "period {period}");
+        }
+    }
+
+    #[test]
+    fn a_short_late_run_amid_jitter_is_no_delay_step() {
+        let mut stream = Stream::default();
+        for _ in 0..12 {
+            stream.record_arrivals([46, 40, 40, 40, 40, 40, 40, 40, 40, 40]);
+        }
+        stream.record_arrivals([46; 4]);
+        assert!(!stream.arrivals.is_extended);
+        stream.record_arrivals([46; 8]);
+        assert!(stream.arrivals.is_extended);
     }
 
     #[test]

@@ -150,6 +150,12 @@ impl NackTracker {
                 Some(expected) if !is_isolated => expected.due_at,
                 _ => now + schedule.interval,
             };
+            if let Some(final_at) = schedule.final_age.map(|age| frame.captured_at + age)
+                && final_at >= now + schedule.interval
+                && (frame.due_at > final_at || frame.nack_count + 1 == schedule.round_count)
+            {
+                frame.due_at = final_at;
+            }
             frame.due_at <= expires_at
         });
         is_interrupted

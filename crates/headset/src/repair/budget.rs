@@ -52,7 +52,7 @@ impl Budget {
         self.is_exhausted
     }
 
-    fn refill(&mut self, token_count: f32) {
+    pub fn refill(&mut self, token_count: f32) {
         self.spent_count = (self.spent_count - token_count).max(0.0);
         self.is_exhausted &= self.spent_count > 0.0;
     }

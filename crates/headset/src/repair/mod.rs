@@ -72,8 +72,14 @@ impl RepairController {
         link: &LinkEstimator,
     ) {
         self.congestion.record_observation(now, observation, link);
-        if observation == Observation::Delay && !link.is_latest_delayed() {
-            self.budget.record_timely_datagram(self.plan.request_capacity);
+        match observation {
+            _ if link.is_latest_delayed() => {}
+            Observation::Delay => self.budget.record_timely_datagram(self.plan.request_capacity),
+            // Nothing answers a talker's repairs. With airtime for copies, the NACK funds them.
+            Observation::FrameLost if self.plan.uplink_copy_count > 1 => {
+                self.budget.refill(self.plan.policy.nack_count.into());
+            }
+            _ => {}
         }
     }
 

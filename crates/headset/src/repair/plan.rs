@@ -53,6 +53,9 @@ pub(crate) struct NackSchedule {
     pub interval: Duration,
     /// The answer to a later NACK would probably miss the frame's play time.
     pub last_age: Duration,
+    /// The age of the final round on a link with airtime for copies. An outage is most likely to
+    /// have ended at the latest time that leaves a round trip.
+    pub final_age: Option<Duration>,
     pub round_count: u32,
     /// From this round on, a NACK goes to both relays.
     pub first_dual_round: u32,
@@ -192,6 +195,7 @@ impl RepairPlan {
             first_age,
             interval,
             last_age,
+            final_age: (self.uplink_copy_count > 1).then(|| max_age.saturating_sub(p90)),
             round_count: self.nack_count,
             // All listeners miss a frame that its talker's uplink lost, and their NACKs collide.
             first_dual_round: if self.is_fast {

@@ -164,6 +164,24 @@ mod tests {
     }
 
     #[test]
+    fn a_frame_from_another_site_is_held_only_with_slack() {
+        for (transit_millis, is_expected_held) in [(20, true), (100, false)] {
+            let now = LocalTime::MIN_START + Duration::from_millis(transit_millis);
+            let frame = FrameTiming {
+                stream: StreamId(0),
+                deadline: Deadline::CrossSite,
+                is_priority: false,
+                ended_at: LocalTime::MIN_START,
+                due_at: now,
+                next_due_at: Some(now + FRAME_DURATION),
+                is_line_limited: false,
+            };
+            let mut planner = HoldPlanner { frames_per_datagram: 1, ..Default::default() };
+            assert_eq!(planner.plan_hold(now, &frame, None).is_some(), is_expected_held);
+        }
+    }
+
+    #[test]
     fn a_policy_with_no_frames_per_datagram_holds_nothing() {
         assert_eq!(plan_period(0, &[0, 5]), [false, false]);
     }

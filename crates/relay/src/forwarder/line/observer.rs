@@ -95,7 +95,9 @@ impl LineObserver {
         // The samples of several headsets are not in time order, which looks like jitter.
         let max_allowance =
             if sample.counts.is_some() { Duration::MAX } else { MAX_HEADSET_ALLOWANCE };
-        let allowance = self.jitter.get_allowance().min(max_allowance);
+        let allowance =
+            if is_clear { self.jitter.get_tail_allowance() } else { self.jitter.get_allowance() };
+        let allowance = allowance.min(max_allowance);
         if let Some(counts) = sample.counts {
             self.loss_reported_at = now;
             self.record_counts(now, counts, is_clear && queueing_delay <= allowance);

@@ -37,7 +37,15 @@ on a link that has airtime for copies. On such a link a listener also sends its 
 | **The same at the p90 round trip** (new seeds) | 93.21, 93.42 | 97.9 | 93, 94 | 3.08 |
 | At 1.25, and the relay postpones its NACKs during an outage (rejected) | 93.36, 93.39 | 97.7 | 96, 98 | 3.09 |
 
-The on-site share varies by about 0.15 points between seeds, so the final NACK's own gain is uncertain.
+The on-site share varies by about 0.15 points between seeds, so the final NACK's own gain is uncertain. The whole `bursty-wifi` gave
+93.51% on site and a roam p95 of 91 ms (1 seed), against 93.21% and 125 ms before.
+
+Two further changes would close the rest of the distance on site. We rejected both for their cost in a cell on the reference link.
+
+| Change, cumulative | On site, % (mean; 93.31 without) | Cost |
+| --- | --- | --- |
+| A relay sends three NACKs for each frame of an outage, instead of one | 93.51 (5 seeds) | 64 crew headsets: 93.0% on time, against 94.0% (6 seeds) |
+| Twice the budget on a link with copies | 93.65 (3 seeds) | 96 crew headsets: 0% on each of 3 seeds, against 0 to 58% |
 
 ## A relay's restart in a very large site
 

@@ -46,6 +46,24 @@ no frames to copy, so holding longer costs nothing. The weights (60, 20, at most
 The three remaining silences are 80 ms, each for one listener, with both ends cut at once and a second link that loses 0.5%. With both ends
 on the 7 ms link alone, about 97.7% is on time: two such legs exceed the deadline that often.
 
+## Copies that did not stop
+
+One second of outages cost 0.58 cellular datagrams per pair over 16 s, against a limit of 0.5. The first guess was that shared datagrams age the evidence
+more slowly. A trace of each increase of the deficit showed two other causes. A relay holds each second frame from another site, so its copy arrived after 40 ms
+of Wi-Fi silence and counted as an outage: some listeners' copies never stopped. And a pong confirms a loss up to 1.3 s late, which restarted the whole count.
+
+The simulator's `tests/two_links.toml`, seeds 1 to 8:
+
+| Change | Cellular datagrams per pair, with 1 s of outages | On time on site, with constant 5% outages |
+| --- | --- | --- |
+| None | 0.52-0.58 | 99.83-99.97%, mean 99.93% |
+| A frame from another site needs 80 ms of silence | 0.48-0.53 | 99.83-99.97%, mean 99.92% |
+| Timely datagrams since a loss count towards the 250 | 0.48-0.54 | 99.82-99.97%, mean 99.91% |
+| **Both** | 0.45-0.48 | 99.82-99.97%, mean 99.91% |
+
+In `dual-link` at full size, for 12 s with no events, the on-site share went from 99.890% to 99.901% on seed 1, and from 99.920% to 99.894% on seed 2.
+A cost of about 0.02 points is possible; these runs cannot separate it from the variation between seeds.
+
 ## Real clients
 
 In network namespaces, with NAT and an MTU of 576 on the second link, a cut or removal of the first link silences a tone for 20 to 45 ms; one concealed frame

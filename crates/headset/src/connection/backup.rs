@@ -4,7 +4,8 @@
 use std::time::Duration;
 
 use quayvox_protocol::datagram::{
-    CopyLease, Delivery, FRAME_DURATION, FrameId, Link, LinkIndex, LinkUse, Pong, RepairPolicy,
+    CopyLease, Deadline, Delivery, FRAME_DURATION, FrameId, Link, LinkIndex, LinkUse, Pong,
+    RepairPolicy,
 };
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::ConnectionId;
@@ -144,11 +145,16 @@ impl BackupLink {
         backup.map(|backup| backup.path.enqueue(Outgoing::Nack(id))).is_some()
     }
 
-    /// Records a frame on this link. If `active` has been silent since before the previous one, it
-    /// has an outage.
-    pub fn record_frame(&mut self, now: LocalTime, active: &mut LocalLink) {
+    /// Records a frame on this link. If `active` has been silent since before the previous one, and
+    /// for two datagram intervals, it has an outage.
+    pub fn record_frame(&mut self, now: LocalTime, deadline: Deadline, active: &mut LocalLink) {
+        let datagram_interval = match deadline {
+            Deadline::OnSite => FRAME_DURATION,
+            // On the active link, the relay holds each second frame for its successor.
+            Deadline::CrossSite => FRAME_DURATION * 2,
+        };
         let previous_at = std::mem::replace(&mut self.frame_received_at, now);
-        if previous_at > active.datagram_at && now - active.datagram_at > FRAME_DURATION * 2 {
+        if previous_at > active.datagram_at && now - active.datagram_at > datagram_interval * 2 {
             active.controller.outages.record_losses(1);
         }
     }

@@ -77,8 +77,12 @@ impl LocalLink {
         let uplink = path.uplink_loss.record_totals(pong.received_count, pong.expected_count);
         let downlink = (path.downlink_loss)
             .record_totals(link.get_received_count() as u32, link.get_expected_count() as u32);
+        // A pong confirms only losses from before the previous pong.
+        let outages = &mut self.controller.outages;
+        let timely_count =
+            std::mem::replace(&mut path.timely_count_at_pong, outages.get_timely_count());
         if path.is_live(now) {
-            self.controller.outages.record_losses(uplink.lost.saturating_add(downlink.lost));
+            outages.record_earlier_losses(uplink.lost.saturating_add(downlink.lost), timely_count);
         }
         let counts = [(&path.uplink_loss, uplink), (&path.downlink_loss, downlink)].map(
             |(counter, counts)| DatagramCounts { lost: counter.get_unconfirmed_count(), ..counts },

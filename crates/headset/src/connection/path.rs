@@ -56,6 +56,8 @@ pub(crate) struct Path {
     pub(super) next_ping_at: LocalTime,
     pub(super) uplink_loss: LossCounter,
     pub(super) downlink_loss: LossCounter,
+    /// `OutageDetector::get_timely_count` at the latest pong's loss totals.
+    pub(super) timely_count_at_pong: u32,
     /// When the oldest unanswered ping was sent.
     pub(super) unanswered_since: Option<LocalTime>,
     /// Only a reply to a ping sent at or after this time ends the probing.

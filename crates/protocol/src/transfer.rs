@@ -30,6 +30,9 @@ const GROWTH_ROUND_TRIPS: [f64; 2] = [2.0, 18.0];
 const RECOVERY_ROUND_TRIPS: u32 = 40;
 const MIN_ROUND_TRIP: Duration = Duration::from_millis(3);
 const REDUCTION_FACTOR: f64 = 0.8;
+/// The base round trip is that of a small packet. On a slow line with no queue, a full packet's
+/// serialization and its delayed acknowledgement add up to this.
+const MIN_DELAY_ALLOWANCE: Duration = Duration::from_millis(14);
 /// The base round trip is the minimum over one or two such windows.
 const BASE_WINDOW: Duration = Duration::from_secs(5);
 /// After this long with nothing released, the line may have changed, and the rate starts again.
@@ -57,6 +60,8 @@ struct RateController {
     rate: f64,
     /// `None` during slow start.
     reduced_at: Option<LocalTime>,
+    /// The `delivered_share` of the latest reduction.
+    reduced_share: f64,
     jitter: JitterEstimator,
     /// The latest acknowledgement that met no queue.
     timely_at: LocalTime,
@@ -78,12 +83,14 @@ impl RateController {
     }
 
     fn reduce_rate(&mut self, now: LocalTime, sent_at: LocalTime, delivered_share: f64) {
-        // The queue needs some round trips to drain after a reduction.
-        if self.reduced_at.is_none_or(|time| sent_at > time + (now - sent_at) * 2) {
+        // After a reduction, a queue gets two more round trips to drain, unless it has grown.
+        let drain_duration =
+            if delivered_share < self.reduced_share { Duration::ZERO } else { (now - sent_at) * 2 };
+        if self.reduced_at.is_none_or(|time| sent_at > time + drain_duration) {
             let step_count = if self.reduced_at.is_none() { 3 } else { 1 };
             self.rate =
                 (self.rate * delivered_share * REDUCTION_FACTOR.powi(step_count)).max(MIN_RATE);
-            self.reduced_at = Some(now);
+            (self.reduced_at, self.reduced_share) = (Some(now), delivered_share);
         }
     }
 
@@ -99,7 +106,8 @@ impl RateController {
         });
         self.loss_ratio -= self.loss_ratio / LOSS_WINDOW;
         let recent = self.jitter.record_delay(round_trip).into_iter().fold(round_trip, Ord::min);
-        let (base, allowance) = (self.get_base_round_trip(), self.jitter.get_allowance());
+        let base = self.get_base_round_trip();
+        let allowance = self.jitter.get_allowance().max(MIN_DELAY_ALLOWANCE);
         if round_trip <= base + allowance {
             self.timely_at = now;
             self.reduced_at.take_if(|time| {

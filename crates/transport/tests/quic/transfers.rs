@@ -47,7 +47,8 @@ fn a_transfer_keeps_the_queue_of_a_slow_line_short_and_delays_no_small_message()
 
 #[test]
 fn a_transfer_uses_a_fast_line() {
-    for size in [300_000, 20_000_000] {
+    // With this link's reordering, the congestion window limits 20 MB to about 10 s, paced or not.
+    for (size, max_duration_ms) in [(300_000, 500), (20_000_000, 11_500)] {
         let mut link = connect_over_line(Link::with_client(CONTROL), 0);
         let expected = start_transfer(&mut link, size);
         let paced = measure_transfer(&mut link, &expected);
@@ -55,6 +56,7 @@ fn a_transfer_uses_a_fast_line() {
         link.server.send_message(link.now, expected.clone());
         let unpaced = measure_transfer(&mut link, &expected);
         assert!(paced < unpaced * 3 / 2 + Duration::from_millis(250));
+        assert!(paced < Duration::from_millis(max_duration_ms), "{size} bytes took {paced:?}");
     }
 }
 

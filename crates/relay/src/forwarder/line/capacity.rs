@@ -30,6 +30,9 @@ const ACCEPTANCE_DELAY: Duration = Duration::from_millis(1000);
 const BLIND_ACCEPTANCE_DELAY: Duration = Duration::from_secs(8);
 /// The time in which transfers yield, and remove a queue that they have caused.
 const YIELD_DELAY: Duration = Duration::from_millis(300);
+/// Transfers and longer routes cause delays up to this, at which speech is still on time. With no
+/// loss, they shed nothing on a line that has not been full.
+const MAX_TOLERATED_DELAY: Duration = Duration::from_millis(60);
 /// The reductions for a queue that no loss confirms.
 const MAX_UNCONFIRMED_COUNT: u32 = 2;
 /// The confirmed reductions in a row after which priority speech is shed too, and then safety-critical speech.
@@ -277,7 +280,9 @@ impl CapacityEstimator {
             || !latest.has_loss_reports
             || latest.queueing_delay > Deadline::CrossSite.get_max_transit();
         let is_suspected = (self.level == LineLevel::Full
-            || is_growing && now - episode.started_at > YIELD_DELAY
+            || is_growing
+                && now - episode.started_at > YIELD_DELAY
+                && latest.queueing_delay > MAX_TOLERATED_DELAY
             || is_expected)
             && episode.unconfirmed_count < MAX_UNCONFIRMED_COUNT;
         let is_long = latest.queueing_delay

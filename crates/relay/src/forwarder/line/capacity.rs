@@ -276,13 +276,13 @@ impl CapacityEstimator {
             return false;
         }
         // A longer route, or more jitter, can look like a short queue. It causes no loss.
-        let is_confirmed = loss.is_some()
+        let is_tolerated =
+            self.level != LineLevel::Full && latest.queueing_delay <= MAX_TOLERATED_DELAY;
+        let is_confirmed = loss.is_some() && (latest.has_earlier_loss || !is_tolerated)
             || !latest.has_loss_reports
             || latest.queueing_delay > Deadline::CrossSite.get_max_transit();
         let is_suspected = (self.level == LineLevel::Full
-            || is_growing
-                && now - episode.started_at > YIELD_DELAY
-                && latest.queueing_delay > MAX_TOLERATED_DELAY
+            || is_growing && now - episode.started_at > YIELD_DELAY && !is_tolerated
             || is_expected)
             && episode.unconfirmed_count < MAX_UNCONFIRMED_COUNT;
         let is_long = latest.queueing_delay

@@ -32,6 +32,8 @@ pub(super) struct Observation {
     pub allowance: Duration,
     /// The lost share above the line's own. `None` until it is measured.
     pub excess_loss: Option<f32>,
+    /// The previous window had excess loss too. Reordering looks like loss in only one.
+    pub has_earlier_loss: bool,
     /// The consecutive windows whose loss alone shows congestion.
     pub lossy_window_count: u32,
     pub has_loss_reports: bool,
@@ -53,6 +55,7 @@ pub(super) struct LineObserver {
     sampled_at: LocalTime,
     loss_window: (LocalTime, DeliveryCounts),
     window_loss: Option<DatagramCounts>,
+    has_earlier_loss: bool,
     lossy_window_count: u32,
     loss_reported_at: LocalTime,
 }
@@ -61,7 +64,7 @@ impl LineObserver {
     /// Disregards what the datagrams before `now` have met.
     pub fn restart_observation(&mut self, now: LocalTime) {
         (self.started_at, self.sample_count) = (now, 0);
-        (self.window_loss, self.lossy_window_count) = (None, 0);
+        (self.window_loss, self.has_earlier_loss, self.lossy_window_count) = (None, false, 0);
     }
 
     /// Takes the present loss as the line's own.
@@ -108,6 +111,7 @@ impl LineObserver {
             recent_delay: sample.excess_delay.min(previous),
             allowance,
             excess_loss: self.window_loss.map(|loss| self.compute_excess(loss, CONFIRMING_LOSS)),
+            has_earlier_loss: self.has_earlier_loss,
             lossy_window_count: self.lossy_window_count,
             has_loss_reports: sample.counts.is_some()
                 || now - self.loss_reported_at < MIN_LOSS_WINDOW_DURATION,
@@ -145,7 +149,9 @@ impl LineObserver {
             self.loss_window = (now, DeliveryCounts::default());
             let is_lossy = self.compute_excess(loss, SUFFICIENT_LOSS) > 0.0;
             self.lossy_window_count = if is_lossy { self.lossy_window_count + 1 } else { 0 };
-            self.window_loss = Some(loss);
+            let previous_loss = self.window_loss.replace(loss);
+            self.has_earlier_loss =
+                previous_loss.is_some_and(|loss| self.compute_excess(loss, CONFIRMING_LOSS) > 0.0);
             if !is_lossy && is_unloaded
                 || (loss.lost as f32)
                     < self.estimator.outbound_loss.get_ratio() * loss.expected as f32 / 3.0 + 0.5

@@ -63,3 +63,9 @@ A pong counts only if each direction was fast enough for a frame. Pings are smal
 which speech lost three quarters of its datagrams. Padding every headset's pings would detect a size limit in silence too, but costs a site on
 fallback about 1 Mbit/s. A probe of the reliable connection each second would add about three datagrams a second, so it goes with the statistics,
 every 10 s, and with each alert.
+
+## A mute and an unmute in skipped views
+
+In random seed 108401, both ends skipped a talker's mute and unmute. The new grant ended the burst with the "press again" cue, but the listeners saw no
+departure, and had 3 s of silence with no alarm. A safety-critical burst now continues under the new grant, and drops audio that was captured before that view.
+An alarm would also keep the promise, but would lose speech that the routes allow.

@@ -40,8 +40,10 @@ pub enum TalkError {
 }
 
 struct Burst {
-    /// Fixed for the whole burst.
+    /// Fixed for the whole burst, except for its grant.
     route: Route,
+    /// When `route.grant` was last replaced. Earlier audio may predate a mute, and is not sent.
+    renewed_at: LocalTime,
     /// When to warn of a stuck button, or to end the burst. `None` unless the button is held.
     button_timeout: Option<LocalTime>,
     is_warned: bool,
@@ -239,13 +241,22 @@ impl Headset {
         if button_timeout.is_some() {
             self.talk.selection.confirm_channel(view, &mut self.store);
         }
-        self.talk.burst = Some(Burst { route, button_timeout, is_warned: false });
+        self.talk.burst = Some(Burst {
+            route,
+            renewed_at: LocalTime::default(),
+            button_timeout,
+            is_warned: false,
+        });
         self.outputs.emit_event(Event::BurstStarted { channel: route.channel });
         Ok(route.channel)
     }
 
     fn send_pcm_frame(&mut self, mut frame: PcmFrame, is_last: bool) {
-        if self.is_talking() {
+        if let Some(burst) = &self.talk.burst {
+            if frame.captured_at < burst.renewed_at {
+                // The encoder's lookahead would carry this audio into the next frame.
+                frame = PcmFrame::create_silence(frame.captured_at);
+            }
             self.uplink.level = frame.level;
             let payload = self.get_microphone().encode_frame(&mut frame);
             self.send_frame(frame.captured_at, payload, is_last);
@@ -254,6 +265,12 @@ impl Headset {
 
     fn send_frame(&mut self, captured_at: LocalTime, payload: Payload, is_last: bool) {
         let Some(burst) = &self.talk.burst else { return };
+        if captured_at < burst.renewed_at {
+            if is_last {
+                self.end_burst(BurstEndReason::Released);
+            }
+            return;
+        }
         let stamp = self.uplink.send_frame(
             burst.route,
             captured_at,
@@ -297,10 +314,28 @@ impl Headset {
         self.outputs.emit_event(Event::BurstEnded { channel: burst.route.channel, reason });
     }
 
+    /// Continues a safety-critical burst whose right was ended and restored in skipped views.
+    /// Listeners who skipped them too would get no alarm for its end. Returns whether it applies.
+    fn renew_burst_grant(&mut self, view: &View) -> bool {
+        let Some(burst) = &mut self.talk.burst else { return false };
+        let Some(route) = view.get_talk_route(burst.route.channel) else { return false };
+        let is_renewed = route.lineage == burst.route.lineage
+            && route.grant > burst.route.grant
+            && view.get_channel(route.channel).is_some_and(|channel| channel.safety_critical);
+        if is_renewed {
+            (burst.route, burst.renewed_at) = (route, self.listener.input_at);
+            self.talk.route_changed_at = self.listener.input_at;
+            self.discard_audio();
+            self.uplink.send_end(&mut self.connections);
+        }
+        is_renewed
+    }
+
     /// Ends a burst whose route `view` revokes, and follows a move of the selected channel.
     pub(crate) fn apply_view_to_talk(&mut self, previous: Option<&View>, view: &View) {
+        let is_renewed = self.renew_burst_grant(view);
         let get_route = |view: &View| view.get_talk_route(self.talk.get_channel()?);
-        if previous.and_then(get_route) != get_route(view)
+        if (!is_renewed && previous.and_then(get_route) != get_route(view))
             || self.talk.selection.get_channel().is_none()
         {
             self.talk.route_changed_at = self.listener.input_at;

@@ -361,3 +361,24 @@ fn the_link_alarm_sounds_on_any_channel_while_pings_pass_and_speech_does_not() {
         assert_eq!(testbed.get_alarms(index), [Cue::LinkLost]);
     }
 }
+
+#[test]
+fn a_burst_continues_after_a_mute_and_an_unmute_that_no_view_showed() {
+    let mut testbed = start_lift(2, 0);
+    testbed.press_talk(SIGNALLER);
+    testbed.advance_millis(500);
+    let (old_stamp, _) = testbed.clients[SIGNALLER].iter_captured().next().unwrap();
+    let muted_at = testbed.now;
+    testbed.apply_change([Operation::mute_user("user-0"), Operation::unmute_user("user-0")]);
+    testbed.clear_events();
+
+    // Buffered audio from before the mute must not get the new grant.
+    testbed.clients[SIGNALLER].engine.capture_encoded(muted_at, &[], false);
+    testbed.advance_millis(3000);
+    let captured = Vec::from_iter(testbed.clients[SIGNALLER].iter_captured());
+    assert!(captured.iter().all(|(stamp, captured_at)| {
+        stamp.route.grant > old_stamp.route.grant && *captured_at >= muted_at
+    }));
+    let played_count = testbed.clients[DRIVER].iter_played().count();
+    assert!(played_count >= 140, "{played_count} of 150 frames played");
+}

@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use quayvox_routing::UserId;
 
+use quayvox_routing::ChannelId;
+
 use super::checkers::playout::{PlayedFrame, check_playout};
 use super::index::{FAULT_WINDOW_EXTENSION, FrameKey, HistoryIndex, IndexedHeadset, SiteFault};
 use super::model::Right;
@@ -87,12 +89,25 @@ impl Route<'_> {
 
     /// Returns the number of pairs that were captured in `interval`.
     pub fn count_pairs(&self, interval: Interval) -> usize {
+        self.count_channel_pairs(interval, |_| true)
+    }
+
+    /// Counts the pairs of `interval` whose channel satisfies `is_counted`.
+    pub fn count_channel_pairs(
+        &self,
+        interval: Interval,
+        is_counted: impl Fn(ChannelId) -> bool,
+    ) -> usize {
         let count_range = |range: &PairRange| {
             let frames = self.talker.get_burst(range.burst_index).find_frames(interval);
             (frames.start.max(range.frame_indexes.start)..frames.end.min(range.frame_indexes.end))
                 .len()
         };
-        self.pairs.iter().map(count_range).sum()
+        self.pairs
+            .iter()
+            .filter(|range| is_counted(self.talker.get_burst(range.burst_index).channel))
+            .map(count_range)
+            .sum()
     }
 
     pub fn iter_roams(&self) -> impl Iterator<Item = Interval> {

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use quayvox_routing::ChannelId;
+
 use super::alerts::is_unserved;
 use crate::analysis::changes::iter_applications;
 use crate::analysis::index::HistoryIndex;
@@ -25,8 +27,14 @@ fn is_awaiting_operator(history: &History) -> bool {
         })
 }
 
-/// Returns whether a change to the rights of `headset` cannot reach it until an operator acts.
-fn has_undelivered_change(history: &History, headset: &HeadsetRecord) -> bool {
+/// Returns whether a change to the right of `headset` in `channel` cannot reach it until an operator
+/// acts. A mute concerns only a talker.
+fn has_undelivered_change(
+    history: &History,
+    headset: &HeadsetRecord,
+    channel: ChannelId,
+    is_talker: bool,
+) -> bool {
     let applied = headset.views.last().map(|view| view.revision);
     // A revision that a relay still holds can be delivered.
     let relay_revisions: BTreeMap<_, _> =
@@ -34,11 +42,12 @@ fn has_undelivered_change(history: &History, headset: &HeadsetRecord) -> bool {
     let available = applied.max(relay_revisions.into_values().max());
     let later_changes = (history.changes.iter())
         .filter(|change| change.get_acknowledgement().map(|(_, revision)| revision) > available);
-    is_awaiting_operator(history)
-        && later_changes.flat_map(|change| &change.operations).any(|operation| {
-            let (Move { user, .. } | SetMember { user, .. } | SetMuted { user, .. }) = operation;
-            *user == headset.user
-        })
+    later_changes.flat_map(|change| &change.operations).any(|operation| match *operation {
+        Move { user, to: joined, .. } | SetMember { user, channel: joined, .. } => {
+            (user, joined) == (headset.user, channel)
+        }
+        SetMuted { user, .. } => is_talker && user == headset.user,
+    })
 }
 
 pub fn check_change_liveness(index: &HistoryIndex, violations: &mut Violations) {
@@ -72,13 +81,16 @@ pub fn check_change_liveness(index: &HistoryIndex, violations: &mut Violations) 
 
 pub fn check_route_liveness(index: &HistoryIndex, route: &Route, violations: &mut Violations) {
     let Some(phase) = index.history.get_liveness_phase() else { return };
-    let pair_count = route.count_pairs(phase);
+    let pair_count = route.count_channel_pairs(phase, |channel| {
+        !(is_awaiting_operator(index.history)
+            && (has_undelivered_change(index.history, route.talker.record, channel, true)
+                || has_undelivered_change(index.history, route.listener.record, channel, false)))
+    });
     if pair_count >= MIN_PAIR_COUNT
         && route.played.last().is_none_or(|frame| frame.played_at < phase.start)
-        && ![route.listener, route.talker].iter().any(|end| {
-            is_unserved(index.history, end.record, phase.start)
-                || has_undelivered_change(index.history, end.record)
-        })
+        && ![route.listener, route.talker]
+            .iter()
+            .any(|end| is_unserved(index.history, end.record, phase.start))
     {
         let (listener, talker) = (route.listener.spec.id, route.talker.spec.id);
         violations.record_violation(Liveness, || {

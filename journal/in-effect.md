@@ -47,3 +47,12 @@ From the acknowledgement to "in effect", in ms; four sites, two headsets, 12 mut
 | About 20 other changes a second | 46-71 | 83-289 |
 
 The answer now waits for the relays of other sites, which batch deltas that do not concern them for up to 250 ms. Speech stops as soon as before.
+
+## Open: a relay's confirmation does not survive an older copy of its disk
+
+Random seeds 108478 and 112490 (at 699dc4e) play speech 2.3 to 3.9 s after "in effect". The only relay had stored the change while the listener
+was unreachable. It then rebooted from version 2, and served that listener before it caught up: 1.1 s with two control nodes paused, and 0.4 s while isolated.
+In the second seed a majority existed and the talker had the change, so the documented limit was too narrow. The checker still reports both.
+
+The relay cannot tell an older disk from an intact one. Refusing headsets until it is current would break promise 5, and waiting for each headset would
+keep a change pending while any is off. A bounded wait after a reboot would cover these seeds, but no longer outage. None of the three was built.

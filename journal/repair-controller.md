@@ -52,6 +52,27 @@ The cost is in a cell far past capacity (160 crew headsets, 20 s, mean on-time p
 We assumed that 12-byte probes cost nothing, but their load does most of the harm. A relay that answered an unknown session's ping would add
 no uplink load; that was not tried.
 
+## Recovery on a clean link
+
+After its relays paused, a headset stayed `congested` for 200 s. Once collapses counted as recurrent, one datagram over 3 ms late renewed both
+the level and that history for 30 to 60 s, and timely datagrams counted for nothing. Now 15 s of clean time end both. Samples are weighted by
+time, so an idle link needs no longer.
+
+We first assumed that an overloaded cell keeps showing delays over 3 ms. With batches, only 0.5% of the median headset's samples do, but 59% exceed 0.3 ms.
+
+| A delayed sample: threshold, weight | `cell-overload` on time, seeds 1 to 3 |
+| --- | --- |
+| No recovery | 99.50, 99.17, 98.75 |
+| 3 ms, 10 | 94.29, 93.88, 91.68 |
+| 3 ms, 100 | 97.77, 96.67, 98.14 |
+| 1 ms, 10 | 99.36, 99.03, 98.68 |
+| 0.5 ms, 5 | 99.45, 99.17, 98.75 |
+| 0.3 ms, 10 | 99.50, 99.17, 98.75 |
+| **0.3 ms, 3** | 99.50, 99.21, 98.75 |
+| 0.3 ms, 2 | 99.44, 99.11, 98.75 |
+
+`cell-flood` has the same on-time share with each. A link on which over a quarter of the samples exceed 0.3 ms still depends on the hold times.
+
 ## Rejected
 
 | Option | Result |

@@ -30,6 +30,15 @@ const MAX_BATCH_DELAY: Duration = Duration::from_millis(3);
 /// The shares of datagrams with that delay at which a cell is busy, and at which batches do harm.
 const BUSY_SHARE: f32 = 0.03;
 const MAX_DELAYED_SHARE: f32 = 0.4;
+/// The `clean_duration` that ends every level, and the history of collapses.
+const MIN_CLEAN_DURATION: Duration = Duration::from_secs(15);
+/// The most time that one delay sample represents, so that silence does not count as clean.
+const MAX_SAMPLE_DURATION: Duration = Duration::from_secs(1);
+/// A greater excess delay is a wait for the medium. A cell that needs batches shows few longer
+/// delays while it uses them, so `MAX_BATCH_DELAY` cannot distinguish it from a clean one.
+const MAX_CLEAN_DELAY: Duration = Duration::from_micros(300);
+/// One sample over `MAX_CLEAN_DELAY` cancels this many timely ones.
+const DELAYED_SAMPLE_WEIGHT: u32 = 3;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -97,6 +106,9 @@ pub(super) struct CongestionDetector {
     collapsed_at: LocalTime,
     /// A leaky sum of the time in collapse.
     collapsed_duration: Duration,
+    /// The time with timely datagrams since the latest collapse, less the weighted time with delayed ones.
+    clean_duration: Duration,
+    delay_sampled_at: LocalTime,
     /// The share of recent datagrams that were delayed by over `MAX_BATCH_DELAY`, and their number.
     delayed_share: f32,
     delay_sample_count: f32,
@@ -117,6 +129,8 @@ impl CongestionDetector {
             collapse_started_at: LocalTime::default(),
             collapsed_at: LocalTime::default(),
             collapsed_duration: Duration::ZERO,
+            clean_duration: Duration::ZERO,
+            delay_sampled_at: LocalTime::default(),
             delayed_share: 0.0,
             delay_sample_count: 30.0,
             uplink_loss: 0.0,
@@ -160,12 +174,28 @@ impl CongestionDetector {
                 (f32::from(is_delayed) - self.delayed_share) / self.delay_sample_count;
             self.delay_sample_count = (self.delay_sample_count + 1.0).min(500.0);
         }
+        self.update_recovery(now, link.get_latest_excess_delay());
         if link.get_queueing_delay() > FRAME_DURATION {
             self.record_collapse(now);
         } else if link.get_queueing_delay() > link.get_jitter_allowance()
             || self.is_recurrent(now) && is_delayed && link.is_latest_delayed()
         {
             self.record_contention(now, link);
+        }
+    }
+
+    /// Ends a collapse's level and history once the link has been clean for `MIN_CLEAN_DURATION`.
+    /// Samples are weighted by time, so that an idle link recovers as soon as an active one.
+    fn update_recovery(&mut self, now: LocalTime, excess_delay: Duration) {
+        let elapsed = now - std::mem::replace(&mut self.delay_sampled_at, now);
+        let sample_duration = elapsed.min(MAX_SAMPLE_DURATION);
+        self.clean_duration = if excess_delay > MAX_CLEAN_DELAY {
+            self.clean_duration.saturating_sub(sample_duration * DELAYED_SAMPLE_WEIGHT)
+        } else {
+            self.clean_duration + sample_duration
+        };
+        if self.clean_duration >= MIN_CLEAN_DURATION && !self.collapsed_duration.is_zero() {
+            (self.level, self.collapsed_duration) = (CongestionLevel::Clear, Duration::ZERO);
         }
     }
 
@@ -205,6 +235,7 @@ impl CongestionDetector {
         self.collapsed_duration =
             self.collapsed_duration.min(CHRONIC_DURATION).saturating_sub(leak)
                 + elapsed.min(max_sign_interval);
+        self.clean_duration = Duration::ZERO;
         if elapsed > max_sign_interval {
             self.collapse_started_at = now;
         }

@@ -121,7 +121,8 @@ impl RateController {
                 self.rate = (self.rate + paced_size as f64 / seconds).min(MAX_RATE);
             }
         } else if recent > base + allowance && now - self.timely_at >= MAX_BURST_DURATION {
-            self.reduce_rate(now, sent_at, (base + allowance).div_duration_f64(recent).max(0.5));
+            // The ratio alone would only stop the queue's growth. Its square also drains the queue.
+            self.reduce_rate(now, sent_at, (base + allowance).div_duration_f64(recent).powi(2));
         }
     }
 }

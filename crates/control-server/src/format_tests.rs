@@ -151,3 +151,15 @@ fn opens_relay_data_directory_of_each_format() {
         assert_eq!(relay.get_status().revision, Some(LAST_REVISION));
     }
 }
+
+/// The simulated keyring of the tests above cannot verify this format's signatures.
+#[test]
+fn opens_backup_and_records_of_format_3() {
+    let state = State::decode(&fs::read(get_path(3, "backup")).unwrap()).unwrap();
+    assert_eq!(state.snapshot.revision, LAST_REVISION);
+    assert!(state.snapshot.find_user(USER_NAME).unwrap().muted);
+    let [control, relay] =
+        ["control.redb.gz", "relay.redb.gz"].map(|name| open_data_directory(3, name).entries);
+    assert!(quayvox_control::read_stored_topology(&control).is_some());
+    assert!(quayvox_relay::read_stored_topology(&relay).is_some());
+}

@@ -31,11 +31,15 @@ The four changes of the second row were not measured separately.
 - **Loss that we caused was learned as the line's own.** A sender whose first samples met a full queue saw no delay, accepted 70% loss after a second, and
   stayed at 0% on time for the whole run. We first blamed the test for futile reductions, and changing it did nothing. Loss is now accepted only after three
   reductions, and never above 25%.
+- **A longer route still shed ordinary speech**, in two of six seeds. A lossless queue of up to 60 ms is now tolerated, and loss at such a queue must last two
+  windows, because reordering looks like loss in one. None of twelve seeds sheds. At 0.5 Mbit/s, the tolerance took priority speech below 99% in one of fifteen seeds (96.4%).
+- **Reacting early only after confirmed congestion** gained nothing beside transfers, and took important speech below 99% in eight of twelve small runs, not three.
 - **Transfers caused shedding.** Speech now waits 300 ms for them to yield; see [bulk-transfers.md](bulk-transfers.md).
 - **Sending ordinary frames in pairs** made the load burstier: 47-49%, and safety-critical speech fell to 97% in one of twelve small runs. That was measured
   without the shared header that pairs allow, which would save 11% of a frame.
 
-At 0.5 Mbit/s one stream is 7% of the line, and a brief queue still makes priority speech late: 97% in the worst of twelve small runs, and at least 99.4% in the others.
+At 0.5 Mbit/s one stream is 7% of the line, and a brief queue still makes priority speech late: three of twelve small runs are below 99%, and the worst has 91% of its safety-critical speech on time.
+In that run, one sender saw only 55 ms of a 100 ms queue, and reduced its rate for over 3 s. Its base transit probably includes a queue.
 
 ## A site with no relay
 

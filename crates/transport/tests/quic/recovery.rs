@@ -132,11 +132,12 @@ fn probes_stop_on_congested_link() {
     let mut link = Link::with_connected_client(CONTROL);
     link.queueing_delay = Duration::from_millis(300);
     link.measure_downlink(100);
-    // Lets the round-trip estimate converge.
+    // Lets both round-trip estimates converge. An endpoint that only acknowledges gets no sample.
+    link.client.send_message(link.now, vec![1; 100]);
     link.run_for(Duration::from_secs(10));
     let previous_count = link.count_datagrams();
     link.run_for(Duration::from_secs(60));
     let idle_count = link.count_datagrams() - previous_count;
     println!("{idle_count} datagrams in one idle minute");
-    assert!(idle_count < 40);
+    assert!(idle_count < 18);
 }

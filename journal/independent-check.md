@@ -106,7 +106,7 @@ run. Those named for promise 5 omit two of its claims:
 | Needs no control node | Covered by |
 | --- | --- |
 | Emergency alerts | `a_muted_users_emergency_arrives_through_a_relay_crash_without_control` |
-| Roaming | `crates/simulator/tests/cut_off_site.toml` |
+| Roaming | `testing/simulator/tests/cut_off_site.toml` |
 
 ## Review of 65f87b4, which drops the harness's 1,900 Hz tone
 

@@ -20,7 +20,7 @@ and relays store them for the next pong. A relay keeps only the recipient's echo
 
 ## What the simulator found
 
-`crates/simulator/tests/lift_faults.toml` has 24 users under faults of up to 14 s. Each step below was a separate change.
+`testing/simulator/tests/lift_faults.toml` has 24 users under faults of up to 14 s. Each step below was a separate change.
 
 | Finding | How often | Change |
 | --- | --- | --- |

@@ -10,7 +10,7 @@ We generalized the hidden-station model, because the other cannot express overla
 about nine events per datagram. Carrier sense and the NAV are now kept per hidden group, and events visit only the nodes that
 have a frame or backoff slots. Keeping both models was rejected: two sets of retry and TXOP rules would drift apart.
 
-Plain forwarding for 60 s (`crates/harness/tests/wifi_model/traffic.rs`), one seed, as on-time share and uplink loss in percent:
+Plain forwarding for 60 s (`testing/harness/tests/wifi_model/traffic.rs`), one seed, as on-time share and uplink loss in percent:
 
 | Cell | Earlier model | First version | Adopted |
 | --- | --- | --- | --- |

@@ -40,7 +40,7 @@ def check_edits(bugs: list[Bug]) -> None:
 
 def copy_source() -> None:
     COPY_DIRECTORY.mkdir(parents=True, exist_ok=True)
-    paths = ["Cargo.toml", "Cargo.lock", "crates", "scenarios"]
+    paths = ["Cargo.toml", "Cargo.lock", "crates", "testing", "scenarios"]
     subprocess.run(["cp", "-R", *paths, COPY_DIRECTORY], cwd=ROOT, check=True)
 
 

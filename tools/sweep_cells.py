@@ -2,7 +2,7 @@
 """Sweeps the headsets of one simulated access point past its capacity, and plots the on-time share.
 
 Each plot compares the default settings, repair turned off, and the roofline
-(crates/harness/examples/cell_roofline.rs).
+(testing/harness/examples/cell_roofline.rs).
 
 Example: tools/sweep_cells.py --output-directory docs/plots --jobs 8
 """

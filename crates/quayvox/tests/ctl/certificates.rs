@@ -156,7 +156,11 @@ fn a_node_keeps_its_identity_at_a_new_address_with_a_dns_name() {
     cluster.start_headset("Anna");
 
     cluster.kill_node("control-0");
-    cluster.wait_for_result("status", |status| has_problem(status, "node_unreachable"));
+    // The next node to answer may not have heard from the restarted relay yet.
+    cluster.wait_for_result("status", |status| {
+        let mut nodes = status["nodes"].as_array().unwrap().iter();
+        nodes.any(|node| node["name"] == "control-0" && node["health"] == "unreachable")
+    });
     let address = ports.allocate_address().unwrap();
     cluster.expect_failure(&format!("node update control-1 --address {address}"), 1, "no majority");
 }

@@ -3,7 +3,7 @@
 //! A roster names thousands of users, so under a stream of moves one of them has always changed
 //! by the time that it commits.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use quayvox_routing::operation::{Join, Leave, Move};
 use quayvox_routing::{
@@ -12,7 +12,7 @@ use quayvox_routing::{
 
 use crate::{AuditRecord, ConflictRule, Rejection, RejectionKind, State};
 
-/// The number of recent changes that are searched for an edit of a channel.
+/// The number of recent changes that are searched for a conflict.
 const MAX_SEARCHED_RECORD_COUNT: usize = 10_000;
 
 /// Returns the operations of `change` that `rule` lets apply to `state`.
@@ -46,6 +46,40 @@ pub(super) fn merge_change(
         }
         None => Ok(change),
     }
+}
+
+/// Fails if a membership that `change` names has ended after `base_version`. `merge_change` reads only
+/// the present state, so it misses a membership that was altered and then restored.
+pub(super) fn check_ended_memberships(
+    state: &State,
+    change: &Change,
+    base_version: u64,
+) -> Result<(), Rejection> {
+    let mut memberships = BTreeSet::new();
+    for operation in &change.operations {
+        let user = operation.get_user_name().and_then(|name| state.snapshot.find_user(name));
+        let Some(user) = user.filter(|user| user.changed_at.0 > base_version) else { continue };
+        operation.visit_names(|kind, _, name| {
+            if kind == EntityKind::Channel {
+                memberships.insert((fold_name(&user.name), fold_name(name)));
+            }
+        });
+    }
+    let version_count = state.snapshot.revision.version.0.saturating_sub(base_version) as usize;
+    let record_count =
+        if memberships.is_empty() { 0 } else { version_count.min(MAX_SEARCHED_RECORD_COUNT) };
+    for record in state.audit.iter().rev().take(record_count) {
+        for operation in record.delta.decode_change().unwrap_or_default().operations {
+            if let Operation::Leave(Leave { user, channel, .. })
+            | Operation::Move(Move { user, from: channel, .. }) = &operation
+                && memberships.contains(&(fold_name(user), fold_name(channel)))
+            {
+                let version = record.get_revision().version;
+                return Err(describe_conflict(EntityKind::User, user, version, Some(&record)));
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Fails if `change` updates a channel whose settings have changed after `base_version`, or removes
@@ -157,6 +191,30 @@ mod tests {
     use quayvox_routing::Lineage;
 
     use super::*;
+
+    #[test]
+    fn a_membership_that_was_altered_and_restored_is_a_conflict() {
+        use crate::{ChangeCommand, Request};
+        let setup =
+            [Operation::add_channel("A"), Operation::add_channel("B"), Operation::add_user("Anna")];
+        let base = Snapshot::new(Lineage(1)).apply_change(&Change::from_iter(setup)).unwrap();
+        let mut state = State::new(&base.snapshot, "token");
+        for (key, operation) in [
+            ("1", Operation::join_channel("Anna", "A", false)),
+            ("2", Operation::leave_channel("Anna", "A")),
+        ] {
+            state.apply_request(&Request::new(key, &Change::from(operation))).unwrap();
+        }
+        for (channel, expected) in [("A", Some(RejectionKind::Conflict)), ("B", None)] {
+            let command = ChangeCommand {
+                base_version: Some(base.snapshot.revision.version.0),
+                conflict_rule: ConflictRule::SameMembership.into(),
+                ..ChangeCommand::new(&Operation::join_channel("Anna", channel, false).into())
+            };
+            let result = state.apply_request(&Request::new(channel, command));
+            assert_eq!(result.err().map(|rejection| rejection.kind()), expected);
+        }
+    }
 
     #[test]
     fn only_a_change_to_the_same_membership_supersedes_an_operation() {

@@ -336,3 +336,20 @@ The six storage checks passed at 1b02d8b. With the narrower checkers below, `sim
 | cdec365 corrects three tests | As strict: there are 24 actions, the array only sizes a fixture, and message tag 15 is now in use |
 | Five effect tests moved to `control/src/effect/tests.rs` | Three are as strict or stricter. The inverted one asserted what the promise now forbids. A mute after a leave waits for every relay plus the 300 ms age limit, which implies the same silence |
 | 44cac82 checks no tone's phase across a frame that starts late | Accepted: `unrecorded_audio` still covers each window. The delay of those frames is now known only from the record |
+
+## The check after the last fixes
+
+At `83c7fda`, on idle machines of 8 vCPUs: seeds 12001 and 12002 with all 31 faults, seed 12003 with relay pauses and crashes, and the six
+storage checks. There were two violations.
+
+- **An undo applied over later changes** (seed 12001). A join and a leave of the same membership committed in the 15 ms between the handler's
+  read and the undo's commit. The commit compared only the present membership, which was as before. It now also searches those versions for a leave.
+- **A relay set a damaged file aside, and status did not show `disk_repaired`** (seed 12002, once). The cause is not known.
+
+`simulate --random 100000` at the same commit:
+
+| Checker | Seeds | Causes found in earlier failures of the same kind |
+| --- | --- | --- |
+| `liveness` | 1679, 5487, 7373, 8143, 9191, 20791, 22319, 29031, 65527, 65825, 67939, 75788, 82863, 89983 | A damaged control majority, where only the talker holds a revision; hidden stations that lose a whole burst |
+| `false_effect` | 14402, 14986, 22856, 37455, 44607, 47723 | A relay that restarts from an older or damaged disk serves a listener that missed the change |
+| Invalid: too little talk | 14551, 16215 | Not examined |

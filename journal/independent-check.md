@@ -345,6 +345,7 @@ storage checks. There were two violations.
 - **An undo applied over later changes** (seed 12001). A join and a leave of the same membership committed in the 15 ms between the handler's
   read and the undo's commit. The commit compared only the present membership, which was as before. It now also searches those versions for a leave.
   Seed 12001 then ran once at `cf8bc68`, in two shards, with no violation. Each check detected its mutation in at least one shard.
+  That fix was incomplete: an undo still overwrote a concurrent `join --listen-only` in 6 of 17 trials. The search now matches joins too.
 - **A relay set a damaged file aside, and status did not show `disk_repaired`** (seed 12002, once). The cause is not known.
 
 `simulate --random 100000` at the same commit:

@@ -5,7 +5,7 @@ use quayvox_routing::{
     Snapshot, describe_operation,
 };
 
-use super::merge::{check_channel_edits, check_ended_memberships, merge_change};
+use super::merge::{check_channel_edits, check_membership_edits, merge_change};
 use super::node_rules::check_nodes;
 use super::validation::reject_as_invalid;
 use crate::*;
@@ -33,7 +33,7 @@ pub(super) fn prepare_change(
         if request.has_format_3_rules() {
             check_channel_edits(state, &change, base)?;
             if command.conflict_rule() == crate::ConflictRule::SameMembership {
-                check_ended_memberships(state, &change, base)?;
+                check_membership_edits(state, &change, base)?;
             }
         }
     }

@@ -48,9 +48,9 @@ pub(super) fn merge_change(
     }
 }
 
-/// Fails if a membership that `change` names has ended after `base_version`. `merge_change` reads only
-/// the present state, so it misses a membership that was altered and then restored.
-pub(super) fn check_ended_memberships(
+/// Fails if a membership that `change` names was edited after `base_version`. `merge_change` reads only
+/// who is a member now, so it misses a change of the speak right, and a membership that was restored.
+pub(super) fn check_membership_edits(
     state: &State,
     change: &Change,
     base_version: u64,
@@ -71,6 +71,7 @@ pub(super) fn check_ended_memberships(
     for record in state.audit.iter().rev().take(record_count) {
         for operation in record.delta.decode_change().unwrap_or_default().operations {
             if let Operation::Leave(Leave { user, channel, .. })
+            | Operation::Join(Join { user, channel, .. })
             | Operation::Move(Move { user, from: channel, .. }) = &operation
                 && memberships.contains(&(fold_name(user), fold_name(channel)))
             {
@@ -193,25 +194,30 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_membership_that_was_altered_and_restored_is_a_conflict() {
+    fn a_restored_membership_or_a_changed_speak_right_is_a_conflict() {
         use crate::{ChangeCommand, Request};
-        let setup =
-            [Operation::add_channel("A"), Operation::add_channel("B"), Operation::add_user("Anna")];
+        let mut setup = Vec::from(["A", "B", "C"].map(Operation::add_channel));
+        setup.extend([Operation::add_user("Anna"), Operation::join_channel("Anna", "C", false)]);
         let base = Snapshot::new(Lineage(1)).apply_change(&Change::from_iter(setup)).unwrap();
         let mut state = State::new(&base.snapshot, "token");
         for (key, operation) in [
             ("1", Operation::join_channel("Anna", "A", false)),
             ("2", Operation::leave_channel("Anna", "A")),
+            ("3", Operation::join_channel("Anna", "C", true)),
         ] {
             state.apply_request(&Request::new(key, &Change::from(operation))).unwrap();
         }
-        for (channel, expected) in [("A", Some(RejectionKind::Conflict)), ("B", None)] {
+        for (key, operation, expected) in [
+            ("A", Operation::join_channel("Anna", "A", false), Some(RejectionKind::Conflict)),
+            ("B", Operation::join_channel("Anna", "B", false), None),
+            ("C", Operation::leave_channel("Anna", "C"), Some(RejectionKind::Conflict)),
+        ] {
             let command = ChangeCommand {
                 base_version: Some(base.snapshot.revision.version.0),
                 conflict_rule: ConflictRule::SameMembership.into(),
-                ..ChangeCommand::new(&Operation::join_channel("Anna", channel, false).into())
+                ..ChangeCommand::new(&operation.into())
             };
-            let result = state.apply_request(&Request::new(channel, command));
+            let result = state.apply_request(&Request::new(key, command));
             assert_eq!(result.err().map(|rejection| rejection.kind()), expected);
         }
     }

@@ -52,10 +52,14 @@ impl RelaySession {
         self.warning.is_slow || self.path.is_slow()
     }
 
+    /// Returns whether the relay answers, and is not about to stop.
+    pub(super) fn is_usable(&self, now: LocalTime) -> bool {
+        self.path.is_live(now) && !self.is_draining
+    }
+
     pub(super) fn can_serve_site(&self, now: LocalTime, site: SiteId) -> bool {
         self.site == site
-            && !self.is_draining
-            && self.path.is_live(now)
+            && self.is_usable(now)
             && self.path.get_unanswered_duration(now) < SUSPICION_TIMEOUT
     }
 }

@@ -1,0 +1,382 @@
+//! The attempts to connect and attach to a relay, from the dial to the session or the retry delay.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use quayvox_protocol::access::{Attach, Attached, HeadsetMessage, RefusalReason};
+use quayvox_protocol::datagram::{Link, SessionAddress};
+use quayvox_protocol::time::LocalTime;
+use quayvox_protocol::transport::{
+    CONNECT_TIMEOUT, ConnectionId, Identity, TransportCommand, VoiceKeys,
+};
+use quayvox_routing::{MIN_ACTIVE_RELAY_COUNT, Node, NodeId, Revision, SiteId};
+use rand::RngExt;
+
+use super::path::Path;
+use super::{Connections, RelaySession, send_message};
+use crate::Event;
+use crate::outputs::Outputs;
+
+const MAX_ATTEMPT_COUNT: usize = 8;
+/// A completed handshake shows that the link is back. A silent session then has this long to answer
+/// before it is replaced.
+const REPLACEMENT_DELAY: Duration = Duration::from_millis(60);
+const RETRY_DELAY: Duration = Duration::from_millis(500);
+/// Replaces `RETRY_DELAY` while no session is live, after a timeout or the end of a session.
+const URGENT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// A draining relay refuses a headset only after a handshake, and all of its headsets leave at once.
+const DRAINING_RETRY_DELAY: Duration = Duration::from_secs(3);
+const NOT_ENROLLED_RETRY_DELAY: Duration = Duration::from_secs(2);
+/// A relay that refuses a starting headset may not have its enrolment yet. For this long after the
+/// first refusal, the headset retries at `RETRY_DELAY` and does not fall back to another site.
+const ENROLMENT_TIMEOUT: Duration = Duration::from_millis(1500);
+
+struct Attempt {
+    node: NodeId,
+    site: SiteId,
+    started_at: LocalTime,
+    is_discovery: bool,
+    /// Set once connected, while the reply to `Attach` is outstanding.
+    handshake: Option<Handshake>,
+}
+
+impl Attempt {
+    fn uses_connection(&self, connection: ConnectionId) -> bool {
+        self.handshake.as_ref().is_some_and(|handshake| handshake.connection == connection)
+    }
+}
+
+struct Handshake {
+    connection: ConnectionId,
+    address: SocketAddr,
+    keys: VoiceKeys,
+    local_index: u32,
+    expires_at: LocalTime,
+    attach_at: LocalTime,
+    /// The message, until it is sent at `attach_at`.
+    pending_attach: Option<Attach>,
+}
+
+#[derive(Default)]
+pub(super) struct Handshakes {
+    /// At most one for each relay.
+    attempts: Vec<Attempt>,
+    retry_times: BTreeMap<NodeId, LocalTime>,
+    /// A relay that is draining, and until when it is not dialled while the site has another.
+    draining_relay: Option<(NodeId, LocalTime)>,
+    next_local_index: u32,
+    /// Set by the first refusal, if the headset has never had a primary.
+    enrolment_deadline: Option<LocalTime>,
+    /// An active relay that refuses is starting, as its spares are, so those wait until this time.
+    spares_allowed_at: LocalTime,
+}
+
+impl Handshakes {
+    pub fn is_empty(&self) -> bool {
+        self.attempts.is_empty()
+    }
+
+    /// Returns whether an attempt has connected, and has yet to attach.
+    pub fn has_connection(&self) -> bool {
+        self.iter_connected().next().is_some()
+    }
+
+    fn iter_connected(&self) -> impl Iterator<Item = &Handshake> {
+        self.attempts.iter().filter_map(|attempt| attempt.handshake.as_ref())
+    }
+
+    pub fn iter_attach_times(&self) -> impl Iterator<Item = LocalTime> {
+        let pending = self.iter_connected().filter(|handshake| handshake.pending_attach.is_some());
+        pending.map(|handshake| handshake.attach_at)
+    }
+
+    pub fn count_attempts(&self, site: SiteId) -> usize {
+        self.attempts.iter().filter(|attempt| attempt.site == site).count()
+    }
+
+    pub fn get_start_time(&self, node: NodeId) -> Option<LocalTime> {
+        Some(self.attempts.iter().find(|attempt| attempt.node == node)?.started_at)
+    }
+
+    pub fn is_retry_delayed(&self, node: NodeId) -> bool {
+        self.retry_times.contains_key(&node)
+    }
+
+    /// Ends the delays that are over at `now`, or with `ends_all` every delay.
+    pub fn end_retry_delays(&mut self, now: LocalTime, ends_all: bool) {
+        self.retry_times.retain(|_, time| *time > now && !ends_all);
+    }
+
+    pub fn is_draining(&self, now: LocalTime, node: NodeId) -> bool {
+        self.draining_relay.is_some_and(|(other, until)| other == node && now < until)
+    }
+
+    pub fn awaits_enrolment(&self, now: LocalTime) -> bool {
+        self.enrolment_deadline.is_some_and(|deadline| now < deadline)
+    }
+
+    pub fn allows_spares(&self, now: LocalTime) -> bool {
+        now >= self.spares_allowed_at
+    }
+
+    /// One site gets at most half of the attempts.
+    pub fn allows_attempt(&self, node: NodeId, site: SiteId) -> bool {
+        self.attempts.len() < MAX_ATTEMPT_COUNT
+            && self.count_attempts(site) < MAX_ATTEMPT_COUNT / 2
+            && self.get_start_time(node).is_none()
+            && !self.is_retry_delayed(node)
+    }
+
+    pub fn start_attempt(
+        &mut self,
+        now: LocalTime,
+        relay: &Node,
+        is_discovery: bool,
+        outputs: &mut Outputs,
+    ) {
+        let &Node { id: node, site, address, .. } = relay;
+        self.attempts.push(Attempt { node, site, started_at: now, is_discovery, handshake: None });
+        outputs
+            .commands
+            .push_back(TransportCommand::Connect { peer: Identity::Relay(node), address });
+    }
+}
+
+impl Connections {
+    pub(super) fn close_expired_handshake(&mut self, now: LocalTime, outputs: &mut Outputs) {
+        let expired =
+            self.handshakes.iter_connected().find(|handshake| handshake.expires_at <= now);
+        if let Some(&Handshake { connection, .. }) = expired {
+            outputs.commands.push_back(TransportCommand::Close { connection });
+            self.pacer.record_timeout();
+            self.handle_closed(now, connection);
+        }
+    }
+
+    /// Sends each `Attach` that is due, or closes its connection if that is no longer needed:
+    /// attaching would replace a session that has come back.
+    pub(super) fn send_due_attaches(&mut self, now: LocalTime, outputs: &mut Outputs) {
+        let mut attempts = std::mem::take(&mut self.handshakes.attempts);
+        attempts.retain_mut(|attempt| {
+            let Some(Handshake { connection, attach_at, pending_attach, .. }) =
+                &mut attempt.handshake
+            else {
+                return true;
+            };
+            let Some(attach) = pending_attach.take_if(|_| *attach_at <= now) else {
+                return true;
+            };
+            let is_site_needed = attempt.is_discovery
+                || attempt.site == self.sites.site
+                || self.count_usable_sessions(now, self.sites.site) == 0;
+            let is_needed = is_site_needed
+                && self.find_session(attempt.node).is_none_or(|session| {
+                    session.path.is_silent(now) && session.path.datagram_at < attempt.started_at
+                });
+            if is_needed {
+                send_message(*connection, HeadsetMessage::Attach(attach), outputs);
+            } else {
+                outputs.commands.push_back(TransportCommand::Close { connection: *connection });
+            }
+            is_needed
+        });
+        self.handshakes.attempts = attempts;
+    }
+
+    pub fn handle_connected(
+        &mut self,
+        now: LocalTime,
+        peer: Identity,
+        (connection, address, keys): (ConnectionId, SocketAddr, VoiceKeys),
+        applied: Option<Revision>,
+        outputs: &mut Outputs,
+    ) {
+        self.next_timeout = now;
+        let is_peer = |attempt: &mut Attempt| {
+            Identity::Relay(attempt.node) == peer && attempt.handshake.is_none()
+        };
+        let attempt = self.handshakes.attempts.extract_if(.., is_peer).next();
+        let Some(mut attempt) = attempt else {
+            return outputs.commands.push_back(TransportCommand::Close { connection });
+        };
+        let local_index = self.handshakes.next_local_index;
+        self.handshakes.next_local_index = local_index.wrapping_add(1);
+        let attach = Attach {
+            session: SessionAddress { worker: 0, index: local_index }.to_bits(),
+            applied: applied.map(Into::into),
+            site: self.sites.site.0,
+            topology: self.sites.topology.revision.into(),
+        };
+        self.pacer.record_progress(now, &mut self.rng);
+        let delay = self.choose_attach_delay(now);
+        let (attach_at, pending_attach) = (now + delay, Some(attach));
+        let expires_at = attach_at + CONNECT_TIMEOUT;
+        attempt.handshake = Some(Handshake {
+            connection,
+            address,
+            keys,
+            local_index,
+            expires_at,
+            attach_at,
+            pending_attach,
+        });
+        self.handshakes.attempts.push(attempt);
+        self.send_due_attaches(now, outputs);
+    }
+
+    /// Returns how long an attempt waits after its handshake, and probes silent sessions meanwhile.
+    fn choose_attach_delay(&mut self, now: LocalTime) -> Duration {
+        let mut delay = Duration::ZERO;
+        if !self.is_served(now) {
+            let is_congested = self.link.is_congested();
+            for RelaySession { path, .. } in &mut self.sessions {
+                if path.is_silent(now) && !path.has_failed() {
+                    delay = REPLACEMENT_DELAY;
+                    if !is_congested && path.is_synchronized() {
+                        (path.next_ping_at, path.verified_until) = (now, now + delay);
+                    }
+                }
+            }
+        }
+        delay
+    }
+
+    pub fn handle_connect_failed(
+        &mut self,
+        now: LocalTime,
+        relay: NodeId,
+        reason: String,
+        outputs: &mut Outputs,
+    ) {
+        let attempt =
+            self.handshakes.attempts.extract_if(.., |attempt| attempt.node == relay).next();
+        // These run beside the site's own attempts, whose timeouts already raise the backoff.
+        let is_starting_fallback = self.primary.is_none()
+            && self.get_local_site().is_some()
+            && attempt.as_ref().is_some_and(|attempt| attempt.site != self.sites.site);
+        let has_timed_out =
+            attempt.is_some_and(|attempt| now - attempt.started_at >= CONNECT_TIMEOUT);
+        if has_timed_out && !is_starting_fallback {
+            self.pacer.record_timeout();
+        }
+        self.delay_retry(now, relay, self.choose_retry_delay(now, has_timed_out));
+        outputs.emit_event(Event::ConnectFailed { relay, reason });
+    }
+
+    pub fn handle_attached(
+        &mut self,
+        now: LocalTime,
+        connection: ConnectionId,
+        attached: Attached,
+        outputs: &mut Outputs,
+    ) {
+        let Some(Attempt { node, site, handshake: Some(handshake), .. }) =
+            self.take_attempt(connection)
+        else {
+            return;
+        };
+        if site == self.sites.site {
+            self.link.latest_round_trip = now - handshake.attach_at;
+        }
+        self.pacer.record_progress(now, &mut self.rng);
+        // The handshake and the attachment were three round trips.
+        (0..3).for_each(|_| self.link.controller.record_answer());
+        for replaced in self.sessions.extract_if(.., |session| session.node == node) {
+            outputs.commands.push_back(TransportCommand::Close { connection: replaced.connection });
+        }
+        self.sessions.push(RelaySession {
+            node,
+            site,
+            address: handshake.address,
+            connection,
+            local_index: handshake.local_index,
+            link: Link::new(&handshake.keys, SessionAddress::from_bits(attached.session)),
+            path: Path::default(),
+            is_draining: false,
+            is_isolated: false,
+            defers_standby: false,
+            expects_slow_pings: false,
+            attached_at: now,
+            standby_delay: Duration::from_millis(attached.standby_delay_ms.into()),
+            warning: Default::default(),
+            warned_at: now,
+            overloaded_until: LocalTime::default(),
+            closes_at: None,
+            routed_frame_count: 0,
+        });
+        self.next_timeout = now;
+    }
+
+    pub fn handle_refused(
+        &mut self,
+        now: LocalTime,
+        connection: ConnectionId,
+        reason: RefusalReason,
+        outputs: &mut Outputs,
+    ) {
+        let Some(relay) = self.handle_closed(now, connection) else { return };
+        if self.primary.is_none()
+            && matches!(reason, RefusalReason::NotEnrolled | RefusalReason::Unavailable)
+        {
+            self.handshakes.enrolment_deadline.get_or_insert(now + ENROLMENT_TIMEOUT);
+            if self.sites.get_rank(relay) < MIN_ACTIVE_RELAY_COUNT {
+                self.handshakes.spares_allowed_at = now + NOT_ENROLLED_RETRY_DELAY * 2;
+            }
+        }
+        if reason == RefusalReason::NotEnrolled && !self.handshakes.awaits_enrolment(now) {
+            self.delay_retry(now, relay, NOT_ENROLLED_RETRY_DELAY);
+        }
+        outputs.commands.push_back(TransportCommand::Close { connection });
+        outputs.emit_event(Event::AttachRefused { relay, reason });
+    }
+
+    pub fn handle_drain(&mut self, now: LocalTime, connection: ConnectionId) {
+        let retry_time = self.draw_retry_time(now, DRAINING_RETRY_DELAY);
+        for session in self.sessions.iter_mut().filter(|session| session.connection == connection) {
+            session.is_draining = true;
+            self.handshakes.draining_relay = Some((session.node, retry_time));
+        }
+        self.next_timeout = now;
+    }
+
+    /// Removes the session or attempt on `connection`, and returns its relay.
+    pub fn handle_closed(&mut self, now: LocalTime, connection: ConnectionId) -> Option<NodeId> {
+        let session =
+            self.sessions.extract_if(.., |session| session.connection == connection).next();
+        let mean_delay = self.choose_retry_delay(now, session.is_some());
+        let node = session
+            .map(|session| session.node)
+            .or_else(|| Some(self.take_attempt(connection)?.node))?;
+        self.delay_retry(now, node, mean_delay);
+        Some(node)
+    }
+
+    pub fn is_open(&self, connection: ConnectionId) -> bool {
+        self.sessions.iter().any(|session| session.connection == connection)
+            || self.handshakes.attempts.iter().any(|attempt| attempt.uses_connection(connection))
+    }
+
+    fn take_attempt(&mut self, connection: ConnectionId) -> Option<Attempt> {
+        self.handshakes
+            .attempts
+            .extract_if(.., |attempt| attempt.uses_connection(connection))
+            .next()
+    }
+
+    /// `was_long_lived` is false for an attempt that failed at once, and so could repeat rapidly.
+    fn choose_retry_delay(&self, now: LocalTime, was_long_lived: bool) -> Duration {
+        if was_long_lived && !self.has_live_session(now) { URGENT_RETRY_DELAY } else { RETRY_DELAY }
+    }
+
+    fn delay_retry(&mut self, now: LocalTime, node: NodeId, mean_delay: Duration) {
+        let retry_time = self.draw_retry_time(now, mean_delay);
+        self.handshakes.retry_times.insert(node, retry_time);
+        self.pacer.record_progress(now, &mut self.rng);
+        self.next_timeout = now;
+    }
+
+    fn draw_retry_time(&mut self, now: LocalTime, mean_delay: Duration) -> LocalTime {
+        now + self.rng.random_range(mean_delay / 2..mean_delay * 3 / 2)
+    }
+}

@@ -69,7 +69,7 @@ impl TrustPolicy {
     pub fn select_issuer(&self, identity: Identity) -> &TrustedAuthority {
         let first_phase = match identity {
             Identity::Headset { .. } => RotationPhase::RenewingHeadsets,
-            Identity::Control(_) | Identity::Relay(_) => RotationPhase::RenewingNodes,
+            _ => RotationPhase::RenewingNodes,
         };
         if self.phase >= Some(first_phase) {
             self.trusted.get_newest()

@@ -16,6 +16,7 @@ pub struct ConnectionId(pub u64);
 pub enum Identity {
     Control(NodeId),
     Relay(NodeId),
+    Recorder(NodeId),
     Headset { user: UserId, headset: HeadsetId },
 }
 
@@ -24,6 +25,17 @@ impl From<&Node> for Identity {
         match node.role {
             Role::Control => Self::Control(node.id),
             Role::Relay => Self::Relay(node.id),
+            Role::Recorder => Self::Recorder(node.id),
+        }
+    }
+}
+
+impl Identity {
+    /// Returns `None` for a headset.
+    pub fn get_node(self) -> Option<NodeId> {
+        match self {
+            Self::Control(node) | Self::Relay(node) | Self::Recorder(node) => Some(node),
+            Self::Headset { .. } => None,
         }
     }
 }

@@ -17,6 +17,7 @@ mod ids;
 mod names;
 pub mod operation;
 mod operation_names;
+mod recorders;
 mod records;
 mod recovery;
 mod restore;

@@ -28,6 +28,7 @@ use crate::{NodeId, Revision, SiteId, fold_name};
 pub enum Role {
     Relay = 0,
     Control = 1,
+    Recorder = 2,
 }
 
 impl std::fmt::Display for Role {
@@ -35,6 +36,7 @@ impl std::fmt::Display for Role {
         formatter.pad(match self {
             Self::Relay => "relay",
             Self::Control => "control",
+            Self::Recorder => "recorder",
         })
     }
 }

@@ -125,6 +125,7 @@ impl Keyring for ClusterKeyring {
         verify_signature(&signer_key, &message, &signature.value)?;
         match Subject::from_der(&signature.certificate).ok()?.identity {
             Identity::Relay(relay) => Some(Signer::Relay(relay)),
+            Identity::Recorder(recorder) => Some(Signer::Recorder(recorder)),
             _ => None,
         }
     }

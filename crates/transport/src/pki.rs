@@ -59,6 +59,7 @@ pub fn format_identity(identity: Identity) -> String {
     match identity {
         Identity::Control(node) => format!("control-{node}{NAME_SUFFIX}"),
         Identity::Relay(node) => format!("relay-{node}{NAME_SUFFIX}"),
+        Identity::Recorder(node) => format!("recorder-{node}{NAME_SUFFIX}"),
         Identity::Headset { user, headset } => format!("headset-{user}-{headset}{NAME_SUFFIX}"),
     }
 }
@@ -68,6 +69,7 @@ pub fn parse_identity(name: &str) -> Option<Identity> {
     match name.strip_suffix(NAME_SUFFIX)?.split_once('-')? {
         ("control", node) => Some(Identity::Control(NodeId(node.parse().ok()?))),
         ("relay", node) => Some(Identity::Relay(NodeId(node.parse().ok()?))),
+        ("recorder", node) => Some(Identity::Recorder(NodeId(node.parse().ok()?))),
         ("headset", ids) => {
             let (user, headset) = ids.split_once('-')?;
             let (user, headset) = (UserId(user.parse().ok()?), HeadsetId(headset.parse().ok()?));
@@ -93,7 +95,7 @@ impl Subject {
     pub fn from_issue_time(identity: Identity, issued_at: SystemTime) -> Self {
         let lifetime = match identity {
             Identity::Headset { .. } => HEADSET_CERTIFICATE_LIFETIME,
-            Identity::Control(_) | Identity::Relay(_) => NODE_CERTIFICATE_LIFETIME,
+            _ => NODE_CERTIFICATE_LIFETIME,
         };
         Self { identity, expires_at: issued_at + lifetime }
     }

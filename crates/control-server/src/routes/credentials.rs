@@ -292,7 +292,7 @@ fn build_response(
     Json(IssuedCredentials {
         version,
         ca_certificate,
-        topology: (*snapshot.topology).clone(),
+        topology: snapshot.topology.omit_recorders(),
         headsets,
     })
 }

@@ -26,8 +26,12 @@ pub fn build_router() -> ApiRouter {
 #[utoipa::path(get, path = "/v1/topology", security(()), responses((status = OK, body = Object)))]
 async fn get_topology(server: Anonymous, Extension(peer): Extension<Peer>) -> JsonResult<Topology> {
     let snapshot = &server.control.get_state().snapshot;
-    require_member(snapshot, require_certificate(&server, peer)?)?;
-    Ok(Json((*snapshot.topology).clone()))
+    let identity = require_certificate(&server, peer)?;
+    require_member(snapshot, identity)?;
+    Ok(Json(match identity {
+        Identity::Headset { .. } => snapshot.topology.omit_recorders(),
+        _ => (*snapshot.topology).clone(),
+    }))
 }
 
 /// Get a device's CAs, and a new certificate if one is due; needs a TLS client certificate

@@ -23,6 +23,7 @@ pub enum Signer {
     /// A control node, which holds the key of the cluster's certificate authority.
     Authority,
     Relay(NodeId),
+    Recorder(NodeId),
 }
 
 #[derive(Clone, PartialEq, Eq, prost::Message)]

@@ -32,7 +32,7 @@ impl SignedRights {
     pub fn find_signing_relay(&self, keyring: &dyn Keyring) -> Option<NodeId> {
         match keyring.find_signer(&[DOMAIN, &self.rights].concat(), &self.signature)? {
             Signer::Relay(relay) => Some(relay),
-            Signer::Authority => None,
+            Signer::Authority | Signer::Recorder(_) => None,
         }
     }
 }

@@ -27,6 +27,7 @@ impl SimulatedKeyring {
     fn sign_as(&self, signer: Signer, message: &[u8]) -> Signature {
         let certificate = match signer {
             Signer::Authority => Bytes::new(),
+            Signer::Recorder(_) => unreachable!("a simulated recorder signs nothing"),
             Signer::Relay(relay) => Bytes::copy_from_slice(&relay.0.to_be_bytes()),
         };
         let tag = hmac::sign(&self.key, &[&certificate, message].concat());

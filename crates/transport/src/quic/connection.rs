@@ -110,7 +110,7 @@ impl Connection {
     /// A client that is connecting to a relay may be a headset.
     pub fn is_between_nodes(&self, context: &Context) -> bool {
         match context.identity {
-            Identity::Control(_) => true,
+            Identity::Control(_) | Identity::Recorder(_) => true,
             Identity::Relay(_) => !self.is_headset && !self.is_accepting(),
             Identity::Headset { .. } => false,
         }
@@ -257,7 +257,7 @@ impl Connection {
         match self.state {
             _ if self.query.is_some() => {}
             State::Handshaking { expected_peer, .. } => {
-                if let Some(Identity::Control(node) | Identity::Relay(node)) = expected_peer {
+                if let Some(node) = expected_peer.and_then(Identity::get_node) {
                     context.unreachable_nodes.insert(node);
                 }
                 context.statistics.record_failed_handshake(now, address, reason);

@@ -308,10 +308,8 @@ impl QuicTransport {
     }
 
     fn connect(&mut self, now: LocalTime, peer: Identity, address: SocketAddr) {
-        let address = match (peer, self.replaced_addresses.get(&address)) {
-            (Identity::Control(id) | Identity::Relay(id), Some(&(node, next))) if id == node => {
-                next
-            }
+        let address = match self.replaced_addresses.get(&address) {
+            Some(&(node, next)) if peer.get_node() == Some(node) => next,
             _ => address,
         };
         let (instant, config) =

@@ -147,7 +147,7 @@ impl Population {
 
     pub fn get_node_endpoint(&self, node_index: usize) -> Endpoint {
         let kind = match self.nodes[node_index].role {
-            NodeRole::Control => EndpointKind::Control,
+            NodeRole::Control | NodeRole::Recorder => EndpointKind::Control,
             NodeRole::Relay => EndpointKind::Relay { node_index },
         };
         Endpoint { site: self.nodes[node_index].site, kind }

@@ -297,6 +297,7 @@ impl Scenario {
         match role {
             Some(NodeRole::Control) => self.cluster.control_nodes,
             Some(NodeRole::Relay) => relay_count,
+            Some(NodeRole::Recorder) => 0,
             None => relay_count + self.cluster.control_nodes,
         }
     }

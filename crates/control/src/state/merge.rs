@@ -3,7 +3,7 @@
 //! A roster names thousands of users, so under a stream of moves one of them has always changed
 //! by the time that it commits.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use quayvox_routing::operation::{Join, Leave, Move};
 use quayvox_routing::{
@@ -42,7 +42,11 @@ pub(super) fn merge_change(
     match conflicting_user.or(skipped_user.filter(|_| change.operations.is_empty())) {
         Some(user) => {
             let record = state.find_audit_record(user.changed_at);
-            Err(describe_conflict(EntityKind::User, &user.name, user.changed_at, record.as_deref()))
+            Err(describe_conflict(
+                (EntityKind::User, &user.name),
+                user.changed_at,
+                record.as_deref(),
+            ))
         }
         None => Ok(change),
     }
@@ -55,32 +59,35 @@ pub(super) fn check_membership_edits(
     change: &Change,
     base_version: u64,
 ) -> Result<(), Rejection> {
-    let mut memberships = BTreeSet::new();
+    let snapshot = &state.snapshot;
+    let mut users_by_name = BTreeMap::new();
+    let mut users_by_channel = BTreeMap::<_, BTreeMap<_, _>>::new();
     for operation in &change.operations {
-        let user = operation.get_user_name().and_then(|name| state.snapshot.find_user(name));
+        let user = operation.get_user_name().and_then(|name| snapshot.find_user(name));
         let Some(user) = user.filter(|user| user.changed_at.0 > base_version) else { continue };
-        operation.visit_names(|kind, _, name| {
-            if kind == EntityKind::Channel {
-                memberships.insert((fold_name(&user.name), fold_name(name)));
-            }
-        });
-    }
-    let version_count = state.snapshot.revision.version.0.saturating_sub(base_version) as usize;
-    let record_count =
-        if memberships.is_empty() { 0 } else { version_count.min(MAX_SEARCHED_RECORD_COUNT) };
-    for record in state.audit.iter().rev().take(record_count) {
-        for operation in record.delta.decode_change().unwrap_or_default().operations {
-            if let Operation::Leave(Leave { user, channel, .. })
-            | Operation::Join(Join { user, channel, .. })
-            | Operation::Move(Move { user, from: channel, .. }) = &operation
-                && memberships.contains(&(fold_name(user), fold_name(channel)))
-            {
-                let version = record.get_revision().version;
-                return Err(describe_conflict(EntityKind::User, user, version, Some(&record)));
-            }
+        let entity: Entity = (EntityKind::User, &user.name);
+        for channel in fold_channel_names(operation) {
+            users_by_name.insert(fold_name(&user.name), entity);
+            users_by_channel.entry(channel).or_default().insert(fold_name(&user.name), entity);
         }
     }
-    Ok(())
+    if users_by_name.is_empty() {
+        return Ok(());
+    }
+    search_recent_changes(state, base_version, |operation| {
+        // Older records may refer to the same membership by other names.
+        match operation.get_name_change() {
+            Some((EntityKind::User, _, name)) => users_by_name.get(&fold_name(name?)),
+            Some((_, _, name)) => users_by_channel.get(&fold_name(name?))?.values().next(),
+            None => {
+                let name = operation.get_user_name()?;
+                let name = fold_name(snapshot.find_user(name).map_or(name, |user| &user.name));
+                let channels = fold_channel_names(operation);
+                channels.iter().find_map(|channel| users_by_channel.get(channel)?.get(&name))
+            }
+        }
+        .copied()
+    })
 }
 
 /// Fails if `change` updates a channel whose settings have changed after `base_version`, or removes
@@ -96,51 +103,59 @@ pub(super) fn check_channel_edits(
         _ => None,
     });
     let edits = BTreeMap::from_iter(edits.filter_map(|(name, is_removal)| {
-        Some((fold_name(name), (state.snapshot.find_channel(name)?, is_removal)))
+        let channel = state.snapshot.find_channel(name)?;
+        // A listener's join or leave does not advance `changed_at`.
+        let entity: Entity = (EntityKind::Channel, &channel.name);
+        (is_removal || channel.changed_at.0 > base_version)
+            .then(|| (fold_name(name), (entity, is_removal)))
     }));
-    let mut unsearched_version = state.snapshot.revision.version.0;
-    let record_count = unsearched_version.saturating_sub(base_version) as usize;
-    let record_count =
-        if edits.is_empty() { 0 } else { record_count.min(MAX_SEARCHED_RECORD_COUNT) };
-    for record in state.audit.iter().rev().take(record_count) {
-        let version = record.get_revision().version;
-        if version.0 != unsearched_version {
-            break;
-        }
-        unsearched_version -= 1;
-        let mut conflicting = None;
-        for operation in record.delta.decode_change().unwrap_or_default().operations {
-            operation.visit_names(|kind, _, name| {
-                if kind == EntityKind::Channel
-                    && let Some(&(channel, is_removal)) = edits.get(&fold_name(name))
-                    && (is_removal || operation.get_user_name().is_none())
-                {
-                    conflicting = Some(channel);
-                }
-            });
-        }
-        if let Some(channel) = conflicting {
-            return Err(describe_conflict(
-                EntityKind::Channel,
-                &channel.name,
-                version,
-                Some(&record),
-            ));
+    if edits.is_empty() {
+        return Ok(());
+    }
+    search_recent_changes(state, base_version, |operation| {
+        fold_channel_names(operation).iter().find_map(|name| {
+            let &(entity, is_removal) = edits.get(name)?;
+            (is_removal || operation.get_user_name().is_none()).then_some(entity)
+        })
+    })
+}
+
+/// The kind and name of a user or channel that a change edits.
+type Entity<'a> = (EntityKind, &'a str);
+
+/// Fails if `find_conflict` returns an entity for an operation after `base_version`, or if one of
+/// those versions cannot be searched.
+fn search_recent_changes<'a>(
+    state: &State,
+    base_version: u64,
+    find_conflict: impl Fn(&Operation) -> Option<Entity<'a>>,
+) -> Result<(), Rejection> {
+    let mut records = state.audit.iter().rev().take(MAX_SEARCHED_RECORD_COUNT);
+    for version in (base_version + 1..=state.snapshot.revision.version.0).rev().map(Version) {
+        let record = records.next().filter(|record| record.get_revision().version == version);
+        let change = record.as_ref().and_then(|record| record.delta.decode_change().ok());
+        let change = change.ok_or_else(|| {
+            RejectionKind::Conflict.with_message(format!(
+                "version {base_version} is too old to check for conflicts; review the current routes first"
+            ))
+        })?;
+        if let Some(entity) = change.operations.iter().find_map(&find_conflict) {
+            return Err(describe_conflict(entity, version, record.as_deref()));
         }
     }
-    // For the versions that were not searched, any change to the channel's slice counts.
-    let mut channels = edits.values().map(|(channel, _)| channel);
-    match channels.find(|channel| channel.changed_at.0.min(unsearched_version) > base_version) {
-        Some(channel) => {
-            Err(describe_conflict(EntityKind::Channel, &channel.name, channel.changed_at, None))
-        }
-        None => Ok(()),
-    }
+    Ok(())
+}
+
+fn fold_channel_names(operation: &Operation) -> Vec<String> {
+    let mut names = Vec::new();
+    operation.visit_names(|kind, _, name| {
+        names.extend((kind == EntityKind::Channel).then(|| fold_name(name)));
+    });
+    names
 }
 
 fn describe_conflict(
-    kind: EntityKind,
-    name: &str,
+    (kind, name): Entity,
     version: Version,
     record: Option<&AuditRecord>,
 ) -> Rejection {
@@ -193,32 +208,80 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn a_restored_membership_or_a_changed_speak_right_is_a_conflict() {
-        use crate::{ChangeCommand, Request};
+    use crate::{ChangeCommand, Request};
+
+    const CONFLICT: Option<RejectionKind> = Some(RejectionKind::Conflict);
+
+    /// Applies each of `operations` after version 1, at which Anna is a member of C.
+    fn build_state(operations: impl IntoIterator<Item = Operation>) -> State {
         let mut setup = Vec::from(["A", "B", "C"].map(Operation::add_channel));
         setup.extend([Operation::add_user("Anna"), Operation::join_channel("Anna", "C", false)]);
         let base = Snapshot::new(Lineage(1)).apply_change(&Change::from_iter(setup)).unwrap();
+        assert_eq!(base.snapshot.revision.version, Version(1));
         let mut state = State::new(&base.snapshot, "token");
-        for (key, operation) in [
-            ("1", Operation::join_channel("Anna", "A", false)),
-            ("2", Operation::leave_channel("Anna", "A")),
-            ("3", Operation::join_channel("Anna", "C", true)),
-        ] {
-            state.apply_request(&Request::new(key, &Change::from(operation))).unwrap();
+        for (index, operation) in operations.into_iter().enumerate() {
+            state
+                .apply_request(&Request::new(index.to_string(), &Change::from(operation)))
+                .unwrap();
         }
-        for (key, operation, expected) in [
-            ("A", Operation::join_channel("Anna", "A", false), Some(RejectionKind::Conflict)),
-            ("B", Operation::join_channel("Anna", "B", false), None),
-            ("C", Operation::leave_channel("Anna", "C"), Some(RejectionKind::Conflict)),
+        state
+    }
+
+    fn submit_at_version_1(state: &State, operation: Operation) -> Option<RejectionKind> {
+        let command = ChangeCommand {
+            base_version: Some(1),
+            conflict_rule: ConflictRule::SameMembership.into(),
+            ..ChangeCommand::new(&operation.into())
+        };
+        let result = state.clone().apply_request(&Request::new("key", command));
+        result.err().map(|rejection| rejection.kind())
+    }
+
+    #[test]
+    fn a_restored_membership_or_a_changed_speak_right_is_a_conflict() {
+        let state = build_state([
+            Operation::join_channel("Anna", "A", false),
+            Operation::leave_channel("Anna", "A"),
+            Operation::join_channel("Anna", "C", true),
+        ]);
+        for (operation, expected) in [
+            (Operation::join_channel("Anna", "A", false), CONFLICT),
+            (Operation::join_channel("Anna", "B", false), None),
+            (Operation::leave_channel("Anna", "C"), CONFLICT),
         ] {
-            let command = ChangeCommand {
-                base_version: Some(base.snapshot.revision.version.0),
-                conflict_rule: ConflictRule::SameMembership.into(),
-                ..ChangeCommand::new(&operation.into())
-            };
-            let result = state.apply_request(&Request::new(key, command));
-            assert_eq!(result.err().map(|rejection| rejection.kind()), expected);
+            assert_eq!(submit_at_version_1(&state, operation), expected);
+        }
+    }
+
+    #[test]
+    fn a_membership_edit_under_a_temporary_name_is_a_conflict() {
+        use quayvox_routing::operation::{UpdateChannel, UpdateUser};
+        let rename_user = |user: &str, name: &str| {
+            UpdateUser { user: user.into(), name: Some(name.into()), ..Default::default() }.into()
+        };
+        let rename_channel = |channel: &str, name: &str| {
+            let (channel, name) = (channel.into(), Some(name.into()));
+            UpdateChannel { channel, name, ..Default::default() }.into()
+        };
+        let join = |user, channel| Operation::join_channel(user, channel, true);
+        for operations in [
+            [rename_user("Anna", "Ann"), join("Ann", "C"), rename_user("Ann", "Anna")],
+            [rename_channel("C", "D"), join("Anna", "D"), rename_channel("D", "C")],
+        ] {
+            let leave = Operation::leave_channel("Anna", "C");
+            assert_eq!(submit_at_version_1(&build_state(operations), leave), CONFLICT);
+        }
+    }
+
+    #[test]
+    fn a_change_to_the_user_at_an_unsearchable_version_is_a_conflict() {
+        let edit = Operation::join_channel("Anna", "C", true);
+        let later_changes =
+            (0..MAX_SEARCHED_RECORD_COUNT).map(|index| Operation::add_user(&index.to_string()));
+        let trimmed = State { audit: Default::default(), ..build_state([edit.clone()]) };
+        for state in [trimmed, build_state([edit].into_iter().chain(later_changes))] {
+            let leave = Operation::leave_channel("Anna", "C");
+            assert_eq!(submit_at_version_1(&state, leave), CONFLICT);
         }
     }
 

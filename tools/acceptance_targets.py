@@ -148,13 +148,13 @@ def read_delay_change(report: Report) -> float:
     return abs(last - first)
 
 
-def limit_group(name: str, key: str, limit: float) -> Target:
-    """Return a lower limit for `key` of the channel group `name`."""
+def limit_group(name: str, key: str, limit: float, bound: Bound = "at least") -> Target:
+    """Return a limit for `key` of the channel group `name`."""
 
     def read_figure(report: Report) -> float | None:
         return read_field(next(group for group in report["groups"] if group["name"] == name), key)
 
-    return Target(f"`{key}`, group {name}", read_figure, "at least", limit)
+    return Target(f"`{key}`, group {name}", read_figure, bound, limit)
 
 
 def limit_each_second(from_s: int, limit: float) -> Target:
@@ -262,6 +262,8 @@ SUITES = {
             *(limit_group(name, "on_time_percent", 99) for name in ("lift", "all_call")),
             *limit_on_time(50, "cross_site"),
             *limit_on_time(99.9, "on_site"),
+            limit_field("shed_bursts.count", "at least", 1),
+            limit_field("shed_bursts.uncued_count", "at most", 0),
         ]
     ),
     f"wan-limited+network.wan.capacity_mbit_s=0+events=[{SLOW_LINE}]": Suite(
@@ -272,18 +274,29 @@ SUITES = {
             *limit_on_time(99.9, "all"),
             limit_field("changes.refused", "at most", 0),
             limit_field("changes.ack_ms.max", "at most", 60_000),
+            limit_field("election_count", "at most", 0),
+            limit_field("node_recovery_ms.max", "at most", 60_000),
+            limit_field("changes.batch_ms.max", "at most", 60_000),
+            limit_field("changes.mute_ms.max", "at most", 1000),
         ]
     ),
     "wan-fallback+network.wan.capacity_mbit_s=0": Suite(
         [limit_field("silence_ms.max", "at most", 1000)]
     ),
     "wan-fallback": Suite(
-        [limit_group("lift", "played_percent", 97), limit_group("team", "played_percent", 60)]
+        [
+            limit_group("lift", "played_percent", 97),
+            limit_group("lift", "silence_ms.max", 1000, "at most"),
+            limit_group("team", "played_percent", 60),
+        ]
     ),
     "wan-detour": Suite(
         [
             limit_field("played_percent", "at least", 99),
             limit_field("silence_ms.max", "at most", 1000),
+            limit_field("changes.mute_ms.max", "at most", 1000),
+            limit_field("emergency_ms.max", "at most", 1000),
+            limit_each_second(37, 99.9),
         ]
     ),
     "maintenance": Suite(limit_on_time(99.9, "all")),

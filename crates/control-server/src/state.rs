@@ -119,6 +119,7 @@ impl NodeState {
         ClusterStatus {
             node: self.get_node_name(self.status.node),
             leader: self.status.leader.map(|leader| self.get_node_name(leader)),
+            term: self.status.term,
             has_majority: self.accepts_requests,
             message: self.get_health().message,
             lineage,

@@ -185,6 +185,23 @@ impl ClusterStatus for Cluster {
         self.find_leader().map(|(node_index, _)| node_index)
     }
 
+    fn get_term(&self) -> Option<u64> {
+        self.find_leader()?.1.get_leader_term()
+    }
+
+    fn is_current(&self, node_index: usize) -> bool {
+        let site = &self.sites[self.endpoints[node_index].site];
+        match self.slots[node_index] {
+            Slot::Control(index) => {
+                site.controls[index].get_process().is_some_and(|(program, _)| program.is_current())
+            }
+            Slot::Relay(index) => site.relays[index]
+                .get_process()
+                .is_some_and(|(program, _)| program.0.get_status().is_current),
+            Slot::Headset(_) | Slot::ApiClient => false,
+        }
+    }
+
     fn get_listener_count(&self, node_index: usize) -> usize {
         let Slot::Relay(index) = self.slots[node_index] else { return 0 };
         let process = self.sites[self.endpoints[node_index].site].relays[index].get_process();

@@ -132,6 +132,14 @@ impl Network {
             arrivals.remove_duplicate();
         }
         if from.site != to.site {
+            tracing::trace!(
+                time_us = time.0,
+                from = HostId::from_address(packet.source).0,
+                to = HostId::from_address(packet.destination).0,
+                is_voice = matches!(packet.payload, Payload::Voice(_)),
+                size = packet.payload.count_bytes(),
+                delay_us = arrivals.clone().next().map(|arrival| arrival.micros_since(time)),
+            );
             self.outbox.extend(arrivals.pair_with_copies(packet));
         } else if let Some(time) = arrivals.next() {
             let host = HostId::from_address(packet.destination);

@@ -184,6 +184,9 @@ pub struct ClusterStatus {
     /// The control node that answered.
     pub node: String,
     pub leader: Option<String>,
+    /// The Raft term, which each election raises.
+    #[serde(default)]
+    pub term: u64,
     /// If false, changes are refused, and voice continues.
     pub has_majority: bool,
     /// Why changes are refused, or `ready`.

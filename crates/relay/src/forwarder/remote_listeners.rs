@@ -5,13 +5,14 @@ use quayvox_routing::SiteId;
 use smallvec::SmallVec;
 
 use super::hold::get_line_batch_size;
-use super::line::{DATAGRAM_OVERHEAD, FRAME_OVERHEAD, Lines, Recipient};
+use super::line::{DATAGRAM_OVERHEAD, Lines, Recipient};
 use super::session::Listener;
 use crate::worker::{LineLevel, SpeechClass, StoredFrame};
 
 /// A channel with more listeners is admitted in groups of about this size, so that a line too slow
 /// for all of them still serves some.
 const GROUP_SIZE: usize = 16;
+const FRAME_OVERHEAD: usize = 30;
 const CONTINUATION_OVERHEAD: usize = 10;
 
 /// Returns the group of the session with `index`, among a channel's `listener_count` sessions.

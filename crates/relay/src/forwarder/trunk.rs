@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use quayvox_protocol::datagram::{Link, Record, SupervisionRecord};
+use quayvox_protocol::datagram::{HeaderCodec, Link, Record, SupervisionRecord};
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::trunk::Heartbeat;
 use quayvox_routing::{NodeId, SiteId};
@@ -36,6 +36,7 @@ pub(super) struct Trunk {
     /// `None` if the sent datagrams stay within this site.
     pub line: Option<LineId>,
     pub feedback: FeedbackExchange,
+    pub headers: HeaderCodec,
     pub detector: FailureDetector,
     /// The peer's newest heartbeat.
     pub heartbeat: Heartbeat,
@@ -70,6 +71,7 @@ impl Trunk {
             detour_search: DetourSearch::default(),
             line: setup.remote_site.map(Into::into),
             feedback: FeedbackExchange::default(),
+            headers: HeaderCodec::new(now.as_micros() as u16),
             detector: FailureDetector::new(now, fast_interval),
             heartbeat: Heartbeat::default(),
             pending_frames: VecDeque::new(),
@@ -104,6 +106,7 @@ impl Trunk {
         }
         self.id = setup.id;
         self.address = setup.address;
+        self.headers.reset_contexts();
     }
 
     pub fn get_receiving_link(&mut self, generation: u8) -> Option<&mut Link> {

@@ -1,6 +1,8 @@
 //! Datagrams to and from other relays.
 
-use quayvox_protocol::datagram::{ClockEcho, DatagramWriter, Delivery, Record, is_voice_datagram};
+use quayvox_protocol::datagram::{
+    ClockEcho, DatagramWriter, Delivery, HeaderCodec, Record, is_voice_datagram,
+};
 use quayvox_protocol::machine::{MAX_DATAGRAM_SIZE, Transmit};
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::trunk::{
@@ -31,8 +33,11 @@ impl Forwarder {
 
         // Clock, heartbeat and feedback records precede the others.
         let mut records = opened.records.peekable();
-        let (mut heartbeat, mut feedback) = (None, None);
+        let (mut heartbeat, mut feedback, mut acknowledgements) = (None, None, None);
         while let Some(record) = records.next_if(|record| {
+            if let Ok(Record::Extension { kind, .. }) = record {
+                return !HeaderCodec::FRAME_KINDS.contains(kind);
+            }
             !matches!(
                 record,
                 Ok(Record::Frame(_)
@@ -49,6 +54,9 @@ impl Forwarder {
                 }
                 Record::Extension { kind: Feedback::RECORD_KIND, body } if opened.is_newest => {
                     feedback = Some(Feedback::parse(body)?);
+                }
+                Record::Extension { kind: HeaderCodec::ACKNOWLEDGEMENT_KIND, body } => {
+                    acknowledgements = Some(body);
                 }
                 _ => {}
             }
@@ -83,6 +91,9 @@ impl Forwarder {
             needs_reply |= !heartbeat.is_receiving && trunk.detector.is_receiving();
             trunk.heartbeat = heartbeat;
         }
+        if let Some(body) = acknowledgements {
+            trunk.headers.read_acknowledgements(body);
+        }
         if !routing.is_probe {
             trunk.feedback.record_arrival(now, opened.sent_at);
         }
@@ -107,6 +118,14 @@ impl Forwarder {
         for record in records {
             let frame = match record? {
                 Record::Frame(frame) => frame,
+                Record::Extension { kind, body } if HeaderCodec::FRAME_KINDS.contains(&kind) => {
+                    let headers = &mut self.trunks.trunks[index].headers;
+                    let Some(frame) = headers.read_frame(kind, body)? else {
+                        self.counters.count_drop(DropReason::Malformed);
+                        continue;
+                    };
+                    frame
+                }
                 Record::Nack(id) => {
                     let result = self.answer_trunk_nack(index, id);
                     self.counters.count_error(result);
@@ -237,7 +256,11 @@ impl Forwarder {
                     trunk.feedback.take_feedback(now, trunk.heartbeat.requests_feedback)
             {
                 feedback.write_record(&mut writer);
+                if trunk.heartbeat.requests_feedback {
+                    trunk.headers.write_acknowledgements(&mut writer);
+                }
             }
+            let is_limited = line.as_ref().is_some_and(|line| line.get_level() > LineLevel::Clear);
             let records = &mut trunk.pending_supervision;
             while records.pop_front_if(|record| record.write_record(&mut writer)).is_some() {}
             while trunk.pending_signals.pop_front_if(|record| writer.push(record)).is_some() {}
@@ -248,7 +271,11 @@ impl Forwarder {
                 match self.cache.get_sendable(now, handle, &self.snapshot) {
                     _ if source == Some(trunk.id.node) => {}
                     Ok(frame)
-                        if writer.push(&Record::Frame(frame.as_frame(now, Delivery::First))) =>
+                        if trunk.headers.write_frame(
+                            &mut writer,
+                            frame.as_frame(now, Delivery::First),
+                            is_limited,
+                        ) =>
                     {
                         frame_count += 1;
                     }

@@ -23,7 +23,27 @@ pub(super) fn summarize_changes(index: &HistoryIndex) -> ChangeReport {
     let refused = changes.clone().filter(|change| change.outcome == ChangeOutcome::Refused);
     let measure_latency =
         |change: &ChangeRecord| Some(change.completed_at?.micros_since(change.requested_at));
+    let list_effects = |is_included: fn(&OperationRecord) -> bool| {
+        let included = changes.clone().filter(|change| change.operations.iter().any(is_included));
+        Vec::from_iter(included.filter_map(|change| {
+            let (acknowledged_at, revision) = change.get_acknowledgement()?;
+            let end = HarnessTime(acknowledged_at.0 + measure_effect(index, change).unwrap_or(0));
+            Some((revision, Interval::new(change.requested_at, end)))
+        }))
+    };
+    let batches = list_effects(|operation| matches!(operation, OperationRecord::SetMember { .. }));
+    let mut mutes = list_effects(|operation| {
+        matches!(operation, OperationRecord::SetMuted { muted: true, .. })
+    });
+    mutes.retain(|(revision, mute)| {
+        !batches.iter().any(|(earlier, batch)| earlier < revision && mute.start < batch.end)
+    });
+    let [batch_ms, mute_ms] = [batches, mutes].map(|effects| {
+        compute_quantiles(effects.iter().map(|(_, time)| time.end.micros_since(time.start)))
+    });
     ChangeReport {
+        batch_ms,
+        mute_ms,
         acknowledged: acknowledged.clone().count(),
         refused: refused.clone().count(),
         timed_out: changes

@@ -1,8 +1,10 @@
 //! Turns the totals into the report's figures, and decides whether the run is valid.
 
+use std::time::Duration;
+
 use super::changes::{measure_next_acknowledgement, summarize_changes};
 use super::index::HistoryIndex;
-use super::statistics::{Distribution, PairCounts, compute_ratio};
+use super::statistics::{Distribution, PairCounts, compute_quantiles, compute_ratio};
 use super::totals::{Totals, get_timeline_step_s};
 use crate::history::{FaultTarget, HeadsetRecord, History};
 use crate::report::{
@@ -52,6 +54,12 @@ pub(super) fn build_report(index: &HistoryIndex, totals: Totals) -> Report {
         violations: totals.violations.get_counts(),
         violation_examples: totals.violations.get_examples(),
         changes: summarize_changes(index),
+        emergency_ms: compute_quantiles(iter_emergency_delays(index)),
+        election_count: history.elections.len(),
+        node_recovery_ms: compute_quantiles(history.recoveries.iter().map(|recovery| {
+            recovery.interval.end.min(history.finished_at).micros_since(recovery.interval.start)
+        })),
+        shed_bursts: totals.crossings.count_shed_bursts(index),
         datagrams_per_pair: compute_ratio(resources.wireless.wifi.datagram_count, pair_count),
         bytes_per_pair: compute_ratio(resources.wireless.wifi.byte_count, pair_count),
         cellular_datagrams_per_pair: compute_ratio(
@@ -153,6 +161,21 @@ fn compute_on_time_percent(history: &History, totals: &Totals) -> OnTimePercent 
     }
 }
 
+fn iter_emergency_delays(index: &HistoryIndex) -> impl Iterator<Item = u64> {
+    index.headsets.values().flat_map(move |sender| {
+        sender.record.emergencies.presses.iter().filter_map(move |pressed_at| {
+            let dispatchers = index
+                .iter_headsets()
+                .filter(|other| other.spec.dispatcher && other.spec.site == sender.spec.site);
+            let starts = dispatchers.flat_map(|dispatcher| &dispatcher.record.emergencies.starts);
+            let earliest = *pressed_at - Duration::from_micros(index.history.clock_error_us);
+            let starts =
+                starts.filter(|start| start.sender == sender.spec.id && start.time >= earliest);
+            starts.map(|start| start.time.micros_since(*pressed_at)).min()
+        })
+    })
+}
+
 fn compute_airtime_percent(history: &History) -> Option<AirtimePercent> {
     let (airtimes_us, duration_s) =
         (&history.resources.wireless.airtime_us, history.scenario.duration_s);
@@ -175,13 +198,15 @@ fn build_groups(index: &HistoryIndex, totals: &Totals) -> Vec<GroupReport> {
     }
     let groups = scenario.channel_groups.iter().zip(&totals.by_group).zip(frame_counts);
     groups
-        .map(|((group, counts), frame_count)| GroupReport {
+        .zip(&totals.silences.by_group)
+        .map(|(((group, counts), frame_count), silences)| GroupReport {
             name: group.name.clone(),
             requested_talkers: group.active_talkers,
             achieved_talkers: frame_count as f64 * FRAME.as_secs_f64() / scenario.duration_s,
             pair_count: counts.total,
             on_time_percent: counts.compute_percent(),
             played_percent: counts.compute_played_percent(),
+            silence_ms: silences.compute_quantiles(),
         })
         .collect()
 }

@@ -5,35 +5,43 @@ use std::ops::AddAssign;
 use super::index::HistoryIndex;
 use super::route::Route;
 use super::statistics::{Distribution, add_elementwise};
+use crate::history::History;
 use crate::time::{FRAME, FRAME_US, HarnessTime, Interval};
+
+struct Gap {
+    capture_times: Interval,
+    pair_count: u64,
+    /// Of the first pair.
+    group_index: usize,
+}
 
 /// The runs of one route's pairs that were missed.
 #[derive(Default)]
 pub(super) struct Gaps {
-    /// (capture times, pair count) of each gap.
-    runs: Vec<(Interval, u64)>,
+    runs: Vec<Gap>,
     is_open: bool,
 }
 
 impl Gaps {
     #[inline]
-    pub fn add_pair(&mut self, captured_at: HarnessTime, is_missed: bool) {
+    pub fn add_pair(&mut self, captured_at: HarnessTime, group_index: usize, is_missed: bool) {
         if !is_missed {
             self.is_open = false;
             return;
         }
+        let capture_times = Interval::new(captured_at, captured_at + FRAME);
         match self.runs.last_mut().filter(|_| self.is_open) {
-            Some((interval, pair_count)) => {
-                (interval.end, *pair_count) = (captured_at + FRAME, *pair_count + 1)
+            Some(gap) => {
+                (gap.capture_times.end, gap.pair_count) = (capture_times.end, gap.pair_count + 1)
             }
-            None => self.runs.push((Interval::new(captured_at, captured_at + FRAME), 1)),
+            None => self.runs.push(Gap { capture_times, pair_count: 1, group_index }),
         }
         self.is_open = true;
     }
 
     fn find_longest_us(&self, window: Interval) -> u64 {
-        let overlapping = self.runs.iter().filter(|(interval, _)| interval.overlaps(window));
-        overlapping.map(|(_, pair_count)| pair_count * FRAME_US).max().unwrap_or(0)
+        let overlapping = self.runs.iter().filter(|gap| gap.capture_times.overlaps(window));
+        overlapping.map(|gap| gap.pair_count * FRAME_US).max().unwrap_or(0)
     }
 }
 
@@ -41,15 +49,21 @@ impl Gaps {
 pub(super) struct GapTotals {
     pub all: Distribution<FRAME_US>,
     pub by_event: Vec<Distribution<FRAME_US>>,
+    pub by_group: Vec<Distribution<FRAME_US>>,
 }
 
 impl GapTotals {
-    pub fn new(event_count: usize) -> Self {
-        Self { all: Distribution::default(), by_event: vec![Distribution::default(); event_count] }
+    pub fn new(history: &History) -> Self {
+        let [by_event, by_group] = [history.events.len(), history.scenario.channel_groups.len()]
+            .map(|count| vec![Distribution::default(); count]);
+        Self { all: Distribution::default(), by_event, by_group }
     }
 
     pub fn add_gaps(&mut self, index: &HistoryIndex, route: &Route, gaps: &Gaps) {
-        gaps.runs.iter().for_each(|(_, pair_count)| self.all.record_micros(pair_count * FRAME_US));
+        for gap in &gaps.runs {
+            self.all.record_micros(gap.pair_count * FRAME_US);
+            self.by_group[gap.group_index].record_micros(gap.pair_count * FRAME_US);
+        }
         for faults in
             index.site_faults.chunk_by(|left, right| left.event_index == right.event_index)
         {
@@ -71,6 +85,7 @@ impl GapTotals {
 impl AddAssign for GapTotals {
     fn add_assign(&mut self, other: Self) {
         self.all += other.all;
+        add_elementwise(&mut self.by_group, other.by_group);
         add_elementwise(&mut self.by_event, other.by_event);
     }
 }

@@ -8,6 +8,7 @@ mod gaps;
 mod index;
 mod model;
 mod route;
+mod shedding;
 mod statistics;
 #[cfg(test)]
 mod tests;

@@ -9,6 +9,7 @@ use super::checkers::warnings::check_warnings;
 use super::gaps::{GapTotals, Gaps};
 use super::index::{FrameKey, HistoryIndex, IndexedHeadset};
 use super::route::{PairRange, Route, build_routes};
+use super::shedding::CrossingTotals;
 use super::statistics::{Distribution, PairCounts, Violations, add_elementwise};
 use crate::history::History;
 use crate::report::MissCause;
@@ -37,6 +38,7 @@ pub(super) struct Totals {
     pub misses: BTreeMap<MissCause, u64>,
     pub gaps: GapTotals,
     pub silences: GapTotals,
+    pub crossings: CrossingTotals,
     pub roam_recoveries: Distribution,
     pub tones: ToneTotals,
     pub violations: Violations,
@@ -50,8 +52,8 @@ impl Totals {
             by_group: vec![PairCounts::default(); history.scenario.channel_groups.len()],
             by_time: vec![PairCounts::default(); step_count],
             delays_by_time: vec![Distribution::default(); step_count],
-            gaps: GapTotals::new(history.events.len()),
-            silences: GapTotals::new(history.events.len()),
+            gaps: GapTotals::new(history),
+            silences: GapTotals::new(history),
             ..Self::default()
         }
     }
@@ -73,6 +75,7 @@ impl Totals {
             for range in &route.pairs {
                 let counts = self.add_pairs(index, route, range, &outages, &mut runs);
                 listener_counts += counts;
+                self.crossings.add_pairs(route, range.burst_index, counts);
                 self.by_group[range.group_index] += counts;
                 self.by_relation[usize::from(route.is_cross_site())] += counts;
             }
@@ -131,8 +134,8 @@ impl Totals {
             if key.frame_index + 1 == burst.frame_count {
                 self.last_frames += pair;
             }
-            gaps.add_pair(captured_at, !is_on_time);
-            silences.add_pair(captured_at, frame.is_none());
+            gaps.add_pair(captured_at, range.group_index, !is_on_time);
+            silences.add_pair(captured_at, range.group_index, frame.is_none());
             if !is_on_time {
                 let cause = frame.map_or_else(
                     || route.classify_loss(index, range, key),
@@ -190,6 +193,7 @@ impl Totals {
             .for_each(|(cause, count)| *self.misses.entry(cause).or_default() += count);
         self.gaps += other.gaps;
         self.silences += other.silences;
+        self.crossings += other.crossings;
         self.roam_recoveries += other.roam_recoveries;
         self.tones += other.tones;
         self.violations += other.violations;

@@ -28,7 +28,7 @@ use crate::population::Population;
 use crate::scenario::{LinkKind, Scenario};
 use crate::time::{HarnessTime, Interval};
 
-/// `ScenarioScheduler::into_history` fills the fields down to `events`, and the executor the others.
+/// `ScenarioScheduler::into_history` fills the fields down to `elections`, and the executor the others.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct History {
     pub scenario: Scenario,
@@ -41,6 +41,11 @@ pub struct History {
     /// The index of each node that restarted after a reboot, or with a changed disk.
     #[serde(default)]
     pub rebooted_nodes: Vec<usize>,
+    #[serde(default)]
+    pub recoveries: Vec<Recovery>,
+    /// When a leader of a later term was first seen.
+    #[serde(default)]
+    pub elections: Vec<HarnessTime>,
     /// The results of `Agent::into_record`, in any order.
     #[serde(skip)]
     pub headsets: Vec<HeadsetRecord>,
@@ -75,6 +80,8 @@ impl History {
             changes: Vec::new(),
             events: Vec::new(),
             rebooted_nodes: Vec::new(),
+            recoveries: Vec::new(),
+            elections: Vec::new(),
             headsets: Vec::new(),
             relay_revisions: Vec::new(),
             effects: Vec::new(),
@@ -156,6 +163,13 @@ impl ChangeRecord {
             _ => None,
         }
     }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recovery {
+    pub node_index: usize,
+    /// From the node's restart until it had caught up.
+    pub interval: Interval,
 }
 
 /// One occurrence of a scenario event.

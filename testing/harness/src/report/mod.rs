@@ -34,6 +34,12 @@ pub struct Report {
     /// The first few violations of each kind.
     pub violation_examples: Vec<String>,
     pub changes: ChangeReport,
+    /// From the press of an emergency button until the siren of the site's dispatcher.
+    pub emergency_ms: Option<Quantiles>,
+    pub election_count: usize,
+    /// From a node's restart until it had caught up, or until the end of the run.
+    pub node_recovery_ms: Option<Quantiles>,
+    pub shed_bursts: ShedBurstReport,
     pub datagrams_per_pair: Option<f64>,
     pub bytes_per_pair: Option<f64>,
     pub cellular_datagrams_per_pair: Option<f64>,
@@ -170,8 +176,19 @@ pub struct ChangeReport {
     pub retried: usize,
     pub ack_ms: Option<Quantiles>,
     pub effect_ms: Option<Quantiles>,
+    /// From the request to the effect: of each `apply_batch`, and of each mute that is behind none.
+    pub batch_ms: Option<Quantiles>,
+    pub mute_ms: Option<Quantiles>,
     pub refusal_ms: Option<Quantiles>,
     pub final_state_checked: bool,
+}
+
+/// Bursts of which no listener at some other site played any of half a second or more.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+pub struct ShedBurstReport {
+    pub count: usize,
+    /// Those whose talker got no cue.
+    pub uncued_count: usize,
 }
 
 /// The comparison of decoded output with the record of played frames.
@@ -199,6 +216,7 @@ pub struct GroupReport {
     pub pair_count: u64,
     pub on_time_percent: Option<f64>,
     pub played_percent: Option<f64>,
+    pub silence_ms: Option<Quantiles>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize)]

@@ -90,10 +90,14 @@ pub struct ChangeRequest {
     pub change: Change,
 }
 
-/// The executor's latest knowledge of the nodes, read only when a fault needs a target.
+/// The executor's latest knowledge of the nodes.
 pub trait ClusterStatus {
     /// Returns the node index of the control leader.
     fn get_leader(&self) -> Option<usize>;
+    /// Returns the leader's Raft term.
+    fn get_term(&self) -> Option<u64>;
+    /// Returns whether the node runs, and has caught up since its start.
+    fn is_current(&self, node_index: usize) -> bool;
     /// Returns the number of headsets whose primary relay is `node_index`.
     fn get_listener_count(&self, node_index: usize) -> usize;
 }

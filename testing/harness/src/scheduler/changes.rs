@@ -143,7 +143,7 @@ impl ScenarioScheduler {
                 (PendingOperation::SetOfflineMember { .. }, _) => {}
                 (PendingOperation::Move { .. }, false) => user.has_pending_move = false,
                 (PendingOperation::Mute { until, .. }, true) => {
-                    user.is_muted = true;
+                    user.muted_until = Some(until.max(now));
                     self.cancel_burst(now, user_index);
                     self.tasks.push(until.max(now), Task::Unmute { user_index });
                 }
@@ -152,7 +152,7 @@ impl ScenarioScheduler {
                 }
                 (PendingOperation::Mute { .. }, false)
                 | (PendingOperation::Unmute { .. }, true) => {
-                    (user.is_mute_target, user.is_muted) = (false, false);
+                    (user.is_mute_target, user.muted_until) = (false, None);
                 }
             }
         }

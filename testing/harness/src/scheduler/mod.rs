@@ -2,6 +2,7 @@
 
 mod action;
 mod changes;
+mod cluster_monitor;
 mod events;
 mod nodes;
 mod roster;
@@ -46,6 +47,7 @@ enum Task {
     Unmute { user_index: usize },
     RetryChange { change_index: usize },
     CompleteChange { change_index: usize },
+    PollCluster,
     ProbeLiveness,
     Finish,
 }
@@ -60,6 +62,7 @@ pub struct ScenarioScheduler {
     roster: roster::Roster,
     talk: talk::TalkSchedule,
     nodes: Vec<nodes::NodeState>,
+    monitor: cluster_monitor::ClusterMonitor,
     /// Each active fault, with its end.
     network_faults: Vec<(HarnessTime, NetworkFault)>,
     pending_changes: BTreeMap<usize, Vec<PendingOperation>>,
@@ -80,11 +83,13 @@ impl ScenarioScheduler {
             roster: roster::Roster::new(&population),
             talk: talk::TalkSchedule::new(scenario, &population, talk_start),
             nodes: vec![nodes::NodeState::default(); population.nodes.len()],
+            monitor: Default::default(),
             network_faults: Vec::new(),
             pending_changes: BTreeMap::new(),
             history: History::new(scenario.clone(), population, Interval::new(start, end)),
         };
         scheduler.tasks.push(start, Task::Emit(Action::BeginMeasurement));
+        scheduler.tasks.push(start, Task::PollCluster);
         scheduler.tasks.push(end, Task::Emit(Action::EndMeasurement));
         scheduler.tasks.push(end + COOL_DOWN, Task::Finish);
         if let Some(phase) = scheduler.history.get_liveness_phase() {
@@ -156,6 +161,10 @@ impl ScenarioScheduler {
             }
             Task::RetryChange { change_index } => self.submit_change(change_index),
             Task::CompleteChange { change_index } => self.complete_change(now, change_index),
+            Task::PollCluster => {
+                self.monitor.poll_status(now, status, &mut self.history);
+                self.tasks.push(now + cluster_monitor::POLL_INTERVAL, Task::PollCluster);
+            }
             Task::ProbeLiveness => {
                 self.mute_user(now);
             }

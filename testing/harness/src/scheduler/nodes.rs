@@ -102,7 +102,10 @@ impl ScenarioScheduler {
         match command {
             Kill | Terminate | TearWrite => node.is_down = true,
             Pause => (node.is_down, node.is_paused) = (true, true),
-            Start { .. } => *node = NodeState { started_at: now, ..NodeState::default() },
+            Start { .. } => {
+                *node = NodeState { started_at: now, ..NodeState::default() };
+                self.monitor.record_start(now, node_index, &mut self.history);
+            }
             Resume => (node.is_down, node.is_paused) = (false, false),
             SetDiskDelay(_) | SetDiskFull(_) | StepWallClock { .. } => {}
         }

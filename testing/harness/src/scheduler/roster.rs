@@ -12,7 +12,8 @@ pub(super) struct UserStatus {
     pub has_pending_move: bool,
     /// True from a mute's request until its refusal or its acknowledged unmute.
     pub is_mute_target: bool,
-    pub is_muted: bool,
+    /// While the user is muted, when the unmute is due.
+    pub muted_until: Option<HarnessTime>,
     /// The user starts no burst earlier; it models the reaction to a cue.
     pub ready_at: HarnessTime,
 }

@@ -15,6 +15,9 @@ use crate::time::{FRAME, FRAME_US, HarnessTime, Interval};
 const POLL_PERIOD: Duration = Duration::from_micros(49_700);
 /// A user pauses this long between bursts, unless the group is behind its schedule.
 const PAUSE: Duration = Duration::from_millis(200);
+/// A user whose unmute is this long overdue talks regardless, if the group is behind its schedule.
+/// With no control majority, too few users could otherwise remain.
+const UNMUTE_TIMEOUT: Duration = Duration::from_secs(6);
 /// Bursts continue this long after measured time, so that its end is not a burst's end.
 const OVERRUN: Duration = Duration::from_millis(100);
 /// The share of a group's talker time that phase delays may take before it is made up.
@@ -257,7 +260,7 @@ impl ScenarioScheduler {
             let is_preferred = self.talk.pause_ends[user_index] <= now
                 && self.talk.reserved_groups[user_index].is_none_or(|index| index == group_index);
             self.talk.bursts[user_index].is_none()
-                && !user.is_muted
+                && user.muted_until.is_none_or(|time| is_behind && now >= time + UNMUTE_TIMEOUT)
                 && user.ready_at <= now
                 && (is_preferred || is_behind)
         };

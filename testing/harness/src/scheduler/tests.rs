@@ -15,6 +15,14 @@ impl ClusterStatus for FixedStatus {
         Some(LEADER_INDEX)
     }
 
+    fn get_term(&self) -> Option<u64> {
+        Some(1)
+    }
+
+    fn is_current(&self, _node_index: usize) -> bool {
+        true
+    }
+
     fn get_listener_count(&self, node_index: usize) -> usize {
         usize::MAX - node_index
     }

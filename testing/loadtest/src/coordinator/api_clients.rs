@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use quayvox_api::types::ChangeRequest;
+use quayvox_api::types::{ChangeRequest, ClusterStatus};
 use quayvox_api::{Client, ClientConfig, RequestError};
 use quayvox_harness::network::{Endpoint, EndpointKind, NetworkConditions, WanQueues};
 use quayvox_harness::scheduler::{self, ChangeOutcome};
@@ -23,8 +23,8 @@ pub struct ApiClients {
     /// Each site's client reaches the control nodes through that site's proxies.
     site_clients: Vec<Client>,
     pub conditions: watch::Sender<Arc<NetworkConditions>>,
-    /// The node index of the latest known leader.
-    pub leader: watch::Receiver<Option<usize>>,
+    /// The node index and the status of the latest known leader.
+    pub leader: watch::Receiver<Option<(usize, ClusterStatus)>>,
 }
 
 impl ApiClients {
@@ -96,14 +96,17 @@ impl ApiClients {
 }
 
 /// Polls each control node in turn, for as long as it reports that it leads.
-async fn track_leader(clients: Vec<(usize, Client)>, leader: watch::Sender<Option<usize>>) {
+async fn track_leader(
+    clients: Vec<(usize, Client)>,
+    leader: watch::Sender<Option<(usize, ClusterStatus)>>,
+) {
     loop {
         for (node_index, client) in &clients {
             while let Ok(status) = client.with_timeout(LEADER_POLL_INTERVAL).get_status().await
                 && status.has_majority
-                && status.leader == Some(status.node)
+                && status.leader.as_ref() == Some(&status.node)
             {
-                leader.send_replace(Some(*node_index));
+                leader.send_replace(Some((*node_index, status)));
                 tokio::time::sleep(LEADER_POLL_INTERVAL).await;
             }
         }

@@ -3,6 +3,7 @@
 use std::io::IsTerminal;
 use std::time::Duration;
 
+use quayvox_api::types::NodeHealth;
 use quayvox_harness::scheduler::ClusterStatus;
 use quayvox_harness::{Action, HarnessTime, ScenarioScheduler};
 use quayvox_routing::NodeId;
@@ -28,7 +29,19 @@ pub struct Executor {
 
 impl ClusterStatus for Executor {
     fn get_leader(&self) -> Option<usize> {
-        *self.clients.leader.borrow()
+        Some(self.clients.leader.borrow().as_ref()?.0)
+    }
+
+    fn get_term(&self) -> Option<u64> {
+        Some(self.clients.leader.borrow().as_ref()?.1.term)
+    }
+
+    fn is_current(&self, node_index: usize) -> bool {
+        let leader = self.clients.leader.borrow();
+        leader.iter().flat_map(|(_, status)| &status.nodes).any(|node| {
+            node.id == self.node_ids[node_index]
+                && !matches!(node.health, NodeHealth::Recovering | NodeHealth::Unreachable)
+        })
     }
 
     fn get_listener_count(&self, node_index: usize) -> usize {

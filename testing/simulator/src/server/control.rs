@@ -43,6 +43,10 @@ impl ControlProgram {
         alerts.filter(|alert| !alert.is_open()).map(|alert| alert.id.to_string()).collect()
     }
 
+    pub fn is_current(&self) -> bool {
+        !self.control.is_recovering()
+    }
+
     pub fn is_ready(&self) -> bool {
         self.control.is_ready()
     }

@@ -54,8 +54,8 @@ const SAMPLE_TIMEOUT: Duration = Duration::from_millis(150);
 const COPY_PROBE_INTERVAL: Duration = Duration::from_secs(5);
 /// With no probe, the capacity's relative growth per second rises by this in each second with no queue.
 const BLIND_ACCELERATION: f32 = 0.8;
-/// Second copies and smaller datagrams multiply the load by about this.
-const CLEAR_LOAD_FACTOR: f32 = 3.5;
+/// Second copies, whole headers and smaller datagrams multiply the load by about this.
+const CLEAR_LOAD_FACTOR: f32 = 4.1;
 /// About two streams. No line is assumed to be slower.
 const MIN_CAPACITY: f32 = 12_000.0;
 

@@ -21,9 +21,9 @@ use self::meter::IP_HEADER_SIZE;
 pub(super) use self::samples::{BaseTransit, FeedbackExchange, Sample};
 use crate::worker::{LineLevel, SpeechClass};
 
-/// What a datagram takes of a line besides its records, and a frame's record besides its payload.
+/// What a datagram takes of a line besides its records, and a compressed frame besides its payload.
 pub(super) const DATAGRAM_OVERHEAD: usize = IP_HEADER_SIZE + 36;
-pub(super) const FRAME_OVERHEAD: usize = 30;
+pub(super) const FRAME_OVERHEAD: usize = 14;
 /// The shares of the capacity up to which bursts are admitted, above which they are shed, and that
 /// drain a queue.
 const ADMISSION_SHARE: f32 = 1.0;

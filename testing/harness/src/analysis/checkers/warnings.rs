@@ -6,10 +6,11 @@ use quayvox_routing::ChannelId;
 
 use crate::analysis::index::{FrameKey, HistoryIndex, IndexedHeadset};
 use crate::analysis::model::Right;
-use crate::analysis::route::Route;
+use crate::analysis::route::{RECOVERY_WINDOW, Route};
 use crate::analysis::statistics::Violations;
-use crate::history::{AlarmKind, DeviceKind};
+use crate::history::{AlarmKind, DeviceKind, FaultTarget};
 use crate::report::ViolationKind::Unwarned;
+use crate::scenario::NodeRole;
 use crate::time::{FRAME, HarnessTime, Interval};
 
 const CUT_DEADLINE: Duration = Duration::from_secs(2);
@@ -62,7 +63,7 @@ pub fn check_warnings(index: &HistoryIndex, route: &Route, violations: &mut Viol
             let mut covered =
                 list_covered_intervals(end, AlarmKind::Member { channel, user: other.spec.id });
             if std::ptr::eq(end, talker) {
-                covered.extend(find_contact_wait(index, route, channel, period.start));
+                covered.extend(find_contact_wait(index, route, channel, period.start, &outages));
             }
             let silences = cuts.iter().flat_map(|cut| cut.subtract_all(covered.iter().copied()));
             let is_unwarned =
@@ -87,12 +88,13 @@ pub fn check_warnings(index: &HistoryIndex, route: &Route, violations: &mut Viol
 
 /// A joiner can play a frame, and lose the path before any message about it reaches the talker, who
 /// cannot tell that from a headset that is off. Returns the time from the frame at `start` until
-/// their first contact, or until speech has passed for `CUT_DEADLINE`.
+/// their first contact, or until speech has passed, or no fault was active, for `CUT_DEADLINE`.
 fn find_contact_wait(
     index: &HistoryIndex,
     route: &Route,
     channel: ChannelId,
     start: HarnessTime,
+    outages: &[Interval],
 ) -> Option<Interval> {
     let spans = [route.talker, route.listener]
         .into_iter()
@@ -108,9 +110,21 @@ fn find_contact_wait(
     });
     // Each headset of the user has its own contact.
     let contact = contacts.nth(index.iter_user_headsets(route.listener.spec.id).count() - 1);
+    let nodes = &index.history.population.nodes;
     let mut play_times = route.played.iter().map(|frame| frame.played_at);
-    let ends =
-        [contact.map(|contact| contact.0), play_times.find(|time| *time > start + CUT_DEADLINE)];
+    let faults = index.history.events.iter().flat_map(|event| &event.faults).filter(|fault| {
+        !matches!(fault.target, FaultTarget::Node { node_index } if nodes[node_index].role == NodeRole::Control)
+    });
+    let disturbances = faults.map(|fault| fault.interval).chain(outages.iter().copied());
+    let fault_free = Interval::new(start, HarnessTime::NEVER)
+        .subtract_all(disturbances.map(|interval| interval.extend_end(RECOVERY_WINDOW)))
+        .into_iter()
+        .find(|part| part.end - part.start >= CUT_DEADLINE);
+    let ends = [
+        contact.map(|contact| contact.0),
+        play_times.find(|time| *time > start + CUT_DEADLINE),
+        fault_free.map(|part| part.start + CUT_DEADLINE),
+    ];
     let end = ends.into_iter().flatten().min().unwrap_or(HarnessTime::NEVER);
     (start < end).then(|| Interval::new(start, end))
 }

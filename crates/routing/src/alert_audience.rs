@@ -1,6 +1,6 @@
 //! Who gets an emergency alert.
 
-use crate::{Channel, SiteId, Snapshot, UserId};
+use crate::{Channel, SiteId, Snapshot, User, UserId};
 
 /// A larger channel is never a crew.
 const MAX_CREW_SIZE: usize = 64;
@@ -26,15 +26,16 @@ impl Snapshot {
         crews.flat_map(|(_, channel)| channel.listeners.iter().copied()).collect()
     }
 
-    /// Returns whether a dispatcher whose home is `dispatcher_site` gets an alert that `sender`
-    /// raised at `alert_site`.
-    pub fn is_site_alerted(
+    /// Returns whether `dispatcher` gets an alert that `sender` raised at `alert_site`.
+    pub fn is_dispatcher_alerted(
         &self,
-        dispatcher_site: Option<SiteId>,
+        dispatcher: &User,
         sender: UserId,
         alert_site: SiteId,
     ) -> bool {
         let home_site = self.users.get(&sender).and_then(|user| user.site);
-        dispatcher_site.is_none_or(|site| site == alert_site || Some(site) == home_site)
+        home_site.into_iter().chain([alert_site]).any(|site| {
+            dispatcher.site.is_none_or(|own| own == site) && dispatcher.may_reach_site(Some(site))
+        })
     }
 }

@@ -40,26 +40,50 @@ pub fn describe_operation(operation: &Operation) -> String {
             )
         }
         O::RemoveNode(RemoveNode { node }) => format!("remove node {node}"),
-        O::AddUser(add) => format!("add user {}{}", add.name, format_field("site", &add.site)),
-        O::UpdateUser(UpdateUser { user, name, site, dispatcher }) => format!(
-            "update user {user}{}{}{}",
+        O::AddUser(AddUser { name, site, number, .. }) => {
+            format!(
+                "add user {name}{}{}",
+                format_field("site", site),
+                format_field("number", number)
+            )
+        }
+        O::UpdateUser(UpdateUser { user, name, site, dispatcher, number }) => format!(
+            "update user {user}{}{}{}{}",
             format_field("name", name),
             format_field("site", site),
             format_field("dispatcher", dispatcher),
+            format_field("number", number),
         ),
         O::RemoveUser(RemoveUser { user }) => format!("remove user {user}"),
-        O::AddChannel(AddChannel { name, site, .. }) => {
-            format!("add channel {name}{}", format_field("site", site))
+        O::AddChannel(add) => format!(
+            "add channel {}{}{}",
+            add.name,
+            format_field("site", &add.site),
+            format_field("recorded", &add.recorded.then_some(true)),
+        ),
+        O::UpdateChannel(update) => format!(
+            "update channel {}{}{}{}{}{}{}",
+            update.channel,
+            format_field("name", &update.name),
+            format_field("site", &update.site),
+            format_field("priority", &update.priority),
+            format_field("safety_critical", &update.safety_critical),
+            format_field("evacuation", &update.evacuation),
+            format_field("recorded", &update.recorded),
+        ),
+        O::AddDevice(AddDevice { label, site }) => {
+            format!("add device {label}{}", format_field("site", site))
         }
-        O::UpdateChannel(UpdateChannel { channel, name, site, priority, safety_critical }) => {
-            format!(
-                "update channel {channel}{}{}{}{}",
-                format_field("name", name),
-                format_field("site", site),
-                format_field("priority", priority),
-                format_field("safety_critical", safety_critical),
-            )
+        O::SignIn(SignIn { device, user }) => format!("sign in {user} on {device}"),
+        O::SignOut(SignOut { device }) => format!("sign out the holder of {device}"),
+        O::AddPatch(AddPatch { channels }) => format!("patch {}", channels.join(" with ")),
+        O::RemovePatch(RemovePatch { channel }) => format!("remove {channel} from its patch"),
+        O::StartCall(StartCall { caller, callee }) => {
+            format!("start a call from {caller} to {callee}")
         }
+        O::AnswerCall(AnswerCall { user }) => format!("answer the call to {user}"),
+        O::EndCall(EndCall { user }) => format!("end the call of {user}"),
+        O::PutBrowserUser(PutBrowserUser { name, .. }) => format!("set up browser user {name}"),
         O::RemoveChannel(RemoveChannel { channel }) => format!("remove channel {channel}"),
         O::Join(Join { user, channel, listen_only }) => {
             format!("join {user} to {channel}{}", if *listen_only { " (listen only)" } else { "" })

@@ -4,12 +4,38 @@ use std::sync::Arc;
 
 use imbl::{OrdMap, OrdSet};
 
-use crate::{ChannelId, HeadsetId, RightId, SiteId, SpeakRight, UserId, Version};
+use crate::{ChannelId, HeadsetId, RightId, Route, SiteId, SpeakRight, UserId, Version};
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, prost::Enumeration)]
+#[repr(i32)]
+pub enum UserKind {
+    Person = 0,
+    /// A pooled headset, named by its label. It has no routes of its own, and acts as its holder.
+    Device = 1,
+    /// The voice of a console account. It has one headset for each sign-in session.
+    Browser = 2,
+}
+
+impl std::fmt::Display for UserKind {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(match self {
+            Self::Person => "person",
+            Self::Device => "pooled device",
+            Self::Browser => "browser user",
+        })
+    }
+}
+
+/// The subject of a headset's certificate. See `journal/pooled-devices.md`.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct User {
     pub id: UserId,
+    pub kind: UserKind,
+    /// Unique. While `shares_name` is set, it ends with the number: `Jan Berg (1001)`.
     pub name: Arc<str>,
+    /// The employee number.
+    pub number: Option<Arc<str>>,
+    pub shares_name: bool,
     /// The home site. A headset can attach at any site.
     pub site: Option<SiteId>,
     /// Receives the emergency alerts of the home site, or of all sites if there is none.
@@ -23,6 +49,16 @@ pub struct User {
     pub channels: Vec<ChannelId>,
     /// The id of the last ended speak right, until a successor takes it.
     pub ended_right_id: Option<RightId>,
+    /// Of a device: the person who is signed in.
+    pub holder: Option<UserId>,
+    /// Of a person: the pooled device that the person is signed in on.
+    pub device: Option<UserId>,
+    /// The last change to `holder` or `device`.
+    pub holding_changed_at: Version,
+    /// The user's private call, which is not in `channels`.
+    pub call: Option<ChannelId>,
+    /// Of a browser user: the sites of its account. Empty means all.
+    pub sites: Vec<SiteId>,
     /// The last change to these fields, or to one of the user's speak rights.
     pub changed_at: Version,
 }
@@ -30,7 +66,18 @@ pub struct User {
 impl User {
     /// Returns the user's right in [`ChannelId::RADIO_CHECK`].
     pub fn get_radio_check_right(&self) -> SpeakRight {
-        SpeakRight { speak_since: self.unmuted_since, muted: self.muted }
+        let muted = self.muted || self.kind == UserKind::Device;
+        SpeakRight { speak_since: self.unmuted_since, muted }
+    }
+
+    /// Returns `channels`, and then the call.
+    pub fn iter_memberships(&self) -> impl Iterator<Item = ChannelId> {
+        self.channels.iter().copied().chain(self.call)
+    }
+
+    /// Returns whether `sites` permits a route to a channel or person of `site`.
+    pub fn may_reach_site(&self, site: Option<SiteId>) -> bool {
+        self.sites.is_empty() || site.is_none_or(|site| self.sites.contains(&site))
     }
 }
 
@@ -43,6 +90,21 @@ pub struct Speaker {
     pub muted: bool,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Call {
+    pub caller: UserId,
+    pub callee: UserId,
+    pub is_answered: bool,
+}
+
+/// Another channel of the same patch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PatchLink {
+    pub channel: ChannelId,
+    /// The version that connected the two channels.
+    pub since: Version,
+}
+
 /// The part of a channel that is in each member's view. It omits the listeners, so a listen-only
 /// join changes no other member's view.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -53,6 +115,13 @@ pub struct ChannelSlice {
     pub priority: bool,
     /// Members are warned when another member drops out.
     pub safety_critical: bool,
+    /// Louder than all other speech, with no limit on a burst's duration. It implies `priority`.
+    pub evacuation: bool,
+    pub recorded: bool,
+    /// Present if [`ChannelId::is_call`].
+    pub call: Option<Call>,
+    /// In id order.
+    pub patches: Vec<PatchLink>,
     pub speakers: OrdMap<UserId, Speaker>,
     pub changed_at: Version,
 }
@@ -61,6 +130,18 @@ impl ChannelSlice {
     pub fn get_speak_right(&self, user: UserId) -> Option<SpeakRight> {
         let speaker = self.speakers.get(&user)?;
         Some(SpeakRight { speak_since: speaker.speak_since, muted: speaker.muted })
+    }
+
+    /// Returns the channels whose members hear a frame of this channel with `route`: this one, and
+    /// those that were patched to it when the burst began.
+    pub fn iter_reached_channels(&self, route: &Route) -> impl Iterator<Item = ChannelId> {
+        let crossed = self.patches.iter().filter(|link| route.grant >= link.since);
+        std::iter::once(self.id).chain(crossed.map(|link| link.channel))
+    }
+
+    /// Returns the least grant that crosses every patch of this channel.
+    pub fn get_patch_version(&self) -> Version {
+        self.patches.iter().map(|link| link.since).max().unwrap_or_default()
     }
 }
 

@@ -8,7 +8,7 @@ pub struct Route {
     pub lineage: Lineage,
     pub talker: UserId,
     pub channel: ChannelId,
-    /// The talker's `speak_since` at capture.
+    /// The talker's `speak_since` or, if later, the channel's newest patch, when the burst began.
     pub grant: Version,
 }
 

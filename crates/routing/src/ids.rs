@@ -19,7 +19,7 @@ macro_rules! define_id {
 }
 
 define_id!(
-    /// A person; assigned from 1 in order of creation.
+    /// A person, pooled device or browser user; assigned from 1 in order of creation.
     UserId(u32)
 );
 define_id!(
@@ -50,6 +50,16 @@ define_id!(
 impl ChannelId {
     /// The route from each unmuted user to the same user.
     pub const RADIO_CHECK: Self = Self(0);
+    /// Calls are far more frequent than channels, whose ids stay short on the wire.
+    const CALL_IDS: std::ops::Range<u32> = 1 << 30..1 << 31;
+
+    pub(crate) fn from_call_index(index: u32) -> Self {
+        Self(Self::CALL_IDS.start + index % Self::CALL_IDS.start)
+    }
+
+    pub fn is_call(self) -> bool {
+        Self::CALL_IDS.contains(&self.0)
+    }
 }
 
 /// Identifies one of a user's speak rights across moves: an ended right passes its id to its single

@@ -15,6 +15,7 @@ mod entities;
 mod gate;
 mod ids;
 mod names;
+mod numbers;
 pub mod operation;
 mod operation_names;
 mod recorders;
@@ -34,11 +35,14 @@ pub use addresses::AddressError;
 pub use content::{ContentHash, HashedSnapshot};
 pub use delta::{Applied, AppliedBatch, ApplyDeltaError, Delta};
 pub use description::{describe_operation, summarize_operations};
-pub use editor::{ApplyChangeError, MAX_CHANNELS_PER_USER, MAX_OPERATION_COUNT, OperationError};
-pub use entities::{Channel, ChannelSlice, Speaker, User};
+pub use editor::{
+    ApplyChangeError, MAX_CHANNELS_PER_USER, MAX_OPERATION_COUNT, MAX_PATCH_SIZE, OperationError,
+};
+pub use entities::{Call, Channel, ChannelSlice, PatchLink, Speaker, User, UserKind};
 pub use gate::{Denial, Route, SpeakRight, Verdict, evaluate_gate};
 pub use ids::*;
 pub use names::{EntityKind, MAX_NAME_LENGTH, fold_name, normalize_name};
+pub use numbers::{MAX_NUMBER_LENGTH, fold_number, normalize_number, qualify_name};
 pub use operation::{Change, Operation, PublicOperation};
 pub use operation_names::NameUse;
 pub use records::DecodeError;

@@ -119,8 +119,11 @@ define_operations! { public {
         #[prost(string, optional, tag = 2)] pub site: Option<String>,
         #[serde(default)]
         #[prost(bool, tag = 3)] pub dispatcher: bool,
+        /// The employee number. People who have one may share a name.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        #[prost(string, optional, tag = 4)] pub number: Option<String>,
     }
-    /// Absent fields keep their values; an empty `site` clears it.
+    /// Absent fields keep their values; an empty `site` or `number` clears it.
     UpdateUser = 7 {
         #[prost(string, tag = 1)] pub user: String,
         #[serde(skip_serializing_if = "Option::is_none")]
@@ -129,8 +132,10 @@ define_operations! { public {
         #[prost(string, optional, tag = 3)] pub site: Option<String>,
         #[serde(skip_serializing_if = "Option::is_none")]
         #[prost(bool, optional, tag = 4)] pub dispatcher: Option<bool>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        #[prost(string, optional, tag = 5)] pub number: Option<String>,
     }
-    /// Also ends the user's memberships and revokes the user's headsets.
+    /// Also ends the user's memberships and revokes the user's headsets. `user` may be a device.
     RemoveUser = 8 {
         #[prost(string, tag = 1)] pub user: String,
     }
@@ -142,6 +147,11 @@ define_operations! { public {
         #[prost(bool, tag = 3)] pub priority: bool,
         #[serde(default)]
         #[prost(bool, tag = 4)] pub safety_critical: bool,
+        /// Implies `priority`.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        #[prost(bool, tag = 5)] pub evacuation: bool,
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        #[prost(bool, tag = 6)] pub recorded: bool,
     }
     /// Absent fields keep their values; an empty `site` clears it.
     UpdateChannel = 10 {
@@ -154,6 +164,11 @@ define_operations! { public {
         #[prost(bool, optional, tag = 4)] pub priority: Option<bool>,
         #[serde(skip_serializing_if = "Option::is_none")]
         #[prost(bool, optional, tag = 5)] pub safety_critical: Option<bool>,
+        /// Setting it sets `priority`, and clearing `priority` clears it.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        #[prost(bool, optional, tag = 6)] pub evacuation: Option<bool>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        #[prost(bool, optional, tag = 7)] pub recorded: Option<bool>,
     }
     /// Also ends the channel's memberships.
     RemoveChannel = 11 {
@@ -186,7 +201,47 @@ define_operations! { public {
         #[prost(string, tag = 1)] pub user: String,
         #[prost(uint32, tag = 2)] pub headset: u32,
     }
+    /// A pooled device. Its label shares the namespace of users.
+    AddDevice = 50 {
+        #[prost(string, tag = 1)] pub label: String,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        #[prost(string, optional, tag = 2)] pub site: Option<String>,
+    }
+    /// Does nothing if the device has no holder.
+    SignOut = 51 {
+        #[prost(string, tag = 1)] pub device: String,
+    }
+    /// The members of `channels`, and of the patches that those are in, hear each other.
+    AddPatch = 52 {
+        #[prost(string, repeated, tag = 1)] pub channels: Vec<String>,
+    }
+    /// Takes the channel out of its patch. Two or more remaining channels stay patched.
+    RemovePatch = 53 {
+        #[prost(string, tag = 1)] pub channel: String,
+    }
 } internal {
+    /// Also signs out the device's previous holder, and the user's previous device.
+    SignIn = 54 {
+        #[prost(string, tag = 1)] pub device: String,
+        #[prost(string, tag = 2)] pub user: String,
+    }
+    /// Ends the caller's previous call. Fails if the callee is in another.
+    StartCall = 55 {
+        #[prost(string, tag = 1)] pub caller: String,
+        #[prost(string, tag = 2)] pub callee: String,
+    }
+    AnswerCall = 56 {
+        #[prost(string, tag = 1)] pub user: String,
+    }
+    EndCall = 57 {
+        #[prost(string, tag = 1)] pub user: String,
+    }
+    /// Adds a browser user, or sets its sites and ends its routes to other sites.
+    PutBrowserUser = 58 {
+        #[prost(string, tag = 1)] pub name: String,
+        /// Site ids; empty means all.
+        #[prost(uint32, repeated, tag = 2)] pub sites: Vec<u32>,
+    }
     /// Begins a phase of the rotation to the CA with the id `authority`. Certificates are PEM.
     RotateAuthority = 41 {
         #[prost(string, tag = 1)] pub authority: String,
@@ -259,6 +314,32 @@ impl Operation {
         )
     }
 
+    /// Returns whether a relay of version 0.1.0 applies the operation as this build does.
+    pub fn is_known_to_first_release(&self) -> bool {
+        match self {
+            Self::AddNode(add) => matches!(add.role(), Role::Relay | Role::Control),
+            Self::AddUser(AddUser { number, .. }) | Self::UpdateUser(UpdateUser { number, .. }) => {
+                number.is_none()
+            }
+            Self::AddChannel(add) => !add.evacuation && !add.recorded,
+            Self::UpdateChannel(update) => update.evacuation.or(update.recorded).is_none(),
+            Self::AddSite(_)
+            | Self::RemoveSite(_)
+            | Self::UpdateNode(_)
+            | Self::RemoveNode(_)
+            | Self::RemoveUser(_)
+            | Self::RemoveChannel(_)
+            | Self::Join(_)
+            | Self::Leave(_)
+            | Self::Move(_)
+            | Self::Mute(_)
+            | Self::Unmute(_)
+            | Self::AddHeadset(_)
+            | Self::RevokeHeadset(_) => true,
+            _ => false,
+        }
+    }
+
     /// Returns the name of the user that the operation creates or changes.
     pub fn get_user_name(&self) -> Option<&str> {
         match self {
@@ -271,6 +352,13 @@ impl Operation {
             | Self::Mute(Mute { user })
             | Self::Unmute(Unmute { user })
             | Self::AddHeadset(AddHeadset { user, .. })
+            | Self::AddDevice(AddDevice { label: user, .. })
+            | Self::SignOut(SignOut { device: user })
+            | Self::SignIn(SignIn { user, .. })
+            | Self::StartCall(StartCall { caller: user, .. })
+            | Self::AnswerCall(AnswerCall { user })
+            | Self::EndCall(EndCall { user })
+            | Self::PutBrowserUser(PutBrowserUser { name: user, .. })
             | Self::RevokeHeadset(RevokeHeadset { user, .. }) => Some(user),
             _ => None,
         }

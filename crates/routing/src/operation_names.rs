@@ -29,7 +29,19 @@ macro_rules! visit_names {
             | O::RemoveNode(RemoveNode { node }) => {
                 (Node, Some(node), None, None, [None, None])
             }
-            O::AddUser(AddUser { name, site, .. }) => {
+            O::PutBrowserUser(PutBrowserUser { name, .. }) => (User, None, Some(name), None, [None, None]),
+            O::SignIn(SignIn { user, device: other })
+            | O::StartCall(StartCall { caller: user, callee: other }) => {
+                $visit(User, NameUse::Reference, user);
+                (User, Some(other), None, None, [None, None])
+            }
+            O::AddPatch(AddPatch { channels }) => {
+                for channel in channels {
+                    $visit(Channel, NameUse::Reference, channel);
+                }
+                return;
+            }
+            O::AddUser(AddUser { name, site, .. }) | O::AddDevice(AddDevice { label: name, site }) => {
                 (User, None, Some(name), site.into(), [None, None])
             }
             O::UpdateUser(UpdateUser { user, name, site, .. }) => {
@@ -41,7 +53,7 @@ macro_rules! visit_names {
             O::UpdateChannel(UpdateChannel { channel, name, site, .. }) => {
                 (Channel, Some(channel), name.into(), site.into(), [None, None])
             }
-            O::RemoveChannel(RemoveChannel { channel }) => {
+            O::RemoveChannel(RemoveChannel { channel }) | O::RemovePatch(RemovePatch { channel }) => {
                 (Channel, Some(channel), None, None, [None, None])
             }
             O::Join(Join { user, channel, .. }) | O::Leave(Leave { user, channel }) => {
@@ -49,6 +61,9 @@ macro_rules! visit_names {
             }
             O::Move(Move { user, from, to }) => (User, Some(user), None, None, [Some(from), Some(to)]),
             O::RemoveUser(RemoveUser { user })
+            | O::SignOut(SignOut { device: user })
+            | O::AnswerCall(AnswerCall { user })
+            | O::EndCall(EndCall { user })
             | O::Mute(Mute { user })
             | O::Unmute(Unmute { user })
             | O::AddHeadset(AddHeadset { user, .. })
@@ -88,6 +103,7 @@ impl Operation {
     pub fn get_name_change(&self) -> Option<(EntityKind, Option<&str>, Option<&str>)> {
         Some(match self {
             Self::AddUser(add) => (User, None, Some(&add.name)),
+            Self::AddDevice(add) => (User, None, Some(&add.label)),
             Self::UpdateUser(update) => (User, Some(&update.user), Some(update.name.as_ref()?)),
             Self::RemoveUser(remove) => (User, Some(&remove.user), None),
             Self::AddChannel(add) => (Channel, None, Some(&add.name)),

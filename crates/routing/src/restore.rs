@@ -16,6 +16,7 @@ impl Snapshot {
             (self.created.site_count, self.created.node_count);
         created.user_count = created.user_count.max(self.created.user_count);
         created.channel_count = created.channel_count.max(self.created.channel_count);
+        created.call_count = created.call_count.max(self.created.call_count);
         let mut site_ids = BTreeMap::new();
         for site in backup.topology.sites.values() {
             let id = self.topology.find_site(&site.name).map(|site| site.id).unwrap_or_else(|| {

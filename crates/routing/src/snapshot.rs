@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use imbl::OrdMap;
 use imbl::ordmap::DiffItem;
+use imbl::{OrdMap, OrdSet};
 
 use crate::*;
 
@@ -52,10 +52,13 @@ pub struct Snapshot {
     pub hash: ChainHash,
     pub topology: Arc<Topology>,
     pub users: OrdMap<UserId, Arc<User>>,
+    /// Includes the calls, which `iter_channels` omits.
     pub channels: OrdMap<ChannelId, Arc<Channel>>,
     pub recovery: RecoveryData,
     pub(crate) user_ids: OrdMap<Arc<str>, UserId>,
+    pub(crate) number_ids: OrdMap<Arc<str>, UserId>,
     pub(crate) channel_ids: OrdMap<Arc<str>, ChannelId>,
+    pub(crate) patched_channels: OrdSet<ChannelId>,
     pub(crate) created: records::CreatedCounts,
 }
 
@@ -71,10 +74,17 @@ pub struct Affected {
 }
 
 impl Affected {
+    /// Returns the channels that are patched to one of `channels`, and so share its audience.
+    pub fn iter_patched_channels(&self, snapshot: &Snapshot) -> impl Iterator<Item = ChannelId> {
+        let channels = self.channels.iter().filter_map(|id| snapshot.channels.get(id));
+        channels.flat_map(|channel| &channel.patches).map(|link| link.channel)
+    }
+
     /// Returns the users whose view changed, or who were removed. `snapshot` is the newer one.
     pub fn collect_view_users(&self, snapshot: &Snapshot) -> BTreeSet<UserId> {
         let channels = self.slices.iter().filter_map(|id| snapshot.channels.get(id));
-        channels.flat_map(|channel| &channel.listeners).chain(&self.users).copied().collect()
+        let listeners = channels.flat_map(|channel| snapshot.iter_audience(channel));
+        listeners.chain(self.users.iter().copied()).collect()
     }
 }
 
@@ -93,8 +103,24 @@ impl Snapshot {
         snapshot
     }
 
-    pub fn find_user(&self, name: &str) -> Option<&Arc<User>> {
-        self.users.get(self.user_ids.get(fold_name(name).as_str())?)
+    pub fn iter_users(&self, kind: UserKind) -> impl Iterator<Item = &Arc<User>> {
+        self.users.values().filter(move |user| user.kind == kind)
+    }
+
+    /// Omits the calls.
+    pub fn iter_channels(&self) -> impl Iterator<Item = &Arc<Channel>> {
+        self.channels.values().take_while(|channel| !channel.id.is_call())
+    }
+
+    pub fn iter_calls(&self) -> impl Iterator<Item = (&Arc<Channel>, Call)> {
+        let channels = self.channels.range(ChannelId::from_call_index(0)..);
+        channels.filter_map(|(_, channel)| Some((channel, channel.call?)))
+    }
+
+    /// Returns the other party of the call of `user`.
+    pub fn find_call_partner(&self, user: &User) -> Option<&Arc<User>> {
+        let call = self.channels.get(&user.call?)?.call?;
+        self.users.get(if call.caller == user.id { &call.callee } else { &call.caller })
     }
 
     pub fn find_channel(&self, name: &str) -> Option<&Arc<Channel>> {
@@ -105,15 +131,53 @@ impl Snapshot {
         self.users.get(&user).is_some_and(|user| user.headsets.contains(&headset))
     }
 
+    /// Returns the holder of the device `user`, or else `user`.
+    pub fn get_acting_user(&self, user: UserId) -> UserId {
+        let holder = self.users.get(&user).and_then(|device| self.users.get(&device.holder?));
+        // The two sides disagree if `override_rights` has replaced only one of them.
+        holder.filter(|holder| holder.device == Some(user)).map_or(user, |holder| holder.id)
+    }
+
+    /// Returns the user whose routes a certificate has; `None` if it is not enrolled.
+    pub fn resolve_headset(&self, user: UserId, headset: HeadsetId) -> Option<UserId> {
+        self.is_enrolled(user, headset).then(|| self.get_acting_user(user))
+    }
+
+    /// Returns the members of `channel` and of its patch. A user may appear more than once.
+    pub fn iter_audience<'a>(&'a self, channel: &'a Channel) -> impl Iterator<Item = UserId> {
+        let patched = channel.patches.iter().filter_map(|link| self.channels.get(&link.channel));
+        channel.listeners.iter().chain(patched.flat_map(|other| &other.listeners)).copied()
+    }
+
+    /// Returns the channels that `user` hears only through a patch, in id order. Together with the
+    /// user's own, a view has at most [`MAX_CHANNELS_PER_USER`].
+    fn collect_patched_channels(&self, user: &User) -> Vec<ChannelId> {
+        let links = self.iter_user_channels(user).flat_map(|channel| &channel.patches);
+        let ids = BTreeSet::from_iter(links.map(|link| link.channel)).into_iter();
+        ids.filter(|id| !user.channels.contains(id) && self.channels.contains_key(id))
+            .take(MAX_CHANNELS_PER_USER.saturating_sub(user.channels.len()))
+            .collect()
+    }
+
+    /// Returns the channels of `user`, those that are patched to them, and the call, in id order.
+    pub fn collect_heard_channels(&self, user: &User) -> Vec<ChannelId> {
+        let mut ids = self.collect_patched_channels(user);
+        ids.extend(user.iter_memberships());
+        ids.sort_unstable();
+        ids
+    }
+
     pub fn iter_user_channels(&self, user: &User) -> impl Iterator<Item = &Arc<Channel>> {
         user.channels.iter().map(|id| &self.channels[id])
     }
 
-    /// Costs one lookup per channel of the user. Returns `None` for an unknown user.
+    /// Costs one lookup per channel of the user. Returns `None` for an unknown user. A device has
+    /// the view of its holder.
     pub fn build_view(&self, user: UserId) -> Option<View> {
-        let user = self.users.get(&user)?;
-        let channels = self.iter_user_channels(user).map(|channel| channel.slice.clone()).collect();
-        Some(View::new(self.revision.lineage, user.clone(), channels))
+        let user = self.users.get(&self.get_acting_user(user))?;
+        let ids = user.iter_memberships().chain(self.collect_patched_channels(user));
+        let slices = ids.map(|id| self.channels[&id].slice.clone()).collect();
+        Some(View::new(self.revision.lineage, user.clone(), slices))
     }
 
     pub fn get_speak_right(&self, talker: UserId, channel: ChannelId) -> Option<SpeakRight> {
@@ -130,9 +194,29 @@ impl Snapshot {
 
     pub fn check_gate(&self, route: &Route, listener: UserId) -> Verdict {
         let channel = self.channels.get(&route.channel);
-        let is_member = channel.is_some_and(|channel| channel.listeners.contains(&listener));
+        let reached = channel.into_iter().flat_map(|channel| channel.iter_reached_channels(route));
+        let is_member = reached
+            .filter_map(|id| self.channels.get(&id))
+            .any(|channel| channel.listeners.contains(&listener));
         let right = self.get_speak_right(route.talker, route.channel);
         evaluate_gate(self.revision, route, right, route.addresses_listener(listener, is_member))
+    }
+
+    /// Returns whether `listener`, who hears the route's channel, does so only through a patch that
+    /// is newer than the burst. It costs no channel lookup unless the channel is patched.
+    #[inline]
+    pub fn predates_patch(&self, route: &Route, listener: UserId) -> bool {
+        self.patched_channels.contains(&route.channel)
+            && self.check_gate(route, listener) != Verdict::Pass
+    }
+
+    /// Returns the channels of each patch, in id order.
+    pub fn iter_patches(&self) -> impl Iterator<Item = Vec<&Arc<Channel>>> {
+        let channels = self.patched_channels.iter().map(|id| &self.channels[id]);
+        channels.filter(|first| first.id < first.patches[0].channel).map(|first| {
+            let others = first.patches.iter().map(|link| &self.channels[&link.channel]);
+            std::iter::once(first).chain(others).collect()
+        })
     }
 
     /// Skips the parts shared with `older`. Across lineages, everything differs.

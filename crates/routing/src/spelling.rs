@@ -95,13 +95,28 @@ impl<'a> NameResolver<'a> {
         names.get(&fold_name(&name)).map_or(name, |stored| stored.to_string().into())
     }
 
+    /// Like [`Self::resolve_name`], and an employee number that is no one's name denotes its user.
+    pub fn resolve_reference<'b>(&self, kind: EntityKind, name: &'b str) -> Cow<'b, str> {
+        let name = self.resolve_name(kind, name);
+        if kind == EntityKind::User
+            && let Some(user) = self.snapshot.find_user_by_number(&name)
+            && self.snapshot.collect_namesakes(&name).is_empty()
+        {
+            return user.build_reference().into();
+        }
+        name
+    }
+
     /// An assigned name that denotes another entity resolves to it, and so fails as a duplicate.
     pub fn resolve_operation(&self, operation: &mut Operation) {
         let renamed = operation
             .get_name_change()
             .and_then(|(kind, old_name, _)| Some(fold_name(&self.resolve_name(kind, old_name?))));
         operation.visit_names_mut(|kind, name_use, name| {
-            let mut resolved = self.resolve_name(kind, name);
+            let mut resolved = match name_use {
+                NameUse::Reference => self.resolve_reference(kind, name),
+                NameUse::Assignment => self.resolve_name(kind, name),
+            };
             if name_use == NameUse::Assignment && renamed == Some(fold_name(&resolved)) {
                 resolved = normalize_spacing(name);
             }

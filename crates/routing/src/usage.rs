@@ -20,6 +20,9 @@ const USER_SIZE: usize = 64;
 const CHANNEL_SIZE: usize = 48;
 const SPEAKER_SIZE: usize = 36;
 const ID_SIZE: usize = 5;
+const PATCH_LINK_SIZE: usize = 20;
+/// Both sides of a sign-in. It is charged to the device, so that no limit refuses a sign-in.
+const HOLDING_SIZE: usize = 40;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the change would raise {measure} to {value}, above the limit of {limit}")]
@@ -47,8 +50,13 @@ impl Usage {
         let mut usage = self.clone();
         let count_channels = |user: &Arc<User>| user.channels.len();
         let measure_user = |user: &Arc<User>| {
-            USER_SIZE + user.name.len() + ID_SIZE * (user.channels.len() + user.headsets.len())
+            let id_count = user.channels.len() + user.headsets.len() + user.sites.len();
+            let number_size = user.number.as_ref().map_or(0, |number| ID_SIZE + number.len());
+            let holding_size = if user.kind == UserKind::Device { HOLDING_SIZE } else { 0 };
+            USER_SIZE + user.name.len() + number_size + holding_size + ID_SIZE * id_count
         };
+        let measure_slice =
+            |slice: &ChannelSlice| slice.name.len() + PATCH_LINK_SIZE * slice.patches.len();
         usage.membership_count =
             update_sum(self.membership_count, [&before.users, &after.users], count_channels);
         usage.routes_size =
@@ -59,7 +67,7 @@ impl Usage {
             let Some(new) = after.channels.get(&id) else { continue };
             let old = before.channels.get(&id).map(|old| old.slice.clone()).unwrap_or_default();
             let size = update_sum(
-                old_size.unwrap_or(CHANNEL_SIZE) + new.name.len() - old.name.len(),
+                old_size.unwrap_or(CHANNEL_SIZE) + measure_slice(new) - measure_slice(&old),
                 [&old.speakers, &new.speakers],
                 |speaker| SPEAKER_SIZE + speaker.name.len(),
             );
@@ -104,9 +112,9 @@ impl Usage {
         let mut grown = applied.affected.clone();
         grown.slices.retain(|id| usage.slice_sizes.get(id) > self.slice_sizes.get(id));
         for user in grown.collect_view_users(after).iter().filter_map(|id| after.users.get(id)) {
-            let (value, previous) = (usage.measure_view(user), before.users.get(&user.id));
+            let (value, previous) = (usage.measure_view(after, user), before.users.get(&user.id));
             if value > MAX_VIEW_SIZE
-                && previous.is_none_or(|previous| value > self.measure_view(previous))
+                && previous.is_none_or(|previous| value > self.measure_view(before, previous))
             {
                 let measure =
                     format!("the size in bytes of the speakers that user {:?} hears", user.name);
@@ -116,8 +124,8 @@ impl Usage {
         Ok(usage)
     }
 
-    fn measure_view(&self, user: &User) -> usize {
-        user.channels.iter().map(|id| self.slice_sizes[id]).sum()
+    fn measure_view(&self, snapshot: &Snapshot, user: &User) -> usize {
+        snapshot.collect_heard_channels(user).iter().map(|id| self.slice_sizes[id]).sum()
     }
 }
 

@@ -41,9 +41,9 @@ impl View {
 
 impl Snapshot {
     pub fn extract_rights(&self, user: &User) -> UserRights {
-        let channels = self
-            .iter_user_channels(user)
-            .map(|channel| ChannelRecord::for_member(channel, user.id));
+        let channels = user
+            .iter_memberships()
+            .map(|id| ChannelRecord::for_member(&self.channels[&id], user.id));
         UserRights {
             lineage: self.revision.lineage.0,
             user: user.into(),
@@ -55,21 +55,31 @@ impl Snapshot {
     /// revision, chain hash and name indexes, so it is only for forwarding.
     pub fn override_rights(&mut self, rights: &UserRights) {
         let mut user = User::from(&rights.user);
-        for id in self.users.get(&user.id).iter().flat_map(|previous| &previous.channels) {
-            let channel = Arc::make_mut(&mut self.channels[id]);
+        for id in self.users.get(&user.id).iter().flat_map(|previous| previous.iter_memberships()) {
+            let channel = Arc::make_mut(&mut self.channels[&id]);
             channel.listeners.remove(&user.id);
             Arc::make_mut(&mut channel.slice).speakers.remove(&user.id);
         }
         user.channels.clear();
-        for stated in rights.channels.iter().take(MAX_CHANNELS_PER_USER).map(Channel::from) {
-            let Err(index) = user.channels.binary_search(&stated.id) else { continue };
-            user.channels.insert(index, stated.id);
+        let call = user.call.take();
+        for stated in rights.channels.iter().take(MAX_CHANNELS_PER_USER + 1).map(Channel::from) {
+            match user.channels.binary_search(&stated.id) {
+                _ if call == Some(stated.id) => user.call = call,
+                Ok(_) => continue,
+                Err(index) => user.channels.insert(index, stated.id),
+            }
             let speaker = stated.speakers.get(&user.id).cloned();
             let channel = Arc::make_mut(self.channels.entry(stated.id).or_insert(stated.into()));
             channel.listeners.insert(user.id);
             if let Some(speaker) = speaker {
                 Arc::make_mut(&mut channel.slice).speakers.insert(user.id, speaker);
             }
+        }
+        if let Some(device) = user.device.and_then(|id| self.users.get_mut(&id))
+            && device.holding_changed_at < user.holding_changed_at
+        {
+            let device = Arc::make_mut(device);
+            (device.holder, device.holding_changed_at) = (Some(user.id), user.holding_changed_at);
         }
         self.users.insert(user.id, Arc::new(user));
     }

@@ -12,6 +12,9 @@ pub struct View {
     pub user: Arc<User>,
     /// In id order.
     pub channels: Vec<Arc<ChannelSlice>>,
+    /// The channels that the user hears only through a patch, in id order.
+    pub patched: Vec<Arc<ChannelSlice>>,
+    pub call: Option<Arc<ChannelSlice>>,
 }
 
 /// A whole view, or its difference from an exact base.
@@ -23,11 +26,14 @@ pub struct ViewUpdate {
     version: u64,
     #[prost(uint64, optional, tag = 3)]
     base_version: Option<u64>,
-    #[prost(message, required, tag = 4)]
-    user: UserRecord,
+    /// Its channels include `patched_channels`, so a headset that predates patches hears them.
+    #[prost(message, required, boxed, tag = 4)]
+    user: Box<UserRecord>,
     /// Only the channels that differ from the base.
     #[prost(message, repeated, tag = 5)]
     channels: Vec<SliceRecord>,
+    #[prost(uint32, repeated, tag = 6)]
+    patched_channels: Vec<u32>,
 }
 
 impl ViewUpdate {
@@ -53,14 +59,21 @@ pub enum ApplyViewError {
 }
 
 impl View {
-    pub(crate) fn new(lineage: Lineage, user: Arc<User>, channels: Vec<Arc<ChannelSlice>>) -> Self {
-        let version =
-            channels.iter().map(|channel| channel.changed_at).fold(user.changed_at, Ord::max);
-        Self { revision: Revision { lineage, version }, user, channels }
+    pub(crate) fn new(lineage: Lineage, user: Arc<User>, slices: Vec<Arc<ChannelSlice>>) -> Self {
+        let version = slices.iter().map(|slice| slice.changed_at).fold(user.changed_at, Ord::max);
+        let (channels, mut patched): (Vec<_>, Vec<_>) =
+            slices.into_iter().partition(|slice| user.channels.contains(&slice.id));
+        let call = patched.extract_if(.., |slice| Some(slice.id) == user.call).next();
+        Self { revision: Revision { lineage, version }, user, channels, patched, call }
+    }
+
+    /// Returns everything that the user hears: channels, patched channels and the call.
+    pub fn iter_slices(&self) -> impl Iterator<Item = &Arc<ChannelSlice>> {
+        self.channels.iter().chain(&self.patched).chain(&self.call)
     }
 
     pub fn get_channel(&self, id: ChannelId) -> Option<&Arc<ChannelSlice>> {
-        self.channels.iter().find(|channel| channel.id == id)
+        self.iter_slices().find(|channel| channel.id == id)
     }
 
     /// Returns the channels in which the user has a speak right, muted or not.
@@ -79,12 +92,24 @@ impl View {
     pub fn get_talk_route(&self, channel: ChannelId) -> Option<Route> {
         let (lineage, talker) = (self.revision.lineage, self.user.id);
         let right = self.get_speak_right(talker, channel).filter(|right| !right.muted)?;
-        Some(Route { lineage, talker, channel, grant: right.speak_since })
+        let patch_version = self.get_channel(channel).map(|slice| slice.get_patch_version());
+        let grant = right.speak_since.max(patch_version.unwrap_or_default());
+        Some(Route { lineage, talker, channel, grant })
+    }
+
+    /// Returns whether the user may continue a burst on `route`. The start or end of a patch
+    /// changes [`Self::get_talk_route`], and leaves earlier routes valid.
+    pub fn is_route_valid(&self, route: &Route) -> bool {
+        let right = self.get_speak_right(route.talker, route.channel);
+        evaluate_gate(self.revision, route, right, route.talker == self.user.id) == Verdict::Pass
     }
 
     /// Evaluates the gate with this view's user as the listener.
     pub fn check_gate(&self, route: &Route) -> Verdict {
-        let is_member = self.user.channels.contains(&route.channel);
+        let is_member = self.get_channel(route.channel).is_some_and(|slice| {
+            let mut reached = slice.iter_reached_channels(route);
+            reached.any(|id| self.user.iter_memberships().any(|own| own == id))
+        });
         let right = self.get_speak_right(route.talker, route.channel);
         evaluate_gate(
             self.revision,
@@ -97,17 +122,22 @@ impl View {
     /// Returns the update from `base` to this view; whole if `base` is absent or of another lineage.
     pub fn diff(&self, base: Option<&Self>) -> ViewUpdate {
         let base = base.filter(|base| base.revision.lineage == self.revision.lineage);
-        let channels = self.channels.iter().filter_map(|channel| {
+        let channels = self.iter_slices().filter_map(|channel| {
             let old = base.and_then(|base| base.get_channel(channel.id));
             let is_changed = old.is_none_or(|old| old.changed_at != channel.changed_at);
             is_changed.then(|| SliceRecord::new(channel, old.map(Arc::as_ref)))
         });
+        let patched_channels = Vec::from_iter(self.patched.iter().map(|slice| slice.id.0));
+        let mut user = Box::new(UserRecord::from(self.user.as_ref()));
+        user.channels.extend(&patched_channels);
+        user.channels.sort_unstable();
         ViewUpdate {
             lineage: self.revision.lineage.0,
             version: self.revision.version.0,
             base_version: base.map(|base| base.revision.version.0),
-            user: self.user.as_ref().into(),
+            user,
             channels: channels.collect(),
+            patched_channels,
         }
     }
 
@@ -126,8 +156,11 @@ impl View {
             Some(base) if current_revision == Some(base) => current,
             Some(base) => return Err(ApplyViewError::BaseMismatch(base)),
         };
-        let user = User::from(&update.user);
-        let channels = user.channels.iter().take(MAX_CHANNELS_PER_USER).map(|id| {
+        let mut user = User::from(&*update.user);
+        user.channels.truncate(MAX_CHANNELS_PER_USER);
+        let ids = Vec::from_iter(user.iter_memberships());
+        user.channels.retain(|id| !update.patched_channels.contains(&id.0));
+        let channels = ids.iter().map(|id| {
             let old = base.and_then(|base| base.get_channel(*id));
             match update.channels.iter().find(|record| record.id == id.0) {
                 Some(record) => Some(Arc::new(record.apply_to(old.map(Arc::as_ref)))),

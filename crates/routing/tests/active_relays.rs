@@ -40,6 +40,7 @@ fn the_active_relay_count_follows_the_users_unless_it_is_set() {
     let snapshot = build_snapshot();
     assert_eq!(count_active_relays(&snapshot), [3, 3]);
     let users = (0..4000).map(|index| AddUser {
+        number: None,
         name: format!("user-{index}"),
         site: Some("north".into()),
         dispatcher: false,

@@ -2,7 +2,7 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 use prost::Message;
-use quayvox_routing::operation::{RemoveChannel, RemoveUser, UpdateUser};
+use quayvox_routing::operation::*;
 use quayvox_routing::*;
 
 /// Enough users for maps of several levels.
@@ -19,8 +19,9 @@ fn create_snapshot() -> Snapshot {
 }
 
 fn generate_operation() -> impl Strategy<Value = Operation> {
-    (0..40, 0..USER_COUNT + 20, 0..CHANNEL_COUNT).prop_map(|(kind, user, channel)| {
+    (0..60, 0..USER_COUNT + 20, 0..CHANNEL_COUNT).prop_map(|(kind, user, channel)| {
         let home = (user % CHANNEL_COUNT).to_string();
+        let (device, party) = (format!("unit {}", user % 2), (user % 7).to_string());
         let (user, channel) = (user.to_string(), channel.to_string());
         match kind {
             0 => RemoveChannel { channel }.into(),
@@ -34,6 +35,18 @@ fn generate_operation() -> impl Strategy<Value = Operation> {
             20..24 => Operation::leave_channel(&user, &home),
             24..32 => Operation::move_user(&user, &home, &channel),
             32..36 => Operation::mute_user(&channel),
+            36..39 => AddPatch { channels: vec![home, channel] }.into(),
+            39..42 => RemovePatch { channel }.into(),
+            42..44 => AddDevice { label: device, site: None }.into(),
+            44..47 => SignIn { device, user: channel }.into(),
+            47 => SignOut { device }.into(),
+            48..51 => StartCall { caller: channel, callee: party }.into(),
+            51 => AnswerCall { user: party }.into(),
+            52 => EndCall { user: party }.into(),
+            53..55 => {
+                AddUser { name: "Jan".into(), number: Some(home), ..Default::default() }.into()
+            }
+            55 => RemoveUser { user: qualify_name("Jan", &home) }.into(),
             _ => Operation::unmute_user(&channel),
         }
     })
@@ -42,9 +55,12 @@ fn generate_operation() -> impl Strategy<Value = Operation> {
 fn check_views(old: &Snapshot, applied: &Applied) {
     let new = &applied.snapshot;
     let affected = applied.affected.collect_view_users(new);
-    let talker_views = applied.affected.users.iter().take(2).filter_map(|id| old.build_view(*id));
-    let routes: Vec<_> =
-        talker_views.filter_map(|view| view.get_talk_route(*view.user.channels.first()?)).collect();
+    let mut routes = Vec::new();
+    for id in affected.iter().take(2) {
+        for view in [old, new].into_iter().filter_map(|side| side.build_view(*id)) {
+            routes.extend(view.user.iter_memberships().filter_map(|id| view.get_talk_route(id)));
+        }
+    }
     for id in new.users.keys() {
         let (before, after) = (old.build_view(*id), new.build_view(*id).unwrap());
         for route in &routes {
@@ -53,7 +69,7 @@ fn check_views(old: &Snapshot, applied: &Applied) {
                 new.check_gate(route, *id) == Verdict::Pass
             );
         }
-        if !affected.contains(id) {
+        if !affected.contains(&after.user.id) {
             assert_eq!(before, Some(after));
             continue;
         }

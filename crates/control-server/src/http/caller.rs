@@ -161,17 +161,15 @@ impl Caller {
         Ok(())
     }
 
-    /// Only an admin may change sites and nodes.
+    /// Only an admin may change sites, nodes, and what is recorded.
     pub fn authorize_operations(&self, operations: &[Operation]) -> HttpResult<()> {
-        let changes_topology = operations.iter().any(Operation::changes_topology);
-        self.require_role(if changes_topology {
-            AccessRole::Admin
-        } else {
-            AccessRole::Dispatcher
-        })?;
-        if operations.iter().any(|operation| {
-            matches!(operation, Operation::UpdateSite(_) | Operation::SetNodeHost(_))
-        }) {
+        let needs_admin = operations.iter().any(|operation| match operation {
+            Operation::AddChannel(add) => add.recorded,
+            Operation::UpdateChannel(update) => update.recorded.is_some(),
+            _ => operation.changes_topology(),
+        });
+        self.require_role(if needs_admin { AccessRole::Admin } else { AccessRole::Dispatcher })?;
+        if !operations.iter().all(Operation::is_known_to_first_release) {
             let state = self.get_state();
             // A relay that predates these operations reports neither its health nor its certificate.
             let mut relays = state.snapshot.topology.iter_nodes(quayvox_routing::Role::Relay);
@@ -182,7 +180,7 @@ impl Caller {
                     && !tokens.any(|token| token.node == Some(relay.id.0) && token.origin.is_some())
             }) {
                 return Err(HttpError::invalid(format!(
-                    "update_site or a DNS name needs every relay to be upgraded and reachable; upgrade, start or remove {}",
+                    "this change needs every relay to be upgraded and reachable; upgrade, start or remove {}",
                     relay.name
                 )));
             }

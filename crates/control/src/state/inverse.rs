@@ -1,18 +1,20 @@
 //! Derives the change that undoes another.
 
 use quayvox_routing::operation::*;
-use quayvox_routing::{Applied, Channel, ChannelId, SiteId, Snapshot, User, UserId};
+use quayvox_routing::{Applied, Channel, ChannelId, SiteId, Snapshot, User, UserId, UserKind};
 
 /// Returns `None` if there is nothing to undo, or if the change altered a site, a node or a
-/// headset: certificates are bound to ids, which are never reused.
+/// headset: certificates are bound to ids, which are never reused. Only its headset restores a
+/// sign-in or a call.
 pub(super) fn build_inverse(before: &Snapshot, applied: &Applied) -> Option<Change> {
     if applied.affected.topology {
         return None;
     }
     let after = &applied.snapshot;
     let mut builder = InverseBuilder { before, after, phases: Default::default() };
-    for id in &applied.affected.channels {
+    for id in applied.affected.channels.iter().filter(|id| !id.is_call()) {
         builder.revert_channel(*id);
+        builder.revert_patch(*id);
     }
     for id in &applied.affected.users {
         builder.revert_user(*id)?;
@@ -23,6 +25,7 @@ pub(super) fn build_inverse(before: &Snapshot, applied: &Applied) -> Option<Chan
 
 /// Ordered so that a name is free before it is reused, and exists before it is referred to.
 enum Phase {
+    Unpatch,
     Remove,
     Update,
     Add,
@@ -32,7 +35,7 @@ enum Phase {
 struct InverseBuilder<'a> {
     before: &'a Snapshot,
     after: &'a Snapshot,
-    phases: [Vec<Operation>; 4],
+    phases: [Vec<Operation>; 5],
 }
 
 impl InverseBuilder<'_> {
@@ -57,6 +60,8 @@ impl InverseBuilder<'_> {
                 site: self.get_site_name(channel.site),
                 priority: channel.priority,
                 safety_critical: channel.safety_critical,
+                evacuation: channel.evacuation,
+                recorded: channel.recorded,
             })
         });
         match (old, new) {
@@ -78,10 +83,34 @@ impl InverseBuilder<'_> {
                     site: Some(old.site.unwrap_or_default()),
                     priority: Some(old.priority),
                     safety_critical: Some(old.safety_critical),
+                    evacuation: (old.evacuation != new.evacuation).then_some(old.evacuation),
+                    recorded: (old.recorded != new.recorded).then_some(old.recorded),
                 };
                 self.push(Phase::Update, update);
             }
             _ => {}
+        }
+    }
+
+    /// Dissolves each patch that differs, and builds the earlier ones again. A patch is handled at
+    /// its first channel.
+    fn revert_patch(&mut self, id: ChannelId) {
+        let (before, after) = (self.before, self.after);
+        let [old, new] = [before, after].map(|side| {
+            let links = side.channels.get(&id).into_iter().flat_map(|channel| &channel.patches);
+            Vec::from_iter(links.map(|link| link.channel))
+        });
+        let is_first = |others: &[ChannelId]| old != new && others.first() > Some(&id);
+        if is_first(&new) && !new.iter().all(|other| old.contains(other)) {
+            for other in &new {
+                let channel = after.channels[other].name.to_string();
+                self.push(Phase::Unpatch, RemovePatch { channel });
+            }
+        }
+        if is_first(&old) {
+            let names =
+                [&id].into_iter().chain(&old).map(|id| before.channels[id].name.to_string());
+            self.push(Phase::Route, AddPatch { channels: names.collect() });
         }
     }
 
@@ -93,44 +122,55 @@ impl InverseBuilder<'_> {
             return None;
         }
         let Some(old) = old else {
-            self.push(Phase::Remove, RemoveUser { user: new?.name.to_string() });
+            self.push(Phase::Remove, RemoveUser { user: new?.build_reference() });
             return Some(());
         };
-        let (name, site) = (old.name.to_string(), self.get_site_name(old.site));
+        let (name, site) = (old.get_plain_name().to_string(), self.get_site_name(old.site));
+        let number = old.number.as_deref().map(String::from);
         match new {
-            None => self.push(Phase::Add, AddUser { name, site, dispatcher: old.dispatcher }),
-            Some(new)
-                if (&old.name, old.site, old.dispatcher)
-                    != (&new.name, new.site, new.dispatcher) =>
-            {
-                let mut user = new.name.to_string();
-                if self.before.find_user(&user).is_some_and(|other| other.id != id) {
+            None if old.kind == UserKind::Browser => return None,
+            None if old.kind == UserKind::Device => {
+                self.push(Phase::Add, AddDevice { label: name, site })
+            }
+            None => {
+                self.push(Phase::Add, AddUser { name, site, dispatcher: old.dispatcher, number })
+            }
+            Some(new) if old.sites != new.sites => return None,
+            Some(new) => {
+                let is_renamed = (&*name, &old.number) != (new.get_plain_name(), &new.number);
+                let has_number = is_renamed && (old.number.is_some() || new.number.is_some());
+                let mut user = new.build_reference();
+                let namesakes = self.before.collect_namesakes(new.get_plain_name());
+                if has_number || (is_renamed && namesakes.iter().any(|other| other.id != id)) {
                     let name = self.build_temporary_name(id.0);
                     let user = std::mem::replace(&mut user, name.clone());
+                    let (name, number) = (Some(name), has_number.then(String::new));
                     self.push(
                         Phase::Remove,
-                        UpdateUser { user, name: Some(name), ..Default::default() },
+                        UpdateUser { user, name, number, ..Default::default() },
                     );
                 }
-                let update = UpdateUser {
-                    user,
-                    name: Some(name),
-                    site: Some(site.unwrap_or_default()),
-                    dispatcher: Some(old.dispatcher),
-                };
-                self.push(Phase::Update, update);
+                if is_renamed || (old.site, old.dispatcher) != (new.site, new.dispatcher) {
+                    let update = UpdateUser {
+                        user,
+                        name: Some(name),
+                        site: Some(site.unwrap_or_default()),
+                        dispatcher: Some(old.dispatcher),
+                        number: has_number.then(|| number.unwrap_or_default()),
+                    };
+                    self.push(Phase::Update, update);
+                }
             }
-            Some(_) => {}
         }
         self.revert_routes(old, new.unwrap_or(&absent));
         Some(())
     }
 
     fn revert_routes(&mut self, old: &User, new: &User) {
-        let (before, after) = (self.before, self.after);
+        let (before, after, user) = (self.before, self.after, old.build_reference());
         let joined = new.channels.iter().filter(|id| !old.channels.contains(id));
         for channel in joined.filter_map(|id| before.channels.get(id)) {
-            self.push(Phase::Route, Operation::leave_channel(&old.name, &channel.name));
+            self.push(Phase::Route, Operation::leave_channel(&user, &channel.name));
         }
         for channel in before.iter_user_channels(old) {
             let could_speak = channel.speakers.contains_key(&old.id);
@@ -138,13 +178,13 @@ impl InverseBuilder<'_> {
             if !new.channels.contains(&channel.id) || could_speak != can_speak {
                 self.push(
                     Phase::Route,
-                    Operation::join_channel(&old.name, &channel.name, !could_speak),
+                    Operation::join_channel(&user, &channel.name, !could_speak),
                 );
             }
         }
         match (old.muted, new.muted) {
-            (true, false) => self.push(Phase::Route, Operation::mute_user(&old.name)),
-            (false, true) => self.push(Phase::Route, Operation::unmute_user(&old.name)),
+            (true, false) => self.push(Phase::Route, Operation::mute_user(&user)),
+            (false, true) => self.push(Phase::Route, Operation::unmute_user(&user)),
             _ => {}
         }
     }

@@ -13,7 +13,7 @@ pub(super) fn create_state() -> State {
     for (site, user, channel) in [("north", "anna", "crane"), ("south", "bo", "yard")] {
         let site = Some(site.to_string());
         operations
-            .push(AddUser { name: user.into(), site: site.clone(), dispatcher: false }.into());
+            .push(AddUser { name: user.into(), site: site.clone(), ..Default::default() }.into());
         operations.push(AddChannel { name: channel.into(), site, ..Default::default() }.into());
     }
     apply_command(&mut state, &Change { operations }).unwrap();
@@ -191,9 +191,16 @@ fn draw_change(rng: &mut SmallRng) -> Change {
             2 | 3 => Operation::add_channel(&from),
             4 => RemoveUser { user }.into(),
             5 => RemoveChannel { channel: from }.into(),
-            6 => UpdateUser { user, name: Some(to), dispatcher: Some(rng.random()), site: None }
-                .into(),
+            6 => UpdateUser {
+                user,
+                name: Some(to),
+                dispatcher: Some(rng.random()),
+                ..Default::default()
+            }
+            .into(),
             7 => UpdateChannel {
+                evacuation: None,
+                recorded: None,
                 channel: from,
                 name: Some(to),
                 site: Some("north".into()),

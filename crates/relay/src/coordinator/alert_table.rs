@@ -196,8 +196,9 @@ impl AlertTable {
             }
             entry.sounds_at = None;
             let (sender, site) = (UserId(id.user), SiteId(alert.site));
-            let alerted =
-                dispatchers.iter().filter(|user| snapshot.is_site_alerted(user.site, sender, site));
+            let alerted = dispatchers
+                .iter()
+                .filter(|user| snapshot.is_dispatcher_alerted(user, sender, site));
             entry
                 .recipients
                 .extend(alerted.map(|user| user.id).chain(snapshot.collect_crew(sender)));

@@ -102,16 +102,18 @@ impl Coordinator {
     }
 
     pub(super) fn mark_affected_channels(&mut self, snapshot: &Snapshot, affected: &Affected) {
-        for &channel in &affected.channels {
-            self.channels.mark_dirty(channel, false);
+        let patched = BTreeSet::from_iter(affected.iter_patched_channels(snapshot));
+        let channels = BTreeSet::from_iter(affected.channels.iter().chain(&patched).copied());
+        for &channel in &channels {
+            self.channels.mark_dirty(channel, patched.contains(&channel));
         }
         for id in &affected.users {
             let presence = self.compute_presence(*id, Scope::Remote);
             let Some(user) = presence.and_then(|_| snapshot.users.get(id)) else { continue };
-            for channel in user
-                .channels
+            for channel in snapshot
+                .collect_heard_channels(user)
                 .iter()
-                .filter(|channel| affected.channels.binary_search(channel).is_ok())
+                .filter(|channel| channels.contains(channel))
             {
                 self.channels.mark_dirty(*channel, true);
             }
@@ -141,7 +143,7 @@ impl Coordinator {
 
     fn count_members(&self, id: ChannelId) -> usize {
         let channel = self.snapshot.as_ref().and_then(|snapshot| snapshot.channels.get(&id));
-        channel.map_or(0, |channel| channel.listeners.len())
+        channel.map_or(0, |channel| channel.listeners.len() * (1 + channel.patches.len()))
     }
 
     pub(super) fn refresh_deferred_channels(&mut self, now: LocalTime) {
@@ -166,6 +168,7 @@ impl Coordinator {
             reachable_members
                 .iter()
                 .filter(|(_, availability)| is_safety_critical && states.contains(availability))
+                .filter(|(member, _)| channel.is_some_and(|own| own.listeners.contains(member)))
                 .map(|(member, _)| member.0)
                 .collect()
         };
@@ -233,7 +236,10 @@ impl Coordinator {
             (false, true) => SpeechClass::Priority,
             (false, false) => SpeechClass::Ordinary,
         };
-        for &member in &channel.listeners {
+        let mut members = Vec::from_iter(snapshot.iter_audience(channel));
+        members.sort_unstable();
+        members.dedup();
+        for member in members {
             // The home site always gets the frames, so speech does not wait for its presence.
             if let Some(site) = snapshot.users.get(&member).and_then(|user| user.site) {
                 insert_sorted(&mut destinations.remote_sites, site);

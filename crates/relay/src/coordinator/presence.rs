@@ -154,11 +154,9 @@ impl Coordinator {
             self.presence.announcements[Scope::Remote as usize].dirty_users.insert(user);
             self.timers.schedule(Timer::SitePresence, now + self.get_site_batch_delay(user));
         }
-        let Some(user) = self.snapshot.as_ref().and_then(|snapshot| snapshot.users.get(&user))
-        else {
-            return;
-        };
-        for &channel in &user.channels {
+        let Some(snapshot) = &self.snapshot else { return };
+        let Some(user) = snapshot.users.get(&user) else { return };
+        for channel in snapshot.collect_heard_channels(user) {
             self.channels.mark_dirty(channel, is_on_site);
         }
     }

@@ -20,9 +20,9 @@ impl Coordinator {
         {
             return self.refuse_headset(now, connection, reason);
         }
-        let user = self.snapshot.as_ref().and_then(|snapshot| snapshot.users.get(&session.user));
-        let Some(user) = user.cloned() else { return };
-        self.set_session_channels(connection, &user.channels);
+        let Some(snapshot) = &self.snapshot else { return };
+        let Some(user) = snapshot.users.get(&session.user) else { return };
+        self.set_session_channels(connection, &snapshot.collect_heard_channels(user));
         // A view shows one revision exactly, without stated rights.
         let Some(snapshot) = self.replica.get_applied() else { return };
         let Some(session) = self.sessions.by_connection.get_mut(&connection) else { return };

@@ -128,11 +128,11 @@ impl HashedSnapshot {
         self.user_tree.update_keys(ids.into_iter().map(|id| id.0), |keys, buffer| {
             for (id, user) in users.range(UserId(*keys.start())..=UserId(*keys.end())) {
                 append_record(&UserRecord::from(user.as_ref()), buffer);
-                for channel in &user.channels {
-                    let speaker = channels[channel].speakers.get(id);
+                for channel in user.iter_memberships() {
+                    let speaker = channels[&channel].speakers.get(id);
                     buffer.push(speaker.is_some().into());
                     if let Some(speaker) = speaker {
-                        append_record(&SpeakerRecord::new(*channel, *id, speaker), buffer);
+                        append_record(&SpeakerRecord::new(channel, *id, speaker), buffer);
                     }
                 }
             }

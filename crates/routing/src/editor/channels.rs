@@ -4,7 +4,7 @@ use super::*;
 use crate::operation::{AddChannel, Join, Leave, Move, UpdateChannel};
 
 impl Snapshot {
-    fn resolve_channel(&self, name: &str) -> EditResult<ChannelId> {
+    pub(super) fn resolve_channel(&self, name: &str) -> EditResult<ChannelId> {
         Ok(require_entity(self.find_channel(name), EntityKind::Channel, name)?.id)
     }
 
@@ -22,6 +22,11 @@ impl Snapshot {
 
     pub(super) fn edit_slice(&mut self, id: ChannelId) -> &mut ChannelSlice {
         let version = self.revision.version;
+        // A headset that predates calls computes its view's version without the call's slice.
+        if let Some(call) = self.channels[&id].call {
+            self.edit_user(call.caller);
+            self.edit_user(call.callee);
+        }
         let slice = Arc::make_mut(&mut self.edit_channel(id).slice);
         slice.changed_at = version;
         slice
@@ -33,17 +38,23 @@ impl Snapshot {
         let slice = Arc::new(ChannelSlice {
             id,
             name: insert_name(&mut self.channel_ids, EntityKind::Channel, &operation.name, id)?,
-            priority: operation.priority,
+            priority: operation.priority || operation.evacuation,
             safety_critical: operation.safety_critical,
-            speakers: OrdMap::new(),
+            evacuation: operation.evacuation,
+            recorded: operation.recorded,
             changed_at: self.revision.version,
+            ..ChannelSlice::default()
         });
         let site = self.resolve_optional_site(operation.site.as_deref())?;
         self.channels.insert(id, Arc::new(Channel { slice, site, listeners: Default::default() }));
         Ok(())
     }
 
-    pub(super) fn update_channel(&mut self, operation: &UpdateChannel) -> EditResult {
+    pub(super) fn update_channel(
+        &mut self,
+        operation: &UpdateChannel,
+        edits: &mut RightEdits,
+    ) -> EditResult {
         let id = self.resolve_channel(&operation.channel)?;
         if let Some(name) = &operation.name {
             self.channel_ids.remove(fold_name(&operation.channel).as_str());
@@ -52,9 +63,20 @@ impl Snapshot {
         }
         if operation.site.is_some() {
             self.edit_channel(id).site = self.resolve_optional_site(operation.site.as_deref())?;
+            for member in self.channels[&id].listeners.clone() {
+                self.end_unreachable_routes(member, edits);
+            }
         }
         if let Some(priority) = operation.priority {
-            self.edit_slice(id).priority = priority;
+            let slice = self.edit_slice(id);
+            (slice.priority, slice.evacuation) = (priority, priority && slice.evacuation);
+        }
+        if let Some(evacuation) = operation.evacuation {
+            let slice = self.edit_slice(id);
+            (slice.priority, slice.evacuation) = (slice.priority || evacuation, evacuation);
+        }
+        if let Some(recorded) = operation.recorded {
+            self.edit_slice(id).recorded = recorded;
         }
         if let Some(safety_critical) = operation.safety_critical {
             self.edit_slice(id).safety_critical = safety_critical;
@@ -64,6 +86,7 @@ impl Snapshot {
 
     pub(super) fn remove_channel(&mut self, name: &str, edits: &mut RightEdits) -> EditResult {
         let id = self.resolve_channel(name)?;
+        self.unlink_channel(id);
         for user in self.channels[&id].listeners.clone() {
             self.remove_member(user, id, edits);
         }
@@ -73,7 +96,7 @@ impl Snapshot {
     }
 
     pub(super) fn join_channel(&mut self, operation: &Join, edits: &mut RightEdits) -> EditResult {
-        let user = self.resolve_user(&operation.user)?;
+        let user = self.resolve_routed_user(&operation.user)?;
         self.insert_member(
             user,
             self.resolve_channel(&operation.channel)?,
@@ -111,6 +134,7 @@ impl Snapshot {
         edits: &mut RightEdits,
     ) -> EditResult {
         if let Err(index) = self.users[&user].channels.binary_search(&channel) {
+            self.check_reach(user, &self.channels[&channel].name, self.channels[&channel].site)?;
             let member = self.edit_user(user);
             if member.channels.len() >= MAX_CHANNELS_PER_USER {
                 return Err(OperationError::TooManyChannels(member.name.to_string()));

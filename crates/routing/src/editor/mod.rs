@@ -1,8 +1,13 @@
 //! Applies operations to a private copy of a snapshot that already has its new revision.
 
+mod browser_users;
+mod calls;
 mod channels;
+mod devices;
 mod nodes;
+mod patches;
 mod rights;
+mod user_names;
 mod users;
 
 use std::sync::Arc;
@@ -15,6 +20,10 @@ use rights::RightEdits;
 pub const MAX_OPERATION_COUNT: usize = 500_000;
 pub const MAX_CHANNELS_PER_USER: usize = 256;
 const MAX_HEADSETS_PER_USER: usize = 256;
+/// In channels.
+pub const MAX_PATCH_SIZE: usize = 32;
+/// The most people with one name.
+const MAX_NAMESAKE_COUNT: usize = 256;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ApplyChangeError {
@@ -54,6 +63,34 @@ pub enum OperationError {
     InvalidHost(String),
     #[error("phase {0:?} does not follow the present phase of the CA's rotation")]
     UnexpectedPhase(crate::RotationPhase),
+    #[error(
+        "number must have 1 to {MAX_NUMBER_LENGTH} letters, digits, '-', '_' or '/', got {0:?}"
+    )]
+    InvalidNumber(String),
+    #[error("number {number:?} belongs to user {user:?}; case and leading zeros are ignored")]
+    DuplicateNumber { number: String, user: String },
+    #[error(
+        "user {0:?} already exists; people can share a name only if each has an employee number"
+    )]
+    SharedName(String),
+    #[error("the name {0:?} is at the limit of {MAX_NAMESAKE_COUNT} people")]
+    TooManyNamesakes(String),
+    #[error("{name:?} is ambiguous: {count} people have that name; use one of {candidates}")]
+    AmbiguousName { name: String, count: usize, candidates: String },
+    #[error("{name:?} is a {kind}")]
+    WrongKind { name: String, kind: UserKind },
+    #[error("{target:?} is outside the sites of browser user {user:?}")]
+    OutsideSites { user: String, target: String },
+    #[error("user {0:?} is in another call")]
+    Busy(String),
+    #[error("user {0:?} has no such call")]
+    NoCall(String),
+    #[error("caller and callee must differ, got {0:?} for both")]
+    SameUser(String),
+    #[error("a patch must have 2 to {MAX_PATCH_SIZE} different channels, got {0}")]
+    PatchSize(usize),
+    #[error("channel {0:?} is in no patch")]
+    NotPatched(String),
 }
 
 type EditResult<T = ()> = Result<T, OperationError>;
@@ -89,10 +126,10 @@ impl Snapshot {
             Operation::RotateAuthority(operation) => self.rotate_authority(operation),
             Operation::RemoveNode(operation) => self.remove_node(&operation.node),
             Operation::AddUser(operation) => self.add_user(operation),
-            Operation::UpdateUser(operation) => self.update_user(operation),
+            Operation::UpdateUser(operation) => self.update_user(operation, edits),
             Operation::RemoveUser(operation) => self.remove_user(&operation.user, edits),
             Operation::AddChannel(operation) => self.add_channel(operation),
-            Operation::UpdateChannel(operation) => self.update_channel(operation),
+            Operation::UpdateChannel(operation) => self.update_channel(operation, edits),
             Operation::RemoveChannel(operation) => self.remove_channel(&operation.channel, edits),
             Operation::Join(operation) => self.join_channel(operation, edits),
             Operation::Leave(operation) => self.leave_channel(operation, edits),
@@ -101,6 +138,15 @@ impl Snapshot {
             Operation::Unmute(operation) => self.set_muted(&operation.user, false),
             Operation::AddHeadset(operation) => self.add_headset(operation),
             Operation::RevokeHeadset(operation) => self.revoke_headset(operation),
+            Operation::AddDevice(operation) => self.add_device(operation),
+            Operation::SignIn(operation) => self.sign_in_user(operation),
+            Operation::SignOut(operation) => self.sign_out_device(&operation.device),
+            Operation::AddPatch(operation) => self.add_patch(&operation.channels),
+            Operation::RemovePatch(operation) => self.remove_patch(&operation.channel),
+            Operation::StartCall(operation) => self.start_call(operation),
+            Operation::AnswerCall(operation) => self.answer_call(&operation.user),
+            Operation::EndCall(operation) => self.end_named_call(&operation.user),
+            Operation::PutBrowserUser(operation) => self.put_browser_user(operation, edits),
         }
     }
 }

@@ -66,7 +66,8 @@ impl Snapshot {
             return;
         }
         let (topology, mut user_counts) = (self.topology.clone(), BTreeMap::<_, usize>::new());
-        self.users.values().for_each(|user| *user_counts.entry(user.site).or_default() += 1);
+        self.iter_users(UserKind::Person)
+            .for_each(|user| *user_counts.entry(user.site).or_default() += 1);
         let count_users = |site| user_counts.get(&site).copied().unwrap_or(0);
         for site in topology.sites.values().filter(|site| !site.has_fixed_relay_count) {
             let user_count = count_users(Some(site.id)) + count_users(None) / topology.sites.len();

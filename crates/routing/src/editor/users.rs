@@ -5,7 +5,23 @@ use crate::operation::{AddHeadset, AddUser, RevokeHeadset, UpdateUser};
 
 impl Snapshot {
     pub(super) fn resolve_user(&self, name: &str) -> EditResult<UserId> {
-        Ok(require_entity(self.find_user(name), EntityKind::User, name)?.id)
+        Ok(self.require_user(name)?.id)
+    }
+
+    pub(super) fn resolve_user_of_kind(
+        &self,
+        name: &str,
+        kinds: &[UserKind],
+    ) -> EditResult<UserId> {
+        match self.require_user(name)? {
+            user if kinds.contains(&user.kind) => Ok(user.id),
+            user => Err(OperationError::WrongKind { name: user.name.to_string(), kind: user.kind }),
+        }
+    }
+
+    /// Refuses a device, which has no routes of its own.
+    pub(super) fn resolve_routed_user(&self, name: &str) -> EditResult<UserId> {
+        self.resolve_user_of_kind(name, &[UserKind::Person, UserKind::Browser])
     }
 
     pub(super) fn edit_user(&mut self, id: UserId) -> &mut User {
@@ -15,40 +31,65 @@ impl Snapshot {
     }
 
     /// Calls `edit` on the user's entry in each channel where the user has a speak right.
-    fn edit_speakers(&mut self, user: UserId, edit: impl Fn(&mut Speaker)) {
-        for channel in self.users[&user].channels.clone() {
+    pub(super) fn edit_speakers(&mut self, user: UserId, edit: impl Fn(&mut Speaker)) {
+        for channel in self.users[&user].clone().iter_memberships() {
             if self.channels[&channel].speakers.contains_key(&user) {
                 edit(&mut self.edit_slice(channel).speakers[&user]);
             }
         }
     }
 
-    pub(super) fn add_user(&mut self, operation: &AddUser) -> EditResult {
+    pub(super) fn create_user(
+        &mut self,
+        kind: UserKind,
+        name: &str,
+        number: Option<&str>,
+    ) -> EditResult<UserId> {
+        if let Some(other) = self.find_user(name) {
+            let may_share = [kind, other.kind] == [UserKind::Person; 2];
+            require_unused_name(!may_share, EntityKind::User, name)?;
+        }
         self.created.user_count += 1;
         let id = UserId(self.created.user_count);
-        let user = User {
-            id,
-            name: insert_name(&mut self.user_ids, EntityKind::User, &operation.name, id)?,
-            site: self.resolve_optional_site(operation.site.as_deref())?,
-            dispatcher: operation.dispatcher,
-            unmuted_since: self.revision.version,
-            changed_at: self.revision.version,
-            ..User::default()
-        };
+        let user = User { id, kind, unmuted_since: self.revision.version, ..User::default() };
         self.users.insert(id, Arc::new(user));
+        self.assign_user_name(id, name, number)?;
+        Ok(id)
+    }
+
+    pub(super) fn add_user(&mut self, operation: &AddUser) -> EditResult {
+        let id =
+            self.create_user(UserKind::Person, &operation.name, operation.number.as_deref())?;
+        let site = self.resolve_optional_site(operation.site.as_deref())?;
+        let user = self.edit_user(id);
+        (user.site, user.dispatcher) = (site, operation.dispatcher);
         Ok(())
     }
 
-    pub(super) fn update_user(&mut self, operation: &UpdateUser) -> EditResult {
-        let id = self.resolve_user(&operation.user)?;
-        if let Some(name) = &operation.name {
-            self.user_ids.remove(fold_name(&operation.user).as_str());
-            let name = insert_name(&mut self.user_ids, EntityKind::User, name, id)?;
-            self.edit_speakers(id, |speaker| speaker.name = name.clone());
-            self.edit_user(id).name = name;
+    pub(super) fn update_user(
+        &mut self,
+        operation: &UpdateUser,
+        edits: &mut RightEdits,
+    ) -> EditResult {
+        let kinds: &[_] = if operation.number.is_some() || operation.dispatcher == Some(true) {
+            &[UserKind::Person]
+        } else {
+            &[UserKind::Person, UserKind::Device]
+        };
+        let id = self.resolve_user_of_kind(&operation.user, kinds)?;
+        if operation.name.is_some() || operation.number.is_some() {
+            let old = self.users[&id].clone();
+            // A client may send back the qualified name that it was shown.
+            let name = operation.name.as_deref().filter(|name| *name != old.build_reference());
+            let number = operation.number.as_deref().or(old.number.as_deref());
+            self.release_user_name(id)?;
+            self.assign_user_name(id, name.unwrap_or(old.get_plain_name()), number)?;
         }
         if operation.site.is_some() {
             self.edit_user(id).site = self.resolve_optional_site(operation.site.as_deref())?;
+            if let Some(partner) = self.find_call_partner(&self.users[&id]) {
+                self.end_unreachable_routes(partner.id, edits);
+            }
         }
         if let Some(dispatcher) = operation.dispatcher {
             self.edit_user(id).dispatcher = dispatcher;
@@ -58,16 +99,18 @@ impl Snapshot {
 
     pub(super) fn remove_user(&mut self, name: &str, edits: &mut RightEdits) -> EditResult {
         let id = self.resolve_user(name)?;
+        self.end_holding(id);
+        self.end_call(id);
         for channel in self.users[&id].channels.clone() {
             self.remove_member(id, channel, edits);
         }
+        self.release_user_name(id)?;
         self.users.remove(&id);
-        self.user_ids.remove(fold_name(name).as_str());
         Ok(())
     }
 
     pub(super) fn set_muted(&mut self, name: &str, muted: bool) -> EditResult {
-        let id = self.resolve_user(name)?;
+        let id = self.resolve_routed_user(name)?;
         // A redundant unmute must not renew `speak_since`, which would end a burst in progress.
         if self.users[&id].muted == muted {
             return Ok(());
@@ -103,6 +146,11 @@ impl Snapshot {
             return Err(OperationError::UnknownHeadset { user: user.name.to_string(), headset });
         }
         user.headsets.retain(|enrolled| *enrolled != headset);
+        if let User { id, kind: UserKind::Device, .. } = *user
+            && user.headsets.is_empty()
+        {
+            self.end_holding(id);
+        }
         Ok(())
     }
 }

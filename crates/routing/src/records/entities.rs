@@ -22,11 +22,45 @@ pub(crate) struct UserRecord {
     #[prost(uint32, repeated, tag = 7)]
     headsets: Vec<u32>,
     #[prost(uint32, repeated, tag = 8)]
-    channels: Vec<u32>,
+    pub channels: Vec<u32>,
     #[prost(uint64, tag = 9)]
     pub changed_at: u64,
     #[prost(message, optional, tag = 10)]
     ended_right_id: Option<RightIdRecord>,
+    #[prost(enumeration = "UserKind", tag = 11)]
+    kind: i32,
+    #[prost(string, optional, tag = 12)]
+    number: Option<String>,
+    #[prost(bool, tag = 13)]
+    shares_name: bool,
+    #[prost(uint32, optional, tag = 14)]
+    holder: Option<u32>,
+    #[prost(uint32, optional, tag = 15)]
+    device: Option<u32>,
+    #[prost(uint64, tag = 16)]
+    holding_changed_at: u64,
+    #[prost(uint32, optional, tag = 17)]
+    call: Option<u32>,
+    #[prost(uint32, repeated, tag = 18)]
+    sites: Vec<u32>,
+}
+
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+struct CallRecord {
+    #[prost(uint32, tag = 1)]
+    caller: u32,
+    #[prost(uint32, tag = 2)]
+    callee: u32,
+    #[prost(bool, tag = 3)]
+    is_answered: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+struct PatchLinkRecord {
+    #[prost(uint32, tag = 1)]
+    channel: u32,
+    #[prost(uint64, tag = 2)]
+    since: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, prost::Message)]
@@ -66,6 +100,14 @@ pub(crate) struct SliceRecord {
     speakers: Vec<SpeakerRecord>,
     #[prost(uint32, repeated, tag = 7)]
     removed_speakers: Vec<u32>,
+    #[prost(bool, tag = 8)]
+    evacuation: bool,
+    #[prost(bool, tag = 9)]
+    recorded: bool,
+    #[prost(message, optional, tag = 10)]
+    call: Option<CallRecord>,
+    #[prost(message, repeated, tag = 11)]
+    patches: Vec<PatchLinkRecord>,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
@@ -96,6 +138,14 @@ impl From<&User> for UserRecord {
             channels: user.channels.iter().map(|channel| channel.0).collect(),
             ended_right_id: user.ended_right_id.map(Into::into),
             changed_at: user.changed_at.0,
+            kind: user.kind.into(),
+            number: user.number.as_deref().map(Into::into),
+            shares_name: user.shares_name,
+            holder: user.holder.map(|id| id.0),
+            device: user.device.map(|id| id.0),
+            holding_changed_at: user.holding_changed_at.0,
+            call: user.call.map(|id| id.0),
+            sites: user.sites.iter().map(|id| id.0).collect(),
         }
     }
 }
@@ -113,6 +163,14 @@ impl From<&UserRecord> for User {
             channels: record.channels.iter().copied().map(ChannelId).collect(),
             ended_right_id: record.ended_right_id.map(Into::into),
             changed_at: Version(record.changed_at),
+            kind: record.kind(),
+            number: record.number.as_deref().map(Into::into),
+            shares_name: record.shares_name,
+            holder: record.holder.map(UserId),
+            device: record.device.map(UserId),
+            holding_changed_at: Version(record.holding_changed_at),
+            call: record.call.map(ChannelId),
+            sites: record.sites.iter().copied().map(SiteId).collect(),
         }
     }
 }
@@ -136,11 +194,22 @@ fn get_speakers(slice: Option<&ChannelSlice>) -> OrdMap<UserId, Speaker> {
 
 impl SliceRecord {
     pub fn new(slice: &ChannelSlice, base: Option<&ChannelSlice>) -> Self {
+        let links = slice.patches.iter();
         let mut record = Self {
             id: slice.id.0,
             name: slice.name.to_string(),
             priority: slice.priority,
             safety_critical: slice.safety_critical,
+            evacuation: slice.evacuation,
+            recorded: slice.recorded,
+            call: slice.call.map(|Call { caller, callee, is_answered }| CallRecord {
+                caller: caller.0,
+                callee: callee.0,
+                is_answered,
+            }),
+            patches: links
+                .map(|link| PatchLinkRecord { channel: link.channel.0, since: link.since.0 })
+                .collect(),
             changed_at: slice.changed_at.0,
             ..Self::default()
         };
@@ -167,11 +236,25 @@ impl SliceRecord {
             let speaker = Speaker { name, right_id, speak_since, muted: record.muted };
             speakers.insert(UserId(record.user), speaker);
         }
+        let links = self.patches.iter();
         ChannelSlice {
             id: ChannelId(self.id),
             name: self.name.as_str().into(),
             priority: self.priority,
             safety_critical: self.safety_critical,
+            evacuation: self.evacuation,
+            recorded: self.recorded,
+            call: self.call.map(|CallRecord { caller, callee, is_answered }| Call {
+                caller: UserId(caller),
+                callee: UserId(callee),
+                is_answered,
+            }),
+            patches: links
+                .map(|link| PatchLink {
+                    channel: ChannelId(link.channel),
+                    since: Version(link.since),
+                })
+                .collect(),
             speakers,
             changed_at: Version(self.changed_at),
         }

@@ -38,6 +38,8 @@ pub(crate) struct CreatedCounts {
     pub user_count: u32,
     #[prost(uint32, tag = 4)]
     pub channel_count: u32,
+    #[prost(uint32, tag = 5)]
+    pub call_count: u32,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
@@ -88,19 +90,20 @@ pub(crate) struct ChannelRecord {
 }
 
 impl ChannelRecord {
-    /// Omits names, and each speaker other than `user`, so that the rights in 256 channels fit into
+    /// Omits names, patches, and each speaker other than `user`, so that the rights in 256 channels fit into
     /// a headset's message.
     pub fn for_member(channel: &Channel, user: UserId) -> Self {
         let speaker = channel
             .speakers
             .get(&user)
             .map(|speaker| (user, Speaker { name: "".into(), ..speaker.clone() }));
-        let (name, changed_at) = Default::default();
+        let (name, changed_at, patches) = Default::default();
         Self::new(
             channel,
             &ChannelSlice {
                 name,
                 changed_at,
+                patches,
                 speakers: speaker.into_iter().collect(),
                 ..ChannelSlice::clone(channel)
             },
@@ -136,7 +139,7 @@ struct ChangeRecord {
 struct OperationRecord {
     #[prost(
         oneof = "Operation",
-        tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 26, 40, 41"
+        tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 26, 40, 41, 50, 51, 52, 53, 54, 55, 56, 57, 58"
     )]
     operation: Option<Operation>,
 }
@@ -212,17 +215,23 @@ impl Snapshot {
             ..Self::default()
         };
         for channel in record.channels.iter().map(Channel::from) {
-            snapshot.channel_ids.insert(fold_name(&channel.name).into(), channel.id);
+            if !channel.id.is_call() {
+                snapshot.channel_ids.insert(fold_name(&channel.name).into(), channel.id);
+            }
+            snapshot.patched_channels.extend(channel.patches.first().map(|_| channel.id));
             snapshot.channels.insert(channel.id, Arc::new(channel));
         }
         for user in record.users.iter().map(User::from) {
-            for id in &user.channels {
-                let channel = snapshot.channels.get_mut(id).ok_or_else(|| {
+            for id in user.iter_memberships() {
+                let channel = snapshot.channels.get_mut(&id).ok_or_else(|| {
                     DecodeError::Invalid(format!("user {} is in the unknown channel {id}", user.id))
                 })?;
                 Arc::make_mut(channel).listeners.insert(user.id);
             }
             snapshot.user_ids.insert(fold_name(&user.name).into(), user.id);
+            snapshot
+                .number_ids
+                .extend(user.number.iter().map(|number| (fold_number(number), user.id)));
             snapshot.users.insert(user.id, Arc::new(user));
         }
         // A repeated id would leave names and listeners that the content hash does not cover.

@@ -24,7 +24,13 @@ impl Population {
         for user in &self.users {
             let site = Some(get_site_name(user.site));
             operations.push(
-                AddUser { name: user.name.clone(), site, dispatcher: user.dispatcher }.into(),
+                AddUser {
+                    name: user.name.clone(),
+                    site,
+                    dispatcher: user.dispatcher,
+                    number: None,
+                }
+                .into(),
             );
             operations
                 .push(AddHeadset { user: user.name.clone(), headset: HEADSET_IDS[0].0 }.into());
@@ -38,7 +44,9 @@ impl Population {
         for channel in &self.channels {
             let (name, site) = (channel.name.clone(), channel.site.map(get_site_name));
             let (priority, safety_critical) = (channel.priority, channel.safety_critical);
-            operations.push(AddChannel { name, site, priority, safety_critical }.into());
+            operations.push(
+                AddChannel { name, site, priority, safety_critical, ..Default::default() }.into(),
+            );
             operations.extend(channel.members.iter().map(|member| {
                 let user = &self.users[member.user_index];
                 Operation::join_channel(&user.name, &channel.name, !member.can_speak)

@@ -55,10 +55,11 @@ pub enum ChannelCommand {
 pub async fn run_command(command: ChannelCommand, context: &Context) -> anyhow::Result<()> {
     let operation: Operation = match command {
         ChannelCommand::Add { name, site, priority, safety_critical } => {
-            AddChannel { name, site, priority, safety_critical }.into()
+            AddChannel { name, site, priority, safety_critical, ..Default::default() }.into()
         }
         ChannelCommand::Update { channel, name, site, priority, safety_critical } => {
-            UpdateChannel { channel, name, site, priority, safety_critical }.into()
+            UpdateChannel { channel, name, site, priority, safety_critical, ..Default::default() }
+                .into()
         }
         ChannelCommand::Remove { channel } => RemoveChannel { channel }.into(),
         ChannelCommand::List(options) => {

@@ -114,10 +114,10 @@ pub async fn run_command(command: UserCommand, context: &Context) -> anyhow::Res
     let submit_operation = |operation: Operation| context.submit_change(operation);
     match command {
         UserCommand::Add { name, site, dispatcher } => {
-            submit_operation(AddUser { name, site, dispatcher }.into()).await
+            submit_operation(AddUser { name, site, dispatcher, number: None }.into()).await
         }
         UserCommand::Update { user, name, site, dispatcher } => {
-            submit_operation(UpdateUser { user, name, site, dispatcher }.into()).await
+            submit_operation(UpdateUser { user, name, site, dispatcher, number: None }.into()).await
         }
         UserCommand::Remove { user } => submit_operation(RemoveUser { user }.into()).await,
         UserCommand::List(options) => {

@@ -270,7 +270,7 @@ fn list_setup_operations(
     for (index, (channel, ports)) in users.iter().enumerate() {
         let name = format!("user{index}");
         operations.push(
-            AddUser { name: name.clone(), site: Some(get_site(ports[0])), dispatcher: false }
+            AddUser { name: name.clone(), site: Some(get_site(ports[0])), ..Default::default() }
                 .into(),
         );
         operations.push(Operation::join_channel(&name, channel, false));

@@ -4,10 +4,14 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use quayvox_protocol::distribution::STATUS_INTERVAL;
+use quayvox_protocol::signing::SignedSnapshot;
 use quayvox_protocol::time::LocalTime;
-use quayvox_routing::{NodeId, Revision, Snapshot};
+use quayvox_routing::{NodeId, Revision};
 
+use super::consensus::Consensus;
+use super::jobs::{JobOutput, Jobs};
 use crate::Event;
+use crate::relays::{Relays, encode_snapshot_message};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -23,14 +27,28 @@ pub(super) struct Announcer {
 }
 
 impl Announcer {
-    pub fn announce_leader(&mut self, node: NodeId, leader: Option<NodeId>, term: u64) {
+    pub fn announce_leader(&mut self, consensus: &Consensus) {
+        let (node, leader, term) =
+            (consensus.get_node(), consensus.get_leader(), consensus.get_term());
         if std::mem::replace(&mut self.leader, leader.zip(Some(term))) != self.leader {
             tracing::info!(%node, ?leader, term, "leader changed");
             self.events.push_back(Event::LeaderChanged { leader, term });
         }
     }
 
-    pub fn announce_snapshot(&mut self, snapshot: &Snapshot) {
+    /// Passes `snapshot` to the subscribed relays and the shell.
+    pub fn announce_snapshot(
+        &mut self,
+        snapshot: &SignedSnapshot,
+        relays: &mut Relays,
+        jobs: &mut Jobs,
+    ) {
+        if relays.distribute_snapshot(snapshot) {
+            let head = snapshot.clone();
+            jobs.start_job(move || {
+                JobOutput::RelaySnapshot(head.revision, encode_snapshot_message(&head))
+            });
+        }
         if std::mem::replace(&mut self.revision, snapshot.revision) != self.revision {
             self.events.push_back(Event::Applied { revision: self.revision, hash: snapshot.hash });
         }

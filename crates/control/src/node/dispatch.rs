@@ -3,18 +3,16 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use quayvox_protocol::distribution::{ControlStatus, ControlToRelay, DeltaLog, RelayToControl};
+use quayvox_protocol::distribution::{ControlToRelay, DeltaLog, RelayToControl};
 use quayvox_protocol::machine::{MessageEndpoint, Persistent, Timed};
 use quayvox_protocol::storage::{WriteBatch, WriteError};
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::{ConnectionId, Identity, TransportCommand, TransportEvent};
 use quayvox_routing::NodeId;
-use raft::ReadState;
 
 use super::application::AppliedBatch;
 use super::jobs::JobOutput;
-use super::leadership::{Batch, Leadership};
-use super::membership::MembershipChange;
+use super::leadership::Leadership;
 use super::recovery::RaftChange;
 use super::requests::CommittedState;
 use crate::agreement::{Comparison, RevisionHash};
@@ -34,8 +32,8 @@ impl Timed for Control {
         self.tick_connections();
         self.consensus.handle_tick(now, self.recovery.get_participation(), &self.peers);
         self.send_polls();
-        let refusal =
-            (!self.is_ready()).then(|| self.find_refusal().unwrap_or(Refusal::NoMajority));
+        let refusal = (!self.is_ready())
+            .then(|| self.get_readiness().find_refusal().unwrap_or(Refusal::NoMajority));
         self.requests.handle_tick(now, refusal);
         self.tick_leadership();
         self.process_pending_work();
@@ -83,7 +81,7 @@ impl MessageEndpoint for Control {
                             node,
                             connection,
                             address,
-                            self.build_relay_status(),
+                            self.get_readiness().build_relay_status(),
                         );
                     }
                 }
@@ -138,11 +136,8 @@ impl Control {
             }
             self.compare_hashes();
             self.advance_requests();
-            if self.can_serve_as_leader()
-                && let Some(leadership) = &mut self.leadership
-            {
-                leadership.start_round(&mut self.consensus);
-            }
+            self.proposer.start_round(&mut self.consensus);
+            self.send_replies();
             if !self.jobs.is_offloaded
                 && let Some(job) = self.jobs.poll_job()
             {
@@ -221,7 +216,7 @@ impl Control {
             Some(PeerMessage::Raft(message)) => {
                 consensus.handle_message(now, self.recovery.get_participation(), node, message)
             }
-            Some(PeerMessage::Forward(forward)) => self.handle_forward(node, forward),
+            Some(PeerMessage::Forward(forward)) => self.proposer.queue_request(node, forward),
             Some(PeerMessage::ForwardReply(reply)) => self.requests.handle_reply(reply),
             Some(PeerMessage::Poll(nonce)) => {
                 let reply = self.recovery.build_poll_reply(nonce, consensus);
@@ -355,7 +350,10 @@ impl Control {
             });
         }
         self.application.queue_entries(output.committed_entries);
-        output.reads.into_iter().for_each(|read| self.finish_round(read));
+        for read in output.reads {
+            let availability = self.get_membership().get_availability();
+            self.proposer.finish_round(&read, &availability, &mut self.consensus);
+        }
     }
 
     pub(super) fn finish_job(&mut self, result: JobResult) {
@@ -418,61 +416,26 @@ impl Control {
     fn advance_requests(&mut self) {
         let (local, term) = (self.consensus.get_node(), self.consensus.get_term());
         self.requests.set_leader(self.get_leader().zip(Some(term)));
-        let leader = self.get_leader().filter(|_| self.find_refusal().is_none());
+        let leader = self.get_leader().filter(|_| self.get_readiness().find_refusal().is_none());
         let committed = CommittedState::new(self.consensus.get_store(), &self.agreement);
         self.requests.finish_waiting_requests(committed);
         let Some(leader) = leader else { return };
         let is_connected = leader == local || self.peers.get_connection(leader).is_some();
         for forward in self.requests.start_attempts(is_connected.then_some(term), committed) {
             if leader == local {
-                self.handle_forward(local, forward);
+                self.proposer.queue_request(local, forward);
             } else {
                 self.send_message(leader, PeerMessage::Forward(forward));
             }
         }
     }
 
-    /// Refuses the unproposed requests of a leadership that has ended.
     fn update_leadership(&mut self) {
         let term = self.is_leader().then_some(self.consensus.get_term());
-        if term != self.leadership.as_ref().map(Leadership::get_term)
-            && let Some(ended) = std::mem::replace(&mut self.leadership, term.map(Leadership::new))
-        {
-            self.refuse_batch(ended.into_unproposed_requests());
+        if term != self.leadership.as_ref().map(Leadership::get_term) {
+            self.leadership = term.map(Leadership::new);
+            self.proposer.start_term(term);
         }
-    }
-
-    fn can_serve_as_leader(&self) -> bool {
-        self.consensus.can_propose() && !self.consensus.get_store().is_unverified()
-    }
-
-    fn handle_forward(&mut self, origin: NodeId, forward: Forward) {
-        match &mut self.leadership {
-            Some(leadership) if leadership.get_term() == forward.term => {
-                leadership.queue_request(origin, forward)
-            }
-            _ => self.refuse_batch(vec![(origin, forward)]),
-        }
-    }
-
-    fn finish_round(&mut self, read: ReadState) {
-        let Some(leadership) = &mut self.leadership else { return };
-        let batch = leadership.finish_round(&read);
-        if !self.can_serve_as_leader() {
-            return self.refuse_batch(batch);
-        }
-        let (mut commands, availability) = (Vec::new(), self.get_membership().get_availability());
-        for (origin, Forward { id, request, .. }) in batch {
-            match request {
-                Some(mut request) => {
-                    request.availability = Some(availability.clone());
-                    commands.push(LogCommand::Request(request));
-                }
-                None => self
-                    .send_reply(origin, ForwardReply { id, refusal: None, read_index: read.index }),
-            }
-        }
-        self.consensus.propose_commands(commands);
     }
 
     fn tick_leadership(&mut self) {
@@ -480,34 +443,21 @@ impl Control {
         if !self.consensus.can_propose() {
             return;
         }
-        let (change, consensus) = (self.get_membership().find_next_change(), &mut self.consensus);
-        match change {
-            Some(MembershipChange::AddVoter(node)) => consensus.propose_voter_change(node, true),
-            Some(MembershipChange::RemoveVoter(node)) => {
-                consensus.propose_voter_change(node, false)
-            }
-            Some(MembershipChange::TransferLeadership(nodes)) => {
-                consensus.transfer_leadership(nodes)
-            }
-            None => {}
+        if let Some(change) = self.get_membership().find_next_change() {
+            change.start_change(&mut self.consensus);
         }
         if let Some(leadership) = &mut self.leadership {
-            leadership.verification.handle_tick(self.now, consensus, &mut self.relays);
+            leadership.verification.handle_tick(self.now, &mut self.consensus, &mut self.relays);
         }
     }
 
-    fn refuse_batch(&mut self, batch: Batch) {
-        for (origin, forward) in batch {
-            let refusal = Some(Refusal::NoMajority.into());
-            self.send_reply(origin, ForwardReply { id: forward.id, refusal, read_index: 0 });
-        }
-    }
-
-    fn send_reply(&mut self, origin: NodeId, reply: ForwardReply) {
-        if origin == self.consensus.get_node() {
-            self.requests.handle_reply(reply);
-        } else {
-            self.send_message(origin, PeerMessage::ForwardReply(reply));
+    fn send_replies(&mut self) {
+        while let Some((origin, reply)) = self.proposer.poll_reply() {
+            if origin == self.consensus.get_node() {
+                self.requests.handle_reply(reply);
+            } else {
+                self.send_message(origin, PeerMessage::ForwardReply(reply));
+            }
         }
     }
 
@@ -542,64 +492,27 @@ impl Control {
     }
 
     fn build_heartbeat(&self) -> PeerEnvelope {
-        self.consensus.build_envelope(PeerMessage::Heartbeat(Heartbeat {
-            requests_per_s: self.requests.rate_per_s,
-            admission_nonce: self.recovery.get_admission_nonce(),
-            is_recovering: self.is_recovering(),
-            leader_term: self.get_leader().map(|_| self.consensus.get_term()),
-            revision: self.get_state().snapshot.revision.into(),
-            disk_health: self.get_disk_health().into(),
-            is_receiver_silent: false,
-            wall_clock_ms: self.announcer.wall_clock_ms,
-        }))
-    }
-
-    /// A node that is not a voter gets no entries, so its state would grow old.
-    fn is_serving_relays(&self) -> bool {
-        let store = self.consensus.get_store();
-        !self.is_recovering()
-            && !self.agreement.is_disputed()
-            && !store.is_unverified()
-            && store.voters.contains(&self.consensus.get_node())
-    }
-
-    fn build_relay_status(&self) -> ControlStatus {
-        let snapshot = &self.get_state().snapshot;
-        ControlStatus {
-            revision: snapshot.revision.into(),
-            hash_prefix: snapshot.hash.get_prefix(),
-            is_current: self.is_serving_relays(),
-            has_majority: self.is_ready(),
-        }
+        let (rate_per_s, wall_clock_ms) = (self.requests.rate_per_s, self.announcer.wall_clock_ms);
+        let heartbeat = self.get_readiness().build_heartbeat(rate_per_s, wall_clock_ms);
+        self.consensus.build_envelope(PeerMessage::Heartbeat(heartbeat))
     }
 
     fn announce_changes(&mut self) {
-        let (consensus, is_serving) = (&self.consensus, self.is_serving_relays());
-        self.announcer.announce_leader(
-            consensus.get_node(),
-            consensus.get_leader(),
-            consensus.get_term(),
-        );
+        let is_serving = self.get_readiness().is_serving_relays();
+        self.announcer.announce_leader(&self.consensus);
         // The lineage that a forced recovery has replaced may differ from what relays hold.
-        let lineage = self.get_state().snapshot.revision.lineage;
+        let state = &self.consensus.get_store().state;
+        let lineage = state.snapshot.revision.lineage;
         let signed =
             self.agreement.get_signed().filter(|signed| signed.revision.lineage == lineage);
         if let Some(snapshot) = signed.filter(|_| is_serving) {
-            if self.relays.distribute_snapshot(snapshot) {
-                let head = snapshot.clone();
-                self.jobs.start_job(move || {
-                    JobOutput::RelaySnapshot(
-                        head.revision,
-                        crate::relays::encode_snapshot_message(&head),
-                    )
-                });
-            }
-            self.relays
-                .distribute_rejections(&consensus.get_store().state.results.rejection_digests);
-            self.announcer.announce_snapshot(snapshot);
+            self.announcer.announce_snapshot(snapshot, &mut self.relays, &mut self.jobs);
+            self.relays.distribute_rejections(&state.results.rejection_digests);
         }
         if self.announcer.poll_relay_status(self.now, is_serving) {
-            self.relays.broadcast_message(ControlToRelay::Status(self.build_relay_status()));
+            self.relays.broadcast_message(ControlToRelay::Status(
+                self.get_readiness().build_relay_status(),
+            ));
         }
     }
 }

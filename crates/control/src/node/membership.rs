@@ -20,6 +20,16 @@ pub(super) enum MembershipChange {
     TransferLeadership(Vec<NodeId>),
 }
 
+impl MembershipChange {
+    pub fn start_change(self, consensus: &mut Consensus) {
+        match self {
+            Self::AddVoter(node) => consensus.propose_voter_change(node, true),
+            Self::RemoveVoter(node) => consensus.propose_voter_change(node, false),
+            Self::TransferLeadership(nodes) => consensus.transfer_leadership(nodes),
+        }
+    }
+}
+
 /// The group as this node sees it at one instant.
 #[derive(Clone, Copy)]
 pub(super) struct Membership<'a> {

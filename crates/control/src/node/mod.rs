@@ -11,6 +11,8 @@ mod expulsion;
 mod jobs;
 mod leadership;
 mod membership;
+mod proposer;
+mod readiness;
 mod recovery;
 mod requests;
 mod verification;
@@ -29,14 +31,16 @@ use jobs::Jobs;
 pub use jobs::{Job, JobResult};
 use leadership::Leadership;
 use membership::Membership;
+use proposer::Proposer;
 use quayvox_protocol::access::Alert;
 use quayvox_protocol::distribution::ControlToRelay;
 use quayvox_protocol::signing::Keyring;
-use quayvox_protocol::storage::{DiskHealth, DiskState};
+use quayvox_protocol::storage::DiskState;
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{NodeId, Role};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
+use readiness::Readiness;
 use recovery::Recovery;
 use requests::Requests;
 use verification::Verification;
@@ -64,6 +68,7 @@ pub struct Control {
     agreement: Agreement,
     /// `Some` while the node leads.
     leadership: Option<Leadership>,
+    proposer: Proposer,
     requests: Requests,
     jobs: Jobs,
     addresses: Addresses,
@@ -94,6 +99,7 @@ impl Control {
             application: Application::new(&config),
             agreement: Agreement::new(node, config.keyring.clone(), &disk.entries),
             leadership: None,
+            proposer: Proposer::default(),
             requests: Requests::new(rng.random()),
             jobs: Jobs::default(),
             addresses: Addresses::new(config.topology),
@@ -229,7 +235,7 @@ impl Control {
 
     /// Returns whether a change submitted now is expected to be acknowledged.
     pub fn is_ready(&self) -> bool {
-        self.get_leader().is_some() && self.find_refusal().is_none()
+        self.get_readiness().is_ready()
     }
 
     /// Heartbeats carry `time_ms`, a Unix time, so that peers can measure their clocks' skew.
@@ -276,16 +282,21 @@ impl Control {
             requests_per_s: self.requests.rate_per_s,
             peers: peers.collect(),
             disk_error: self.consensus.get_write_error().map(ToString::to_string),
-            disk_health: self.get_disk_health(),
+            disk_health: self.get_readiness().get_disk_health(),
             needs_confirmation: self.recovery.needs_confirmation
                 || verification.needs_confirmation(revision),
             needs_backup: self.recovery.needs_backup(node, &self.peers),
-            refusal: self.find_refusal(),
+            refusal: self.get_readiness().find_refusal(),
         }
     }
 
     fn get_membership(&self) -> Membership<'_> {
         Membership { now: self.now, consensus: &self.consensus, peers: &self.peers }
+    }
+
+    fn get_readiness(&self) -> Readiness<'_> {
+        let Self { consensus, recovery, agreement, expulsion, .. } = self;
+        Readiness { membership: self.get_membership(), consensus, recovery, agreement, expulsion }
     }
 
     /// An old or empty disk does not know the voters, so the polled logs come first.
@@ -316,37 +327,5 @@ impl Control {
         }
         let heard = self.relays.collect_heard_control_nodes(self.now).into_iter();
         heard.filter(|node| !self.get_membership().is_reachable(*node)).collect()
-    }
-
-    fn get_disk_health(&self) -> DiskHealth {
-        let has_found_damage = self.recovery.has_found_damage;
-        if self.consensus.get_write_error().is_some() {
-            DiskHealth::Failing
-        } else if has_found_damage && self.is_recovering() {
-            DiskHealth::Damaged
-        } else if self.consensus.get_slow_since(self.now).is_some() {
-            DiskHealth::Slow
-        } else if has_found_damage {
-            DiskHealth::Repaired
-        } else {
-            DiskHealth::Healthy
-        }
-    }
-
-    /// Returns why this node can serve no request, whether or not there is a leader.
-    fn find_refusal(&self) -> Option<Refusal> {
-        if self.consensus.get_write_error().is_some() {
-            Some(Refusal::DiskFailure)
-        } else if self.is_recovering() {
-            Some(Refusal::Recovering)
-        } else if self.agreement.is_disputed() || self.expulsion.is_reported {
-            Some(Refusal::NoMajority)
-        } else if self.consensus.get_store().is_unverified() {
-            Some(Refusal::AwaitingRelays)
-        } else if self.get_membership().is_slower_than_majority() {
-            Some(Refusal::SlowDisk)
-        } else {
-            self.get_membership().is_silent_to_leader().then_some(Refusal::SendFailure)
-        }
     }
 }

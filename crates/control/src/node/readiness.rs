@@ -1,0 +1,91 @@
+//! What the node can serve at one instant, and how it says so to peers and relays.
+
+use quayvox_protocol::distribution::ControlStatus;
+use quayvox_protocol::storage::DiskHealth;
+
+use super::consensus::Consensus;
+use super::expulsion::Expulsion;
+use super::membership::Membership;
+use super::recovery::Recovery;
+use crate::Refusal;
+use crate::agreement::Agreement;
+use crate::wire::Heartbeat;
+
+#[derive(Clone, Copy)]
+pub(super) struct Readiness<'a> {
+    pub membership: Membership<'a>,
+    pub consensus: &'a Consensus,
+    pub recovery: &'a Recovery,
+    pub agreement: &'a Agreement,
+    pub expulsion: &'a Expulsion,
+}
+
+impl Readiness<'_> {
+    pub fn is_ready(self) -> bool {
+        self.consensus.get_leader().is_some() && self.find_refusal().is_none()
+    }
+
+    /// Returns why this node can serve no request, whether or not there is a leader.
+    pub fn find_refusal(self) -> Option<Refusal> {
+        if self.consensus.get_write_error().is_some() {
+            Some(Refusal::DiskFailure)
+        } else if self.recovery.is_recovering() {
+            Some(Refusal::Recovering)
+        } else if self.agreement.is_disputed() || self.expulsion.is_reported {
+            Some(Refusal::NoMajority)
+        } else if self.consensus.get_store().is_unverified() {
+            Some(Refusal::AwaitingRelays)
+        } else if self.membership.is_slower_than_majority() {
+            Some(Refusal::SlowDisk)
+        } else {
+            self.membership.is_silent_to_leader().then_some(Refusal::SendFailure)
+        }
+    }
+
+    pub fn get_disk_health(self) -> DiskHealth {
+        let has_found_damage = self.recovery.has_found_damage;
+        if self.consensus.get_write_error().is_some() {
+            DiskHealth::Failing
+        } else if has_found_damage && self.recovery.is_recovering() {
+            DiskHealth::Damaged
+        } else if self.consensus.get_slow_since(self.membership.now).is_some() {
+            DiskHealth::Slow
+        } else if has_found_damage {
+            DiskHealth::Repaired
+        } else {
+            DiskHealth::Healthy
+        }
+    }
+
+    /// A node that is not a voter gets no entries, so its state would grow old.
+    pub fn is_serving_relays(self) -> bool {
+        let store = self.consensus.get_store();
+        !self.recovery.is_recovering()
+            && !self.agreement.is_disputed()
+            && !store.is_unverified()
+            && store.voters.contains(&self.consensus.get_node())
+    }
+
+    pub fn build_relay_status(self) -> ControlStatus {
+        let snapshot = &self.consensus.get_store().state.snapshot;
+        ControlStatus {
+            revision: snapshot.revision.into(),
+            hash_prefix: snapshot.hash.get_prefix(),
+            is_current: self.is_serving_relays(),
+            has_majority: self.is_ready(),
+        }
+    }
+
+    pub fn build_heartbeat(self, requests_per_s: u32, wall_clock_ms: Option<i64>) -> Heartbeat {
+        Heartbeat {
+            requests_per_s,
+            admission_nonce: self.recovery.get_admission_nonce(),
+            is_recovering: self.recovery.is_recovering(),
+            leader_term: self.consensus.get_leader().map(|_| self.consensus.get_term()),
+            revision: self.consensus.get_store().state.snapshot.revision.into(),
+            disk_health: self.get_disk_health().into(),
+            is_receiver_silent: false,
+            wall_clock_ms,
+        }
+    }
+}

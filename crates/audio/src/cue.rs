@@ -12,6 +12,10 @@ use crate::ramp::get_ramp_gain;
 
 const CUE_AMPLITUDE: f32 = 0.25;
 const SAMPLES_PER_MILLISECOND: usize = SAMPLE_RATE as usize / 1000;
+/// -18 dB puts the siren below speech. The attenuation lasts through pauses between words.
+const MAX_SIREN_ATTENUATION: f32 = 0.875;
+const SIREN_HOLD_SAMPLES: usize = 400 * SAMPLES_PER_MILLISECOND;
+const SIREN_ATTENUATION_STEP: f32 = 0.001;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -36,10 +40,22 @@ pub enum Cue {
     TalkControlLost,
     NoTalkChannel,
     CredentialsRefused,
+    MicrophoneOpened,
+    MicrophoneClosed,
+    AlertOnly,
+    EmergencyWarning,
+    IncomingCall,
+    CallStarted,
+    CallEnded,
+    RequestRefused,
+    Patched,
+    Unpatched,
+    SignedIn,
+    SignedOut,
 }
 
 impl Cue {
-    pub const ALL: [Self; 20] = [
+    pub const ALL: [Self; 32] = [
         Self::Moved,
         Self::Muted,
         Self::Unmuted,
@@ -60,6 +76,18 @@ impl Cue {
         Self::TalkControlLost,
         Self::NoTalkChannel,
         Self::CredentialsRefused,
+        Self::MicrophoneOpened,
+        Self::MicrophoneClosed,
+        Self::AlertOnly,
+        Self::EmergencyWarning,
+        Self::IncomingCall,
+        Self::CallStarted,
+        Self::CallEnded,
+        Self::RequestRefused,
+        Self::Patched,
+        Self::Unpatched,
+        Self::SignedIn,
+        Self::SignedOut,
     ];
 
     /// Returns the length of the sound, with the pause that separates it from the next cue.
@@ -88,6 +116,18 @@ impl Cue {
             Self::CredentialsRefused => (&[(1175, 90), (415, 420), (0, 80)], 2),
             Self::MemberLeft => (&[(990, 70), (784, 110)], 1),
             Self::NotHeard => (&[(620, 110), (0, 70)], 3),
+            Self::MicrophoneOpened => (&[(1047, 60), (1760, 60)], 1),
+            Self::MicrophoneClosed => (&[(1760, 60), (1047, 60)], 1),
+            Self::AlertOnly => (&[(1047, 60), (0, 40), (466, 380)], 1),
+            Self::EmergencyWarning => (&[(1245, 140), (1480, 140), (1865, 140)], 3),
+            Self::IncomingCall => (&[(831, 35), (1109, 35)], 8),
+            Self::CallStarted => (&[(831, 70), (1109, 130)], 1),
+            Self::CallEnded => (&[(1109, 70), (831, 70), (554, 160)], 1),
+            Self::RequestRefused => (&[(415, 150), (0, 60)], 4),
+            Self::Patched => (&[(698, 80), (0, 40), (698, 80), (1047, 160)], 1),
+            Self::Unpatched => (&[(932, 160), (698, 80), (0, 40), (698, 80)], 1),
+            Self::SignedIn => (&[(523, 60), (659, 60), (784, 60), (1047, 100)], 1),
+            Self::SignedOut => (&[(1245, 60), (932, 60), (784, 60), (622, 100)], 1),
             Self::Emergency => (&[(1400, 110), (1900, 110)], 4),
             Self::EmergencyAcknowledged => {
                 (&[(1400, 60), (0, 50), (1400, 60), (0, 50), (1900, 320)], 1)
@@ -111,7 +151,10 @@ impl Cue {
     }
 
     fn is_urgent(self) -> bool {
-        matches!(self, Self::LinkLost | Self::MemberDropped | Self::Emergency)
+        matches!(
+            self,
+            Self::LinkLost | Self::MemberDropped | Self::Emergency | Self::MicrophoneOpened
+        )
     }
 }
 
@@ -120,6 +163,9 @@ impl Cue {
 pub struct CuePlayer {
     /// Each cue with the index of its next sample.
     queue: VecDeque<(Cue, usize)>,
+    /// 1 minus the gain of `Cue::Emergency`.
+    siren_attenuation: f32,
+    remaining_hold_samples: usize,
 }
 
 impl CuePlayer {
@@ -135,19 +181,35 @@ impl CuePlayer {
         }
     }
 
+    /// Lowers a sounding emergency siren for the next 400 ms.
+    pub fn lower_siren(&mut self) {
+        self.remaining_hold_samples = if self.is_playing() { SIREN_HOLD_SAMPLES } else { 0 };
+    }
+
     pub fn is_playing(&self) -> bool {
         !self.queue.is_empty()
     }
 
     /// Adds the next samples to `output`.
     pub fn render(&mut self, output: &mut [f32]) {
+        let step = if self.remaining_hold_samples > 0 {
+            SIREN_ATTENUATION_STEP
+        } else {
+            -SIREN_ATTENUATION_STEP
+        };
+        self.remaining_hold_samples = self.remaining_hold_samples.saturating_sub(output.len());
         let mut is_first = true;
         self.queue.retain_mut(|(cue, index)| {
             if !std::mem::take(&mut is_first) && !cue.is_urgent() {
                 return true;
             }
             for output_sample in output.iter_mut() {
-                let Some(sample) = cue.compute_sample(*index) else { return false };
+                let Some(mut sample) = cue.compute_sample(*index) else { return false };
+                if *cue == Cue::Emergency {
+                    self.siren_attenuation =
+                        (self.siren_attenuation + step).clamp(0.0, MAX_SIREN_ATTENUATION);
+                    sample *= 1.0 - self.siren_attenuation;
+                }
                 *output_sample += sample;
                 *index += 1;
             }

@@ -1,5 +1,6 @@
 //! What a user can ask of the client, from a key, a button or a line of text.
 
+use std::num::NonZeroU32;
 use std::str::FromStr;
 
 use quayvox_headset::{TalkMode, Volume};
@@ -46,6 +47,12 @@ pub enum Command {
     AcknowledgeAlarms,
     /// Acknowledges the named user's emergency alert, or else the first alert of another user.
     AcknowledgeEmergency(Option<String>),
+    /// Gives the talk button to the named user's emergency, or else to the newest one.
+    AnswerEmergency(Option<String>),
+    HangUp,
+    ReportFall,
+    /// In seconds; `None` turns the timer off.
+    SetLoneWorkerInterval(Option<u32>),
     StartRadioCheck,
     GetStatus,
     Quit,
@@ -66,6 +73,8 @@ impl Command {
                 | SelectNextChannel
                 | SetTalkMode(_)
                 | StartRadioCheck
+                | AnswerEmergency(_)
+                | HangUp
         )
     }
 }
@@ -74,7 +83,9 @@ impl Command {
 #[error(
     "unknown command {0:?}; use press, release, channel NAME, next-channel, mode ptt|vox|open|off, \
      volume up|down, volume 0-200 [CHANNEL], \
-     emergency, acknowledge, acknowledge-emergency [USER], radio-check, status or quit"
+     emergency, acknowledge, acknowledge-emergency [USER], answer-emergency [USER], \
+     fall, lone-worker SECONDS|off, hang-up, \
+     radio-check, status or quit"
 )]
 pub struct ParseCommandError(String);
 
@@ -109,6 +120,17 @@ impl FromStr for Command {
             ("acknowledge", "") => Self::AcknowledgeAlarms,
             ("acknowledge-emergency", "") => Self::AcknowledgeEmergency(None),
             ("acknowledge-emergency", user) => Self::AcknowledgeEmergency(Some(user.into())),
+            ("answer-emergency", "") => Self::AnswerEmergency(None),
+            ("answer-emergency", user) => Self::AnswerEmergency(Some(user.into())),
+            ("hang-up", "") => Self::HangUp,
+            ("fall", "") => Self::ReportFall,
+            ("lone-worker", text) if text.eq_ignore_ascii_case("off") => {
+                Self::SetLoneWorkerInterval(None)
+            }
+            ("lone-worker", seconds) => {
+                let seconds: NonZeroU32 = seconds.parse().map_err(|_| create_error())?;
+                Self::SetLoneWorkerInterval(Some(seconds.get()))
+            }
             ("radio-check", "") => Self::StartRadioCheck,
             ("status", "") => Self::GetStatus,
             ("quit", "") => Self::Quit,

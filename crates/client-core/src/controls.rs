@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::{Context as _, ensure};
 use quayvox_headset::{Headset, Status, TalkError, Volume};
 use quayvox_protocol::time::LocalTime;
-use quayvox_routing::{ChannelId, ChannelSlice, View, fold_name};
+use quayvox_routing::{ChannelId, ChannelSlice, UserId, View, fold_name};
 use quayvox_transport::Credentials;
 
 use crate::command::{Command, TalkOption};
@@ -85,6 +85,14 @@ impl Controls {
             Command::AcknowledgeEmergency(user) => {
                 self.acknowledge_emergency(engine, now, user.as_deref())?
             }
+            Command::AnswerEmergency(user) => {
+                self.answer_emergency(engine, now, user.as_deref())?
+            }
+            Command::HangUp => engine.hang_up(now),
+            Command::ReportFall => engine.report_fall(now),
+            Command::SetLoneWorkerInterval(seconds) => {
+                engine.set_lone_worker_interval(now, seconds)
+            }
             Command::StartRadioCheck => engine.start_radio_check(now),
             Command::GetStatus => {
                 return Ok(Notice::Status(Box::new(self.get_status(engine, now, devices))));
@@ -107,7 +115,7 @@ impl Controls {
 
     fn select_next_channel(&mut self, engine: &mut Headset, now: LocalTime) -> anyhow::Result<()> {
         let current = engine.get_status(now).talk_channel;
-        let channels = get_view(engine)?.iter_talk_channels().map(|channel| channel.id);
+        let channels = iter_selectable_channels(get_view(engine)?).map(|channel| channel.id);
         let next = channels.min_by_key(|channel| (Some(*channel) <= current, *channel));
         self.select_channel(engine, now, next.context("the user has no speak right")?)
     }
@@ -140,6 +148,26 @@ impl Controls {
         });
         engine.acknowledge_alert(now, alert.context("no such emergency is open")?.id);
         Ok(())
+    }
+
+    fn answer_emergency(
+        &self,
+        engine: &mut Headset,
+        now: LocalTime,
+        user_name: Option<&str>,
+    ) -> anyhow::Result<()> {
+        let senders =
+            get_view(engine)?.iter_talk_channels().filter_map(|slice| slice.id.get_alert_sender());
+        let is_named = |sender: &UserId| {
+            user_name.is_none_or(|name| {
+                fold_name(name) == fold_name(&self.directory.get_user_name(*sender))
+            })
+        };
+        let sender = senders
+            .filter(is_named)
+            .max_by_key(|sender| Some(*sender) == self.directory.last_alert_sender);
+        let sender = sender.context("there is no such emergency that this user may answer")?;
+        engine.answer_emergency(now, sender).context("cannot answer")
     }
 
     fn get_status(&self, engine: &Headset, now: LocalTime, devices: DeviceStatus) -> ClientStatus {
@@ -177,6 +205,7 @@ impl Controls {
                 .collect(),
             alarms: status.alarms,
             emergencies: status.alerts.into_iter().map(|alert| alert.user_name).collect(),
+            lone_worker_interval_s: status.lone_worker_interval_s,
             counters: *engine.get_counters(),
         }
     }
@@ -202,21 +231,26 @@ impl Controls {
             volume_percent: volume.get_percent(Some(channel.id)),
             priority: channel.priority,
             safety_critical: channel.safety_critical,
+            emergency_of: channel.id.get_alert_sender().map(|id| self.directory.get_user_name(id)),
             talkers: talkers.collect(),
         }
     }
 }
 
 fn get_view(engine: &Headset) -> Result<&View, TalkError> {
-    engine.get_view().map(AsRef::as_ref).ok_or(TalkError::NoView)
+    engine.get_routes().map(AsRef::as_ref).ok_or(TalkError::NoView)
+}
+
+fn iter_selectable_channels(view: &View) -> impl Iterator<Item = &Arc<ChannelSlice>> {
+    view.iter_talk_channels().filter(|channel| !channel.id.is_alert())
 }
 
 fn find_channel(engine: &Headset, name: &str) -> anyhow::Result<ChannelId> {
     let view = get_view(engine)?;
     let channel =
-        view.iter_talk_channels().find(|channel| fold_name(&channel.name) == fold_name(name));
+        iter_selectable_channels(view).find(|channel| fold_name(&channel.name) == fold_name(name));
     channel.map(|channel| channel.id).with_context(|| {
-        let names: Vec<_> = view.iter_talk_channels().map(|channel| &channel.name).collect();
+        let names: Vec<_> = iter_selectable_channels(view).map(|channel| &channel.name).collect();
         format!("the user has no speak right on {name:?}, only on {names:?}")
     })
 }

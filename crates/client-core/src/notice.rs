@@ -160,6 +160,7 @@ pub struct ClientStatus {
     pub lost_members: BTreeSet<Name>,
     /// The users whose emergency alerts are not acknowledged.
     pub emergencies: Vec<String>,
+    pub lone_worker_interval_s: Option<u32>,
     pub counters: Counters,
 }
 
@@ -180,6 +181,8 @@ pub struct ChannelStatus {
     pub volume_percent: u32,
     pub priority: bool,
     pub safety_critical: bool,
+    /// The sender, if this is the channel of an emergency.
+    pub emergency_of: Option<Name>,
     pub talkers: Vec<TalkerFigures>,
 }
 
@@ -216,13 +219,19 @@ pub fn convert_to_millis(duration: Duration) -> f64 {
 /// Resolves ids to names.
 pub struct Directory {
     pub topology: Arc<Topology>,
-    /// The applied view, then the one before it, which names what the applied one removed.
-    views: [Option<Arc<View>>; 2],
+    pub last_alert_sender: Option<UserId>,
+    /// The current routes, then earlier ones, which name what has been removed since.
+    views: [Option<Arc<View>>; 3],
 }
 
 impl Directory {
     pub fn new(topology: Arc<Topology>) -> Self {
-        Self { topology, views: [None, None] }
+        Self { topology, last_alert_sender: None, views: Default::default() }
+    }
+
+    fn record_view(&mut self, view: Arc<View>) {
+        self.views.rotate_right(1);
+        self.views[0] = Some(view);
     }
 
     pub fn get_site_name(&self, id: SiteId) -> Name {
@@ -269,13 +278,17 @@ impl Directory {
     pub fn convert_event(&mut self, event: Event, engine: &Headset) -> Option<Notice> {
         Some(match event {
             Event::ViewApplied(view) => {
-                self.views = [Some(view.clone()), self.views[0].take()];
+                self.record_view(view.clone());
                 let channels = view.channels.iter().map(|channel| channel.name.clone()).collect();
                 Notice::ViewApplied {
                     version: view.revision.version.0,
                     muted: view.user.muted,
                     channels,
                 }
+            }
+            Event::RoutesChanged(routes) => {
+                self.record_view(routes);
+                return None;
             }
             Event::TopologyChanged(topology) => {
                 self.topology = topology;
@@ -326,10 +339,11 @@ impl Directory {
                 Some(dispatcher) => {
                     Notice::EmergencyAcknowledged { user: alert.user_name, dispatcher }
                 }
-                None => Notice::Emergency {
-                    user: alert.user_name,
-                    site: self.get_site_name(SiteId(alert.site as _)),
-                },
+                None => {
+                    self.last_alert_sender = Some(UserId(alert.id.user));
+                    let site = self.get_site_name(SiteId(alert.site));
+                    Notice::Emergency { user: alert.user_name, site }
+                }
             },
             Event::RadioCheckCompleted(result) => Notice::RadioCheck {
                 sent_frame_count: result.sent_frame_count,

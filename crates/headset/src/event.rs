@@ -35,6 +35,9 @@ pub enum Event {
     },
     /// Audio that the view revokes is already cleared.
     ViewApplied(Arc<View>),
+    /// `Headset::get_routes` differs from the last `ViewApplied` or `RoutesChanged`. Audio that it
+    /// revokes is already cleared.
+    RoutesChanged(Arc<View>),
     /// The channel of the next bursts, which the shell must show. With `None`, nothing is sent.
     TalkChannelChanged {
         channel: Option<ChannelId>,

@@ -4,6 +4,7 @@
 
 mod config;
 mod connection;
+mod controls;
 mod datagrams;
 mod engine;
 mod event;
@@ -13,6 +14,7 @@ mod messages;
 mod outputs;
 mod own_rights;
 mod repair;
+mod routes;
 mod safety;
 mod statistics;
 mod status;

@@ -116,6 +116,10 @@ impl Headset {
             }
             RelayMessage::View(update) => self.handle_view_update(now, connection, &update),
             RelayMessage::Alert(alert) => self.handle_alert(now, alert),
+            RelayMessage::AlertChannels(update) => {
+                self.alert_channels.apply_update(connection, &update, |id| connections.is_open(id));
+                self.update_routes(now);
+            }
             RelayMessage::ProbeReply(()) => {
                 self.link_monitor.record_probe_reply();
                 self.update_link_alarm(now);
@@ -150,17 +154,41 @@ impl Headset {
         }
     }
 
+    /// Call it after a change to anything, other than the view, that `get_routes` depends on.
+    pub(crate) fn update_routes(&mut self, _now: LocalTime) {
+        if let Some(view) = self.views.applied.clone() {
+            self.apply_routes(&view, false);
+        }
+    }
+
+    fn apply_routes(&mut self, view: &Arc<View>, is_new_view: bool) {
+        let mut routes = view.clone();
+        self.alert_channels
+            .extend_view(&mut routes, |sender| self.emergencies.carries_voice(sender));
+        if !is_new_view && self.routes.as_ref() == Some(&routes) {
+            return;
+        }
+        let previous = self.routes.replace(routes.clone());
+        self.listener.apply_view(&routes, &mut self.outputs);
+        self.uplink.view = Some(routes.clone());
+        if is_new_view {
+            self.outputs.emit_event(Event::ViewApplied(view.clone()));
+        }
+        if !(is_new_view && Arc::ptr_eq(view, &routes)) {
+            self.outputs.emit_event(Event::RoutesChanged(routes));
+        }
+        let (transmitter, mut context) = self.borrow_transmitter();
+        transmitter.apply_routes(previous.as_deref(), view, &mut context);
+    }
+
     /// Clears the audio that `view` revokes, and only then acknowledges it.
     fn apply_view(&mut self, now: LocalTime, view: Arc<View>) {
         let view = self.rights.store_view(view, &mut self.store);
         let previous = self.views.applied.replace(view.clone());
-        self.listener.apply_view(&view, &mut self.outputs);
-        self.uplink.view = Some(view.clone());
         self.connections
             .set_supervised(now, view.channels.iter().any(|channel| channel.safety_critical));
-        self.outputs.emit_event(Event::ViewApplied(view.clone()));
         let was_talking = self.is_talking();
-        self.apply_view_to_talk(previous.as_deref(), &view);
+        self.apply_routes(&view, true);
         if let Some(previous) = &previous {
             self.play_view_cues(previous, &view, was_talking && !self.is_talking());
         }

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use quayvox_audio::{Cue, CuePlayer};
+use quayvox_protocol::datagram::Stamp;
 use quayvox_protocol::transport::TransportCommand;
 
 use crate::{Counters, Event};
@@ -25,6 +26,13 @@ impl Outputs {
             self.events.pop_front();
         }
         self.events.push_back(event);
+    }
+
+    /// Takes each sent or played frame, so that the siren does not mask emergency voice.
+    pub fn record_speech(&mut self, stamp: &Stamp) {
+        if stamp.route.channel.is_alert() && stamp.level.may_be_speech() {
+            self.cue_player.iter_mut().for_each(CuePlayer::lower_siren);
+        }
     }
 
     pub fn play_cue(&mut self, cue: Cue) {

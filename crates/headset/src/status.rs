@@ -38,6 +38,7 @@ pub struct Status {
     pub lost_members: Vec<(ChannelId, UserId)>,
     /// The emergency alerts that no dispatcher has acknowledged.
     pub alerts: Vec<Alert>,
+    pub lone_worker_interval_s: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]

@@ -7,6 +7,7 @@
 mod active_relays;
 mod addresses;
 mod alert_audience;
+mod alert_channel;
 mod content;
 mod delta;
 mod description;
@@ -32,6 +33,7 @@ mod view;
 
 pub use active_relays::MIN_ACTIVE_RELAY_COUNT;
 pub use addresses::AddressError;
+pub use alert_channel::{AlertChannelUpdate, AlertChannels};
 pub use content::{ContentHash, HashedSnapshot};
 pub use delta::{Applied, AppliedBatch, ApplyDeltaError, Delta};
 pub use description::{describe_operation, summarize_operations};

@@ -211,6 +211,18 @@ fn describe_cue(cue: Cue) -> &'static str {
         Cue::TalkControlLost => "The talk button is disconnected",
         Cue::CredentialsRefused => "This headset must be enrolled again",
         Cue::NoTalkChannel => "No channel is selected",
+        Cue::MicrophoneOpened => "Your microphone is open to your crew and the dispatchers",
+        Cue::MicrophoneClosed => "Your microphone is closed",
+        Cue::AlertOnly => "Only your alert is sent; no one can hear you",
+        Cue::EmergencyWarning => "Press the talk button, or an emergency is raised",
+        Cue::IncomingCall => "Incoming call",
+        Cue::CallStarted => "You now talk to the other party, and not on your channel",
+        Cue::CallEnded => "You talk on your channel again",
+        Cue::RequestRefused => "Refused",
+        Cue::Patched => "Your channel is patched: other channels hear you",
+        Cue::Unpatched => "The patch has ended",
+        Cue::SignedIn => "Signed in",
+        Cue::SignedOut => "No one is signed in",
     }
 }
 

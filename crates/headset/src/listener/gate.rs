@@ -30,6 +30,11 @@ impl Gate {
         self.passed.map(|(_, route)| route.channel)
     }
 
+    /// Routes can change within one revision.
+    pub fn invalidate_verdict(&mut self) {
+        self.passed.iter_mut().for_each(|(revision, _)| *revision = Revision::default());
+    }
+
     pub fn is_open(&mut self, view: Option<&View>, route: &Route) -> bool {
         let Some(view) = view else { return false };
         let key = Some((view.revision, *route));

@@ -58,7 +58,10 @@ impl Listener {
                 let counters = &mut outputs.counters;
                 counters.played_frame_count += 1;
                 counters.overdue_frame_count += u64::from(
-                    delay > Deadline::from_sites(frame.tag.site, local_site).get_duration(),
+                    delay
+                        > Deadline::from_sites(frame.tag.site, local_site)
+                            .get_duration()
+                            .max(self.min_deadline),
                 );
                 counters.total_delay_micros += delay.as_micros() as u64;
                 on_played(frame.tag, played_at, delay, outputs);

@@ -54,6 +54,7 @@ pub(crate) struct Listener {
     pub volume: Volume,
     is_decoding: bool,
     pub device_delay: Duration,
+    min_deadline: Duration,
     block_duration: Duration,
     /// The end of the latest rendered block.
     rendered_until: LocalTime,
@@ -88,6 +89,7 @@ impl Listener {
             volume,
             is_decoding: config.is_decoding,
             device_delay: config.device_delay,
+            min_deadline: config.min_deadline,
             block_duration: Duration::ZERO,
             rendered_until: now,
             speech_ends_at: now,
@@ -164,7 +166,11 @@ impl Listener {
             + self.device_delay
             + self.block_duration / 2
             + ON_SITE_CLOCK_MARGIN;
-        Deadline::OnSite.get_duration().saturating_sub(fixed_delay).max(MIN_NETWORK_BUDGET)
+        Deadline::OnSite
+            .get_duration()
+            .max(self.min_deadline)
+            .saturating_sub(fixed_delay)
+            .max(MIN_NETWORK_BUDGET)
     }
 
     fn compute_budget(&self, deadline: Deadline, capture: CaptureTime) -> Budget {
@@ -181,7 +187,8 @@ impl Listener {
             |delay: Duration, margin| delay.saturating_sub(self.device_delay + margin);
         Budget {
             kind: deadline,
-            deadline: subtract_margin(deadline.get_duration(), clock_margin).max(min_delay),
+            deadline: subtract_margin(deadline.get_duration().max(self.min_deadline), clock_margin)
+                .max(min_delay),
             max_delay: subtract_margin(MAX_FRAME_AGE, clock_error + AGE_MARGIN),
             lead_time,
         }
@@ -216,6 +223,7 @@ impl Listener {
         self.active.push(match self.idle.remove(&key) {
             Some(mut talker) => {
                 talker.arrivals = arrivals;
+                talker.gate.invalidate_verdict();
                 *talker
             }
             None => Talker::new(now, stamp, capture, arrivals),
@@ -233,6 +241,7 @@ impl Listener {
     }
 
     pub fn apply_view(&mut self, view: &View, outputs: &mut Outputs) {
+        self.active.iter_mut().for_each(|talker| talker.gate.invalidate_verdict());
         self.discard_audio(
             |stamp| matches!(view.check_gate(&stamp.route), Verdict::Deny(_)),
             outputs,

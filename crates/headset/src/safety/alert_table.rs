@@ -8,7 +8,7 @@ use quayvox_protocol::access::{
     STALE_ALERT_AGE_MS,
 };
 use quayvox_protocol::time::LocalTime;
-use quayvox_routing::UserId;
+use quayvox_routing::{SiteId, UserId};
 
 /// The interval doubles from this value. Early repeats expose a lost packet to the transport's loss
 /// detection sooner than its own timeout does.
@@ -63,6 +63,8 @@ pub(crate) struct Emergencies {
     next_press_at: LocalTime,
     /// Newest first.
     ended_ids: VecDeque<AlertId>,
+    /// When the voice of each sender's acknowledged alerts ends.
+    voice_deadlines: BTreeMap<UserId, LocalTime>,
     next_offer_at: Option<LocalTime>,
     has_unstored_change: bool,
 }
@@ -80,6 +82,7 @@ impl Emergencies {
             deferred_id: None,
             next_press_at: now,
             ended_ids: VecDeque::new(),
+            voice_deadlines: BTreeMap::new(),
             next_offer_at: None,
             has_unstored_change: false,
         }
@@ -108,11 +111,29 @@ impl Emergencies {
         alerts
     }
 
-    pub fn raise_alert(&mut self, now: LocalTime, nonce: u64) {
+    pub fn get_user(&self) -> UserId {
+        self.user
+    }
+
+    /// Returns whether an alert of `sender` is open, or was acknowledged recently.
+    pub fn carries_voice(&self, sender: UserId) -> bool {
+        self.voice_deadlines.contains_key(&sender)
+            || self.iter_open().any(|alert| alert.id.user == sender.0)
+    }
+
+    /// Returns whether `carries_voice` may have changed.
+    pub fn expire_voice(&mut self, now: LocalTime) -> bool {
+        self.voice_deadlines.extract_if(.., |_, deadline| *deadline <= now).count() > 0
+    }
+
+    pub fn raise_alert(&mut self, now: LocalTime, nonce: u64, site: SiteId) {
         if self.deferred_id.is_none() {
             let id = AlertId { user: self.user.0, nonce };
             let offer_at = if self.count_own_open() == 0 { now } else { self.next_press_at };
-            self.entries.insert(id, Entry::new(now, Alert { id, ..Alert::default() }, offer_at));
+            self.entries.insert(
+                id,
+                Entry::new(now, Alert { id, site: site.0, ..Alert::default() }, offer_at),
+            );
             (self.deferred_id, self.next_offer_at) = (Some(id), Some(now));
             self.has_unstored_change = true;
         }
@@ -154,6 +175,12 @@ impl Emergencies {
         let has_changed = entry.alert.merge_alert(now, alert.clone()) || !was_confirmed;
         self.has_unstored_change |= has_changed && entry.is_stored(self.user);
         let is_open = entry.alert.is_open();
+        if let Some(deadline) =
+            entry.alert.get_voice_deadline().filter(|time| was_open && now < *time)
+        {
+            let latest = self.voice_deadlines.entry(UserId(id.user)).or_default();
+            *latest = deadline.max(*latest);
+        }
         let is_closed = entry.alert.get_progress() == AlertProgress::Closed;
         if is_closed || !(is_open || entry.is_stored(self.user)) {
             self.entries.remove(&id);
@@ -165,7 +192,7 @@ impl Emergencies {
     }
 
     pub fn poll_timeout(&self) -> Option<LocalTime> {
-        self.next_offer_at
+        self.voice_deadlines.values().copied().chain(self.next_offer_at).min()
     }
 
     /// Passes each due offer to `broadcast_message`.
@@ -242,7 +269,7 @@ mod tests {
     fn repeated_presses_share_one_id_that_an_earlier_acknowledgement_cannot_end() {
         let mut table = Emergencies::new(get_time(0), USER, &[]);
         for nonce in 0..4 {
-            table.raise_alert(get_time(400 * nonce), nonce);
+            table.raise_alert(get_time(400 * nonce), nonce, SiteId(0));
             assert_eq!(take_offered_nonces(&mut table, 400 * nonce), [0]);
         }
         table.merge_alert(get_time(1500), &build_closed_alert(0));
@@ -253,7 +280,7 @@ mod tests {
     fn a_press_past_the_limit_waits_for_an_acknowledgement() {
         let mut table = Emergencies::new(get_time(0), USER, &[]);
         for nonce in 0..12 {
-            table.raise_alert(get_time(2000 * nonce), nonce);
+            table.raise_alert(get_time(2000 * nonce), nonce, SiteId(0));
             let expected = Vec::from_iter(0..=nonce.min(7));
             assert_eq!(take_offered_nonces(&mut table, 2000 * nonce), expected);
         }
@@ -264,7 +291,7 @@ mod tests {
     #[test]
     fn a_restored_alert_is_offered_as_stale_and_stored_until_it_is_logged() {
         let mut table = Emergencies::new(get_time(0), USER, &[]);
-        table.raise_alert(get_time(0), 7);
+        table.raise_alert(get_time(0), 7, SiteId(0));
         let stored = table.poll_write(get_time(0)).unwrap();
         let mut table = Emergencies::new(get_time(0), USER, &stored);
         table.expedite_offers(get_time(0));

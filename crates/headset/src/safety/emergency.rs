@@ -1,28 +1,12 @@
 //! Connects `Emergencies` to the user, the relays and the stored state.
 
 use quayvox_audio::Cue;
-use quayvox_protocol::access::{Alert, AlertId};
+use quayvox_protocol::access::Alert;
 use quayvox_protocol::time::LocalTime;
-use rand::RngExt;
 
 use crate::{Event, Headset};
 
 impl Headset {
-    /// Alerts the site's dispatchers and the user's crew, until a dispatcher acknowledges it. The
-    /// user hears the emergency cue once a relay has the alert.
-    pub fn raise_emergency(&mut self, now: LocalTime) {
-        self.emergencies.raise_alert(now, self.rng.random());
-        self.offer_alerts(now);
-    }
-
-    /// Acknowledges each open alert of `alert`'s sender, for all recipients. Only a dispatcher may.
-    pub fn acknowledge_alert(&mut self, now: LocalTime, alert: AlertId) {
-        if self.get_view().is_some_and(|view| view.user.dispatcher) {
-            self.emergencies.acknowledge_alert(now, alert);
-            self.offer_alerts(now);
-        }
-    }
-
     pub(crate) fn offer_alerts(&mut self, now: LocalTime) {
         let mut has_sent = false;
         self.emergencies.handle_timeout(now, |message| {
@@ -47,6 +31,7 @@ impl Headset {
                 self.alarms.set_active(now, Cue::Emergency, has_open_alert, &mut self.outputs);
                 self.outputs.play_cue(Cue::EmergencyAcknowledged);
             }
+            self.update_routes(now);
         }
         self.offer_alerts(now);
     }

@@ -5,6 +5,7 @@ mod alert_table;
 mod devices;
 mod emergency;
 mod link_monitor;
+mod lone_worker;
 mod not_heard;
 mod presence;
 mod supervision;
@@ -17,24 +18,18 @@ use quayvox_protocol::datagram::{CaptureTime, Pong};
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{ChannelId, UserId, View};
 
-use crate::{Event, Headset, TalkMode};
+use crate::{Event, Headset};
 pub(crate) use alarms::Alarms;
 pub(crate) use alert_table::{Emergencies, StoredAlert};
 use link_monitor::DatagramCounts;
 pub(crate) use link_monitor::LinkMonitor;
+pub(crate) use lone_worker::{LoneWorkerRecord, LoneWorkerTimer};
 pub(crate) use not_heard::NotHeardWarning;
 pub(crate) use presence::Presence;
 use supervision::{LocalState, MemberChange};
 pub(crate) use supervision::{MemberRecord, Supervision};
 
 impl Headset {
-    /// Stops the current alarms, other than emergency alerts, from repeating.
-    pub fn acknowledge_alarms(&mut self) {
-        self.alarms.acknowledge_all();
-        self.presence.dropped_members.clear();
-        self.supervision.acknowledge_alarms();
-    }
-
     /// Tells the members of safety-critical channels that this headset leaves as planned. Keep
     /// driving the engine until `is_power_off_complete`, which takes at most 1 s.
     pub fn start_power_off(&mut self, now: LocalTime) {
@@ -119,10 +114,7 @@ impl Headset {
 
     pub(crate) fn get_local_state(&self, now: LocalTime) -> LocalState {
         LocalState {
-            talk_channel: self
-                .talk
-                .get_channel()
-                .filter(|_| self.config.talk_mode != TalkMode::Off),
+            talk_channel: self.transmitter.get_supervised_channel(),
             is_talking: self.is_talking(),
             device_faults: self.device_faults,
             is_link_up: self.link_monitor.carries_speech(now, self.connections.get_link_timeout()),
@@ -133,8 +125,7 @@ impl Headset {
     pub(crate) fn update_presence_alarms(&mut self, now: LocalTime) {
         let Some(view) = &self.views.applied else { return };
         let channel = self
-            .talk
-            .get_channel()
+            .get_talk_channel()
             .filter(|channel| self.is_talking() && self.presence.has_listeners(*channel));
         let is_supervised = |channel| self.supervision.is_supervised(channel);
         for (channel, user) in self.presence.adopt_reports(view, &self.connections, is_supervised) {

@@ -4,8 +4,7 @@
 use prost::Message;
 
 use crate::own_rights::ViewRecord;
-use crate::safety::MemberRecord;
-use crate::safety::StoredAlert;
+use crate::safety::{LoneWorkerRecord, MemberRecord, StoredAlert};
 use crate::talk::SelectionRecord;
 use crate::volume::Volume;
 
@@ -28,6 +27,8 @@ pub(crate) struct StateRecord {
     pub supervised_members: Vec<MemberRecord>,
     #[prost(message, repeated, tag = 7)]
     pub alerts: Vec<StoredAlert>,
+    #[prost(message, required, tag = 21)]
+    pub lone_worker: LoneWorkerRecord,
 }
 
 impl StateRecord {

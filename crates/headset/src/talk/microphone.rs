@@ -8,9 +8,6 @@ use quayvox_audio::{
 };
 use quayvox_protocol::datagram::SpeechLevel;
 use quayvox_protocol::time::LocalTime;
-use quayvox_routing::ChannelId;
-
-use crate::Headset;
 
 /// A partial frame is discarded if the next block starts more than this long after its end.
 const MAX_CAPTURE_GAP: Duration = Duration::from_millis(20);
@@ -48,26 +45,6 @@ pub(super) struct Microphone {
     gain_control: Option<GainControl>,
     /// Exists only during a burst, so no audio of one burst reaches the next one's channel.
     encoder: Option<Encoder>,
-}
-
-impl Headset {
-    /// Sets how long after their `end_time` samples reach `capture`. Frames announce it, so that
-    /// relays and listeners wait for them.
-    pub fn set_capture_delay(&mut self, delay: Duration) {
-        self.uplink.set_capture_delay(delay);
-    }
-
-    /// Returns the channel of the current burst, or else of the next one.
-    pub fn get_talk_channel(&self) -> Option<ChannelId> {
-        self.talk.get_channel()
-    }
-
-    /// Returns how many more samples `capture` needs to complete a frame. Until the microphone has
-    /// that many, passing them later adds no delay.
-    pub fn get_missing_sample_count(&self) -> usize {
-        FRAME_SAMPLE_COUNT
-            - self.talk.microphone.as_ref().map_or(0, |microphone| microphone.sample_count)
-    }
 }
 
 impl Microphone {
@@ -138,6 +115,10 @@ impl Microphone {
         };
         self.open_frame_count = count % STUCK_ACTIVATION_FRAME_COUNT;
         count == STUCK_ACTIVATION_FRAME_COUNT
+    }
+
+    pub fn get_sample_count(&self) -> usize {
+        self.sample_count
     }
 
     pub fn handle_press(&mut self) {

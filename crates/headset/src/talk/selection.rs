@@ -41,16 +41,47 @@ impl SelectionRecord {
     }
 }
 
+/// What has the next bursts in place of the selected channel, after the user's own command.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Diversion {
+    /// A call that the control group has not started yet.
+    Pending,
+    /// That of a call or an alert.
+    Channel(ChannelId),
+}
+
 #[derive(Default)]
 pub(super) struct Selection {
-    /// The channel of the last `Event::TalkChannelChanged`.
     channel: Option<ChannelId>,
+    diversion: Option<Diversion>,
     has_view: bool,
 }
 
 impl Selection {
+    /// Returns the channel of the last `Event::TalkChannelChanged`.
     pub fn get_channel(&self) -> Option<ChannelId> {
-        self.channel
+        match self.diversion {
+            None => self.channel,
+            Some(Diversion::Pending) => None,
+            Some(Diversion::Channel(channel)) => Some(channel),
+        }
+    }
+
+    pub fn get_diversion(&self) -> Option<Diversion> {
+        self.diversion
+    }
+
+    /// Announces a changed `diversion`, and returns whether it has changed.
+    pub fn set_diversion(&mut self, diversion: Option<Diversion>, outputs: &mut Outputs) -> bool {
+        let previous = std::mem::replace(&mut self.diversion, diversion);
+        match (previous, diversion) {
+            _ if previous == diversion => return false,
+            (_, Some(Diversion::Channel(_))) => outputs.play_cue(Cue::CallStarted),
+            (Some(Diversion::Channel(_)), None) => outputs.play_cue(Cue::CallEnded),
+            _ => {}
+        }
+        outputs.emit_event(Event::TalkChannelChanged { channel: self.get_channel() });
+        true
     }
 
     /// Finds the stored selection in `view`, and announces the result if it has changed.
@@ -101,6 +132,7 @@ impl Selection {
     /// Stores the right that a stored selection now resolves to, because the user talks on it.
     pub fn confirm_channel(&self, view: &View, store: &mut StateStore) {
         if let Some(selection) = self.channel.and_then(|id| SelectionRecord::new(view, id))
+            && self.diversion.is_none()
             && store.get_record().talk_selection.is_some()
         {
             store_selection(selection, store);
@@ -109,7 +141,9 @@ impl Selection {
 
     fn announce_channel(&mut self, channel: Option<ChannelId>, outputs: &mut Outputs) {
         self.channel = channel;
-        outputs.emit_event(Event::TalkChannelChanged { channel });
+        if self.diversion.is_none() {
+            outputs.emit_event(Event::TalkChannelChanged { channel });
+        }
     }
 }
 

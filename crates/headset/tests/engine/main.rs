@@ -2,6 +2,7 @@
 
 mod congestion;
 mod duplicates;
+mod emergency_voice;
 mod failover;
 mod faulty_talker;
 mod memory;

@@ -8,6 +8,8 @@ use crate::time::LocalTime;
 pub const MAX_OPEN_ALERTS_PER_USER: usize = 8;
 /// A relay asks the audit log about an unknown alert of this age, which may have been closed.
 pub const STALE_ALERT_AGE_MS: u64 = 2000;
+/// An alert carries voice until this long after its acknowledgement.
+const VOICE_RETENTION: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, prost::Message, serde::Serialize)]
 pub struct AlertId {
@@ -101,6 +103,12 @@ impl HeldAlert {
     pub fn build_message(&self, now: LocalTime) -> Alert {
         let elapsed_ms = (now - self.received_at).as_millis() as u64;
         Alert { age_ms: self.alert.age_ms.saturating_add(elapsed_ms), ..self.alert.clone() }
+    }
+
+    /// Returns when the alert stops carrying voice; `None` while it is open.
+    pub fn get_voice_deadline(&self) -> Option<LocalTime> {
+        let elapsed = Duration::from_millis(self.age_ms.saturating_sub(self.response_time_ms));
+        (!self.is_open()).then(|| self.received_at + VOICE_RETENTION.saturating_sub(elapsed))
     }
 
     /// Returns whether `other` advanced the progress.

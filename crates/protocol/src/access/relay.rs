@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use quayvox_routing::ViewUpdate;
+use quayvox_routing::{AlertChannelUpdate, ViewUpdate};
 
 use super::{
     ACCESS_VERSION, Alert, DecodeMessageError, Instance, WireRevision, decode_envelope,
@@ -46,11 +46,14 @@ pub enum RelayMessage {
     /// The relay is behind `Attach::applied`. It may precede `Attached`.
     #[prost(message, tag = "21")]
     RequestRights(()),
+    /// Sent when the user's alert channels change and, while there are any, before each view.
+    #[prost(message, tag = "22")]
+    AlertChannels(AlertChannelUpdate),
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
 struct Envelope {
-    #[prost(oneof = "RelayMessage", tags = "1, 2, 3, 4, 5, 6, 7, 13, 14, 15, 21")]
+    #[prost(oneof = "RelayMessage", tags = "1, 2, 3, 4, 5, 6, 7, 13, 14, 15, 21, 22")]
     message: Option<RelayMessage>,
 }
 

@@ -13,6 +13,8 @@ use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::ConnectionId;
 use quayvox_routing::{Revision, SiteId, Snapshot, UserId};
 
+use super::alert_routes::AlertAudience;
+
 pub(super) const ALERTS_KEY: &[u8] = b"alerts";
 /// A closed alert is kept this long, for headsets that were out of reach.
 const CLOSED_RETENTION: Duration = Duration::from_secs(600);
@@ -56,6 +58,7 @@ pub(super) struct AlertTable {
     pending_ids: BTreeSet<AlertId>,
     evaluated_revision: Option<Revision>,
     has_unwritten_change: bool,
+    are_audiences_stale: bool,
 }
 
 #[derive(Default)]
@@ -151,6 +154,7 @@ impl AlertTable {
 
     /// `revision` is that of the applied snapshot.
     pub fn run_maintenance(&mut self, now: LocalTime, revision: Option<Revision>) {
+        self.are_audiences_stale = true;
         let has_new_audience =
             std::mem::replace(&mut self.evaluated_revision, revision) != revision;
         self.entries.retain(|id, entry| {
@@ -165,6 +169,21 @@ impl AlertTable {
             self.has_unwritten_change |= is_expired;
             !is_expired
         });
+    }
+
+    /// Returns the audience of each sender whose alert carries voice, if any may have changed.
+    pub fn poll_audiences(&mut self, now: LocalTime) -> Option<BTreeMap<UserId, AlertAudience>> {
+        std::mem::take(&mut self.are_audiences_stale).then(|| {
+            let mut audiences = BTreeMap::<_, AlertAudience>::new();
+            for Entry { alert, recipients, .. } in self.entries.values() {
+                if alert.get_voice_deadline().is_none_or(|deadline| now < deadline) {
+                    let audience = audiences.entry(UserId(alert.id.user)).or_default();
+                    audience.sites.insert(SiteId(alert.site));
+                    audience.recipients.extend(recipients);
+                }
+            }
+            audiences
+        })
     }
 
     /// Returns the value for `ALERTS_KEY`, if it has changed.
@@ -184,6 +203,7 @@ impl AlertTable {
         get_connections: impl Fn(UserId) -> C,
     ) -> Option<AlertOutput> {
         self.pending_ids.first()?;
+        self.are_audiences_stale = true;
         let users = attached_users.filter_map(|user| snapshot.users.get(&user));
         let dispatchers: Vec<_> = users.filter(|user| user.dispatcher).collect();
         let mut output = AlertOutput::default();

@@ -82,14 +82,17 @@ impl Coordinator {
         let Some(snapshot) = &self.snapshot else { return };
         let users = self.sessions.by_connection.values().map(|session| session.user);
         let get_connections = |user| self.sessions.iter_connections(user);
-        let Some(output) = self.alerts.poll_output(now, snapshot, users, get_connections) else {
-            return;
-        };
+        let output = self.alerts.poll_output(now, snapshot, users, get_connections);
+        let output = output.unwrap_or_default();
         for (connection, alert) in output.deliveries {
             self.send_to_headset(connection, RelayMessage::Alert(alert));
         }
         for (cause, alert) in output.offers {
             self.offer_alert(now, cause, alert);
+        }
+        let audiences = self.alerts.poll_audiences(now);
+        if audiences.is_some_and(|audiences| self.alert_routes.set_audiences(audiences)) {
+            self.publish_revisions(now);
         }
     }
 

@@ -105,7 +105,7 @@ impl Coordinator {
         let patched = BTreeSet::from_iter(affected.iter_patched_channels(snapshot));
         let channels = BTreeSet::from_iter(affected.channels.iter().chain(&patched).copied());
         for &channel in &channels {
-            self.channels.mark_dirty(channel, patched.contains(&channel));
+            self.channels.mark_dirty(channel, patched.contains(&channel) || channel.is_alert());
         }
         for id in &affected.users {
             let presence = self.compute_presence(*id, Scope::Remote);

@@ -1,5 +1,6 @@
 //! The part of a relay that handles reliable messages and the disk.
 
+mod alert_routes;
 mod alert_table;
 mod alerts;
 mod backoff;
@@ -88,6 +89,7 @@ pub struct Coordinator {
     controls: controls::Controls,
     reports: reports::Reports,
     alerts: alert_table::AlertTable,
+    alert_routes: alert_routes::AlertRoutes,
     timers: timers::Timers,
     outbox: outbox::Outbox,
 }
@@ -121,6 +123,7 @@ impl Coordinator {
             controls: Default::default(),
             reports: Default::default(),
             alerts: alert_table::AlertTable::load(now, &disk.entries),
+            alert_routes: Default::default(),
             timers: Default::default(),
             outbox: outbox::Outbox::new(worker_count),
             config,

@@ -256,10 +256,13 @@ impl Coordinator {
         if let Some(apply_at) = self.replica.get_next_apply_time() {
             self.timers.schedule(Timer::Publish, apply_at);
         }
-        let has_changed = !changes.is_empty() || self.stated_rights.has_changed();
+        let has_changed = !changes.is_empty()
+            || self.stated_rights.has_changed()
+            || self.alert_routes.has_changed();
         let Some(applied) = self.replica.get_applied().filter(|_| has_changed) else { return };
-        let (snapshot, overridden) =
+        let (mut snapshot, overridden) =
             self.stated_rights.apply_statements(applied, self.snapshot.as_ref());
+        changes.extend(self.alert_routes.extend_snapshot(&mut snapshot));
         let (mut connections, mut channels, mut has_new_topology) =
             (BTreeSet::new(), BTreeSet::new(), false);
         for affected in changes.iter().chain(&overridden) {

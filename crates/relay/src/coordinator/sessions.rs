@@ -38,6 +38,7 @@ pub(super) struct AttachedSession {
     /// The base of the next view update.
     pub sent_view: Option<View>,
     pub sent_topology: Revision,
+    pub sent_alert_channels: quayvox_routing::AlertChannels,
     /// The headset has signed rights up to this revision.
     pub sent_rights: Option<Revision>,
     pub stored_rights: Option<Revision>,
@@ -187,6 +188,7 @@ impl Coordinator {
             state: SessionState { is_reachable: true, applied, ..SessionState::default() },
             channels: ChannelList::new(),
             sent_view: None,
+            sent_alert_channels: Default::default(),
             sent_rights: applied,
             stored_rights: None,
             sent_topology: attach.topology.into(),

@@ -8,6 +8,7 @@ use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::ConnectionId;
 
 use super::Coordinator;
+use super::alert_routes::update_alert_channels;
 
 /// A reachable headset that has not applied an update after this long gets a whole view.
 const VIEW_TIMEOUT: Duration = Duration::from_secs(1);
@@ -27,6 +28,12 @@ impl Coordinator {
         let Some(snapshot) = self.replica.get_applied() else { return };
         let Some(session) = self.sessions.by_connection.get_mut(&connection) else { return };
         let Some(view) = snapshot.build_view(session.user) else { return };
+        if let Some(message) = self.snapshot.as_ref().and_then(|routes| {
+            let current = routes.collect_alert_channels(routes.users.get(&session.user)?);
+            update_alert_channels(&mut session.sent_alert_channels, current, view.revision)
+        }) {
+            self.outbox.send_message(connection, message.into_bytes());
+        }
         let rights_revision = Some(view.get_rights_revision());
         if session.sent_rights < rights_revision && self.replica.is_applied_verified() {
             session.sent_rights = rights_revision;

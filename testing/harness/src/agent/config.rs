@@ -82,6 +82,7 @@ impl AgentConfig {
             // Cue sounds and gain control would alter the tones.
             plays_cues: false,
             has_gain_control: false,
+            has_emergency_voice: false,
             reports_frames: true,
             has_second_link: self.station.has_cellular,
             repair: self.repair,

@@ -1,0 +1,160 @@
+//! The microphone, and the commands of the headset's user.
+
+use std::time::Duration;
+
+use quayvox_audio::Cue;
+use quayvox_protocol::access::AlertId;
+use quayvox_protocol::time::LocalTime;
+use quayvox_routing::{ChannelId, UserId};
+use rand::RngExt;
+
+use crate::talk::Diversion;
+use crate::{Headset, TalkError, TalkMode};
+
+impl Headset {
+    /// Takes microphone samples (48 kHz mono, any count). `end_time` is when the block ended, so
+    /// its first sample entered `samples.len()` sample periods earlier. With push-to-talk, calls
+    /// may be omitted while `is_talking` is false.
+    pub fn capture(&mut self, end_time: LocalTime, samples: &[f32]) {
+        let (transmitter, mut context) = self.borrow_transmitter();
+        transmitter.capture_samples(end_time, samples, &mut context);
+    }
+
+    /// Takes one already encoded 20 ms frame of the current burst, in place of `capture`.
+    /// `is_last` ends the burst. An oversized `payload` is sent as an empty one.
+    pub fn capture_encoded(&mut self, end_time: LocalTime, payload: &[u8], is_last: bool) {
+        let (transmitter, mut context) = self.borrow_transmitter();
+        transmitter.capture_encoded(end_time, payload, is_last, &mut context);
+    }
+
+    /// Sets how long after their `end_time` samples reach `capture`. Frames announce it, so that
+    /// relays and listeners wait for them.
+    pub fn set_capture_delay(&mut self, delay: Duration) {
+        self.uplink.set_capture_delay(delay);
+    }
+
+    /// Returns how many more samples `capture` needs to complete a frame. Until the microphone has
+    /// that many, passing them later adds no delay.
+    pub fn get_missing_sample_count(&self) -> usize {
+        self.transmitter.get_missing_sample_count()
+    }
+
+    /// Returns the channel of the current burst, or else of the next one.
+    pub fn get_talk_channel(&self) -> Option<ChannelId> {
+        self.transmitter.get_channel()
+    }
+
+    pub fn is_talking(&self) -> bool {
+        self.transmitter.is_talking()
+    }
+
+    /// Selects the channel of the next burst, and hangs up. A burst keeps its channel, so an open
+    /// microphone starts a new one.
+    pub fn select_channel(&mut self, channel: ChannelId) -> Result<(), TalkError> {
+        let view = self.views.applied.clone().ok_or(TalkError::NoView)?;
+        let (transmitter, mut context) = self.borrow_transmitter();
+        transmitter.select_channel(channel, &view, &mut context)?;
+        if self.transmitter.get_diversion().is_some() {
+            self.hang_up(self.listener.input_at);
+        }
+        Ok(())
+    }
+
+    /// Starts a burst with the next captured sample, and returns its channel.
+    pub fn press_talk(&mut self, now: LocalTime) -> Result<ChannelId, TalkError> {
+        self.record_activity(now);
+        let (transmitter, mut context) = self.borrow_transmitter();
+        transmitter.press_talk(now, &mut context)
+    }
+
+    /// Ends the burst at once. A partial frame and the codec's lookahead are padded and sent.
+    pub fn release_talk(&mut self, now: LocalTime) {
+        let (transmitter, mut context) = self.borrow_transmitter();
+        transmitter.release_talk(now, &mut context);
+    }
+
+    pub fn set_talk_mode(&mut self, now: LocalTime, talk_mode: TalkMode) {
+        let (transmitter, mut context) = self.borrow_transmitter();
+        transmitter.set_mode(now, talk_mode, &mut context);
+    }
+
+    /// Routes the microphone back to this user for 3 s, then emits `RadioCheckCompleted`.
+    /// `press_talk` cuts the loopback short.
+    pub fn start_radio_check(&mut self, now: LocalTime) {
+        let (transmitter, mut context) = self.borrow_transmitter();
+        transmitter.start_radio_check(now, &mut context);
+    }
+
+    /// Alerts the site's dispatchers and the user's crew, until a dispatcher acknowledges it. Once a
+    /// relay has the alert, the user hears its siren, and the microphone is open to them for 10 s.
+    pub fn raise_emergency(&mut self, now: LocalTime) {
+        self.emergencies.raise_alert(now, self.rng.random(), self.connections.get_site());
+        self.offer_alerts(now);
+        self.record_activity(now);
+        if self.config.has_emergency_voice {
+            let (transmitter, mut context) = self.borrow_transmitter();
+            transmitter.open_emergency_microphone(now, &mut context);
+        }
+    }
+
+    /// Acknowledges each open alert of `alert`'s sender, for all recipients. Only a dispatcher may.
+    pub fn acknowledge_alert(&mut self, now: LocalTime, alert: AlertId) {
+        if self.get_routes().is_some_and(|view| view.user.dispatcher) {
+            self.emergencies.acknowledge_alert(now, alert);
+            self.offer_alerts(now);
+        }
+    }
+
+    /// Sends the next bursts to the recipients of `sender`'s alert, until `hang_up` or 60 s after its
+    /// acknowledgement. Only `sender` and the alerted dispatchers may.
+    pub fn answer_emergency(&mut self, now: LocalTime, sender: UserId) -> Result<(), TalkError> {
+        let channel = ChannelId::from_alert_sender(sender);
+        let view = self.get_routes().ok_or(TalkError::NoView)?;
+        let error = if view.user.muted { TalkError::Muted } else { TalkError::NoSpeakRight };
+        view.get_talk_route(channel).ok_or(error)?;
+        self.divert_talk(now, Some(Diversion::Channel(channel)));
+        Ok(())
+    }
+
+    /// Returns the next bursts to the selected channel.
+    pub fn hang_up(&mut self, now: LocalTime) {
+        self.divert_talk(now, None);
+    }
+
+    /// Stops the current alarms, other than emergency alerts, from repeating.
+    pub fn acknowledge_alarms(&mut self) {
+        self.record_activity(self.listener.input_at);
+        self.alarms.acknowledge_all();
+        self.presence.dropped_members.clear();
+        self.supervision.acknowledge_alarms();
+    }
+
+    /// Sets and stores the longest time without `press_talk` or `acknowledge_alarms`, after which the
+    /// headset acts as for `report_fall`. `None` turns the timer off.
+    pub fn set_lone_worker_interval(&mut self, now: LocalTime, interval_s: Option<u32>) {
+        self.lone_worker.set_interval(now, interval_s);
+        self.update_lone_worker(now);
+    }
+
+    /// Warns for 15 s, and then raises an emergency. `press_talk` or `acknowledge_alarms` cancels it.
+    pub fn report_fall(&mut self, now: LocalTime) {
+        self.lone_worker.start_warning(now);
+        self.update_lone_worker(now);
+    }
+
+    fn record_activity(&mut self, now: LocalTime) {
+        self.lone_worker.record_activity(now);
+        self.update_lone_worker(now);
+    }
+
+    pub(crate) fn update_lone_worker(&mut self, now: LocalTime) {
+        if self.lone_worker.handle_timeout(now, true) {
+            self.raise_emergency(now);
+        }
+        let timer = self.lone_worker.get_record();
+        self.alarms.set_active(now, Cue::EmergencyWarning, timer.is_warning, &mut self.outputs);
+        if self.store.get_record().lone_worker != timer {
+            self.store.edit_record(|record| record.lone_worker = timer);
+        }
+    }
+}

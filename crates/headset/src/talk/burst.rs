@@ -1,0 +1,154 @@
+//! The current burst: its route, and the frames that are sent on it.
+
+use quayvox_audio::{CodecMode, Payload};
+use quayvox_protocol::datagram::FRAME_DURATION;
+use quayvox_protocol::time::LocalTime;
+use quayvox_routing::{ChannelId, Route, View};
+
+use super::TalkContext;
+use super::microphone::{Microphone, PcmFrame};
+use super::radio_check::RadioCheck;
+use crate::{BurstEndReason, Event};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Trigger {
+    Button,
+    HandsFree,
+    RadioCheck,
+    Emergency,
+}
+
+struct Burst {
+    /// Fixed for the whole burst, except for its grant.
+    route: Route,
+    /// When `route.grant` was last replaced. Earlier audio may predate a mute, and is not sent.
+    renewed_at: LocalTime,
+    trigger: Trigger,
+}
+
+pub(super) struct BurstSender {
+    burst: Option<Burst>,
+    /// Allocated at the first `capture`.
+    microphone: Option<Box<Microphone>>,
+    has_gain_control: bool,
+    pub radio_check: Option<RadioCheck>,
+}
+
+impl BurstSender {
+    pub fn new(has_gain_control: bool) -> Self {
+        Self { burst: None, microphone: None, has_gain_control, radio_check: None }
+    }
+
+    pub fn get_route(&self) -> Option<Route> {
+        self.burst.as_ref().map(|burst| burst.route)
+    }
+
+    pub fn get_channel(&self) -> Option<ChannelId> {
+        self.get_route().map(|route| route.channel)
+    }
+
+    pub fn get_trigger(&self) -> Option<Trigger> {
+        self.burst.as_ref().map(|burst| burst.trigger)
+    }
+
+    pub fn get_microphone(&mut self) -> &mut Microphone {
+        self.microphone.get_or_insert_with(|| Box::new(Microphone::new(self.has_gain_control)))
+    }
+
+    pub fn get_buffered_sample_count(&self) -> usize {
+        self.microphone.as_ref().map_or(0, |microphone| microphone.get_sample_count())
+    }
+
+    pub fn discard_audio(&mut self) {
+        self.microphone.iter_mut().for_each(|microphone| microphone.discard_audio());
+    }
+
+    pub fn start_burst(&mut self, route: Route, trigger: Trigger, context: &mut TalkContext) {
+        if trigger == Trigger::Button {
+            self.microphone.iter_mut().for_each(|microphone| microphone.handle_press());
+        }
+        self.burst = Some(Burst { route, renewed_at: LocalTime::default(), trigger });
+        context.outputs.emit_event(Event::BurstStarted { channel: route.channel });
+    }
+
+    pub fn send_pcm_frame(
+        &mut self,
+        mut frame: PcmFrame,
+        is_last: bool,
+        context: &mut TalkContext,
+    ) {
+        if let Some(burst) = &self.burst {
+            if frame.captured_at < burst.renewed_at {
+                // The encoder's lookahead would carry this audio into the next frame.
+                frame = PcmFrame::create_silence(frame.captured_at);
+            }
+            context.uplink.level = frame.level;
+            let payload = self.get_microphone().encode_frame(&mut frame);
+            self.send_frame(frame.captured_at, payload, is_last, context);
+        }
+    }
+
+    pub fn send_frame(
+        &mut self,
+        captured_at: LocalTime,
+        payload: Payload,
+        is_last: bool,
+        context: &mut TalkContext,
+    ) {
+        let Some(burst) = &self.burst else { return };
+        if captured_at >= burst.renewed_at {
+            let TalkContext { uplink, connections, outputs, .. } = context;
+            let stamp = uplink.send_frame(burst.route, captured_at, payload, is_last, connections);
+            outputs.counters.captured_frame_count += 1;
+            outputs.record_speech(&stamp);
+            if context.reports_frames {
+                outputs.emit_event(Event::FrameCaptured { stamp, captured_at });
+            }
+            context.not_heard.record_sent(&stamp);
+            context.supervision.record_sent(captured_at, &stamp);
+            self.radio_check.iter_mut().for_each(|check| check.record_sent(&stamp));
+        }
+        if is_last {
+            self.end_burst(BurstEndReason::Released, context);
+        }
+    }
+
+    /// Sends the audio that the microphone and the encoder still hold, and ends the burst.
+    pub fn flush_burst(&mut self, context: &mut TalkContext) {
+        let microphone =
+            self.microphone.as_mut().filter(|microphone| microphone.has_unsent_audio());
+        if let (Some(microphone), Some(_)) = (microphone, &self.burst) {
+            let (frame, padding_length) = microphone.flush_frame();
+            let is_last = padding_length >= CodecMode::default().get_lookahead_sample_count();
+            self.send_pcm_frame(frame, is_last, context);
+            let silence = PcmFrame::create_silence(frame.captured_at + FRAME_DURATION);
+            self.send_pcm_frame(silence, true, context);
+        }
+        self.end_burst(BurstEndReason::Released, context);
+    }
+
+    /// Also discards the audio that waits for a burst.
+    pub fn end_burst(&mut self, reason: BurstEndReason, context: &mut TalkContext) {
+        self.discard_audio();
+        if let Some(burst) = self.burst.take() {
+            context.uplink.send_end(context.connections);
+            context.outputs.emit_event(Event::BurstEnded { channel: burst.route.channel, reason });
+        }
+    }
+
+    /// Continues a safety-critical burst whose right was ended and restored in skipped views.
+    /// Listeners who skipped them too would get no alarm for its end. Returns whether it applies.
+    pub fn renew_grant(&mut self, view: &View, context: &mut TalkContext) -> bool {
+        let Some(burst) = &mut self.burst else { return false };
+        let Some(route) = view.get_talk_route(burst.route.channel) else { return false };
+        let is_renewed = route.lineage == burst.route.lineage
+            && route.grant > burst.route.grant
+            && view.get_channel(route.channel).is_some_and(|channel| channel.safety_critical);
+        if is_renewed {
+            (burst.route, burst.renewed_at) = (route, context.input_at);
+            self.discard_audio();
+            context.uplink.send_end(context.connections);
+        }
+        is_renewed
+    }
+}

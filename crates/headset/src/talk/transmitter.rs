@@ -1,0 +1,434 @@
+//! Decides when each burst starts and ends, and on which channel.
+
+use std::time::Duration;
+
+use quayvox_audio::{Cue, FRAME_SAMPLE_COUNT, Payload, measure_peak};
+use quayvox_protocol::datagram::{FRAME_DURATION, SpeechLevel, Stamp};
+use quayvox_protocol::time::LocalTime;
+use quayvox_routing::{ChannelId, Route, View};
+
+use super::burst::{BurstSender, Trigger};
+use super::emergency_microphone::{EmergencyMicrophone, RouteState};
+use super::microphone::PcmFrame;
+use super::radio_check::RadioCheck;
+use super::selection::{Diversion, Selection};
+use super::{TalkContext, TalkError};
+use crate::{BurstEndReason, Event, HeadsetConfig, TalkMode};
+
+/// Noise that never pauses must not keep voice activation closed.
+const PAUSE_TIMEOUT: Duration = Duration::from_secs(10);
+const STUCK_BUTTON_TIMEOUT: Duration = Duration::from_secs(60);
+/// The time from the stuck-button warning until the burst ends.
+const STUCK_BUTTON_GRACE_PERIOD: Duration = Duration::from_secs(5);
+
+/// A press that has a burst, or gets one after a call's start or an emergency's open microphone.
+struct Press {
+    /// When to warn of a stuck button, or to end the burst.
+    timeout: LocalTime,
+    is_warned: bool,
+    follows_emergency: bool,
+}
+
+pub(crate) struct Transmitter {
+    mode: TalkMode,
+    selection: Selection,
+    sender: BurstSender,
+    press: Option<Press>,
+    emergency_microphone: EmergencyMicrophone,
+    /// The voice detector's latest result.
+    is_speech: bool,
+    /// Voice activation waits for a pause until this time, after a move has cut the speech short.
+    pause_deadline: Option<LocalTime>,
+    /// When a view last changed the route of the next burst. Earlier audio was not meant for it.
+    route_changed_at: LocalTime,
+    pub input_level: f32,
+}
+
+impl Transmitter {
+    pub fn new(config: &HeadsetConfig) -> Self {
+        Self {
+            mode: config.talk_mode,
+            selection: Selection::default(),
+            sender: BurstSender::new(config.has_gain_control),
+            press: None,
+            emergency_microphone: EmergencyMicrophone::Closed,
+            is_speech: false,
+            pause_deadline: None,
+            route_changed_at: LocalTime::default(),
+            input_level: 0.0,
+        }
+    }
+
+    pub fn is_talking(&self) -> bool {
+        self.sender.get_trigger().is_some()
+    }
+
+    /// Returns the channel of the current burst, or else of the next one.
+    pub fn get_channel(&self) -> Option<ChannelId> {
+        self.sender.get_channel().or(self.selection.get_channel())
+    }
+
+    /// Like `get_channel`, but ignores an emergency's open microphone, which a press interrupts.
+    pub fn get_supervised_channel(&self) -> Option<ChannelId> {
+        match self.sender.get_trigger() {
+            _ if self.mode == TalkMode::Off => None,
+            Some(Trigger::Emergency) => self.selection.get_channel(),
+            _ => self.get_channel(),
+        }
+    }
+
+    pub fn get_diversion(&self) -> Option<Diversion> {
+        self.selection.get_diversion()
+    }
+
+    pub fn get_missing_sample_count(&self) -> usize {
+        FRAME_SAMPLE_COUNT - self.sender.get_buffered_sample_count()
+    }
+
+    pub fn capture_samples(
+        &mut self,
+        end_time: LocalTime,
+        mut samples: &[f32],
+        context: &mut TalkContext,
+    ) {
+        self.input_level = measure_peak(samples);
+        let is_hands_free =
+            matches!(self.mode, TalkMode::VoiceActivation | TalkMode::OpenMicrophone);
+        if !is_hands_free && !self.is_talking() {
+            return;
+        }
+        while let Some(mut frame) = self.sender.get_microphone().read_frame(end_time, &mut samples)
+        {
+            let is_speech = self.sender.get_microphone().detect_voice(&mut frame);
+            let is_last = is_hands_free && self.update_hands_free_burst(&frame, is_speech, context);
+            self.sender.send_pcm_frame(frame, is_last, context);
+        }
+    }
+
+    pub fn capture_encoded(
+        &mut self,
+        end_time: LocalTime,
+        payload: &[u8],
+        is_last: bool,
+        context: &mut TalkContext,
+    ) {
+        let payload = Payload::from_bytes(payload).unwrap_or(Payload::EMPTY);
+        context.uplink.level = SpeechLevel::UNKNOWN;
+        self.sender.send_frame(end_time - FRAME_DURATION, payload, is_last, context);
+        self.press.take_if(|_| is_last);
+    }
+
+    pub fn select_channel(
+        &mut self,
+        channel: ChannelId,
+        view: &View,
+        context: &mut TalkContext,
+    ) -> Result<(), TalkError> {
+        let is_changed =
+            self.selection.select_channel(channel, view, context.store, context.outputs)?;
+        if is_changed {
+            self.follow_selection(context);
+        }
+        Ok(())
+    }
+
+    /// Gives the next bursts to a call or an alert, or returns them to the selected channel.
+    pub fn set_diversion(&mut self, diversion: Option<Diversion>, context: &mut TalkContext) {
+        let starts_call = self.get_diversion() == Some(Diversion::Pending)
+            && matches!(diversion, Some(Diversion::Channel(channel)) if !channel.is_alert());
+        if !self.selection.set_diversion(diversion, context.outputs) {
+            return;
+        }
+        if starts_call && self.press.is_some() && !self.is_talking() {
+            let _warned = self.start_button_burst(context);
+        } else {
+            self.follow_selection(context);
+        }
+    }
+
+    /// A burst keeps its channel, so an open microphone starts a new one.
+    fn follow_selection(&mut self, context: &mut TalkContext) {
+        match self.sender.get_trigger() {
+            Some(Trigger::Emergency) => self.press = None,
+            Some(_) if self.mode != TalkMode::OpenMicrophone => {}
+            _ => {
+                self.press = None;
+                self.sender.flush_burst(context);
+            }
+        }
+        self.update_emergency(context.input_at, context);
+    }
+
+    pub fn press_talk(
+        &mut self,
+        now: LocalTime,
+        context: &mut TalkContext,
+    ) -> Result<ChannelId, TalkError> {
+        if let (Some(Trigger::Button | Trigger::HandsFree), Some(channel)) =
+            (self.sender.get_trigger(), self.sender.get_channel())
+        {
+            return Ok(channel);
+        }
+        if now < self.route_changed_at {
+            return Err(TalkError::ChannelChanged);
+        }
+        let timeout = now + STUCK_BUTTON_TIMEOUT;
+        self.press = Some(Press { timeout, is_warned: false, follows_emergency: true });
+        let result = self.start_button_burst(context);
+        self.update_emergency(now.max(context.input_at), context);
+        result
+    }
+
+    fn start_button_burst(&mut self, context: &mut TalkContext) -> Result<ChannelId, TalkError> {
+        let result = self.find_next_route(context);
+        self.press.take_if(|_| result.is_err_and(|error| error != TalkError::CallPending));
+        if let (Ok(route), Some(view)) = (result, context.routes) {
+            if self.is_talking() {
+                self.sender.flush_burst(context);
+            }
+            self.selection.confirm_channel(view, context.store);
+            self.sender.start_burst(route, Trigger::Button, context);
+        }
+        let result = result.map(|route| route.channel);
+        warn_talker(result, context);
+        result
+    }
+
+    pub fn release_talk(&mut self, now: LocalTime, context: &mut TalkContext) {
+        self.press = None;
+        if self.sender.get_trigger() == Some(Trigger::Button) {
+            self.sender.flush_burst(context);
+        }
+        self.update_emergency(now.max(context.input_at), context);
+    }
+
+    pub fn set_mode(&mut self, now: LocalTime, mode: TalkMode, context: &mut TalkContext) {
+        if std::mem::replace(&mut self.mode, mode) != mode {
+            self.sender.flush_burst(context);
+            self.release_talk(now, context);
+        }
+    }
+
+    pub fn start_radio_check(&mut self, now: LocalTime, context: &mut TalkContext) {
+        self.press = None;
+        self.sender.flush_burst(context);
+        self.sender.radio_check = Some(RadioCheck::new(now));
+        match self.find_route(Some(ChannelId::RADIO_CHECK), context) {
+            Ok(route) => self.sender.start_burst(route, Trigger::RadioCheck, context),
+            Err(error) => warn_talker(Err(error), context),
+        }
+        self.update_emergency(now.max(context.input_at), context);
+    }
+
+    pub fn record_played(&mut self, stamp: &Stamp, delay: Duration) {
+        self.sender.radio_check.iter_mut().for_each(|check| check.record_played(stamp, delay));
+    }
+
+    pub fn open_emergency_microphone(&mut self, now: LocalTime, context: &mut TalkContext) {
+        self.press.iter_mut().for_each(|press| press.follows_emergency = false);
+        if self.sender.get_trigger() == Some(Trigger::RadioCheck) {
+            self.sender.flush_burst(context);
+        }
+        self.emergency_microphone.request_opening(now);
+        self.update_emergency(now, context);
+    }
+
+    /// Starts or ends the burst of an emergency's open microphone.
+    pub fn update_emergency(&mut self, now: LocalTime, context: &mut TalkContext) {
+        if self.emergency_microphone.is_closed() {
+            return;
+        }
+        let user = context.emergencies.get_user();
+        let route = self.find_route(Some(ChannelId::from_alert_sender(user)), context);
+        let is_busy = self.press.as_ref().is_some_and(|press| press.follows_emergency)
+            || self.sender.get_trigger() == Some(Trigger::RadioCheck);
+        let state = match route {
+            Ok(_) if is_busy => RouteState::Busy,
+            Ok(_) => RouteState::Usable,
+            Err(TalkError::Muted | TalkError::Disabled | TalkError::SignedOut) => {
+                RouteState::Forbidden
+            }
+            Err(_) if context.emergencies.carries_voice(user) => RouteState::Missing,
+            Err(_) => RouteState::Unconfirmed,
+        };
+        self.emergency_microphone.advance_state(now, state, context.outputs);
+        let is_sending = self.sender.get_trigger() == Some(Trigger::Emergency);
+        if self.emergency_microphone.is_open() == is_sending {
+            return;
+        }
+        self.sender.flush_burst(context);
+        if let (false, Ok(route)) = (is_sending, route) {
+            self.sender.start_burst(route, Trigger::Emergency, context);
+        } else if self.press.is_some() {
+            // A signaller who has kept the button down is still talking to the crane.
+            let _warned = self.start_button_burst(context);
+        }
+    }
+
+    /// Starts a hands-free burst if `frame` calls for one. Returns whether `frame` ends the burst.
+    fn update_hands_free_burst(
+        &mut self,
+        frame: &PcmFrame,
+        is_speech: bool,
+        context: &mut TalkContext,
+    ) -> bool {
+        let is_onset = !std::mem::replace(&mut self.is_speech, is_speech) && is_speech;
+        self.pause_deadline.take_if(|deadline| !is_speech || *deadline <= frame.captured_at);
+        if self.mode == TalkMode::VoiceActivation
+            && self.sender.get_microphone().check_stuck_activation(is_speech)
+        {
+            context.outputs.play_cue(Cue::StuckButton);
+        }
+        let is_open = self.mode == TalkMode::OpenMicrophone;
+        let result = match (self.sender.get_trigger(), self.sender.get_route()) {
+            (Some(Trigger::HandsFree), Some(route)) => Ok(route),
+            (Some(_), _) => return false,
+            _ if frame.captured_at < self.route_changed_at => return false,
+            _ if is_open || (is_speech && self.pause_deadline.is_none()) => {
+                let result = self.find_next_route(context);
+                if let Ok(route) = result {
+                    self.sender.start_burst(route, Trigger::HandsFree, context);
+                }
+                if let Some(pre_roll) = self.sender.get_microphone().pre_roll.take() {
+                    self.sender.send_pcm_frame(pre_roll, false, context);
+                }
+                result
+            }
+            _ => {
+                self.sender.get_microphone().pre_roll = (!is_speech).then_some(*frame);
+                return false;
+            }
+        };
+        if is_onset {
+            warn_talker(result.map(|route| route.channel), context);
+        }
+        !is_open && !is_speech
+    }
+
+    fn find_next_route(&self, context: &TalkContext) -> Result<Route, TalkError> {
+        match self.find_route(self.selection.get_channel(), context) {
+            Err(TalkError::NoSpeakRight) if self.get_diversion() == Some(Diversion::Pending) => {
+                Err(TalkError::CallPending)
+            }
+            result => result,
+        }
+    }
+
+    fn find_route(
+        &self,
+        channel: Option<ChannelId>,
+        context: &TalkContext,
+    ) -> Result<Route, TalkError> {
+        if self.mode == TalkMode::Off {
+            return Err(TalkError::Disabled);
+        } else if context.is_signed_out {
+            return Err(TalkError::SignedOut);
+        }
+        let view = context.routes.ok_or(TalkError::NoView)?;
+        if view.user.muted {
+            return Err(TalkError::Muted);
+        }
+        channel.and_then(|channel| view.get_talk_route(channel)).ok_or(TalkError::NoSpeakRight)
+    }
+
+    /// Follows the change from `previous` to `context.routes`: ends a burst whose route is revoked,
+    /// and moves the selection. `applied` is the view that the routes come from.
+    pub fn apply_routes(
+        &mut self,
+        previous: Option<&View>,
+        applied: &View,
+        context: &mut TalkContext,
+    ) {
+        let (Some(view), now) = (context.routes, context.input_at) else { return };
+        let get_route = |view: &View| view.get_talk_route(self.selection.get_channel()?);
+        let is_next_changed = self.get_diversion() != Some(Diversion::Pending)
+            && (self.selection.get_channel().is_none()
+                || previous.and_then(get_route) != get_route(view));
+        let burst_route = self.sender.get_route();
+        let is_revoked =
+            burst_route.is_some_and(|route| view.get_talk_route(route.channel) != burst_route);
+        if is_next_changed || is_revoked {
+            self.route_changed_at = now;
+        }
+        if is_revoked && !self.sender.renew_grant(view, context)
+            || is_next_changed && !self.is_talking()
+        {
+            self.pause_deadline =
+                (self.is_talking() && !view.user.muted).then(|| now + PAUSE_TIMEOUT);
+            let reason =
+                if view.user.muted { BurstEndReason::Muted } else { BurstEndReason::Moved };
+            self.sender.end_burst(reason, context);
+        }
+        if (is_next_changed || is_revoked) && self.sender.get_trigger() != Some(Trigger::Button) {
+            self.press = None;
+        }
+        self.selection.apply_view(applied, context.store, context.outputs);
+        if let Some(Diversion::Channel(channel)) = self.get_diversion()
+            && view.get_channel(channel).is_none()
+        {
+            self.set_diversion(None, context);
+        }
+        self.update_emergency(now, context);
+    }
+
+    pub fn poll_timeout(&self) -> Option<LocalTime> {
+        let timeouts = [
+            self.press.as_ref().map(|press| press.timeout),
+            self.sender.radio_check.as_ref().map(|check| check.deadline),
+            self.emergency_microphone.poll_timeout(),
+        ];
+        timeouts.into_iter().flatten().min()
+    }
+
+    pub fn handle_timeout(&mut self, now: LocalTime, context: &mut TalkContext) {
+        self.advance_radio_check(now, context);
+        self.check_stuck_button(now, context);
+        self.update_emergency(now, context);
+    }
+
+    fn advance_radio_check(&mut self, now: LocalTime, context: &mut TalkContext) {
+        let check = self.sender.radio_check.as_mut();
+        let Some(check) = check.filter(|check| check.deadline <= now) else { return };
+        let ends_burst = check.advance_step(now);
+        context.connections.announce_change(now);
+        if let Some(result) = check.build_result(context.connections.get_link_quality()) {
+            context.outputs.emit_event(Event::RadioCheckCompleted(result));
+            self.sender.radio_check = None;
+        } else if ends_burst && self.sender.get_trigger() == Some(Trigger::RadioCheck) {
+            self.sender.flush_burst(context);
+            self.pause_deadline = Some(now + PAUSE_TIMEOUT);
+        }
+    }
+
+    fn check_stuck_button(&mut self, now: LocalTime, context: &mut TalkContext) {
+        let channel = self.get_channel().and_then(|id| context.routes?.get_channel(id));
+        let Some(press) = self.press.as_mut().filter(|press| press.timeout <= now) else { return };
+        if self.emergency_microphone.is_open() {
+            press.timeout = now + STUCK_BUTTON_GRACE_PERIOD;
+            return;
+        } else if channel.is_some_and(|channel| channel.safety_critical) {
+            press.timeout = now + STUCK_BUTTON_TIMEOUT;
+        } else if std::mem::replace(&mut press.is_warned, true) {
+            self.press = None;
+            self.sender.end_burst(BurstEndReason::StuckButton, context);
+        } else {
+            press.timeout = now + STUCK_BUTTON_GRACE_PERIOD;
+        }
+        context.outputs.play_cue(Cue::StuckButton);
+    }
+}
+
+/// Sounds a cue if the user has started to speak and will not be heard.
+fn warn_talker(result: Result<ChannelId, TalkError>, context: &mut TalkContext) {
+    context.outputs.play_cue(match result {
+        Err(TalkError::Disabled | TalkError::CallPending) => return,
+        Err(TalkError::Muted) => Cue::TalkingWhileMuted,
+        Err(TalkError::SignedOut) => Cue::SignedOut,
+        _ if context.alarms.is_link_lost() => Cue::LinkLost,
+        Err(TalkError::NoSpeakRight) if context.store.get_record().talk_selection.is_some() => {
+            Cue::NoTalkChannel
+        }
+        Ok(channel) if context.presence.has_listeners(channel) => return,
+        _ => Cue::NoListeners,
+    });
+}

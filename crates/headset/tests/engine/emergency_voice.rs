@@ -1,0 +1,167 @@
+//! The open microphone of an emergency, its answer, and the lone-worker timer.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use quayvox_headset::{Cue, TalkError};
+use quayvox_routing::operation::UpdateUser;
+use quayvox_routing::{ChannelId, Operation, SiteId, UserId};
+
+use crate::testbed::*;
+
+const SENDER_ID: UserId = UserId(1);
+const ALERT: ChannelId = ChannelId::from_alert_sender(SENDER_ID);
+const DISPATCHER: usize = 2;
+const OUTSIDER: usize = 3;
+
+/// The dispatcher is at the other site, and shares no channel with the sender.
+fn start_testbed() -> Testbed {
+    let mut testbed = Testbed::start(4);
+    testbed.apply_change([
+        Operation::leave_channel("user-2", "crew"),
+        Operation::leave_channel("user-3", "crew"),
+        UpdateUser { user: "user-2".into(), dispatcher: Some(true), ..Default::default() }.into(),
+    ]);
+    testbed.clients[DISPATCHER].site = SiteId(1);
+    testbed.restart_client(DISPATCHER);
+    testbed.advance_millis(2000);
+    testbed.clear_events();
+    testbed
+}
+
+fn raise_emergency(testbed: &mut Testbed, then_millis: u64) {
+    testbed.clients[TALKER].engine.raise_emergency(testbed.now);
+    testbed.advance_millis(then_millis);
+}
+
+fn count_played(testbed: &Testbed, client_index: usize, channel: ChannelId) -> usize {
+    let played = testbed.clients[client_index].iter_played();
+    played.filter(|(stamp, _)| stamp.route.channel == channel).count()
+}
+
+#[test]
+fn crew_and_dispatcher_hear_ten_seconds_without_control_and_through_a_relay_crash() {
+    let mut testbed = start_testbed();
+    testbed.is_control_up = false;
+    testbed.advance_millis(5000);
+    let pressed_at = testbed.now;
+    raise_emergency(&mut testbed, 3000);
+    testbed.kill_relay(testbed.get_primary_index(TALKER));
+    testbed.advance_millis(9000);
+    let sender = &testbed.clients[TALKER];
+    let (_, first_captured_at) = sender.iter_captured().next().unwrap();
+    let announced_at = sender.find_cue_times(Cue::MicrophoneOpened)[0];
+    assert!(first_captured_at - announced_at >= Duration::from_millis(100));
+    assert!((500..=502).contains(&sender.iter_captured().count()));
+    assert_eq!(sender.find_cue_times(Cue::MicrophoneClosed).len(), 1);
+    for index in [LISTENER, DISPATCHER] {
+        let (_, first_played_at) = testbed.clients[index].iter_played().next().unwrap();
+        assert!(first_played_at - pressed_at < Duration::from_millis(300));
+        assert!(count_played(&testbed, index, ALERT) >= 495);
+    }
+    assert_eq!(testbed.clients[OUTSIDER].iter_played().count(), 0);
+}
+
+#[test]
+fn a_dispatcher_answers_until_a_minute_after_the_acknowledgement() {
+    let mut testbed = start_testbed();
+    raise_emergency(&mut testbed, 100);
+    let now = testbed.now;
+    let result = testbed.clients[LISTENER].engine.answer_emergency(now, SENDER_ID);
+    assert_eq!(result, Err(TalkError::NoSpeakRight));
+    let dispatcher = &mut testbed.clients[DISPATCHER].engine;
+    dispatcher.answer_emergency(now, SENDER_ID).unwrap();
+    dispatcher.acknowledge_alert(now, dispatcher.get_status(now).alerts[0].id);
+    testbed.advance_millis(58_000);
+    testbed.clear_events();
+    testbed.press_talk(DISPATCHER);
+    testbed.advance_millis(4000);
+    for index in [TALKER, LISTENER] {
+        assert!((90..=102).contains(&count_played(&testbed, index, ALERT)));
+    }
+    assert_eq!(testbed.clients[DISPATCHER].engine.get_talk_channel(), None);
+    assert_eq!(testbed.clients[DISPATCHER].find_cue_times(Cue::CallEnded).len(), 1);
+}
+
+#[test]
+fn a_muted_user_sends_only_the_alert_and_is_told_so() {
+    let mut testbed = start_testbed();
+    testbed.apply_change([Operation::mute_user("user-0")]);
+    raise_emergency(&mut testbed, 1000);
+    assert_eq!(testbed.clients[TALKER].find_cue_times(Cue::AlertOnly).len(), 1);
+    assert_eq!(testbed.clients[TALKER].iter_captured().count(), 0);
+    assert_eq!(testbed.get_alarms(DISPATCHER), [Cue::Emergency]);
+}
+
+#[test]
+fn a_listener_obeys_a_mute_that_the_sender_and_one_relay_lack() {
+    let mut testbed = start_testbed();
+    raise_emergency(&mut testbed, 1000);
+    testbed.lagging_relay = Some(testbed.get_primary_index(LISTENER));
+    testbed.clients[TALKER].receives_messages = false;
+    testbed.apply_change([Operation::mute_user("user-0")]);
+    testbed.clear_events();
+    testbed.advance_millis(500);
+    assert!(testbed.clients[TALKER].iter_captured().count() > 20);
+    assert_eq!(testbed.clients[LISTENER].iter_played().count(), 0);
+}
+
+#[test]
+fn routing_changes_cost_no_emergency_frame() {
+    let mut testbed = start_testbed();
+    raise_emergency(&mut testbed, 1000);
+    for user in ["user-0", "user-1", "user-2"] {
+        testbed.apply_change([Operation::join_channel(user, "dispatch", true)]);
+    }
+    testbed.advance_millis(9000);
+    let sent_count = testbed.clients[TALKER].iter_captured().count();
+    assert_eq!(
+        [LISTENER, DISPATCHER].map(|index| count_played(&testbed, index, ALERT)),
+        [sent_count; 2]
+    );
+}
+
+#[test]
+fn the_later_of_the_talk_and_emergency_buttons_has_the_microphone_and_the_other_resumes() {
+    let mut testbed = start_testbed();
+    raise_emergency(&mut testbed, 2000);
+    testbed.send_burst(3000);
+    testbed.advance_millis(9000);
+    assert!((150..=152).contains(&count_played(&testbed, LISTENER, CREW)));
+    assert!((500..=504).contains(&count_played(&testbed, DISPATCHER, ALERT)));
+    assert_eq!(testbed.clients[TALKER].find_cue_times(Cue::MicrophoneOpened).len(), 2);
+
+    testbed.press_talk(TALKER);
+    raise_emergency(&mut testbed, 1000);
+    for expected in [ALERT, CREW] {
+        testbed.clear_events();
+        testbed.advance_millis(1000);
+        let played = testbed.clients[LISTENER].iter_played();
+        assert_eq!(
+            BTreeSet::from_iter(played.map(|(stamp, _)| stamp.route.channel)),
+            [expected].into()
+        );
+        testbed.advance_millis(9000);
+    }
+}
+
+#[test]
+fn an_unanswered_warning_raises_an_emergency_even_across_a_restart() {
+    let mut testbed = start_testbed();
+    testbed.clients[TALKER].engine.set_lone_worker_interval(testbed.now, Some(20));
+    testbed.advance_millis(21_000);
+    assert_eq!(testbed.get_alarms(TALKER), [Cue::EmergencyWarning]);
+    testbed.send_burst(100);
+    testbed.advance_millis(16_000);
+    assert_eq!([TALKER, DISPATCHER].map(|index| testbed.get_alarms(index)), [[], []]);
+
+    testbed.clients[TALKER].engine.report_fall(testbed.now);
+    testbed.advance_millis(100);
+    testbed.restart_client(TALKER);
+    testbed.advance_millis(14_000);
+    testbed.clients[TALKER].engine.report_fall(testbed.now);
+    assert_eq!(testbed.get_alarms(DISPATCHER), []);
+    testbed.advance_millis(2000);
+    assert_eq!(testbed.get_alarms(DISPATCHER), [Cue::Emergency]);
+    assert!(count_played(&testbed, DISPATCHER, ALERT) > 0);
+}

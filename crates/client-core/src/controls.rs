@@ -11,6 +11,7 @@ use quayvox_transport::Credentials;
 use crate::command::{Command, TalkOption};
 use crate::notice::{
     ChannelStatus, ClientStatus, DeviceStatus, Directory, Notice, TalkerFigures, convert_to_millis,
+    is_recorded,
 };
 
 /// The user's settings that the engine does not hold.
@@ -217,8 +218,12 @@ impl Controls {
         status: &Status,
         volume: &Volume,
     ) -> ChannelStatus {
+        let is_heard_here = |id: ChannelId| {
+            let is_patched = channel.patches.iter().any(|link| link.channel == id);
+            id == channel.id || is_patched && !view.user.channels.contains(&id)
+        };
         let talkers =
-            status.talkers.iter().filter(|talker| talker.channel == channel.id).map(|talker| {
+            status.talkers.iter().filter(|talker| is_heard_here(talker.channel)).map(|talker| {
                 TalkerFigures {
                     name: self.directory.get_user_name(talker.talker),
                     delay_ms: convert_to_millis(talker.delay),
@@ -231,6 +236,11 @@ impl Controls {
             volume_percent: volume.get_percent(Some(channel.id)),
             priority: channel.priority,
             safety_critical: channel.safety_critical,
+            evacuation: channel.evacuation,
+            recorded: is_recorded(view, channel),
+            patched_with: (channel.patches.iter())
+                .map(|link| self.directory.get_channel_name(link.channel))
+                .collect(),
             emergency_of: channel.id.get_alert_sender().map(|id| self.directory.get_user_name(id)),
             talkers: talkers.collect(),
         }

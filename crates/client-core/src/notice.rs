@@ -9,7 +9,7 @@ use quayvox_headset::{
     LinkQuality,
 };
 use quayvox_protocol::access::RefusalReason;
-use quayvox_routing::{ChannelId, NodeId, SiteId, Topology, UserId, View};
+use quayvox_routing::{ChannelId, ChannelSlice, NodeId, SiteId, Topology, UserId, View};
 use serde::Serialize;
 
 use crate::command::TalkOption;
@@ -28,6 +28,8 @@ pub enum Notice {
         version: u64,
         muted: bool,
         channels: Vec<Name>,
+        /// Those of `channels` whose speech is recorded.
+        recorded: Vec<Name>,
     },
     /// Applies from the next burst.
     ChannelSelected {
@@ -181,6 +183,10 @@ pub struct ChannelStatus {
     pub volume_percent: u32,
     pub priority: bool,
     pub safety_critical: bool,
+    pub evacuation: bool,
+    pub recorded: bool,
+    /// The other channels of its patch.
+    pub patched_with: Vec<Name>,
     /// The sender, if this is the channel of an emergency.
     pub emergency_of: Option<Name>,
     pub talkers: Vec<TalkerFigures>,
@@ -214,6 +220,12 @@ impl From<LinkQuality> for LinkFigures {
 /// Rounds to 0.1 ms.
 pub fn convert_to_millis(duration: Duration) -> f64 {
     (duration.as_secs_f64() * 1e4).round() / 10.0
+}
+
+/// A patch carries speech into the recordings of its other channels.
+pub(crate) fn is_recorded(view: &View, channel: &ChannelSlice) -> bool {
+    let mut patched = channel.patches.iter().filter_map(|link| view.get_channel(link.channel));
+    channel.recorded || patched.any(|other| other.recorded)
 }
 
 /// Resolves ids to names.
@@ -250,7 +262,7 @@ impl Directory {
 
     pub fn get_user_name(&self, id: UserId) -> Name {
         let find_name = |view: &Arc<View>| {
-            let speaker = view.channels.iter().find_map(|channel| channel.speakers.get(&id));
+            let speaker = view.iter_slices().find_map(|channel| channel.speakers.get(&id));
             speaker
                 .map(|speaker| &speaker.name)
                 .or((id == view.user.id).then_some(&view.user.name))
@@ -284,6 +296,9 @@ impl Directory {
                     version: view.revision.version.0,
                     muted: view.user.muted,
                     channels,
+                    recorded: (view.channels.iter().filter(|channel| is_recorded(&view, channel)))
+                        .map(|channel| channel.name.clone())
+                        .collect(),
                 }
             }
             Event::RoutesChanged(routes) => {

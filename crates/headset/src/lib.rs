@@ -20,6 +20,7 @@ mod statistics;
 mod status;
 mod stored_state;
 mod talk;
+mod view_cues;
 mod view_store;
 mod volume;
 

@@ -12,6 +12,7 @@ use quayvox_protocol::transport::{
 use quayvox_routing::{ApplyViewError, Topology, View, ViewUpdate};
 
 use crate::connection::send_message;
+use crate::view_cues::collect_view_cues;
 use crate::{Event, Headset};
 
 impl MessageEndpoint for Headset {
@@ -189,8 +190,9 @@ impl Headset {
             .set_supervised(now, view.channels.iter().any(|channel| channel.safety_critical));
         let was_talking = self.is_talking();
         self.apply_routes(&view, true);
-        if let Some(previous) = &previous {
-            self.play_view_cues(previous, &view, was_talking && !self.is_talking());
+        for cue in collect_view_cues(previous.as_deref(), &view, was_talking && !self.is_talking())
+        {
+            self.outputs.play_cue(cue);
         }
         self.views.schedule_confirmation(self.listener.speech_ends_at, view.revision);
         self.confirm_view(now);

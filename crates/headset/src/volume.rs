@@ -7,6 +7,8 @@ use quayvox_routing::{ChannelId, View};
 
 /// -12 dB. Cues, and speech on safety-critical and priority channels, are never quieter.
 const MIN_PROTECTED_GAIN: f32 = 0.25;
+/// +12 dB. Where that would clip, the limiter lowers the other speech instead.
+const EVACUATION_GAIN: f32 = 4.0;
 
 /// Each percentage is squared to give a gain, so that equal steps sound about equal.
 #[derive(Clone, PartialEq, prost::Message)]
@@ -42,6 +44,13 @@ impl Volume {
         }
         self.channel_percents
             .retain(|id, _| view.is_none_or(|view| view.get_channel(ChannelId(*id)).is_some()));
+    }
+
+    /// Returns a gain far above that of the loudest channel, and never below that of 100 percent.
+    pub(crate) fn compute_evacuation_gain(&self) -> f32 {
+        let channels = self.channel_percents.keys().map(|id| Some(ChannelId(*id))).chain([None]);
+        EVACUATION_GAIN
+            * channels.map(|id| self.compute_gain(id, Bus::Protected)).fold(0.0, f32::max)
     }
 
     /// Returns the gain of a source on `bus`. `channel` is `None` for a cue.

@@ -11,16 +11,18 @@ pub(super) fn select_bus(view: &View, route: &Route) -> Bus {
     }
 }
 
+#[derive(Clone, Copy)]
 pub(super) struct Gate {
     /// The latest route that passed, and the revision of the view that passed it.
     passed: Option<(Revision, Route)>,
     /// The mixer bus of that route.
     pub bus: Bus,
+    pub is_evacuation: bool,
 }
 
 impl Default for Gate {
     fn default() -> Self {
-        Self { passed: None, bus: Bus::Normal }
+        Self { passed: None, bus: Bus::Normal, is_evacuation: false }
     }
 }
 
@@ -41,6 +43,8 @@ impl Gate {
         if self.passed != key && view.check_gate(route) == Verdict::Pass {
             self.passed = key;
             self.bus = select_bus(view, route);
+            self.is_evacuation =
+                view.get_channel(route.channel).is_some_and(|slice| slice.evacuation);
         }
         self.passed == key
     }

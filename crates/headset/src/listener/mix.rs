@@ -9,6 +9,7 @@ use quayvox_protocol::datagram::{Deadline, Stamp};
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{SiteId, View};
 
+use super::gate::Gate;
 use super::{Listener, Talker, report_silence};
 use crate::Event;
 use crate::outputs::Outputs;
@@ -66,13 +67,18 @@ impl Listener {
                 counters.total_delay_micros += delay.as_micros() as u64;
                 on_played(frame.tag, played_at, delay, outputs);
             };
-            let (channel, bus) = (talker.gate.get_channel(), talker.gate.bus);
+            let (channel, Gate { bus, is_evacuation, .. }) =
+                (talker.gate.get_channel(), talker.gate);
             let gate = |stamp: &Stamp| is_mixed && talker.gate.is_open(view, &stamp.route);
             let render = |samples: Option<&mut [f32]>| {
                 talker.playout.render(block, talker.delay, samples, gate, record_frame)
             };
             let counters = if self.is_decoding {
-                let gain = self.volume.compute_gain(channel, bus);
+                let gain = if is_evacuation {
+                    self.volume.compute_evacuation_gain()
+                } else {
+                    self.volume.compute_gain(channel, bus)
+                };
                 self.mixer.add_source(bus, gain, |samples| render(Some(samples)))
             } else {
                 render(None)

@@ -16,7 +16,7 @@ use quayvox_audio::Cue;
 use quayvox_protocol::access::HeadsetMessage;
 use quayvox_protocol::datagram::{CaptureTime, Pong};
 use quayvox_protocol::time::LocalTime;
-use quayvox_routing::{ChannelId, UserId, View};
+use quayvox_routing::{ChannelId, UserId};
 
 use crate::{Event, Headset};
 pub(crate) use alarms::Alarms;
@@ -183,20 +183,5 @@ impl Headset {
 
     pub(crate) fn iter_lost_members(&self) -> impl Iterator<Item = (ChannelId, UserId)> {
         self.supervision.iter_lost_members().chain(self.presence.dropped_members.iter().copied())
-    }
-
-    pub(crate) fn play_view_cues(&mut self, previous: &View, view: &View, ends_burst: bool) {
-        if previous.user.muted != view.user.muted {
-            self.outputs.play_cue(if view.user.muted { Cue::Muted } else { Cue::Unmuted });
-        }
-        let get_talk_channels = |view: &View| -> Vec<_> {
-            view.iter_talk_channels().map(|channel| channel.id).collect()
-        };
-        if previous.user.channels != view.user.channels
-            || get_talk_channels(previous) != get_talk_channels(view)
-            || (ends_burst && !view.user.muted)
-        {
-            self.outputs.play_cue(Cue::Moved);
-        }
     }
 }

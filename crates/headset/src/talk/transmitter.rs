@@ -341,12 +341,19 @@ impl Transmitter {
     ) {
         let (Some(view), now) = (context.routes, context.input_at) else { return };
         let get_route = |view: &View| view.get_talk_route(self.selection.get_channel()?);
-        let is_next_changed = self.get_diversion() != Some(Diversion::Pending)
-            && (self.selection.get_channel().is_none()
-                || previous.and_then(get_route) != get_route(view));
-        let burst_route = self.sender.get_route();
-        let is_revoked =
-            burst_route.is_some_and(|route| view.get_talk_route(route.channel) != burst_route);
+        let is_next_changed = match previous.and_then(get_route).zip(get_route(view)) {
+            Some((old, new)) => !view.is_route_valid(&old) || new.grant > old.grant,
+            None => self.get_diversion() != Some(Diversion::Pending),
+        };
+        let is_revoked = self.sender.get_route().is_some_and(|route| !view.is_route_valid(&route));
+        // Only a new burst crosses a new patch, and an open microphone would never start one.
+        if is_next_changed
+            && !is_revoked
+            && (self.mode, self.sender.get_trigger())
+                == (TalkMode::OpenMicrophone, Some(Trigger::HandsFree))
+        {
+            self.sender.flush_burst(context);
+        }
         if is_next_changed || is_revoked {
             self.route_changed_at = now;
         }
@@ -406,7 +413,7 @@ impl Transmitter {
         if self.emergency_microphone.is_open() {
             press.timeout = now + STUCK_BUTTON_GRACE_PERIOD;
             return;
-        } else if channel.is_some_and(|channel| channel.safety_critical) {
+        } else if channel.is_some_and(|channel| channel.safety_critical || channel.evacuation) {
             press.timeout = now + STUCK_BUTTON_TIMEOUT;
         } else if std::mem::replace(&mut press.is_warned, true) {
             self.press = None;

@@ -50,8 +50,11 @@ impl AlertRoutes {
         let dispatchers = BTreeSet::from_iter(candidates.into_iter().filter(is_dispatcher));
         for (&sender, audience) in &self.audiences {
             let alerted = dispatchers.iter().filter(|id| {
-                let home_site = snapshot.users[*id].site;
-                audience.sites.iter().any(|site| snapshot.is_site_alerted(home_site, sender, *site))
+                let user = &snapshot.users[*id];
+                audience
+                    .sites
+                    .iter()
+                    .any(|site| snapshot.is_dispatcher_alerted(user, sender, *site))
             });
             let members = alerted.chain(&audience.recipients).copied().collect();
             snapshot.add_alert_channel(sender, &members);

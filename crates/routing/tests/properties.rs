@@ -66,7 +66,7 @@ fn check_views(old: &Snapshot, applied: &Applied) {
         for route in &routes {
             assert_eq!(
                 after.check_gate(route) == Verdict::Pass,
-                new.check_gate(route, *id) == Verdict::Pass
+                new.check_gate(route, after.user.id) == Verdict::Pass
             );
         }
         if !affected.contains(&after.user.id) {

@@ -19,6 +19,7 @@ mod previews;
 mod quality_store;
 #[cfg(test)]
 mod released_directory_tests;
+mod route_expiry;
 mod routes;
 mod scheduled_work;
 mod scheduler;
@@ -171,6 +172,7 @@ async fn serve_api(
 ) -> anyhow::Result<()> {
     tokio::spawn(board::publish_frames(server.clone()));
     tokio::spawn(quality_store::save_periodically(server.clone()));
+    tokio::spawn(route_expiry::expire_routes(server.clone()));
     tokio::spawn(scheduler::run_due_schedules(server.clone()));
     let wait_for_signal = || async {
         while !shutdown_flag.load(Ordering::Relaxed) {

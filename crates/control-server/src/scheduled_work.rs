@@ -22,7 +22,7 @@ impl ScheduledWork {
         let (ids, needs_admin) = match self {
             Self::Operations(operations) => (
                 NameIds::from_operations(snapshot, &operations),
-                operations.iter().any(Operation::changes_topology),
+                operations.iter().any(Operation::needs_admin),
             ),
             Self::Roster(mut roster, _) => {
                 let mut ids = NameIds::default();
@@ -90,7 +90,7 @@ impl NameIds {
         kind: EntityKind,
         name: &str,
     ) {
-        let (key, name) = (fold_name(name), resolver.resolve_name(kind, name));
+        let (key, name) = (fold_name(name), resolver.resolve_reference(kind, name));
         match kind {
             EntityKind::User => {
                 self.users.extend(snapshot.find_user(&name).map(|user| (key, user.id)))

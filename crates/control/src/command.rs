@@ -45,7 +45,7 @@ pub struct Request {
     pub availability: Option<Availability>,
     #[prost(
         oneof = "Command",
-        tags = "10, 11, 12, 13, 14, 16, 17, 18, 19, 20, 21, 30, 50, 51, 52, 53, 54, 55, 56, 57, 40, 70"
+        tags = "10, 11, 12, 13, 14, 16, 17, 18, 19, 20, 21, 30, 50, 51, 52, 53, 54, 55, 56, 57, 40, 70, 80, 81, 82"
     )]
     pub command: Option<Command>,
 }
@@ -142,6 +142,25 @@ pub enum Command {
     RecordAlerts(AlertRecords),
     #[prost(message, tag = 70)]
     RecordCertificates(crate::CertificateRecords),
+    /// From [`crate::State::build_headset_request`].
+    #[prost(message, tag = 80)]
+    Headset(crate::HeadsetCommand),
+    /// Gives the request's sign-in session a headset of its account's browser user.
+    #[prost(message, tag = 81)]
+    StartVoice(StartVoice),
+    /// Applies [`crate::State::derive_voice_endings`].
+    #[prost(message, tag = 82)]
+    EndVoices(()),
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct StartVoice {
+    /// Replaces the session's previous headset, if that differs.
+    #[prost(uint32, tag = 1)]
+    pub headset: u32,
+    /// The expiry of the session.
+    #[prost(int64, tag = 2)]
+    pub expires_at_ms: i64,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -209,6 +228,8 @@ pub struct ChangeCommand {
     /// The id of the scheduled change whose held-back operations this applies.
     #[prost(string, optional, tag = 14)]
     pub confirmed_schedule: Option<String>,
+    #[prost(message, optional, boxed, tag = 15)]
+    pub badges: Option<Box<crate::BadgeHashes>>,
 }
 
 /// Which changes to a named user, after `base_version`, are conflicts.
@@ -315,6 +336,24 @@ pub enum RejectionKind {
     NotFound = 3,
 }
 
+/// Why a headset's request was rejected.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Enumeration)]
+#[repr(i32)]
+pub enum RejectionCause {
+    Other = 0,
+    UnknownBadge = 1,
+    UnknownUser = 2,
+    AmbiguousUser = 3,
+    Busy = 4,
+    /// The device or the badge's user has signed in or out since the request was made.
+    Conflict = 5,
+    NotPooled = 6,
+    NoHolder = 7,
+    NoCall = 8,
+    NotEnrolled = 9,
+    RelayOutdated = 10,
+}
+
 #[derive(Clone, PartialEq, Eq, Message, thiserror::Error)]
 #[error("{message}")]
 pub struct Rejection {
@@ -322,11 +361,19 @@ pub struct Rejection {
     pub kind: i32,
     #[prost(string, tag = 2)]
     pub message: String,
+    #[prost(enumeration = "RejectionCause", tag = 3)]
+    pub cause: i32,
 }
 
 impl RejectionKind {
     pub(crate) fn with_message(self, message: impl ToString) -> Rejection {
-        Rejection { kind: self.into(), message: message.to_string() }
+        Rejection { kind: self.into(), message: message.to_string(), ..Rejection::default() }
+    }
+}
+
+impl RejectionCause {
+    pub(crate) fn with_message(self, message: impl ToString) -> Rejection {
+        Rejection { cause: self.into(), ..RejectionKind::Invalid.with_message(message) }
     }
 }
 

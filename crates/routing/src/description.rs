@@ -74,6 +74,7 @@ pub fn describe_operation(operation: &Operation) -> String {
         O::AddDevice(AddDevice { label, site }) => {
             format!("add device {label}{}", format_field("site", site))
         }
+        O::ChangeBadge(ChangeBadge { user }) => format!("change the badge of {user}"),
         O::SignIn(SignIn { device, user }) => format!("sign in {user} on {device}"),
         O::SignOut(SignOut { device }) => format!("sign out the holder of {device}"),
         O::AddPatch(AddPatch { channels }) => format!("patch {}", channels.join(" with ")),

@@ -49,6 +49,8 @@ pub struct User {
     pub channels: Vec<ChannelId>,
     /// The id of the last ended speak right, until a successor takes it.
     pub ended_right_id: Option<RightId>,
+    /// Counts the changes of the person's badge. Only control nodes hold the badge's hash.
+    pub badge_serial: u32,
     /// Of a device: the person who is signed in.
     pub holder: Option<UserId>,
     /// Of a person: the pooled device that the person is signed in on.
@@ -152,6 +154,14 @@ pub struct Channel {
     pub site: Option<SiteId>,
     /// All members, speakers included.
     pub listeners: OrdSet<UserId>,
+}
+
+impl Channel {
+    /// Returns what an operator sets on the channel itself, for comparison.
+    pub fn collect_settings(&self) -> impl PartialEq {
+        let flags = [self.priority, self.safety_critical, self.evacuation, self.recorded];
+        (&self.name, self.site, flags, Vec::from_iter(self.patches.iter().map(|link| link.channel)))
+    }
 }
 
 impl std::ops::Deref for Channel {

@@ -44,7 +44,7 @@ pub use entities::{Call, Channel, ChannelSlice, PatchLink, Speaker, User, UserKi
 pub use gate::{Denial, Route, SpeakRight, Verdict, evaluate_gate};
 pub use ids::*;
 pub use names::{EntityKind, MAX_NAME_LENGTH, fold_name, normalize_name};
-pub use numbers::{MAX_NUMBER_LENGTH, fold_number, normalize_number, qualify_name};
+pub use numbers::{MAX_NUMBER_LENGTH, fold_number, fold_reference, normalize_number, qualify_name};
 pub use operation::{Change, Operation, PublicOperation};
 pub use operation_names::NameUse;
 pub use records::DecodeError;

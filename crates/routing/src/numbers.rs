@@ -31,6 +31,14 @@ pub fn qualify_name(plain_name: &str, number: &str) -> String {
     format!("{plain_name} ({number})")
 }
 
+/// Like [`fold_name`], and also folds the number of a qualified name.
+pub fn fold_reference(name: &str) -> String {
+    split_qualified_name(name).map_or_else(
+        || fold_name(name),
+        |(plain_name, number)| qualify_name(&fold_name(plain_name), &fold_number(number)),
+    )
+}
+
 /// Reverses [`qualify_name`].
 fn split_qualified_name(name: &str) -> Option<(&str, &str)> {
     name.trim().strip_suffix(')')?.rsplit_once(" (")

@@ -225,6 +225,10 @@ define_operations! { public {
         #[prost(string, tag = 1)] pub device: String,
         #[prost(string, tag = 2)] pub user: String,
     }
+    /// Invalidates the user's previous badge, even if every control disk rolls back.
+    ChangeBadge = 59 {
+        #[prost(string, tag = 1)] pub user: String,
+    }
     /// Ends the caller's previous call. Fails if the callee is in another.
     StartCall = 55 {
         #[prost(string, tag = 1)] pub caller: String,
@@ -314,6 +318,15 @@ impl Operation {
         )
     }
 
+    /// Only an admin may change sites, nodes, and what is recorded.
+    pub fn needs_admin(&self) -> bool {
+        match self {
+            Self::AddChannel(add) => add.recorded,
+            Self::UpdateChannel(update) => update.recorded.is_some(),
+            _ => self.changes_topology(),
+        }
+    }
+
     /// Returns whether a relay of version 0.1.0 applies the operation as this build does.
     pub fn is_known_to_first_release(&self) -> bool {
         match self {
@@ -358,6 +371,7 @@ impl Operation {
             | Self::StartCall(StartCall { caller: user, .. })
             | Self::AnswerCall(AnswerCall { user })
             | Self::EndCall(EndCall { user })
+            | Self::ChangeBadge(ChangeBadge { user })
             | Self::PutBrowserUser(PutBrowserUser { name: user, .. })
             | Self::RevokeHeadset(RevokeHeadset { user, .. }) => Some(user),
             _ => None,

@@ -64,6 +64,7 @@ macro_rules! visit_names {
             | O::SignOut(SignOut { device: user })
             | O::AnswerCall(AnswerCall { user })
             | O::EndCall(EndCall { user })
+            | O::ChangeBadge(ChangeBadge { user })
             | O::Mute(Mute { user })
             | O::Unmute(Unmute { user })
             | O::AddHeadset(AddHeadset { user, .. })

@@ -59,6 +59,7 @@ pub struct Snapshot {
     pub(crate) number_ids: OrdMap<Arc<str>, UserId>,
     pub(crate) channel_ids: OrdMap<Arc<str>, ChannelId>,
     pub(crate) patched_channels: OrdSet<ChannelId>,
+    pub(crate) browser_users: OrdSet<UserId>,
     pub(crate) created: records::CreatedCounts,
 }
 
@@ -107,6 +108,11 @@ impl Snapshot {
         self.users.values().filter(move |user| user.kind == kind)
     }
 
+    /// Unlike [`Self::iter_users`], it visits no other user.
+    pub fn iter_browser_users(&self) -> impl Iterator<Item = &Arc<User>> {
+        self.browser_users.iter().map(|id| &self.users[id])
+    }
+
     /// Omits the calls.
     pub fn iter_channels(&self) -> impl Iterator<Item = &Arc<Channel>> {
         self.channels.values().take_while(|channel| !channel.id.is_call())
@@ -136,6 +142,22 @@ impl Snapshot {
         let holder = self.users.get(&user).and_then(|device| self.users.get(&device.holder?));
         // The two sides disagree if `override_rights` has replaced only one of them.
         holder.filter(|holder| holder.device == Some(user)).map_or(user, |holder| holder.id)
+    }
+
+    /// Returns `users`, and the devices that they hold.
+    pub fn include_devices(&self, users: BTreeSet<UserId>) -> BTreeSet<UserId> {
+        let devices = users.iter().filter_map(|id| self.users.get(id)?.device);
+        devices.chain(users.iter().copied()).collect()
+    }
+
+    /// Returns the certificates that act as `user`: its own, and those of its device.
+    pub fn iter_headsets<'a>(
+        &'a self,
+        user: &'a User,
+    ) -> impl Iterator<Item = (UserId, HeadsetId)> {
+        let device = user.device.and_then(|id| self.users.get(&id)).map(Arc::as_ref);
+        let owners = [user].into_iter().chain(device);
+        owners.flat_map(|owner| owner.headsets.iter().map(|headset| (owner.id, *headset)))
     }
 
     /// Returns the user whose routes a certificate has; `None` if it is not enrolled.

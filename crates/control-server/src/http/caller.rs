@@ -161,31 +161,18 @@ impl Caller {
         Ok(())
     }
 
-    /// Only an admin may change sites, nodes, and what is recorded.
     pub fn authorize_operations(&self, operations: &[Operation]) -> HttpResult<()> {
-        let needs_admin = operations.iter().any(|operation| match operation {
-            Operation::AddChannel(add) => add.recorded,
-            Operation::UpdateChannel(update) => update.recorded.is_some(),
-            _ => operation.changes_topology(),
-        });
+        let needs_admin = operations.iter().any(Operation::needs_admin);
         self.require_role(if needs_admin { AccessRole::Admin } else { AccessRole::Dispatcher })?;
-        if !operations.iter().all(Operation::is_known_to_first_release) {
-            let state = self.get_state();
-            // A relay that predates these operations reports neither its health nor its certificate.
-            let mut relays = state.snapshot.topology.iter_nodes(quayvox_routing::Role::Relay);
-            if let Some(relay) = relays.find(|relay| {
-                let mut tokens = state.enrolments.tokens.values();
-                state.soft.get_relay_health(relay.id).is_none()
-                    && state.certificates.find_record((*relay).into()).is_none()
-                    && !tokens.any(|token| token.node == Some(relay.id.0) && token.origin.is_some())
-            }) {
-                return Err(HttpError::invalid(format!(
-                    "this change needs every relay to be upgraded and reachable; upgrade, start or remove {}",
-                    relay.name
-                )));
-            }
+        if operations.iter().all(Operation::is_known_to_first_release) {
+            return Ok(());
         }
-        Ok(())
+        self.require_upgraded_relays()
+    }
+
+    pub fn require_upgraded_relays(&self) -> HttpResult<()> {
+        let state = self.get_state();
+        state.require_upgraded_relays(&state.evidence).map_err(HttpError::invalid)
     }
 
     pub fn get_site_limit(&self) -> SiteLimit<'_> {

@@ -188,6 +188,12 @@ impl Evidence {
         })
     }
 
+    /// Returns whether `relay` is newer than version 0.1.0; `None` if it has reported no revision.
+    pub(crate) fn is_upgraded(&self, relay: NodeId) -> Option<bool> {
+        let relay = self.relays.get(&relay)?;
+        relay.stored.get_newest().map(|_| relay.reports_stored_revision)
+    }
+
     /// Returns the sites that have relays, none of them reachable.
     pub fn collect_unreachable_sites(&self, topology: &Topology) -> BTreeSet<SiteId> {
         let mut sites = BTreeSet::from_iter(topology.iter_nodes(Role::Relay).map(|node| node.site));

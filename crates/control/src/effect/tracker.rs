@@ -41,11 +41,13 @@ impl EffectTracker {
         let mut gains = affected.clone();
         gains.users.retain(|id| has_fewer_rights(after, before, *id));
         gains.slices.retain(|id| !has_only_lost_speakers(before, after, *id));
-        let gaining_users = gains.collect_view_users(after);
+        let gaining_users = after.include_devices(gains.collect_view_users(after));
 
         // A repeated mute alters nothing, and waits for the first.
         let named = change.operations.iter().filter_map(|operation| match operation {
-            Operation::Mute(_) | Operation::Join(Join { listen_only: true, .. }) => {
+            Operation::Mute(_)
+            | Operation::SignOut(_)
+            | Operation::Join(Join { listen_only: true, .. }) => {
                 Some(before.find_user(operation.get_user_name()?)?.id)
             }
             _ => None,
@@ -64,8 +66,9 @@ impl EffectTracker {
 
         // `before` has the headsets that the change revokes; one that it enrols holds no older view.
         let mut headsets = Vec::new();
-        for user in affected.collect_view_users(after).iter().filter_map(|id| before.users.get(id))
-        {
+        let restricted = before.include_devices(restricted);
+        let view_users = after.include_devices(affected.collect_view_users(after));
+        for user in view_users.iter().filter_map(|id| before.users.get(id)) {
             let view = after.build_view(user.id);
             let ids = user.headsets.iter().copied().chain(evidence.iter_attached_headsets(user.id));
             for headset in BTreeSet::from_iter(ids) {
@@ -168,12 +171,15 @@ fn has_fewer_rights(old: &Snapshot, new: &Snapshot, id: UserId) -> bool {
     let (Some(old_user), Some(new_user)) = (old.users.get(&id), new.users.get(&id)) else {
         return old.users.contains_key(&id);
     };
+    let heard_channels = new.collect_heard_channels(new_user);
     let loses_channel = |channel: &ChannelId| {
-        !new_user.channels.contains(channel)
+        !heard_channels.contains(channel)
             || (old.get_speak_right(id, *channel).is_some()
                 && new.get_speak_right(id, *channel).is_none())
     };
-    (new_user.muted && !old_user.muted) || old_user.channels.iter().any(loses_channel)
+    (new_user.muted && !old_user.muted)
+        || old_user.holder.is_some_and(|holder| new_user.holder != Some(holder))
+        || old.collect_heard_channels(old_user).iter().any(loses_channel)
 }
 
 fn has_only_lost_speakers(before: &Snapshot, after: &Snapshot, id: ChannelId) -> bool {

@@ -90,6 +90,21 @@ impl State {
             Command::RedeemEnrolmentToken(redemption) => {
                 return self.redeem_token(request, redemption);
             }
+            Command::Headset(command) => {
+                let change = command.derive_operation(snapshot, &self.badges)?.into();
+                return self.execute_change(request, &ChangeCommand::new(&change));
+            }
+            Command::StartVoice(start) => {
+                let operations = self.voices.derive_start(request, start.headset, snapshot)?;
+                if !operations.is_empty() {
+                    self.execute_change(request, &ChangeCommand::new(&Change { operations }))?;
+                }
+                return self.voices.record_start(request, start, &self.snapshot);
+            }
+            Command::EndVoices(()) => {
+                self.publish_revocation(request);
+                return Ok(());
+            }
             Command::RunScheduled(run) => return self.run_schedule(request, run),
             Command::Restore(restore) => return self.restore_backup(request, restore),
             Command::RecordAlerts(AlertRecords { records }) => {
@@ -181,6 +196,7 @@ impl State {
         }
         let recovery = build_recovery_update(self, request, is_revocation);
         let applied = prepare_change(self, request, command, recovery)?;
+        let badges = self.badges.apply_change(&applied, command.badges.as_deref())?;
         if request.has_format_3_rules() {
             self.usage
                 .admit_change(&self.snapshot, &applied)
@@ -199,6 +215,7 @@ impl State {
             }
             self.enrolments.record_headsets(&origin, &self.snapshot, &applied)?;
         }
+        self.badges = badges;
         self.install_change(request, applied);
         Ok(())
     }
@@ -248,11 +265,16 @@ impl State {
         Ok(())
     }
 
-    /// Adds a version with no operations, after `request` has removed or changed a credential.
+    /// Adds a version after `request` has removed or changed a credential. Its only operations end
+    /// the browser routes that depended on it.
     fn publish_revocation(&mut self, request: &Request) {
         if request.rules_version > 0 {
             let recovery = build_recovery_update(self, request, true);
-            self.install_change(request, self.snapshot.apply_empty_change(recovery));
+            let change = Change { operations: self.derive_voice_endings(request.time_ms) };
+            let applied =
+                self.snapshot.apply_requested_change(&change, Some(recovery.clone()), true);
+            let applied = applied.unwrap_or_else(|_| self.snapshot.apply_empty_change(recovery));
+            self.install_change(request, applied);
         }
     }
 

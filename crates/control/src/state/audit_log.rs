@@ -81,6 +81,16 @@ impl AuditLog {
             .chain((tail_index..self.tail.len()).map(|index| self.tail[index].clone()))
     }
 
+    /// Returns the time of `revision`, if that is after `time_ms`. It decodes a segment only if the
+    /// whole tail is after `time_ms`.
+    pub(super) fn find_time_after(&self, revision: Revision, time_ms: i64) -> Option<i64> {
+        self.tail
+            .front()
+            .filter(|first| first.time_ms > time_ms || first.get_revision() <= revision)?;
+        let record = self.iter_from(revision).next()?;
+        (record.get_revision() == revision && record.time_ms > time_ms).then_some(record.time_ms)
+    }
+
     /// Leaves at least `SEGMENT_SIZE` bytes in the tail, because recent records are read often.
     pub(super) fn push_record(&mut self, record: AuditRecord) {
         self.tail_size += record.encoded_len();

@@ -1,8 +1,10 @@
 //! Validates a routing change: its preconditions and the actor's site limit.
 
+use std::collections::BTreeSet;
+
 use quayvox_routing::{
     Applied, ApplyChangeError, Change, EntityKind, NameUse, Operation, RecoveryUpdate, SiteId,
-    Snapshot, describe_operation,
+    Snapshot, User, UserKind, describe_operation, fold_name,
 };
 
 use super::merge::{check_channel_edits, check_membership_edits, merge_change};
@@ -43,9 +45,20 @@ pub(super) fn prepare_change(
     let applied = before
         .apply_requested_change(&change, Some(recovery), request.has_format_3_rules())
         .map_err(|error| reject_as_invalid(describe_change_error(&change, error)))?;
-    check_sites(request, before, &applied)?;
+    check_sites(request, &change, before, &applied)?;
+    if !matches!(request.command, Some(Command::StartVoice(_))) {
+        let is_new = |user: &User| user.headsets.iter().any(|id| !before.is_enrolled(user.id, *id));
+        if let Some(user) = applied.snapshot.iter_browser_users().find(|user| is_new(user)) {
+            return Err(reject_browser_enrolment(user));
+        }
+    }
     check_nodes(&before.topology, &applied.snapshot.topology, request.availability.as_ref())?;
     Ok(applied)
+}
+
+pub(super) fn reject_browser_enrolment(user: &User) -> Rejection {
+    let message = format!("{:?} is a browser user; only its console session can use it", user.name);
+    RejectionKind::Forbidden.with_message(message)
 }
 
 /// Names the failed operation by what it does, and by its position if `change` has several.
@@ -85,6 +98,12 @@ impl SiteLimit<'_> {
         Err(RejectionKind::Forbidden.with_message(message))
     }
 
+    /// An account may change its own browser user, which has no home site if it has several.
+    fn owns_user(self, user: &User) -> bool {
+        user.kind == UserKind::Browser
+            && fold_name(&user.name) == fold_name(&get_browser_user_name(self.actor))
+    }
+
     /// Checks an operation that does not apply now, as in a preview, a schedule or a retry, by the
     /// entities of `snapshot` that it names.
     pub fn check_operation(
@@ -100,12 +119,18 @@ impl SiteLimit<'_> {
             Operation::AddChannel(add) if add.site.is_none() => {
                 self.check_site("channel", &add.name, None)
             }
+            Operation::AddDevice(add) if add.site.is_none() => {
+                self.check_site("device", &add.label, None)
+            }
             _ => Ok(()),
         };
         operation.visit_names(|kind, name_use, name| {
             let site = match kind {
                 _ if name_use == NameUse::Assignment => None,
-                EntityKind::User => snapshot.find_user(name).map(|user| user.site),
+                EntityKind::User => snapshot
+                    .find_user(name)
+                    .filter(|user| !self.owns_user(user))
+                    .map(|user| user.site),
                 EntityKind::Channel => snapshot
                     .find_channel(name)
                     .map(|channel| channel.site)
@@ -122,7 +147,12 @@ impl SiteLimit<'_> {
 }
 
 /// Checks the change's effect instead of its operations, which can rename what they refer to.
-fn check_sites(request: &Request, before: &Snapshot, applied: &Applied) -> Result<(), Rejection> {
+fn check_sites(
+    request: &Request,
+    change: &Change,
+    before: &Snapshot,
+    applied: &Applied,
+) -> Result<(), Rejection> {
     if request.sites.is_empty() {
         return Ok(());
     }
@@ -131,21 +161,38 @@ fn check_sites(request: &Request, before: &Snapshot, applied: &Applied) -> Resul
             format!("{:?} is limited to sites, and may not change sites or nodes", request.actor);
         return Err(RejectionKind::Forbidden.with_message(message));
     }
-    let sides = [before, &applied.snapshot];
+    let (limit, sides) = (SiteLimit::from(request), [before, &applied.snapshot]);
+    let names = change.operations.iter().filter_map(Operation::get_user_name);
+    let named = BTreeSet::from_iter(names.filter_map(|name| Some(before.find_user(name)?.id)));
     for id in &applied.affected.users {
-        for user in sides.iter().filter_map(|side| side.users.get(id)) {
-            SiteLimit::from(request).check_site("user", &user.name, user.site)?;
+        let [old, new] = sides.map(|side| side.users.get(id));
+        // A namesake, a holder, the other party of a call, or a member of a patch.
+        let is_side_effect = old.zip(new).is_some_and(|(old, new)| {
+            let get_fields =
+                |user: &User| (user.muted, user.site, user.dispatcher, user.badge_serial);
+            let has_same_right = |channel: &_| {
+                let [old, new] = sides.map(|side| side.get_speak_right(*id, *channel));
+                old == new
+            };
+            (old.get_plain_name(), &old.number, &old.headsets, get_fields(old))
+                == (new.get_plain_name(), &new.number, &new.headsets, get_fields(new))
+                && (old.kind == UserKind::Browser
+                    || (old.channels == new.channels && old.channels.iter().all(has_same_right)))
+        });
+        for user in old.into_iter().chain(new).filter(|user| !limit.owns_user(user)) {
+            if named.contains(id) || !is_side_effect {
+                let kind = if user.kind == UserKind::Device { "device" } else { "user" };
+                limit.check_site(kind, &user.name, user.site)?;
+            }
         }
     }
-    for id in &applied.affected.channels {
-        let [old, new] = sides.map(|side| {
-            let channel = side.channels.get(id)?;
-            Some((&channel.name, channel.site, channel.priority, channel.safety_critical))
-        });
+    for id in applied.affected.channels.iter().filter(|id| !id.is_call()) {
+        let channels = sides.map(|side| side.channels.get(id));
+        let [old, new] = channels.map(|channel| Some(channel?.collect_settings()));
         // A permitted user may join and leave a channel that has no site.
-        for (name, site, ..) in old.iter().chain(&new) {
-            if site.is_some() || old != new {
-                SiteLimit::from(request).check_site("channel", name, *site)?;
+        for channel in channels.into_iter().flatten() {
+            if channel.site.is_some() || old != new {
+                limit.check_site("channel", &channel.name, channel.site)?;
             }
         }
     }

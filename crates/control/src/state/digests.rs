@@ -22,6 +22,8 @@ pub(super) fn compute_fingerprint(request: &Request) -> u32 {
             (change.expected_version, change.base_version) = (None, None);
             change.change = change.unresolved_change.take().unwrap_or(change.change.clone());
         }
+        // Its key holds a random nonce, and its versions depend on the relay that passed it on.
+        Command::Headset(_) => return 0,
         Command::AddToken(token) => token.expires_at_ms = None,
         Command::AddEnrolmentToken(token) => token.expires_at_ms = 0,
         Command::Schedule(schedule) => {

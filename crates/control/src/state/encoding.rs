@@ -10,6 +10,7 @@ use quayvox_protocol::access::WireRevision;
 use quayvox_routing::{DecodeError, HeadsetId, NodeId, Revision, Snapshot, UserId, fold_name};
 use ring::digest::{SHA256, SHA256_OUTPUT_LEN, digest};
 
+use super::badges::StoredBadges;
 use super::keys::{KeyColumns, KeyResult};
 use crate::*;
 
@@ -74,6 +75,10 @@ struct StateRecord {
     session_cutoffs: BTreeMap<String, WireRevision>,
     #[prost(message, repeated, tag = 70)]
     certificates: Vec<CertificateRecord>,
+    #[prost(message, optional, tag = 80)]
+    badges: Option<StoredBadges>,
+    #[prost(message, repeated, tag = 81)]
+    voices: Vec<VoiceRecord>,
 }
 
 /// One more protobuf field of a backup's `StateRecord`, from format 3 on.
@@ -139,6 +144,8 @@ impl State {
             headsets: clone_records(self.enrolments.headsets.values()),
             enrolment_revocation_count: self.enrolments.revocation_count,
             certificates: clone_records(self.certificates.records.values()),
+            badges: self.badges.to_stored(),
+            voices: self.voices.iter_records().cloned().collect(),
             schedules: clone_records(self.schedules.records.values()),
             audit_tail: clone_records(&self.audit.tail),
             audit_segments: Vec::new(),
@@ -189,6 +196,8 @@ impl State {
             certificates: Certificates {
                 records: index_records(record.certificates, |record| record.device),
             },
+            badges: record.badges.unwrap_or_default().into(),
+            voices: record.voices.into_iter().collect(),
             schedules: Schedules {
                 records: index_records(record.schedules, |schedule| schedule.id.clone()),
             },

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use imbl::OrdMap;
-use quayvox_routing::{Applied, HeadsetId, NodeId, Snapshot, UserId};
+use quayvox_routing::{Applied, HeadsetId, NodeId, Snapshot, UserId, UserKind};
 
-use super::changes::SiteLimit;
+use super::changes::{SiteLimit, reject_browser_enrolment};
 use super::revocations::retain_records;
 use super::validation::{check_limit, reject_as_invalid};
 use crate::*;
@@ -185,6 +185,9 @@ fn check_subject(
     let user = token.user.and_then(|id| snapshot.users.get(&UserId(id)));
     let node = token.node.and_then(|id| snapshot.topology.nodes.get(&NodeId(id)));
     let (kind, name, site) = match (user, node) {
+        (Some(user), None) if user.kind == UserKind::Browser => {
+            return Err(reject_browser_enrolment(user));
+        }
         (Some(user), None) => ("user", &user.name, user.site),
         (None, Some(node)) => ("node", &node.name, None),
         _ => return Err(reject_as_invalid("an enrolment token needs one existing user or node")),

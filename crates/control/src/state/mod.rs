@@ -5,11 +5,13 @@ mod alert_log;
 mod apply;
 mod audit_log;
 mod audit_segment;
+mod badges;
 mod certificates;
 mod changes;
 mod digests;
 mod encoding;
 mod enrolments;
+mod headset_commands;
 mod inverse;
 mod keys;
 mod limits;
@@ -26,28 +28,36 @@ mod rollback_tests;
 mod schedules;
 mod sessions;
 #[cfg(test)]
+mod shift_tests;
+#[cfg(test)]
 mod tests;
 mod validation;
+mod voices;
 
 use std::sync::Arc;
 
 use imbl::OrdSet;
-use quayvox_routing::{NodeId, Revision, Snapshot, Version};
+use quayvox_routing::{NodeId, Operation, Revision, Role, Snapshot, Version};
+
+use crate::{Evidence, Rejection, RejectionCause};
 
 pub use administration_log::AdministrationLog;
 pub use alert_log::{AlertLog, AlertRecord, AlertRecords};
 pub(crate) use apply::CommandResult;
 pub use audit_log::{AuditLog, MAX_AUDIT_SIZE};
 pub use audit_segment::AuditSegment;
+pub use badges::{BadgeHashes, Badges, MAX_BADGE_LENGTH};
 pub use certificates::{CertificateRecord, CertificateRecords, Certificates, DeviceId};
 pub use changes::{SiteLimit, describe_change_error};
 pub(crate) use encoding::FORMAT_VERSION;
 pub use encoding::StoredDataError;
 pub use enrolments::Enrolments;
+pub use headset_commands::{HeadsetAction, HeadsetCommand, HeadsetRequest};
 pub use principals::{Principals, TOKEN_ACTOR_PREFIX};
 pub use records::*;
 pub use schedules::Schedules;
 pub use sessions::SignInSessions;
+pub use voices::{VoiceRecord, get_browser_user_name};
 
 /// Immutable for its readers, and cloned in constant time.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -57,6 +67,8 @@ pub struct State {
     pub sessions: SignInSessions,
     pub enrolments: Enrolments,
     pub certificates: Certificates,
+    pub badges: Badges,
+    voices: voices::Voices,
     pub schedules: Schedules,
     pub audit: AuditLog,
     pub alerts: AlertLog,
@@ -76,6 +88,33 @@ impl State {
     pub fn find_token(&self, text: &str, time_ms: i64) -> Option<&Arc<Token>> {
         let token = self.principals.tokens.get(&hash_token(text))?;
         token.expires_at_ms.is_none_or(|expiry| time_ms < expiry).then_some(token)
+    }
+
+    /// Returns the enrolled headset of a sign-in session.
+    pub fn find_voice(&self, session_id: &str) -> Option<&VoiceRecord> {
+        self.voices.find_record(session_id, &self.snapshot)
+    }
+
+    /// Returns what makes the browser users agree with the accounts and sessions at `time_ms`.
+    pub fn derive_voice_endings(&self, time_ms: i64) -> Vec<Operation> {
+        self.voices.derive_endings(&self.snapshot, (&self.principals, &self.sessions), time_ms)
+    }
+
+    /// Fails while a relay may run version 0.1.0, which reports no stored revision and no certificate.
+    pub fn require_upgraded_relays(&self, evidence: &Evidence) -> Result<(), Rejection> {
+        let outdated = self.snapshot.topology.iter_nodes(Role::Relay).find(|relay| {
+            let mut tokens = self.enrolments.tokens.values();
+            !evidence.is_upgraded(relay.id).unwrap_or_else(|| {
+                self.certificates.find_record((*relay).into()).is_some()
+                    || tokens.any(|token| token.node == Some(relay.id.0) && token.origin.is_some())
+            })
+        });
+        outdated.map_or(Ok(()), |relay| {
+            Err(RejectionCause::RelayOutdated.with_message(format!(
+                "this change needs every relay to be upgraded and reachable; upgrade, start or remove {}",
+                relay.name
+            )))
+        })
     }
 
     /// Searches the current lineage.

@@ -27,6 +27,12 @@ impl State {
         if request.rules_version > 0 {
             self.keep_running_headsets(&mut snapshot, restore.restores_removed_users);
         }
+        restored.badges.keep_running_badges(
+            &mut snapshot,
+            (&self.badges, &self.snapshot),
+            restore.restores_removed_users,
+        );
+        restored.voices = self.voices.clone();
         restored.results = self.results.clone();
         restored.alerts =
             restored.alerts.iter_records().chain(self.alerts.iter_records()).collect();
@@ -44,7 +50,8 @@ impl State {
             restored.principals.accounts = self.principals.accounts.clone();
         }
         // A cluster with no users is a new one, in which nobody has cancelled or removed anything.
-        let is_new_cluster = self.snapshot.users.is_empty();
+        let is_new_cluster =
+            self.snapshot.users.len() == self.snapshot.iter_browser_users().count();
         if request.has_format_3_rules() && !is_new_cluster {
             restored.principals = self.principals.clone();
         }
@@ -79,7 +86,7 @@ impl State {
                 None => Vec::new(),
             };
             // In another cluster's backup, the id can belong to a different person.
-            if self.snapshot.find_user(&user.name).is_none_or(|running| running.id != id) {
+            if self.snapshot.find_same_user(&user).is_none() {
                 headsets.retain(|headset| user.headsets.contains(headset));
             }
             Arc::make_mut(&mut restored.users[&id]).headsets = headsets;

@@ -186,7 +186,7 @@ fn restore_starts_a_lineage_and_keeps_the_running_nodes() {
 fn draw_change(rng: &mut SmallRng) -> Change {
     let operations = (0..rng.random_range(1..4)).map(|_| {
         let [user, from, to] = [(); 3].map(|()| format!("name{}", rng.random_range(0..3)));
-        match rng.random_range(0..14) {
+        match rng.random_range(0..20) {
             0 | 1 => Operation::add_user(&user),
             2 | 3 => Operation::add_channel(&from),
             4 => RemoveUser { user }.into(),
@@ -207,6 +207,13 @@ fn draw_change(rng: &mut SmallRng) -> Change {
                 ..Default::default()
             }
             .into(),
+            14 | 15 => AddPatch { channels: vec![from, to] }.into(),
+            16 => RemovePatch { channel: from }.into(),
+            17 | 18 => AddUser { name: user, number: Some(from), ..Default::default() }.into(),
+            19 => {
+                let user = quayvox_routing::qualify_name(&user, &from);
+                UpdateUser { user, name: Some(from), number: Some(to), ..Default::default() }.into()
+            }
             8 => Operation::leave_channel(&user, &from),
             9 => Operation::move_user(&user, &from, &to),
             10 => Operation::mute_user(&user),
@@ -224,9 +231,17 @@ fn describe_routes(snapshot: &Snapshot) -> std::collections::BTreeSet<String> {
         let routes = channels.map(|channel| {
             format!("{:?}", (&user.name, &channel.name, channel.speakers.contains_key(&user.id)))
         });
-        routes.chain([format!("user {:?}", (&user.name, user.site, user.dispatcher, user.muted))])
+        routes.chain([format!(
+            "user {:?}",
+            (&user.name, &user.number, user.site, user.dispatcher, user.muted)
+        )])
+    });
+    let patches = snapshot.iter_patches().map(|channels| {
+        let names = channels.iter().map(|channel| &channel.name);
+        format!("patch {:?}", std::collections::BTreeSet::from_iter(names))
     });
     users
+        .chain(patches)
         .chain(
             snapshot
                 .channels

@@ -13,6 +13,7 @@ impl Snapshot {
             Some(_) => self.resolve_user_of_kind(name, &[UserKind::Browser])?,
             None => self.create_user(UserKind::Browser, name, None)?,
         };
+        self.browser_users.insert(id);
         let sites = Vec::from_iter(sites.iter().copied().map(SiteId));
         let is_home = |site: &SiteId| sites.len() == 1 && self.topology.sites.contains_key(site);
         let site = sites.first().copied().filter(is_home);

@@ -10,6 +10,12 @@ impl Snapshot {
         Ok(())
     }
 
+    pub(super) fn change_badge(&mut self, name: &str) -> EditResult {
+        let user = self.edit_user(self.resolve_user_of_kind(name, &[UserKind::Person])?);
+        user.badge_serial = user.badge_serial.wrapping_add(1);
+        Ok(())
+    }
+
     /// A repeated sign-in gets a new `holding_changed_at` too, which unlocks the device.
     pub(super) fn sign_in_user(&mut self, operation: &SignIn) -> EditResult {
         let device = self.resolve_user_of_kind(&operation.device, &[UserKind::Device])?;

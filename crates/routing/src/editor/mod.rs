@@ -139,6 +139,7 @@ impl Snapshot {
             Operation::AddHeadset(operation) => self.add_headset(operation),
             Operation::RevokeHeadset(operation) => self.revoke_headset(operation),
             Operation::AddDevice(operation) => self.add_device(operation),
+            Operation::ChangeBadge(operation) => self.change_badge(&operation.user),
             Operation::SignIn(operation) => self.sign_in_user(operation),
             Operation::SignOut(operation) => self.sign_out_device(&operation.device),
             Operation::AddPatch(operation) => self.add_patch(&operation.channels),

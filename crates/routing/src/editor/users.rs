@@ -106,6 +106,7 @@ impl Snapshot {
         }
         self.release_user_name(id)?;
         self.users.remove(&id);
+        self.browser_users.remove(&id);
         Ok(())
     }
 

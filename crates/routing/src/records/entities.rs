@@ -43,6 +43,8 @@ pub(crate) struct UserRecord {
     call: Option<u32>,
     #[prost(uint32, repeated, tag = 18)]
     sites: Vec<u32>,
+    #[prost(uint32, tag = 19)]
+    badge_serial: u32,
 }
 
 #[derive(Clone, Copy, PartialEq, prost::Message)]
@@ -141,6 +143,7 @@ impl From<&User> for UserRecord {
             kind: user.kind.into(),
             number: user.number.as_deref().map(Into::into),
             shares_name: user.shares_name,
+            badge_serial: user.badge_serial,
             holder: user.holder.map(|id| id.0),
             device: user.device.map(|id| id.0),
             holding_changed_at: user.holding_changed_at.0,
@@ -166,6 +169,7 @@ impl From<&UserRecord> for User {
             kind: record.kind(),
             number: record.number.as_deref().map(Into::into),
             shares_name: record.shares_name,
+            badge_serial: record.badge_serial,
             holder: record.holder.map(UserId),
             device: record.device.map(UserId),
             holding_changed_at: Version(record.holding_changed_at),

@@ -1,0 +1,178 @@
+//! The hashes of people's badges. Relays hold only [`User::badge_serial`].
+
+use bytes::Bytes;
+use imbl::OrdMap;
+use prost::Message;
+use quayvox_routing::{Applied, Operation, Snapshot, User, UserId, fold_number};
+use ring::hmac;
+
+use super::validation::reject_as_invalid;
+use crate::{Rejection, RejectionKind};
+
+/// In characters.
+pub const MAX_BADGE_LENGTH: usize = 128;
+
+/// The badges that one change assigns.
+#[derive(Clone, PartialEq, Message)]
+pub struct BadgeHashes {
+    #[prost(bytes = "bytes", tag = 1)]
+    key: Bytes,
+    /// One for each `ChangeBadge` operation. An empty one removes the badge.
+    #[prost(bytes = "bytes", repeated, tag = 2)]
+    hashes: Vec<Bytes>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+struct BadgeRecord {
+    #[prost(uint32, tag = 1)]
+    user: u32,
+    /// The record is valid while this is the user's `badge_serial`.
+    #[prost(uint32, tag = 2)]
+    serial: u32,
+    #[prost(bytes = "bytes", tag = 3)]
+    hash: Bytes,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub(super) struct StoredBadges {
+    #[prost(bytes = "bytes", tag = 1)]
+    key: Bytes,
+    #[prost(message, repeated, tag = 2)]
+    records: Vec<BadgeRecord>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Badges {
+    /// The HMAC key. It is empty until the first badge is assigned.
+    key: Bytes,
+    records: OrdMap<UserId, BadgeRecord>,
+    owners: OrdMap<Bytes, UserId>,
+}
+
+/// Ignores case and leading zeros, in which readers differ.
+fn compute_hash(key: &[u8], badge: &str) -> Bytes {
+    let tag = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, key), fold_number(badge).as_bytes());
+    Bytes::copy_from_slice(tag.as_ref())
+}
+
+impl Badges {
+    pub(super) fn hash_badge(&self, badge: &str) -> Bytes {
+        compute_hash(&self.key, badge)
+    }
+
+    /// `initial_key` becomes the key if there is none yet. An empty badge means none.
+    pub fn hash_assignments<'a>(
+        &self,
+        initial_key: &[u8],
+        badges: impl Iterator<Item = &'a str>,
+    ) -> Result<BadgeHashes, Rejection> {
+        let key = Bytes::copy_from_slice(if self.key.is_empty() { initial_key } else { &self.key });
+        let hashes = badges.map(str::trim).map(|badge| match badge.chars().count() {
+            0 => Ok(Bytes::new()),
+            1..=MAX_BADGE_LENGTH if !badge.contains(char::is_control) => {
+                Ok(compute_hash(&key, badge))
+            }
+            _ => Err(reject_as_invalid(format!(
+                "badge must have at most {MAX_BADGE_LENGTH} characters and no control character"
+            ))),
+        });
+        Ok(BadgeHashes { hashes: hashes.collect::<Result<_, _>>()?, key })
+    }
+
+    pub fn has_badge(&self, user: &User) -> bool {
+        self.records.get(&user.id).is_some_and(|record| record.serial == user.badge_serial)
+    }
+
+    pub(super) fn find_owner<'a>(&self, hash: &Bytes, snapshot: &'a Snapshot) -> Option<&'a User> {
+        let user = snapshot.users.get(self.owners.get(hash)?)?;
+        self.has_badge(user).then_some(user)
+    }
+
+    /// Returns the badges after `applied`.
+    pub(super) fn apply_change(
+        &self,
+        applied: &Applied,
+        assigned: Option<&BadgeHashes>,
+    ) -> Result<Self, Rejection> {
+        let (mut badges, snapshot) = (self.clone(), &applied.snapshot);
+        let removed = applied.affected.users.iter().filter(|id| !snapshot.users.contains_key(*id));
+        removed.for_each(|id| badges.remove_record(*id));
+        let Some(BadgeHashes { key, hashes }) = assigned else { return Ok(badges) };
+        if !self.key.is_empty() && self.key != key {
+            let message = "the key of the badge hashes has just changed; try again";
+            return Err(RejectionKind::Conflict.with_message(message));
+        }
+        badges.key = Bytes::copy_from_slice(key);
+        let operations = applied.delta.decode_change().map_err(reject_as_invalid)?.operations;
+        let names = operations.iter().filter_map(|operation| match operation {
+            Operation::ChangeBadge(change) => Some(&change.user),
+            _ => None,
+        });
+        for (name, hash) in names.zip(hashes) {
+            let user = snapshot.require_user(name).map_err(reject_as_invalid)?;
+            badges.remove_record(user.id);
+            if let Some(owner) = badges.find_owner(hash, snapshot) {
+                let message = format!("the badge for {name:?} already belongs to {:?}", owner.name);
+                return Err(RejectionKind::Conflict.with_message(message));
+            } else if !hash.is_empty() {
+                let (user, serial) = (user.id.0, user.badge_serial);
+                badges.insert_record(BadgeRecord { user, serial, hash: hash.clone() });
+            }
+        }
+        Ok(badges)
+    }
+
+    /// Merges `running_badges` into a backup's, so that a restore revives no badge that was replaced
+    /// or whose user was removed. `restored` holds the backup's users.
+    pub(super) fn keep_running_badges(
+        &mut self,
+        restored: &mut Snapshot,
+        (running_badges, running): (&Self, &Snapshot),
+        restores_removed_users: bool,
+    ) {
+        if self.key.is_empty() {
+            self.key = running_badges.key.clone();
+        }
+        for (id, user) in restored.users.clone() {
+            let (is_removed, has_same_key) =
+                (!running.users.contains_key(&id), self.key == running_badges.key);
+            let record = running_badges.records.get(&id);
+            if let Some(own) = running.find_same_user(&user).filter(|_| has_same_key) {
+                std::sync::Arc::make_mut(&mut restored.users[&id]).badge_serial = own.badge_serial;
+                self.remove_record(id);
+                record.into_iter().for_each(|record| self.insert_record(record.clone()));
+            } else if has_same_key
+                && self.records.get(&id) != record
+                && !(is_removed && restores_removed_users)
+            {
+                self.remove_record(id);
+            }
+        }
+    }
+
+    fn insert_record(&mut self, record: BadgeRecord) {
+        if let Some(previous) = self.owners.insert(record.hash.clone(), UserId(record.user)) {
+            self.records.remove(&previous);
+        }
+        self.records.insert(UserId(record.user), record);
+    }
+
+    fn remove_record(&mut self, user: UserId) {
+        if let Some(record) = self.records.remove(&user) {
+            self.owners.remove(&record.hash);
+        }
+    }
+
+    pub(super) fn to_stored(&self) -> Option<StoredBadges> {
+        let records = self.records.values().cloned().collect();
+        (!self.key.is_empty()).then(|| StoredBadges { key: self.key.clone(), records })
+    }
+}
+
+impl From<StoredBadges> for Badges {
+    fn from(StoredBadges { key, records }: StoredBadges) -> Self {
+        let mut badges = Self { key, ..Self::default() };
+        records.into_iter().for_each(|record| badges.insert_record(record));
+        badges
+    }
+}

@@ -1,0 +1,209 @@
+//! Authorizes what headsets request: sign-ins, sign-outs and calls.
+
+use bytes::Bytes;
+use prost::{Message, Oneof};
+use quayvox_routing::operation::{AnswerCall, EndCall, SignIn, SignOut, StartCall};
+use quayvox_routing::*;
+
+use super::{Badges, State};
+use crate::{Command, Evidence, Rejection, RejectionCause as Cause, Request};
+
+/// Precedes the name of a headset's user or device where the headset is an actor.
+const ACTOR_PREFIX: &str = "headset:";
+/// A record that is this much later than a request was written under a wrong clock.
+const MAX_REQUEST_AGE_MS: i64 = 60_000;
+
+#[derive(Clone, PartialEq, Eq)]
+pub enum HeadsetAction {
+    SignIn {
+        badge: String,
+    },
+    SignOut,
+    /// `callee` is a name, an employee number or a held device's label.
+    StartCall {
+        callee: String,
+    },
+    AnswerCall(ChannelId),
+    EndCall(ChannelId),
+}
+
+#[derive(Clone)]
+pub struct HeadsetRequest {
+    /// From the headset's certificate, as is `headset`.
+    pub user: UserId,
+    pub headset: HeadsetId,
+    /// A repeated request gets the first one's result.
+    pub nonce: u64,
+    /// [`User::holding_changed_at`] in the headset's view, when its user made the request.
+    pub holding_version: Version,
+    /// The relay's version when the request reached it.
+    pub base_version: Version,
+    /// When the user made the request.
+    pub created_at_ms: i64,
+    pub action: HeadsetAction,
+}
+
+/// The form of a [`HeadsetRequest`] in the log.
+#[derive(Clone, PartialEq, Message)]
+pub struct HeadsetCommand {
+    #[prost(uint32, tag = 1)]
+    user: u32,
+    #[prost(uint32, tag = 2)]
+    headset: u32,
+    #[prost(uint64, tag = 3)]
+    holding_version: u64,
+    /// A sign-in conflicts if its user has signed in or out after this version.
+    #[prost(uint64, tag = 4)]
+    base_version: u64,
+    #[prost(oneof = "LoggedAction", tags = "10, 11, 12, 13, 14")]
+    action: Option<LoggedAction>,
+}
+
+#[derive(Clone, PartialEq, Oneof)]
+enum LoggedAction {
+    /// The badge's hash.
+    #[prost(bytes = "bytes", tag = 10)]
+    SignIn(Bytes),
+    #[prost(message, tag = 11)]
+    SignOut(()),
+    #[prost(string, tag = 12)]
+    StartCall(String),
+    #[prost(uint32, tag = 13)]
+    AnswerCall(u32),
+    #[prost(uint32, tag = 14)]
+    EndCall(u32),
+}
+
+impl State {
+    /// Returns the request to submit, without its time. What this state would reject fails here, so
+    /// that it does not enter the log.
+    pub fn build_headset_request(
+        &self,
+        evidence: &Evidence,
+        request: &HeadsetRequest,
+    ) -> Result<Request, Rejection> {
+        let command = HeadsetCommand::new(self, request);
+        let sender = command.require_sender(&self.snapshot)?;
+        let actor = format!("{ACTOR_PREFIX}{}", sender.name);
+        let key = format!("{:x}-{:x}", request.headset.0, request.nonce);
+        if !self.has_key(&actor, &key) {
+            command.derive_operation(&self.snapshot, &self.badges)?;
+            if matches!(request.action, HeadsetAction::StartCall { .. }) {
+                self.require_upgraded_relays(evidence)?;
+            }
+        }
+        Ok(Request { actor, ..Request::new(key, Command::Headset(command)) })
+    }
+}
+
+impl HeadsetCommand {
+    fn new(state: &State, request: &HeadsetRequest) -> Self {
+        let mut base_version = request.base_version.0;
+        let action = match &request.action {
+            HeadsetAction::SignIn { badge } => {
+                let hash = state.badges.hash_badge(badge);
+                // The request may have waited on a headset that was out of reach.
+                if let Some(owner) = state.badges.find_owner(&hash, &state.snapshot)
+                    && let revision =
+                        (Revision { version: owner.holding_changed_at, ..state.snapshot.revision })
+                    && let Some(time_ms) =
+                        state.audit.find_time_after(revision, request.created_at_ms)
+                    && time_ms - request.created_at_ms < MAX_REQUEST_AGE_MS
+                {
+                    base_version = base_version.min(owner.holding_changed_at.0.saturating_sub(1));
+                }
+                LoggedAction::SignIn(hash)
+            }
+            HeadsetAction::SignOut => LoggedAction::SignOut(()),
+            HeadsetAction::StartCall { callee } => {
+                LoggedAction::StartCall(callee.chars().take(2 * MAX_NAME_LENGTH).collect())
+            }
+            HeadsetAction::AnswerCall(channel) => LoggedAction::AnswerCall(channel.0),
+            HeadsetAction::EndCall(channel) => LoggedAction::EndCall(channel.0),
+        };
+        Self {
+            user: request.user.0,
+            headset: request.headset.0,
+            holding_version: request.holding_version.0,
+            // The headset's own view proves that the badge was read after that version.
+            base_version: base_version.max(request.holding_version.0),
+            action: Some(action),
+        }
+    }
+
+    fn require_sender<'a>(&self, snapshot: &'a Snapshot) -> Result<&'a User, Rejection> {
+        match snapshot.is_enrolled(UserId(self.user), HeadsetId(self.headset)) {
+            true => Ok(&snapshot.users[&UserId(self.user)]),
+            false => Err(Cause::NotEnrolled.with_message("the headset is not enrolled")),
+        }
+    }
+
+    /// Returns an operation that applies to `snapshot`.
+    pub(super) fn derive_operation(
+        &self,
+        snapshot: &Snapshot,
+        badges: &Badges,
+    ) -> Result<Operation, Rejection> {
+        let sender = self.require_sender(snapshot)?;
+        let acting = &snapshot.users[&snapshot.get_acting_user(sender.id)];
+        let (device, user) = (sender.name.to_string(), acting.name.to_string());
+        let is_pooled = sender.kind == UserKind::Device;
+        let reject = |cause: Cause, message| Err(cause.with_message(message));
+        match &self.action {
+            None => reject(Cause::Other, "the request has no known action"),
+            Some(_) if is_pooled && sender.holding_changed_at.0 != self.holding_version => {
+                reject(Cause::Conflict, "the device's holder has changed since the request")
+            }
+            Some(LoggedAction::SignIn(_) | LoggedAction::SignOut(())) if !is_pooled => {
+                reject(Cause::NotPooled, "the headset is not a pooled device")
+            }
+            Some(LoggedAction::SignIn(hash)) => match badges.find_owner(hash, snapshot) {
+                None => reject(Cause::UnknownBadge, "the badge belongs to no user"),
+                Some(owner) if owner.holding_changed_at.0 > self.base_version => reject(
+                    Cause::Conflict,
+                    "the user has signed in or out since the badge was read",
+                ),
+                Some(owner) => Ok(SignIn { device, user: owner.name.to_string() }.into()),
+            },
+            Some(LoggedAction::SignOut(())) => Ok(SignOut { device }.into()),
+            Some(_) if acting.kind == UserKind::Device => {
+                reject(Cause::NoHolder, "the device has no holder")
+            }
+            Some(LoggedAction::StartCall(callee)) => derive_call(snapshot, user, callee),
+            Some(LoggedAction::AnswerCall(id) | LoggedAction::EndCall(id))
+                if acting.call != Some(ChannelId(*id)) =>
+            {
+                reject(Cause::NoCall, "the call has ended")
+            }
+            Some(LoggedAction::AnswerCall(_)) => check_operation(snapshot, AnswerCall { user }),
+            Some(LoggedAction::EndCall(_)) => Ok(EndCall { user }.into()),
+        }
+    }
+}
+
+fn derive_call(snapshot: &Snapshot, caller: String, callee: &str) -> Result<Operation, Rejection> {
+    let name = NameResolver::new(snapshot).resolve_reference(EntityKind::User, callee);
+    let id = snapshot.get_acting_user(snapshot.require_user(&name).map_err(convert_error)?.id);
+    check_operation(snapshot, StartCall { caller, callee: snapshot.users[&id].name.to_string() })
+}
+
+fn check_operation(
+    snapshot: &Snapshot,
+    operation: impl Into<Operation>,
+) -> Result<Operation, Rejection> {
+    let operation = operation.into();
+    match snapshot.apply_change(&operation.clone().into()) {
+        Err(ApplyChangeError::Operation { error, .. }) => Err(convert_error(error)),
+        _ => Ok(operation),
+    }
+}
+
+fn convert_error(error: OperationError) -> Rejection {
+    let cause = match error {
+        OperationError::AmbiguousName { .. } => Cause::AmbiguousUser,
+        OperationError::Busy(_) => Cause::Busy,
+        OperationError::NoCall(_) => Cause::NoCall,
+        _ => Cause::UnknownUser,
+    };
+    cause.with_message(error)
+}

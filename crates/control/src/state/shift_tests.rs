@@ -1,0 +1,231 @@
+//! Badges, headsets' requests and browser voices.
+
+use quayvox_routing::operation::*;
+use quayvox_routing::*;
+
+use crate::*;
+
+struct Port {
+    state: State,
+    time_ms: i64,
+}
+
+impl Port {
+    /// Anna, "Gang N" and "unit 1" are at site 0; Bo, "Gang S" and "unit 2" at site 1.
+    fn new() -> Self {
+        let mut operations = Vec::new();
+        for names in [["north", "Anna", "Gang N", "unit 1"], ["south", "Bo", "Gang S", "unit 2"]] {
+            let [site, user, channel, label] = names.map(String::from);
+            operations.push(Operation::add_site(&site));
+            let site = Some(site);
+            operations.extend([
+                AddUser { name: user.clone(), site: site.clone(), ..Default::default() }.into(),
+                AddChannel { name: channel, site: site.clone(), ..Default::default() }.into(),
+                AddDevice { label: label.clone(), site }.into(),
+                AddHeadset { user: label, headset: 1 }.into(),
+                Operation::from(AddHeadset { user, headset: 1 }),
+            ]);
+        }
+        let applied = Snapshot::new(Lineage(1)).apply_change(&Change { operations }).unwrap();
+        let mut port = Self { state: State::new(&applied.snapshot, "token"), time_ms: 0 };
+        port.set_badge("Anna", "badge-of-anna").unwrap();
+        port.set_badge("Bo", "badge-of-bo").unwrap();
+        port
+    }
+
+    fn apply_request(&mut self, request: Request) -> Result<Revision, Rejection> {
+        self.time_ms += 1000;
+        self.state.apply_request(&Request { time_ms: self.time_ms, ..request })
+    }
+
+    fn apply_command(&mut self, command: impl Into<Command>) -> Result<Revision, Rejection> {
+        self.apply_request(Request::new(self.time_ms.to_string(), command))
+    }
+
+    fn set_badge(&mut self, user: &str, badge: &str) -> Result<Revision, Rejection> {
+        let hashes = self.state.badges.hash_assignments(b"key", [badge].into_iter())?;
+        let change = Change::from_iter([ChangeBadge { user: user.into() }]);
+        self.apply_command(ChangeCommand {
+            badges: Some(hashes.into()),
+            ..ChangeCommand::new(&change)
+        })
+    }
+
+    fn get_user(&self, name: &str) -> &User {
+        self.state.snapshot.find_user(name).unwrap()
+    }
+
+    fn create_request(&mut self, sender: &str, action: HeadsetAction) -> HeadsetRequest {
+        self.time_ms += 1000;
+        let (user, snapshot) = (self.get_user(sender).id, &self.state.snapshot);
+        HeadsetRequest {
+            user,
+            headset: HeadsetId(1),
+            nonce: self.time_ms as u64,
+            holding_version: snapshot.build_view(user).unwrap().user.holding_changed_at,
+            base_version: snapshot.revision.version,
+            created_at_ms: self.time_ms,
+            action,
+        }
+    }
+
+    fn read_badge(&mut self, device: &str, badge: &str) -> HeadsetRequest {
+        self.create_request(device, HeadsetAction::SignIn { badge: badge.into() })
+    }
+
+    fn deliver_request(&mut self, request: &HeadsetRequest) -> Result<Revision, RejectionCause> {
+        let request = self.state.build_headset_request(&Evidence::default(), request);
+        request.and_then(|request| self.apply_request(request)).map_err(|error| error.cause())
+    }
+
+    fn send_action(&mut self, sender: &str, action: HeadsetAction) -> Result<(), RejectionCause> {
+        let request = self.create_request(sender, action);
+        self.deliver_request(&request).map(drop)
+    }
+
+    fn sign_in(&mut self, device: &str, badge: &str) -> Result<(), RejectionCause> {
+        self.send_action(device, HeadsetAction::SignIn { badge: badge.into() })
+    }
+
+    /// Applies `command` in `session` of the account "desk".
+    fn apply_as_desk(&mut self, session: &str, command: Command) -> Result<Revision, Rejection> {
+        let account = Account::clone(self.state.find_account("desk").unwrap());
+        self.apply_request(Request {
+            actor: "desk".into(),
+            sites: account.sites.clone(),
+            credential: Some(Credential::Account(account.into())),
+            session_id: Some(session.into()),
+            session_start: Some(self.state.snapshot.revision.into()),
+            ..Request::new(self.time_ms.to_string(), command)
+        })
+    }
+}
+
+fn put_desk(role: AccessRole, sites: &[u32], password_hash: &str) -> Command {
+    let (name, password_hash) = ("desk".into(), password_hash.into());
+    let (role, sites) = (role.into(), sites.into());
+    Command::PutAccount(Account { name, role, sites, password_hash, ..Account::default() })
+}
+
+#[test]
+fn a_delayed_sign_in_never_overrides_a_later_one() {
+    let mut port = Port::new();
+    let mut same_user = port.read_badge("unit 1", "badge-of-anna");
+    let same_device = port.read_badge("unit 2", "badge-of-bo");
+    let in_flight = port.state.build_headset_request(&Evidence::default(), &same_user).unwrap();
+    let newest = port.read_badge("unit 2", " BADGE-of-anna");
+    let revision = port.deliver_request(&newest).unwrap();
+
+    assert_eq!(port.apply_request(in_flight).unwrap_err().cause(), RejectionCause::Conflict);
+    // This one waited on the headset, so its relay is up to date.
+    (same_user.nonce, same_user.base_version) = (1, revision.version);
+    for request in [same_user, same_device] {
+        assert_eq!(port.deliver_request(&request), Err(RejectionCause::Conflict));
+    }
+    assert_eq!(port.deliver_request(&newest), Ok(revision));
+    assert_eq!(port.get_user("Anna").device, Some(port.get_user("unit 2").id));
+}
+
+#[test]
+fn a_headset_acts_only_for_its_present_user_and_call() {
+    let mut port = Port::new();
+    let call = |callee: &str| HeadsetAction::StartCall { callee: callee.into() };
+    assert_eq!(port.sign_in("Bo", "badge-of-anna"), Err(RejectionCause::NotPooled));
+    assert_eq!(port.send_action("unit 1", call("Bo")), Err(RejectionCause::NoHolder));
+    port.sign_in("unit 1", "badge-of-anna").unwrap();
+    assert_eq!(port.send_action("unit 1", call("unit 2")), Err(RejectionCause::UnknownUser));
+    port.send_action("unit 1", call("bo")).unwrap();
+    let end_first = HeadsetAction::EndCall(port.get_user("Anna").call.unwrap());
+    port.send_action("Bo", call("unit 1")).unwrap();
+    assert_eq!(port.send_action("Bo", end_first), Err(RejectionCause::NoCall));
+
+    let revocation = RevokeHeadset { user: "unit 1".into(), headset: 1 };
+    port.apply_command(&Change::from_iter([revocation])).unwrap();
+    assert_eq!(port.sign_in("unit 1", "badge-of-anna"), Err(RejectionCause::NotEnrolled));
+    assert_eq!(port.get_user("Bo").call, None);
+}
+
+#[test]
+fn a_replaced_badge_stays_invalid_after_a_restore_or_a_rollback() {
+    let mut port = Port::new();
+    port.sign_in("unit 1", "badge-of-anna").unwrap();
+    port.send_action("Anna", HeadsetAction::StartCall { callee: "Bo".into() }).unwrap();
+    let backup = port.state.encode();
+    assert_eq!(State::decode(&backup).unwrap(), port.state);
+    assert!(!String::from_utf8_lossy(&backup).contains("badge-of"));
+    assert_eq!(port.set_badge("Bo", "badge-of-anna").unwrap_err().kind(), RejectionKind::Conflict);
+    port.set_badge("Anna", "new").unwrap();
+    port.sign_in("unit 1", "badge-of-bo").unwrap();
+
+    let mut rolled_back = Port { state: State::decode(&backup).unwrap(), ..port };
+    let snapshot = Some(port.state.snapshot.encode().into());
+    let update = quayvox_protocol::distribution::Update { snapshot, ..Default::default() };
+    rolled_back.state.adopt_update(&update);
+    let restore = Restore { backup: backup.into(), ..Restore::default() };
+    port.apply_command(Command::Restore(restore)).unwrap();
+    for port in [&mut rolled_back, &mut port] {
+        assert_eq!(port.get_user("unit 1").holder, Some(port.get_user("Bo").id));
+        assert_eq!((port.get_user("Anna").device, port.get_user("Anna").call), (None, None));
+        assert_eq!(port.sign_in("unit 2", "badge-of-anna"), Err(RejectionCause::UnknownBadge));
+    }
+    assert_eq!(State::decode(&port.state.encode()).unwrap(), port.state);
+    port.sign_in("unit 1", "new").unwrap();
+}
+
+#[test]
+fn a_site_limit_covers_devices_and_patches_but_not_their_side_effects() {
+    let mut port = Port::new();
+    port.apply_command(put_desk(AccessRole::Dispatcher, &[0], "hash")).unwrap();
+    let patch = |other: &str| AddPatch { channels: vec!["Gang N".into(), other.into()] }.into();
+    let yard = AddChannel { name: "Yard".into(), site: Some("north".into()), ..Default::default() };
+    let setup = [yard.into(), Operation::join_channel("Bo", "Yard", false)];
+    port.apply_command(&Change::from_iter(setup)).unwrap();
+    port.sign_in("unit 1", "badge-of-bo").unwrap();
+    for (operation, is_allowed) in [
+        (patch("Gang S"), false),
+        (patch("Yard"), true),
+        (RemovePatch { channel: "Yard".into() }.into(), true),
+        (SignOut { device: "unit 2".into() }.into(), false),
+        (SignOut { device: "unit 1".into() }.into(), true),
+        (Operation::from(AddDevice { label: "unit 3".into(), site: None }), false),
+    ] {
+        let result = port.apply_as_desk("1", (&Change::from(operation.clone())).into());
+        let expected = (!is_allowed).then_some(RejectionKind::Forbidden);
+        assert_eq!(result.err().map(|error| error.kind()), expected, "{operation:?}");
+    }
+}
+
+#[test]
+fn a_browser_route_ends_in_the_version_that_ends_its_right() {
+    let update = |role, sites, password_hash| Some(put_desk(role, sites, password_hash));
+    let sign_out = Command::RevokeSessions(SessionRevocation { account: "desk".into(), id: None });
+    for (command, expected_channel_count) in [
+        (update(AccessRole::Dispatcher, &[0][..], ""), Some(1)),
+        (update(AccessRole::Dispatcher, &[0, 1], "other"), None),
+        (update(AccessRole::Viewer, &[], ""), None),
+        (Some(Command::RemoveAccountByName("desk".into())), None),
+        (Some(sign_out), None),
+        (Some(Command::EndVoices(())), Some(2)),
+        (None, None),
+    ] {
+        let mut port = Port::new();
+        port.apply_command(put_desk(AccessRole::Dispatcher, &[0, 1], "hash")).unwrap();
+        let start = Command::StartVoice(StartVoice { headset: 5, expires_at_ms: 100_000 });
+        let revision = port.apply_as_desk("1", start.clone()).unwrap();
+        assert_eq!(port.apply_as_desk("1", start), Ok(revision));
+        let name = get_browser_user_name("desk");
+        let joins = ["Gang N", "Gang S"].map(|gang| Operation::join_channel(&name, gang, true));
+        port.apply_as_desk("1", (&Change::from_iter(joins)).into()).unwrap();
+        let enrolment = Change::from_iter([AddHeadset { user: name.clone(), headset: 6 }]);
+        assert_eq!(port.apply_command(&enrolment).unwrap_err().kind(), RejectionKind::Forbidden);
+
+        port.state = State::decode(&port.state.encode()).unwrap();
+        if command.is_none() {
+            port.time_ms = 100_000;
+        }
+        port.apply_command(command.clone().unwrap_or(Command::EndVoices(()))).unwrap();
+        let channel_count = port.state.snapshot.find_user(&name).map(|user| user.channels.len());
+        assert_eq!(channel_count, expected_channel_count, "{command:?}");
+        assert_eq!(port.state.find_voice("1").is_some(), channel_count.is_some());
+    }
+}

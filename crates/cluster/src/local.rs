@@ -29,6 +29,7 @@ pub struct ClusterSize {
     pub site_count: usize,
     pub relays_per_site: usize,
     pub control_node_count: usize,
+    pub recorder_count: usize,
 }
 
 impl ClusterSize {
@@ -40,7 +41,9 @@ impl ClusterSize {
             let site = index / self.relays_per_site;
             (format!("relay-{site}-{}", index % self.relays_per_site), Role::Relay, site)
         });
-        let nodes = control_nodes.chain(relays).map(|(name, role, site)| {
+        let recorders = (0..self.recorder_count)
+            .map(|index| (format!("recorder-{index}"), Role::Recorder, index % self.site_count));
+        let nodes = control_nodes.chain(relays).chain(recorders).map(|(name, role, site)| {
             Ok(NodeDescription {
                 monitoring_listen: Some(ports.allocate_address()?),
                 runtime_dir: Some(NodeDirectory::RUNTIME.into()),

@@ -13,6 +13,7 @@ mod listener;
 mod messages;
 mod outputs;
 mod own_rights;
+mod receipts;
 mod repair;
 mod routes;
 mod safety;

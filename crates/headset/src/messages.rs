@@ -121,6 +121,9 @@ impl Headset {
                 self.alert_channels.apply_update(connection, &update, |id| connections.is_open(id));
                 self.update_routes(now);
             }
+            RelayMessage::ReceiptStatus(status) => {
+                outputs.receipts.handle_status(now, &status, &mut self.store)
+            }
             RelayMessage::ProbeReply(()) => {
                 self.link_monitor.record_probe_reply();
                 self.update_link_alarm(now);
@@ -171,6 +174,7 @@ impl Headset {
         }
         let previous = self.routes.replace(routes.clone());
         self.listener.apply_view(&routes, &mut self.outputs);
+        self.outputs.receipts.apply_view(&routes);
         self.uplink.view = Some(routes.clone());
         if is_new_view {
             self.outputs.emit_event(Event::ViewApplied(view.clone()));
@@ -186,6 +190,7 @@ impl Headset {
     fn apply_view(&mut self, now: LocalTime, view: Arc<View>) {
         let view = self.rights.store_view(view, &mut self.store);
         let previous = self.views.applied.replace(view.clone());
+
         self.connections
             .set_supervised(now, view.channels.iter().any(|channel| channel.safety_critical));
         let was_talking = self.is_talking();

@@ -16,6 +16,7 @@ pub(crate) struct Outputs {
     pub events: VecDeque<Event>,
     pub commands: VecDeque<TransportCommand>,
     pub counters: Counters,
+    pub receipts: crate::receipts::ReceiptLog,
     /// `None` if cue sounds are off.
     pub cue_player: Option<CuePlayer>,
 }

@@ -80,6 +80,10 @@ impl Headset {
             is_second_link_lost: self.connections.get_lost_link() == Some(LinkIndex::Second),
         };
         send_message(connection, HeadsetMessage::Statistics(statistics), &mut self.outputs);
+        if self.connections.is_responsive() {
+            let crate::outputs::Outputs { receipts, commands, .. } = &mut self.outputs;
+            receipts.send_with_statistics(now, connection, &mut self.store, commands);
+        }
         if self.connections.is_responsive() && self.link_monitor.start_probe(now) {
             send_message(connection, HeadsetMessage::Probe(()), &mut self.outputs);
         }

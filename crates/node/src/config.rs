@@ -1,4 +1,4 @@
-//! The TOML configuration file of a control node or relay.
+//! The TOML configuration file of a node.
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -27,6 +27,17 @@ pub struct NodeConfig {
     pub control: ControlSection,
     #[serde(default, skip_serializing_if = "is_default")]
     pub relay: RelaySection,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub recorder: RecorderSection,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct RecorderSection {
+    /// Older records are deleted; the default is 30.
+    pub retention_days: Option<u32>,
+    /// With less free space in `data_dir`, the disk counts as full; the default is 100.
+    pub min_free_mb: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

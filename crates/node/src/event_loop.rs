@@ -6,7 +6,9 @@ use std::os::fd::AsFd;
 use std::time::Duration;
 
 use quayvox_protocol::machine::{DatagramEndpoint, MessageEndpoint, Persistent, Timed};
+use quayvox_protocol::storage::{WriteBatch, WriteError};
 use quayvox_protocol::time::LocalTime;
+use quayvox_protocol::transport::{TransportCommand, TransportEvent};
 
 use crate::disk::DiskWriter;
 use crate::udp::{ReceiveBatch, SendBatch};
@@ -22,7 +24,7 @@ pub struct EventLoop {
     clock: Clock,
     socket: UdpSocket,
     transport: QuicTransport,
-    writer: DiskWriter,
+    writer: Option<DiskWriter>,
     waker: Waker,
     receive_batch: ReceiveBatch,
     send_batch: SendBatch,
@@ -33,18 +35,27 @@ impl EventLoop {
     pub fn new(
         clock: Clock,
         socket: UdpSocket,
-        mut transport: QuicTransport,
+        transport: QuicTransport,
         disk: Disk,
     ) -> io::Result<Self> {
-        let waker = Waker::new()?;
+        let event_loop = Self::without_disk(clock, socket, transport)?;
+        Ok(Self { writer: Some(DiskWriter::spawn(disk, event_loop.get_waker())?), ..event_loop })
+    }
+
+    /// For [`Self::run_once_without_disk`].
+    pub fn without_disk(
+        clock: Clock,
+        socket: UdpSocket,
+        mut transport: QuicTransport,
+    ) -> io::Result<Self> {
         // At any other priority it delays voice; see `journal/connection-storm.md`.
         transport.set_handshake_thread_setup(crate::process::set_idle_priority);
         Ok(Self {
             clock,
             socket,
             transport,
-            writer: DiskWriter::spawn(disk, waker.clone())?,
-            waker,
+            writer: None,
+            waker: Waker::new()?,
             receive_batch: ReceiveBatch::new(BATCH_SIZE),
             send_batch: SendBatch::new(BATCH_SIZE),
             next_memory_release_at: Some(clock.now()),
@@ -83,7 +94,7 @@ impl EventLoop {
         let now = self.clock.now();
         self.transport.handle_timeout(now);
         self.transport.exchange_messages(now, machine);
-        if let Some(result) = self.writer.poll_result() {
+        if let Some(result) = self.writer.as_mut().and_then(|writer| writer.poll_result()) {
             machine.handle_write_result(self.clock.now(), result);
         }
         let now = self.clock.now();
@@ -95,6 +106,18 @@ impl EventLoop {
             crate::process::release_free_memory();
         }
         self.flush_output(machine).map(drop)
+    }
+
+    /// Like [`Self::run_once`], for a machine that stores nothing in a [`Disk`].
+    pub fn run_once_without_disk<M>(
+        &mut self,
+        machine: &mut M,
+        max_wait: Duration,
+    ) -> io::Result<()>
+    where
+        M: MessageEndpoint + Timed,
+    {
+        self.run_once(&mut Diskless(machine), max_wait)
     }
 
     /// Notifies each peer that its connection is closed, and closes the disk.
@@ -127,8 +150,10 @@ impl EventLoop {
         machine: &mut M,
     ) -> io::Result<bool> {
         let mut has_new_events = self.transport.exchange_messages(self.clock.now(), machine);
-        if let Some(batch) = machine.poll_write() {
-            self.writer.submit_batch(batch)?;
+        if let Some(writer) = &mut self.writer
+            && let Some(batch) = machine.poll_write()
+        {
+            writer.submit_batch(batch)?;
             has_new_events |= self.transport.exchange_messages(self.clock.now(), machine);
         }
         self.send_datagrams();
@@ -144,4 +169,34 @@ impl EventLoop {
             ))
         });
     }
+}
+
+struct Diskless<'a, M>(&'a mut M);
+
+impl<M: MessageEndpoint> MessageEndpoint for Diskless<'_, M> {
+    fn handle_transport(&mut self, now: LocalTime, event: TransportEvent) {
+        self.0.handle_transport(now, event);
+    }
+
+    fn poll_transport(&mut self) -> Option<TransportCommand> {
+        self.0.poll_transport()
+    }
+}
+
+impl<M: Timed> Timed for Diskless<'_, M> {
+    fn handle_timeout(&mut self, now: LocalTime) {
+        self.0.handle_timeout(now);
+    }
+
+    fn poll_timeout(&self) -> Option<LocalTime> {
+        self.0.poll_timeout()
+    }
+}
+
+impl<M> Persistent for Diskless<'_, M> {
+    fn poll_write(&mut self) -> Option<WriteBatch> {
+        None
+    }
+
+    fn handle_write_result(&mut self, _: LocalTime, _: Result<(), WriteError>) {}
 }

@@ -5,6 +5,7 @@ pub mod confinement;
 pub mod datagram;
 pub mod distribution;
 pub mod machine;
+pub mod recording;
 pub mod renewal;
 pub mod signing;
 pub mod storage;

@@ -15,6 +15,7 @@ enum Command {
     Init(Box<commands::init::Arguments>),
     Control(Box<commands::control::Arguments>),
     Relay(Box<commands::relay::Arguments>),
+    Recorder(Box<commands::recorder::Arguments>),
     Ctl(Box<commands::ctl::Arguments>),
     #[cfg(feature = "sound")]
     Headset(Box<commands::headset::Arguments>),
@@ -36,6 +37,7 @@ fn main() -> ExitCode {
         Command::Init(arguments) => commands::init::run_command(*arguments),
         Command::Control(arguments) => commands::control::run_command(*arguments),
         Command::Relay(arguments) => commands::relay::run_command(*arguments),
+        Command::Recorder(arguments) => commands::recorder::run_command(*arguments),
         Command::Ctl(arguments) => commands::ctl::run_command(*arguments),
         #[cfg(feature = "sound")]
         Command::Headset(arguments) => commands::headset::run_command(*arguments),

@@ -10,6 +10,7 @@ mod coordinator;
 mod counters;
 mod forwarder;
 mod rate_limit;
+mod recording;
 mod relay;
 mod status;
 mod stored_topology;

@@ -36,7 +36,12 @@ pub struct WorkerEvent(pub(crate) Observation);
 impl WorkerEvent {
     /// Returns whether the shell must wake the coordinator for this event.
     pub fn is_urgent(&self) -> bool {
-        !matches!(self.0, Observation::RetiredSnapshot(_) | Observation::Traffic { .. })
+        !matches!(
+            self.0,
+            Observation::RetiredSnapshot(_)
+                | Observation::TappedFrames(_)
+                | Observation::Traffic { .. }
+        )
     }
 }
 
@@ -155,6 +160,7 @@ pub(crate) enum Observation {
     SessionChanged(ConnectionId, SessionState),
     SessionRoamed(ConnectionId, SocketAddr),
     SessionExpired(ConnectionId),
+    TappedFrames(Vec<(StoredFrame, quayvox_protocol::recording::EvidenceLevel)>),
     TrunkChanged(NodeId, TrunkState),
     Traffic {
         worker_index: usize,

@@ -131,6 +131,27 @@ impl Keyring for ClusterKeyring {
     }
 }
 
+/// Signs with a device's first key. A message must start with a prefix of its own.
+pub struct DeviceSigner(EcdsaKeyPair);
+
+impl DeviceSigner {
+    pub fn from_credentials(credentials: &crate::Credentials) -> Result<Self, PkiError> {
+        decode_key_pair(credentials.get_device_key()).map(Self)
+    }
+
+    pub fn get_public_key(&self) -> &[u8] {
+        ring::signature::KeyPair::public_key(&self.0).as_ref()
+    }
+
+    pub fn sign_message(&self, message: &[u8]) -> Vec<u8> {
+        sign_bytes(&self.0, message)
+    }
+
+    pub fn verify_message(public_key: &[u8], message: &[u8], signature: &[u8]) -> bool {
+        verify_signature(public_key, message, signature).is_some()
+    }
+}
+
 pub(crate) fn read_public_key(certificate_pem: &str) -> Result<Vec<u8>, PkiError> {
     let certificate = decode_certificate(certificate_pem)?;
     let (_, certificate) =

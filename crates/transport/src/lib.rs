@@ -13,6 +13,6 @@ pub mod trust;
 
 pub use credentials::Credentials;
 pub use headset_stack::HeadsetStack;
-pub use keyring::ClusterKeyring;
+pub use keyring::{ClusterKeyring, DeviceSigner};
 pub use quic::QuicTransport;
 pub use renewal::Renewal;

@@ -45,6 +45,8 @@ impl Listener {
                     .discard_expired_frames(AudioTime::from_micros(block_end.as_micros()));
             }
             let is_mixed = !talker.is_left_out;
+            let (channel, Gate { bus, is_evacuation, .. }) =
+                (talker.gate.get_channel(), talker.gate);
             let record_frame = |frame: PlayedFrame<Stamp>| {
                 let played_at = LocalTime::from_micros(frame.play_time.as_micros());
                 let delay = played_at - LocalTime::from_micros(frame.capture_time.as_micros())
@@ -58,17 +60,16 @@ impl Listener {
                 }
                 let counters = &mut outputs.counters;
                 counters.played_frame_count += 1;
-                counters.overdue_frame_count += u64::from(
-                    delay
-                        > Deadline::from_sites(frame.tag.site, local_site)
-                            .get_duration()
-                            .max(self.min_deadline),
-                );
+                let deadline = Deadline::from_sites(frame.tag.site, local_site).get_duration();
+                let is_late = delay > deadline.max(self.min_deadline);
+                counters.overdue_frame_count += u64::from(is_late);
                 counters.total_delay_micros += delay.as_micros() as u64;
+                let is_inaudible = self.volume.compute_gain(channel, bus) == 0.0;
+                let outcome = crate::receipts::FrameOutcome { is_late, is_inaudible };
+                outputs.receipts.record_frame(played_at - delay, &frame.tag, outcome);
                 on_played(frame.tag, played_at, delay, outputs);
             };
-            let (channel, Gate { bus, is_evacuation, .. }) =
-                (talker.gate.get_channel(), talker.gate);
+
             let gate = |stamp: &Stamp| is_mixed && talker.gate.is_open(view, &stamp.route);
             let render = |samples: Option<&mut [f32]>| {
                 talker.playout.render(block, talker.delay, samples, gate, record_frame)

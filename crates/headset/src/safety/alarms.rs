@@ -25,7 +25,8 @@ impl Alarms {
         outputs: &mut Outputs,
     ) -> bool {
         let is_changed = self.iter_active().any(|active| active == cue) != is_active;
-        if !is_active {
+        if is_changed && !is_active {
+            outputs.receipts.record_alarm(now, cue, false, None);
             self.active.retain(|(active, _)| *active != cue);
         } else if is_changed {
             self.raise_alarm(now, cue, outputs);
@@ -37,6 +38,7 @@ impl Alarms {
     pub fn raise_alarm(&mut self, now: LocalTime, cue: Cue, outputs: &mut Outputs) {
         self.active.retain(|(active, _)| *active != cue);
         self.active.push((cue, Some(now + REPEAT_INTERVAL)));
+        outputs.receipts.record_alarm(now, cue, true, None);
         outputs.play_cue(cue);
     }
 

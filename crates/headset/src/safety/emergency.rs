@@ -24,6 +24,8 @@ impl Headset {
     pub(crate) fn handle_alert(&mut self, now: LocalTime, alert: Alert) {
         if self.emergencies.merge_alert(now, &alert) {
             self.outputs.emit_event(Event::Alert(alert.clone()));
+            let sender = Some(quayvox_routing::UserId(alert.id.user));
+            self.outputs.receipts.record_alarm(now, Cue::Emergency, alert.is_open(), sender);
             if alert.is_open() {
                 self.alarms.raise_alarm(now, Cue::Emergency, &mut self.outputs);
             } else {

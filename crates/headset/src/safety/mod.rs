@@ -34,6 +34,7 @@ impl Headset {
     /// driving the engine until `is_power_off_complete`, which takes at most 1 s.
     pub fn start_power_off(&mut self, now: LocalTime) {
         self.supervision.start_power_off(now, self.is_talking());
+        self.outputs.receipts.store_records(now, &mut self.store);
         self.connections.announce_change(now);
         self.update_member_alarms(now);
     }
@@ -130,6 +131,7 @@ impl Headset {
         let is_supervised = |channel| self.supervision.is_supervised(channel);
         for (channel, user) in self.presence.adopt_reports(view, &self.connections, is_supervised) {
             self.outputs.emit_event(Event::MemberDropped { channel, user });
+            self.outputs.receipts.record_alarm(now, Cue::MemberDropped, true, Some(user));
             self.alarms.raise_alarm(now, Cue::MemberDropped, &mut self.outputs);
         }
         self.presence.iter_reports().for_each(|report| self.supervision.apply_report(now, report));
@@ -158,6 +160,7 @@ impl Headset {
                 MemberChange::Contacted => {}
                 MemberChange::Lost => {
                     outputs.emit_event(Event::MemberDropped { channel, user });
+                    outputs.receipts.record_alarm(now, Cue::MemberDropped, true, Some(user));
                     alarms.raise_alarm(now, Cue::MemberDropped, outputs);
                 }
                 MemberChange::Left => {

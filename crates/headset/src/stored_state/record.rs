@@ -21,6 +21,8 @@ pub(crate) struct StateRecord {
     pub talk_selection: Option<SelectionRecord>,
     #[prost(message, required, tag = 20)]
     pub volume: Volume,
+    #[prost(message, repeated, tag = 40)]
+    pub receipts: Vec<quayvox_protocol::recording::ReceiptBatch>,
     #[prost(message, optional, tag = 14)]
     pub view: Option<ViewRecord>,
     #[prost(message, repeated, tag = 10)]

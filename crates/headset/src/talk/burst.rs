@@ -105,6 +105,7 @@ impl BurstSender {
                 outputs.emit_event(Event::FrameCaptured { stamp, captured_at });
             }
             context.not_heard.record_sent(&stamp);
+            context.outputs.receipts.record_frame(captured_at, &stamp, Default::default());
             context.supervision.record_sent(captured_at, &stamp);
             self.radio_check.iter_mut().for_each(|check| check.record_sent(&stamp));
         }

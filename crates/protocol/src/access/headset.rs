@@ -15,6 +15,9 @@ pub enum HeadsetMessage {
     /// The view is installed, and revoked talkers' audio is cleared. Sent to both relays.
     #[prost(message, tag = "2")]
     ViewApplied(WireRevision),
+    /// Sent to the primary with `Statistics`, or in a pause of speech.
+    #[prost(message, tag = "40")]
+    Receipts(crate::recording::ReceiptBatch),
     /// An update's base was not a view that the headset holds. The relay sends a whole view.
     #[prost(message, tag = "3")]
     RequestView(()),
@@ -52,7 +55,7 @@ pub enum HeadsetMessage {
 
 #[derive(Clone, PartialEq, prost::Message)]
 struct Envelope {
-    #[prost(oneof = "HeadsetMessage", tags = "1, 2, 3, 4, 5, 6, 7, 13, 14, 15, 20, 21")]
+    #[prost(oneof = "HeadsetMessage", tags = "1, 2, 3, 4, 5, 6, 7, 13, 14, 15, 20, 21, 40")]
     message: Option<HeadsetMessage>,
 }
 

@@ -37,6 +37,8 @@ pub enum RelayMessage {
     Reachability(Reachability),
     #[prost(message, tag = "15")]
     ProbeReply(()),
+    #[prost(message, tag = "40")]
+    ReceiptStatus(crate::recording::ReceiptStatus),
     /// This instance has attached with the same credentials, which has ended the session.
     #[prost(message, tag = "13")]
     Replaced(Instance),
@@ -53,7 +55,7 @@ pub enum RelayMessage {
 
 #[derive(Clone, PartialEq, prost::Message)]
 struct Envelope {
-    #[prost(oneof = "RelayMessage", tags = "1, 2, 3, 4, 5, 6, 7, 13, 14, 15, 21, 22")]
+    #[prost(oneof = "RelayMessage", tags = "1, 2, 3, 4, 5, 6, 7, 13, 14, 15, 21, 22, 40")]
     message: Option<RelayMessage>,
 }
 

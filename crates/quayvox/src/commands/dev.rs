@@ -29,6 +29,9 @@ pub struct Arguments {
     /// The number of control nodes of a new cluster, assigned to sites round-robin
     #[arg(long, value_name = "N", default_value_t = 3, value_parser = create_count_parser(9))]
     control_nodes: usize,
+    /// The number of recorders of a new cluster, assigned to sites round-robin
+    #[arg(long, value_name = "N", default_value_t = 0, value_parser = RangedU64ValueParser::<usize>::new().range(0..=200))]
+    recorders: usize,
     /// Add sample users and channels, and run simulated crews that talk
     #[cfg(feature = "testing")]
     #[arg(long)]
@@ -45,6 +48,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         site_count: arguments.sites,
         relays_per_site: arguments.relays_per_site,
         control_node_count: arguments.control_nodes,
+        recorder_count: arguments.recorders,
     };
     let mut cluster = LocalCluster::start(&arguments.data_dir, size, &std::env::current_exe()?)?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;

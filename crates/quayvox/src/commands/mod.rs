@@ -8,6 +8,7 @@ pub mod headset;
 pub mod init;
 #[cfg(feature = "testing")]
 pub mod loadtest;
+pub mod recorder;
 pub mod relay;
 #[cfg(feature = "testing")]
 pub mod simulate;

@@ -88,6 +88,7 @@ pub struct Coordinator {
     tunnels: tunnels::Tunnels,
     controls: controls::Controls,
     reports: reports::Reports,
+    recorders: crate::recording::RecorderFeed,
     alerts: alert_table::AlertTable,
     alert_routes: alert_routes::AlertRoutes,
     timers: timers::Timers,
@@ -122,6 +123,7 @@ impl Coordinator {
             tunnels: tunnels::Tunnels::new(seed),
             controls: Default::default(),
             reports: Default::default(),
+            recorders: crate::recording::RecorderFeed::new(config.node, seed, now),
             alerts: alert_table::AlertTable::load(now, &disk.entries),
             alert_routes: Default::default(),
             timers: Default::default(),
@@ -146,6 +148,7 @@ impl Coordinator {
                 self.reports.traffic.insert(worker_index, traffic);
             }
             Observation::RetiredSnapshot(snapshot) => drop(snapshot),
+            Observation::TappedFrames(frames) => self.recorders.add_frames(now, &frames),
             Observation::SessionChanged(connection, state) => {
                 self.update_session_state(now, connection, state)
             }
@@ -192,6 +195,11 @@ impl Coordinator {
         self.renew_subscriptions(now);
         self.update_readiness(now);
         self.repeat_unapplied_views(now);
+        if let Some(snapshot) = &self.snapshot {
+            let sessions = (self.sessions.by_connection.values())
+                .map(|session| (session.user, session.headset, session.state.is_reachable));
+            self.recorders.run_maintenance(now, &snapshot.topology, sessions);
+        }
         self.alerts.run_maintenance(now, self.snapshot.as_ref().map(|snapshot| snapshot.revision));
         self.send_pending_alerts(now);
         self.replica.store.retry_failed_write(now);
@@ -269,6 +277,7 @@ impl Timed for Coordinator {
 
 impl MessageEndpoint for Coordinator {
     fn handle_transport(&mut self, now: LocalTime, event: TransportEvent) {
+        let Some(event) = self.recorders.filter_event(now, event) else { return };
         match event {
             TransportEvent::Connected { connection, peer: Identity::Control(node), .. } => {
                 let routes = self.snapshot.as_ref().filter(|_| self.replica.is_applied_verified());
@@ -320,6 +329,7 @@ impl MessageEndpoint for Coordinator {
     fn poll_transport(&mut self) -> Option<TransportCommand> {
         std::iter::from_fn(|| self.outbox.transport.pop_front())
             .find_map(|command| self.tunnels.translate_command(command))
+            .or_else(|| self.recorders.poll_transport())
     }
 }
 

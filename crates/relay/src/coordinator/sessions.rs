@@ -228,6 +228,7 @@ impl Coordinator {
         );
         self.update_local_presence(now, user);
         self.synchronize_session(now, connection);
+        self.recorders.send_status(now, connection);
         self.alerts.invalidate_deliveries();
         self.report_session(now, user, headset);
         Ok(())
@@ -268,6 +269,7 @@ impl Coordinator {
         self.set_session_channels(connection, &[]);
         let Some(session) = self.sessions.by_connection.remove(&connection) else { return };
         let SessionAddress { worker, index } = session.address;
+        self.recorders.remove_headset(connection);
         self.sessions.by_user.remove(&(session.user, connection));
         self.sessions.view_deadlines.remove(&connection);
         self.sessions.indices[usize::from(worker)].remove(index as usize);
@@ -318,7 +320,12 @@ impl Coordinator {
             Ok(HeadsetMessage::Probe(())) => {
                 if session.probe_limiter.try_acquire(now) {
                     self.send_to_headset(connection, RelayMessage::ProbeReply(()));
+                    self.recorders.send_status(now, connection);
                 }
+            }
+            Ok(HeadsetMessage::Receipts(batch)) => {
+                let sender = (connection, user, headset);
+                self.recorders.add_receipts(now, sender, batch, self.snapshot.as_ref())
             }
             _ if !session.request_limiter.try_acquire(now) => {}
             Ok(HeadsetMessage::Rights(signed)) => self.accept_rights(now, &signed, None),

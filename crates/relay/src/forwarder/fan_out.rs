@@ -38,6 +38,11 @@ impl Forwarder {
             Verdict::Deny(_) => Err(DropReason::NotRouted),
             Verdict::Hold => self.hold_frame(now, frame, origin, is_from_network),
             Verdict::Pass => {
+                if self.tap.is_enabled()
+                    && self.table.user_sessions.contains_key(&frame.stamp.route.talker)
+                {
+                    self.tap.copy_frame(now, frame, &self.snapshot);
+                }
                 if let Some(channel) = self.table.channels.get_mut(&frame.stamp.route.channel)
                     && !channel.destinations.is_priority()
                     && !channel.talker_limiter.admit_frame(

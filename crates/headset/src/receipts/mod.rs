@@ -1,0 +1,219 @@
+//! What the headset played and sent, and its alarms, until a recorder has stored them. See
+//! `journal/receipts.md`.
+
+mod outbox;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use quayvox_audio::Cue;
+use quayvox_protocol::datagram::Stamp;
+use quayvox_protocol::recording::{
+    AlarmRecord, ClockOffset, EvidenceLevel, FRAME_MS, Receipt, ReceiptBatch, ReceiptStatus, Span,
+};
+use quayvox_protocol::time::LocalTime;
+use quayvox_protocol::transport::{ConnectionId, TransportCommand};
+use quayvox_routing::{UserId, View};
+
+use self::outbox::Outbox;
+use crate::stored_state::StateStore;
+
+/// A burst with no frame for this long is counted as ended.
+const BURST_TIMEOUT_MS: i64 = 1000;
+/// Receipts leave in a datagram of their own only after this long without speech.
+const QUIET_DELAY: Duration = Duration::from_millis(BURST_TIMEOUT_MS as u64 + 100);
+/// Spreads the receipts of a large channel's listeners.
+const MAX_JITTER_MS: u32 = 500;
+const MIN_SEND_INTERVAL: Duration = Duration::from_secs(5);
+/// The records of each kind that wait for the cluster's time, which never comes without recorders.
+const MAX_UNDATED_COUNT: usize = 64;
+
+/// How a frame reached the ear.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct FrameOutcome {
+    pub is_late: bool,
+    pub is_inaudible: bool,
+}
+
+/// Until they enter the outbox, records are on the headset's monotonic clock.
+#[derive(Default)]
+pub(crate) struct ReceiptLog {
+    user: UserId,
+    view: Option<Arc<View>>,
+    /// `None` until a relay with a recorder has sent the time.
+    clock_offset: Option<ClockOffset>,
+    is_suspended: bool,
+    is_earpiece_lost: bool,
+    receipts: VecDeque<Receipt>,
+    alarms: VecDeque<AlarmRecord>,
+    outbox: Outbox,
+    jitter: Duration,
+    /// The earliest time for a datagram that carries only receipts.
+    quiet_at: LocalTime,
+    is_flush_pending: bool,
+}
+
+impl ReceiptLog {
+    pub fn new(user: UserId, seed: u64, stored: &[ReceiptBatch]) -> Self {
+        let random_bits = (seed.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as u32;
+        let jitter = Duration::from_millis((random_bits % MAX_JITTER_MS).into());
+        Self { user, outbox: Outbox::new(random_bits, stored), jitter, ..Self::default() }
+    }
+
+    pub fn apply_view(&mut self, view: &Arc<View>) {
+        (self.user, self.view) = (view.user.id, Some(view.clone()));
+    }
+
+    /// Counts a frame that the headset has played, or has sent.
+    pub fn record_frame(&mut self, captured_at: LocalTime, stamp: &Stamp, outcome: FrameOutcome) {
+        self.quiet_at = self.quiet_at.max(captured_at + QUIET_DELAY + self.jitter);
+        let get_channel = |id| self.view.as_ref()?.get_channel(id).map(Arc::as_ref);
+        if EvidenceLevel::from_route(&stamp.route, get_channel) == EvidenceLevel::Nothing {
+            return;
+        }
+        let span = Span::from_stamp(stamp, ClockOffset::default().convert_time(captured_at));
+        let (user, max_gap) = (self.user.0, (BURST_TIMEOUT_MS / FRAME_MS) as u32);
+        let newest = self.receipts.iter().rposition(|receipt| receipt.span.source == span.source);
+        let extended = newest.filter(|index| {
+            let receipt = &mut self.receipts[*index];
+            receipt.user == user && receipt.span.try_extend(&span, max_gap)
+        });
+        let index = extended.unwrap_or_else(|| {
+            let receipt = Receipt { span, user, ..Receipt::default() };
+            push_record(&mut self.receipts, receipt, self.clock_offset);
+            self.receipts.len() - 1
+        });
+        let receipt = &mut self.receipts[index];
+        receipt.played_count += 1;
+        receipt.late_count += u32::from(outcome.is_late);
+        receipt.inaudible_count += u32::from(outcome.is_inaudible || self.is_earpiece_lost);
+        self.is_flush_pending = true;
+    }
+
+    /// `subject` is the member who dropped out, or who raised the emergency.
+    pub fn record_alarm(
+        &mut self,
+        now: LocalTime,
+        cue: Cue,
+        is_active: bool,
+        subject: Option<UserId>,
+    ) {
+        if cue == Cue::EarpieceLost {
+            self.is_earpiece_lost = is_active;
+        }
+        let alarm = AlarmRecord {
+            time_ms: ClockOffset::default().convert_time(now),
+            user: self.user.0,
+            headset: 0,
+            cue: format!("{cue:?}"),
+            is_active,
+            subject: subject.unwrap_or_default().0,
+        };
+        // The cause of an alarm names its subject at the same instant at which the alarm starts.
+        let is_same = |last: &&mut AlarmRecord| {
+            (last.time_ms, &last.cue, last.is_active) == (alarm.time_ms, &alarm.cue, is_active)
+                && last.subject.min(alarm.subject) == 0
+        };
+        match self.alarms.back_mut().filter(is_same) {
+            Some(last) => last.subject = last.subject.max(alarm.subject),
+            None => push_record(&mut self.alarms, alarm, self.clock_offset),
+        }
+        if !std::mem::replace(&mut self.is_flush_pending, true) {
+            self.quiet_at = self.quiet_at.max(now + self.jitter);
+        }
+    }
+
+    pub fn handle_status(
+        &mut self,
+        now: LocalTime,
+        status: &ReceiptStatus,
+        store: &mut StateStore,
+    ) {
+        self.clock_offset = Some(ClockOffset::from_sample(now, status.time_ms));
+        self.is_suspended = status.is_suspended;
+        self.outbox.remove_stored(&status.stored_ids, store);
+        self.is_flush_pending |= self.outbox.has_unsent_batch();
+        self.quiet_at = self.quiet_at.max(now + self.jitter);
+    }
+
+    pub fn poll_timeout(&self) -> Option<LocalTime> {
+        (self.is_flush_pending && self.clock_offset.is_some()).then_some(self.quiet_at)
+    }
+
+    /// `primary` is `None` while the link is down or congested. Receipts are then stored instead.
+    pub fn handle_timeout(
+        &mut self,
+        now: LocalTime,
+        primary: Option<ConnectionId>,
+        store: &mut StateStore,
+        commands: &mut VecDeque<TransportCommand>,
+    ) {
+        self.seal_records(now);
+        let primary = primary.filter(|_| !self.is_suspended);
+        match primary {
+            Some(connection) => {
+                self.outbox.send_batches(now, connection, true, commands);
+                self.quiet_at = now + MIN_SEND_INTERVAL;
+            }
+            None => {
+                self.outbox.store_batches(store);
+                // Limits the rate at which the flash memory is written.
+                self.quiet_at = now + QUIET_DELAY * self.outbox.count_batches().max(1) as u32;
+            }
+        }
+        self.is_flush_pending |= primary.is_some() && self.outbox.has_unsent_batch();
+    }
+
+    /// Adds receipts to the datagram of the statistics that were just queued for `connection`.
+    pub fn send_with_statistics(
+        &mut self,
+        now: LocalTime,
+        connection: ConnectionId,
+        store: &mut StateStore,
+        commands: &mut VecDeque<TransportCommand>,
+    ) {
+        if self.clock_offset.is_some() && !self.is_suspended {
+            self.seal_records(now);
+            if self.outbox.has_overdue_batch(now) {
+                self.outbox.store_batches(store);
+            }
+            self.outbox.send_batches(now, connection, now >= self.quiet_at, commands);
+        }
+    }
+
+    /// Stores all unconfirmed records, before a power-off.
+    pub fn store_records(&mut self, now: LocalTime, store: &mut StateStore) {
+        self.seal_records(now + QUIET_DELAY);
+        self.outbox.store_batches(store);
+    }
+
+    /// Moves the alarms, and the receipts of bursts that have ended at `now`, to the outbox.
+    fn seal_records(&mut self, now: LocalTime) {
+        let Some(ClockOffset(offset_ms)) = self.clock_offset else { return };
+        let ended_before_ms = ClockOffset::default().convert_time(now) - BURST_TIMEOUT_MS;
+        self.receipts.retain(|receipt| {
+            let has_ended = receipt.span.is_last || receipt.span.get_end_ms() <= ended_before_ms;
+            if has_ended {
+                let span = Span {
+                    time_ms: receipt.span.time_ms.saturating_add(offset_ms),
+                    ..receipt.span
+                };
+                self.outbox.get_open_batch().receipts.push(Receipt { span, ..*receipt });
+            }
+            !has_ended
+        });
+        for alarm in self.alarms.drain(..) {
+            let time_ms = alarm.time_ms.saturating_add(offset_ms);
+            self.outbox.get_open_batch().alarms.push(AlarmRecord { time_ms, ..alarm });
+        }
+        self.is_flush_pending = !self.receipts.is_empty();
+    }
+}
+
+fn push_record<T>(records: &mut VecDeque<T>, record: T, clock_offset: Option<ClockOffset>) {
+    if clock_offset.is_none() && records.len() == MAX_UNDATED_COUNT {
+        records.pop_front();
+    }
+    records.push_back(record);
+}

@@ -1,0 +1,172 @@
+//! Reliable messages between a recorder and the relays and control nodes that dial it.
+
+use bytes::Bytes;
+
+use super::Evidence;
+use crate::access::WireRevision;
+use crate::trunk::envelope::{DecodeEnvelopeError, decode_envelope, encode_envelope};
+
+const RECORDING_VERSION: u8 = 1;
+
+#[derive(Clone, PartialEq, prost::Oneof)]
+pub enum ToRecorder {
+    /// From a relay, each second, with its monotonic time in microseconds.
+    #[prost(uint64, tag = 1)]
+    ClockRequest(u64),
+    /// From a relay.
+    #[prost(message, tag = 2)]
+    Batch(Batch),
+    /// From a control node, each second.
+    #[prost(message, tag = 3)]
+    StatusRequest(StatusRequest),
+    /// From a control node.
+    #[prost(message, tag = 4)]
+    Query(Query),
+}
+
+#[derive(Clone, PartialEq, prost::Oneof)]
+pub enum FromRecorder {
+    #[prost(message, tag = 1)]
+    ClockReply(ClockReply),
+    /// This connection's batches up to this number are synced to the disk.
+    #[prost(uint64, tag = 2)]
+    Stored(u64),
+    #[prost(message, tag = 3)]
+    Health(RecorderHealth),
+    #[prost(message, tag = 4)]
+    QueryResult(QueryResult),
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+struct RequestEnvelope {
+    #[prost(oneof = "ToRecorder", tags = "1, 2, 3, 4")]
+    message: Option<ToRecorder>,
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+struct ResponseEnvelope {
+    #[prost(oneof = "FromRecorder", tags = "1, 2, 3, 4")]
+    message: Option<FromRecorder>,
+}
+
+impl ToRecorder {
+    pub fn into_bytes(self) -> Bytes {
+        encode_envelope(RECORDING_VERSION, RequestEnvelope { message: Some(self) })
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeEnvelopeError> {
+        let envelope: RequestEnvelope = decode_envelope(RECORDING_VERSION, bytes)?;
+        envelope.message.ok_or(DecodeEnvelopeError::UnknownKind)
+    }
+}
+
+impl FromRecorder {
+    pub fn into_bytes(self) -> Bytes {
+        encode_envelope(RECORDING_VERSION, ResponseEnvelope { message: Some(self) })
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeEnvelopeError> {
+        let envelope: ResponseEnvelope = decode_envelope(RECORDING_VERSION, bytes)?;
+        envelope.message.ok_or(DecodeEnvelopeError::UnknownKind)
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub struct ClockReply {
+    /// The value of `ClockRequest`.
+    #[prost(uint64, tag = 1)]
+    pub requested_at_micros: u64,
+    #[prost(int64, tag = 2)]
+    pub time_ms: i64,
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct Batch {
+    #[prost(uint64, tag = 1)]
+    pub number: u64,
+    /// The relay's `ClockOffset`. Runs, coverage and presence are on its monotonic clock, because
+    /// it may collect them before it reaches a recorder.
+    #[prost(int64, tag = 2)]
+    pub clock_offset_ms: i64,
+    /// An encoded `Evidence`.
+    #[prost(bytes = "bytes", tag = 3)]
+    pub evidence: Bytes,
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct StatusRequest {
+    #[prost(int64, tag = 1)]
+    pub time_ms: i64,
+    /// `Topology::encode`, if it is newer than `RecorderHealth::topology`.
+    #[prost(bytes = "bytes", optional, tag = 2)]
+    pub topology: Option<Bytes>,
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct RecorderHealth {
+    #[prost(message, required, tag = 1)]
+    pub topology: WireRevision,
+    /// Why the last write failed.
+    #[prost(string, optional, tag = 2)]
+    pub write_error: Option<String>,
+    /// The last write failed for lack of space.
+    #[prost(bool, tag = 3)]
+    pub is_full: bool,
+    /// At the rate of the last minutes, the disk is full within 6 hours.
+    #[prost(bool, tag = 4)]
+    pub is_nearly_full: bool,
+    #[prost(uint64, tag = 5)]
+    pub free_bytes: u64,
+    /// A query since the start has met altered or damaged data.
+    #[prost(bool, tag = 6)]
+    pub has_found_damage: bool,
+    /// The relays that have sent a message in the last seconds.
+    #[prost(uint32, repeated, tag = 7)]
+    pub connected_relays: Vec<u32>,
+}
+
+/// Selects the records of an interval.
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct Query {
+    #[prost(uint64, tag = 1)]
+    pub id: u64,
+    #[prost(int64, tag = 2)]
+    pub from_ms: i64,
+    #[prost(int64, tag = 3)]
+    pub until_ms: i64,
+    /// Selects runs and receipts.
+    #[prost(uint32, repeated, tag = 4)]
+    pub channels: Vec<u32>,
+    /// Selects alarms and presence; in ascending order.
+    #[prost(uint32, repeated, tag = 5)]
+    pub users: Vec<u32>,
+    #[prost(bool, tag = 6)]
+    pub includes_payloads: bool,
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct QueryResult {
+    #[prost(uint64, tag = 1)]
+    pub id: u64,
+    /// Only records whose checksum and signature are valid.
+    #[prost(message, required, tag = 2)]
+    pub evidence: Evidence,
+    #[prost(message, repeated, tag = 3)]
+    pub damage: Vec<Damage>,
+    /// Why the query has no records.
+    #[prost(string, optional, tag = 4)]
+    pub error: Option<String>,
+    /// The interval has too many records, so none is returned.
+    #[prost(bool, tag = 5)]
+    pub is_too_large: bool,
+}
+
+/// Stored data that fails verification.
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct Damage {
+    /// The path within the recorder's `data_dir`.
+    #[prost(string, tag = 1)]
+    pub file: String,
+    #[prost(string, tag = 2)]
+    pub cause: String,
+}

@@ -1,0 +1,283 @@
+//! The recorder's connections, and the order of its writes and confirmations.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use prost::Message;
+use quayvox_protocol::machine::{MessageEndpoint, Timed};
+use quayvox_protocol::recording::{
+    Batch, ClockReply, Evidence, FromRecorder, Query, QueryResult, RecorderHealth, StatusRequest,
+    ToRecorder,
+};
+use quayvox_protocol::time::LocalTime;
+use quayvox_protocol::transport::{ConnectionId, Identity, TransportCommand, TransportEvent};
+use quayvox_routing::{NodeId, Topology};
+
+use crate::cluster_time::ClusterTime;
+use crate::intake::Intake;
+
+const WRITE_INTERVAL: Duration = Duration::from_secs(1);
+/// A write that takes longer counts as failed.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
+/// In bytes. Past it, batches wait on their relays.
+const MAX_INTAKE_SIZE: usize = 24 << 20;
+const MAX_PENDING_QUERY_COUNT: usize = 16;
+
+/// The shell runs jobs one at a time, in order.
+pub enum Job {
+    /// Stores `evidence`, and whatever earlier writes have failed to store.
+    Write {
+        evidence: Evidence,
+        time_ms: i64,
+        /// Control nodes have confirmed `time_ms`, so it is safe to delete by.
+        removes_expired: bool,
+    },
+    Query(ConnectionId, Query),
+}
+
+pub enum JobResult {
+    Written(StoreHealth),
+    Answered(ConnectionId, QueryResult),
+}
+
+/// The fields of the same names in [`RecorderHealth`].
+#[derive(Clone, Debug, Default)]
+pub struct StoreHealth {
+    pub write_error: Option<String>,
+    pub is_full: bool,
+    pub is_nearly_full: bool,
+    pub free_bytes: u64,
+}
+
+struct Peer {
+    identity: Identity,
+    heard_at: LocalTime,
+    received_number: Option<u64>,
+    /// A batch was ignored. The relay repeats it on its next connection.
+    has_gap: bool,
+}
+
+struct PendingWrite {
+    started_at: LocalTime,
+    confirmations: Vec<(ConnectionId, u64)>,
+}
+
+pub struct Recorder {
+    topology: Arc<Topology>,
+    time: ClusterTime,
+    peers: BTreeMap<ConnectionId, Peer>,
+    intake: Intake,
+    intake_size: usize,
+    next_write_at: LocalTime,
+    pending_writes: VecDeque<PendingWrite>,
+    pending_query_count: usize,
+    store_health: StoreHealth,
+    has_found_damage: bool,
+    jobs: VecDeque<Job>,
+    commands: VecDeque<TransportCommand>,
+}
+
+impl Recorder {
+    pub fn new(topology: Arc<Topology>, now: LocalTime, wall_time_ms: i64) -> Self {
+        Self {
+            topology,
+            time: ClusterTime::new(now, wall_time_ms),
+            peers: BTreeMap::new(),
+            intake: Intake::default(),
+            intake_size: 0,
+            next_write_at: now,
+            pending_writes: VecDeque::new(),
+            pending_query_count: 0,
+            store_health: StoreHealth::default(),
+            has_found_damage: false,
+            jobs: VecDeque::new(),
+            commands: VecDeque::new(),
+        }
+    }
+
+    pub fn get_topology(&self) -> &Arc<Topology> {
+        &self.topology
+    }
+
+    pub fn get_health(&self, now: LocalTime) -> RecorderHealth {
+        let StoreHealth { write_error, is_full, is_nearly_full, free_bytes } =
+            self.store_health.clone();
+        let stalled =
+            self.pending_writes.front().filter(|write| now > write.started_at + WRITE_TIMEOUT);
+        let relays = self.peers.values().filter_map(|peer| match peer.identity {
+            Identity::Relay(relay) => Some(relay.0),
+            _ => None,
+        });
+        RecorderHealth {
+            topology: self.topology.revision.into(),
+            write_error: write_error
+                .or(stalled.map(|_| format!("a write has taken over {WRITE_TIMEOUT:?}"))),
+            is_full,
+            is_nearly_full,
+            free_bytes,
+            has_found_damage: self.has_found_damage,
+            connected_relays: relays.collect(),
+        }
+    }
+
+    pub fn poll_job(&mut self) -> Option<Job> {
+        self.jobs.pop_front()
+    }
+
+    pub fn handle_job_result(&mut self, result: JobResult) {
+        match result {
+            JobResult::Written(health) => {
+                let write = self.pending_writes.pop_front().expect("each result follows its job");
+                if health.write_error.is_none() {
+                    for (connection, number) in write.confirmations {
+                        self.send_message(connection, FromRecorder::Stored(number));
+                    }
+                    self.close_connections(|peer| peer.has_gap);
+                }
+                self.store_health = health;
+            }
+            JobResult::Answered(connection, result) => {
+                self.pending_query_count -= 1;
+                self.has_found_damage |= !result.damage.is_empty();
+                let message = FromRecorder::QueryResult(result).into_bytes();
+                self.commands.push_back(TransportCommand::SendBulk { connection, message });
+            }
+        }
+    }
+
+    fn send_message(&mut self, connection: ConnectionId, message: FromRecorder) {
+        self.commands
+            .push_back(TransportCommand::Send { connection, message: message.into_bytes() });
+    }
+
+    fn close_connections(&mut self, should_close: impl Fn(&Peer) -> bool) {
+        let closed = self.peers.extract_if(.., |_, peer| should_close(peer));
+        self.commands.extend(closed.map(|(connection, _)| TransportCommand::Close { connection }));
+    }
+
+    /// A certificate stays valid after its node is removed.
+    fn close_unlisted_connections(&mut self) {
+        let topology = self.topology.clone();
+        self.close_connections(|peer| {
+            let listed = peer.identity.get_node().and_then(|node| topology.nodes.get(&node));
+            listed.map(Identity::from) != Some(peer.identity)
+        });
+    }
+
+    fn handle_message(&mut self, now: LocalTime, connection: ConnectionId, message: &[u8]) {
+        let Some(peer) = self.peers.get_mut(&connection) else { return };
+        peer.heard_at = now;
+        match (peer.identity, ToRecorder::decode(message)) {
+            (Identity::Relay(_), Ok(ToRecorder::ClockRequest(requested_at_micros))) => {
+                let reply = ClockReply { requested_at_micros, time_ms: self.time.get_time_ms(now) };
+                self.send_message(connection, FromRecorder::ClockReply(reply));
+            }
+            (Identity::Relay(relay), Ok(ToRecorder::Batch(batch))) => {
+                self.accept_batch(connection, relay, batch)
+            }
+            (Identity::Control(_), Ok(ToRecorder::StatusRequest(request))) => {
+                self.answer_status_request(now, connection, request)
+            }
+            (Identity::Control(_), Ok(ToRecorder::Query(query))) => {
+                self.accept_query(now, connection, query)
+            }
+            _ => {}
+        }
+    }
+
+    fn accept_batch(&mut self, connection: ConnectionId, relay: NodeId, batch: Batch) {
+        let Some(peer) = self.peers.get_mut(&connection) else { return };
+        peer.has_gap |=
+            self.store_health.write_error.is_some() || self.intake_size > MAX_INTAKE_SIZE;
+        if peer.has_gap {
+            return;
+        }
+        peer.received_number = Some(batch.number);
+        self.intake_size += batch.evidence.len();
+        match Evidence::decode(batch.evidence) {
+            Ok(evidence) => self.intake.add_batch(relay, batch.clock_offset_ms, evidence),
+            Err(error) => tracing::warn!(%relay, %error, "dropping a malformed batch"),
+        }
+    }
+
+    fn answer_status_request(
+        &mut self,
+        now: LocalTime,
+        connection: ConnectionId,
+        request: StatusRequest,
+    ) {
+        self.time.record_sample(now, request.time_ms);
+        if let Some(topology) = request.topology.and_then(|bytes| Topology::decode(&bytes).ok())
+            && topology.revision > self.topology.revision
+        {
+            self.topology = topology.into();
+            self.close_unlisted_connections();
+        }
+        self.send_message(connection, FromRecorder::Health(self.get_health(now)));
+    }
+
+    fn accept_query(&mut self, now: LocalTime, connection: ConnectionId, query: Query) {
+        if self.pending_query_count == MAX_PENDING_QUERY_COUNT {
+            let error = Some(format!("{MAX_PENDING_QUERY_COUNT} queries are waiting for its disk"));
+            let result = QueryResult { id: query.id, error, ..QueryResult::default() };
+            return self.send_message(connection, FromRecorder::QueryResult(result));
+        }
+        self.pending_query_count += 1;
+        self.start_write(now);
+        self.jobs.push_back(Job::Query(connection, query));
+    }
+
+    fn start_write(&mut self, now: LocalTime) {
+        let peers = self.peers.iter();
+        let confirmations =
+            peers.filter_map(|(connection, peer)| Some((*connection, peer.received_number?)));
+        self.pending_writes
+            .push_back(PendingWrite { started_at: now, confirmations: confirmations.collect() });
+        self.intake_size = 0;
+        self.jobs.push_back(Job::Write {
+            evidence: self.intake.take_evidence(),
+            time_ms: self.time.get_time_ms(now),
+            removes_expired: self.time.is_confirmed(),
+        });
+    }
+}
+
+impl MessageEndpoint for Recorder {
+    fn handle_transport(&mut self, now: LocalTime, event: TransportEvent) {
+        match event {
+            TransportEvent::Connected { connection, peer: identity, .. } => {
+                let peer = Peer { identity, heard_at: now, received_number: None, has_gap: false };
+                self.peers.insert(connection, peer);
+                self.close_unlisted_connections();
+            }
+            TransportEvent::Message { connection, message } => {
+                self.handle_message(now, connection, &message)
+            }
+            TransportEvent::Closed { connection } => _ = self.peers.remove(&connection),
+            TransportEvent::ConnectFailed { .. } => {}
+        }
+    }
+
+    fn poll_transport(&mut self) -> Option<TransportCommand> {
+        self.commands.pop_front()
+    }
+}
+
+impl Timed for Recorder {
+    fn handle_timeout(&mut self, now: LocalTime) {
+        if now < self.next_write_at {
+            return;
+        }
+        self.next_write_at = now + WRITE_INTERVAL;
+        self.close_connections(|peer| now > peer.heard_at + SILENCE_TIMEOUT);
+        if self.pending_writes.is_empty() {
+            self.start_write(now);
+        }
+    }
+
+    fn poll_timeout(&self) -> Option<LocalTime> {
+        Some(self.next_write_at)
+    }
+}

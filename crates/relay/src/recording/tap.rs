@@ -1,0 +1,59 @@
+//! Collects the frames of a forwarder's own talkers that have passed the gate.
+
+use std::time::Duration;
+
+use quayvox_protocol::recording::EvidenceLevel;
+use quayvox_protocol::time::LocalTime;
+use quayvox_routing::{ChannelId, Role, Snapshot, Version};
+use rustc_hash::FxHashMap;
+
+use crate::worker::StoredFrame;
+
+const FLUSH_INTERVAL: Duration = Duration::from_millis(50);
+/// A talker chooses its grant, so this bounds the cache.
+const MAX_CACHED_LEVEL_COUNT: usize = 16_384;
+
+/// Both of a talker's relays collect its frames, so the crash of one loses none.
+#[derive(Default)]
+pub(crate) struct FrameTap {
+    is_enabled: bool,
+    levels: FxHashMap<(ChannelId, Version), EvidenceLevel>,
+    frames: Vec<(StoredFrame, EvidenceLevel)>,
+    flush_at: Option<LocalTime>,
+}
+
+impl FrameTap {
+    pub fn apply_snapshot(&mut self, snapshot: &Snapshot) {
+        self.is_enabled = snapshot.topology.iter_nodes(Role::Recorder).next().is_some();
+        self.levels.clear();
+    }
+
+    #[inline]
+    pub fn is_enabled(&self) -> bool {
+        self.is_enabled
+    }
+
+    pub fn copy_frame(&mut self, now: LocalTime, frame: &StoredFrame, snapshot: &Snapshot) {
+        if self.levels.len() == MAX_CACHED_LEVEL_COUNT {
+            self.levels.clear();
+        }
+        let route = &frame.stamp.route;
+        let level = *self.levels.entry((route.channel, route.grant)).or_insert_with(|| {
+            EvidenceLevel::from_route(route, |id| Some(&*snapshot.channels.get(&id)?.slice))
+        });
+        if level > EvidenceLevel::Nothing {
+            self.frames.push((*frame, level));
+            self.flush_at.get_or_insert(now + FLUSH_INTERVAL);
+        }
+    }
+
+    pub fn get_next_deadline(&self) -> Option<LocalTime> {
+        self.flush_at
+    }
+
+    pub fn take_due_frames(&mut self, now: LocalTime) -> Option<Vec<(StoredFrame, EvidenceLevel)>> {
+        self.flush_at.take_if(|time| *time <= now)?;
+        let next = Vec::with_capacity(self.frames.len() * 5 / 4);
+        Some(std::mem::replace(&mut self.frames, next))
+    }
+}

@@ -1,6 +1,7 @@
 //! More simultaneous talkers than a listener mixes.
 
 use quayvox_headset::{Cue, MAX_MIXED_TALKERS, TalkMode};
+use quayvox_relay::Counter;
 use quayvox_routing::{Operation, UserId};
 
 use crate::testbed::*;
@@ -56,18 +57,24 @@ fn a_listener_gets_a_bounded_number_of_talkers_and_mixes_the_loudest() {
         testbed.apply_change(operations);
         open_quiet_microphones(&mut testbed);
 
-        // A forwarded frame that is not mixed counts as missed.
-        let count_frames = |testbed: &Testbed| {
-            let counters = testbed.clients[LISTENER].engine.get_counters();
-            counters.played_frame_count + counters.missed_frame_count
+        // The other listeners' frames are the same with and without this listener.
+        let measure_frame_rate = |testbed: &mut Testbed| {
+            let count_frames = |testbed: &Testbed| -> u64 {
+                let relays = testbed.relays.iter().flatten();
+                relays.map(|relay| relay.get_counters().get_count(Counter::FramesForwarded)).sum()
+            };
+            let previous_count = count_frames(testbed);
+            testbed.advance_millis(1000);
+            count_frames(testbed) - previous_count
         };
-        let previous_count = count_frames(&testbed);
-        // Missed frames are counted at each pong of the primary, so this is two ping intervals.
-        testbed.advance_millis(1320);
-        let frame_count = count_frames(&testbed) - previous_count;
+        let total_rate = measure_frame_rate(&mut testbed);
         let talkers = testbed.clients[LISTENER].engine.get_status(testbed.now).talkers;
         assert_eq!(talkers.len(), MAX_MIXED_TALKERS);
         assert_talker_is_heard_whole(&mut testbed);
-        assert_eq!((frame_count as f64 / 66.0).round() as usize, max_forwarded_count);
+        testbed.apply_change(
+            (0..channel_count).map(|index| Operation::leave_channel("user-1", &get_name(index))),
+        );
+        let listener_rate = total_rate - measure_frame_rate(&mut testbed);
+        assert_eq!((listener_rate as f64 / 50.0).round() as usize, max_forwarded_count);
     }
 }

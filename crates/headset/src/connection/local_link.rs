@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quayvox_protocol::datagram::estimator::{DatagramCounts, LinkEstimator};
+use quayvox_protocol::datagram::estimator::{DatagramCounts, LinkEstimator, LossEstimator};
 use quayvox_protocol::datagram::{FRAME_DURATION, Pong, RepairPolicy};
 use quayvox_protocol::time::LocalTime;
 use rand::RngExt;
@@ -22,6 +22,8 @@ const KEEP_ALIVE_MILLIS: u8 = 84;
 
 pub(crate) struct LocalLink {
     pub estimator: LinkEstimator,
+    /// All uplink and downlink loss, for reports. `estimator` has only what repair can reduce.
+    total_losses: [LossEstimator; 2],
     pub controller: RepairController,
     /// The radio dozes when it is idle.
     pub has_power_save: bool,
@@ -38,6 +40,7 @@ impl LocalLink {
     pub fn new(config: RepairConfig, seed: u64) -> Self {
         Self {
             estimator: LinkEstimator::default(),
+            total_losses: Default::default(),
             controller: RepairController::new(config, seed),
             has_power_save: false,
             is_supervised: false,
@@ -90,17 +93,28 @@ impl LocalLink {
         if path.is_synchronized() && !path.has_failed() {
             self.record_observation(now, Observation::Counts(counts));
         }
-        // Datagrams lost at attachment, to a relay's fault or overload, to a queue or in a long
-        // roam are not link loss.
-        if !path.is_live(now)
+        // Datagrams lost at attachment, or to a relay's fault or overload, are not link loss.
+        if !path.is_synchronized() && !path.is_live(now)
+            || path.has_failed()
             || *overloaded_until > path.pong_at
-            || self.estimator.has_recent_queue(now)
-            || self.controller.is_disturbed(now)
         {
             path.uplink_loss.discard_unconfirmed();
             path.downlink_loss.discard_unconfirmed();
             return;
         }
+        self.total_losses[0].record_counts(uplink);
+        self.total_losses[1].record_counts(downlink);
+        // The plan must not answer a queue's drops or a long outage with more datagrams.
+        let is_unrepairable = !path.is_live(now)
+            || self.estimator.has_recent_queue(now)
+            || self.controller.is_disturbed(now);
+        let was_unrepairable = std::mem::replace(&mut path.is_loss_unrepairable, is_unrepairable);
+        if is_unrepairable {
+            return;
+        }
+        let [uplink, downlink] = [uplink, downlink].map(|counts| {
+            if was_unrepairable { DatagramCounts { lost: 0, ..counts } } else { counts }
+        });
         self.estimator.outbound_loss.record_counts(uplink);
         self.estimator.inbound_loss.record_counts(downlink);
         if uplink.lost > 0 && !self.controller.get_plan().is_lossy {
@@ -200,8 +214,8 @@ impl LocalLink {
     pub fn get_quality(&self) -> LinkQuality {
         LinkQuality {
             round_trip: self.estimator.get_round_trip().map(|quantiles| quantiles.p50),
-            uplink_loss_percent: 100.0 * self.estimator.outbound_loss.get_ratio(),
-            downlink_loss_percent: 100.0 * self.estimator.inbound_loss.get_ratio(),
+            uplink_loss_percent: 100.0 * self.total_losses[0].get_ratio(),
+            downlink_loss_percent: 100.0 * self.total_losses[1].get_ratio(),
             congestion: self.controller.get_plan().level,
         }
     }

@@ -30,7 +30,6 @@ pub(crate) enum Outgoing {
     Nack(FrameId),
     End(FrameId),
     Ping,
-    Proof(u64),
     /// Ends the datagram, so that the next copy of a frame is not lost with the previous one.
     Boundary,
 }
@@ -56,6 +55,8 @@ pub(crate) struct Path {
     pub(super) next_ping_at: LocalTime,
     pub(super) uplink_loss: LossCounter,
     pub(super) downlink_loss: LossCounter,
+    /// Repair would not have helped the datagrams that the loss counters have yet to confirm.
+    pub(super) is_loss_unrepairable: bool,
     /// `OutageDetector::get_timely_count` at the latest pong's loss totals.
     pub(super) timely_count_at_pong: u32,
     /// When the oldest unanswered ping was sent.
@@ -169,10 +170,10 @@ impl Path {
             && (self.unanswered_count > 2 || !self.is_slow && self.recent_miss_count >= 2)
     }
 
-    /// The relay may have had no address for the pong, so a ping follows the proof.
-    pub fn answer_challenge(&mut self, token: u64) {
-        self.enqueue(Outgoing::Proof(token));
-        self.enqueue(Outgoing::Ping);
+    pub fn enqueue_ping(&mut self) {
+        if !self.outbox.contains(&Outgoing::Ping) {
+            self.enqueue(Outgoing::Ping);
+        }
     }
 
     pub(super) fn get_latest_round_trip(&self) -> Duration {

@@ -8,7 +8,7 @@ use quayvox_routing::Revision;
 use rand::RngExt;
 
 use super::path::{Comparison, PING_INTERVAL, PROBE_INTERVAL};
-use super::{Connections, Outgoing, RelaySession};
+use super::{Connections, RelaySession};
 use crate::repair::{CongestionLevel, LineUse, Observation, Request};
 
 /// A new plan is announced at a random time within this, so that a cell's pings do not collide.
@@ -43,7 +43,7 @@ impl Connections {
         }
         let is_answer = |record| match record {
             Record::Frame(frame) => frame.delivery == Delivery::Repair,
-            record => matches!(record, Record::Pong(_) | Record::End(_)),
+            record => matches!(record, Record::Pong(_) | Record::End(_) | Record::Challenge),
         };
         if opened.records.clone().flatten().any(is_answer) {
             self.link.controller.record_answer();
@@ -274,9 +274,7 @@ impl Connections {
             let timeout =
                 self.link.plan_probe(now, session, others.is_failure_reported, &mut self.rng);
             session.path.record_ping(now, timeout, others);
-            if !session.path.outbox.contains(&Outgoing::Ping) {
-                session.path.enqueue(Outgoing::Ping);
-            }
+            session.path.enqueue_ping();
             if session.path.is_suspect() && !others.is_failure_reported {
                 self.ping_other_relays(now, index);
             }

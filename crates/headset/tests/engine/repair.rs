@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use quayvox_harness::network::LinkProfile;
+use quayvox_harness::scenario::LinkConfig;
 use quayvox_relay::Counter;
 use quayvox_routing::SiteId;
 
@@ -171,5 +172,31 @@ fn a_link_that_stays_poor_is_still_reported() {
         let counts =
             Vec::from_iter(testbed.clients.iter().map(|client| client.statistics_report_count));
         assert!(counts.iter().all(|count| *count >= 2), "{counts:?} at {loss_percent}% loss");
+    }
+}
+
+#[test]
+fn reported_loss_includes_outages() {
+    for (loss_burst_ms, delay_median_ms) in [(0.0, 2.0), (60.0, 0.1), (60.0, 2.0), (400.0, 0.1)] {
+        let mut testbed = Testbed::start(2);
+        let config = LinkConfig {
+            loss_percent: 25.0,
+            loss_burst_ms,
+            delay_median_ms,
+            ..LinkConfig::default()
+        };
+        set_profiles(&mut testbed, create_clean_link(delay_median_ms));
+        testbed.advance_millis(10_000);
+        testbed.clients[LISTENER].profile = LinkProfile::new(config);
+        testbed.press_talk(TALKER);
+        testbed.advance_millis(20_000);
+        let measure_loss_percent = |_| {
+            testbed.advance_millis(1000);
+            testbed.clients[LISTENER].engine.get_status(testbed.now).link.downlink_loss_percent
+        };
+        let mean_percent = (0..30).map(measure_loss_percent).sum::<f32>() / 30.0;
+        // Repairs concentrate in outages, so the share of datagrams exceeds that of the time.
+        let max_percent = if loss_burst_ms > 0.0 { 50.0 } else { 28.0 };
+        assert!((22.0..max_percent).contains(&mean_percent), "{mean_percent}% with {config:?}");
     }
 }

@@ -23,7 +23,6 @@ const WARNING_KIND: u8 = 12;
 const CONTINUATION_KIND: u8 = 19;
 const LINK_USE_KIND: u8 = 20;
 const CHALLENGE_KIND: u8 = 21;
-const PROOF_KIND: u8 = 22;
 /// Kinds from this one up belong to the trunk protocol.
 pub const MIN_EXTENSION_KIND: u8 = 128;
 
@@ -59,10 +58,9 @@ pub enum Record<'a> {
     /// To a talker: the relay left this frame out, so the user is not heard.
     NotForwarded(FrameId),
     LinkUse(LinkUse),
-    /// The only record that a relay sends to a new address of a headset with two links.
-    Challenge(u64),
-    /// The token of a `Challenge`, on the same link.
-    Proof(u64),
+    /// The only record that a relay sends to a headset's new address. The datagram's `sent_at` is a
+    /// token, which the `Clock` record of the next ping returns.
+    Challenge,
     /// `kind` is at least `MIN_EXTENSION_KIND`, and `body` has at most 255 bytes.
     Extension {
         kind: u8,
@@ -83,8 +81,7 @@ impl<'a> Record<'a> {
             Self::Ping(_) => (PING_KIND, MAX_FIXED_BODY_SIZE),
             Self::Warning(_) => (WARNING_KIND, 1),
             Self::LinkUse(_) => (LINK_USE_KIND, 1),
-            Self::Challenge(token) => (CHALLENGE_KIND, size_of_val(token)),
-            Self::Proof(token) => (PROOF_KIND, size_of_val(token)),
+            Self::Challenge => (CHALLENGE_KIND, 0),
             Self::LinkLost => (LINK_LOST_KIND, 0),
             Self::Overloaded => (OVERLOADED_KIND, 0),
             Self::Supervision(body) => (SUPERVISION_KIND, body.len()),
@@ -104,9 +101,8 @@ impl<'a> Record<'a> {
             }
             Self::Ping(ping) => ping.encode(&mut output),
             Self::Warning(warning) => warning.encode(&mut output),
-            Self::LinkLost | Self::Overloaded => {}
+            Self::LinkLost | Self::Overloaded | Self::Challenge => {}
             Self::LinkUse(link_use) => link_use.encode(&mut output),
-            Self::Challenge(token) | Self::Proof(token) => output.put_u64(*token),
             Self::Pong(pong) => pong.encode(&mut output),
             Self::Supervision(body) | Self::Extension { body, .. } => output.put_slice(body),
             Self::Padding(_) => output.put_bytes(0, max_body_size),
@@ -132,8 +128,7 @@ impl<'a> Record<'a> {
             PONG_KIND => Self::Pong(Pong::decode(&mut body)?),
             WARNING_KIND => Self::Warning(RelayWarning::decode(&mut body)?),
             LINK_USE_KIND => Self::LinkUse(LinkUse::decode(&mut body)?),
-            CHALLENGE_KIND => Self::Challenge(body.try_get_u64()?),
-            PROOF_KIND => Self::Proof(body.try_get_u64()?),
+            CHALLENGE_KIND => Self::Challenge,
             LINK_LOST_KIND => Self::LinkLost,
             OVERLOADED_KIND => Self::Overloaded,
             SUPERVISION_KIND => Self::Supervision(body),

@@ -44,8 +44,11 @@ pub(super) struct BackupTable {
     pub challenges: VecDeque<Challenge>,
 }
 
-pub(super) fn compute_token(session: &VoiceSession, address: SocketAddr) -> u64 {
-    BuildHasherDefault::<DefaultHasher>::new().hash_one((session.token_secret, address))
+/// Returns the `sent_at` of a challenge. It lies so far ahead that every headset echoes it as its
+/// least delayed datagram, and that no `LinkClock` takes it for a sample.
+pub(super) fn compute_token(session: &VoiceSession, address: SocketAddr) -> LocalTime {
+    let hash = BuildHasherDefault::<DefaultHasher>::new().hash_one((session.token_secret, address));
+    LocalTime::from_micros(1 << 60 | hash >> 4)
 }
 
 impl BackupTable {
@@ -95,25 +98,22 @@ impl BackupTable {
     }
 
     /// Adopts `source` as the address of `link` if `opened` proves it, and otherwise challenges it.
-    /// A headset with one link may predate challenges, so its authenticated datagram suffices.
     pub fn update_address(
         &mut self,
         (session_index, session): (u32, &mut VoiceSession),
         (link, source): (LinkIndex, SocketAddr),
         opened: &Opened<'_>,
     ) {
-        let Some(backup) = self.get_mut(session_index) else {
-            session.address = source;
-            return;
-        };
-        let is_backup = backup.link.get_index() == link;
-        if is_backup && backup.address == Some(source) {
+        let backup = self.get_mut(session_index).filter(|backup| backup.link.get_index() == link);
+        if backup.as_ref().is_some_and(|backup| backup.address == Some(source)) {
             return;
         }
-        let proof = Ok(Record::Proof(compute_token(session, source)));
-        if !opened.records.clone().any(|record| record == proof) {
+        let token = compute_token(session, source).as_micros();
+        let is_proof =
+            |record| matches!(record, Ok(Record::Clock(echo)) if echo.sent_at_micros == token);
+        if !opened.records.clone().any(is_proof) {
             self.challenges.push_back(Challenge { session_index, link, address: source });
-        } else if is_backup {
+        } else if let Some(backup) = backup {
             backup.address = Some(source);
         } else {
             session.address = source;

@@ -7,7 +7,7 @@ use crate::support::Cluster;
 const CELLULAR_PORT: u16 = 500;
 const OTHER_PORT: u16 = 501;
 
-/// The second link of headset 1, which hears headset 0.
+/// One link of headset 1, which hears headset 0.
 struct Fixture {
     cluster: Cluster,
     link: Link,
@@ -20,9 +20,14 @@ enum Reply {
 }
 
 impl Fixture {
-    fn start() -> Self {
-        let cluster = Cluster::start(1, 1, &[("a", &[1]), ("a", &[1])]);
-        Self { link: cluster.headsets[1].links[&NodeId(1)].derive_second_link(), cluster }
+    fn start(index: LinkIndex) -> Self {
+        let mut cluster = Cluster::start(1, 1, &[("a", &[1]), ("a", &[1])]);
+        let links = &mut cluster.headsets[1].links;
+        let link = match index {
+            LinkIndex::First => links.remove(&NodeId(1)).unwrap(),
+            LinkIndex::Second => links[&NodeId(1)].derive_second_link(),
+        };
+        Self { link, cluster }
     }
 
     /// Sends `record` from `port`, and returns each reply with its destination port.
@@ -33,15 +38,18 @@ impl Fixture {
         let (length, relay) = (self.link.seal(now, writer), self.cluster.get_relay(1));
         relay.handle_datagram(now, ([127, 0, 0, 1], port).into(), &mut buffer[..length]);
         while let Some(transmit) = relay.poll_transmit(now, &mut buffer) {
-            for record in self.link.open(now, &mut buffer[..transmit.length]).unwrap().records {
+            let opened = self.link.open(now, &mut buffer[..transmit.length]).unwrap();
+            for record in opened.records {
                 let reply = match record.unwrap() {
-                    Record::Challenge(token) => Reply::Challenge(token),
+                    Record::Challenge => Reply::Challenge(opened.sent_at.0),
                     Record::Frame(frame) => Reply::Frame(frame.stamp.sequence),
                     _ => continue,
                 };
                 replies.push((transmit.destination.port(), reply));
             }
         }
+        // The first link's earlier address remains proved.
+        replies.retain(|(port, _)| [CELLULAR_PORT, OTHER_PORT].contains(port));
         replies
     }
 
@@ -55,20 +63,28 @@ impl Fixture {
     }
 }
 
+fn create_proof(token: u64) -> Record<'static> {
+    Record::Clock(ClockEcho { sent_at_micros: token, received_at_micros: 0 })
+}
+
 #[test]
 fn sends_frames_only_to_a_proved_address() {
-    let mut fixture = Fixture::start();
+    LinkIndex::ALL.into_iter().for_each(assert_address_needs_proof);
+}
+
+fn assert_address_needs_proof(link: LinkIndex) {
+    let mut fixture = Fixture::start(link);
     let id = fixture.cluster.send_frames(0, 1)[0].get_id();
     let token = fixture.expect_challenge(CELLULAR_PORT, Record::Nack(id));
-    fixture.expect_challenge(CELLULAR_PORT, Record::Proof(token ^ 1));
-    assert_eq!(fixture.exchange_record(CELLULAR_PORT, Record::Proof(token)), []);
+    fixture.expect_challenge(CELLULAR_PORT, create_proof(token ^ 1));
+    assert_eq!(fixture.exchange_record(CELLULAR_PORT, create_proof(token)), []);
 
-    let other_token = fixture.expect_challenge(OTHER_PORT, Record::Proof(token));
+    let other_token = fixture.expect_challenge(OTHER_PORT, create_proof(token));
     assert_eq!(
         fixture.exchange_record(OTHER_PORT, Record::Nack(id)),
         [(OTHER_PORT, Reply::Challenge(other_token)), (CELLULAR_PORT, Reply::Frame(id.sequence))]
     );
-    fixture.exchange_record(OTHER_PORT, Record::Proof(other_token));
+    fixture.exchange_record(OTHER_PORT, create_proof(other_token));
     assert_eq!(
         fixture.exchange_record(OTHER_PORT, Record::Nack(id)),
         [(OTHER_PORT, Reply::Frame(id.sequence))]
@@ -77,9 +93,9 @@ fn sends_frames_only_to_a_proved_address() {
 
 #[test]
 fn a_nack_on_the_backup_link_repairs_later_frames_too_unless_the_gate_has_closed() {
-    let mut fixture = Fixture::start();
+    let mut fixture = Fixture::start(LinkIndex::Second);
     let token = fixture.expect_challenge(CELLULAR_PORT, Record::Padding(8));
-    fixture.exchange_record(CELLULAR_PORT, Record::Proof(token));
+    fixture.exchange_record(CELLULAR_PORT, create_proof(token));
     let stamps = fixture.cluster.send_frames(0, 3);
     let expected = [1, 2].map(|index| (CELLULAR_PORT, Reply::Frame(stamps[index].sequence)));
     assert_eq!(fixture.exchange_record(CELLULAR_PORT, Record::Nack(stamps[1].get_id())), expected);

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::Stream;
-use quayvox_api::types::{Alert, BoardMessage, ChannelRow, PresenceRow, UserRow};
-use quayvox_routing::{Channel, Snapshot, User, UserId};
+use quayvox_api::types::{Alert, BoardMessage, ChannelRow, PresenceRow, UserRow, UserRowDetails};
+use quayvox_routing::{Channel, Snapshot, User, UserId, UserKind};
 use tokio::sync::broadcast;
 use tokio::task::block_in_place;
 
@@ -68,7 +68,7 @@ impl Contents {
             alerts: self.alerts.clone().filter(|_| self.alerts != previous.alerts),
             ..BoardMessage::default()
         };
-        for id in affected.channels {
+        for id in affected.channels.into_iter().filter(|id| !id.is_call()) {
             let row = snapshot.channels.get(&id).map(build_channel_row);
             match row {
                 _ if row == previous.snapshot.channels.get(&id).map(build_channel_row) => {}
@@ -76,8 +76,13 @@ impl Contents {
                 None => message.removed_channels.push(id),
             }
         }
-        for id in affected.users {
-            match snapshot.users.get(&id) {
+        // A holder's row has its device's label.
+        for id in BTreeSet::from_iter(affected.users.iter().map(|id| snapshot.get_acting_user(*id)))
+        {
+            let user = snapshot.users.get(&id);
+            let kind = user.or(previous.snapshot.users.get(&id)).map(|user| user.kind);
+            match user {
+                _ if kind == Some(UserKind::Device) => {}
                 Some(user) => message.users.push(build_user_row(snapshot, user)),
                 None => message.removed_users.push(id),
             }
@@ -97,18 +102,30 @@ impl Contents {
 }
 
 fn build_channel_row(channel: &Arc<Channel>) -> ChannelRow {
-    let flags = u8::from(channel.priority) | u8::from(channel.safety_critical) << 1;
-    ChannelRow(channel.id, channel.name.clone(), channel.site, flags)
+    let flags = u8::from(channel.priority)
+        | u8::from(channel.safety_critical) << 1
+        | u8::from(channel.recorded) << 2
+        | u8::from(channel.evacuation) << 3;
+    let patched = channel.patches.iter().map(|link| link.channel).collect();
+    ChannelRow(channel.id, channel.name.clone(), channel.site, flags, patched)
 }
 
 fn build_user_row(snapshot: &Snapshot, user: &User) -> UserRow {
     let flags = u8::from(user.muted)
         | u8::from(user.dispatcher) << 1
-        | u8::from(!user.headsets.is_empty()) << 2;
+        | u8::from(snapshot.iter_headsets(user).next().is_some()) << 2
+        | u8::from(user.kind == UserKind::Browser) << 3;
     let channels = snapshot.iter_user_channels(user);
     let listen_only = channels.filter(|channel| !channel.speakers.contains_key(&user.id));
     let listen_only = listen_only.map(|channel| channel.id).collect();
-    UserRow(user.id, user.name.clone(), user.site, flags, user.channels.clone(), listen_only)
+    let details = UserRowDetails {
+        number: user.number.clone(),
+        device: user.device.map(|id| snapshot.users[&id].name.clone()),
+        call_with: snapshot.find_call_partner(user).map(|partner| partner.id),
+    };
+    let details = (details != UserRowDetails::default()).then_some(details);
+    let (name, channels) = (user.name.clone(), user.channels.clone());
+    UserRow(user.id, name, user.site, flags, channels, listen_only, details)
 }
 
 fn collect_offline_durations(state: &NodeState) -> Vec<(UserId, u64)> {
@@ -117,9 +134,9 @@ fn collect_offline_durations(state: &NodeState) -> Vec<(UserId, u64)> {
     let members =
         BTreeSet::from_iter(channels.flat_map(|channel| channel.listeners.iter().copied()));
     let durations = members.into_iter().filter(|id| !state.soft.is_online(*id)).filter_map(|id| {
-        let headsets = snapshot.users[&id].headsets.iter();
-        let times =
-            headsets.filter_map(|headset| Some(evidence.find_last_contact(id, *headset)?.time));
+        let headsets = snapshot.iter_headsets(&snapshot.users[&id]);
+        let times = headsets
+            .filter_map(|(owner, headset)| Some(evidence.find_last_contact(owner, headset)?.time));
         Some((id, (evidence.get_capture_time() - times.max()?).as_millis() as u64))
     });
     durations.collect()

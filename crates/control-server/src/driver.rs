@@ -127,6 +127,7 @@ impl Driver {
         self.state.soft = self.soft_state.get_state();
         self.state.status = self.control.get_status();
         self.state.replicated = self.control.get_state().clone();
+        self.state.soft.routes = self.state.replicated.snapshot.clone();
         self.update_clock();
         self.state.evidence = self.control.capture_evidence();
         self.state.accepts_requests = self.control.is_ready();
@@ -175,9 +176,10 @@ impl Driver {
     fn run_housekeeping(&mut self) {
         let NodeState { replicated, status, snapshot_cache, transport, .. } = &mut self.state;
         let topology = &replicated.snapshot.topology;
-        let shared_topology = topology.clone();
+        let snapshot = replicated.snapshot.clone();
         self.soft_state.submit_edit(move |soft| {
-            soft.remove_expired(Instant::now(), &shared_topology);
+            soft.remove_expired(Instant::now(), &snapshot.topology);
+            soft.sightings.remove_unknown_users(&snapshot);
             soft.quality.mark_running(Timestamp::now());
         });
         snapshot_cache.record_snapshot(Instant::now(), &replicated.snapshot);

@@ -113,6 +113,7 @@ pub fn run_control_node(config: &NodeConfig, mut api_hosts: Vec<String>) -> anyh
     )?;
     let mut state = state::NodeState { seed_topology: credentials.topology, ..Default::default() };
     state.soft.quality = QualityStore::new(&config.data_dir).load_history();
+    state.soft.sightings = soft_state::sightings::Sightings::load_file(&config.data_dir);
     let (driver, control) = Driver::new(control, clock, event_loop, renewal, state)?;
 
     let runtime = tokio::runtime::Builder::new_multi_thread()
@@ -172,6 +173,7 @@ async fn serve_api(
 ) -> anyhow::Result<()> {
     tokio::spawn(board::publish_frames(server.clone()));
     tokio::spawn(quality_store::save_periodically(server.clone()));
+    tokio::spawn(soft_state::sightings::save_periodically(server.clone()));
     tokio::spawn(route_expiry::expire_routes(server.clone()));
     tokio::spawn(scheduler::run_due_schedules(server.clone()));
     let wait_for_signal = || async {

@@ -124,9 +124,9 @@ impl NodeState {
             message: self.get_health().message,
             lineage,
             version,
-            user_count: self.snapshot.users.len(),
+            user_count: self.snapshot.iter_routed_users().count(),
             online_user_count: self.soft.collect_presence().len(),
-            channel_count: self.snapshot.channels.len(),
+            channel_count: self.snapshot.iter_channels().count(),
             problems: collect_problems(self, &nodes),
             nodes,
         }

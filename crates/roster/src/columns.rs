@@ -11,6 +11,7 @@ pub const MAX_HEADER_ROW_COUNT: usize = 50;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Column {
     Name,
+    Number,
     Site,
     Channel { listen_only: bool },
     Ignored,
@@ -25,6 +26,12 @@ impl Column {
             "name" | "user" | "username" | "navn" | "bruger" | "brugernavn" | "medarbejder" => {
                 Self::Name
             }
+            // "No." and "Nr." usually count the rows.
+            "number" | "employeenumber" | "employeeno" | "employeenr" | "employeeid"
+            | "staffnumber" | "staffno" | "personnelnumber" | "nummer" | "medarbejdernummer"
+            | "medarbejdernr" | "medarbejderid" | "personalenummer" | "personalenr"
+            | "lønnummer" | "lønnr" => Self::Number,
+            "employee" if text.contains('#') => Self::Number,
             "site" | "terminal" | "sted" => Self::Site,
             "channel" | "channels" | "kanal" | "kanaler" => Self::Channel { listen_only: false },
             "listen" | "listenonly" | "lyt" | "lytter" | "kunlyt" => {
@@ -41,20 +48,27 @@ pub struct Header {
 }
 
 impl Header {
-    /// A Name or Site header that is merged across columns denotes only the first of them.
+    /// A Name, Number or Site header that is merged across columns denotes only the first of them.
     fn from_row(row_index: usize, row: &Row) -> Self {
         let columns = row.cells.iter().filter_map(|cell| match Column::from_header(&cell.text) {
-            Column::Name | Column::Site if cell.is_continuation => None,
+            Column::Name | Column::Number | Column::Site if cell.is_continuation => None,
             kind => Some((cell.column, kind)),
         });
         Self { row_index, columns: columns.collect() }
     }
 
-    /// Picks the first row with a name column and the most known columns.
+    /// Picks the first row that can identify users and has the most known columns.
     pub fn find(rows: &[Row]) -> Option<Self> {
         let rows = rows.iter().take(MAX_HEADER_ROW_COUNT).enumerate();
         rows.map(|(row_index, row)| Self::from_row(row_index, row))
-            .filter(|header| header.count_columns(Column::Name) > 0)
+            .filter(|header| {
+                header.count_columns(Column::Name) > 0
+                    || (header.count_columns(Column::Number) > 0
+                        && header
+                            .columns
+                            .values()
+                            .any(|kind| matches!(kind, Column::Channel { .. })))
+            })
             .min_by_key(|header| Reverse(header.count_known_columns()))
     }
 

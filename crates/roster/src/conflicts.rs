@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use quayvox_routing::{ChannelId, SiteId, Snapshot};
+use quayvox_routing::{ChannelId, SiteId, Snapshot, qualify_name};
 
 use crate::{Plan, PlanOptions, Roster, UserChange};
 
@@ -23,8 +23,12 @@ impl Plan {
         };
         let mut removed: Vec<_> = self.preview.changes.extract_if(.., is_concurrent).collect();
         let users: HashSet<_> = removed.iter().map(|change| change.user.as_str()).collect();
-        self.operations
-            .retain(|operation| operation.get_user_name().is_none_or(|user| !users.contains(user)));
+        self.operations.retain(|operation| {
+            let Some(user) = operation.get_user_name() else { return true };
+            let qualified =
+                operation.get_assigned_number().map(|number| qualify_name(user, number));
+            !users.contains(user) && qualified.is_none_or(|name| !users.contains(&*name))
+        });
 
         let options = PlanOptions { create_users: true, create_channels: true };
         let previewed = roster

@@ -1,6 +1,6 @@
 //! Writes a snapshot as a roster.
 
-use quayvox_routing::{Snapshot, fold_name};
+use quayvox_routing::{Snapshot, UserKind, fold_name};
 use rust_xlsxwriter::{Format, Workbook, XlsxError};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -37,7 +37,7 @@ pub fn export_roster(snapshot: &Snapshot, format: ExportFormat) -> Result<Vec<u8
 
 fn build_rows(snapshot: &Snapshot) -> impl Iterator<Item = Vec<String>> {
     let mut users: Vec<(_, [Vec<String>; 2])> =
-        snapshot.users.values().map(|user| (user, Default::default())).collect();
+        snapshot.iter_users(UserKind::Person).map(|user| (user, Default::default())).collect();
     let mut column_counts = [1; 2];
     for (user, channels) in &mut users {
         for membership in list_memberships(snapshot, user) {
@@ -48,13 +48,22 @@ fn build_rows(snapshot: &Snapshot) -> impl Iterator<Item = Vec<String>> {
     }
     users.sort_by_cached_key(|(user, _)| fold_name(&user.name));
     let mut header = vec!["Name".to_owned(), "Site".to_owned()];
+    let has_numbers = users.iter().any(|(user, _)| user.number.is_some());
+    if has_numbers {
+        header.insert(1, "Number".to_owned());
+    }
     for (label, column_count) in ["Channel", "Listen"].into_iter().zip(column_counts) {
         header.extend((1..=column_count).map(|number| format!("{label} {number}")));
     }
     [header].into_iter().chain(users.into_iter().map(move |(user, channels)| {
         let site = user.site.and_then(|site| snapshot.topology.sites.get(&site));
-        let mut row =
-            vec![user.name.to_string(), site.map(|site| site.name.to_string()).unwrap_or_default()];
+        let mut row = vec![
+            user.get_plain_name().to_string(),
+            site.map(|site| site.name.to_string()).unwrap_or_default(),
+        ];
+        if has_numbers {
+            row.insert(1, user.number.as_deref().unwrap_or_default().into());
+        }
         for (mut names, column_count) in channels.into_iter().zip(column_counts) {
             names.resize(column_count, String::new());
             row.extend(names);

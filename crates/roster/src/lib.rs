@@ -6,6 +6,7 @@
 mod columns;
 mod conflicts;
 mod export;
+mod identity;
 mod number_format;
 mod parse;
 mod plan;

@@ -24,6 +24,18 @@ pub fn format_number(number: f64, format_code: &str) -> Option<String> {
     Some(format!("{prefix}{}{digits}{suffix}", "0".repeat(width.saturating_sub(digits.len()))))
 }
 
+/// Returns the digits of an integer that was saved with digit groups or a zero fraction, such as
+/// `12.345,00`, and any other `text` as it is. Three digits after a separator are a group.
+pub fn remove_number_format(text: &str) -> String {
+    let fraction = text.rsplit_once(['.', ',']).filter(|(_, zeros)| matches!(*zeros, "0" | "00"));
+    let integer = fraction.map_or(text, |(integer, _)| integer);
+    let groups = Vec::from_iter(integer.split(['.', ',', ' ', '\'', '’', '\u{a0}', '\u{202f}']));
+    let is_integer = groups.iter().all(|group| group.bytes().all(|byte| byte.is_ascii_digit()))
+        && !groups[0].is_empty()
+        && groups[1..].iter().all(|group| group.len() == 3 && groups[0].len() <= 3);
+    if is_integer { groups.concat() } else { text.into() }
+}
+
 /// Returns `None` if `format_code` hides `text`, or is not understood.
 pub fn format_text(text: &str, format_code: &str) -> Option<String> {
     let last_section = format_code.rsplit(';').next()?;
@@ -77,6 +89,18 @@ mod tests {
 
     proptest! {
         #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..Default::default() })]
+
+        #[test]
+        fn removes_groups_and_a_zero_fraction(
+            groups in proptest::collection::vec(0..1000_u32, 1..4),
+            separator in "[.,' \u{a0}]?",
+            fraction in "([.,]00?)?",
+        ) {
+            let groups = Vec::from_iter(groups.iter().map(|group| format!("{group:03}")));
+            let text = groups.join(&separator);
+            prop_assert_eq!(remove_number_format(&(text.clone() + &fraction)), groups.concat());
+            prop_assert_eq!(remove_number_format(&(text.clone() + ".5")), text + ".5");
+        }
 
         #[test]
         fn shows_literals_and_padding(number: u32, prefix in "[^\";]{0,8}", width in 1..12_usize) {

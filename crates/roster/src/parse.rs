@@ -2,10 +2,11 @@
 
 use std::collections::HashSet;
 
-use quayvox_routing::{EntityKind, fold_name};
+use quayvox_routing::{EntityKind, fold_name, qualify_name};
 use serde::{Deserialize, Serialize};
 
 use crate::columns::{Column, Header, MAX_HEADER_ROW_COUNT};
+use crate::number_format::remove_number_format;
 use crate::table::{Cell, CellDefect, Row, Table, check_limit, decode_text, read_csv};
 use crate::workbook::read_workbook;
 use crate::{MAX_FILE_SIZE, Membership};
@@ -68,9 +69,22 @@ pub struct Roster {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Entry {
     pub row: usize,
+    /// May be empty if there is a `number`.
     pub name: String,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub number: Option<String>,
     pub site: Option<String>,
     pub memberships: Vec<Membership>,
+}
+
+impl Entry {
+    pub fn describe_user(&self) -> String {
+        match &self.number {
+            Some(number) if self.name.is_empty() => number.clone(),
+            Some(number) => qualify_name(&self.name, number),
+            None => self.name.clone(),
+        }
+    }
 }
 
 impl Roster {
@@ -92,7 +106,9 @@ impl Roster {
         let header = Header::find(&rows).ok_or(ParseRosterError::NoHeader)?;
         let mut rows = rows.into_iter().skip(header.row_index);
         let header_row = rows.next().ok_or(ParseRosterError::NoHeader)?;
-        for (kind, column) in [(Column::Name, "name"), (Column::Site, "site")] {
+        for (kind, column) in
+            [(Column::Name, "name"), (Column::Number, "number"), (Column::Site, "site")]
+        {
             if header.count_columns(kind) > 1 {
                 return Err(ParseRosterError::RepeatedColumn { row: header_row.number, column });
             }
@@ -162,7 +178,8 @@ impl Roster {
 
     /// Returns one line for each row.
     pub fn describe_rows(&self) -> Vec<String> {
-        let describe_entry = |Entry { name, site, memberships, .. }: &Entry| {
+        let describe_entry = |entry @ Entry { site, memberships, .. }: &Entry| {
+            let name = entry.describe_user();
             let site = site.as_ref().map(|site| format!(" ({site})")).unwrap_or_default();
             let channels = memberships.iter().map(Membership::to_string);
             let channels = channels.reduce(|text, channel| text + ", " + &channel);
@@ -195,11 +212,13 @@ fn split_text(text: &str) -> Result<Table, ParseRosterError> {
     read_csv(text, delimiter, usize::MAX)
 }
 
-/// Returns whether two cells of `row`, one of them the name column's, are among `header_texts`.
+/// Returns whether two cells of `row`, one of them the name's or number's, are among `header_texts`.
 /// [`Column::from_header`] alone would also match the user `User 1` in the channel `Channel 2`.
 fn is_header_row(row: &Row, header_texts: &HashSet<&str>) -> bool {
     let mut cells = row.cells.iter().filter(|cell| header_texts.contains(&*cell.text));
-    cells.clone().count() > 1 && cells.any(|cell| Column::from_header(&cell.text) == Column::Name)
+    cells.clone().count() > 1
+        && cells
+            .any(|cell| matches!(Column::from_header(&cell.text), Column::Name | Column::Number))
 }
 
 fn parse_entry(
@@ -223,12 +242,17 @@ fn parse_entry(
             Some(_) => defect = Some(CellDefect::MergedAcrossKinds),
             None => {}
         }
+        // A number's stored value identifies the employee, however it is shown.
+        if kind == Column::Number && text.bytes().all(|byte| byte.is_ascii_digit()) {
+            defect.take_if(|defect| *defect == CellDefect::AmbiguousFormat);
+        }
         if let Some(defect) = defect {
             let column = rust_xlsxwriter::utility::column_number_to_name(column.min(16_383) as u16);
             return Err(ParseRosterError::UnreadableCell { row, column, text, defect });
         }
         match kind {
             Column::Name => entry.name = text,
+            Column::Number => entry.number = Some(remove_number_format(&text)),
             Column::Site => entry.site = Some(text),
             Column::Channel { listen_only } => {
                 entry.memberships.push(Membership { channel: text, listen_only })

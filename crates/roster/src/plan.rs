@@ -1,15 +1,15 @@
 //! Compares a roster with a snapshot, and derives the operations that make them agree.
 
 use std::collections::{BTreeMap, HashMap};
-use std::sync::Arc;
 
 use quayvox_routing::operation::{AddChannel, AddUser, UpdateUser};
 use quayvox_routing::{
     EntityKind, MAX_CHANNELS_PER_USER, MAX_OPERATION_COUNT, NameResolver, Operation, Snapshot,
-    User, fold_name, normalize_name,
+    User, UserKind, fold_name, fold_number, normalize_name, qualify_name,
 };
 use serde::{Deserialize, Serialize};
 
+use crate::identity::Identity;
 use crate::parse::Entry;
 use crate::suggestion::NameIndex;
 use crate::{InvalidRoster, Membership, Roster, RosterPreview, RowIssue, UserChange};
@@ -19,6 +19,7 @@ const MAX_LISTED_ISSUE_COUNT: usize = 100;
 /// Without these, an unknown name is an issue, so that a typing error creates nothing.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct PlanOptions {
+    /// Also gives a user who has no employee number that of the row.
     pub create_users: bool,
     pub create_channels: bool,
 }
@@ -49,14 +50,26 @@ impl Roster {
         authorize_operation: impl Fn(&Operation) -> Result<(), String>,
     ) -> Plan {
         let resolver = NameResolver::new(snapshot);
-        let first_rows = self.entries.iter().rev().map(|entry| {
-            (fold_name(&resolver.resolve_name(EntityKind::User, &entry.name)), entry.row)
-        });
+        let identities = Vec::from_iter(
+            self.entries
+                .iter()
+                .map(|entry| (entry, Identity::from_entry(entry, snapshot, &resolver))),
+        );
+        let first_rows = (identities.iter().rev())
+            .filter_map(|(entry, identity)| Some((identity.build_key(entry)?, entry.row)));
+        let mut new_name_counts = HashMap::new();
+        for (_, identity) in identities.iter().filter(|_| options.create_users) {
+            if let Identity::Unknown(name) = identity {
+                *new_name_counts.entry(fold_name(name)).or_default() += 1;
+            }
+        }
         let mut planner = Planner {
             roster: self,
             snapshot,
             options,
             first_rows: first_rows.collect(),
+            new_name_counts,
+            number_rows: HashMap::new(),
             resolver,
             new_channels: HashMap::new(),
             indexes: Default::default(),
@@ -71,9 +84,9 @@ impl Roster {
                 ..RosterPreview::default()
             },
         };
-        for entry in &self.entries {
-            let Some(change) = planner.resolve_entry(entry) else { continue };
-            let operations = derive_operations(&change, snapshot);
+        for (entry, identity) in &identities {
+            let Some(change) = planner.resolve_entry(entry, identity) else { continue };
+            let operations = derive_operations(&change, identity, snapshot);
             if let Err(message) = operations.iter().try_for_each(&authorize_operation) {
                 planner.report_issue::<()>(entry.row, message, None);
                 continue;
@@ -109,7 +122,8 @@ impl Roster {
         let omitted =
             self.entries.extract_if(.., |entry| plan.invalid_rows.contains_key(&entry.row));
         let lines = omitted
-            .map(|Entry { row, name, .. }| {
+            .map(|entry| {
+                let (row, name) = (entry.row, entry.describe_user());
                 format!("row {row} ({name}): {}", plan.invalid_rows[&row])
             })
             .collect();
@@ -126,6 +140,10 @@ struct Planner<'a> {
     /// Keyed by folded name, as is `new_channels`.
     first_rows: HashMap<String, usize>,
     new_channels: HashMap<String, String>,
+    /// How many users the roster creates with each folded name.
+    new_name_counts: HashMap<String, usize>,
+    /// The row that assigns each folded number.
+    number_rows: HashMap<String, usize>,
     /// Users, channels and sites.
     indexes: [NameIndex<'a>; 3],
     operations: Vec<Operation>,
@@ -134,7 +152,7 @@ struct Planner<'a> {
 
 impl Planner<'_> {
     /// Returns `None` if `entry` has an issue.
-    fn resolve_entry(&mut self, entry: &Entry) -> Option<UserChange> {
+    fn resolve_entry(&mut self, entry: &Entry, identity: &Identity) -> Option<UserChange> {
         let (row, snapshot) = (entry.row, self.snapshot);
         if entry.memberships.len() > MAX_CHANNELS_PER_USER {
             return self.report_issue(
@@ -144,9 +162,19 @@ impl Planner<'_> {
             );
         }
         let previous_issue_count = self.preview.issue_count;
-        let name = self.resolver.resolve_name(EntityKind::User, &entry.name);
-        let user = snapshot.find_user(&name).map(Arc::as_ref);
-        let name = self.resolve_user(row, &name, user);
+        let user = if let Identity::Existing(user) = identity { Some(*user) } else { None };
+        let name = self.resolve_user(entry, identity);
+        let number = entry.number.clone().filter(|_| {
+            self.options.create_users
+                && name.is_some()
+                && user.is_none_or(|user| user.number.is_none())
+        });
+        if let Some(number) = &number
+            && let Some(first_row) = self.number_rows.insert(fold_number(number), row)
+        {
+            let message = format!("number {number:?} is already in row {first_row}");
+            self.report_issue::<()>(row, message, None);
+        }
         let site = entry.site.as_deref().and_then(|name| {
             snapshot
                 .topology
@@ -178,6 +206,7 @@ impl Planner<'_> {
             row,
             user: name?,
             is_new: user.is_none(),
+            number,
             site: site.filter(|_| site != home_site).map(|site| site.name.to_string()),
             before,
             after,
@@ -185,19 +214,46 @@ impl Planner<'_> {
         })
     }
 
-    fn resolve_user(&mut self, row: usize, name: &str, user: Option<&User>) -> Option<String> {
-        let first_row = self.first_rows[&fold_name(name)];
-        match user {
-            _ if name.is_empty() => self.report_issue(row, "the name is empty".into(), None),
-            _ if first_row != row => {
-                let message = format!(
-                    "user {name:?} is already in row {first_row}; use one row per user, with one column per channel"
-                );
+    /// Returns a name that denotes the user before and after each operation of the roster.
+    fn resolve_user(&mut self, entry: &Entry, identity: &Identity) -> Option<String> {
+        let row = entry.row;
+        let first_row = identity.build_key(entry).map_or(row, |key| self.first_rows[&key]);
+        if first_row != row {
+            let message = format!(
+                "user {:?} is already in row {first_row}; use one row per user, with one column per channel",
+                entry.describe_user()
+            );
+            return self.report_issue(row, message, Some((EntityKind::User, &entry.name)));
+        }
+        let count_new_users =
+            |name| self.new_name_counts.get(&fold_name(name)).map_or(0, |count| *count);
+        match (identity, &entry.number) {
+            (Identity::Invalid(message), _) => self.report_issue(row, message.clone(), None),
+            (Identity::Existing(user), _) if count_new_users(user.get_plain_name()) > 0 => {
+                Some(user.build_reference())
+            }
+            (Identity::Existing(user), _) => Some(user.name.to_string()),
+            (Identity::Unknown(name), number) if self.options.create_users => {
+                let is_shared =
+                    count_new_users(name) + self.snapshot.collect_namesakes(name).len() > 1;
+                let name = self.validate_name(row, EntityKind::User, name)?;
+                match number {
+                    _ if !is_shared => Some(name),
+                    Some(number) => Some(qualify_name(&name, number)),
+                    None => {
+                        let message =
+                            format!("several rows have the name {name:?}, so each needs a number");
+                        self.report_issue(row, message, None)
+                    }
+                }
+            }
+            (Identity::Unknown(name), None) => {
+                self.report_unknown_name(row, EntityKind::User, name)
+            }
+            (Identity::Unknown(name), Some(number)) => {
+                let message = format!("user {name:?} with number {number:?} does not exist");
                 self.report_issue(row, message, Some((EntityKind::User, name)))
             }
-            Some(user) => Some(user.name.to_string()),
-            None if self.options.create_users => self.validate_name(row, EntityKind::User, name),
-            None => self.report_unknown_name(row, EntityKind::User, name),
         }
     }
 
@@ -260,7 +316,7 @@ impl Planner<'_> {
         match kind {
             EntityKind::User => users.suggest_name(
                 name,
-                snapshot.users.values().map(|user| &*user.name).filter(is_unlisted),
+                snapshot.iter_users(UserKind::Person).map(|user| &*user.name).filter(is_unlisted),
             ),
             EntityKind::Channel => channels
                 .suggest_name(name, snapshot.channels.values().map(|channel| &*channel.name)),
@@ -285,16 +341,19 @@ fn has_channel(memberships: &[Membership], channel: &str) -> bool {
 
 /// Pairs departures with arrivals as moves, safety-critical channels first. A move that is held
 /// back then leaves its user in the old channel only.
-fn derive_operations(change: &UserChange, snapshot: &Snapshot) -> Vec<Operation> {
-    let UserChange { user, site, before, after, .. } = change;
+fn derive_operations(
+    change: &UserChange,
+    identity: &Identity,
+    snapshot: &Snapshot,
+) -> Vec<Operation> {
+    let UserChange { user, before, after, .. } = change;
+    let (site, number) = (change.site.clone(), change.number.clone());
     let mut operations = Vec::new();
-    if change.is_new {
+    if let Identity::Unknown(name) = identity {
+        operations.push(AddUser { name: name.clone(), site, number, dispatcher: false }.into());
+    } else if site.is_some() || number.is_some() {
         operations
-            .push(AddUser { name: user.clone(), site: site.clone(), ..AddUser::default() }.into());
-    } else if site.is_some() {
-        operations.push(
-            UpdateUser { user: user.clone(), site: site.clone(), ..UpdateUser::default() }.into(),
-        );
+            .push(UpdateUser { user: user.clone(), site, number, ..UpdateUser::default() }.into());
     }
     let mut departures: Vec<_> =
         before.iter().filter(|old| !has_channel(after, &old.channel)).collect();

@@ -38,6 +38,9 @@ pub struct UserChange {
     pub row: usize,
     pub user: String,
     pub is_new: bool,
+    /// The employee number that the row assigns.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub number: Option<String>,
     /// The new home site, if it changes.
     pub site: Option<String>,
     pub before: Vec<Membership>,

@@ -59,7 +59,7 @@ pub fn read_workbook(bytes: &[u8]) -> Result<Vec<(String, Table)>, ParseRosterEr
                 value => format_cell(value, reader.styles().get(style_index)),
             };
             let is_struck = layout.struck_cells.contains(&cell_index);
-            let defect = defect.or(is_struck.then_some(CellDefect::Strikethrough));
+            let defect = is_struck.then_some(CellDefect::Strikethrough).or(defect);
             builder.add_cell(row_index as usize + 1, Cell::new(column as usize, &text, defect))?;
             cell_index += 1;
         }

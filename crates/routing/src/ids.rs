@@ -57,6 +57,11 @@ impl ChannelId {
         Self(Self::CALL_IDS.start + index % Self::CALL_IDS.start)
     }
 
+    /// Returns whether the id is of the kind that `add_channel` assigns.
+    pub fn is_named(self) -> bool {
+        (1..Self::CALL_IDS.start).contains(&self.0)
+    }
+
     pub fn is_call(self) -> bool {
         Self::CALL_IDS.contains(&self.0)
     }

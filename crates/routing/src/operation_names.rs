@@ -116,6 +116,15 @@ impl Operation {
         })
     }
 
+    /// Returns the employee number that the operation assigns; an empty one clears it.
+    pub fn get_assigned_number(&self) -> Option<&str> {
+        match self {
+            Self::AddUser(add) => add.number.as_deref(),
+            Self::UpdateUser(update) => update.number.as_deref(),
+            _ => None,
+        }
+    }
+
     /// Returns whether the operation holds a name of `kind` that folds to `folded_name`.
     pub fn has_name(&self, kind: EntityKind, folded_name: &str) -> bool {
         let mut has_name = false;

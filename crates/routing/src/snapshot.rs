@@ -108,6 +108,11 @@ impl Snapshot {
         self.users.values().filter(move |user| user.kind == kind)
     }
 
+    /// Omits the devices.
+    pub fn iter_routed_users(&self) -> impl Iterator<Item = &Arc<User>> {
+        self.users.values().filter(|user| user.kind != UserKind::Device)
+    }
+
     /// Unlike [`Self::iter_users`], it visits no other user.
     pub fn iter_browser_users(&self) -> impl Iterator<Item = &Arc<User>> {
         self.browser_users.iter().map(|id| &self.users[id])
@@ -151,12 +156,8 @@ impl Snapshot {
     }
 
     /// Returns the certificates that act as `user`: its own, and those of its device.
-    pub fn iter_headsets<'a>(
-        &'a self,
-        user: &'a User,
-    ) -> impl Iterator<Item = (UserId, HeadsetId)> {
-        let device = user.device.and_then(|id| self.users.get(&id)).map(Arc::as_ref);
-        let owners = [user].into_iter().chain(device);
+    pub fn iter_headsets(&self, user: &User) -> impl Iterator<Item = (UserId, HeadsetId)> {
+        let owners = [user.id].into_iter().chain(user.device).filter_map(|id| self.users.get(&id));
         owners.flat_map(|owner| owner.headsets.iter().map(|headset| (owner.id, *headset)))
     }
 

@@ -11,8 +11,8 @@ use utoipa::ToSchema;
 
 use super::ClusterStatus;
 
-/// `[id, name, home site, flags, channels, listen-only channels]`. Flags: 1 muted, 2 dispatcher,
-/// 4 has an enrolled headset.
+/// `[id, name, home site, flags, channels, listen-only channels, details]`; see
+/// [`BoardMessage::users`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct UserRow(
     pub UserId,
@@ -21,11 +21,29 @@ pub struct UserRow(
     pub u8,
     pub Vec<ChannelId>,
     pub Vec<ChannelId>,
+    #[serde(default, skip_serializing_if = "Option::is_none")] pub Option<UserRowDetails>,
 );
 
-/// `[id, name, site, flags]`. Flags: 1 priority, 2 safety-critical.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UserRowDetails {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub number: Option<Arc<str>>,
+    /// The label of the pooled device that the user is signed in on.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub device: Option<Arc<str>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub call_with: Option<UserId>,
+}
+
+/// `[id, name, site, flags, patched channels]`; see [`BoardMessage::channels`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ChannelRow(pub ChannelId, pub Arc<str>, pub Option<SiteId>, pub u8);
+pub struct ChannelRow(
+    pub ChannelId,
+    pub Arc<str>,
+    pub Option<SiteId>,
+    pub u8,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")] pub Vec<ChannelId>,
+);
 
 /// An online user: `[id, current site, flags, channel being talked on]`. Flags: 1 poor link,
 /// 2 microphone lost, 4 earpiece lost, 16 first link lost, 32 second link lost, 64 power save.
@@ -43,14 +61,16 @@ pub struct BoardMessage {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]
     pub sites: Option<BTreeMap<SiteId, Arc<str>>>,
-    /// `[id, name, site, flags]`; flags: 1 priority, 2 safety-critical.
+    /// `[id, name, site, flags]`; flags: 1 priority, 2 safety-critical, 4 recorded, 8 evacuation.
+    /// A patched channel has one more element: the ids of the other channels of its patch.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     #[schema(value_type = Vec<Vec<Value>>)]
     pub channels: Vec<ChannelRow>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub removed_channels: Vec<ChannelId>,
     /// `[id, name, site, flags, channels, listen-only channels]`; flags: 1 muted, 2 dispatcher,
-    /// 4 has an enrolled headset.
+    /// 4 has an enrolled headset or a pooled device, 8 browser user. One more element follows if
+    /// it has any field: `{"number", "device": label, "call_with": user id}`.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     #[schema(value_type = Vec<Vec<Value>>)]
     pub users: Vec<UserRow>,

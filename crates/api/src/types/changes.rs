@@ -14,9 +14,12 @@ pub struct ChangeRequest {
     #[serde(default = "crate::generate_key")]
     pub key: String,
     /// Applied in order and atomically.
-    #[serde(deserialize_with = "PublicOperation::deserialize_list")]
+    #[serde(default, deserialize_with = "PublicOperation::deserialize_list")]
     #[schema(value_type = Vec<PublicOperation>)]
     pub operations: Vec<Operation>,
+    /// Assigned in the same version.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub badges: Vec<super::BadgeAssignment>,
     /// The change is a conflict unless this is the current version.
     pub expected_version: Option<Version>,
     /// The change is a conflict if a user that it names, or a channel that it edits, has changed
@@ -33,6 +36,7 @@ impl ChangeRequest {
         Self {
             key: crate::generate_key(),
             operations: change.into().operations,
+            badges: Vec::new(),
             expected_version: None,
             base_version: None,
             confirmed: false,

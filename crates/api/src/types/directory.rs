@@ -20,7 +20,7 @@ pub struct NameQuery {
 #[serde(default, deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct ListQuery {
-    /// Text in the name, in any letter case.
+    /// Text in the name or the employee number, in any letter case.
     pub search: Option<String>,
     pub site: Option<String>,
     /// Reads this node's state, which may be old, without asking a majority.
@@ -30,7 +30,19 @@ pub struct ListQuery {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct UserDetails {
     pub id: UserId,
+    /// Unique: a name that several people share ends with the number, as in `Jan Berg (1001)`.
     pub name: String,
+    /// The employee number.
+    pub number: Option<String>,
+    #[serde(default)]
+    pub has_badge: bool,
+    /// The label of the pooled device that the user is signed in on.
+    pub device: Option<String>,
+    /// The other party of the user's private call.
+    pub call_with: Option<String>,
+    /// The voice of a console account.
+    #[serde(default)]
+    pub browser: bool,
     pub site: Option<String>,
     pub dispatcher: bool,
     pub muted: bool,
@@ -66,9 +78,22 @@ pub struct ChannelDetails {
     pub site: Option<String>,
     pub priority: bool,
     pub safety_critical: bool,
+    #[serde(default)]
+    pub evacuation: bool,
+    #[serde(default)]
+    pub recorded: bool,
+    /// The other channels of its patch.
+    #[serde(default)]
+    pub patched_with: Vec<String>,
     pub members: Vec<Member>,
     /// The version that was read.
     pub version: Version,
+}
+
+/// Channels whose members hear each other.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Patch {
+    pub channels: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

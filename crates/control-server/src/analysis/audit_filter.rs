@@ -7,7 +7,8 @@ use std::ops::RangeInclusive;
 use quayvox_api::types;
 use quayvox_control::AuditRecord;
 use quayvox_routing::{
-    Change, EntityKind, Operation, Revision, TextSearch, describe_operation, fold_name,
+    Change, EntityKind, NameUse, Operation, Revision, TextSearch, describe_operation, fold_name,
+    fold_reference, qualify_name,
 };
 
 use super::audit_format::describe_record;
@@ -26,8 +27,10 @@ impl AuditFilter {
         let mut filter = Self::default();
         for EntityHistory { kind, aliases, .. } in histories {
             for alias in aliases {
-                let key = (*kind, fold_name(&alias.name));
-                filter.aliases.entry(key).or_default().push(alias.revisions.clone());
+                for name in [&alias.name, &alias.plain_name] {
+                    let key = (*kind, fold_reference(name));
+                    filter.aliases.entry(key).or_default().push(alias.revisions.clone());
+                }
             }
         }
         filter
@@ -55,7 +58,13 @@ impl AuditFilter {
             let search = self.search.as_ref();
             let mut is_match =
                 search.is_some_and(|search| search.matches_text(&describe_operation(operation)));
-            operation.visit_names(|kind, _, name| is_match |= self.has_alias(kind, name, record));
+            operation.visit_names(|kind, name_use, name| {
+                let number = operation
+                    .get_assigned_number()
+                    .filter(|number| name_use == NameUse::Assignment && !number.is_empty());
+                let qualified = number.map(|number| qualify_name(name, number));
+                is_match |= self.has_alias(kind, qualified.as_ref().unwrap_or(name), record);
+            });
             is_match
                 || matches!(operation, Operation::RemoveChannel(removal)
                     if former_channels.contains(&fold_name(&removal.channel)))
@@ -65,7 +74,7 @@ impl AuditFilter {
 
     fn has_alias(&self, kind: EntityKind, name: &str, record: &AuditRecord) -> bool {
         !self.aliases.is_empty()
-            && self.aliases.get(&(kind, fold_name(name))).is_some_and(|ranges| {
+            && self.aliases.get(&(kind, fold_reference(name))).is_some_and(|ranges| {
                 ranges.iter().any(|range| range.contains(&record.get_revision()))
             })
     }

@@ -1,6 +1,6 @@
 //! Why one user hears another at a version.
 
-use quayvox_routing::{Denial, Route, Snapshot, User, Verdict};
+use quayvox_routing::{Denial, Route, Snapshot, User, UserKind, Verdict};
 
 pub struct RouteExplanation {
     /// The names of the channels whose gate passes the talker to the listener.
@@ -9,20 +9,35 @@ pub struct RouteExplanation {
     pub reasons: Vec<String>,
 }
 
-/// Runs the gate on each channel of `talker`.
+/// Runs the gate on each channel and the call of `talker`.
 pub fn explain_route(snapshot: &Snapshot, talker: &User, listener: &User) -> RouteExplanation {
     let (talker_name, listener_name) = (&talker.name, &listener.name);
+    let subjects = [talker, listener];
+    let [talker, listener] =
+        subjects.map(|user| &*snapshot.users[&snapshot.get_acting_user(user.id)]);
     let version = snapshot.revision.version;
     let (mut channels, mut reasons) = (Vec::new(), Vec::new());
-    let shared_channels: Vec<_> = snapshot
-        .iter_user_channels(talker)
-        .filter(|channel| channel.listeners.contains(&listener.id))
+    let shared_channels: Vec<_> = talker
+        .iter_memberships()
+        .map(|id| &snapshot.channels[&id])
+        .filter(|channel| snapshot.iter_audience(channel).any(|id| id == listener.id))
         .collect();
     for channel in &shared_channels {
         let lineage = snapshot.revision.lineage;
         let route = Route { lineage, talker: talker.id, channel: channel.id, grant: version };
         match snapshot.check_gate(&route, listener.id) {
-            Verdict::Pass => channels.push(channel.name.to_string()),
+            Verdict::Pass => {
+                channels.push(channel.name.to_string());
+                let mut reached =
+                    channel.iter_reached_channels(&route).map(|id| &snapshot.channels[&id]);
+                let own = reached.find(|other| other.listeners.contains(&listener.id));
+                if let Some(own) = own.filter(|own| own.id != channel.id) {
+                    let (name, own) = (&channel.name, &own.name);
+                    reasons.push(format!(
+                        "{name} is patched with {own}, which {listener_name} is in."
+                    ));
+                }
+            }
             Verdict::Deny(Denial::NoSpeakRight) => {
                 reasons.push(format!("{talker_name} may only listen in {}.", channel.name));
             }
@@ -38,8 +53,19 @@ pub fn explain_route(snapshot: &Snapshot, talker: &User, listener: &User) -> Rou
     if talker.muted {
         reasons.push(format!("{talker_name} is muted."));
     }
-    for user in [talker, listener].into_iter().filter(|user| user.headsets.is_empty()) {
-        reasons.push(format!("{} has no enrolled headset.", user.name));
+    for user in subjects {
+        let (name, get_name) = (&user.name, |id| &snapshot.users[&id].name);
+        reasons.push(match (user.holder, user.device) {
+            (Some(holder), _) => {
+                format!("{name} is a pooled device, and has the routes of {}.", get_name(holder))
+            }
+            (_, Some(device)) => format!("{name} is signed in on {}.", get_name(device)),
+            _ if user.kind == UserKind::Device => {
+                format!("{name} is a pooled device with no holder.")
+            }
+            _ if user.headsets.is_empty() => format!("{name} has no enrolled headset."),
+            _ => continue,
+        });
     }
     let conclusion = match channels.is_empty() {
         true => format!("is not routed to {listener_name}"),

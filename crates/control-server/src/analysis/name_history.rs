@@ -5,24 +5,44 @@ use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex};
 
 use quayvox_control::{AuditLog, AuditRecord};
-use quayvox_routing::{EntityKind, NameResolver, Revision, Snapshot, fold_name};
+use quayvox_routing::{
+    EntityKind, NameResolver, Revision, Snapshot, fold_name, fold_reference, qualify_name,
+};
 
 const ALL_REVISIONS: RangeInclusive<Revision> =
     Revision::new(0, 0)..=Revision::new(u32::MAX, u64::MAX);
 
-/// An addition, a rename or a removal.
+/// An addition, a rename, a new employee number or a removal.
 struct NameChange {
     revision: Revision,
     kind: EntityKind,
     old_name: Option<Arc<str>>,
+    /// `None` keeps the name.
     new_name: Option<Arc<str>>,
+    /// `None` keeps the employee number, and an empty one clears it.
+    new_number: Option<Arc<str>>,
+    is_removal: bool,
 }
 
 #[derive(Clone)]
 pub struct Alias {
+    /// Includes the employee number, if there is one.
     pub name: Arc<str>,
+    /// Denotes the entity whenever no other has it.
+    pub plain_name: Arc<str>,
+    number: Option<Arc<str>>,
     /// From the change that assigned the name to the one that freed it.
     pub revisions: RangeInclusive<Revision>,
+}
+
+impl Alias {
+    fn new(plain_name: Arc<str>, number: Option<Arc<str>>, start: Revision) -> Self {
+        let number = number.filter(|number| !number.is_empty());
+        let qualified =
+            number.as_ref().map(|number| qualify_name(&plain_name, number.trim()).into());
+        let revisions = start..=*ALL_REVISIONS.end();
+        Self { name: qualified.unwrap_or(plain_name.clone()), plain_name, number, revisions }
+    }
 }
 
 #[derive(Clone)]
@@ -36,7 +56,8 @@ pub struct EntityHistory {
 impl EntityHistory {
     /// `name` is `None` for an entity that does not exist at the start of the audit log.
     fn new(kind: EntityKind, name: Option<Arc<str>>) -> Self {
-        let aliases = Vec::from_iter(name.map(|name| Alias { name, revisions: ALL_REVISIONS }));
+        let aliases =
+            Vec::from_iter(name.map(|name| Alias::new(name, None, *ALL_REVISIONS.start())));
         Self { kind, aliases, removed_at: None }
     }
 
@@ -65,24 +86,43 @@ impl NameChangeCache {
         }
         let recent = collect_name_changes(audit.iter_selected(|_| false));
         let sealed = audit.get_segments().iter().flat_map(|segment| &cache[&segment.digest]);
-        let (mut existing, mut removed) = (HashMap::new(), Vec::new());
-        for &NameChange { revision, kind, ref old_name, ref new_name } in sealed.chain(&recent) {
-            let known =
-                old_name.as_ref().and_then(|name| existing.remove(&(kind, fold_name(name))));
-            let mut history = known.unwrap_or_else(|| EntityHistory::new(kind, old_name.clone()));
+        let mut histories = Vec::<EntityHistory>::new();
+        // The indexes of the existing entities that have each name, qualified or plain.
+        let mut existing = HashMap::<(EntityKind, String), Vec<usize>>::new();
+        for change in sealed.chain(&recent) {
+            let NameChange { revision, kind, .. } = *change;
+            let known = change
+                .old_name
+                .as_ref()
+                .and_then(|name| existing.get(&(kind, fold_reference(name)))?.first().copied());
+            let index = known.unwrap_or_else(|| {
+                histories.push(EntityHistory::new(kind, change.old_name.clone()));
+                histories.len() - 1
+            });
+            let list_keys = |alias: &Alias| {
+                [&alias.name, &alias.plain_name].map(|name| (kind, fold_reference(name)))
+            };
+            let history = &mut histories[index];
+            let (mut name, mut number) = (change.new_name.clone(), change.new_number.clone());
             if let Some(alias) = history.aliases.last_mut() {
                 alias.revisions = *alias.revisions.start()..=revision;
-            }
-            match new_name {
-                Some(name) => {
-                    let revisions = revision..=*ALL_REVISIONS.end();
-                    history.aliases.push(Alias { name: name.clone(), revisions });
-                    existing.insert((kind, fold_name(name)), history);
+                name.get_or_insert(alias.plain_name.clone());
+                number = number.or(alias.number.clone());
+                for key in list_keys(alias) {
+                    existing.entry(key).or_default().retain(|other| *other != index);
                 }
-                None => removed.push(EntityHistory { removed_at: Some(revision), ..history }),
             }
+            let Some(name) = name.filter(|_| !change.is_removal) else {
+                history.removed_at = Some(revision);
+                continue;
+            };
+            let alias = Alias::new(name, number, revision);
+            list_keys(&alias)
+                .into_iter()
+                .for_each(|key| existing.entry(key).or_default().push(index));
+            history.aliases.push(alias);
         }
-        removed.into_iter().chain(existing.into_values()).collect()
+        histories
     }
 }
 
@@ -91,36 +131,48 @@ fn collect_name_changes(records: impl IntoIterator<Item = Arc<AuditRecord>>) -> 
     for record in records {
         let operations = record.delta.decode_change().unwrap_or_default().operations;
         changes.extend(operations.iter().filter_map(|operation| {
-            let (kind, old_name, new_name) = operation.get_name_change()?;
+            let new_number = operation.get_assigned_number().map(Arc::from);
+            let (kind, old_name, new_name) = operation.get_name_change().or_else(|| {
+                new_number.as_ref().map(|_| (EntityKind::User, operation.get_user_name(), None))
+            })?;
             let [old_name, new_name] = [old_name, new_name].map(|name| name.map(Arc::from));
-            Some(NameChange { revision: record.get_revision(), kind, old_name, new_name })
+            let (revision, is_removal) =
+                (record.get_revision(), new_name.is_none() && new_number.is_none());
+            Some(NameChange { revision, kind, old_name, new_name, new_number, is_removal })
         }));
     }
     changes
 }
 
 /// Returns the history of the user who has `name` in `snapshot`, or else of the last who had it.
+/// Returns `None` if several users share `name` in `snapshot`.
 pub fn find_user_history(
     histories: &[EntityHistory],
     snapshot: &Snapshot,
     name: &str,
 ) -> Option<EntityHistory> {
-    let name = NameResolver::new(snapshot).resolve_name(EntityKind::User, name);
-    let folded_name = fold_name(&name);
-    let is_match = |other: &str| fold_name(other) == folded_name;
+    let name = NameResolver::new(snapshot).resolve_reference(EntityKind::User, name);
     let mut users = histories.iter().filter(|history| history.kind == EntityKind::User);
     if let Some(user) = snapshot.find_user(&name) {
-        let history =
-            users.find(|history| history.get_name_at(snapshot.revision).is_some_and(is_match));
-        return history
-            .cloned()
-            .or(Some(EntityHistory::new(EntityKind::User, Some(user.name.clone()))));
+        let keys = [&*user.build_reference(), &user.name].map(fold_reference);
+        let history = users.find(|history| {
+            let name = history.get_name_at(snapshot.revision);
+            name.is_some_and(|name| keys.contains(&fold_reference(name)))
+        });
+        return history.cloned().or_else(|| {
+            let (name, start) = (user.get_plain_name().into(), *ALL_REVISIONS.start());
+            let aliases = vec![Alias::new(name, user.number.clone(), start)];
+            Some(EntityHistory { kind: EntityKind::User, aliases, removed_at: None })
+        });
     }
+    snapshot.collect_namesakes(&name).is_empty().then_some(())?;
+    let key = fold_reference(&name);
+    let is_match = |alias: &&Alias| {
+        fold_reference(&alias.name) == key
+            || alias.number.iter().chain([&alias.plain_name]).any(|text| fold_name(text) == key)
+    };
     let holders = users.filter_map(|history| {
-        Some((
-            history.aliases.iter().rfind(|alias| is_match(&alias.name))?.revisions.end(),
-            history,
-        ))
+        Some((history.aliases.iter().rfind(is_match)?.revisions.end(), history))
     });
     holders.max_by_key(|(end, _)| *end).map(|(_, history)| history.clone())
 }

@@ -152,8 +152,10 @@ fn collect_losses(
             }
             let channel = &state.snapshot.channels[&id];
             let loses_headset = iter_possible_headsets(state, &unreachable_sites, user, channel)
-                .any(|headset| {
-                    before.is_enrolled(user.id, headset) && !after.is_enrolled(user.id, headset)
+                .any(|(owner, headset)| {
+                    let [old, new] =
+                        [before, after].map(|side| side.resolve_headset(owner, headset));
+                    old == Some(user.id) && new != old
                 });
             losses.extend(loses_headset.then_some((id, Loss::Headset(user.id))));
         }
@@ -174,13 +176,16 @@ fn iter_possible_headsets(
     unreachable_sites: &BTreeSet<SiteId>,
     user: &User,
     channel: &Channel,
-) -> impl Iterator<Item = HeadsetId> {
+) -> impl Iterator<Item = (UserId, HeadsetId)> {
     let home_site = user.site.or(channel.site);
     let is_unreported = unreachable_sites.iter().any(|&site| {
         home_site.is_none_or(|home_site| home_site == site) || channel.site == Some(site)
     });
-    let unreported = user.headsets.iter().copied().filter(move |_| is_unreported);
-    state.evidence.iter_possible_headsets(user.id).chain(unreported)
+    let unreported = state.snapshot.iter_headsets(user).filter(move |_| is_unreported);
+    let reported = [user.id].into_iter().chain(user.device).flat_map(|owner| {
+        state.evidence.iter_possible_headsets(owner).map(move |headset| (owner, headset))
+    });
+    reported.chain(unreported)
 }
 
 /// A channel is in use while two members are online, even in silence, or one talks on it.

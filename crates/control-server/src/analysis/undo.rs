@@ -15,6 +15,8 @@ pub fn find_undo_conflict(
     let suspect = inverse.iter().find_map(|operation| match operation {
         Operation::UpdateChannel(update) => Some(format!("channel {:?}", update.channel)),
         Operation::RemoveChannel(removal) => Some(format!("channel {:?}", removal.channel)),
+        Operation::AddPatch(patch) => Some(format!("channel {:?}", patch.channels.first()?)),
+        Operation::RemovePatch(removal) => Some(format!("channel {:?}", removal.channel)),
         _ => {
             let user = state.snapshot.find_user(operation.get_user_name()?)?;
             (user.changed_at > record.get_revision().version)
@@ -72,7 +74,7 @@ impl UndoneChange {
         let [before, after, later] = [&self.before, &self.after, later].map(|snapshot| {
             let channel = snapshot.channels.get(&id)?;
             let members = is_removed_by_undo.then_some(&channel.listeners);
-            Some((&channel.name, channel.site, channel.priority, channel.safety_critical, members))
+            Some((channel.collect_settings(), members))
         });
         before != after && after != later
     }
@@ -81,7 +83,7 @@ impl UndoneChange {
         let (Some(after), Some(user)) = (self.after.users.get(&id), later.users.get(&id)) else {
             return true;
         };
-        let get_settings = |user: &User| (user.name.clone(), user.site, user.dispatcher);
+        let get_settings = |user: &User| (user.build_reference(), user.site, user.dispatcher);
         let has_new_settings = get_settings(after) != get_settings(user);
         let get_membership = |snapshot: &Snapshot, channel: &ChannelId| {
             let channel = snapshot.channels.get(channel)?;
@@ -94,13 +96,14 @@ impl UndoneChange {
             // The undo removes the user, which overwrites everything but a mute.
             let mut channels = after.channels.iter().chain(&user.channels);
             return has_new_settings
-                || after.headsets != user.headsets
+                || (&after.headsets, after.device, after.badge_serial)
+                    != (&user.headsets, user.device, user.badge_serial)
                 || channels.any(|channel| differs_from_after(later, channel));
         };
         let mut channels = before.channels.iter().chain(&after.channels);
         // A later change may rely on a mute, and the undo's operations rely on the name.
         before.muted != after.muted
-            || after.name != user.name
+            || after.build_reference() != user.build_reference()
             || (get_settings(before) != get_settings(after) && has_new_settings)
             || channels.any(|channel| {
                 differs_from_after(&self.before, channel) && differs_from_after(later, channel)

@@ -11,6 +11,7 @@ use quayvox_control::{
     AccessRole, Account, Command, Credential, Request, SignInSession, SiteLimit, State,
     TOKEN_ACTOR_PREFIX, Token,
 };
+use quayvox_protocol::distribution::STATUS_INTERVAL;
 use quayvox_routing::{Operation, Revision, SiteId, Snapshot};
 
 use super::extract::Authenticated;
@@ -168,6 +169,14 @@ impl Caller {
             return Ok(());
         }
         self.require_upgraded_relays()
+    }
+
+    /// Gives relays that have just started the time to report to this node.
+    pub async fn wait_for_upgraded_relays(&self) {
+        let control = &self.server.control;
+        let wait =
+            control.wait_until(|state| state.require_upgraded_relays(&state.evidence).is_ok());
+        let _ = tokio::time::timeout(STATUS_INTERVAL, wait).await;
     }
 
     pub fn require_upgraded_relays(&self) -> HttpResult<()> {

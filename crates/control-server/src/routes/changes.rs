@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use quayvox_api::types::*;
 use quayvox_control::{ChangeCommand, ConflictRule, State};
-use quayvox_routing::operation::RevokeHeadset;
+use quayvox_routing::operation::{ChangeBadge, RevokeHeadset};
 use quayvox_routing::{
-    Change, NameResolver, Operation, Revision, User, Version, describe_operation,
+    Change, NameResolver, Operation, Revision, Snapshot, User, Version, describe_operation,
 };
 use tokio::task::block_in_place;
 
@@ -45,7 +45,12 @@ pub async fn submit_change(
     request: ChangeRequest,
     template: ChangeCommand,
 ) -> HttpResult<Acknowledgement> {
-    let ChangeRequest { key, operations, expected_version, base_version, confirmed } = request;
+    let ChangeRequest { key, mut operations, badges, expected_version, base_version, confirmed } =
+        request;
+    operations.extend(badges.iter().map(|entry| ChangeBadge { user: entry.user.clone() }.into()));
+    if !operations.iter().all(Operation::is_known_to_first_release) {
+        caller.wait_for_upgraded_relays().await;
+    }
     caller.authorize_operations(&operations)?;
     // The check needs current routes, and must know whether an earlier attempt has applied.
     let is_checked = !confirmed && has_safety_critical_channel(&caller.get_state().snapshot);
@@ -56,6 +61,7 @@ pub async fn submit_change(
         let unresolved_change = change.encode();
         let resolver = NameResolver::new(&state.snapshot);
         change.operations.iter_mut().for_each(|operation| resolver.resolve_operation(operation));
+        follow_renames(&mut change.operations, badges.len(), &state.snapshot);
         match state.get_key_result(&caller.actor, &key) {
             Some(Ok(revision)) => authorize_retry(caller, &state, revision.version)?,
             None if is_checked => {
@@ -64,7 +70,13 @@ pub async fn submit_change(
             _ => {}
         }
         let change = change.encode();
+        let hashes = (!badges.is_empty()).then(|| {
+            let key =
+                caller.server.authorities.get_local().secret.derive_bytes::<32>("badges", &[]);
+            state.badges.hash_assignments(&key, badges.iter().map(|entry| &*entry.badge))
+        });
         HttpResult::Ok(ChangeCommand {
+            badges: hashes.transpose().map_err(HttpError::invalid)?.map(Box::new),
             unresolved_change: (unresolved_change != change).then(|| unresolved_change.into()),
             change: change.into(),
             expected_version: expected_version.map(|version| version.0),
@@ -75,6 +87,24 @@ pub async fn submit_change(
     let command = if is_large { block_in_place(build_command) } else { build_command() }?;
     let Revision { lineage, version } = caller.submit_command(&key, command).await?;
     Ok(Acknowledgement { version, lineage, key })
+}
+
+/// Gives the last `badge_count` operations the names that their users have after the others.
+fn follow_renames(operations: &mut [Operation], badge_count: usize, snapshot: &Snapshot) {
+    let (others, assignments) = operations.split_at_mut(operations.len() - badge_count);
+    let applied =
+        (badge_count > 0).then(|| snapshot.apply_change(&others.iter().cloned().collect()));
+    let Some(Ok(applied)) = applied else { return };
+    for assignment in assignments {
+        assignment.visit_names_mut(|_, _, name| {
+            let user = snapshot.find_user(name).and_then(|old| applied.snapshot.users.get(&old.id));
+            // A name that a namesake has made ambiguous stays, and so fails.
+            if let Some(user) = user.filter(|_| applied.snapshot.collect_namesakes(name).len() < 2)
+            {
+                *name = user.name.to_string();
+            }
+        });
+    }
 }
 
 /// Fails if the caller may no longer make the change that an earlier attempt made as `version`.
@@ -140,7 +170,7 @@ async fn undo_change(
     let operations = if is_retry { Vec::new() } else { derive_inverse(&state, version)? };
     let base_version = Some(state.snapshot.revision.version);
     let request =
-        ChangeRequest { key, operations, expected_version: None, base_version, confirmed };
+        ChangeRequest { key, base_version, confirmed, ..ChangeRequest::new(Change { operations }) };
     let intent = Some(format!("undo {version}"));
     let conflict_rule = ConflictRule::SameMembership.into();
     submit_change(&caller, request, ChangeCommand { conflict_rule, intent, ..Default::default() })
@@ -153,7 +183,7 @@ fn derive_inverse(state: &NodeState, version: Version) -> HttpResult<Vec<Operati
         state.find_audit_record(version).ok_or_else(|| reject_unknown_version(state, version))?;
     let inverse = record.inverse.as_ref().ok_or_else(|| {
         HttpError::invalid(format!(
-            "version {version} cannot be undone: it altered nothing, or made a permanent change to a site, node or headset"
+            "version {version} cannot be undone: it altered nothing, was a sign-in or a call, or made a permanent change to a site, node, headset or badge"
         ))
     })?;
     let operations = Change::decode(inverse).map_err(HttpError::invalid)?.operations;
@@ -179,7 +209,14 @@ async fn revoke_headsets(
     let operations = subject.map(|user| derive_revocations(&state, user)).transpose()?;
     let (operations, revoked_user) =
         (operations.unwrap_or_default(), subject.map(|user| user.id.0));
-    let request = ChangeRequest { key, operations, expected_version, base_version, confirmed };
+    let request = ChangeRequest {
+        key,
+        operations,
+        badges: Vec::new(),
+        expected_version,
+        base_version,
+        confirmed,
+    };
     let intent = Some(format!("revoke {user}"));
     submit_change(&caller, request, ChangeCommand { intent, revoked_user, ..Default::default() })
         .await

@@ -80,7 +80,7 @@ async fn issue_credentials(
     let is_retry = state.has_key(&caller.actor, &key);
     let (mut operations, mut enrolled_ids) = (Vec::new(), HashMap::new());
     for (index, name) in (0..).zip(users) {
-        let name = resolver.resolve_name(EntityKind::User, &name).into_owned();
+        let name = resolver.resolve_reference(EntityKind::User, &name).into_owned();
         let user = state.snapshot.find_user(&name).cloned().unwrap_or_default();
         let enrolled = enrolled_ids.entry(user.id).or_insert_with(|| user.headsets.clone());
         let headset = choose_headset_id(first_id.wrapping_add(index << 8), enrolled);

@@ -1,7 +1,9 @@
 //! Reads of users, channels and the whole snapshot.
 
 use quayvox_api::types::*;
-use quayvox_routing::{Channel, EntityKind, NameResolver, SiteId, Snapshot, User};
+use quayvox_routing::{
+    Channel, EntityKind, NameResolver, OperationError, SiteId, Snapshot, User, UserKind,
+};
 use tokio::task::block_in_place;
 
 use super::build_text_filter;
@@ -13,6 +15,7 @@ pub fn build_router() -> ApiRouter {
         .routes(routes!(get_user))
         .routes(routes!(list_channels))
         .routes(routes!(get_channel))
+        .routes(routes!(list_patches))
         .routes(routes!(list_sites))
         .routes(routes!(get_snapshot))
 }
@@ -23,7 +26,9 @@ pub fn build_router() -> ApiRouter {
 async fn list_users(caller: Caller, Query(query): Query<ListQuery>) -> HttpResult<Response> {
     let state = caller.read_state_allowing_stale(query.stale).await?;
     let is_match = build_filter(&state.snapshot, &query)?;
-    let users = state.snapshot.users.values().filter(|user| is_match(&user.name, user.site));
+    let users = state.snapshot.iter_routed_users().filter(|user| {
+        user.number.iter().chain([&user.name]).any(|text| is_match(text, user.site))
+    });
     Ok(block_in_place(|| {
         Json(users.map(|user| describe_user(&state, user)).collect::<Vec<_>>()).into_response()
     }))
@@ -43,7 +48,7 @@ async fn get_user(caller: Caller, Query(query): Query<NameQuery>) -> JsonResult<
 async fn list_channels(caller: Caller, Query(query): Query<ListQuery>) -> HttpResult<Response> {
     let state = caller.read_state_allowing_stale(query.stale).await?;
     let is_match = build_filter(&state.snapshot, &query)?;
-    let channels = state.snapshot.channels.values();
+    let channels = state.snapshot.iter_channels();
     let channels = channels.filter(|channel| is_match(&channel.name, channel.site));
     let details = channels.map(|channel| describe_channel(&state, channel));
     Ok(block_in_place(|| Json(details.collect::<Vec<_>>()).into_response()))
@@ -58,6 +63,19 @@ async fn get_channel(caller: Caller, Query(query): Query<NameQuery>) -> JsonResu
     let channel = state.snapshot.find_channel(&name);
     let channel = channel.ok_or_else(|| HttpError::not_found("channel", &query.name))?;
     Ok(Json(describe_channel(&state, channel)))
+}
+
+/// List patches
+#[utoipa::path(get, path = "/v1/patches", params(ListQuery),
+    responses((status = OK, body = Vec<Patch>)))]
+async fn list_patches(caller: Caller, Query(query): Query<ListQuery>) -> JsonResult<Vec<Patch>> {
+    let state = caller.read_state_allowing_stale(query.stale).await?;
+    let is_match = build_filter(&state.snapshot, &query)?;
+    let patches = state.snapshot.iter_patches().filter_map(|channels| {
+        channels.iter().find(|channel| is_match(&channel.name, channel.site))?;
+        Some(Patch { channels: channels.iter().map(|channel| channel.name.to_string()).collect() })
+    });
+    Ok(Json(patches.collect()))
 }
 
 /// List the sites' names
@@ -90,8 +108,16 @@ pub fn require_site(snapshot: &Snapshot, name: &str) -> HttpResult<SiteId> {
 }
 
 pub fn require_user<'a>(snapshot: &'a Snapshot, name: &str) -> HttpResult<&'a User> {
-    let name = &NameResolver::new(snapshot).resolve_name(EntityKind::User, name);
-    Ok(snapshot.find_user(name).ok_or_else(|| HttpError::not_found("user", name))?)
+    let name = &NameResolver::new(snapshot).resolve_reference(EntityKind::User, name);
+    Ok(snapshot.find_user(name).ok_or_else(|| reject_user_name(snapshot, name))?)
+}
+
+/// Returns the error for a `name` that denotes no user, or several.
+pub fn reject_user_name(snapshot: &Snapshot, name: &str) -> HttpError {
+    match snapshot.require_user(&quayvox_routing::normalize_spacing(name)) {
+        Err(error @ OperationError::AmbiguousName { .. }) => HttpError::invalid(error),
+        _ => HttpError::not_found("user", name),
+    }
 }
 
 fn describe_user(state: &NodeState, user: &User) -> UserDetails {
@@ -101,6 +127,11 @@ fn describe_user(state: &NodeState, user: &User) -> UserDetails {
     UserDetails {
         id: user.id,
         name: user.name.to_string(),
+        number: user.number.as_deref().map(Into::into),
+        has_badge: state.badges.has_badge(user),
+        device: user.device.map(|id| state.snapshot.users[&id].name.to_string()),
+        call_with: state.snapshot.find_call_partner(user).map(|other| other.name.to_string()),
+        browser: user.kind == UserKind::Browser,
         site: user.site.map(|site| state.get_site_name(site)),
         dispatcher: user.dispatcher,
         muted: user.muted,
@@ -141,12 +172,16 @@ fn describe_channel(state: &NodeState, channel: &Channel) -> ChannelDetails {
         muted: user.muted,
         online: state.soft.is_online(user.id),
     });
+    let patched = channel.patches.iter().map(|link| &state.snapshot.channels[&link.channel]);
     ChannelDetails {
         id: channel.id,
         name: channel.name.to_string(),
         site: channel.site.map(|site| state.get_site_name(site)),
         priority: channel.priority,
         safety_critical: channel.safety_critical,
+        evacuation: channel.evacuation,
+        recorded: channel.recorded,
+        patched_with: patched.map(|other| other.name.to_string()).collect(),
         members: members.collect(),
         version: state.snapshot.revision.version,
     }

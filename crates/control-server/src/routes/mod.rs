@@ -5,6 +5,7 @@ pub mod alerts;
 mod audit;
 mod changes;
 mod credentials;
+mod devices;
 mod directory;
 mod enrolments;
 mod explain;
@@ -61,6 +62,7 @@ pub(crate) fn build_router(server: Arc<crate::Server>) -> Router {
         .merge(audit::build_router())
         .merge(changes::build_router())
         .merge(credentials::build_router())
+        .merge(devices::build_router())
         .merge(directory::build_router())
         .merge(enrolments::build_router())
         .merge(explain::build_router())

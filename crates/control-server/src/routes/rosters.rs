@@ -75,7 +75,11 @@ impl RosterQuery {
     }
 
     fn plan_change(&self, caller: &Caller, roster: &Roster, state: &NodeState) -> Plan {
+        let upgrade_check = caller.require_upgraded_relays().map_err(|error| error.0.message);
         let authorize_operation = |operation: &Operation| {
+            if !operation.is_known_to_first_release() {
+                upgrade_check.clone()?;
+            }
             caller
                 .get_site_limit()
                 .check_operation(&state.snapshot, operation)
@@ -138,7 +142,10 @@ async fn preview_roster(
         let names =
             SafetyRisks::from_operations(&state, plan.get_operations()).collect_user_names();
         for change in &mut plan.preview.changes {
-            change.needs_confirmation = names.contains(change.user.as_str());
+            change.needs_confirmation = state
+                .snapshot
+                .find_user(&change.user)
+                .is_some_and(|user| names.contains(&*user.name));
         }
         Json(plan.preview).into_response()
     }))
@@ -197,6 +204,7 @@ async fn apply_roster(
     let request = ChangeRequest {
         key: key.clone(),
         operations: operations.clone(),
+        badges: Vec::new(),
         expected_version: query.expected_version.map(Version),
         base_version: Some(revision.version),
         confirmed: query.confirmed,

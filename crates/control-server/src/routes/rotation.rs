@@ -136,7 +136,13 @@ fn collect_devices(
     is_selected: impl Fn(bool, Option<&CertificateRecord>) -> bool,
 ) -> Vec<DeviceCertificate> {
     let nodes = state.snapshot.topology.nodes.values().map(|node| (&node.name, None, node.into()));
-    let headsets = state.snapshot.users.values().flat_map(|user| {
+    // A browser gets a new certificate from its session.
+    let users = state
+        .snapshot
+        .users
+        .values()
+        .filter(|user| user.kind != quayvox_routing::UserKind::Browser);
+    let headsets = users.flat_map(|user| {
         let headsets = user.headsets.iter();
         headsets.map(|&headset| {
             (&user.name, Some(headset), Identity::Headset { user: user.id, headset })

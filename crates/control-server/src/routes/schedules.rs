@@ -181,8 +181,14 @@ async fn confirm_schedule(
         }
     }
     let base_version = base_version.or(Some(state.snapshot.revision.version));
-    let request =
-        ChangeRequest { key, operations, expected_version: None, base_version, confirmed: true };
+    let request = ChangeRequest {
+        key,
+        operations,
+        badges: Vec::new(),
+        expected_version: None,
+        base_version,
+        confirmed: true,
+    };
     let template = ChangeCommand {
         conflict_rule: ConflictRule::SameMembership.into(),
         intent: Some(format!("confirm {id}")),

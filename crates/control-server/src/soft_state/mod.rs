@@ -2,6 +2,7 @@
 
 mod access_points;
 mod quality;
+pub mod sightings;
 #[cfg(test)]
 mod tests;
 mod thread;
@@ -17,7 +18,9 @@ use quayvox_protocol::access::DeviceFaults;
 use quayvox_protocol::distribution::{
     RelayHealth, RelayReport, RelayToControl, STATUS_TIMEOUT, SessionReport,
 };
-use quayvox_routing::{ChannelId, HeadsetId, NodeId, Revision, SiteId, Topology, UserId};
+use quayvox_routing::{
+    ChannelId, HeadsetId, NodeId, Revision, SiteId, Snapshot, Topology, UserId, UserKind,
+};
 
 pub use quality::{HISTORY_DURATION_S, QualityHistory};
 pub use thread::SoftStateThread;
@@ -48,6 +51,9 @@ pub struct SoftState {
     topology_revision: Revision,
     pub quality: quality::QualityHistory,
     pub access_points: access_points::AccessPointHistory,
+    pub sightings: sightings::Sightings,
+    /// Reports name certificates, and readers ask about the users who hold them in these routes.
+    pub routes: Snapshot,
 }
 
 impl SoftState {
@@ -98,6 +104,7 @@ impl SoftState {
             return;
         }
         relay_headsets.insert((user, headset));
+        self.sightings.record_report(wall_time, report);
         let session = ReportedSession {
             user,
             headset,
@@ -158,8 +165,11 @@ impl SoftState {
         self.sessions.range(first..=last).map(|(_, session)| session)
     }
 
+    /// Includes the sessions of the device that `user` holds.
     pub fn iter_sessions(&self, user: UserId) -> impl Iterator<Item = &ReportedSession> {
-        self.iter_last_sessions(user).filter(|session| self.relays.contains_key(&session.relay))
+        let device = self.routes.users.get(&user).and_then(|user| user.device);
+        let sessions = [user].into_iter().chain(device).flat_map(|id| self.iter_last_sessions(id));
+        sessions.filter(|session| self.relays.contains_key(&session.relay))
     }
 
     pub fn is_online(&self, user: UserId) -> bool {
@@ -181,16 +191,22 @@ impl SoftState {
                 | u8::from(session.link.is_first_lost) << 4
                 | u8::from(session.link.is_second_lost) << 5
                 | u8::from(session.link.has_power_save) << 6;
-            match rows.last_mut() {
-                Some(PresenceRow(user, _, merged_flags, channel)) if *user == session.user => {
-                    *merged_flags |= flags;
-                    *channel = channel.or(session.talk_channel);
-                }
-                _ => {
-                    rows.push(PresenceRow(session.user, session.site, flags, session.talk_channel))
-                }
-            }
+            let kind = self.routes.users.get(&session.user).map(|user| (user.kind, user.holder));
+            let user = match kind {
+                Some((UserKind::Device, None)) => continue,
+                Some((_, Some(holder))) => holder,
+                _ => session.user,
+            };
+            let channel = session.talk_channel.filter(|channel| channel.is_named());
+            rows.push(PresenceRow(user, session.site, flags, channel));
         }
+        rows.sort_by_key(|row| row.0);
+        rows.dedup_by(|row, PresenceRow(user, _, flags, channel)| {
+            if row.0 == *user {
+                (*flags, *channel) = (*flags | row.2, channel.or(row.3));
+            }
+            row.0 == *user
+        });
         rows
     }
 }

@@ -3,7 +3,7 @@
 use quayvox_routing::operation::*;
 use quayvox_routing::{Applied, Channel, ChannelId, SiteId, Snapshot, User, UserId, UserKind};
 
-/// Returns `None` if there is nothing to undo, or if the change altered a site, a node or a
+/// Returns `None` if there is nothing to undo, or if the change altered a site, a node, a badge or a
 /// headset: certificates are bound to ids, which are never reused. Only its headset restores a
 /// sign-in or a call.
 pub(super) fn build_inverse(before: &Snapshot, applied: &Applied) -> Option<Change> {
@@ -128,14 +128,16 @@ impl InverseBuilder<'_> {
         let (name, site) = (old.get_plain_name().to_string(), self.get_site_name(old.site));
         let number = old.number.as_deref().map(String::from);
         match new {
-            None if old.kind == UserKind::Browser => return None,
+            None if old.kind == UserKind::Browser || old.badge_serial > 0 => return None,
             None if old.kind == UserKind::Device => {
                 self.push(Phase::Add, AddDevice { label: name, site })
             }
             None => {
                 self.push(Phase::Add, AddUser { name, site, dispatcher: old.dispatcher, number })
             }
-            Some(new) if old.sites != new.sites => return None,
+            Some(new) if (&old.sites, old.badge_serial) != (&new.sites, new.badge_serial) => {
+                return None;
+            }
             Some(new) => {
                 let is_renamed = (&*name, &old.number) != (new.get_plain_name(), &new.number);
                 let has_number = is_renamed && (old.number.is_some() || new.number.is_some());

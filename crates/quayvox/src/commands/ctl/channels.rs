@@ -23,6 +23,12 @@ pub enum ChannelCommand {
         /// Warn members when another drops out, and confirm moves out of the channel
         #[arg(long)]
         safety_critical: bool,
+        /// A priority channel that is louder than all other speech, and has no time limit
+        #[arg(long)]
+        evacuation: bool,
+        /// Recorders store the channel's speech, and its members are told so; needs an admin
+        #[arg(long)]
+        recorded: bool,
     },
     /// Change a channel's name, site or flags
     #[command(after_help = "Example:\n  quayvox ctl channel update Dispatch --priority true")]
@@ -40,6 +46,12 @@ pub enum ChannelCommand {
         /// See `channel add`
         #[arg(long)]
         safety_critical: Option<bool>,
+        /// See `channel add`
+        #[arg(long)]
+        evacuation: Option<bool>,
+        /// See `channel add`
+        #[arg(long)]
+        recorded: Option<bool>,
     },
     /// Remove a channel and its memberships
     #[command(after_help = "Example:\n  quayvox ctl channel remove 'Gang 1'")]
@@ -54,13 +66,19 @@ pub enum ChannelCommand {
 
 pub async fn run_command(command: ChannelCommand, context: &Context) -> anyhow::Result<()> {
     let operation: Operation = match command {
-        ChannelCommand::Add { name, site, priority, safety_critical } => {
-            AddChannel { name, site, priority, safety_critical, ..Default::default() }.into()
+        ChannelCommand::Add { name, site, priority, safety_critical, evacuation, recorded } => {
+            AddChannel { name, site, priority, safety_critical, evacuation, recorded }.into()
         }
-        ChannelCommand::Update { channel, name, site, priority, safety_critical } => {
-            UpdateChannel { channel, name, site, priority, safety_critical, ..Default::default() }
-                .into()
-        }
+        ChannelCommand::Update {
+            channel,
+            name,
+            site,
+            priority,
+            safety_critical,
+            evacuation,
+            recorded,
+        } => UpdateChannel { channel, name, site, priority, safety_critical, evacuation, recorded }
+            .into(),
         ChannelCommand::Remove { channel } => RemoveChannel { channel }.into(),
         ChannelCommand::List(options) => {
             let format_text = |channels: &Vec<_>| format_channels(channels);
@@ -84,6 +102,9 @@ fn format_channels(channels: &[ChannelDetails]) -> String {
             format_flags(&[
                 (channel.priority, "priority"),
                 (channel.safety_critical, "safety-critical"),
+                (channel.evacuation, "evacuation"),
+                (channel.recorded, "recorded"),
+                (!channel.patched_with.is_empty(), "patched"),
             ]),
         ]
     });

@@ -127,6 +127,7 @@ impl Context {
         ChangeRequest {
             key: self.key.clone(),
             operations: change.into().operations,
+            badges: Vec::new(),
             expected_version: self.options.expected_version.map(Version),
             base_version: self.options.base_version.map(Version),
             confirmed: self.options.confirm,

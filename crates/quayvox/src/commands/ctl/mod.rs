@@ -6,10 +6,12 @@ mod authority;
 mod changes;
 mod channels;
 mod context;
+mod devices;
 mod enrolments;
 mod node_enrolment;
 mod nodes;
 mod output;
+mod patches;
 mod recovery;
 mod rosters;
 mod schedules;
@@ -53,6 +55,12 @@ enum Command {
     /// Manage channels
     #[command(subcommand, after_help = "Example:\n  quayvox ctl channel add 'Gang 1'")]
     Channel(channels::ChannelCommand),
+    /// Manage pooled headsets, on which workers sign in with a badge
+    #[command(subcommand, after_help = "Example:\n  quayvox ctl device add 'Rack A 17'")]
+    Device(devices::DeviceCommand),
+    /// Let the members of several channels hear each other
+    #[command(subcommand, after_help = "Example:\n  quayvox ctl patch add 'Gang 1' 'Gang 2'")]
+    Patch(patches::PatchCommand),
     /// Import and export rosters
     #[command(subcommand, after_help = "Example:\n  quayvox ctl roster preview night.xlsx")]
     Roster(rosters::RosterCommand),
@@ -118,6 +126,8 @@ async fn dispatch_command(
     match command {
         Command::User(command) => users::run_command(command, &context?).await,
         Command::Channel(command) => channels::run_command(command, &context?).await,
+        Command::Device(command) => devices::run_command(command, &context?).await,
+        Command::Patch(command) => patches::run_command(command, &context?).await,
         Command::Change(command) => changes::run_command(command, &context?).await,
         Command::Status(command) => status::run_command(command, &context?).await,
         Command::Audit(command) => audit::run_command(command, &context?).await,

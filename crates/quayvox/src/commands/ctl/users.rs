@@ -8,7 +8,7 @@ use quayvox_api::types::*;
 use quayvox_node::Credentials;
 use quayvox_node::pki::TlsCredentials;
 use quayvox_routing::operation::{AddUser, RemoveUser, RevokeHeadset, UpdateUser};
-use quayvox_routing::{Change, Operation};
+use quayvox_routing::{Change, Operation, qualify_name};
 
 use super::Context;
 use super::output::{format_flags, format_optional, format_table};
@@ -25,8 +25,10 @@ pub enum UserCommand {
         /// The user's headset receives the site's emergency alerts
         #[arg(long)]
         dispatcher: bool,
+        #[command(flatten)]
+        employee: EmployeeOptions,
     },
-    /// Change a user's name, home site or dispatcher flag
+    /// Change a user's name, number, badge, home site or dispatcher flag
     #[command(after_help = "Example:\n  quayvox ctl user update Anna --site South")]
     Update {
         user: String,
@@ -39,6 +41,8 @@ pub enum UserCommand {
         /// Whether the user's headset receives the site's emergency alerts
         #[arg(long)]
         dispatcher: Option<bool>,
+        #[command(flatten)]
+        employee: EmployeeOptions,
     },
     /// Remove a user, and revoke the user's headsets
     #[command(after_help = "Example:\n  quayvox ctl user remove Anna")]
@@ -73,6 +77,16 @@ pub enum UserCommand {
         #[arg(long = "headset", value_name = "ID")]
         headsets: Vec<u32>,
     },
+}
+
+#[derive(clap::Args)]
+pub struct EmployeeOptions {
+    /// The employee number, which commands accept instead of the name; an empty string clears it
+    #[arg(long)]
+    number: Option<String>,
+    /// What the badge reader types, to sign in on a pooled device; an empty string clears it
+    #[arg(long)]
+    badge: Option<String>,
 }
 
 #[derive(clap::Args)]
@@ -111,15 +125,26 @@ impl ShowOptions {
 }
 
 pub async fn run_command(command: UserCommand, context: &Context) -> anyhow::Result<()> {
-    let submit_operation = |operation: Operation| context.submit_change(operation);
     match command {
-        UserCommand::Add { name, site, dispatcher } => {
-            submit_operation(AddUser { name, site, dispatcher, number: None }.into()).await
+        UserCommand::Add {
+            name,
+            site,
+            dispatcher,
+            employee: EmployeeOptions { number, badge },
+        } => {
+            let number = number.filter(|number| !number.is_empty());
+            let user = number.as_ref().map_or(name.clone(), |number| qualify_name(&name, number));
+            let operation = AddUser { name, site, dispatcher, number };
+            submit_with_badge(operation.into(), user, badge, context).await
         }
-        UserCommand::Update { user, name, site, dispatcher } => {
-            submit_operation(UpdateUser { user, name, site, dispatcher, number: None }.into()).await
+        UserCommand::Update { user, name, site, dispatcher, employee } => {
+            let EmployeeOptions { number, badge } = employee;
+            let operation = UpdateUser { user: user.clone(), name, site, dispatcher, number };
+            submit_with_badge(operation.into(), user, badge, context).await
         }
-        UserCommand::Remove { user } => submit_operation(RemoveUser { user }.into()).await,
+        UserCommand::Remove { user } => {
+            context.submit_change(Operation::from(RemoveUser { user })).await
+        }
         UserCommand::List(options) => {
             let format_text = |users: &Vec<_>| format_users(users);
             context.print_response(options.into_request("/v1/users"), format_text).await
@@ -131,12 +156,7 @@ pub async fn run_command(command: UserCommand, context: &Context) -> anyhow::Res
             issue_credentials(name, &output, context).await
         }
         UserCommand::Enrol { name, lifetime_s } => {
-            let key = context.key.clone();
-            let body = EnrolmentTokenRequest { key, user: Some(name), node: None, lifetime_s };
-            let request = Request::post_json("/v1/enrolment-tokens", &body);
-            context
-                .print_response(request, |issued: &IssuedEnrolmentToken| issued.token.clone())
-                .await
+            print_enrolment_token(name, lifetime_s, context).await
         }
         UserCommand::Revoke { name, headsets } if headsets.is_empty() => {
             revoke_all_headsets(name, context).await
@@ -150,7 +170,29 @@ pub async fn run_command(command: UserCommand, context: &Context) -> anyhow::Res
     }
 }
 
-async fn revoke_all_headsets(user: String, context: &Context) -> anyhow::Result<()> {
+async fn submit_with_badge(
+    operation: Operation,
+    user: String,
+    badge: Option<String>,
+    context: &Context,
+) -> anyhow::Result<()> {
+    let badges = Vec::from_iter(badge.map(|badge| BadgeAssignment { user, badge }));
+    let request = ChangeRequest { badges, ..context.build_change_request(operation) };
+    context.report_change(context.get_client().submit_change(&request).await?).await
+}
+
+pub async fn print_enrolment_token(
+    user: String,
+    lifetime_s: Option<u64>,
+    context: &Context,
+) -> anyhow::Result<()> {
+    let key = context.key.clone();
+    let body = EnrolmentTokenRequest { key, user: Some(user), node: None, lifetime_s };
+    let request = Request::post_json("/v1/enrolment-tokens", &body);
+    context.print_response(request, |issued: &IssuedEnrolmentToken| issued.token.clone()).await
+}
+
+pub async fn revoke_all_headsets(user: String, context: &Context) -> anyhow::Result<()> {
     let ChangeRequest { key, expected_version, base_version, confirmed, .. } =
         context.build_change_request(Change::default());
     let body = RevocationRequest { key, user, expected_version, base_version, confirmed };
@@ -158,7 +200,11 @@ async fn revoke_all_headsets(user: String, context: &Context) -> anyhow::Result<
     context.report_change(context.get_client().fetch_json(request).await?).await
 }
 
-async fn issue_credentials(name: String, output: &Path, context: &Context) -> anyhow::Result<()> {
+pub async fn issue_credentials(
+    name: String,
+    output: &Path,
+    context: &Context,
+) -> anyhow::Result<()> {
     let directory = output.parent().filter(|parent| !parent.as_os_str().is_empty());
     anyhow::ensure!(
         directory.is_none_or(Path::is_dir) && !output.is_dir(),
@@ -203,12 +249,21 @@ fn format_users(users: &[UserDetails]) -> String {
             (user.talking_on.is_some(), "talking"),
             (user.muted, "muted"),
             (user.dispatcher, "dispatcher"),
+            (user.browser, "browser"),
+            (user.device.is_some(), "signed in"),
+            (user.call_with.is_some(), "in a call"),
         ];
         flags.extend(list_faults(user));
         let site = format_optional(user.site.as_ref());
-        [user.name.clone(), site, format_flags(&flags), format_channels(user)]
+        [
+            user.name.clone(),
+            format_optional(user.number.as_ref()),
+            site,
+            format_flags(&flags),
+            format_channels(user),
+        ]
     });
-    format_table(["NAME", "SITE", "STATE", "CHANNELS"], rows)
+    format_table(["NAME", "NUMBER", "SITE", "STATE", "CHANNELS"], rows)
 }
 
 fn format_user(user: &UserDetails) -> String {
@@ -221,6 +276,10 @@ fn format_user(user: &UserDetails) -> String {
         ("online", user.online.to_string()),
         ("faults", format_flags(&list_faults(user))),
         ("headsets", headsets.join(", ")),
+        ("number", format_optional(user.number.as_ref())),
+        ("badge", user.has_badge.to_string()),
+        ("device", format_optional(user.device.as_ref())),
+        ("call", format_optional(user.call_with.as_ref())),
         ("version", user.version.to_string()),
     ];
     format_table(["name", &user.name], fields.map(|(label, value)| [label.into(), value]))

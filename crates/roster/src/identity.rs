@@ -1,0 +1,60 @@
+//! Finds the person that a row denotes. See `journal/employee-numbers.md`.
+
+use quayvox_routing::*;
+
+use crate::parse::Entry;
+
+pub enum Identity<'a> {
+    Existing(&'a User),
+    /// No user has the row's number or, if it has none, its name. Holds the name to store.
+    Unknown(String),
+    /// Holds the row's issue.
+    Invalid(String),
+}
+
+impl<'a> Identity<'a> {
+    pub fn from_entry(entry: &Entry, snapshot: &'a Snapshot, resolver: &NameResolver) -> Self {
+        let name = resolver.resolve_reference(EntityKind::User, &entry.name);
+        let by_name = snapshot.require_user(&name);
+        let by_number = match entry.number.as_deref().map(normalize_number).transpose() {
+            Ok(number) => number.and_then(|number| snapshot.find_user_by_number(&number)),
+            Err(error) => return Self::Invalid(error.to_string()),
+        };
+        let is_unknown_name = matches!(by_name, Err(OperationError::UnknownName { .. }));
+        match (&entry.number, by_number, by_name) {
+            (Some(number), Some(user), by_name) => {
+                let is_own_name = by_name.is_ok_and(|named| named.id == user.id)
+                    || fold_name(&name) == fold_name(user.get_plain_name());
+                if is_own_name || is_unknown_name {
+                    return Self::Existing(user);
+                }
+                let owner = &user.name;
+                Self::Invalid(format!("number {number:?} belongs to {owner:?}, not to {name:?}"))
+            }
+            (_, _, Ok(user)) if user.kind != UserKind::Person => {
+                Self::Invalid(format!("{name:?} is a {}; a roster lists only people", user.kind))
+            }
+            (number, _, Ok(user)) if number.is_none() || user.number.is_none() => {
+                Self::Existing(user)
+            }
+            (None, _, Err(error)) if !is_unknown_name => Self::Invalid(error.to_string()),
+            (None, ..) if name.is_empty() => Self::Invalid("the name is empty".into()),
+            (Some(number), ..) if name.is_empty() => {
+                Self::Invalid(format!("no user has number {number:?}"))
+            }
+            _ => Self::Unknown(name.into()),
+        }
+    }
+
+    /// Returns a key that is equal for two rows of the same person.
+    pub fn build_key(&self, entry: &Entry) -> Option<String> {
+        match (self, &entry.number) {
+            (Self::Existing(user), _) => Some(fold_name(&user.name)),
+            (Self::Unknown(name), Some(number)) => {
+                Some(fold_reference(&qualify_name(name, number)))
+            }
+            (Self::Unknown(name), None) => Some(fold_name(name)),
+            (Self::Invalid(_), _) => None,
+        }
+    }
+}

@@ -90,32 +90,53 @@ pub(super) fn check_membership_edits(
     })
 }
 
-/// Fails if `change` updates a channel whose settings have changed after `base_version`, or removes
-/// one whose settings or members have.
+/// How a change uses a channel. Each variant also has the conflicts of those before it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum ChannelUse {
+    /// Conflicts with a rename to its name.
+    Reference,
+    /// Conflicts with a change to its settings.
+    Update,
+    /// Conflicts with a change to its members.
+    Removal,
+}
+
+/// Fails if a channel that `change` names has a conflicting change after `base_version`.
 pub(super) fn check_channel_edits(
     state: &State,
     change: &Change,
     base_version: u64,
 ) -> Result<(), Rejection> {
-    let edits = change.operations.iter().filter_map(|operation| match operation {
-        Operation::UpdateChannel(update) => Some((&update.channel, false)),
-        Operation::RemoveChannel(removal) => Some((&removal.channel, true)),
-        _ => None,
-    });
-    let edits = BTreeMap::from_iter(edits.filter_map(|(name, is_removal)| {
-        let channel = state.snapshot.find_channel(name)?;
-        // A listener's join or leave does not advance `changed_at`.
-        let entity: Entity = (EntityKind::Channel, &channel.name);
-        (is_removal || channel.changed_at.0 > base_version)
-            .then(|| (fold_name(name), (entity, is_removal)))
-    }));
+    let mut edits = BTreeMap::<String, (Entity, ChannelUse)>::new();
+    for operation in &change.operations {
+        let usage = match operation {
+            Operation::UpdateChannel(_) => ChannelUse::Update,
+            Operation::RemoveChannel(_) => ChannelUse::Removal,
+            _ => ChannelUse::Reference,
+        };
+        for name in fold_channel_names(operation) {
+            // A listener's join or leave does not advance `changed_at`.
+            if let Some(channel) = state.snapshot.find_channel(&name)
+                && (usage == ChannelUse::Removal || channel.changed_at.0 > base_version)
+            {
+                let edit =
+                    edits.entry(name).or_insert(((EntityKind::Channel, &channel.name), usage));
+                edit.1 = edit.1.max(usage);
+            }
+        }
+    }
     if edits.is_empty() {
         return Ok(());
     }
     search_recent_changes(state, base_version, |operation| {
+        let min_usage = match operation {
+            Operation::UpdateChannel(update) if update.name.is_some() => ChannelUse::Reference,
+            _ if operation.get_user_name().is_none() => ChannelUse::Update,
+            _ => ChannelUse::Removal,
+        };
         fold_channel_names(operation).iter().find_map(|name| {
-            let &(entity, is_removal) = edits.get(name)?;
-            (is_removal || operation.get_user_name().is_none()).then_some(entity)
+            let &(entity, usage) = edits.get(name)?;
+            (usage >= min_usage).then_some(entity)
         })
     })
 }
@@ -253,15 +274,26 @@ mod tests {
         }
     }
 
+    fn rename_channel(channel: &str, name: &str) -> Operation {
+        let (channel, name) = (channel.into(), Some(name.into()));
+        quayvox_routing::operation::UpdateChannel { channel, name, ..Default::default() }.into()
+    }
+
+    #[test]
+    fn a_join_to_a_channel_whose_name_has_passed_to_another_is_a_conflict() {
+        let swap = [("A", "X"), ("B", "A"), ("X", "B")];
+        let state = build_state(swap.map(|(channel, name)| rename_channel(channel, name)));
+        for (channel, expected) in [("A", CONFLICT), ("C", None)] {
+            let join = Operation::join_channel("Anna", channel, true);
+            assert_eq!(submit_at_version_1(&state, join), expected);
+        }
+    }
+
     #[test]
     fn a_membership_edit_under_a_temporary_name_is_a_conflict() {
-        use quayvox_routing::operation::{UpdateChannel, UpdateUser};
+        use quayvox_routing::operation::UpdateUser;
         let rename_user = |user: &str, name: &str| {
             UpdateUser { user: user.into(), name: Some(name.into()), ..Default::default() }.into()
-        };
-        let rename_channel = |channel: &str, name: &str| {
-            let (channel, name) = (channel.into(), Some(name.into()));
-            UpdateChannel { channel, name, ..Default::default() }.into()
         };
         let join = |user, channel| Operation::join_channel(user, channel, true);
         for operations in [

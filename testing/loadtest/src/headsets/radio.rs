@@ -32,8 +32,8 @@ pub struct Radio {
     pub local_ip: IpAddr,
     pub wired: WiredNetwork,
     pub wireless: WirelessNetwork<Datagram>,
-    /// Datagrams that wait for their link delay to pass.
-    pub uplinks: TimerQueue<Datagram>,
+    /// Datagrams for relays, each with the time at which its link delay ends.
+    pub uplinks: VecDeque<(HarnessTime, Datagram)>,
     downlinks: VecDeque<(HarnessTime, Datagram)>,
     transits: TimerQueue<Transit>,
     addresses: Arc<AddressTable>,
@@ -56,7 +56,7 @@ impl Radio {
             local_ip: addresses.get_client_ip(),
             wired: environment.create_wired_network(),
             wireless: WirelessNetwork::new(clock.get_time(), conditions.clone(), *seed, stations),
-            uplinks: TimerQueue::new(),
+            uplinks: VecDeque::new(),
             downlinks: VecDeque::new(),
             transits: TimerQueue::new(),
             addresses: addresses.clone(),
@@ -149,7 +149,7 @@ impl Radio {
         for (time, datagram) in
             arrivals.pair_with_copies(Datagram { relay_address: relay.bound, ..datagram })
         {
-            self.uplinks.push(time, datagram);
+            self.uplinks.push_back((time, datagram));
         }
     }
 

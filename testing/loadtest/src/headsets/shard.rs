@@ -32,6 +32,8 @@ pub struct Shard {
     deadlines: Vec<HarnessTime>,
     /// Each input has its device's index.
     inputs: TimerQueue<(usize, Input)>,
+    /// Datagrams that take no tunnel, and wait for their link delay to pass.
+    uplinks: TimerQueue<Datagram>,
     poller: SocketPoller,
     tunnel: Option<Tunnel>,
     radio: Radio,
@@ -55,6 +57,7 @@ impl Shard {
             max_connecting_count,
             deadlines: vec![HarnessTime::NEVER; devices.len()],
             inputs: TimerQueue::new(),
+            uplinks: TimerQueue::new(),
             poller: SocketPoller::new(environment.clock.clone())?,
             radio: Radio::new(environment, devices.iter().map(Device::get_config)),
             devices,
@@ -127,7 +130,7 @@ impl Shard {
             self.radio.impair_downlink(link, sent_at, source, payload);
         };
         if let Some(tunnel) = &mut self.tunnel {
-            tunnel.exchange_packets(&mut impair_datagram)?;
+            tunnel.exchange_packets(&mut self.timers, &mut impair_datagram)?;
         }
         self.poller.receive_datagrams(impair_datagram)
     }
@@ -192,17 +195,22 @@ impl Shard {
 
     /// Sends each uplink datagram whose delay has passed, and returns the time afterwards.
     fn send_uplinks(&mut self) -> HarnessTime {
+        while let Some((time, uplink)) = self.radio.uplinks.pop_front() {
+            let index = self.get_socket_index(uplink.device_index, uplink.interface);
+            let is_tunneled = self.tunnel.as_mut().is_some_and(|tunnel| {
+                tunnel.try_send_uplink(time, index, uplink.relay_address, &uplink.payload)
+            });
+            if !is_tunneled {
+                self.uplinks.push(time, uplink);
+            }
+        }
         loop {
             let now = self.clock.get_time();
-            let Some((deadline, uplink)) = self.radio.uplinks.pop_due(now) else { return now };
+            let Some((deadline, uplink)) = self.uplinks.pop_due(now) else { return now };
             self.timers.record_timer(deadline, now);
             let Datagram { device_index, interface, relay_address: destination, payload } = uplink;
             let index = self.get_socket_index(device_index, interface);
-            let is_tunneled = self
-                .tunnel
-                .as_mut()
-                .is_some_and(|tunnel| tunnel.try_send_uplink(now, index, destination, &payload));
-            if !is_tunneled && let Some(socket) = self.poller.get_socket(index) {
+            if let Some(socket) = self.poller.get_socket(index) {
                 // A full socket buffer or a missing route is packet loss, as on a real network.
                 let _ = socket.send_to(&payload, destination);
             }

@@ -4,13 +4,15 @@ use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 
-use quayvox_harness::HarnessTime;
+use quayvox_harness::TimerQueue;
+use quayvox_harness::history::TimerStats;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::TunnelLayout;
 use super::loopback::LoopbackSocket;
 use super::packet::{SocketId, TunnelDatagram};
 use super::socket::TunnelSocket;
+use crate::clock::HarnessClock;
 use crate::network::AddressTable;
 
 const FIRST_HEADSET_IP: u32 = Ipv4Addr::new(127, 1, 0, 0).to_bits();
@@ -20,6 +22,8 @@ pub struct Gateway {
     worker_ips: FxHashSet<IpAddr>,
     socket: TunnelSocket,
     loopback: LoopbackSocket,
+    /// Datagrams that wait for the rest of their link delay, each with its tunnel peer.
+    uplinks: TimerQueue<(SocketAddr, TunnelDatagram)>,
     /// The tunnel peer and the headset socket of each address from `FIRST_HEADSET_IP` on.
     headsets: Vec<(SocketAddr, SocketId)>,
     headset_ips: FxHashMap<(SocketAddr, SocketId), Ipv4Addr>,
@@ -36,21 +40,34 @@ impl Gateway {
             worker_ips: layout.addresses.iter().flatten().map(SocketAddr::ip).collect(),
             socket: TunnelSocket::bind(address)?,
             loopback: LoopbackSocket::bind()?,
+            uplinks: TimerQueue::new(),
             headsets: Vec::new(),
             headset_ips: FxHashMap::default(),
         })
     }
 
-    pub fn forward_datagrams(&mut self, now: HarnessTime) -> io::Result<()> {
+    pub fn forward_datagrams(
+        &mut self,
+        clock: &HarnessClock,
+        timers: &mut TimerStats,
+    ) -> io::Result<()> {
         for (peer, datagram) in self.socket.receive_datagrams() {
+            if self.worker_ips.contains(&peer.ip()) {
+                self.uplinks.push(datagram.relay_time, (peer, datagram));
+            }
+        }
+        while let Some((deadline, (peer, datagram))) = self.uplinks.pop_due(clock.get_time()) {
+            timers.record_timer(deadline, clock.get_time());
             self.send_uplink(peer, &datagram);
         }
-        self.loopback.receive_datagrams(|source, destination, payload| {
+        let now = clock.get_time();
+        self.loopback.receive_datagrams(clock, |relay_time, source, destination, payload| {
             let index = destination.to_bits().wrapping_sub(FIRST_HEADSET_IP) as usize;
             if let Some(node_index) = self.addresses.find_index(source)
                 && let Some(&(peer, socket)) = self.headsets.get(index)
             {
-                let datagram = TunnelDatagram { socket, node_index, payload: payload.into() };
+                let datagram =
+                    TunnelDatagram { socket, node_index, relay_time, payload: payload.into() };
                 self.socket.queue_datagram(now, peer, &datagram);
             }
         })?;
@@ -59,8 +76,7 @@ impl Gateway {
     }
 
     fn send_uplink(&mut self, peer: SocketAddr, datagram: &TunnelDatagram) {
-        let node = self.addresses.nodes.get(datagram.node_index);
-        let Some(node) = node.filter(|_| self.worker_ips.contains(&peer.ip())) else { return };
+        let Some(node) = self.addresses.nodes.get(datagram.node_index) else { return };
         let source =
             self.headset_ips.entry((peer, datagram.socket)).or_insert_with_key(|headset| {
                 let ip = FIRST_HEADSET_IP + self.headsets.len() as u32;

@@ -9,8 +9,11 @@ use nix::libc::in_pktinfo;
 use nix::sys::socket::{
     ControlMessageOwned, MsgFlags, MultiHeaders, SockaddrIn, recvmmsg, setsockopt, sockopt,
 };
+use quayvox_harness::HarnessTime;
 use quayvox_node::udp::{bind_server_socket, send_from_address};
 use quayvox_protocol::machine::MAX_DATAGRAM_SIZE;
+
+use crate::clock::HarnessClock;
 
 const BATCH_SIZE: usize = 32;
 
@@ -31,11 +34,12 @@ impl LoopbackSocket {
         let _ = send_from_address(&self.socket, source, destination, payload);
     }
 
-    /// Passes each queued datagram to `handle_datagram`, after its source and its destination. It
-    /// does not block.
+    /// Passes each queued datagram to `handle_datagram`, after the time at which it was read, its
+    /// source and its destination. It does not block.
     pub fn receive_datagrams(
         &mut self,
-        mut handle_datagram: impl FnMut(SocketAddr, Ipv4Addr, &[u8]),
+        clock: &HarnessClock,
+        mut handle_datagram: impl FnMut(HarnessTime, SocketAddr, Ipv4Addr, &[u8]),
     ) -> io::Result<()> {
         let mut count = BATCH_SIZE;
         while std::mem::take(&mut count) == BATCH_SIZE {
@@ -50,6 +54,7 @@ impl LoopbackSocket {
                     Err(Errno::EAGAIN | Errno::EINTR) => break,
                     result => result?,
                 };
+            let now = clock.get_time();
             for message in messages {
                 count += 1;
                 if let Some((source, payload)) = message.address.zip(message.iovs().next())
@@ -57,7 +62,7 @@ impl LoopbackSocket {
                         message.cmsgs()?.next()
                 {
                     let destination = u32::from_be(information.ipi_addr.s_addr).into();
-                    handle_datagram(source.into(), destination, payload);
+                    handle_datagram(now, source.into(), destination, payload);
                 }
             }
         }

@@ -2,7 +2,8 @@
 //!
 //! The network between workers may carry far fewer packets than a site's Wi-Fi does. The relay's
 //! worker has an address for each such headset, so the relay still receives and sends each datagram by
-//! itself. Time in the tunnel adds to the measured delay. See `journal/load-generator.md`.
+//! itself. Time in the tunnel counts towards the link model's delay, so a datagram takes the longer of
+//! the two. See `journal/load-generator.md`.
 
 mod gateway;
 mod loopback;
@@ -16,6 +17,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use quayvox_harness::HarnessTime;
+use quayvox_harness::history::TimerStats;
 
 use self::gateway::Gateway;
 use self::packet::{SocketId, TunnelDatagram};
@@ -66,10 +68,11 @@ impl Tunnel {
         self.generations[device_index] = self.generations[device_index].wrapping_add(1);
     }
 
-    /// Returns false, and sends nothing, unless `destination` is a node of another worker.
+    /// Delivers `payload` no earlier than `relay_time`. Returns false, and sends nothing, unless
+    /// `destination` is a node of another worker.
     pub fn try_send_uplink(
         &mut self,
-        now: HarnessTime,
+        relay_time: HarnessTime,
         device_index: usize,
         destination: SocketAddr,
         payload: &[u8],
@@ -81,28 +84,30 @@ impl Tunnel {
         }
         let gateway = self.layout.addresses[worker_index][self.shard_index % TUNNEL_ADDRESS_COUNT];
         let socket = SocketId { device_index, generation: self.generations[device_index] };
-        let datagram = TunnelDatagram { socket, node_index, payload: payload.into() };
-        self.socket.queue_datagram(now, gateway, &datagram);
+        let datagram = TunnelDatagram { socket, node_index, relay_time, payload: payload.into() };
+        self.socket.queue_datagram(self.clock.get_time(), gateway, &datagram);
         true
     }
 
     /// Sends what is due, runs the gateways, and passes each downlink datagram to `handle_datagram`,
-    /// after its device's index, its arrival time and its source. It does not block.
+    /// after its device's index, its send time and its source. It does not block.
     pub fn exchange_packets(
         &mut self,
+        timers: &mut TimerStats,
         mut handle_datagram: impl FnMut(usize, HarnessTime, SocketAddr, &[u8]),
     ) -> io::Result<()> {
         self.socket.send_due_packets(self.clock.get_time());
         self.gateways
             .iter_mut()
-            .try_for_each(|gateway| gateway.forward_datagrams(self.clock.get_time()))?;
+            .try_for_each(|gateway| gateway.forward_datagrams(&self.clock, timers))?;
         let datagrams = self.socket.receive_datagrams();
         let now = self.clock.get_time();
-        for (_, TunnelDatagram { socket, node_index, payload }) in datagrams {
+        for (_, TunnelDatagram { socket, node_index, relay_time, payload }) in datagrams {
             if self.generations.get(socket.device_index) == Some(&socket.generation)
                 && let Some(node) = self.addresses.nodes.get(node_index)
             {
-                handle_datagram(socket.device_index, now, node.bound, &payload);
+                timers.record_timer(relay_time, now);
+                handle_datagram(socket.device_index, relay_time, node.bound, &payload);
             }
         }
         Ok(())

@@ -1,5 +1,6 @@
 //! A tunnel packet is a sequence of records, each of which holds one datagram.
 
+use quayvox_harness::HarnessTime;
 use serde::{Deserialize, Serialize};
 
 /// Fits an MTU of 1,500 bytes over IPv6.
@@ -17,6 +18,8 @@ pub struct SocketId {
 pub struct TunnelDatagram {
     pub socket: SocketId,
     pub node_index: usize,
+    /// When the link model delivers an uplink datagram, or when the relay sent a downlink one.
+    pub relay_time: HarnessTime,
     pub payload: Box<[u8]>,
 }
 
@@ -55,6 +58,7 @@ mod tests {
         let create_datagram = |size: usize| TunnelDatagram {
             socket: SocketId { device_index: usize::MAX, generation: 1 },
             node_index: size,
+            relay_time: HarnessTime(size as u64),
             payload: vec![size as u8; size].into(),
         };
         let datagrams: Vec<_> = (0..=MAX_DATAGRAM_SIZE).map(create_datagram).collect();

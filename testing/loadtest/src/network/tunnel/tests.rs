@@ -53,7 +53,7 @@ impl Testbed {
             for tunnel in &mut self.tunnels {
                 let record_downlink =
                     |index, _, _, payload: &[u8]| self.downlinks.push((index, payload.into()));
-                tunnel.exchange_packets(record_downlink).unwrap();
+                tunnel.exchange_packets(&mut TimerStats::default(), record_downlink).unwrap();
             }
             if let Some(result) = poll_result(self) {
                 return result;
@@ -88,4 +88,16 @@ fn each_headset_socket_has_its_own_address_at_the_relay() {
     }
     testbed.exchange_until(|testbed| (testbed.downlinks.len() >= 2).then_some(()));
     assert_eq!(testbed.downlinks, [(1, vec![1]), (0, vec![2])]);
+}
+
+#[test]
+fn an_uplink_datagram_waits_at_the_gateway_until_its_link_delay_ends() {
+    let mut testbed = Testbed::start();
+    let (clock, destination) =
+        (testbed.tunnels[0].clock.clone(), testbed.relay.local_addr().unwrap());
+    let relay_time = clock.get_time() + Duration::from_millis(100);
+    testbed.tunnels[0].rebind_device(0);
+    assert!(testbed.tunnels[0].try_send_uplink(relay_time, 0, destination, b"uplink"));
+    testbed.exchange_until(|testbed| testbed.relay.recv_from(&mut [0; 64]).ok());
+    assert!(clock.get_time() >= relay_time);
 }

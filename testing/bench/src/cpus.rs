@@ -1,6 +1,7 @@
 //! Sets of CPUs: affinity and utilization.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use anyhow::Context;
 use nix::unistd::{SysconfVar, sysconf};
@@ -70,4 +71,10 @@ impl Cpus {
         let tick_rate = sysconf(SysconfVar::CLK_TCK)?.context("CLK_TCK is undefined")?;
         Ok(tick_count as f64 / tick_rate as f64)
     }
+}
+
+/// Returns the CPU time of the main thread of `process_id`.
+pub fn read_main_thread_time(process_id: u32) -> anyhow::Result<Duration> {
+    let text = std::fs::read_to_string(format!("/proc/{process_id}/schedstat"))?;
+    Ok(Duration::from_nanos(text.split(' ').next().unwrap_or_default().parse()?))
 }

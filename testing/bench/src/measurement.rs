@@ -18,6 +18,8 @@ pub struct Measurement {
     /// All work on the server's CPUs, the kernel's receive processing included.
     pub total_cpu_seconds: f64,
     pub process_cpu_seconds: f64,
+    /// The part of `process_cpu_seconds` in main threads, which forward no voice.
+    pub control_cpu_seconds: f64,
     /// The part of `total_cpu_seconds` for which a virtual machine waited for its host.
     pub steal_seconds: f64,
     /// The busy share of the clients' CPUs. Near 1, the load generator is the limit.
@@ -38,6 +40,14 @@ impl Measurement {
 
     pub fn get_cpu_us_per_pair(&self) -> f64 {
         self.total_cpu_seconds * 1e6 / self.count_pairs()
+    }
+
+    pub fn get_process_us_per_pair(&self) -> f64 {
+        self.process_cpu_seconds * 1e6 / self.count_pairs()
+    }
+
+    pub fn get_voice_us_per_pair(&self) -> f64 {
+        (self.process_cpu_seconds - self.control_cpu_seconds) * 1e6 / self.count_pairs()
     }
 
     /// Returns `None` if no channel of `class` had a talker.
@@ -71,12 +81,14 @@ impl fmt::Display for Measurement {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Deliveries { duplicate_count, datagram_count, .. } = &self.deliveries;
         let total_cpu = self.get_cpu_us_per_pair();
-        let process_cpu = self.process_cpu_seconds * 1e6 / self.count_pairs();
+        let (process_cpu, voice_cpu) =
+            (self.get_process_us_per_pair(), self.get_voice_us_per_pair());
         let steal = self.steal_seconds * 1e6 / self.count_pairs();
         write!(
             formatter,
             "{:.0}k pairs/s | per pair: {total_cpu:.2} us CPU ({process_cpu:.2} in process, \
-             {steal:.2} steal), {:.2} datagrams down, {:.2} up, {:.3} duplicates",
+             {voice_cpu:.2} voice, {steal:.2} steal), {:.2} datagrams down, {:.2} up, \
+             {:.3} duplicates",
             self.get_pair_rate() / 1e3,
             *datagram_count as f64 / self.count_pairs(),
             self.deliveries.uplink_count as f64 / self.count_pairs(),

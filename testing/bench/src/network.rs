@@ -47,6 +47,26 @@ impl Namespace {
         thread.join().expect("the thread does not panic")
     }
 
+    /// Creates a namespace in which each packet to its own address, `SERVER_IP`, crosses a veth pair.
+    pub fn create_hairpin(queue_count: usize) -> anyhow::Result<Self> {
+        const PEER_MAC: &str = "02:00:00:00:00:02";
+        let namespace = Self::create()?;
+        let queues = format!("numtxqueues {queue_count} numrxqueues {queue_count}");
+        namespace.run_script(&format!(
+            "sysctl -q net.ipv4.conf.all.accept_local=1 net.ipv4.conf.all.rp_filter=0
+            sysctl -q net.ipv4.conf.default.rp_filter=0
+            ip link add {INTERFACE} {queues} type veth peer name veth1 address {PEER_MAC} {queues}
+            for device in lo {INTERFACE} veth1; do ip link set $device up; done
+            ip address add {SERVER_IP}/24 dev {INTERFACE}
+            ip neighbour add {GATEWAY_IP} lladdr {PEER_MAC} dev {INTERFACE}
+            ip route add {SERVER_IP} via {GATEWAY_IP} table 1
+            ip rule add priority 1 iif lo to {SERVER_IP} lookup 1
+            ip rule add priority 2 lookup local
+            ip rule delete priority 0"
+        ))?;
+        Ok(namespace)
+    }
+
     /// Runs `action` in this namespace. Sockets, threads and processes that it creates stay there.
     pub fn run_inside<T>(&self, action: impl FnOnce() -> anyhow::Result<T>) -> anyhow::Result<T> {
         let original = File::open(CURRENT_NAMESPACE)?;

@@ -12,7 +12,7 @@ use quayvox_node::Clock;
 use quayvox_protocol::time::LocalTime;
 
 use crate::client_pool::ClientPool;
-use crate::cpus::Cpus;
+use crate::cpus::{Cpus, read_main_thread_time};
 use crate::measurement::{DropCounts, Measurement};
 use crate::network::Network;
 use crate::reception::Reception;
@@ -156,6 +156,7 @@ impl<'a> BenchmarkSession<'a> {
             deliveries: self.client_pool.collect_deliveries(),
             total_cpu_seconds: end_times[0] - start_times[0],
             process_cpu_seconds: end_times[1] - start_times[1],
+            control_cpu_seconds: end_times[4] - start_times[4],
             steal_seconds: end_times[2] - start_times[2],
             client_utilization: (end_times[3] - start_times[3]) / duration.as_secs_f64(),
             peak_memory_mb: memory_sizes.collect::<anyhow::Result<Vec<_>>>()?.into_iter().max(),
@@ -178,18 +179,21 @@ impl<'a> BenchmarkSession<'a> {
         Ok(counts)
     }
 
-    /// Returns, at `time`, the seconds behind the four CPU fields of `Measurement`.
-    fn read_cpu_times(&self, time: LocalTime) -> anyhow::Result<[f64; 4]> {
+    /// Returns, at `time`, the seconds behind the five CPU fields of `Measurement`.
+    fn read_cpu_times(&self, time: LocalTime) -> anyhow::Result<[f64; 5]> {
         let Testbed { server_cpus, client_cpus, clock, .. } = self.testbed;
         self.testbed.sleep_until(time);
         let clocks = self.server.list_cpu_clocks()?;
         let process_time: nix::Result<Duration> =
             clocks.iter().map(|clock| clock.now().map(Duration::from)).sum();
+        let process_ids = self.server.list_process_ids().into_iter();
+        let control_time: anyhow::Result<Duration> = process_ids.map(read_main_thread_time).sum();
         Ok([
             server_cpus.read_busy_seconds(*clock)?,
             process_time?.as_secs_f64(),
             server_cpus.read_steal_seconds()?,
             client_cpus.read_busy_seconds(*clock)? / client_cpus.0.len() as f64,
+            control_time?.as_secs_f64(),
         ])
     }
 }

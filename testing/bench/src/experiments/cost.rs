@@ -72,19 +72,26 @@ fn measure_rounds(
 
 fn add_targets(runs: &Runs, summary: &mut Summary) {
     let iter_runs = |shape, kind| runs.get(&(shape, kind)).into_iter().flatten();
-    for (shape, kind, reference, max_ratio) in [
-        (Shape::Teams, Relay, Mumble, 0.333),
-        (Shape::Teams, Relay, Bare, 1.4),
-        (Shape::Dispatch, Relay, Bare, 1.2),
-        (Shape::Dispatch, RelayAfXdp, Mumble, 0.5),
+    type GetCost = fn(&Measurement) -> f64;
+    let [total, process, voice]: [(_, GetCost); 3] = [
+        ("total", Measurement::get_cpu_us_per_pair),
+        ("process", Measurement::get_process_us_per_pair),
+        ("voice", Measurement::get_voice_us_per_pair),
+    ];
+    let like_costs = &[(total, total), (process, process)][..];
+    for (shape, kind, reference, costs, max_ratio) in [
+        (Shape::Teams, Relay, Mumble, like_costs, 0.333),
+        (Shape::Teams, Relay, Mumble, &[(process, voice)], 0.75),
+        (Shape::Teams, Relay, Bare, like_costs, 1.4),
+        (Shape::Dispatch, Relay, Bare, like_costs, 1.2),
+        (Shape::Dispatch, RelayAfXdp, Mumble, like_costs, 0.5),
     ] {
-        let ratios = (iter_runs(shape, kind).zip(iter_runs(shape, reference)))
-            .map(|(run, reference)| run.get_cpu_us_per_pair() / reference.get_cpu_us_per_pair());
-        summary.add_target(
-            &format!("CPU, {shape:?}, {kind:?}/{reference:?}"),
-            ..=max_ratio,
-            ratios,
-        );
+        for ((cost, get_cost), (reference_cost, get_reference_cost)) in costs {
+            let ratios = (iter_runs(shape, kind).zip(iter_runs(shape, reference)))
+                .map(|(run, reference)| get_cost(run) / get_reference_cost(reference));
+            let name = format!("CPU, {shape:?}, {kind:?} {cost}/{reference:?} {reference_cost}");
+            summary.add_target(&name, ..=max_ratio, ratios);
+        }
     }
     for shape in [Shape::Terminal, Shape::Mix] {
         let delays = iter_runs(shape, Relay).map(|run| run.get_delay_ms(Class::Team, 0.99));

@@ -120,9 +120,7 @@ impl RelaySite {
 
     /// Returns the CPU time of the first relay's main thread, which runs its coordinator.
     pub fn read_coordinator_cpu_time(&self) -> anyhow::Result<Duration> {
-        let text =
-            std::fs::read_to_string(format!("/proc/{}/schedstat", self.processes[1].get_pid()))?;
-        Ok(Duration::from_nanos(text.split(' ').next().unwrap_or_default().parse()?))
+        crate::cpus::read_main_thread_time(self.processes[1].get_pid())
     }
 
     fn provision_workload(&mut self, workload: &Workload) -> anyhow::Result<()> {

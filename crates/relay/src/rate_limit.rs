@@ -21,4 +21,9 @@ impl<const PER_SECOND: u64, const BURST: u64> RateLimiter<PER_SECOND, BURST> {
         }
         is_allowed
     }
+
+    /// Returns the earliest time at which `try_acquire` succeeds.
+    pub fn get_retry_time(&self) -> LocalTime {
+        self.theoretical_arrival - Self::TOLERANCE + Duration::from_micros(1)
+    }
 }

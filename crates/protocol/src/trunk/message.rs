@@ -33,11 +33,14 @@ pub enum TrunkMessage {
     /// Rights that are newer than the sender's routes. They spread as alerts do.
     #[prost(message, tag = "14")]
     Rights(SignedRights),
+    /// Like `CatchUp`, from an idle spare. While routes keep changing, it gets one update a second.
+    #[prost(message, tag = "15")]
+    BatchedCatchUp(CatchUpRequest),
 }
 
 #[derive(Clone, PartialEq, Message)]
 struct Envelope {
-    #[prost(oneof = "TrunkMessage", tags = "1, 2, 3, 4, 5, 6, 13, 14")]
+    #[prost(oneof = "TrunkMessage", tags = "1, 2, 3, 4, 5, 6, 13, 14, 15")]
     message: Option<TrunkMessage>,
 }
 

@@ -14,6 +14,7 @@ use quayvox_routing::{NodeId, Revision};
 use super::outbox::Outbox;
 use super::peers::{Peer, Peers, Scope};
 use super::replica::Replica;
+use crate::rate_limit::RateLimiter;
 
 const DISTRIBUTOR_COUNT: usize = 2;
 /// A distributor is replaced once its trunk has been down this long.
@@ -21,12 +22,19 @@ const DISTRIBUTOR_TIMEOUT: Duration = Duration::from_millis(500);
 const SUBSCRIPTION_DURATION: Duration = Duration::from_secs(10);
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(8);
 /// A peer's newer revision normally arrives from the usual source within this time.
-pub(super) const LAG_TOLERANCE: Duration = Duration::from_millis(50);
+const LAG_TOLERANCE: Duration = Duration::from_millis(50);
+/// An idle spare's next batch arrives within this time.
+const BATCHED_LAG_TOLERANCE: Duration = Duration::from_millis(1500);
 /// A relay that is slow, and not cut off, would otherwise get each delta from every peer.
 const MAX_SUBSCRIPTION_COUNT: usize = DISTRIBUTOR_COUNT + 1;
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(250);
 
+pub(super) fn get_lag_tolerance(peers: &Peers) -> Duration {
+    if peers.is_idle_spare { BATCHED_LAG_TOLERANCE } else { LAG_TOLERANCE }
+}
+
 struct Subscription {
+    is_batched: bool,
     sent_revision: Option<Revision>,
     expires_at: LocalTime,
 }
@@ -35,6 +43,10 @@ struct Subscription {
 pub(super) struct CatchUp {
     local: NodeId,
     subscribers: BTreeMap<NodeId, Subscription>,
+    /// Paces the updates of batched subscriptions. See `journal/spare-relays.md`.
+    batch_limiter: RateLimiter<1, 4>,
+    /// This relay's own subscriptions are batched.
+    is_batched: bool,
     /// When this relay last sent a request on its present connection to each peer.
     requested_at: BTreeMap<NodeId, LocalTime>,
     /// Peers whose last update failed verification: they are faulty, or predate signatures.
@@ -59,24 +71,39 @@ impl CatchUp {
         if is_refused { self.refused_peers.insert(node) } else { self.refused_peers.remove(&node) }
     }
 
-    pub fn add_subscriber(&mut self, now: LocalTime, node: NodeId, request: CatchUpRequest) {
+    pub fn add_subscriber(
+        &mut self,
+        now: LocalTime,
+        node: NodeId,
+        request: CatchUpRequest,
+        is_batched: bool,
+    ) {
         let sent_revision = self.subscribers.get(&node).and_then(|existing| existing.sent_revision);
         let sent_revision = sent_revision.max(request.revision.map(Into::into));
         let expires_at = now + SUBSCRIPTION_DURATION;
-        self.subscribers.insert(node, Subscription { sent_revision, expires_at });
+        self.subscribers.insert(node, Subscription { is_batched, sent_revision, expires_at });
     }
 
+    /// Returns the time for the next call, if a batched subscription waits.
     pub fn update_subscribers(
         &mut self,
         now: LocalTime,
         replica: &Replica,
         peers: &Peers,
         outbox: &mut Outbox,
-    ) {
-        let Some(revision) = replica.get_verified_revision() else { return };
+    ) -> Option<LocalTime> {
+        let revision = replica.get_verified_revision()?;
+        let batched_bases = Some(replica.get_head()?.topology.revision)..Some(revision);
+        let mut is_batch_due = None;
         self.subscribers.retain(|_, subscription| now < subscription.expires_at);
         let mut updates = BTreeMap::new();
-        for (node, Subscription { sent_revision, .. }) in &mut self.subscribers {
+        for (node, Subscription { is_batched, sent_revision, .. }) in &mut self.subscribers {
+            if *is_batched
+                && batched_bases.contains(sent_revision)
+                && !*is_batch_due.get_or_insert_with(|| self.batch_limiter.try_acquire(now))
+            {
+                continue;
+            }
             if *sent_revision < Some(revision)
                 && let Some(link) =
                     peers.by_node.get(node).and_then(|peer| peer.connection.as_ref())
@@ -88,6 +115,7 @@ impl CatchUp {
                 outbox.send_bulk_message(link.handshake.connection, update.clone());
             }
         }
+        (is_batch_due == Some(false)).then(|| self.batch_limiter.get_retry_time())
     }
 
     /// Returns whether a wait for `peer_revision` has started. `revision` is this relay's.
@@ -131,9 +159,13 @@ impl CatchUp {
             now - **requested_at < SUBSCRIPTION_DURATION && self.can_serve(**node, peers)
         });
         if is_overdue && subscriptions.count() < MAX_SUBSCRIPTION_COUNT {
-            peers.send_message(node, self.start_subscription(now, node, revision), outbox);
+            peers.send_message(
+                node,
+                TrunkMessage::CatchUp(self.start_subscription(now, node, revision)),
+                outbox,
+            );
         }
-        Some(now + if is_overdue { REQUEST_TIMEOUT } else { LAG_TOLERANCE })
+        Some(now + if is_overdue { REQUEST_TIMEOUT } else { get_lag_tolerance(peers) })
     }
 
     /// Returns the first working relays of this site. This relay always counts as working.
@@ -167,12 +199,20 @@ impl CatchUp {
         peers: &Peers,
         outbox: &mut Outbox,
     ) {
+        if std::mem::replace(&mut self.is_batched, peers.is_idle_spare) != peers.is_idle_spare {
+            self.requested_at.clear();
+        }
         let is_due = |node: &NodeId| {
             self.can_serve(*node, peers)
                 && self.requested_at.get(node).is_none_or(|at| now - *at >= RENEWAL_INTERVAL)
         };
         let mut sources = Vec::from_iter(self.iter_distributors(now, peers));
-        if peers.own_site.is_none() {
+        if self.is_batched
+            && sources.len() > 1
+            && sources.iter().all(|node| self.can_serve(*node, peers))
+        {
+            sources = vec![sources[self.local.0 as usize % sources.len()]];
+        } else if peers.own_site.is_none() {
             // With no trunks, no heartbeat shows which peer has routes.
             sources = peers
                 .by_node
@@ -182,8 +222,14 @@ impl CatchUp {
                 .collect();
         }
         sources.retain(is_due);
+        let create_message =
+            if self.is_batched { TrunkMessage::BatchedCatchUp } else { TrunkMessage::CatchUp };
         for node in sources {
-            peers.send_message(node, self.start_subscription(now, node, revision), outbox);
+            peers.send_message(
+                node,
+                create_message(self.start_subscription(now, node, revision)),
+                outbox,
+            );
         }
     }
 
@@ -192,9 +238,9 @@ impl CatchUp {
         now: LocalTime,
         node: NodeId,
         revision: Option<Revision>,
-    ) -> TrunkMessage {
+    ) -> CatchUpRequest {
         self.requested_at.insert(node, now);
-        TrunkMessage::CatchUp(CatchUpRequest { revision: revision.map(Into::into) })
+        CatchUpRequest { revision: revision.map(Into::into) }
     }
 
     /// A relay with no topology has no trunks, and so cannot tell whether a peer is up.

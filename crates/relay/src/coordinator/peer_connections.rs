@@ -268,7 +268,10 @@ impl Coordinator {
                 self.send_complete_presence(node);
             }
             Ok(TrunkMessage::Presence(presence)) => self.apply_peer_presence(now, node, &presence),
-            Ok(TrunkMessage::CatchUp(request)) => self.serve_catch_up(now, node, request),
+            Ok(TrunkMessage::CatchUp(request)) => self.serve_catch_up(now, node, request, false),
+            Ok(TrunkMessage::BatchedCatchUp(request)) => {
+                self.serve_catch_up(now, node, request, true)
+            }
             Ok(TrunkMessage::Update(update)) => self.handle_peer_update(now, node, &update),
             Ok(TrunkMessage::Alert(alert)) => self.merge_node_alert(now, Some(node), alert),
             Ok(TrunkMessage::Rights(signed)) => {

@@ -15,7 +15,7 @@ use quayvox_protocol::trunk::TrunkMessage;
 use quayvox_routing::{AppliedBatch, NodeId, UserId};
 
 use super::Coordinator;
-use super::catch_up::LAG_TOLERANCE;
+use super::catch_up::get_lag_tolerance;
 use super::controls::RelayPosition;
 use super::peers::Scope;
 use super::replica::Reception;
@@ -162,9 +162,23 @@ impl Coordinator {
         }
     }
 
-    pub(super) fn serve_catch_up(&mut self, now: LocalTime, node: NodeId, request: CatchUpRequest) {
-        self.catch_up.add_subscriber(now, node, request);
-        self.catch_up.update_subscribers(now, &self.replica, &self.peers, &mut self.outbox);
+    pub(super) fn serve_catch_up(
+        &mut self,
+        now: LocalTime,
+        node: NodeId,
+        request: CatchUpRequest,
+        is_batched: bool,
+    ) {
+        self.catch_up.add_subscriber(now, node, request, is_batched);
+        self.update_subscribers(now);
+    }
+
+    fn update_subscribers(&mut self, now: LocalTime) {
+        if let Some(deadline) =
+            self.catch_up.update_subscribers(now, &self.replica, &self.peers, &mut self.outbox)
+        {
+            self.timers.schedule(Timer::Release, deadline);
+        }
     }
 
     pub(super) fn observe_peer_revision(&mut self, now: LocalTime, state: TrunkState) {
@@ -173,7 +187,7 @@ impl Coordinator {
         self.finish_recovery(now);
         if self.catch_up.await_revision(revision, self.replica.get_verified_revision()) {
             if self.readiness.is_current {
-                self.timers.schedule(Timer::CatchUp, now + LAG_TOLERANCE);
+                self.timers.schedule(Timer::CatchUp, now + get_lag_tolerance(&self.peers));
             } else {
                 self.request_missing_revisions(now);
             }
@@ -219,7 +233,7 @@ impl Coordinator {
     pub(super) fn release_deltas(&mut self, now: LocalTime) {
         self.timers.cancel(Timer::Release);
         self.replica.release_deltas(now);
-        self.catch_up.update_subscribers(now, &self.replica, &self.peers, &mut self.outbox);
+        self.update_subscribers(now);
         self.publish_revisions(now);
     }
 

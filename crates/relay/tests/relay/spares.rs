@@ -25,6 +25,41 @@ fn an_idle_spare_has_three_trunks_and_applies_each_version() {
     }
 }
 
+#[test]
+fn rapid_changes_reach_idle_spares_in_batches_and_a_used_spare_at_once() {
+    const CHANGE_COUNT: u64 = 200;
+    let mut cluster = Cluster::start_with_spares(1, 23, &[("a", &[1, 2])]);
+    let mut ports = cluster.list_ranked_ports(0);
+    ports[3..].sort_by_key(|port| [1, 2].contains(port));
+    cluster.run_for_ms(11_000);
+    let count_missing_versions = |cluster: &mut Cluster, port| {
+        let revision = cluster.get_relay(port).get_status().revision.unwrap();
+        cluster.snapshot.revision.version.0 - revision.version.0
+    };
+    let mut lagging_count = 0;
+    for index in 0..CHANGE_COUNT {
+        cluster.commit_to(&ports[..2], Operation::add_channel(&format!("channel-{index}")));
+        cluster.run_for_ms(50);
+        let missing_count = count_missing_versions(&mut cluster, ports[3]);
+        assert!(missing_count <= 21, "{missing_count} versions are missing");
+        lagging_count += u64::from(missing_count > 6);
+    }
+    assert!(lagging_count > CHANGE_COUNT / 3, "lagging_count is {lagging_count}");
+
+    cluster.attach_headset(0, ports[3]);
+    for operation in [Operation::mute_user("user0"), Operation::unmute_user("user0")]
+        .into_iter()
+        .cycle()
+        .take(10)
+    {
+        cluster.commit_to(&ports[..2], operation);
+        cluster.run_for_ms(30);
+        assert_eq!(count_missing_versions(&mut cluster, ports[3]), 0);
+    }
+    cluster.run_for_ms(1050);
+    assert_eq!(count_missing_versions(&mut cluster, ports[4]), 0);
+}
+
 /// A released headset hashes over all relays of its site.
 #[test]
 fn headsets_on_any_two_relays_hear_another_site() {

@@ -10,8 +10,6 @@ use quayvox_protocol::datagram::Deadline;
 use quayvox_protocol::machine::MAX_DATAGRAM_SIZE;
 use quayvox_protocol::time::LocalTime;
 
-use super::Forwarder;
-use super::load::LoadLevel;
 use crate::DropReason;
 
 /// A frame that waits longer misses even the deadline between sites.
@@ -20,16 +18,16 @@ const MAX_BYTE_COUNT: usize = 4 << 20;
 /// The overload lasts while datagrams wait this long.
 const OVERLOAD_DELAY: Duration = Duration::from_millis(3);
 /// Datagrams per call of `handle_timeout`, between which the shell receives and sends.
-const BATCH_SIZE: usize = 64;
+pub(super) const BATCH_SIZE: usize = 64;
 
 /// The size of a datagram with a ping and a clock echo. One with a frame of speech is longer.
 const MAX_SIGNALLING_SIZE: usize = 97;
 
-struct DeferredDatagram {
+pub(super) struct DeferredDatagram {
     arrived_at: LocalTime,
-    index: u32,
-    source: SocketAddr,
-    length: usize,
+    pub index: u32,
+    pub source: SocketAddr,
+    pub length: usize,
 }
 
 #[derive(Default)]
@@ -65,49 +63,33 @@ impl Backlog {
         self.bytes.extend(datagram);
         Ok(())
     }
+
+    pub fn indicates_overload(&self, now: LocalTime) -> bool {
+        self.get_oldest_arrival().is_some_and(|arrived_at| now - arrived_at > OVERLOAD_DELAY)
+    }
+
+    /// Drops the oldest datagram if it has waited too long, and returns whether it did.
+    pub fn try_drop_expired(&mut self, now: LocalTime) -> bool {
+        let expired = self.datagrams.pop_front_if(|front| now - front.arrived_at > MAX_DELAY);
+        expired.inspect(|expired| drop(self.bytes.drain(..expired.length))).is_some()
+    }
+
+    pub fn iter_session_indices(&self) -> impl Iterator<Item = u32> {
+        self.datagrams.iter().map(|datagram| datagram.index)
+    }
+
+    /// Moves the oldest datagram to the start of `buffer`.
+    pub fn pop_datagram(
+        &mut self,
+        buffer: &mut [u8; MAX_DATAGRAM_SIZE],
+    ) -> Option<DeferredDatagram> {
+        let datagram = self.datagrams.pop_front()?;
+        self.bytes.read_exact(&mut buffer[..datagram.length]).expect("`bytes` holds each datagram");
+        Some(datagram)
+    }
 }
 
 /// Pings and NACKs do not wait: a late pong causes probes, and speech would wait behind both.
 pub(super) fn is_deferrable(datagram: &[u8]) -> bool {
     datagram.len() > MAX_SIGNALLING_SIZE
-}
-
-impl Forwarder {
-    pub(super) fn should_defer_input(
-        &self,
-        now: LocalTime,
-        session_index: u32,
-        datagram: &[u8],
-    ) -> bool {
-        is_deferrable(datagram)
-            && (self.scheduler.is_overloaded(now) || !self.backlog.datagrams.is_empty())
-            && (self.table.listeners.get(session_index as usize))
-                .is_some_and(|listener| !listener.has_priority)
-    }
-
-    pub(super) fn process_backlog(&mut self, now: LocalTime) {
-        let Some(oldest_arrival) = self.backlog.get_oldest_arrival() else { return };
-        if now - oldest_arrival > OVERLOAD_DELAY {
-            self.scheduler.load.raise_level(now, LoadLevel::Overloaded);
-        }
-        let Backlog { datagrams, bytes } = &mut self.backlog;
-        while let Some(expired) = datagrams.pop_front_if(|front| now - front.arrived_at > MAX_DELAY)
-        {
-            bytes.drain(..expired.length);
-            self.counters.count_drop(DropReason::Overloaded);
-        }
-        let mut buffer = [0; MAX_DATAGRAM_SIZE];
-        for position in 0..BATCH_SIZE {
-            if position % Self::PREFETCH_COUNT == 0 {
-                let next_datagrams = self.backlog.datagrams.iter().take(Self::PREFETCH_COUNT);
-                self.prefetch_senders(next_datagrams.map(|datagram| datagram.index));
-            }
-            let Some(deferred) = self.backlog.datagrams.pop_front() else { break };
-            let datagram = &mut buffer[..deferred.length];
-            self.backlog.bytes.read_exact(datagram).expect("`bytes` holds each datagram");
-            let result = self.receive_from_headset(now, deferred.index, deferred.source, datagram);
-            self.counters.count_error(result);
-        }
-        self.forward_monitor_requests(now);
-    }
 }

@@ -127,12 +127,15 @@ impl FrameCache {
         handle: FrameHandle,
         snapshot: &Snapshot,
     ) -> Result<&StoredFrame, DropReason> {
-        let entry = self.get_entry(handle).ok_or(DropReason::NotCached)?;
+        let slot = &mut self.slots[handle.stream_index as usize][handle.get_slot_index()];
+        let entry = slot.as_mut().filter(|entry| entry.frame.stamp.sequence == handle.sequence);
+        let entry = entry.ok_or(DropReason::NotCached)?;
         if entry.frame.capture.is_expired(now) {
             return Err(DropReason::TooOld);
         }
         if entry.passed_at != snapshot.revision {
-            if snapshot.check_talker(&entry.frame.stamp.route) != Verdict::Pass {
+            let stream = self.streams.get(handle.stream_index as usize);
+            if check_route(stream, &entry.frame.stamp.route, snapshot) != Verdict::Pass {
                 return Err(DropReason::NotRouted);
             }
             entry.passed_at = snapshot.revision;
@@ -140,16 +143,11 @@ impl FrameCache {
         Ok(&entry.frame)
     }
 
-    /// Evaluates the gate, unless the stream's previous frame passed it with the same arguments.
     pub fn check_talker(&self, stamp: &Stamp, snapshot: &Snapshot) -> Verdict {
         let stream = self
             .find_handle(stamp.get_id())
             .map(|handle| &self.streams[handle.stream_index as usize]);
-        if stream.is_some_and(|stream| stream.passed == (stamp.route, snapshot.revision)) {
-            debug_assert_eq!(snapshot.check_talker(&stamp.route), Verdict::Pass);
-            return Verdict::Pass;
-        }
-        snapshot.check_talker(&stamp.route)
+        check_route(stream, &stamp.route, snapshot)
     }
 
     /// Keeps the verdicts that a new snapshot cannot have changed. Within a lineage, a speak right
@@ -273,4 +271,13 @@ impl FrameCache {
     pub fn is_empty(&self) -> bool {
         self.indices.is_empty()
     }
+}
+
+/// Evaluates the gate, unless the latest frame of `stream` passed it with the same arguments.
+fn check_route(stream: Option<&Stream>, route: &Route, snapshot: &Snapshot) -> Verdict {
+    if stream.is_some_and(|stream| stream.passed == (*route, snapshot.revision)) {
+        debug_assert_eq!(snapshot.check_talker(route), Verdict::Pass);
+        return Verdict::Pass;
+    }
+    snapshot.check_talker(route)
 }

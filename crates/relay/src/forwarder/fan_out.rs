@@ -1,25 +1,115 @@
 //! The path of a received frame: gate, cache, listeners, other forwarders and trunks.
 
-use quayvox_protocol::datagram::{Deadline, Delivery, FrameId, Record, Stamp, SupervisionRecord};
+use quayvox_protocol::datagram::{
+    Deadline, Delivery, FrameId, HeaderCodec, Record, Stamp, SupervisionRecord,
+};
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::Verdict;
 
-use super::Forwarder;
 use super::cache::FrameHandle;
+use super::held_frames::HeldFrame;
 use super::hold::FrameTiming;
 use super::load::LoadLevel;
 use super::remote_listeners::{RemoteAdmission, find_group};
 use super::scheduler::TrafficClass;
 use super::session::{Listener, Pending, find_audience};
+use super::trunk_receiver::{TrunkDatagram, TrunkReceiver};
 use super::trunk_table::OutgoingFrame;
+use super::{Forwarder, supervision};
 use crate::DropReason;
-use crate::worker::{LineLevel, Origin, Paths, SpeechClass, StoredFrame, TRUNK_WORKER, Transfer};
+use crate::worker::{
+    LineLevel, Origin, Paths, SpeechClass, StoredFrame, TRUNK_WORKER, Transfer, TrunkId,
+};
 
-const MAX_HELD_FRAME_COUNT: usize = 2048;
 /// A talker who is left out is told so for one in this many frames.
 pub(super) const NOT_FORWARDED_INTERVAL: u32 = 16;
 
 impl Forwarder {
+    pub(super) fn receive_from_trunk(
+        &mut self,
+        now: LocalTime,
+        id: TrunkId,
+        datagram: &mut [u8],
+    ) -> Result<(), DropReason> {
+        let Some(datagram) = self.create_trunk_receiver().open_datagram(now, id, datagram)? else {
+            return Ok(());
+        };
+        let TrunkDatagram { trunk_index: index, clock, sent_at, records, .. } = datagram;
+        let origin = match self.trunks.trunks[index].remote_site {
+            // Other sites send to each relay that has lost its mesh.
+            Some(_) => Origin {
+                paths: Paths::MESH,
+                is_second_copy: self.liveness.has_lost_mesh,
+                ..Origin::default()
+            },
+            None => Origin { mesh_source: Some(id.node), ..Origin::default() },
+        };
+        if datagram.may_change_trunk_state {
+            self.report_trunk_changes(now, index);
+        }
+        for record in records {
+            let frame = match record? {
+                Record::Frame(frame) => frame,
+                Record::Extension { kind, body } if HeaderCodec::FRAME_KINDS.contains(&kind) => {
+                    let headers = &mut self.trunks.trunks[index].headers;
+                    let Some(frame) = headers.read_frame(kind, body)? else {
+                        self.counters.count_drop(DropReason::Malformed);
+                        continue;
+                    };
+                    frame
+                }
+                Record::Nack(id) => {
+                    let result = self.create_trunk_receiver().answer_nack(index, id);
+                    self.counters.count_error(result);
+                    continue;
+                }
+                Record::Supervision(body) => {
+                    let result = supervision::receive_record(&clock, now, sent_at, body).and_then(
+                        |record| self.accept_supervision_record(now, &record, origin, true),
+                    );
+                    self.counters.count_error(result);
+                    continue;
+                }
+                Record::NotForwarded(id) => {
+                    self.accept_shed_notice(now, id, origin.paths, true);
+                    continue;
+                }
+                _ => continue,
+            };
+            if origin.mesh_source.is_none() {
+                self.liveness.is_ingress = true;
+            }
+            let result =
+                super::estimate_capture_time(&clock, now, sent_at, frame.age).and_then(|capture| {
+                    let cached = self.cache.find_cached(frame.stamp.get_id());
+                    self.accept_frame(
+                        now,
+                        &StoredFrame::new(&frame, capture),
+                        cached,
+                        origin,
+                        true,
+                    )?;
+                    if origin.mesh_source.is_none()
+                        && let Some(round_trip) = clock.get_best_round_trip()
+                    {
+                        self.create_trunk_receiver().request_missing_frames(
+                            index,
+                            &frame.stamp,
+                            now - capture.estimate + round_trip,
+                        );
+                    }
+                    Ok(())
+                });
+            self.counters.count_frame(result);
+        }
+        Ok(())
+    }
+
+    fn create_trunk_receiver(&mut self) -> TrunkReceiver<'_> {
+        let Self { trunks, lines, cache, counters, table, snapshot, .. } = self;
+        TrunkReceiver { trunks, lines, cache, counters, table, topology: &snapshot.topology }
+    }
+
     /// Forwards `frame` to each destination that has not had it. `cached` is the result of
     /// `find_cached`. `is_from_network` is false if another forwarder has already shared it.
     pub(super) fn accept_frame(
@@ -36,7 +126,11 @@ impl Forwarder {
         }
         match self.cache.check_talker(&frame.stamp, &self.snapshot) {
             Verdict::Deny(_) => Err(DropReason::NotRouted),
-            Verdict::Hold => self.hold_frame(now, frame, origin, is_from_network),
+            Verdict::Hold => self.held_frames.push_frame(
+                now,
+                HeldFrame { frame: *frame, origin, is_from_network },
+                &mut self.counters,
+            ),
             Verdict::Pass => {
                 if self.tap.is_enabled()
                     && self.table.user_sessions.contains_key(&frame.stamp.route.talker)
@@ -140,28 +234,8 @@ impl Forwarder {
         }
     }
 
-    /// Keeps a frame whose grant is newer than the snapshot.
-    fn hold_frame(
-        &mut self,
-        now: LocalTime,
-        frame: &StoredFrame,
-        origin: Origin,
-        is_from_network: bool,
-    ) -> Result<(), DropReason> {
-        while self.held_frames.pop_front_if(|(frame, ..)| frame.capture.is_expired(now)).is_some() {
-            self.counters.count_drop(DropReason::NotRouted);
-        }
-        if self.held_frames.len() >= MAX_HELD_FRAME_COUNT {
-            return Err(DropReason::QueueFull);
-        }
-        let mut frame = *frame;
-        frame.is_recovered = true;
-        self.held_frames.push_back((frame, origin, is_from_network));
-        Ok(())
-    }
-
     pub(super) fn retry_held_frames(&mut self, now: LocalTime) {
-        for (frame, origin, is_from_network) in std::mem::take(&mut self.held_frames) {
+        for HeldFrame { frame, origin, is_from_network } in self.held_frames.take_frames() {
             let result = if frame.capture.is_expired(now) {
                 Err(DropReason::NotRouted)
             } else {

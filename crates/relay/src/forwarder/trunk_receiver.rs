@@ -1,0 +1,180 @@
+//! Opens datagrams from other relays, and handles the records that concern only their trunk.
+
+use std::iter::Peekable;
+use std::time::Duration;
+
+use quayvox_protocol::datagram::{
+    Deadline, FrameId, HeaderCodec, LinkClock, PeerTime, Record, Records, Stamp, is_voice_datagram,
+};
+use quayvox_protocol::time::LocalTime;
+use quayvox_protocol::trunk::{EncapsulatedDatagram, Feedback, Heartbeat, Routing};
+use quayvox_routing::{Role, Topology};
+
+use super::cache::FrameCache;
+use super::line::Lines;
+use super::session::SessionTable;
+use super::trunk_table::{TrunkTable, get_recipient};
+use crate::worker::TrunkId;
+use crate::{Counter, Counters, DropReason};
+
+/// What remains of a datagram after its clock, heartbeat and feedback records.
+pub(super) struct TrunkDatagram<'a> {
+    pub trunk_index: usize,
+    pub clock: LinkClock,
+    pub sent_at: PeerTime,
+    pub records: Peekable<Records<'a>>,
+    pub may_change_trunk_state: bool,
+}
+
+pub(super) struct TrunkReceiver<'a> {
+    pub trunks: &'a mut TrunkTable,
+    pub lines: &'a mut Lines,
+    pub cache: &'a mut FrameCache,
+    pub counters: &'a mut Counters,
+    pub table: &'a SessionTable,
+    pub topology: &'a Topology,
+}
+
+impl TrunkReceiver<'_> {
+    /// Returns `None` for a datagram that this relay only carries to another.
+    pub fn open_datagram<'a>(
+        &mut self,
+        now: LocalTime,
+        id: TrunkId,
+        datagram: &'a mut [u8],
+    ) -> Result<Option<TrunkDatagram<'a>>, DropReason> {
+        let index = self.trunks.find_index(id.node).ok_or(DropReason::UnknownSession)?;
+        let trunk = &mut self.trunks.trunks[index];
+        let link = trunk.get_receiving_link(id.generation).ok_or(DropReason::UnknownSession)?;
+        let opened = link.open(now, datagram)?;
+        if let Some(datagram) = EncapsulatedDatagram::from_records(opened.records.clone()) {
+            return self.carry_datagram(&datagram).map(|()| None);
+        }
+        let routing = Routing::from_records(opened.records.clone())?;
+        let was_synchronized = link.clock.is_synchronized();
+
+        // Clock, heartbeat and feedback records precede the others.
+        let mut records = opened.records.peekable();
+        let (mut heartbeat, mut feedback, mut acknowledgements) = (None, None, None);
+        while let Some(record) = records.next_if(|record| {
+            if let Ok(Record::Extension { kind, .. }) = record {
+                return !HeaderCodec::FRAME_KINDS.contains(kind);
+            }
+            !matches!(
+                record,
+                Ok(Record::Frame(_)
+                    | Record::Nack(_)
+                    | Record::NotForwarded(_)
+                    | Record::Padding(_)
+                    | Record::Supervision(_))
+            )
+        }) {
+            match record? {
+                Record::Clock(echo) => link.clock.handle_echo(now, opened.sent_at, echo),
+                Record::Extension { kind: Heartbeat::RECORD_KIND, body } if opened.is_newest => {
+                    heartbeat = Some(Heartbeat::parse(body)?);
+                }
+                Record::Extension { kind: Feedback::RECORD_KIND, body } if opened.is_newest => {
+                    feedback = Some(Feedback::parse(body)?);
+                }
+                Record::Extension { kind: HeaderCodec::ACKNOWLEDGEMENT_KIND, body } => {
+                    acknowledgements = Some(body);
+                }
+                _ => {}
+            }
+        }
+        let clock = link.clock.clone();
+
+        // An immediate reply brings a new or healed trunk up within one round trip.
+        let mut needs_reply = opened.counter == 0;
+        let was_receiving = trunk.detector.is_receiving() || !was_synchronized;
+        needs_reply |= trunk.inbound_path.record_datagram(
+            now,
+            routing.via,
+            heartbeat.is_some(),
+            was_receiving,
+        );
+        if let Some(round_trip) = clock.get_best_round_trip() {
+            needs_reply |= !trunk.detector.is_receiving();
+            trunk.detector.record_datagram(now, round_trip);
+        }
+        if let Some(heartbeat) = heartbeat {
+            needs_reply |= heartbeat.requests_fast_rate && trunk.detector.grant_fast_rate(now);
+            needs_reply |= heartbeat.requests_reply;
+            needs_reply |= !heartbeat.is_receiving && trunk.detector.is_receiving();
+            trunk.heartbeat = heartbeat;
+        }
+        if let Some(body) = acknowledgements {
+            trunk.headers.read_acknowledgements(body);
+        }
+        if !routing.is_probe {
+            trunk.feedback.record_arrival(now, opened.sent_at);
+        }
+        if let Some(feedback) = feedback {
+            let line = self.lines.find_line(trunk.line);
+            let valid_from = line.as_ref().map(|line| line.get_rebase_time()).unwrap_or_default();
+            let sample = trunk.feedback.convert_feedback(now, feedback, valid_from);
+            if let Some(line) = line {
+                line.record_sample(now, sample);
+            }
+        }
+        if trunk.heartbeat.requests_feedback && records.peek().is_some() {
+            self.trunks.add_to_remote_batch(now, index);
+        }
+        if needs_reply {
+            self.trunks.queue_heartbeat(now, index);
+        }
+        Ok(Some(TrunkDatagram {
+            trunk_index: index,
+            clock,
+            sent_at: opened.sent_at,
+            records,
+            may_change_trunk_state: needs_reply || heartbeat.is_some(),
+        }))
+    }
+
+    /// Passes on a datagram between two relays that do not reach each other.
+    fn carry_datagram(&mut self, datagram: &EncapsulatedDatagram) -> Result<(), DropReason> {
+        let relay = self.topology.nodes.get(&datagram.destination);
+        let relay = relay.filter(|node| node.role == Role::Relay).ok_or(DropReason::NotRouted)?;
+        if !is_voice_datagram(datagram.as_bytes()) {
+            return Err(DropReason::Malformed);
+        }
+        let trunk = self.trunks.find_index(relay.id).map(|index| &self.trunks.trunks[index]);
+        let address = trunk.map_or(relay.address, |trunk| trunk.address);
+        self.counters.increment(Counter::DetourDatagramsCarried);
+        self.trunks.sealed_datagrams.push_datagram(address, datagram.as_bytes())
+    }
+
+    /// Queues one NACK for each missing frame that directly precedes `stamp`. `repair_age` is the
+    /// age of `stamp`'s frame one round trip from now.
+    pub fn request_missing_frames(
+        &mut self,
+        trunk_index: usize,
+        stamp: &Stamp,
+        repair_age: Duration,
+    ) {
+        for id in self.cache.iter_missing_predecessors(
+            *stamp,
+            Deadline::CrossSite.get_max_arrival_age().saturating_sub(repair_age),
+        ) {
+            self.trunks.queue_signal(trunk_index, Record::Nack(id));
+        }
+    }
+
+    pub fn answer_nack(&mut self, trunk_index: usize, id: FrameId) -> Result<(), DropReason> {
+        let handle = self.cache.find_cached(id).ok_or(DropReason::NotCached)?;
+        let trunk = &self.trunks.trunks[trunk_index];
+        if let Some((line, entry)) =
+            self.lines.find_line(trunk.line).zip(self.cache.get_entry(handle))
+        {
+            let stamp = &entry.frame.stamp;
+            let (_, class) = self.table.find_audience(&stamp.route).unwrap_or_default();
+            if !line.admits_repair((stamp, get_recipient(trunk)), class) {
+                return Err(DropReason::LineFull);
+            }
+        }
+        self.trunks.queue_trunk(trunk_index);
+        self.trunks.queue_frame(trunk_index, handle)
+    }
+}

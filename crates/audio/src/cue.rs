@@ -143,7 +143,9 @@ impl Cue {
             if index < length {
                 let envelope = get_ramp_gain(index.min(length - index));
                 let phase = TAU * f32::from(frequency) * index as f32 / SAMPLE_RATE as f32;
-                return Some(CUE_AMPLITUDE * envelope * phase.sin());
+                // A call must not mask the speech of a lift.
+                let gain = if self == Self::IncomingCall { 0.25 } else { 1.0 };
+                return Some(gain * CUE_AMPLITUDE * envelope * phase.sin());
             }
             index -= length;
         }

@@ -49,7 +49,16 @@ pub enum Command {
     AcknowledgeEmergency(Option<String>),
     /// Gives the talk button to the named user's emergency, or else to the newest one.
     AnswerEmergency(Option<String>),
+    /// Calls the user with this name or employee number.
+    Call(String),
+    /// Answers the call or, if there is none, the newest emergency.
+    Answer,
     HangUp,
+    /// With a badge.
+    SignIn(String),
+    SignOut,
+    /// In percent.
+    SetBatteryLevel(u32),
     ReportFall,
     /// In seconds; `None` turns the timer off.
     SetLoneWorkerInterval(Option<u32>),
@@ -61,6 +70,12 @@ pub enum Command {
 impl Command {
     pub const VOLUME_UP: Self = Self::ChangeVolume(10);
     pub const VOLUME_DOWN: Self = Self::ChangeVolume(-10);
+
+    /// Returns whether the command's reply must wait until a restart would keep its effect.
+    pub fn needs_storage(&self) -> bool {
+        use Command::*;
+        matches!(self, SelectChannel(_) | SelectNextChannel | SignIn(_) | SignOut | HangUp)
+    }
 
     /// Returns whether the command changes where captured audio goes.
     pub fn affects_talk(&self) -> bool {
@@ -74,6 +89,8 @@ impl Command {
                 | SetTalkMode(_)
                 | StartRadioCheck
                 | AnswerEmergency(_)
+                | Call(_)
+                | Answer
                 | HangUp
         )
     }
@@ -84,7 +101,8 @@ impl Command {
     "unknown command {0:?}; use press, release, channel NAME, next-channel, mode ptt|vox|open|off, \
      volume up|down, volume 0-200 [CHANNEL], \
      emergency, acknowledge, acknowledge-emergency [USER], answer-emergency [USER], \
-     fall, lone-worker SECONDS|off, hang-up, \
+     fall, lone-worker SECONDS|off, call USER, answer, hang-up, sign-in BADGE, sign-out, \
+     battery 0-100, \
      radio-check, status or quit"
 )]
 pub struct ParseCommandError(String);
@@ -122,6 +140,15 @@ impl FromStr for Command {
             ("acknowledge-emergency", user) => Self::AcknowledgeEmergency(Some(user.into())),
             ("answer-emergency", "") => Self::AnswerEmergency(None),
             ("answer-emergency", user) => Self::AnswerEmergency(Some(user.into())),
+            ("call", user) if !user.is_empty() => Self::Call(user.into()),
+            ("answer", "") => Self::Answer,
+            ("sign-in", badge) if !badge.is_empty() => Self::SignIn(badge.into()),
+            ("sign-out", "") => Self::SignOut,
+            ("battery", text) => {
+                let percent =
+                    text.trim_end_matches('%').parse().ok().filter(|percent| *percent <= 100);
+                Self::SetBatteryLevel(percent.ok_or_else(create_error)?)
+            }
             ("hang-up", "") => Self::HangUp,
             ("fall", "") => Self::ReportFall,
             ("lone-worker", text) if text.eq_ignore_ascii_case("off") => {

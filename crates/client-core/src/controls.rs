@@ -43,6 +43,7 @@ impl Controls {
         let result = match command {
             Command::SelectChannel(name) => find_channel(engine, name).map(drop),
             Command::PressTalk => match get_view(engine) {
+                _ if engine.is_signed_out() => Err(TalkError::SignedOut),
                 Ok(view) if view.user.muted => Err(TalkError::Muted),
                 result => result.map(drop),
             }
@@ -61,7 +62,10 @@ impl Controls {
         devices: DeviceStatus,
     ) -> anyhow::Result<Notice> {
         match command {
-            Command::PressTalk => _ = engine.press_talk(now).context("cannot talk")?,
+            Command::PressTalk => match engine.press_talk(now) {
+                Ok(_) | Err(TalkError::CallPending) => {}
+                Err(error) => return Err(error).context("cannot talk"),
+            },
             Command::ReleaseTalk => engine.release_talk(now),
             Command::SelectChannel(name) => {
                 self.select_channel(engine, now, find_channel(engine, &name)?)?
@@ -89,6 +93,14 @@ impl Controls {
             Command::AnswerEmergency(user) => {
                 self.answer_emergency(engine, now, user.as_deref())?
             }
+            Command::Call(user) => engine.call_user(now, &user).context("cannot call")?,
+            Command::Answer if engine.answer_call(now).is_ok() => {}
+            Command::Answer => {
+                self.answer_emergency(engine, now, None).context("there is no call")?
+            }
+            Command::SignIn(badge) => engine.sign_in(now, &badge).context("cannot sign in")?,
+            Command::SignOut => engine.sign_out(now).context("cannot sign out")?,
+            Command::SetBatteryLevel(percent) => engine.set_battery_percent(Some(percent)),
             Command::HangUp => engine.hang_up(now),
             Command::ReportFall => engine.report_fall(now),
             Command::SetLoneWorkerInterval(seconds) => {
@@ -181,7 +193,10 @@ impl Controls {
         });
         ClientStatus {
             channels: channels.collect(),
-            user: view.map_or(&self.user_name, |view| &view.user.name).clone(),
+            user: view
+                .filter(|_| !status.is_signed_out)
+                .map_or(&self.user_name, |view| &view.user.name)
+                .clone(),
             site: self.directory.get_site_name(status.site),
             is_fallback: status.is_fallback,
             is_replaced: status.is_replaced,
@@ -206,6 +221,9 @@ impl Controls {
                 .collect(),
             alarms: status.alarms,
             emergencies: status.alerts.into_iter().map(|alert| alert.user_name).collect(),
+            call: status.call.map(|call| self.directory.describe_call(call)),
+            is_signed_out: status.is_signed_out,
+            battery_percent: status.battery_percent,
             lone_worker_interval_s: status.lone_worker_interval_s,
             counters: *engine.get_counters(),
         }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quayvox_headset::{
-    BurstEndReason, CongestionLevel, Counters, Cue, DeviceFaults, Event, Headset, LinkIndex,
-    LinkQuality,
+    BurstEndReason, CallState, CallStatus, CongestionLevel, Counters, Cue, DeviceFaults, Event,
+    Headset, LinkIndex, LinkQuality, RequestKind,
 };
 use quayvox_protocol::access::RefusalReason;
 use quayvox_routing::{ChannelId, ChannelSlice, NodeId, SiteId, Topology, UserId, View};
@@ -91,6 +91,17 @@ pub enum Notice {
         user: String,
         dispatcher: String,
     },
+    CallChanged(CallFigures),
+    CallEnded,
+    RequestRefused {
+        request: RequestKind,
+        reason: String,
+    },
+    SignedIn {
+        user: Name,
+    },
+    /// The pooled device has no holder, or is locked.
+    SignedOut,
     RadioCheck {
         sent_frame_count: u32,
         returned_frame_count: u32,
@@ -162,6 +173,9 @@ pub struct ClientStatus {
     pub lost_members: BTreeSet<Name>,
     /// The users whose emergency alerts are not acknowledged.
     pub emergencies: Vec<String>,
+    pub call: Option<CallFigures>,
+    pub is_signed_out: bool,
+    pub battery_percent: Option<u32>,
     pub lone_worker_interval_s: Option<u32>,
     pub counters: Counters,
 }
@@ -190,6 +204,14 @@ pub struct ChannelStatus {
     /// The sender, if this is the channel of an emergency.
     pub emergency_of: Option<Name>,
     pub talkers: Vec<TalkerFigures>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct CallFigures {
+    /// The other party.
+    pub user: Name,
+    pub state: CallState,
+    pub has_talk_button: bool,
 }
 
 #[derive(Debug, Serialize)]
@@ -287,6 +309,14 @@ impl Directory {
         }
     }
 
+    pub fn describe_call(&self, call: CallStatus) -> CallFigures {
+        CallFigures {
+            user: self.get_user_name(call.partner),
+            state: call.state,
+            has_talk_button: call.has_talk_button,
+        }
+    }
+
     pub fn convert_event(&mut self, event: Event, engine: &Headset) -> Option<Notice> {
         Some(match event {
             Event::ViewApplied(view) => {
@@ -341,6 +371,15 @@ impl Directory {
                 Notice::SiteChanged { site: self.get_site_name(site), is_fallback }
             }
             Event::LinkChanged { link, is_lost } => Notice::LinkChanged { link, is_lost },
+            Event::CallChanged(Some(call)) => Notice::CallChanged(self.describe_call(call)),
+            Event::CallChanged(None) => Notice::CallEnded,
+            Event::RequestRefused { kind, reason } => {
+                Notice::RequestRefused { request: kind, reason }
+            }
+            Event::HolderChanged { user: Some(user) } => {
+                Notice::SignedIn { user: self.get_user_name(user) }
+            }
+            Event::HolderChanged { user: None } => Notice::SignedOut,
             Event::Cue(cue) => Notice::Cue { cue },
             Event::MemberDropped { channel, user } => Notice::MemberDropped {
                 user: self.get_member_name(user, engine),

@@ -3,6 +3,7 @@
 //! One thread owns the engine and never blocks on anything but its own wait. Other threads send it
 //! commands and receive its notices through bounded channels.
 
+mod battery;
 mod button_binding;
 mod context;
 mod engine_loop;
@@ -35,6 +36,10 @@ pub fn run_client(credentials_path: &std::path::Path, options: &Options) -> anyh
     logging::publish_log_records(&context);
     let engine_loop = EngineLoop::new(credentials_path, options, &context, inputs)?;
     interface::buttons::spawn_readers(&options.buttons, &context)?;
+    if let Some(path) = &options.badge_reader {
+        interface::badge_reader::spawn_reader(path, &context)?;
+    }
+    battery::spawn_battery_monitor(context.clone());
     let _socket = options
         .control_socket
         .as_deref()

@@ -46,6 +46,13 @@ pub struct Options {
     /// talk=/dev/input/event3:KEY_F1; repeatable
     #[arg(long = "button", value_name = "ACTION=DEVICE:KEY")]
     pub(crate) buttons: Vec<ButtonBinding>,
+    /// Sign in with each badge that this input device types, as in /dev/input/event4
+    #[arg(long, value_name = "DEVICE")]
+    pub(crate) badge_reader: Option<PathBuf>,
+    /// Warn after this long without a press, and raise an emergency 15 s later [default: the stored
+    /// setting, at first off]
+    #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(1..))]
+    pub(crate) lone_worker: Option<u32>,
     /// Accept commands, one per line, on this Unix socket
     #[arg(long, value_name = "PATH")]
     pub(crate) control_socket: Option<PathBuf>,

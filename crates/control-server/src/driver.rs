@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use arc_swap::ArcSwap;
 use jiff::Timestamp;
-use quayvox_control::{AlertRecorder, Control, Event, Outcome, RequestId};
+use quayvox_control::{AlertRecorder, Control, Event, HeadsetRequests, Outcome, RequestId};
 use quayvox_node::{Clock, EventLoop, Renewal};
 use tokio::sync::oneshot;
 
@@ -21,6 +21,7 @@ const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(100);
 pub struct Driver {
     control: Control,
     alerts: AlertRecorder,
+    headset_requests: HeadsetRequests,
     clock: Clock,
     event_loop: EventLoop,
     renewal: Renewal,
@@ -50,6 +51,7 @@ impl Driver {
         let mut driver = Self {
             control,
             alerts: AlertRecorder::new(rand::random()),
+            headset_requests: HeadsetRequests::default(),
             clock,
             event_loop,
             renewal,
@@ -117,7 +119,11 @@ impl Driver {
         while let Some(event) = self.control.poll_event() {
             self.handle_event(event);
         }
-        responses.retain(|response| !self.alerts.handle_response(response.id));
+        let times = (self.clock.now(), self.state.clock.get_time().as_millisecond());
+        responses.retain(|response| {
+            !self.alerts.handle_response(response.id)
+                && !self.headset_requests.handle_response(&mut self.control, times, response)
+        });
         self.alerts.synchronize(
             &mut self.control,
             self.clock.now(),
@@ -154,6 +160,13 @@ impl Driver {
             Event::RelayMessage { relay, message } => {
                 let time_ms = self.state.clock.get_time().as_millisecond();
                 self.alerts.handle_relay_message(&mut self.control, time_ms, relay, &message);
+                let times = (self.clock.now(), time_ms);
+                self.headset_requests.handle_relay_message(
+                    &mut self.control,
+                    times,
+                    relay,
+                    &message,
+                );
                 self.soft_state.submit_edit(move |soft| {
                     soft.handle_message(Instant::now(), Timestamp::now(), relay, message)
                 });

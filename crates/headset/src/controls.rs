@@ -3,13 +3,32 @@
 use std::time::Duration;
 
 use quayvox_audio::Cue;
-use quayvox_protocol::access::AlertId;
+use quayvox_protocol::access::{AlertId, MAX_REQUEST_TEXT_LENGTH, RequestAction, RequestKind};
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{ChannelId, UserId};
 use rand::RngExt;
 
 use crate::talk::Diversion;
-use crate::{Headset, TalkError, TalkMode};
+use crate::{CallState, Event, Headset, TalkError, TalkMode};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RequestError {
+    #[error("no one is signed in on this device")]
+    SignedOut,
+    #[error("this headset is personal; only a pooled device takes a badge")]
+    NotPooled,
+    #[error("there is no call")]
+    NoCall,
+    #[error("a badge or name must have 1 to {MAX_REQUEST_TEXT_LENGTH} bytes, got {0}")]
+    InvalidLength(usize),
+}
+
+fn validate_text(text: &str) -> Result<String, RequestError> {
+    match text.trim() {
+        text if (1..=MAX_REQUEST_TEXT_LENGTH).contains(&text.len()) => Ok(text.into()),
+        text => Err(RequestError::InvalidLength(text.len())),
+    }
+}
 
 impl Headset {
     /// Takes microphone samples (48 kHz mono, any count). `end_time` is when the block ended, so
@@ -52,6 +71,7 @@ impl Headset {
     /// microphone starts a new one.
     pub fn select_channel(&mut self, channel: ChannelId) -> Result<(), TalkError> {
         let view = self.views.applied.clone().ok_or(TalkError::NoView)?;
+        self.wearer.ok_or(TalkError::SignedOut)?;
         let (transmitter, mut context) = self.borrow_transmitter();
         transmitter.select_channel(channel, &view, &mut context)?;
         if self.transmitter.get_diversion().is_some() {
@@ -112,18 +132,107 @@ impl Headset {
         let view = self.get_routes().ok_or(TalkError::NoView)?;
         let error = if view.user.muted { TalkError::Muted } else { TalkError::NoSpeakRight };
         view.get_talk_route(channel).ok_or(error)?;
-        self.divert_talk(now, Some(Diversion::Channel(channel)));
+        let was_in_call = self.transmitter.get_diversion().is_some_and(Diversion::is_call);
+        self.divert_talk(Some(Diversion::Channel(channel)));
+        if was_in_call {
+            self.end_call(now);
+        }
         Ok(())
     }
 
-    /// Returns the next bursts to the selected channel.
+    /// Calls the user with this name or employee number. From now on, bursts go only to the call.
+    /// `Event::CallChanged` or `Event::RequestRefused` follows.
+    pub fn call_user(&mut self, now: LocalTime, user: &str) -> Result<(), RequestError> {
+        let action = RequestAction::StartCall(validate_text(user)?);
+        if self.is_signed_out() {
+            return Err(RequestError::SignedOut);
+        }
+        self.divert_talk(Some(Diversion::Pending));
+        self.end_call(now);
+        self.call.has_abandoned_request = false;
+        self.call.restart_idle_timer(now);
+        self.submit_request(now, action);
+        Ok(())
+    }
+
+    /// Sends the next bursts to the other party of the user's call. It needs no control majority.
+    pub fn answer_call(&mut self, now: LocalTime) -> Result<(), RequestError> {
+        let call = self.call.get_status().ok_or(RequestError::NoCall)?;
+        self.call.restart_idle_timer(now);
+        self.divert_talk(Some(Diversion::Channel(call.channel)));
+        if call.state == CallState::Ringing {
+            self.submit_request(now, RequestAction::AnswerCall(call.channel.0));
+        }
+        Ok(())
+    }
+
+    /// Leaves or declines the call, and returns the next bursts to the selected channel. It needs no
+    /// control majority.
     pub fn hang_up(&mut self, now: LocalTime) {
-        self.divert_talk(now, None);
+        self.end_call(now);
+        self.divert_talk(None);
+    }
+
+    fn end_call(&mut self, now: LocalTime) {
+        self.requests.cancel_unsent(RequestKind::StartCall);
+        self.call.has_abandoned_request |= self.call.started_at.take().is_some();
+        if let Some(call) = self.call.get_status() {
+            self.leave_call(now, call.channel);
+        }
+        self.update_routes(now);
+    }
+
+    /// Signs in on a pooled device. Unless `badge` is its holder's, the device is locked at once, and
+    /// across restarts. `Event::HolderChanged` or `Event::RequestRefused` follows.
+    pub fn sign_in(&mut self, now: LocalTime, badge: &str) -> Result<(), RequestError> {
+        let badge = validate_text(badge)?;
+        self.require_pooled()?;
+        self.lock.record_badge(&badge, self.rng.random());
+        self.record_activity(now);
+        let holder = self.views.applied.as_ref().and_then(|view| self.lock.get_wearer(view));
+        if self.wearer.is_some() && holder.is_some() {
+            self.outputs.emit_event(Event::HolderChanged { user: holder });
+            self.outputs.play_cue(Cue::SignedIn);
+            return Ok(());
+        } else if holder.is_none() {
+            self.end_activities(now);
+        }
+        self.lock.record_sign_in_request();
+        self.submit_request(now, RequestAction::SignIn(badge));
+        Ok(())
+    }
+
+    /// Locks a pooled device at once, and across restarts. The control group is told when it can be.
+    pub fn sign_out(&mut self, now: LocalTime) -> Result<(), RequestError> {
+        self.require_pooled()?;
+        self.lock.record_sign_out();
+        self.requests.cancel_unsent(RequestKind::SignIn);
+        self.end_activities(now);
+        self.submit_request(now, RequestAction::SignOut(()));
+        Ok(())
+    }
+
+    fn require_pooled(&self) -> Result<(), RequestError> {
+        let is_pooled = self.views.applied.as_ref().is_none_or(|view| self.lock.is_pooled(view));
+        is_pooled.then_some(()).ok_or(RequestError::NotPooled)
+    }
+
+    fn end_activities(&mut self, now: LocalTime) {
+        if self.wearer.is_some() {
+            self.announce_sign_out(now, self.is_talking());
+        }
+        self.hang_up(now);
+    }
+
+    fn submit_request(&mut self, now: LocalTime, action: RequestAction) {
+        self.requests.push_request(now, self.rng.random(), action);
+        self.update_routes(now);
     }
 
     /// Stops the current alarms, other than emergency alerts, from repeating.
     pub fn acknowledge_alarms(&mut self) {
         self.record_activity(self.listener.input_at);
+        self.call.stop_ringing();
         self.alarms.acknowledge_all();
         self.presence.dropped_members.clear();
         self.supervision.acknowledge_alarms();
@@ -148,7 +257,7 @@ impl Headset {
     }
 
     pub(crate) fn update_lone_worker(&mut self, now: LocalTime) {
-        if self.lone_worker.handle_timeout(now, true) {
+        if self.lone_worker.handle_timeout(now, !self.is_signed_out()) {
             self.raise_emergency(now);
         }
         let timer = self.lone_worker.get_record();

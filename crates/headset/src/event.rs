@@ -4,13 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quayvox_audio::Cue;
-use quayvox_protocol::access::{Alert, RefusalReason};
+use quayvox_protocol::access::{Alert, RefusalReason, RequestKind};
 use quayvox_protocol::datagram::{LinkIndex, Stamp};
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{ChannelId, NodeId, SiteId, Topology, UserId, View};
 use serde::Serialize;
 
-use crate::status::LinkQuality;
+use crate::{CallStatus, LinkQuality};
 
 /// Events are queued in the order in which they happen.
 #[derive(Clone, Debug)]
@@ -99,6 +99,17 @@ pub enum Event {
     },
     /// An emergency alert was raised or acknowledged; once for each. It may be this user's own.
     Alert(Alert),
+    /// `None` if the call has ended, or this headset has left it.
+    CallChanged(Option<CallStatus>),
+    /// A call or a sign-in has failed.
+    RequestRefused {
+        kind: RequestKind,
+        reason: String,
+    },
+    /// A pooled device now uses the routes of `user`; with `None`, it has none.
+    HolderChanged {
+        user: Option<UserId>,
+    },
     RadioCheckCompleted(RadioCheckResult),
 }
 

@@ -9,10 +9,9 @@ use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::{
     ConnectionId, ENROLMENT_REMEDY, Identity, TransportCommand, TransportEvent,
 };
-use quayvox_routing::{ApplyViewError, Topology, View, ViewUpdate};
+use quayvox_routing::{ApplyViewError, Topology, ViewUpdate};
 
 use crate::connection::send_message;
-use crate::view_cues::collect_view_cues;
 use crate::{Event, Headset};
 
 impl MessageEndpoint for Headset {
@@ -76,7 +75,9 @@ impl Headset {
                     outputs,
                 );
                 self.link_monitor.record_attachment(attached.answers_probes);
-                self.report_device_faults(connection);
+                for message in self.device_reports.iter_messages() {
+                    send_message(connection, message, &mut self.outputs);
+                }
                 if let Some(confirmation) = self.rights.build_confirmation() {
                     send_message(connection, confirmation, &mut self.outputs);
                 }
@@ -124,6 +125,11 @@ impl Headset {
             RelayMessage::ReceiptStatus(status) => {
                 outputs.receipts.handle_status(now, &status, &mut self.store)
             }
+            RelayMessage::Reply(reply) => {
+                if let Some((action, result)) = self.requests.handle_reply(now, reply) {
+                    self.finish_request(now, action, result);
+                }
+            }
             RelayMessage::ProbeReply(()) => {
                 self.link_monitor.record_probe_reply();
                 self.update_link_alarm(now);
@@ -142,7 +148,11 @@ impl Headset {
         update: &ViewUpdate,
     ) {
         match self.views.resolve_update(connection, update) {
-            Ok(Some(view)) if view.user.id == self.config.user => self.apply_view(now, view),
+            Ok(Some(view))
+                if [Some(view.user.id), view.user.device].contains(&Some(self.config.user)) =>
+            {
+                self.apply_view(now, view)
+            }
             Ok(None) => {}
             Err(ApplyViewError::BaseMismatch(_)) => {
                 send_message(connection, HeadsetMessage::RequestView(()), &mut self.outputs);
@@ -156,53 +166,5 @@ impl Headset {
             let message = HeadsetMessage::ViewApplied(revision.into());
             self.connections.broadcast_message(message, &mut self.outputs);
         }
-    }
-
-    /// Call it after a change to anything, other than the view, that `get_routes` depends on.
-    pub(crate) fn update_routes(&mut self, _now: LocalTime) {
-        if let Some(view) = self.views.applied.clone() {
-            self.apply_routes(&view, false);
-        }
-    }
-
-    fn apply_routes(&mut self, view: &Arc<View>, is_new_view: bool) {
-        let mut routes = view.clone();
-        self.alert_channels
-            .extend_view(&mut routes, |sender| self.emergencies.carries_voice(sender));
-        if !is_new_view && self.routes.as_ref() == Some(&routes) {
-            return;
-        }
-        let previous = self.routes.replace(routes.clone());
-        self.listener.apply_view(&routes, &mut self.outputs);
-        self.outputs.receipts.apply_view(&routes);
-        self.uplink.view = Some(routes.clone());
-        if is_new_view {
-            self.outputs.emit_event(Event::ViewApplied(view.clone()));
-        }
-        if !(is_new_view && Arc::ptr_eq(view, &routes)) {
-            self.outputs.emit_event(Event::RoutesChanged(routes));
-        }
-        let (transmitter, mut context) = self.borrow_transmitter();
-        transmitter.apply_routes(previous.as_deref(), view, &mut context);
-    }
-
-    /// Clears the audio that `view` revokes, and only then acknowledges it.
-    fn apply_view(&mut self, now: LocalTime, view: Arc<View>) {
-        let view = self.rights.store_view(view, &mut self.store);
-        let previous = self.views.applied.replace(view.clone());
-
-        self.connections
-            .set_supervised(now, view.channels.iter().any(|channel| channel.safety_critical));
-        let was_talking = self.is_talking();
-        self.apply_routes(&view, true);
-        for cue in collect_view_cues(previous.as_deref(), &view, was_talking && !self.is_talking())
-        {
-            self.outputs.play_cue(cue);
-        }
-        self.views.schedule_confirmation(self.listener.speech_ends_at, view.revision);
-        self.confirm_view(now);
-        self.supervision.apply_view(now, &view);
-        self.update_link_alarm(now);
-        self.update_presence_alarms(now);
     }
 }

@@ -1,11 +1,11 @@
 //! The routes by which this headset talks and listens: the applied view, with the channels of the
-//! alerts that it holds.
+//! alerts that it holds, and without what its user has left locally.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use quayvox_protocol::transport::ConnectionId;
-use quayvox_routing::{AlertChannelUpdate, AlertChannels, UserId, View};
+use quayvox_routing::{AlertChannelUpdate, AlertChannels, ChannelId, User, UserId, Version, View};
 
 /// The alert channels that each relay has reported.
 #[derive(Default)]
@@ -42,5 +42,22 @@ impl AlertChannelTable {
                 view.channels.insert(index, slice.clone());
             }
         }
+    }
+}
+
+/// Leaves the routes of a locked device.
+pub(crate) fn remove_all_routes(view: &mut Arc<View>) {
+    let user =
+        User { channels: Vec::new(), call: None, dispatcher: false, ..User::clone(&view.user) };
+    // No grant reaches this version, which also ends the radio check.
+    let user = User { unmuted_since: Version(u64::MAX), ..user }.into();
+    let (revision, channels, patched) = (view.revision, Vec::new(), Vec::new());
+    *view = View { revision, user, channels, patched, call: None }.into();
+}
+
+pub(crate) fn remove_call(view: &mut Arc<View>, left_call: Option<ChannelId>) {
+    if left_call.is_some() && view.user.call == left_call {
+        let view = Arc::make_mut(view);
+        (view.call, Arc::make_mut(&mut view.user).call) = (None, None);
     }
 }

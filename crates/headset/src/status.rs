@@ -7,7 +7,7 @@ use quayvox_protocol::access::Alert;
 use quayvox_routing::{ChannelId, NodeId, Revision, SiteId, UserId};
 use serde::Serialize;
 
-use crate::{CongestionLevel, LinkIndex};
+use crate::{CallStatus, CongestionLevel, LinkIndex};
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Status {
@@ -38,6 +38,10 @@ pub struct Status {
     pub lost_members: Vec<(ChannelId, UserId)>,
     /// The emergency alerts that no dispatcher has acknowledged.
     pub alerts: Vec<Alert>,
+    pub call: Option<CallStatus>,
+    /// See `Headset::is_signed_out`.
+    pub is_signed_out: bool,
+    pub battery_percent: Option<u32>,
     pub lone_worker_interval_s: Option<u32>,
 }
 

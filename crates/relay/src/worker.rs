@@ -69,6 +69,11 @@ pub(crate) enum Instruction {
     RemoveSession {
         index: u32,
     },
+    /// The session's pooled device has a new holder.
+    SetSessionUser {
+        index: u32,
+        user: UserId,
+    },
     SetSessionChannels {
         index: u32,
         channels: ChannelList,

@@ -86,8 +86,12 @@ impl EngineLoop {
         settings.engine.plays_cues = !options.no_cues;
         settings.engine.has_gain_control = !options.no_gain_control;
         let (now, waker) = (context.clock.now(), context.waker.clone());
+        let mut core = ClientCore::start(settings, now, move || waker.wake())?;
+        if options.lone_worker.is_some() {
+            core.stack.engine.set_lone_worker_interval(now, options.lone_worker);
+        }
         Ok(Self {
-            core: ClientCore::start(settings, now, move || waker.wake())?,
+            core,
             responder: Responder::new(context.clone()),
             context: context.clone(),
             inputs,

@@ -22,7 +22,7 @@ pub struct Request {
 }
 
 pub struct Responder {
-    /// The replies to selections that are not stored yet, each with its deadline.
+    /// The replies to commands whose effect is not stored yet, each with its deadline.
     unsent_replies: Vec<(LocalTime, Sender<Notice>)>,
     context: Context,
 }
@@ -40,10 +40,9 @@ impl Responder {
         devices: DeviceStatus,
     ) {
         let Request { command, received_at, reply } = request;
-        let is_selection =
-            matches!(command, Command::SelectChannel(_) | Command::SelectNextChannel);
+        let needs_storage = command.needs_storage();
         match (controls.execute_command(engine, received_at, command, devices), reply) {
-            (Ok(_), Some(reply)) if is_selection => {
+            (Ok(_), Some(reply)) if needs_storage => {
                 self.unsent_replies.push((received_at + STORAGE_REPLY_TIMEOUT, reply));
             }
             (result, Some(reply)) => _ = reply.send(result.unwrap_or_else(Notice::from_error)),
@@ -52,7 +51,7 @@ impl Responder {
         }
     }
 
-    /// Confirms the selections that a restart would keep.
+    /// Confirms the commands whose effect a restart would keep.
     pub fn send_replies(&mut self, now: LocalTime, is_writing_state: bool) {
         let is_due = |(deadline, _): &mut (LocalTime, _)| !is_writing_state || *deadline <= now;
         for (_, reply) in self.unsent_replies.extract_if(.., is_due) {

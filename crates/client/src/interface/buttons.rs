@@ -1,22 +1,21 @@
 //! Buttons of Linux input devices, such as a belt pack's keys or a cabin's foot switch.
 
+use std::cell::Cell;
 use std::fs::File;
-use std::io::{self, Read};
-use std::os::unix::fs::{FileTypeExt, OpenOptionsExt};
+use std::io;
 use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context as _, ensure};
+use evdev::KeyCode;
 use evdev::raw_stream::RawDevice;
-use evdev::{EventType, KeyCode, SynchronizationCode};
 
+use super::input_device::{InputEvent, check_device, read_event, watch_device};
 use crate::button_binding::ButtonBinding;
 use crate::command::Command;
 use crate::context::{Context, Input};
 use crate::notice::Notice;
 
-const REOPEN_INTERVAL: Duration = Duration::from_millis(250);
 /// With no channel selected, this many presses in `TAP_WINDOW` select one, because a belt pack may
 /// have no other button.
 const SELECTION_TAP_COUNT: usize = 3;
@@ -49,6 +48,7 @@ impl TalkButtons {
         self.refusal_times.push(Instant::now());
         if self.refusal_times.len() >= SELECTION_TAP_COUNT
             && let Notice::Status(status) = context.execute_command(Command::GetStatus)
+            && status.call.is_none()
             && !status.channels.iter().any(|channel| channel.is_selected)
             && let Some(channel) =
                 status.channels.iter().find(|channel| channel.can_speak && !channel.priority)
@@ -70,22 +70,22 @@ pub fn spawn_readers(bindings: &[ButtonBinding], context: &Context) -> anyhow::R
     let connected_count = bindings.iter().filter(is_talk_button).count();
     let talk_buttons = Arc::new(Mutex::new(TalkButtons { connected_count, ..Default::default() }));
     for binding in bindings {
-        let device = binding.device.display();
-        let file = File::options().read(true).custom_flags(libc::O_NONBLOCK).open(&binding.device).with_context(|| {
-            format!("cannot open the --button device {device}; check its path, and that this user is in the `input` group")
-        })?;
-        let file_type = file.metadata()?.file_type();
-        ensure!(
-            file_type.is_char_device() || file_type.is_fifo(),
-            "--button device {device} is not an input device"
-        );
+        check_device("--button", &binding.device)?;
         let reader = ButtonReader {
             binding: binding.clone(),
             talk_buttons: is_talk_button(&binding).then(|| talk_buttons.clone()),
-            is_down: false,
+            is_down: Cell::new(false),
             context: context.clone(),
         };
-        thread::spawn(move || reader.watch_device());
+        thread::spawn(move || {
+            watch_device(
+                &reader.binding.device,
+                "button",
+                &reader.context,
+                |file| reader.forward_events(file),
+                |is_connected| reader.report_connection(is_connected),
+            )
+        });
     }
     Ok(())
 }
@@ -94,38 +94,21 @@ struct ButtonReader {
     binding: ButtonBinding,
     /// `None` unless this is a talk button.
     talk_buttons: Option<Arc<Mutex<TalkButtons>>>,
-    is_down: bool,
+    is_down: Cell<bool>,
     context: Context,
 }
 
 impl ButtonReader {
-    fn watch_device(mut self) {
-        let mut file = File::open(&self.binding.device);
-        loop {
-            let _ = file.and_then(|file| self.forward_events(&file));
-            self.set_key_state(false);
-            self.report_connection(false);
-            file = loop {
-                thread::sleep(REOPEN_INTERVAL);
-                if let result @ Ok(_) = File::open(&self.binding.device) {
-                    break result;
-                }
-            };
-            self.report_connection(true);
-        }
-    }
-
     fn report_connection(&self, is_connected: bool) {
-        let device = self.binding.device.display().to_string();
-        self.context.publish_notice(Notice::from_device_state("button", device, !is_connected));
+        self.set_key_state(false);
         if let Some(buttons) = &self.talk_buttons {
             let mut buttons = buttons.lock().expect("no button thread panics");
             buttons.handle_connection(is_connected, &self.context);
         }
     }
 
-    fn set_key_state(&mut self, is_down: bool) {
-        if std::mem::replace(&mut self.is_down, is_down) == is_down {
+    fn set_key_state(&self, is_down: bool) {
+        if self.is_down.replace(is_down) == is_down {
             return;
         }
         if let Some(buttons) = &self.talk_buttons {
@@ -136,20 +119,14 @@ impl ButtonReader {
     }
 
     /// Returns when `file` ends or fails.
-    fn forward_events(&mut self, mut file: &File) -> io::Result<()> {
+    fn forward_events(&self, file: &File) -> io::Result<()> {
         let key = self.binding.key;
         self.set_key_state(query_key_state(file, key));
         loop {
-            // An `input_event` is a timestamp, then type, code and value.
-            let mut event = [[0; 2]; size_of::<libc::input_event>() / 2];
-            file.read_exact(event.as_flattened_mut())?;
-            let [.., kind, code, value_0, value_1] = event.map(u16::from_ne_bytes);
-            if (kind, code) == (EventType::KEY.0, key.code()) {
-                self.set_key_state((value_0, value_1) != (0, 0));
-            } else if (kind, code)
-                == (EventType::SYNCHRONIZATION.0, SynchronizationCode::SYN_DROPPED.0)
-            {
-                self.set_key_state(query_key_state(file, key));
+            match read_event(file)? {
+                InputEvent::Key(code, value) if code == key => self.set_key_state(value != 0),
+                InputEvent::Overflow => self.set_key_state(query_key_state(file, key)),
+                _ => {}
             }
         }
     }

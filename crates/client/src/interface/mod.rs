@@ -1,6 +1,8 @@
 //! How the user reaches the client: a terminal screen, JSON lines, a socket, and buttons.
 
+pub mod badge_reader;
 pub mod buttons;
+mod input_device;
 mod screen;
 pub mod service;
 mod talk_key;

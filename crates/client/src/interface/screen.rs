@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use quayvox_audio::Cue;
-use quayvox_headset::LinkIndex;
+use quayvox_headset::{CallState, LinkIndex};
 use ratatui::Frame;
 use ratatui::layout::Constraint::{Fill, Length};
 use ratatui::layout::Layout;
@@ -12,17 +12,20 @@ use ratatui::text::{Line, Text};
 use ratatui::widgets::{Block, LineGauge, Paragraph, Row, Table, Wrap};
 
 use crate::command::TalkOption;
-use crate::notice::{ChannelStatus, ClientStatus, LinkFigures, Notice};
+use crate::notice::{CallFigures, ChannelStatus, ClientStatus, LinkFigures, Notice};
 
 const MAX_LOG_LENGTH: usize = 50;
 const METER_RANGE_DB: f32 = 60.0;
 const KEY_HELP: &str = "Space talk (hold, or tap twice)   Tab next channel   R radio check   Q quit\n\
-                        E emergency   A acknowledge alarms   D acknowledge emergency   +/- volume";
+                        E emergency   A acknowledge alarms   D acknowledge emergency   +/- volume\n\
+                        N answer   H hang up   : type a command, such as call USER or sign-in BADGE";
 
 #[derive(Default)]
 pub struct Screen {
     /// Times and messages, newest first.
     log: VecDeque<(String, String)>,
+    /// The command that the user is typing.
+    pub command_line: Option<String>,
 }
 
 impl Screen {
@@ -43,7 +46,7 @@ impl Screen {
             Length(1),
             Length(1),
             Fill(1),
-            Length(2),
+            Length(3),
         ];
         let [header, banner_area, channels, input, output, log, help] =
             Layout::vertical(heights).areas(frame.area());
@@ -57,7 +60,7 @@ impl Screen {
         } else {
             let rows = status.channels.iter().map(create_channel_row);
             frame.render_widget(
-                Table::new(rows, [Length(1), Fill(2), Length(22), Fill(3)]).block(channel_block),
+                Table::new(rows, [Length(1), Fill(2), Length(28), Fill(3)]).block(channel_block),
                 channels,
             );
         }
@@ -73,7 +76,9 @@ impl Screen {
             .collect();
         let events = Paragraph::new(lines).wrap(Wrap { trim: true });
         frame.render_widget(events.block(Block::bordered().title(" Events ")), log);
-        frame.render_widget(Paragraph::new(KEY_HELP).dim(), help);
+        let command_line =
+            self.command_line.as_ref().map(|text| Paragraph::new(format!(":{text}")));
+        frame.render_widget(command_line.unwrap_or(Paragraph::new(KEY_HELP).dim()), help);
     }
 }
 
@@ -93,11 +98,16 @@ fn create_header(status: &ClientStatus) -> Paragraph<'_> {
 
 /// Returns the talk state, then each emergency and alarm.
 fn create_banners(status: &ClientStatus) -> Vec<Line<'_>> {
-    let channel =
-        status.channels.iter().find(|channel| channel.is_selected).map(|channel| &channel.name);
+    let selected = status.channels.iter().find(|channel| channel.is_selected);
+    let call = status.call.as_ref().filter(|call| call.has_talk_button);
+    let channel = (selected.map(|channel| channel.name.to_string()))
+        .or(call.map(|call| format!("the call with {}", call.user)));
     let talk_state = match (channel, status.talk_mode) {
         _ if !status.is_link_up => {
             Line::from("CONNECTING: no one can hear you").black().on_yellow()
+        }
+        _ if status.is_signed_out => {
+            Line::from("SIGNED OUT: present your badge").black().on_yellow()
         }
         _ if status.muted => Line::from("MUTED: no one can hear you").black().on_yellow(),
         _ if status.devices.faults.is_microphone_lost => {
@@ -129,6 +139,7 @@ fn create_banners(status: &ClientStatus) -> Vec<Line<'_>> {
     let lost_link = status.lost_link.filter(|_| status.is_link_up);
     [talk_state]
         .into_iter()
+        .chain(status.call.iter().map(|call| Line::from(describe_call(call)).black().on_cyan()))
         .chain(lost_link.map(|link| Line::from(describe_link_change(link, true)).yellow()))
         .chain(emergencies.chain(alarms).map(|text| Line::from(text).white().on_red()))
         .collect()
@@ -141,7 +152,9 @@ fn get_row_height(channel: &ChannelStatus) -> u16 {
 fn create_channel_row(channel: &ChannelStatus) -> Row<'_> {
     let flags = [
         (channel.safety_critical, "safety"),
-        (channel.priority, "priority"),
+        (channel.recorded, "recorded"),
+        (!channel.patched_with.is_empty(), "patched"),
+        (channel.priority, if channel.evacuation { "evacuation" } else { "priority" }),
         (channel.volume_percent != 100, &format!("{}%", channel.volume_percent)),
         (!channel.can_speak, "listen-only"),
     ];
@@ -189,6 +202,14 @@ fn describe_link_change(link: LinkIndex, is_lost: bool) -> String {
     )
 }
 
+fn describe_call(CallFigures { user, state, .. }: &CallFigures) -> String {
+    match state {
+        CallState::Calling => format!("Calling {user}"),
+        CallState::Ringing => format!("{user} is calling"),
+        CallState::Active => format!("In a call with {user}"),
+    }
+}
+
 fn describe_cue(cue: Cue) -> &'static str {
     match cue {
         Cue::Moved => "Your channels changed",
@@ -229,13 +250,24 @@ fn describe_cue(cue: Cue) -> &'static str {
 fn describe_notice(notice: &Notice) -> Option<String> {
     Some(match notice {
         Notice::Cue {
-            cue: Cue::Emergency | Cue::EmergencyAcknowledged | Cue::MemberDropped | Cue::MemberLeft,
+            cue:
+                Cue::Emergency
+                | Cue::EmergencyAcknowledged
+                | Cue::MemberDropped
+                | Cue::MemberLeft
+                | Cue::RequestRefused
+                | Cue::SignedIn
+                | Cue::IncomingCall,
         } => {
             return None;
         }
         Notice::Cue { cue } => describe_cue(*cue).into(),
         Notice::ChannelSelected { channel } => format!("Selected {channel} for the next burst"),
         Notice::LinkChanged { link, is_lost } => describe_link_change(*link, *is_lost),
+        Notice::CallChanged(call) => describe_call(call),
+        Notice::CallEnded => "The call has ended".into(),
+        Notice::RequestRefused { reason, .. } => format!("Refused: {reason}"),
+        Notice::SignedIn { user } => format!("Signed in as {user}"),
         Notice::RelayChanged { relay } => format!("Using {relay}"),
         Notice::RelayUnavailable { relay, reason } => format!("{relay}: {reason}"),
         Notice::SiteChanged { site, .. } => format!("Using the relays of {site}"),

@@ -12,7 +12,7 @@ use ratatui::crossterm::{execute, terminal};
 
 use super::screen::Screen;
 use super::talk_key::TalkKey;
-use crate::command::Command;
+use crate::command::{Command, ParseCommandError};
 use crate::context::Context;
 use crate::notice::Notice;
 
@@ -60,6 +60,21 @@ fn run_loop(
         }
         let deadline = talk_key.iter().filter_map(TalkKey::poll_timeout).fold(redraw_at, Ord::min);
         let command = match event::poll(deadline - now)?.then(event::read).transpose()? {
+            Some(Event::Key(key))
+                if key.kind != KeyEventKind::Release
+                    && (screen.command_line.is_some() || key.code == KeyCode::Char(':')) =>
+            {
+                redraw_at = now;
+                let result =
+                    edit_command_line(&mut screen.command_line, key).map(|line| line.parse());
+                result.and_then(|result| {
+                    result
+                        .map_err(|error: ParseCommandError| {
+                            screen.record_notice(&Notice::from_error(error))
+                        })
+                        .ok()
+                })
+            }
             Some(Event::Key(key)) => convert_key(key, talk_key.as_mut()),
             // The release would go to another window.
             Some(Event::FocusLost) if reports_releases => Some(Command::ReleaseTalk),
@@ -70,6 +85,20 @@ fn run_loop(
             redraw_at = now;
         }
     }
+}
+
+/// Returns the line that `key` completes.
+fn edit_command_line(line: &mut Option<String>, key: KeyEvent) -> Option<String> {
+    match (line.as_mut(), key.code) {
+        (None, _) => *line = Some(String::new()),
+        (_, KeyCode::Enter) => return line.take().filter(|line| !line.is_empty()),
+        (_, code) if code == KeyCode::Esc || key.modifiers.contains(KeyModifiers::CONTROL) => {
+            *line = None
+        }
+        (Some(text), KeyCode::Backspace) => _ = text.pop(),
+        (Some(text), code) => text.extend(code.as_char()),
+    }
+    None
 }
 
 fn convert_key(key: KeyEvent, talk_key: Option<&mut TalkKey>) -> Option<Command> {
@@ -85,6 +114,8 @@ fn convert_key(key: KeyEvent, talk_key: Option<&mut TalkKey>) -> Option<Command>
         'e' => Some(Command::RaiseEmergency),
         'a' => Some(Command::AcknowledgeAlarms),
         'd' => Some(Command::AcknowledgeEmergency(None)),
+        'n' => Some(Command::Answer),
+        'h' => Some(Command::HangUp),
         'r' => Some(Command::StartRadioCheck),
         '+' | '=' => Some(Command::VOLUME_UP),
         '-' => Some(Command::VOLUME_DOWN),

@@ -161,6 +161,14 @@ impl Control {
         self.relays.send_message(relay, ControlToRelay::Alert(alert));
     }
 
+    pub(crate) fn send_request_reply(
+        &mut self,
+        relay: NodeId,
+        reply: quayvox_protocol::access::ForwardedReply,
+    ) {
+        self.relays.send_message(relay, ControlToRelay::Reply(reply));
+    }
+
     /// Sends `alert` to each connected relay. It needs no majority.
     pub fn publish_alert(&mut self, alert: Alert) {
         self.relays.broadcast_message(ControlToRelay::Alert(alert));

@@ -35,6 +35,8 @@ struct Entry {
     is_confirmed: bool,
     /// This user has acknowledged the alert.
     is_acknowledging: bool,
+    /// It was raised on this headset, whose holder may have changed since.
+    is_own: bool,
     offer_at: LocalTime,
     offer_interval: Duration,
 }
@@ -45,13 +47,14 @@ impl Entry {
             alert: HeldAlert::new(now, alert),
             is_confirmed: false,
             is_acknowledging: false,
+            is_own: false,
             offer_at,
             offer_interval: MIN_OFFER_INTERVAL,
         }
     }
 
     fn is_stored(&self, user: UserId) -> bool {
-        self.is_acknowledging || self.alert.id.user == user.0
+        self.is_acknowledging || self.is_own || self.alert.id.user == user.0
     }
 }
 
@@ -74,7 +77,7 @@ impl Emergencies {
         let entries = stored.iter().cloned().map(|StoredAlert { mut alert, is_acknowledging }| {
             // The time for which the headset was off is unknown.
             alert.age_ms = alert.age_ms.max(STALE_ALERT_AGE_MS);
-            (alert.id, Entry { is_acknowledging, ..Entry::new(now, alert, now) })
+            (alert.id, Entry { is_acknowledging, is_own: true, ..Entry::new(now, alert, now) })
         });
         Self {
             user,
@@ -111,6 +114,17 @@ impl Emergencies {
         alerts
     }
 
+    pub fn set_user(&mut self, user: UserId) {
+        self.user = user;
+    }
+
+    pub fn discard_received_alerts(&mut self) {
+        let is_kept = |entry: &Entry| entry.is_stored(self.user);
+        self.entries.retain(|_, entry| is_kept(entry));
+        self.voice_deadlines.clear();
+        self.update_next_offer();
+    }
+
     pub fn get_user(&self) -> UserId {
         self.user
     }
@@ -129,11 +143,9 @@ impl Emergencies {
     pub fn raise_alert(&mut self, now: LocalTime, nonce: u64, site: SiteId) {
         if self.deferred_id.is_none() {
             let id = AlertId { user: self.user.0, nonce };
+            let alert = Alert { id, site: site.0, ..Alert::default() };
             let offer_at = if self.count_own_open() == 0 { now } else { self.next_press_at };
-            self.entries.insert(
-                id,
-                Entry::new(now, Alert { id, site: site.0, ..Alert::default() }, offer_at),
-            );
+            self.entries.insert(id, Entry { is_own: true, ..Entry::new(now, alert, offer_at) });
             (self.deferred_id, self.next_offer_at) = (Some(id), Some(now));
             self.has_unstored_change = true;
         }

@@ -32,8 +32,9 @@ impl LoneWorkerTimer {
     }
 
     pub fn set_interval(&mut self, now: LocalTime, interval_s: Option<u32>) {
-        self.record.interval_s = interval_s;
-        self.record_activity(now);
+        if std::mem::replace(&mut self.record.interval_s, interval_s) != interval_s {
+            self.record_activity(now);
+        }
     }
 
     pub fn record_activity(&mut self, now: LocalTime) {

@@ -2,8 +2,6 @@
 
 mod alarms;
 mod alert_table;
-mod devices;
-mod emergency;
 mod link_monitor;
 mod lone_worker;
 mod not_heard;
@@ -117,7 +115,7 @@ impl Headset {
         LocalState {
             talk_channel: self.transmitter.get_supervised_channel(),
             is_talking: self.is_talking(),
-            device_faults: self.device_faults,
+            device_faults: self.device_reports.get_faults(),
             is_link_up: self.link_monitor.carries_speech(now, self.connections.get_link_timeout()),
         }
     }

@@ -3,6 +3,7 @@
 
 use prost::Message;
 
+use crate::device_lock::LockRecord;
 use crate::own_rights::ViewRecord;
 use crate::safety::{LoneWorkerRecord, MemberRecord, StoredAlert};
 use crate::talk::SelectionRecord;
@@ -31,6 +32,11 @@ pub(crate) struct StateRecord {
     pub alerts: Vec<StoredAlert>,
     #[prost(message, required, tag = 21)]
     pub lone_worker: LoneWorkerRecord,
+    #[prost(message, required, tag = 22)]
+    pub lock: LockRecord,
+    /// The channel of the last call that the user hung up.
+    #[prost(uint32, optional, tag = 23)]
+    pub left_call: Option<u32>,
 }
 
 impl StateRecord {

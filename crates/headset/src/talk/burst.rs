@@ -104,6 +104,7 @@ impl BurstSender {
             if context.reports_frames {
                 outputs.emit_event(Event::FrameCaptured { stamp, captured_at });
             }
+            context.call.record_speech(captured_at, &stamp);
             context.not_heard.record_sent(&stamp);
             context.outputs.receipts.record_frame(captured_at, &stamp, Default::default());
             context.supervision.record_sent(captured_at, &stamp);

@@ -13,10 +13,11 @@ use quayvox_routing::View;
 
 use crate::connection::Connections;
 use crate::outputs::Outputs;
+use crate::private_call::PrivateCall;
 use crate::safety::{Alarms, Emergencies, NotHeardWarning, Presence, Supervision};
 use crate::stored_state::StateStore;
 pub(crate) use selection::{Diversion, SelectionRecord};
-pub(crate) use transmitter::Transmitter;
+pub(crate) use transmitter::{STUCK_BUTTON_TIMEOUT, Transmitter};
 pub(crate) use uplink::Uplink;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -53,5 +54,6 @@ pub(crate) struct TalkContext<'a> {
     pub connections: &'a mut Connections,
     pub supervision: &'a mut Supervision,
     pub not_heard: &'a mut NotHeardWarning,
+    pub call: &'a mut PrivateCall,
     pub outputs: &'a mut Outputs,
 }

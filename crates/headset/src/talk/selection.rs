@@ -50,6 +50,12 @@ pub(crate) enum Diversion {
     Channel(ChannelId),
 }
 
+impl Diversion {
+    pub fn is_call(self) -> bool {
+        !matches!(self, Self::Channel(channel) if channel.is_alert())
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Selection {
     channel: Option<ChannelId>,
@@ -82,6 +88,14 @@ impl Selection {
         }
         outputs.emit_event(Event::TalkChannelChanged { channel: self.get_channel() });
         true
+    }
+
+    /// The next view is treated as the first one.
+    pub fn clear_channel(&mut self, outputs: &mut Outputs) {
+        self.has_view = false;
+        if self.channel.is_some() {
+            self.announce_channel(None, outputs);
+        }
     }
 
     /// Finds the stored selection in `view`, and announces the result if it has changed.

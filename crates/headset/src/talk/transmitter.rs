@@ -13,11 +13,12 @@ use super::microphone::PcmFrame;
 use super::radio_check::RadioCheck;
 use super::selection::{Diversion, Selection};
 use super::{TalkContext, TalkError};
+use crate::outputs::Outputs;
 use crate::{BurstEndReason, Event, HeadsetConfig, TalkMode};
 
 /// Noise that never pauses must not keep voice activation closed.
 const PAUSE_TIMEOUT: Duration = Duration::from_secs(10);
-const STUCK_BUTTON_TIMEOUT: Duration = Duration::from_secs(60);
+pub(crate) const STUCK_BUTTON_TIMEOUT: Duration = Duration::from_secs(60);
 /// The time from the stuck-button warning until the burst ends.
 const STUCK_BUTTON_GRACE_PERIOD: Duration = Duration::from_secs(5);
 
@@ -132,10 +133,14 @@ impl Transmitter {
         Ok(())
     }
 
+    pub fn clear_selection(&mut self, outputs: &mut Outputs) {
+        self.selection.clear_channel(outputs);
+    }
+
     /// Gives the next bursts to a call or an alert, or returns them to the selected channel.
     pub fn set_diversion(&mut self, diversion: Option<Diversion>, context: &mut TalkContext) {
         let starts_call = self.get_diversion() == Some(Diversion::Pending)
-            && matches!(diversion, Some(Diversion::Channel(channel)) if !channel.is_alert());
+            && diversion.is_some_and(Diversion::is_call);
         if !self.selection.set_diversion(diversion, context.outputs) {
             return;
         }
@@ -369,7 +374,11 @@ impl Transmitter {
         if (is_next_changed || is_revoked) && self.sender.get_trigger() != Some(Trigger::Button) {
             self.press = None;
         }
-        self.selection.apply_view(applied, context.store, context.outputs);
+        if context.is_signed_out {
+            self.selection.clear_channel(context.outputs);
+        } else {
+            self.selection.apply_view(applied, context.store, context.outputs);
+        }
         if let Some(Diversion::Channel(channel)) = self.get_diversion()
             && view.get_channel(channel).is_none()
         {

@@ -1,5 +1,6 @@
 //! Runs headset engines against real relays and a real control node, in virtual time.
 
+mod calls;
 mod congestion;
 mod duplicates;
 mod emergency_voice;
@@ -7,7 +8,9 @@ mod failover;
 mod faulty_talker;
 mod memory;
 mod outages;
+mod patches;
 mod playout;
+mod pooled_devices;
 mod races;
 mod relay_load;
 mod repair;

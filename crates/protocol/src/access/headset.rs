@@ -3,8 +3,8 @@
 use bytes::Bytes;
 
 use super::{
-    ACCESS_VERSION, Alert, AlertId, DecodeMessageError, WireRevision, decode_envelope,
-    encode_envelope,
+    ACCESS_VERSION, Alert, AlertId, DecodeMessageError, HeadsetRequest, WireRevision,
+    decode_envelope, encode_envelope,
 };
 use crate::signing::SignedRights;
 
@@ -51,11 +51,20 @@ pub enum HeadsetMessage {
     /// The answer to `RequestRights`: the newest `RelayMessage::Rights`, or an empty one.
     #[prost(message, tag = "21")]
     Rights(SignedRights),
+    /// Sent to both relays at each change, and after `Attached`.
+    #[prost(message, tag = "22")]
+    DeviceDetails(DeviceDetails),
+    /// The relay answers with at most one `Reply`.
+    #[prost(message, tag = "23")]
+    Request(HeadsetRequest),
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
 struct Envelope {
-    #[prost(oneof = "HeadsetMessage", tags = "1, 2, 3, 4, 5, 6, 7, 13, 14, 15, 20, 21, 40")]
+    #[prost(
+        oneof = "HeadsetMessage",
+        tags = "1, 2, 3, 4, 5, 6, 7, 13, 14, 15, 20, 21, 22, 23, 40"
+    )]
     message: Option<HeadsetMessage>,
 }
 
@@ -109,6 +118,45 @@ pub struct DeviceFaults {
     #[prost(bool, tag = "3")]
     #[serde(default)]
     pub is_talk_control_lost: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, prost::Message)]
+pub struct DeviceDetails {
+    #[prost(message, required, tag = "1")]
+    pub software_version: SoftwareVersion,
+    #[prost(uint32, optional, tag = "2")]
+    pub battery_percent: Option<u32>,
+    /// The device has locked itself, and the control group has not changed its holder. The holder can
+    /// neither hear nor speak on it.
+    #[prost(bool, tag = "3")]
+    pub is_locked: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, prost::Message)]
+pub struct SoftwareVersion {
+    #[prost(uint32, tag = "1")]
+    major: u32,
+    #[prost(uint32, tag = "2")]
+    minor: u32,
+    #[prost(uint32, tag = "3")]
+    patch: u32,
+}
+
+impl SoftwareVersion {
+    pub const CURRENT: Self = match [
+        u32::from_str_radix(env!("CARGO_PKG_VERSION_MAJOR"), 10),
+        u32::from_str_radix(env!("CARGO_PKG_VERSION_MINOR"), 10),
+        u32::from_str_radix(env!("CARGO_PKG_VERSION_PATCH"), 10),
+    ] {
+        [Ok(major), Ok(minor), Ok(patch)] => Self { major, minor, patch },
+        _ => panic!("a package version has three numbers"),
+    };
+}
+
+impl std::fmt::Display for SoftwareVersion {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(formatter, "{}.{}.{}", self.major, self.minor, self.patch)
+    }
 }
 
 /// Counts cover the time since the previous report.

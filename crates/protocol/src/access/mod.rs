@@ -7,6 +7,7 @@
 mod alert;
 mod headset;
 mod relay;
+mod request;
 mod service;
 
 use std::time::Duration;
@@ -20,9 +21,13 @@ pub use alert::{
     STALE_ALERT_AGE_MS,
 };
 pub use headset::{
-    AccessPoint, Attach, DeviceFaults, HeadsetMessage, Instance, ListenerStatistics, format_bssid,
+    AccessPoint, Attach, DeviceDetails, DeviceFaults, HeadsetMessage, Instance, ListenerStatistics,
+    SoftwareVersion, format_bssid,
 };
-pub use relay::{Attached, Reachability, RefusalReason, Refused, RelayMessage};
+pub use relay::{
+    Attached, Reachability, RefusalReason, Refused, RelayMessage, choose_pooled_headset_id,
+};
+pub use request::*;
 pub use service::{decode_service_message, encode_service_message};
 
 /// The first byte of each message.

@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use quayvox_routing::{AlertChannelUpdate, ViewUpdate};
+use quayvox_routing::{AlertChannelUpdate, HeadsetId, Snapshot, User, UserId, ViewUpdate};
 
 use super::{
-    ACCESS_VERSION, Alert, DecodeMessageError, Instance, WireRevision, decode_envelope,
-    encode_envelope,
+    ACCESS_VERSION, Alert, DecodeMessageError, Instance, RequestReply, WireRevision,
+    decode_envelope, encode_envelope,
 };
 use crate::signing::SignedRights;
 
@@ -51,11 +51,13 @@ pub enum RelayMessage {
     /// Sent when the user's alert channels change and, while there are any, before each view.
     #[prost(message, tag = "22")]
     AlertChannels(AlertChannelUpdate),
+    #[prost(message, tag = "23")]
+    Reply(RequestReply),
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
 struct Envelope {
-    #[prost(oneof = "RelayMessage", tags = "1, 2, 3, 4, 5, 6, 7, 13, 14, 15, 21, 22, 40")]
+    #[prost(oneof = "RelayMessage", tags = "1, 2, 3, 4, 5, 6, 7, 13, 14, 15, 21, 22, 23, 40")]
     message: Option<RelayMessage>,
 }
 
@@ -130,9 +132,29 @@ pub struct Reachability {
     /// On a safety-critical channel, the relay's revision. A relay that lags lacks recent joiners.
     #[prost(message, optional, tag = "8")]
     pub revision: Option<WireRevision>,
+    /// On a safety-critical channel, `choose_pooled_headset_id` for each member's pooled device. It
+    /// tells a sign-out from a failure.
+    #[prost(btree_map = "uint32, uint32", tag = "9")]
+    pub pooled_headsets: BTreeMap<u32, u32>,
+}
+
+/// Returns the id that a pooled device's streams have, whose tag none of `holder`'s own headsets has.
+pub fn choose_pooled_headset_id(headset: HeadsetId, holder: &User) -> HeadsetId {
+    let mut tags = (0..=u8::MAX).map(|bits| headset.0 as u8 ^ bits);
+    let tag = tags.find(|tag| holder.headsets.iter().all(|id| id.0 as u8 != *tag));
+    HeadsetId(tag.unwrap_or_default().into())
 }
 
 impl Reachability {
+    pub fn collect_pooled_headsets(snapshot: &Snapshot, members: &[u32]) -> BTreeMap<u32, u32> {
+        let find_headset = |id: &u32| {
+            let holder = snapshot.users.get(&UserId(*id))?;
+            let headset = snapshot.users.get(&holder.device?)?.headsets.last()?;
+            Some((*id, choose_pooled_headset_id(*headset, holder).0))
+        };
+        members.iter().filter_map(find_headset).collect()
+    }
+
     pub fn iter_present_members(&self) -> impl Iterator<Item = u32> {
         self.online_members.iter().chain(&self.faulty_members).copied()
     }

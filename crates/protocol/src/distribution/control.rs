@@ -30,11 +30,14 @@ pub enum ControlToRelay {
     /// The relay is removed from the topology as of this revision, and must stop serving.
     #[prost(message, tag = "14")]
     Removed(WireRevision),
+    /// The answer to `RelayToControl::Request`.
+    #[prost(message, tag = "22")]
+    Reply(crate::access::ForwardedReply),
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
 struct Envelope {
-    #[prost(oneof = "ControlToRelay", tags = "1, 2, 3, 4, 5, 6, 14")]
+    #[prost(oneof = "ControlToRelay", tags = "1, 2, 3, 4, 5, 6, 14, 22")]
     message: Option<ControlToRelay>,
 }
 

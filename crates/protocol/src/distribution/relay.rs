@@ -30,6 +30,9 @@ pub enum RelayToControl {
     /// Sent after connecting, and whenever it changes.
     #[prost(message, tag = "20")]
     Health(RelayHealth),
+    /// A headset's request, for one control node.
+    #[prost(message, tag = "22")]
+    Request(crate::access::ForwardedRequest),
     /// The only message to a control node that the topology of this verified revision has removed.
     #[prost(message, tag = "30")]
     Removed(WireRevision),
@@ -37,7 +40,7 @@ pub enum RelayToControl {
 
 #[derive(Clone, PartialEq, prost::Message)]
 struct Envelope {
-    #[prost(oneof = "RelayToControl", tags = "1, 2, 3, 4, 5, 6, 7, 20, 30")]
+    #[prost(oneof = "RelayToControl", tags = "1, 2, 3, 4, 5, 6, 7, 20, 22, 30")]
     message: Option<RelayToControl>,
 }
 
@@ -158,6 +161,9 @@ pub struct SessionReport {
     /// Unset by relays that predate this field.
     #[prost(message, optional, tag = "10")]
     pub device_faults: Option<DeviceFaults>,
+    /// Unset until the headset has sent them.
+    #[prost(message, optional, tag = "22")]
+    pub device_details: Option<crate::access::DeviceDetails>,
     /// The last `HeadsetMessage::RightsStored`.
     #[prost(message, optional, tag = "14")]
     pub stored: Option<WireRevision>,

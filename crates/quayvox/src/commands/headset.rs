@@ -17,7 +17,8 @@ Examples:
 /// On a terminal it shows a screen. Otherwise it prints events as JSON lines (on standard error
 /// with `--output -`), and reads commands from standard input: press, release, channel NAME,
 /// next-channel, mode MODE, volume PERCENT, emergency, acknowledge,
-/// acknowledge-emergency, radio-check, status, quit.
+/// acknowledge-emergency, answer-emergency, fall, call USER, answer, hang-up, sign-in BADGE,
+/// sign-out, radio-check, status, quit.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES, args_conflicts_with_subcommands = true)]
 pub struct Arguments {

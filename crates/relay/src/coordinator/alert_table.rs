@@ -147,6 +147,14 @@ impl AlertTable {
         })
     }
 
+    /// Call it when the device on `connection` has a new holder, and so discards its alerts.
+    pub fn invalidate_connection(&mut self, connection: ConnectionId) {
+        for entry in self.entries.values_mut() {
+            entry.notified_connections.remove(&connection);
+        }
+        self.invalidate_deliveries();
+    }
+
     /// Call it when a headset attaches.
     pub fn invalidate_deliveries(&mut self) {
         self.evaluated_revision = None;

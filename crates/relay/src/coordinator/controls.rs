@@ -103,9 +103,14 @@ impl Controls {
 
     /// Returns whether a reachable control node follows a leader.
     pub fn has_majority(&self, now: LocalTime) -> bool {
-        let mut connections = self.nodes.values().filter_map(|control| control.connection.as_ref());
-        connections.any(|connection| {
-            connection.has_majority && now - connection.last_received <= STATUS_TIMEOUT
+        self.iter_majority_connections(now).next().is_some()
+    }
+
+    pub fn iter_majority_connections(&self, now: LocalTime) -> impl Iterator<Item = ConnectionId> {
+        self.nodes.values().filter_map(move |control| {
+            let connection = control.connection.as_ref()?;
+            (connection.has_majority && now - connection.last_received <= STATUS_TIMEOUT)
+                .then_some(connection.id)
         })
     }
 

@@ -8,6 +8,7 @@ mod catch_up;
 mod channels;
 mod controls;
 mod dialer;
+mod headset_requests;
 mod health;
 mod ingress;
 mod lifecycle;

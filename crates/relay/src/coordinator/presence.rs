@@ -37,7 +37,9 @@ impl Attachment {
 }
 
 fn get_session_availability(session: &AttachedSession) -> Availability {
-    if !session.state.is_reachable {
+    if !session.state.is_reachable
+        || session.device_details.is_some_and(|details| details.is_locked)
+    {
         Availability::Unreachable
     } else if session.device_faults.is_earpiece_lost {
         Availability::EarpieceLost
@@ -93,6 +95,7 @@ impl Coordinator {
             .sessions
             .iter_connections(user)
             .map(|connection| &self.sessions.by_connection[&connection]);
+        let sessions = sessions.filter(|session| session.user == user);
         let availability = sessions.map(get_session_availability).max();
         self.activate_spare(now);
         self.record_attachment(now, user, self.config.node, availability, true);

@@ -169,7 +169,8 @@ impl Coordinator {
 
 fn describe_session(session: &AttachedSession) -> SessionReport {
     SessionReport {
-        user: session.user.0,
+        user: session.subject.0,
+        device_details: session.device_details,
         headset: session.headset.0,
         is_attached: true,
         is_reachable: session.state.is_reachable,

@@ -129,6 +129,9 @@ impl Coordinator {
                 self.outbox.send_message(id, RelayToControl::Rejections(rejections).into_bytes());
             }
             ControlToRelay::Alert(alert) => self.merge_node_alert(now, None, alert),
+            ControlToRelay::Reply(reply) => {
+                super::headset_requests::forward_reply(reply, &self.sessions, &mut self.outbox)
+            }
         }
     }
 

@@ -28,6 +28,9 @@ const MAX_STANDBY_DELAY_MS: u32 = 10_000;
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(super) struct AttachedSession {
+    /// The user or pooled device that the certificate names.
+    pub subject: UserId,
+    /// The holder of `subject`, or else `subject`.
     pub user: UserId,
     pub headset: HeadsetId,
     /// Where the headset is, which differs from the relay's site during a fallback.
@@ -44,6 +47,7 @@ pub(super) struct AttachedSession {
     pub stored_rights: Option<Revision>,
     pub statistics: Option<ListenerStatistics>,
     pub device_faults: DeviceFaults,
+    pub device_details: Option<quayvox_protocol::access::DeviceDetails>,
     /// The headset's previous connection, until it is told which instance has replaced it.
     replaced_connection: Option<ConnectionId>,
     probe_limiter: RateLimiter<10, 20>,
@@ -54,6 +58,7 @@ pub(super) struct AttachedSession {
 
 pub(super) struct Sessions {
     pub by_connection: BTreeMap<ConnectionId, AttachedSession>,
+    /// Each session under both its `subject` and its `user`.
     by_user: BTreeSet<(UserId, ConnectionId)>,
     /// Each forwarder's allocated session indices.
     indices: Vec<Slab<()>>,
@@ -76,9 +81,24 @@ impl Sessions {
         entries.map(|(_, connection)| *connection)
     }
 
-    pub fn find_connection(&self, user: UserId, headset: HeadsetId) -> Option<ConnectionId> {
-        self.iter_connections(user)
-            .find(|connection| self.by_connection[connection].headset == headset)
+    pub fn find_connection(&self, subject: UserId, headset: HeadsetId) -> Option<ConnectionId> {
+        self.iter_connections(subject).find(|connection| {
+            let session = &self.by_connection[connection];
+            (session.subject, session.headset) == (subject, headset)
+        })
+    }
+
+    pub fn set_user(
+        &mut self,
+        connection: ConnectionId,
+        user: UserId,
+        outbox: &mut super::outbox::Outbox,
+    ) {
+        let Some(session) = self.by_connection.get_mut(&connection) else { return };
+        self.by_user.remove(&(std::mem::replace(&mut session.user, user), connection));
+        self.by_user.extend([(session.subject, connection), (user, connection)]);
+        let SessionAddress { worker, index } = session.address;
+        outbox.instruct_worker(worker.into(), Instruction::SetSessionUser { index, user });
     }
 
     pub fn collect_connections(&self) -> Vec<ConnectionId> {
@@ -181,6 +201,8 @@ impl Coordinator {
         let address = self.sessions.allocate_address(&snapshot, user);
         self.sessions.by_user.insert((user, connection));
         let session = AttachedSession {
+            subject: user,
+            device_details: None,
             user,
             headset,
             site: SiteId(attach.site),
@@ -270,12 +292,13 @@ impl Coordinator {
         let Some(session) = self.sessions.by_connection.remove(&connection) else { return };
         let SessionAddress { worker, index } = session.address;
         self.recorders.remove_headset(connection);
+        self.sessions.by_user.remove(&(session.subject, connection));
         self.sessions.by_user.remove(&(session.user, connection));
         self.sessions.view_deadlines.remove(&connection);
         self.sessions.indices[usize::from(worker)].remove(index as usize);
         self.outbox.instruct_worker(worker.into(), Instruction::RemoveSession { index });
         self.update_local_presence(now, session.user);
-        self.report_session(now, session.user, session.headset);
+        self.report_session(now, session.subject, session.headset);
     }
 
     pub(super) fn handle_headset_message(
@@ -285,7 +308,7 @@ impl Coordinator {
         message: &[u8],
     ) {
         let Some(session) = self.sessions.by_connection.get_mut(&connection) else { return };
-        let (user, headset) = (session.user, session.headset);
+        let (user, headset, holder) = (session.subject, session.headset, session.user);
         match HeadsetMessage::decode(message) {
             Ok(HeadsetMessage::ViewApplied(revision)) => {
                 let state = SessionState { applied: Some(revision.into()), ..session.state };
@@ -299,19 +322,19 @@ impl Coordinator {
                 if session.request_limiter.try_acquire(now) =>
             {
                 session.device_faults = faults;
-                self.update_local_presence(now, user);
+                self.update_local_presence(now, holder);
                 self.report_session(now, user, headset);
             }
             // A fault must not be dropped. The headset reports it again when it reattaches.
             Ok(HeadsetMessage::DeviceFaults(_)) => self.close_connection(now, connection),
             Ok(HeadsetMessage::RaiseAlert(nonce)) => {
-                let alert = Alert { id: AlertId { user: user.0, nonce }, ..Alert::default() };
+                let alert = Alert { id: AlertId { user: holder.0, nonce }, ..Alert::default() };
                 self.accept_offered_alert(now, connection, alert);
             }
             Ok(HeadsetMessage::OfferAlert(alert)) => {
                 self.accept_offered_alert(now, connection, alert)
             }
-            Ok(HeadsetMessage::AcknowledgeAlert(id)) => self.acknowledge_alert_as(now, user, id),
+            Ok(HeadsetMessage::AcknowledgeAlert(id)) => self.acknowledge_alert_as(now, holder, id),
             Ok(HeadsetMessage::Instance(instance)) => {
                 if let Some(replaced) = session.replaced_connection.take() {
                     self.send_to_headset(replaced, RelayMessage::Replaced(instance));
@@ -329,6 +352,18 @@ impl Coordinator {
             }
             _ if !session.request_limiter.try_acquire(now) => {}
             Ok(HeadsetMessage::Rights(signed)) => self.accept_rights(now, &signed, None),
+            Ok(HeadsetMessage::DeviceDetails(details)) => {
+                session.device_details = Some(details);
+                self.update_local_presence(now, holder);
+                self.report_session(now, user, headset);
+            }
+            Ok(HeadsetMessage::Request(request)) => super::headset_requests::forward_request(
+                request,
+                (connection, session),
+                (self.config.node, self.replica.get_revision()),
+                self.controls.iter_majority_connections(now),
+                &mut self.outbox,
+            ),
             Ok(HeadsetMessage::RequestView(())) => self.send_whole_view(now, connection),
             Ok(HeadsetMessage::Statistics(statistics)) => {
                 session.statistics = Some(statistics);
@@ -351,7 +386,7 @@ impl Coordinator {
         let Some(session) = self.sessions.by_connection.get_mut(&connection) else { return };
         state.applied = state.applied.max(session.state.applied);
         let previous = std::mem::replace(&mut session.state, state);
-        let (user, headset) = (session.user, session.headset);
+        let (subject, headset, user) = (session.subject, session.headset, session.user);
         if state.applied >= session.sent_view.as_ref().map(|view| view.revision) {
             self.sessions.view_deadlines.remove(&connection);
         }
@@ -359,7 +394,7 @@ impl Coordinator {
             self.update_local_presence(now, user);
         }
         if state != previous {
-            self.report_session(now, user, headset);
+            self.report_session(now, subject, headset);
         }
     }
 

@@ -17,17 +17,26 @@ impl Coordinator {
     pub(super) fn synchronize_session(&mut self, now: LocalTime, connection: ConnectionId) {
         let Some(session) = self.sessions.by_connection.get(&connection) else { return };
         if let Err(reason) =
-            self.check_enrolment(session.user, session.headset, session.state.applied)
+            self.check_enrolment(session.subject, session.headset, session.state.applied)
         {
             return self.refuse_headset(now, connection, reason);
         }
         let Some(snapshot) = &self.snapshot else { return };
-        let Some(user) = snapshot.users.get(&session.user) else { return };
+        let (previous_user, user) = (session.user, snapshot.get_acting_user(session.subject));
+        if user != previous_user {
+            self.sessions.set_user(connection, user, &mut self.outbox);
+            self.set_session_channels(connection, &[]);
+            self.update_local_presence(now, previous_user);
+            self.update_local_presence(now, user);
+            self.alerts.invalidate_connection(connection);
+        }
+        let Some(snapshot) = &self.snapshot else { return };
+        let Some(user) = snapshot.users.get(&user) else { return };
         self.set_session_channels(connection, &snapshot.collect_heard_channels(user));
         // A view shows one revision exactly, without stated rights.
         let Some(snapshot) = self.replica.get_applied() else { return };
         let Some(session) = self.sessions.by_connection.get_mut(&connection) else { return };
-        let Some(view) = snapshot.build_view(session.user) else { return };
+        let Some(view) = snapshot.build_view(session.subject) else { return };
         if let Some(message) = self.snapshot.as_ref().and_then(|routes| {
             let current = routes.collect_alert_channels(routes.users.get(&session.user)?);
             update_alert_channels(&mut session.sent_alert_channels, current, view.revision)

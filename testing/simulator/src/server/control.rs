@@ -22,6 +22,7 @@ pub fn create_genesis(snapshot: &Snapshot) -> WriteBatch {
 pub struct ControlProgram {
     control: Control,
     alerts: AlertRecorder,
+    headset_requests: quayvox_control::HeadsetRequests,
     /// The client and call id of each pending request.
     callers: BTreeMap<RequestId, (std::net::SocketAddr, u64)>,
     wall_clock_offset_us: i64,
@@ -76,6 +77,7 @@ impl Program for ControlProgram {
         Self {
             control,
             alerts: AlertRecorder::new(seed),
+            headset_requests: Default::default(),
             callers: BTreeMap::new(),
             wall_clock_offset_us: 0,
             is_terminating: false,
@@ -116,16 +118,25 @@ impl Program for ControlProgram {
     ) -> bool {
         self.wall_clock_offset_us = environment.wall_clock_offset_us;
         let time_ms = self.get_wall_time_ms(now);
+        let times = (shell.clock.to_local(now), time_ms);
         while let Some(event) = self.control.poll_event() {
             tracing::debug!(time_us = now.0, node = %environment.node, ?event);
             if let quayvox_control::Event::RelayMessage { relay, message } = &event {
                 self.alerts.handle_relay_message(&mut self.control, time_ms, *relay, message);
+                self.headset_requests.handle_relay_message(
+                    &mut self.control,
+                    times,
+                    *relay,
+                    message,
+                );
             }
         }
         self.alerts.synchronize(&mut self.control, shell.clock.to_local(now), time_ms);
         self.effects.poll_effects(now, &self.control, &mut environment.effects);
         while let Some(response) = self.control.poll_response() {
-            if self.alerts.handle_response(response.id) {
+            if self.alerts.handle_response(response.id)
+                || self.headset_requests.handle_response(&mut self.control, times, &response)
+            {
                 continue;
             }
             let (client, call_id) =

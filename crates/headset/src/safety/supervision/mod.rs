@@ -112,6 +112,10 @@ impl Supervision {
         Self { stream, restored_members, ..Self::default() }
     }
 
+    pub fn take_restored_members(&mut self) -> Vec<MemberRecord> {
+        std::mem::take(&mut self.restored_members)
+    }
+
     pub fn is_active(&self) -> bool {
         !(self.channels.is_empty() && self.cut_bursts.is_empty())
     }

@@ -7,14 +7,17 @@ mod network;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use quayvox_control::{Config, Control, Outcome, Request, create_genesis};
+use quayvox_control::{
+    ChangeCommand, Config, Control, Event, HeadsetRequests, Outcome, Request, create_genesis,
+};
 use quayvox_headset::{Cue, HeadsetConfig, StoredState, TalkMode};
 use quayvox_protocol::machine::Persistent;
 use quayvox_protocol::signing::{Signer, SimulatedKeyring};
 use quayvox_protocol::storage::DiskState;
 use quayvox_protocol::time::LocalTime;
+use quayvox_protocol::transport::Identity;
 use quayvox_relay::{Relay, RelayConfig};
-use quayvox_routing::operation::{AddChannel, AddHeadset, AddNode};
+use quayvox_routing::operation::{AddChannel, AddDevice, AddHeadset, AddNode, ChangeBadge};
 use quayvox_routing::{
     Change, ChannelId, HeadsetId, Lineage, NodeId, Operation, Role, SiteId, Snapshot, UserId,
 };
@@ -55,6 +58,9 @@ pub struct Testbed {
     pub datagram_count: u64,
     relays_per_site: usize,
     pub control: Control,
+    headset_requests: HeadsetRequests,
+    /// That of the latest change of the test.
+    last_outcome: Option<Outcome>,
     network: VirtualNetwork<Host>,
     /// The initiator, the acceptor and the start time of each handshake.
     handshakes: Vec<(Host, Host, LocalTime)>,
@@ -123,6 +129,8 @@ impl Testbed {
                 START_TIME,
             )
             .unwrap(),
+            headset_requests: HeadsetRequests::default(),
+            last_outcome: None,
             network: VirtualNetwork::default(),
             handshakes: Vec::new(),
         };
@@ -167,7 +175,7 @@ impl Testbed {
             }
             complete_writes(self.now, &mut self.control);
             self.relays.iter_mut().flatten().for_each(|relay| complete_writes(self.now, relay));
-            while self.control.poll_event().is_some() {}
+            self.serve_headset_requests();
             for relay in self.relays.iter_mut().flatten() {
                 while relay.poll_event().is_some() {}
             }
@@ -175,6 +183,61 @@ impl Testbed {
             (0..self.relays.len()).for_each(|index| self.serve_host(Host::Relay(index)));
             (0..self.clients.len()).for_each(|index| self.serve_host(Host::Client(index)));
         }
+    }
+
+    fn serve_headset_requests(&mut self) {
+        let (control, times) = (&mut self.control, (self.now, self.now.as_micros() as i64 / 1000));
+        while let Some(event) = control.poll_event() {
+            if let Event::RelayMessage { relay, message } = event {
+                self.headset_requests.handle_relay_message(control, times, relay, &message);
+            }
+        }
+        while let Some(response) = control.poll_response() {
+            if !self.headset_requests.handle_response(control, times, &response) {
+                self.last_outcome = Some(response.outcome);
+            }
+        }
+    }
+
+    /// Adds a user who has no headset, is in `channel`, and has the badge `badge-of-NAME`.
+    pub fn add_badge_user(&mut self, name: &str, channel: &str) {
+        self.apply_change([
+            Operation::add_user(name),
+            Operation::join_channel(name, channel, false),
+        ]);
+        let badge = format!("badge-of-{name}");
+        let hashes =
+            self.control.get_state().badges.hash_assignments(b"key", [&*badge].into_iter());
+        let change = Change::from_iter([ChangeBadge { user: name.into() }]);
+        let command =
+            ChangeCommand { badges: Some(hashes.unwrap().into()), ..ChangeCommand::new(&change) };
+        self.control.submit(self.now, Request::new(badge, command));
+        self.advance_millis(100);
+    }
+
+    /// Appends the client of a pooled device, and returns its index once it is attached.
+    pub fn add_pooled_device(&mut self, label: &str) -> usize {
+        let headset = HeadsetId(self.clients.len() as u32);
+        self.apply_change([
+            AddDevice { label: label.into(), site: None }.into(),
+            AddHeadset { user: label.into(), headset: headset.0 }.into(),
+        ]);
+        let id = self.control.get_state().snapshot.find_user(label).unwrap().id;
+        self.clients.push(self.create_client(id.0 as usize - 1, headset, SiteId(0)));
+        self.advance_millis(1000);
+        self.clients.len() - 1
+    }
+
+    /// Returns the clients that play a burst of `talker_index`.
+    pub fn find_listeners(&mut self, talker_index: usize) -> Vec<usize> {
+        let counts = Vec::from_iter(self.clients.iter().map(|client| client.iter_played().count()));
+        let _refusal = self.clients[talker_index].engine.press_talk(self.now);
+        self.advance_millis(200);
+        self.clients[talker_index].engine.release_talk(self.now);
+        self.advance_millis(200);
+        (0..counts.len())
+            .filter(|index| self.clients[*index].iter_played().count() > counts[*index])
+            .collect()
     }
 
     pub fn submit_change(&mut self, operations: impl IntoIterator<Item = Operation>) {
@@ -186,7 +249,7 @@ impl Testbed {
     pub fn apply_change(&mut self, operations: impl IntoIterator<Item = Operation>) {
         self.submit_change(operations);
         self.advance_millis(300);
-        let outcome = std::iter::from_fn(|| self.control.poll_response()).last().unwrap().outcome;
+        let outcome = self.last_outcome.take().unwrap();
         assert!(matches!(outcome, Outcome::Acknowledged(_)), "{outcome:?}");
     }
 
@@ -225,7 +288,10 @@ impl Testbed {
     }
 
     pub fn restart_client(&mut self, index: usize) {
-        let config = self.build_config(index, HEADSET_ID, self.clients[index].site);
+        let Identity::Headset { user, headset } = self.clients[index].identity else {
+            unreachable!()
+        };
+        let config = self.build_config(user.0 as usize - 1, headset, self.clients[index].site);
         self.clients[index] =
             Client::new(config, self.clients[index].stored_state.clone(), self.now);
         self.disconnect_host(Host::Client(index));

@@ -1,0 +1,153 @@
+//! Locks a pooled device unless its holder is the person whose badge it read last. See
+//! `journal/headset-requests.md`.
+
+use std::num::NonZeroU32;
+
+use quayvox_protocol::access::RequestAction;
+use quayvox_routing::{UserId, UserKind, Version, View, fold_number};
+use ring::pbkdf2;
+
+use crate::requests::RequestResult;
+
+/// Takes well under one audio block, because the engine's thread runs it.
+const DIGEST_ITERATION_COUNT: NonZeroU32 = NonZeroU32::new(256).unwrap();
+/// Stands for the badge of a holder whom an operator has signed in.
+const OPERATOR_DIGEST: [u8; 1] = [0];
+
+#[derive(Clone, PartialEq, prost::Message)]
+pub(crate) struct LockRecord {
+    #[prost(fixed64, optional, tag = 1)]
+    salt: Option<u64>,
+    /// Of the last badge. It is empty after a sign-out.
+    #[prost(bytes, tag = 2)]
+    last_digest: Vec<u8>,
+    /// Of the badge that signed in at `accepted_version`.
+    #[prost(bytes, tag = 3)]
+    accepted_digest: Vec<u8>,
+    #[prost(uint64, tag = 4)]
+    accepted_version: u64,
+    /// `User::holding_changed_at` of the last view.
+    #[prost(uint64, tag = 5)]
+    applied_version: u64,
+    /// The sign-ins that may have applied, or may yet apply, without a reply.
+    #[prost(uint32, tag = 6)]
+    unresolved_count: u32,
+}
+
+pub(crate) struct DeviceLock {
+    /// The subject of the certificate.
+    device: UserId,
+    record: LockRecord,
+}
+
+impl DeviceLock {
+    /// An `is_outdated` record may lack a lock, so the device then starts as signed out.
+    pub fn new(device: UserId, record: &LockRecord, is_outdated: bool) -> Self {
+        let signed_out = LockRecord { unresolved_count: 1, ..LockRecord::default() };
+        Self { device, record: if is_outdated { signed_out } else { record.clone() } }
+    }
+
+    pub fn get_record(&self) -> &LockRecord {
+        &self.record
+    }
+
+    pub fn is_pooled(&self, view: &View) -> bool {
+        view.user.kind == UserKind::Device || view.user.id != self.device
+    }
+
+    /// Returns the person whose routes the headset may use.
+    pub fn get_wearer(&self, view: &View) -> Option<UserId> {
+        let record = &self.record;
+        let is_match = view.user.kind != UserKind::Device
+            && view.user.holding_changed_at.0 == record.accepted_version
+            && record.last_digest == record.accepted_digest;
+        (is_match || !self.is_pooled(view)).then_some(view.user.id)
+    }
+
+    /// Returns whether `view` still has a holder who has signed out on this device.
+    pub fn needs_sign_out(&self, view: &View) -> bool {
+        self.has_current_holder(view) && self.record.last_digest.is_empty()
+    }
+
+    /// Returns whether `view` has a holder whom no accepted request has replaced.
+    pub fn has_current_holder(&self, view: &View) -> bool {
+        view.user.id != self.device && self.record.applied_version >= self.record.accepted_version
+    }
+
+    /// Returns the last known change of the holder.
+    pub fn get_device_version(&self) -> Version {
+        Version(self.record.applied_version.max(self.record.accepted_version))
+    }
+
+    fn compute_digest(&self, badge: &str) -> Vec<u8> {
+        let (salt, mut digest) = (self.record.salt.unwrap_or_default().to_be_bytes(), vec![0; 16]);
+        pbkdf2::derive(
+            pbkdf2::PBKDF2_HMAC_SHA256,
+            DIGEST_ITERATION_COUNT,
+            &salt,
+            fold_number(badge).as_bytes(),
+            &mut digest,
+        );
+        digest
+    }
+
+    /// `random_bits` become the salt at the first badge.
+    pub fn record_badge(&mut self, badge: &str, random_bits: u64) {
+        self.record.salt.get_or_insert(random_bits);
+        self.record.last_digest = self.compute_digest(badge);
+    }
+
+    pub fn record_sign_in_request(&mut self) {
+        self.record.unresolved_count = self.record.unresolved_count.saturating_add(1);
+    }
+
+    pub fn record_sign_out(&mut self) {
+        self.record.last_digest.clear();
+    }
+
+    /// `is_signing_in` is whether a further sign-in is queued.
+    pub fn record_result(
+        &mut self,
+        action: &RequestAction,
+        result: &RequestResult,
+        is_signing_in: bool,
+    ) {
+        let (digest, is_sign_in) = match action {
+            RequestAction::SignIn(badge) => (self.compute_digest(badge), true),
+            RequestAction::SignOut(()) => (Vec::new(), false),
+            _ => return,
+        };
+        if let RequestResult::Accepted(version) = result {
+            (self.record.accepted_digest, self.record.accepted_version) = (digest, version.0);
+            // Each earlier request now conflicts.
+            self.record.unresolved_count = is_signing_in.into();
+        } else if is_sign_in && matches!(result, RequestResult::Rejected(_)) {
+            self.record.unresolved_count = self.record.unresolved_count.saturating_sub(1);
+        }
+    }
+
+    /// Returns whether someone has signed in or out. `is_signing_in` is whether a request is queued.
+    pub fn apply_view(&mut self, view: &View, is_signing_in: bool) -> bool {
+        let version = view.user.holding_changed_at;
+        if !self.is_pooled(view) || version.0 == self.record.applied_version {
+            return false;
+        }
+        let is_by_operator =
+            version > self.get_device_version() && self.record.unresolved_count == 0;
+        let record = &mut self.record;
+        if is_by_operator && view.user.kind != UserKind::Device {
+            (record.last_digest, record.accepted_digest) =
+                (OPERATOR_DIGEST.into(), OPERATOR_DIGEST.into());
+            record.accepted_version = version.0;
+        } else if version.0 < record.applied_version {
+            // A restore from backup has brought back an earlier holder.
+            record.accepted_version = 0;
+        }
+        record.applied_version = version.0;
+        if !is_signing_in {
+            // Each earlier request now conflicts.
+            record.unresolved_count = 0;
+        }
+        true
+    }
+}

@@ -1,0 +1,136 @@
+//! This headset's part in its user's private call. See `journal/headset-requests.md`.
+
+use std::time::Duration;
+
+use quayvox_audio::Cue;
+use quayvox_protocol::datagram::{SpeechLevel, Stamp};
+use quayvox_protocol::time::LocalTime;
+use quayvox_routing::{ChannelId, UserId, Version, View};
+use serde::Serialize;
+
+use crate::Event;
+use crate::outputs::Outputs;
+use crate::talk::STUCK_BUTTON_TIMEOUT;
+
+const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+const RING_INTERVAL: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum CallState {
+    /// The other party has not answered.
+    Calling,
+    /// This user has not answered.
+    Ringing,
+    Active,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct CallStatus {
+    pub channel: ChannelId,
+    pub partner: UserId,
+    pub state: CallState,
+    /// The next bursts of this headset go to the call.
+    pub has_talk_button: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct PrivateCall {
+    status: Option<CallStatus>,
+    /// The version that started this headset's latest outgoing call.
+    pub started_at: Option<Version>,
+    /// A request for a call was cancelled or has timed out, and may still apply.
+    pub has_abandoned_request: bool,
+    burst_started_at: LocalTime,
+    ring_at: Option<LocalTime>,
+    idle_at: Option<LocalTime>,
+}
+
+impl PrivateCall {
+    pub fn get_status(&self) -> Option<CallStatus> {
+        self.status
+    }
+
+    /// Returns the call of `view`, if it is the late result of an abandoned request.
+    pub fn take_abandoned_call(&mut self, view: &View) -> Option<ChannelId> {
+        let slice = view.call.as_ref()?;
+        (slice.call?.caller == view.user.id && std::mem::take(&mut self.has_abandoned_request))
+            .then_some(slice.id)
+    }
+
+    pub fn restart_idle_timer(&mut self, now: LocalTime) {
+        self.idle_at = Some(now + IDLE_TIMEOUT);
+    }
+
+    /// Takes each sent or played frame. Any sound counts, except in a burst that is longer than a
+    /// button allows: that is an open microphone, whose noise would keep the call open.
+    pub fn record_speech(&mut self, time: LocalTime, stamp: &Stamp) {
+        if !stamp.route.channel.is_call() {
+            return;
+        } else if stamp.burst_index < u8::MAX {
+            self.burst_started_at = time;
+        }
+        let is_sound = stamp.level != SpeechLevel::SILENT
+            && time - self.burst_started_at < STUCK_BUTTON_TIMEOUT;
+        if is_sound || stamp.level.may_be_speech() {
+            self.restart_idle_timer(time);
+        }
+    }
+
+    pub fn stop_ringing(&mut self) {
+        self.ring_at = None;
+    }
+
+    /// Announces a change of the call in `routes`. `has_button` is whether it has the talk button.
+    pub fn update_status(
+        &mut self,
+        now: LocalTime,
+        routes: &View,
+        has_button: bool,
+        outputs: &mut Outputs,
+    ) {
+        let status = routes.call.as_ref().and_then(|slice| {
+            let (call, channel) = (slice.call?, slice.id);
+            let (partner, state) = match call.caller == routes.user.id {
+                true => (call.callee, CallState::Calling),
+                false if has_button => (call.caller, CallState::Active),
+                false => (call.caller, CallState::Ringing),
+            };
+            Some(CallStatus {
+                channel,
+                partner,
+                has_talk_button: has_button,
+                state: if call.is_answered { CallState::Active } else { state },
+            })
+        });
+        let previous = std::mem::replace(&mut self.status, status);
+        if previous == status {
+            return;
+        }
+        outputs.emit_event(Event::CallChanged(status));
+        let [previous_state, state] = [previous, status].map(|status| Some(status?.state));
+        if (previous_state, state) == (Some(CallState::Calling), Some(CallState::Active))
+            && has_button
+        {
+            outputs.play_cue(Cue::CallStarted);
+        }
+        self.ring_at = (state == Some(CallState::Ringing)).then_some(now);
+        if status.is_some() {
+            self.restart_idle_timer(now);
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Option<LocalTime> {
+        self.ring_at.into_iter().chain(self.idle_at).min()
+    }
+
+    /// Returns whether the call has become idle.
+    pub fn handle_timeout(&mut self, now: LocalTime, outputs: &mut Outputs) -> bool {
+        let is_idle = self.idle_at.take_if(|time| *time <= now).is_some();
+        if self.ring_at.take_if(|time| is_idle || *time <= now).is_some() && !is_idle {
+            self.ring_at = Some(now + RING_INTERVAL);
+            outputs.play_cue(Cue::IncomingCall);
+        }
+        is_idle
+    }
+}

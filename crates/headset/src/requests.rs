@@ -1,0 +1,127 @@
+//! This headset's requests to the control group. They are sent one at a time, so they apply in order.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use quayvox_protocol::access::{
+    HeadsetRequest, RequestAction, RequestKind, RequestOutcome, RequestReply,
+};
+use quayvox_protocol::time::LocalTime;
+use quayvox_routing::{Revision, Version};
+
+/// Long enough for an election.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
+/// The interval doubles from this value. A repeat also exposes a lost packet to the transport.
+const MIN_REPEAT_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_REPEAT_INTERVAL: Duration = Duration::from_millis(400);
+/// The pause before a sign-out or hang-up that has only applied locally is requested again.
+const RECONCILIATION_INTERVAL: Duration = Duration::from_secs(5);
+const NO_REPLY_REASON: &str = "no control node answered; existing routes keep carrying voice";
+
+pub(crate) enum RequestResult {
+    Accepted(Version),
+    Rejected(String),
+    /// The request may still apply.
+    TimedOut(String),
+}
+
+struct PendingRequest {
+    nonce: u64,
+    action: RequestAction,
+    created_at: LocalTime,
+    /// Fixed at the first attempt.
+    device_version: Option<Version>,
+    send_at: LocalTime,
+    interval: Duration,
+    last_reason: Option<String>,
+}
+
+#[derive(Default)]
+pub(crate) struct RequestQueue {
+    queue: VecDeque<PendingRequest>,
+    reconcile_at: Option<LocalTime>,
+}
+
+impl RequestQueue {
+    /// Replaces an unsent request of the same kind, which bounds the queue.
+    pub fn push_request(&mut self, now: LocalTime, nonce: u64, action: RequestAction) {
+        self.cancel_unsent(action.get_kind());
+        self.queue.push_back(PendingRequest {
+            nonce,
+            action,
+            created_at: now,
+            device_version: None,
+            send_at: now,
+            interval: MIN_REPEAT_INTERVAL,
+            last_reason: None,
+        });
+    }
+
+    pub fn cancel_unsent(&mut self, kind: RequestKind) {
+        self.queue.retain(|pending| {
+            pending.device_version.is_some() || pending.action.get_kind() != kind
+        });
+    }
+
+    pub fn has_request(&self, kind: RequestKind) -> bool {
+        self.queue.iter().any(|pending| pending.action.get_kind() == kind)
+    }
+
+    /// Returns whether a request that no user waits for may start.
+    pub fn may_reconcile(&mut self, now: LocalTime) -> bool {
+        self.reconcile_at.take_if(|time| *time <= now);
+        self.queue.is_empty() && self.reconcile_at.is_none()
+    }
+
+    /// `device_version` is `None` while the headset has no view, and nothing is then sent.
+    pub fn poll_request(
+        &mut self,
+        now: LocalTime,
+        device_version: Option<Version>,
+    ) -> Option<HeadsetRequest> {
+        let pending = self.queue.front_mut().filter(|pending| pending.send_at <= now)?;
+        pending.send_at = now + pending.interval;
+        let device_version = *pending.device_version.get_or_insert(device_version?);
+        pending.interval = (pending.interval * 2).min(MAX_REPEAT_INTERVAL);
+        Some(HeadsetRequest {
+            nonce: pending.nonce,
+            age_ms: (now - pending.created_at).as_millis() as u32,
+            device_version: device_version.0,
+            action: Some(pending.action.clone()),
+        })
+    }
+
+    pub fn handle_reply(
+        &mut self,
+        now: LocalTime,
+        reply: RequestReply,
+    ) -> Option<(RequestAction, RequestResult)> {
+        let pending = self.queue.front_mut().filter(|pending| pending.nonce == reply.nonce)?;
+        let result = match reply.outcome() {
+            RequestOutcome::Accepted => {
+                RequestResult::Accepted(Revision::from(reply.revision).version)
+            }
+            RequestOutcome::Rejected => RequestResult::Rejected(reply.reason),
+            RequestOutcome::Unavailable => {
+                pending.last_reason = Some(reply.reason);
+                return None;
+            }
+        };
+        self.reconcile_at = Some(now + RECONCILIATION_INTERVAL);
+        Some((self.queue.pop_front()?.action, result))
+    }
+
+    pub fn take_expired(&mut self, now: LocalTime) -> Option<(RequestAction, RequestResult)> {
+        let pending =
+            self.queue.pop_front_if(|pending| pending.created_at + REQUEST_TIMEOUT <= now)?;
+        self.reconcile_at = Some(now + RECONCILIATION_INTERVAL);
+        let reason = pending.last_reason.unwrap_or_else(|| NO_REPLY_REASON.into());
+        Some((pending.action, RequestResult::TimedOut(reason)))
+    }
+
+    pub fn poll_timeout(&self) -> Option<LocalTime> {
+        let get_timeout =
+            |pending: &PendingRequest| pending.send_at.min(pending.created_at + REQUEST_TIMEOUT);
+        self.queue.front().map(get_timeout).or(self.reconcile_at)
+    }
+}

@@ -1,0 +1,273 @@
+//! Derives the headset's routes from its view, its alerts, its lock and its call, and passes each
+//! change to the other parts of the engine.
+
+use std::sync::Arc;
+
+use quayvox_audio::Cue;
+use quayvox_protocol::access::{
+    Alert, DeviceDetails, HeadsetMessage, RequestAction, RequestKind, choose_pooled_headset_id,
+};
+use quayvox_protocol::datagram::StreamId;
+use quayvox_protocol::time::LocalTime;
+use quayvox_routing::{ChannelId, UserId, View};
+use rand::RngExt;
+
+use crate::requests::RequestResult;
+use crate::routes::{remove_all_routes, remove_call};
+use crate::safety::Supervision;
+use crate::talk::{Diversion, Uplink};
+use crate::view_cues::collect_view_cues;
+use crate::{Event, Headset, Volume};
+
+impl Headset {
+    /// Clears the audio that `view` revokes, and only then acknowledges it.
+    pub(crate) fn apply_view(&mut self, now: LocalTime, view: Arc<View>) {
+        let view = self.rights.store_view(view, &mut self.store);
+        let previous = self.views.applied.replace(view.clone());
+        self.connections
+            .set_supervised(now, view.channels.iter().any(|channel| channel.safety_critical));
+        self.emergencies.set_user(view.user.id);
+        if self.lock.apply_view(&view, self.requests.has_request(RequestKind::SignIn)) {
+            self.clear_holder_state(now);
+        }
+        let (was_talking, previous_wearer) = (self.is_talking(), self.wearer);
+        self.apply_routes(now, &view, true);
+        if self.wearer.is_some() && self.wearer == previous_wearer {
+            for cue in
+                collect_view_cues(previous.as_deref(), &view, was_talking && !self.is_talking())
+            {
+                self.outputs.play_cue(cue);
+            }
+        }
+        self.views.schedule_confirmation(self.listener.speech_ends_at, view.revision);
+        self.confirm_view(now);
+        self.supervision.apply_view(now, &view);
+        self.update_link_alarm(now);
+        self.update_presence_alarms(now);
+    }
+
+    /// Call it after a change to anything, other than the view, that `get_routes` depends on.
+    pub(crate) fn update_routes(&mut self, now: LocalTime) {
+        match self.views.applied.clone() {
+            Some(view) => self.apply_routes(now, &view, false),
+            None => self.store_lock(),
+        }
+    }
+
+    fn store_lock(&mut self) {
+        if self.store.get_record().lock != *self.lock.get_record() {
+            self.store.edit_record(|record| record.lock = self.lock.get_record().clone());
+        }
+    }
+
+    fn apply_routes(&mut self, now: LocalTime, view: &Arc<View>, is_new_view: bool) {
+        self.store_lock();
+        if let Some(channel) = self.call.take_abandoned_call(view) {
+            self.leave_call(now, channel);
+        }
+        let (mut routes, wearer) = (view.clone(), self.lock.get_wearer(view));
+        if wearer.is_none() {
+            remove_all_routes(&mut routes);
+        } else {
+            remove_call(&mut routes, self.store.get_record().left_call.map(ChannelId));
+            self.alert_channels
+                .extend_view(&mut routes, |sender| self.emergencies.carries_voice(sender));
+        }
+        let previous = self.routes.replace(routes.clone());
+        let has_new_wearer =
+            std::mem::replace(&mut self.wearer, wearer) != wearer || previous.is_none();
+        if is_new_view || has_new_wearer || previous.as_ref() != Some(&routes) {
+            self.listener.apply_view(&routes, &mut self.outputs);
+            self.outputs.receipts.apply_view(&routes);
+            if is_new_view {
+                self.outputs.emit_event(Event::ViewApplied(view.clone()));
+            }
+            if !(is_new_view && Arc::ptr_eq(view, &routes)) {
+                self.outputs.emit_event(Event::RoutesChanged(routes.clone()));
+            }
+            let (transmitter, mut context) = self.borrow_transmitter();
+            transmitter.apply_routes(previous.as_deref(), view, &mut context);
+            if has_new_wearer {
+                self.announce_wearer(now, view);
+            }
+            self.uplink.view = Some(routes.clone());
+        }
+        self.update_call(now, &routes);
+        self.report_lock(view);
+        self.send_requests(now);
+    }
+
+    /// A lock is reported once the request that would change the holder has failed.
+    fn report_lock(&mut self, view: &View) {
+        let is_locked = self.wearer.is_none() && self.lock.has_current_holder(view);
+        let has_failed = ![RequestKind::SignIn, RequestKind::SignOut]
+            .iter()
+            .any(|kind| self.requests.has_request(*kind));
+        let edit = |details: &mut DeviceDetails| {
+            details.is_locked = is_locked && (has_failed || details.is_locked)
+        };
+        if let Some(message) = self.device_reports.edit_details(edit) {
+            self.connections.broadcast_message(message, &mut self.outputs);
+        }
+    }
+
+    /// A new holder gets neither the previous one's settings nor the alerts of another crew.
+    fn clear_holder_state(&mut self, now: LocalTime) {
+        self.listener.volume = Volume::default();
+        self.store
+            .edit_record(|record| (record.talk_selection, record.volume) = Default::default());
+        self.transmitter.clear_selection(&mut self.outputs);
+        self.emergencies.discard_received_alerts();
+        self.supervision.take_restored_members();
+        self.update_siren(now);
+    }
+
+    fn announce_wearer(&mut self, now: LocalTime, view: &Arc<View>) {
+        if self.lock.is_pooled(view) {
+            self.outputs.emit_event(Event::HolderChanged { user: self.wearer });
+            self.outputs.play_cue(self.wearer.map_or(Cue::SignedOut, |_| Cue::SignedIn));
+        }
+        if self.wearer.is_none() {
+            return self.announce_sign_out(now, false);
+        }
+        collect_view_cues(None, view, false).into_iter().for_each(|cue| self.outputs.play_cue(cue));
+        if self.lock.is_pooled(view) {
+            // The other members ignore a stream once it has departed.
+            let headset = choose_pooled_headset_id(self.config.headset, &view.user);
+            let stream = StreamId::new(headset, self.rng.random());
+            self.uplink = Uplink::new(self.rng.random(), stream, self.rng.random());
+            self.supervision = Supervision::new(stream, self.supervision.take_restored_members());
+            self.supervision.apply_view(now, view);
+            self.update_presence_alarms(now);
+        }
+    }
+
+    /// For the members of safety-critical channels, a locked device has left as planned.
+    pub(crate) fn announce_sign_out(&mut self, now: LocalTime, cuts_burst: bool) {
+        self.supervision.start_power_off(now, cuts_burst);
+        self.supervision.acknowledge_alarms();
+        self.connections.announce_change(now);
+    }
+
+    fn update_call(&mut self, now: LocalTime, routes: &View) {
+        let (mut diversion, user) = (self.transmitter.get_diversion(), routes.user.id);
+        if let Some(version) =
+            self.call.started_at.take_if(|version| *version <= routes.revision.version)
+            && diversion == Some(Diversion::Pending)
+        {
+            let slice = routes.call.as_ref().filter(|slice| {
+                slice.call.is_some_and(|call| call.caller == user) && slice.changed_at >= version
+            });
+            diversion = slice.map(|slice| Diversion::Channel(slice.id));
+            if diversion.is_none() {
+                self.outputs.play_cue(Cue::CallEnded);
+            }
+            self.divert_talk(diversion);
+        }
+        let has_button = routes
+            .call
+            .as_ref()
+            .is_some_and(|slice| diversion == Some(Diversion::Channel(slice.id)));
+        self.call.update_status(now, routes, has_button, &mut self.outputs);
+    }
+
+    pub(crate) fn divert_talk(&mut self, diversion: Option<Diversion>) {
+        let (transmitter, mut context) = self.borrow_transmitter();
+        transmitter.set_diversion(diversion, &mut context);
+    }
+
+    /// Leaves the call at once, and asks the control group to end it.
+    pub(crate) fn leave_call(&mut self, now: LocalTime, channel: ChannelId) {
+        self.store.edit_record(|record| record.left_call = Some(channel.0));
+        self.requests.push_request(now, self.rng.random(), RequestAction::EndCall(channel.0));
+    }
+
+    pub(crate) fn send_requests(&mut self, now: LocalTime) {
+        let view = self.views.applied.as_deref();
+        if self.requests.may_reconcile(now)
+            && let Some(view) = view
+        {
+            let left_call =
+                view.user.call.filter(|id| Some(id.0) == self.store.get_record().left_call);
+            let sign_out = self.lock.needs_sign_out(view).then_some(RequestAction::SignOut(()));
+            if let Some(action) = sign_out.or(left_call.map(|id| RequestAction::EndCall(id.0))) {
+                self.requests.push_request(now, self.rng.random(), action);
+            }
+        }
+        if let Some(request) =
+            self.requests.poll_request(now, view.map(|_| self.lock.get_device_version()))
+        {
+            self.connections.broadcast_message(HeadsetMessage::Request(request), &mut self.outputs);
+        }
+    }
+
+    pub(crate) fn finish_request(
+        &mut self,
+        now: LocalTime,
+        action: RequestAction,
+        result: RequestResult,
+    ) {
+        self.lock.record_result(&action, &result, self.requests.has_request(RequestKind::SignIn));
+        let kind = action.get_kind();
+        let is_latest = !self.requests.has_request(kind);
+        let is_calling = is_latest && self.transmitter.get_diversion() == Some(Diversion::Pending);
+        let may_apply = !matches!(result, RequestResult::Rejected(_));
+        match (kind, result) {
+            (RequestKind::StartCall, RequestResult::Accepted(version)) if is_calling => {
+                self.call.started_at = Some(version)
+            }
+            (RequestKind::SignIn, _) if self.wearer.is_some() => {}
+            (RequestKind::StartCall, _) if !is_calling => {
+                self.call.has_abandoned_request = is_latest && may_apply
+            }
+            (
+                RequestKind::StartCall | RequestKind::SignIn,
+                RequestResult::Rejected(reason) | RequestResult::TimedOut(reason),
+            ) => {
+                self.outputs.emit_event(Event::RequestRefused { kind, reason });
+                self.outputs.play_cue(Cue::RequestRefused);
+                if kind == RequestKind::StartCall {
+                    self.call.has_abandoned_request = may_apply;
+                    self.divert_talk(None);
+                }
+            }
+            _ => {}
+        }
+        self.update_routes(now);
+    }
+
+    pub(crate) fn offer_alerts(&mut self, now: LocalTime) {
+        let mut has_sent = false;
+        self.emergencies.handle_timeout(now, |message| {
+            has_sent = true;
+            self.connections.broadcast_message(message, &mut self.outputs)
+        });
+        if has_sent {
+            self.probe_messages(now);
+        }
+        if let Some(alerts) = self.emergencies.poll_write(now) {
+            self.store.edit_record(|record| record.alerts = alerts);
+        }
+    }
+
+    pub(crate) fn handle_alert(&mut self, now: LocalTime, alert: Alert) {
+        if self.emergencies.merge_alert(now, &alert) {
+            self.outputs.emit_event(Event::Alert(alert.clone()));
+            let sender = Some(UserId(alert.id.user));
+            self.outputs.receipts.record_alarm(now, Cue::Emergency, alert.is_open(), sender);
+            if alert.is_open() {
+                self.alarms.raise_alarm(now, Cue::Emergency, &mut self.outputs);
+            } else {
+                self.update_siren(now);
+                self.outputs.play_cue(Cue::EmergencyAcknowledged);
+            }
+            self.update_routes(now);
+        }
+        self.offer_alerts(now);
+    }
+
+    fn update_siren(&mut self, now: LocalTime) {
+        let has_open_alert = self.emergencies.iter_open().next().is_some();
+        self.alarms.set_active(now, Cue::Emergency, has_open_alert, &mut self.outputs);
+    }
+}

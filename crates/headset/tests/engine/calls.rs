@@ -1,0 +1,131 @@
+//! Private calls.
+
+use quayvox_headset::{CallState, Cue, Event, TalkError};
+use quayvox_routing::Operation;
+
+use crate::testbed::*;
+
+const CALLER: usize = 0;
+const CALLEE: usize = 1;
+const DRIVER: usize = 2;
+
+/// The callee signals to the driver on the safety-critical channel. The caller shares `crew` with client 3.
+fn start_testbed() -> Testbed {
+    let mut testbed = Testbed::start(4);
+    testbed
+        .apply_change(["user-1", "user-2"].map(|user| Operation::move_user(user, "crew", "crane")));
+    testbed.advance_millis(1000);
+    testbed.clear_events();
+    testbed
+}
+
+fn start_answered_call() -> Testbed {
+    let mut testbed = start_testbed();
+    testbed.clients[CALLER].engine.call_user(testbed.now, "USER-1").unwrap();
+    testbed.advance_millis(200);
+    assert_eq!(get_states(&testbed), [Some(CallState::Calling), Some(CallState::Ringing)]);
+    assert_eq!(testbed.find_listeners(CALLEE), [DRIVER]);
+    testbed.clients[CALLEE].engine.answer_call(testbed.now).unwrap();
+    testbed.advance_millis(200);
+    assert_eq!(get_states(&testbed), [Some(CallState::Active); 2]);
+    testbed
+}
+
+fn get_states(testbed: &Testbed) -> [Option<CallState>; 2] {
+    [CALLER, CALLEE]
+        .map(|index| Some(testbed.clients[index].engine.get_status(testbed.now).call?.state))
+}
+
+fn count_calls(testbed: &Testbed) -> usize {
+    testbed.control.get_state().snapshot.iter_calls().count()
+}
+
+#[test]
+fn a_call_is_private_leaves_the_lift_audible_and_ends_when_idle() {
+    let mut testbed = start_answered_call();
+    assert_eq!(testbed.find_listeners(CALLEE), [CALLER]);
+    testbed.advance_millis(20_000);
+    assert_eq!(testbed.find_listeners(CALLER), [CALLEE]);
+    testbed.clients[DRIVER].harmonic = 2;
+    testbed.press_talk(CALLER);
+    testbed.press_talk(DRIVER);
+    testbed.advance_millis(1000);
+    assert!(
+        [1, 2].iter().all(|harmonic| testbed.clients[CALLEE].measure_harmonic(*harmonic) > 0.17)
+    );
+    testbed.clients[DRIVER].engine.release_talk(testbed.now);
+    testbed.finish_burst(0);
+    testbed.advance_millis(29_000);
+    assert_eq!(count_calls(&testbed), 1);
+    testbed.advance_millis(1500);
+    assert_eq!((count_calls(&testbed), get_states(&testbed)), (0, [None; 2]));
+    assert_eq!(testbed.find_listeners(CALLER), [3]);
+    assert_eq!(testbed.clients[CALLEE].engine.get_talk_channel(), Some(CRANE));
+    assert!(
+        testbed.clients.iter().all(|client| client.find_cue_times(Cue::MemberDropped).is_empty())
+    );
+}
+
+#[test]
+fn a_press_right_after_the_command_reaches_only_the_callee_and_ends_with_the_call() {
+    let mut testbed = start_testbed();
+    let caller = &mut testbed.clients[CALLER].engine;
+    caller.call_user(testbed.now, "user-1").unwrap();
+    assert_eq!(caller.press_talk(testbed.now), Err(TalkError::CallPending));
+    testbed.advance_millis(500);
+    testbed.clients[CALLEE].engine.hang_up(testbed.now);
+    testbed.advance_millis(500);
+    assert!(!testbed.clients[CALLER].engine.is_talking());
+    assert!(testbed.clients[CALLEE].iter_played().count() >= 20);
+    assert_eq!(testbed.clients[3].iter_played().count(), 0);
+}
+
+#[test]
+fn without_a_majority_a_hang_up_applies_locally_and_durably_and_a_new_call_is_refused() {
+    let mut testbed = start_answered_call();
+    testbed.is_control_up = false;
+    testbed.clients[CALLEE].engine.hang_up(testbed.now);
+    for _ in 0..2 {
+        assert_eq!(testbed.find_listeners(CALLEE), [DRIVER]);
+        assert_eq!(testbed.find_listeners(CALLER), [0; 0]);
+        testbed.restart_client(CALLEE);
+        testbed.advance_millis(2000);
+    }
+    testbed.clients[DRIVER].engine.call_user(testbed.now, "user-3").unwrap();
+    testbed.advance_millis(3100);
+    assert_eq!(testbed.clients[DRIVER].find_cue_times(Cue::RequestRefused).len(), 1);
+    assert_eq!(testbed.find_listeners(DRIVER), [CALLEE]);
+    testbed.is_control_up = true;
+    testbed.advance_millis(15_000);
+    assert_eq!(count_calls(&testbed), 0);
+}
+
+#[test]
+fn a_call_that_starts_after_its_hang_up_or_timeout_is_ended() {
+    for is_hung_up in [true, false] {
+        let mut testbed = start_testbed();
+        testbed.clients[CALLER].receives_messages = false;
+        testbed.clients[CALLER].engine.call_user(testbed.now, "user-1").unwrap();
+        if is_hung_up {
+            testbed.clients[CALLER].engine.hang_up(testbed.now);
+        }
+        testbed.advance_millis(if is_hung_up { 100 } else { 3500 });
+        assert_eq!(count_calls(&testbed), 1);
+        testbed.clients[CALLER].receives_messages = true;
+        testbed.advance_millis(500);
+        assert_eq!(count_calls(&testbed), 0);
+        assert_eq!(testbed.find_listeners(CALLER), [3]);
+    }
+}
+
+#[test]
+fn a_call_to_a_busy_or_unknown_user_is_refused_with_the_reason() {
+    let mut testbed = start_answered_call();
+    for name in ["user-0", "nobody"] {
+        testbed.clients[DRIVER].engine.call_user(testbed.now, name).unwrap();
+        testbed.advance_millis(300);
+        let is_refusal = |event: &Event| matches!(event, Event::RequestRefused { reason, .. } if reason.contains(name));
+        assert_eq!(testbed.clients[DRIVER].count_events(is_refusal), 1);
+        assert_eq!(testbed.find_listeners(DRIVER), [CALLEE]);
+    }
+}

@@ -1,0 +1,78 @@
+//! Patches and the evacuation call.
+
+use quayvox_headset::{Cue, TalkMode};
+use quayvox_routing::Operation;
+use quayvox_routing::operation::{AddChannel, AddPatch, RemovePatch};
+
+use crate::testbed::*;
+
+/// Clients 0 and 1 are in `crane`, and client 2 is in `crew`.
+fn start_testbed() -> Testbed {
+    let mut testbed = Testbed::start(3);
+    testbed
+        .apply_change(["user-0", "user-1"].map(|user| Operation::move_user(user, "crew", "crane")));
+    testbed.advance_millis(1000);
+    testbed.clear_events();
+    testbed
+}
+
+fn add_patch(testbed: &mut Testbed) {
+    testbed.apply_change([AddPatch { channels: vec!["crew".into(), "crane".into()] }.into()]);
+}
+
+#[test]
+fn a_patch_is_announced_cuts_no_burst_and_ends_with_no_alarm() {
+    let mut testbed = start_testbed();
+    testbed.press_talk(TALKER);
+    add_patch(&mut testbed);
+    testbed.finish_burst(500);
+    assert_eq!(testbed.clients[2].iter_played().count(), 0);
+    assert_eq!(testbed.find_listeners(TALKER), [LISTENER, 2]);
+    testbed.press_talk(TALKER);
+    testbed.apply_change([RemovePatch { channel: "crew".into() }.into()]);
+    testbed.finish_burst(3000);
+    assert_eq!(testbed.find_listeners(TALKER), [LISTENER]);
+    assert_eq!(testbed.count_missed_frames(ON_SITE_DEADLINE), 0);
+    for client in &testbed.clients {
+        let counts = [Cue::Patched, Cue::Unpatched, Cue::MemberDropped, Cue::Moved]
+            .map(|cue| client.find_cue_times(cue).len());
+        assert_eq!(counts, [1, 1, 0, 0]);
+    }
+}
+
+#[test]
+fn an_open_microphone_crosses_a_patch_after_its_cue() {
+    let mut testbed = start_testbed();
+    testbed.set_talk_mode(TALKER, TalkMode::OpenMicrophone);
+    testbed.advance_millis(500);
+    add_patch(&mut testbed);
+    let (first, _) = testbed.clients[2].iter_played().next().unwrap();
+    let talker = &testbed.clients[TALKER];
+    let (_, captured_at) = talker.iter_captured().find(|(stamp, _)| *stamp == first).unwrap();
+    assert!(captured_at + testbed.step_duration * 5 >= talker.find_cue_times(Cue::Patched)[0]);
+}
+
+#[test]
+fn an_evacuation_call_is_far_louder_at_any_volume_and_has_no_time_limit() {
+    let mut testbed = start_testbed();
+    testbed.apply_change([
+        AddChannel { name: "evacuation".into(), evacuation: true, ..AddChannel::default() }.into(),
+        Operation::join_channel("user-1", "evacuation", true),
+        Operation::join_channel("user-2", "evacuation", false),
+    ]);
+    let evacuation = testbed.control.get_state().snapshot.find_channel("evacuation").unwrap().id;
+    testbed.clients[2].harmonic = 2;
+    testbed.clients[2].engine.select_channel(evacuation).unwrap();
+    testbed.clients[LISTENER].engine.set_volume(Some(evacuation), 0);
+    testbed.press_talk(2);
+    testbed.advance_millis(66_000);
+    testbed.press_talk(TALKER);
+    for (master_percent, crane_percent) in [(100, 100), (100, 200), (0, 100)] {
+        testbed.clients[LISTENER].engine.set_volume(None, master_percent);
+        testbed.clients[LISTENER].engine.set_volume(Some(CRANE), crane_percent);
+        testbed.advance_millis(1500);
+        let [lift, evacuation] =
+            [1, 2].map(|harmonic| testbed.clients[LISTENER].measure_harmonic(harmonic));
+        assert!(lift > 0.04 && evacuation > 3.0 * lift, "{lift} {evacuation}");
+    }
+}

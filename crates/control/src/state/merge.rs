@@ -115,9 +115,9 @@ pub(super) fn check_channel_edits(
             _ => ChannelUse::Reference,
         };
         for name in fold_channel_names(operation) {
-            // A listener's join or leave does not advance `changed_at`.
+            // A rename advances `changed_at`; a change of the site or of a listener does not.
             if let Some(channel) = state.snapshot.find_channel(&name)
-                && (usage == ChannelUse::Removal || channel.changed_at.0 > base_version)
+                && (usage != ChannelUse::Reference || channel.changed_at.0 > base_version)
             {
                 let edit =
                     edits.entry(name).or_insert(((EntityKind::Channel, &channel.name), usage));

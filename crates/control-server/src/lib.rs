@@ -40,7 +40,7 @@ use quayvox_node::config::find_local_address;
 use quayvox_node::disk::DiskOwner;
 use quayvox_node::monitoring::spawn_monitoring_server;
 use quayvox_node::process::{abort_on_panic, raise_file_limit, register_shutdown_flag};
-use quayvox_node::udp::bind_server_socket;
+use quayvox_node::udp::{bind_server_socket, enable_reply_addresses};
 use quayvox_node::{Clock, Credentials, Disk, EventLoop, NodeConfig, QuicTransport, Renewal};
 use quayvox_protocol::storage::DiskState;
 use quayvox_protocol::transport::Identity;
@@ -102,7 +102,8 @@ pub fn run_control_node(config: &NodeConfig, mut api_hosts: Vec<String>) -> anyh
     if api_address.ip() == listed.ip() {
         api_address.set_ip(address.ip());
     }
-    let socket = bind_server_socket(config.resolve_listen_address(address))?;
+    let socket =
+        enable_reply_addresses(bind_server_socket(config.resolve_listen_address(address))?)?;
     let transport = QuicTransport::new(&credentials.tls, clock.now())?;
     let event_loop = EventLoop::new(clock, socket, transport, disk)?;
     let renewal = Renewal::spawn(

@@ -7,6 +7,7 @@ use libc::{BPF_A, BPF_ABS, BPF_ALU, BPF_B, BPF_JGE, BPF_JMP, BPF_K, BPF_LD, BPF_
 use nix::sys::socket::{setsockopt, sockopt};
 use quayvox_node::udp::{
     allow_fragmentation, bind_client_socket, bind_socket, create_server_socket,
+    enable_reply_addresses,
 };
 
 pub(crate) struct SocketGroup {
@@ -24,7 +25,7 @@ pub(crate) fn bind_socket_group(
     let bind_member = || {
         let socket = create_server_socket(address)?;
         socket.set_reuse_port(true)?;
-        bind_socket(socket, address)
+        bind_socket(socket, address).and_then(enable_reply_addresses)
     };
     // The filter returns an index into the group, whose order is the order of binding.
     let voice = (0..worker_count).map(|_| bind_member()).collect::<io::Result<_>>()?;

@@ -2,6 +2,8 @@
 
 use std::net::{Ipv6Addr, SocketAddr, SocketAddrV6};
 
+use super::reply_address::AddressMessage;
+
 /// 28 bytes, where `sockaddr_storage` takes 128.
 #[derive(Clone, Copy)]
 #[repr(C)]
@@ -77,6 +79,7 @@ static BEST_EFFORT_MESSAGES: [TrafficClassMessage; 2] = [
 pub(super) struct MessageHeaders {
     pub headers: Vec<libc::mmsghdr>,
     pub addresses: Vec<RawAddress>,
+    pub local_addresses: Vec<AddressMessage>,
     vectors: Vec<libc::iovec>,
 }
 
@@ -90,6 +93,7 @@ impl MessageHeaders {
         Self {
             headers: vec![header; capacity],
             addresses: vec![RawAddress::UNSPECIFIED; capacity],
+            local_addresses: vec![AddressMessage::EMPTY; capacity],
             vectors: vec![vector; capacity],
         }
     }
@@ -111,5 +115,6 @@ impl MessageHeaders {
         let header = &mut self.headers[index].msg_hdr;
         header.msg_control = std::ptr::from_ref(message).cast_mut().cast();
         header.msg_controllen = (size_of_val(message) * usize::from(is_best_effort)) as _;
+        self.local_addresses[index].prepare_send(destination, header);
     }
 }

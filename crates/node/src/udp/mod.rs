@@ -2,6 +2,7 @@
 
 mod address;
 mod receive;
+mod reply_address;
 mod send;
 mod source;
 
@@ -11,6 +12,7 @@ use std::num::NonZeroU32;
 
 use nix::sys::socket::{setsockopt, sockopt};
 pub use receive::ReceiveBatch;
+pub use reply_address::enable_reply_addresses;
 use rustix::net::sockopt::{Ipv4PathMtuDiscovery, set_ip_mtu_discover};
 pub use send::SendBatch;
 use socket2::{Domain, Socket, Type};

@@ -9,6 +9,7 @@ use nix::errno::Errno;
 use quayvox_protocol::machine::MAX_DATAGRAM_SIZE;
 
 use super::address::MessageHeaders;
+use super::reply_address::AddressMessage;
 
 /// A longer datagram is truncated, and then fails authentication.
 const SLOT_SIZE: usize = MAX_DATAGRAM_SIZE.next_multiple_of(64);
@@ -76,6 +77,9 @@ impl ReceiveBatch {
         let slots = self.payloads.chunks_exact_mut(SLOT_SIZE).take(self.used_count);
         Ok(slots.enumerate().map(|(index, slot)| {
             let source = messages.addresses[index].to_socket_address();
+            if AddressMessage::is_enabled() {
+                messages.local_addresses[index].record_address(source);
+            }
             let arrival_time = timestamps.get(index).and_then(TimestampMessage::parse_time);
             (source, arrival_time, &mut slot[..messages.headers[index].msg_len as usize])
         }))
@@ -90,6 +94,9 @@ impl ReceiveBatch {
                 let header = &mut self.messages.headers[index].msg_hdr;
                 header.msg_control = self.timestamps.as_mut_ptr().wrapping_add(index).cast();
                 header.msg_controllen = size_of::<TimestampMessage>() as _;
+            } else if AddressMessage::is_enabled() {
+                let header = &mut self.messages.headers[index].msg_hdr;
+                self.messages.local_addresses[index].prepare_receive(header);
             }
         }
         let (headers, capacity) = (self.messages.headers.as_mut_ptr(), self.messages.headers.len());

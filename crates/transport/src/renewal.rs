@@ -4,6 +4,7 @@
 mod control_api;
 mod discovery;
 mod file;
+mod prompter;
 mod proof;
 mod resolver;
 mod worker;
@@ -19,6 +20,7 @@ use quayvox_protocol::access::encode_service_message;
 use quayvox_protocol::renewal::{CredentialsCheck, CredentialsUpdate};
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::{ConnectionId, Identity, TransportCommand};
+use quayvox_routing::operation::RotateAuthority;
 use quayvox_routing::{Node, NodeId, SiteId, Topology};
 use rand::seq::{IndexedRandom, SliceRandom};
 use serde::{Deserialize, Serialize};
@@ -29,6 +31,7 @@ use crate::{Credentials, QuicTransport};
 pub use control_api::ControlApi;
 use discovery::Discovery;
 use file::CredentialsFile;
+use prompter::Prompter;
 pub use proof::{build_check, sign_update, verify_check};
 pub use resolver::resolve_host;
 use resolver::{Lookup, spawn_resolver};
@@ -61,6 +64,8 @@ pub trait KeyHolder: Send + Sync {
 enum ServiceMessage {
     GetTopology(SiteId),
     Topology(Arc<Topology>),
+    /// Asks for a `Check`, unless the headset has sent one for this step. It omits the certificates.
+    Prompt(RotateAuthority),
     Check(CredentialsCheck),
     Answer(Result<CredentialsUpdate, String>),
 }
@@ -99,6 +104,7 @@ pub struct Renewal {
     discovery: Option<Discovery>,
     discovered_topology: Option<Arc<Topology>>,
     was_link_up: bool,
+    prompter: Prompter,
     /// When to close each connection that predates the retirement of a CA; the earliest is last.
     close_times: Vec<(LocalTime, ConnectionId)>,
 }
@@ -126,6 +132,7 @@ impl Renewal {
             discovery: None,
             discovered_topology: None,
             was_link_up: false,
+            prompter: create_prompter(identity, &credentials.topology),
             close_times: Vec::new(),
         };
         let file = CredentialsFile::new(path, credentials, key_holder);
@@ -144,6 +151,9 @@ impl Renewal {
         transport: &mut QuicTransport,
     ) {
         if topology.revision > self.topology.revision {
+            if topology.rotation != self.topology.rotation {
+                self.prompter = create_prompter(self.identity, topology);
+            }
             self.topology = topology.clone();
             let _ = self.inputs.send(Input::Topology(topology.clone()));
         }
@@ -161,6 +171,14 @@ impl Renewal {
         }
         while let Ok(output) = self.outputs.try_recv() {
             self.handle_output(now, output, transport);
+        }
+        if let Some(rotation) = &self.topology.rotation
+            && let Some(connection) =
+                self.prompter.poll_connection(now, || transport.collect_headset_connections())
+        {
+            let (authority, phase) = (rotation.authority.clone(), rotation.phase);
+            let step = RotateAuthority { authority, phase, ..RotateAuthority::default() };
+            transport.handle_command(now, ServiceMessage::Prompt(step).to_command(connection));
         }
         if let Some((_, connection)) = self.close_times.pop_if(|(time, _)| *time <= now) {
             transport.abort_connection(now, connection, "the CA was rotated");
@@ -214,6 +232,9 @@ impl Renewal {
             }
             (ServiceMessage::Topology(topology), Identity::Headset { .. }) => {
                 self.record_topology(topology)
+            }
+            (ServiceMessage::Prompt(step), Identity::Headset { .. }) => {
+                let _ = self.inputs.send(Input::Prompt(step));
             }
             (ServiceMessage::Answer(answer), Identity::Headset { .. }) => {
                 let _ = self.inputs.send(Input::Answer(answer));
@@ -280,4 +301,9 @@ impl Renewal {
         }
         Ok(())
     }
+}
+
+fn create_prompter(identity: Identity, topology: &Topology) -> Prompter {
+    let rotation = topology.rotation.as_ref().filter(|_| matches!(identity, Identity::Relay(_)));
+    rotation.map(|rotation| Prompter::new(rotation.phase())).unwrap_or_default()
 }

@@ -6,7 +6,8 @@ use quayvox_routing::Topology;
 use super::{Client, ClientConfig, Request, RequestError};
 use crate::types::{CredentialsCheck, CredentialsUpdate};
 
-const MAX_CONCURRENT_CHECK_COUNT: usize = 32;
+/// Each concurrent check opens a connection, whose handshake costs more than a check.
+const CHECKS_PER_CONNECTION: usize = 8;
 
 /// Returns one result for each of `checks`.
 pub fn check_credentials_blocking(
@@ -18,7 +19,7 @@ pub fn check_credentials_blocking(
             client.fetch_json(Request::post_json("/v1/certificates/check", check).mark_read_only())
         });
         Ok(futures_util::stream::iter(requests)
-            .buffered(MAX_CONCURRENT_CHECK_COUNT)
+            .buffered(checks.len() / CHECKS_PER_CONNECTION + 1)
             .collect()
             .await)
     })

@@ -195,6 +195,13 @@ impl QuicTransport {
         connections.map(|connection| connection.id).collect()
     }
 
+    pub(crate) fn collect_headset_connections(&self) -> Vec<ConnectionId> {
+        let connections = self.connections.values();
+        let attached =
+            connections.filter(|connection| connection.is_headset && connection.has_answered);
+        attached.map(|connection| connection.id).collect()
+    }
+
     /// Closes `connection`, and reports that to both state machines.
     pub(crate) fn abort_connection(
         &mut self,

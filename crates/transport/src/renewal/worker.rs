@@ -8,6 +8,7 @@ use std::time::{Duration, Instant, SystemTime};
 use quayvox_protocol::renewal::{CredentialsCheck, CredentialsUpdate};
 use quayvox_protocol::transport::{ConnectionId, Identity};
 use quayvox_routing::Topology;
+use quayvox_routing::operation::RotateAuthority;
 
 use super::file::{CredentialsFile, PendingCheck};
 use super::{ControlApi, Error, Output, ServiceMessage};
@@ -24,6 +25,8 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
 /// Spreads the checks of headsets that start together.
 const MAX_HEADSET_START_DELAY: Duration = Duration::from_secs(10);
 const MAX_CHECK_DELAY: Duration = Duration::from_secs(1);
+/// A headset that gets no prompt checks within this time of a step of a rotation.
+const MAX_UNPROMPTED_DELAY: Duration = Duration::from_mins(10);
 /// Merges a series of topology changes into one write, and forwarded checks into one connection.
 const BATCH_INTERVAL: Duration = Duration::from_millis(500);
 /// Further forwarded checks are dropped; their headsets retry.
@@ -33,6 +36,8 @@ pub(super) enum Input {
     Topology(Arc<Topology>),
     /// A headset's link is up, after it was down.
     LinkRestored,
+    /// A relay asks this headset to check now.
+    Prompt(RotateAuthority),
     /// A relay's answer to this headset's check.
     Answer(Result<CredentialsUpdate, String>),
     /// A headset's check, which this relay forwards.
@@ -48,6 +53,7 @@ pub(super) struct Worker {
     outputs: Sender<Output>,
     /// The check that a relay has not answered yet.
     pending: Option<PendingCheck>,
+    prompted_step: Option<RotateAuthority>,
     next_check_at: Instant,
     next_save_at: Instant,
     /// `None` unless the last check has failed or is pending.
@@ -73,6 +79,7 @@ impl Worker {
             control_api,
             outputs,
             pending: None,
+            prompted_step: None,
             next_check_at: draw_time(max_delay) + MAX_CHECK_DELAY,
             next_save_at: Instant::now(),
             retry_delay: None,
@@ -106,11 +113,24 @@ impl Worker {
     ) {
         match input {
             Input::Topology(topology) => {
-                if topology.rotation != self.file.credentials.topology.rotation {
-                    (self.next_check_at, self.retry_delay) = (draw_time(MAX_CHECK_DELAY), None);
-                    self.pending = None;
+                let previous = &self.file.credentials.topology;
+                let is_new_step = topology.rotation != previous.rotation;
+                if is_new_step && matches!(self.identity, Identity::Headset { .. }) {
+                    self.next_check_at = self.next_check_at.min(draw_time(MAX_UNPROMPTED_DELAY));
+                    // A headset checks at each start, so the step alone needs no write.
+                    if (&topology.nodes, &topology.sites) == (&previous.nodes, &previous.sites) {
+                        self.file.credentials.topology = topology;
+                        return;
+                    }
+                } else if is_new_step {
+                    self.restart_check(draw_time(MAX_CHECK_DELAY));
                 }
                 self.file.set_topology(topology);
+            }
+            Input::Prompt(step) => {
+                if self.prompted_step.replace(step) != self.prompted_step {
+                    self.restart_check(Instant::now());
+                }
             }
             Input::LinkRestored if self.retry_delay.is_some() => {
                 self.next_check_at =
@@ -137,6 +157,10 @@ impl Worker {
                 }
             }
         }
+    }
+
+    fn restart_check(&mut self, check_at: Instant) {
+        (self.next_check_at, self.retry_delay, self.pending) = (check_at, None, None);
     }
 
     fn save_file(&mut self) {

@@ -3,18 +3,16 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
-use std::time::Duration;
 
 use prost::Message;
 use quayvox_protocol::access::WireRevision;
 use quayvox_protocol::signing::{Keyring, RevisionSignature, SignedSnapshot, VerifyRevisionError};
 use quayvox_protocol::storage::{Entries, WriteOperation};
-use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{ContentHash, HashedSnapshot, NodeId, Revision};
 
+use crate::State;
+
 const SIGNATURE_KEY: &[u8] = b"control/signature";
-/// A signature is stored once it has been the newest for this long, so that it delays no change.
-const SIGNATURE_WRITE_DELAY: Duration = Duration::from_secs(1);
 const MAX_CANDIDATE_COUNT: usize = 1024;
 const MAX_PEER_HASH_COUNT: usize = 16_384;
 
@@ -64,7 +62,7 @@ pub(crate) struct Agreement {
     is_voting: bool,
     /// Lets a node that restarts without a majority serve relays.
     stored_signature: Option<RevisionSignature>,
-    write_at: Option<LocalTime>,
+    has_unwritten_signature: bool,
 }
 
 impl Agreement {
@@ -80,16 +78,24 @@ impl Agreement {
             unsent: HashReport::default(),
             is_voting: false,
             stored_signature: stored.and_then(|bytes| RevisionSignature::decode(bytes).ok()),
-            write_at: None,
+            has_unwritten_signature: false,
         }
     }
 
-    pub fn get_signed(&self) -> Option<&SignedSnapshot> {
-        self.signed.as_ref()
+    /// Returns the routes for relays. They are committed, so a recovering node may supply them too.
+    pub fn get_published_routes(&self, state: &State) -> Option<&SignedSnapshot> {
+        // The lineage that a forced recovery has replaced may differ from what relays hold.
+        let lineage = state.snapshot.revision.lineage;
+        self.signed.as_ref().filter(|signed| signed.revision.lineage == lineage)
     }
 
     pub fn get_signed_revision(&self) -> Option<Revision> {
         self.signed.as_ref().map(|signed| signed.revision)
+    }
+
+    /// Returns the revision at which a replay of the log must offer a candidate.
+    pub fn get_stored_revision(&self) -> Option<Revision> {
+        self.stored_signature.as_ref().map(RevisionSignature::get_revision)
     }
 
     pub fn is_disputed(&self) -> bool {
@@ -158,7 +164,7 @@ impl Agreement {
     }
 
     /// Signs the newest candidate whose hash a majority of `voters` has, and compares the newer ones.
-    pub fn compare_hashes(&mut self, now: LocalTime, voters: &BTreeSet<NodeId>) -> Comparison {
+    pub fn compare_hashes(&mut self, voters: &BTreeSet<NodeId>) -> Comparison {
         self.comparison = Comparison::NoConflict;
         for index in (0..self.candidates.len()).rev().filter(|_| self.is_voting) {
             let (snapshot, own_hash) = &self.candidates[index];
@@ -171,7 +177,7 @@ impl Agreement {
                 |hash| votes.iter().filter(|vote| **vote == hash).count() * 2 > voters.len();
             if has_majority(own_hash) {
                 self.signed = Some(SignedSnapshot::sign(snapshot.clone(), &*self.keyring));
-                self.write_at = Some(now + SIGNATURE_WRITE_DELAY);
+                self.has_unwritten_signature = true;
                 self.candidates.drain(..=index);
                 break;
             } else if votes.iter().any(|vote| has_majority(*vote)) {
@@ -183,8 +189,8 @@ impl Agreement {
         self.comparison
     }
 
-    pub fn poll_write(&mut self, now: LocalTime) -> Option<WriteOperation> {
-        self.write_at.take_if(|write_at| *write_at <= now)?;
+    pub fn poll_write(&mut self) -> Option<WriteOperation> {
+        std::mem::take(&mut self.has_unwritten_signature).then_some(())?;
         let value = self.signed.as_ref()?.get_signature().encode_to_vec().into();
         Some(WriteOperation::Put { key: SIGNATURE_KEY.to_vec(), value })
     }

@@ -400,4 +400,8 @@ pub enum Refusal {
     SlowDisk = 10,
     #[error("this control node's UDP datagrams do not reach the leader; check its firewall")]
     SendFailure = 11,
+    #[error(
+        "this control node reaches no relay and not every control node, so the group may have been rebuilt without it; start a relay, or see `quayvox ctl recover --help`"
+    )]
+    Isolated = 12,
 }

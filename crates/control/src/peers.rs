@@ -16,7 +16,7 @@ use quayvox_routing::NodeId;
 
 use crate::wire::{Heartbeat, PeerEnvelope, PeerMessage};
 
-const SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
+pub(crate) const SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Three heartbeat intervals. A peer that is silent for this long is told so.
 const SILENCE_NOTICE_DELAY: Duration = Duration::from_millis(600);
 const CONNECT_INTERVAL: Duration = Duration::from_millis(300);
@@ -29,6 +29,7 @@ struct Link {
     last_received: LocalTime,
     /// The peer's last one; `None` until it answers on this connection.
     heartbeat: Option<Heartbeat>,
+    answered_probe: u64,
 }
 
 #[derive(Default)]
@@ -104,6 +105,11 @@ impl Peers {
         self.peers.get(&node)?.get_live_link(now)?.heartbeat
     }
 
+    pub fn has_answered_probe(&self, node: NodeId, number: u64) -> bool {
+        let link = self.peers.get(&node).and_then(|peer| peer.link.as_ref());
+        link.is_some_and(|link| link.answered_probe >= number)
+    }
+
     /// Returns the connection on which `node` has answered.
     pub fn get_connection(&self, node: NodeId) -> Option<ConnectionId> {
         let link = self.peers.get(&node)?.link.as_ref()?;
@@ -163,7 +169,7 @@ impl Peers {
     }
 
     fn activate_connection(&mut self, now: LocalTime, node: NodeId, connection: ConnectionId) {
-        let link = Link { connection, last_received: now, heartbeat: None };
+        let link = Link { connection, last_received: now, heartbeat: None, answered_probe: 0 };
         if let Some(replaced) = self.peers.entry(node).or_default().link.replace(link) {
             self.close_connection(replaced.connection);
         }
@@ -202,8 +208,10 @@ impl Peers {
                 |error| tracing::error!(%node, %error, "ignoring a control node's message"),
             )
             .ok()?;
-        if let Some(PeerMessage::Heartbeat(heartbeat)) = &envelope.message {
-            link.heartbeat = Some(*heartbeat);
+        match envelope.message {
+            Some(PeerMessage::Heartbeat(heartbeat)) => link.heartbeat = Some(heartbeat),
+            Some(PeerMessage::ProbeReply(number)) => link.answered_probe = number,
+            _ => {}
         }
         Some(Received { node, envelope, is_first })
     }

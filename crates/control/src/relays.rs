@@ -134,6 +134,7 @@ impl Relays {
     ) -> Option<(NodeId, RelayToControl)> {
         let (relay, _) = *self.connections.get(&connection)?;
         if self.links.get(&relay).is_none_or(|link| link.connection != connection) {
+            self.evidence.record_connection(relay);
             let link = RelayLink {
                 connection,
                 report: None,

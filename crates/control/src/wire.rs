@@ -23,7 +23,7 @@ pub struct PeerEnvelope {
     /// The sender's `Metadata::rollback_epoch`. Votes carry it too, so a new leader knows it.
     #[prost(uint64, tag = 1)]
     pub(crate) rollback_epoch: u64,
-    #[prost(oneof = "PeerMessage", tags = "2, 3, 4, 5, 6, 7, 8, 15")]
+    #[prost(oneof = "PeerMessage", tags = "2, 3, 4, 5, 6, 7, 8, 15, 40, 41")]
     pub(crate) message: Option<PeerMessage>,
     #[prost(message, optional, tag = 10)]
     pub(crate) fence: Option<Fence>,
@@ -96,6 +96,11 @@ pub(crate) enum PeerMessage {
     Admission(Admission),
     #[prost(message, tag = 15)]
     Hashes(HashReport),
+    /// Answered at once by a `ProbeReply` with the same number.
+    #[prost(uint64, tag = 40)]
+    Probe(u64),
+    #[prost(uint64, tag = 41)]
+    ProbeReply(u64),
 }
 
 #[derive(Clone, Copy, PartialEq, Message)]
@@ -120,6 +125,9 @@ pub(crate) struct Heartbeat {
     /// Unix time.
     #[prost(int64, optional, tag = 30)]
     pub wall_clock_ms: Option<i64>,
+    /// The sender has no reason to suspect a rebuild without it.
+    #[prost(bool, tag = 20)]
+    pub has_witness: bool,
 }
 
 #[derive(Clone, PartialEq, Message)]

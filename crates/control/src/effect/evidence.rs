@@ -11,6 +11,8 @@ use quayvox_routing::{HeadsetId, NodeId, Revision, Role, SiteId, Snapshot, Topol
 
 /// No frame plays later than this after its capture.
 const MAX_FRAME_AGE: Duration = Duration::from_millis(300);
+/// A running headset returns to a restarted relay within this time.
+const REATTACHMENT_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(super) type HeadsetKey = (UserId, HeadsetId);
 
@@ -45,11 +47,16 @@ impl StoredRevisions {
 struct RelayEvidence {
     reported_at: LocalTime,
     is_connected: bool,
+    /// Its complete report has not arrived yet.
+    has_new_connection: bool,
     /// False for a relay that predates `SessionReports::stored`, whose status stands in for it.
     reports_stored_revision: bool,
     stored: StoredRevisions,
     /// The headsets that the relay hears, or heard when it became unreachable.
     headsets: imbl::OrdSet<HeadsetKey>,
+    /// Those that its complete report lacked, until they return or `absence_deadline` passes.
+    absent_headsets: imbl::OrdSet<HeadsetKey>,
+    absence_deadline: LocalTime,
 }
 
 /// When and where a relay last heard a headset.
@@ -68,6 +75,8 @@ pub(super) struct HeadsetEvidence {
     /// Those whose `RelayEvidence::headsets` has this headset.
     relays: Vec<NodeId>,
     last_report: LastContact,
+    /// Its session ended with a relay's process, and no relay has reported it since.
+    is_absent: bool,
 }
 
 /// What is known of a headset's sessions, from the least to the most certain sign of one.
@@ -76,7 +85,7 @@ pub(super) enum Contact {
     None,
     /// It had a session on a relay that is now unreachable, and was heard elsewhere long after that.
     Moved,
-    /// It was last heard by a relay that is now unreachable, or at about the same time.
+    /// It was last heard by a relay that is now unreachable or has just restarted, or at about that time.
     CutOff,
     Online,
 }
@@ -117,6 +126,11 @@ impl Evidence {
                 } else if !relay.reports_stored_revision && report.is_current {
                     relay.stored.record_revision(now, report.revision.unwrap_or_default().into());
                 }
+                if !relay.has_new_connection && now >= relay.absence_deadline {
+                    for key in std::mem::take(&mut relay.absent_headsets) {
+                        self.edit_headset(key).is_absent = false;
+                    }
+                }
             }
             RelayToControl::Sessions(reports) => {
                 relay.reported_at = now;
@@ -125,8 +139,14 @@ impl Evidence {
                     relay.stored.record_revision(now, stored.into());
                 }
                 if reports.is_complete {
-                    for key in std::mem::take(&mut relay.headsets) {
-                        self.edit_headset(key).relays.retain(|other| *other != node);
+                    let listed = std::mem::take(&mut relay.headsets);
+                    relay.absent_headsets.extend(listed.iter().copied());
+                    (relay.has_new_connection, relay.absence_deadline) =
+                        (false, now + REATTACHMENT_TIMEOUT);
+                    for key in listed {
+                        let headset = self.edit_headset(key);
+                        headset.relays.retain(|other| *other != node);
+                        headset.is_absent = headset.relays.is_empty();
                     }
                 }
                 reports.sessions.iter().for_each(|report| self.record_session(now, node, report));
@@ -150,6 +170,7 @@ impl Evidence {
         }
         if is_heard {
             headset.relays.push(relay);
+            headset.is_absent = false;
             // A new session may belong to a headset that has restarted.
             headset.applied =
                 report.applied.map(Into::into).max(headset.applied.filter(|_| was_heard));
@@ -162,6 +183,10 @@ impl Evidence {
             (true, false) => _ = self.relays[&relay].headsets.remove(&key),
             _ => {}
         }
+    }
+
+    pub(crate) fn record_connection(&mut self, relay: NodeId) {
+        self.relays.entry(relay).or_default().has_new_connection = true;
     }
 
     pub(crate) fn mark_unreachable(&mut self, relay: NodeId) {
@@ -234,7 +259,7 @@ impl Evidence {
                 Contact::Moved
             }
         });
-        contacts.max().unwrap_or(Contact::None)
+        contacts.max().unwrap_or(if headset.is_absent { Contact::CutOff } else { Contact::None })
     }
 
     /// Returns `None` if no relay has reported the headset since this node started.

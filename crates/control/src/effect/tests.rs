@@ -208,3 +208,23 @@ fn a_restarted_control_node_claims_no_effect_before_relays_report() {
         assert_eq!(fixture.check_effect(&mut tracker), Err(vec![ANNA, BO]));
     }
 }
+
+#[test]
+fn a_mute_waits_3_s_for_a_talker_whose_relays_have_restarted() {
+    for does_return in [false, true] {
+        let mut fixture = Fixture::new();
+        for relay in [NodeId(1), NodeId(2)] {
+            let reports = SessionReports { is_complete: true, ..SessionReports::default() };
+            fixture.evidence.record_message(fixture.now, relay, &RelayToControl::Sessions(reports));
+        }
+        let mut mute = fixture.apply_change(Operation::mute_user("Anna"));
+        fixture.advance_ms(2999);
+        assert_eq!(fixture.check_effect(&mut mute), Err(vec![ANNA]));
+        if does_return {
+            fixture.report_session(1, ANNA, Some((2, 1)));
+        } else {
+            fixture.advance_ms(1);
+        }
+        assert_eq!(fixture.check_effect(&mut mute), Ok(()));
+    }
+}

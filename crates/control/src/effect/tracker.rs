@@ -121,7 +121,8 @@ impl EffectTracker {
             let may_play =
                 match headset.map_or(Contact::None, |headset| evidence.classify_contact(headset)) {
                     Contact::Online => true,
-                    Contact::CutOff => needs_view,
+                    // Its relay may return with an older disk.
+                    Contact::CutOff => needs_view || !has_stored,
                     Contact::Moved if needs_view && !is_enforced_by_headsets => true,
                     // The headset may have been switched on after its site was cut off.
                     Contact::Moved | Contact::None => {

@@ -21,7 +21,7 @@ pub(super) struct Announcer {
     pub wall_clock_ms: Option<i64>,
     revision: Revision,
     leader: Option<(NodeId, u64)>,
-    is_serving_relays: bool,
+    has_current_routes: bool,
     next_heartbeat_at: LocalTime,
     next_status_at: LocalTime,
 }
@@ -36,10 +36,11 @@ impl Announcer {
         }
     }
 
-    /// Passes `snapshot` to the subscribed relays and the shell.
+    /// Passes `snapshot` to the subscribed relays and, if `is_current`, to the shell.
     pub fn announce_snapshot(
         &mut self,
         snapshot: &SignedSnapshot,
+        is_current: bool,
         relays: &mut Relays,
         jobs: &mut Jobs,
     ) {
@@ -49,7 +50,7 @@ impl Announcer {
                 JobOutput::RelaySnapshot(head.revision, encode_snapshot_message(&head))
             });
         }
-        if std::mem::replace(&mut self.revision, snapshot.revision) != self.revision {
+        if is_current && std::mem::replace(&mut self.revision, snapshot.revision) != self.revision {
             self.events.push_back(Event::Applied { revision: self.revision, hash: snapshot.hash });
         }
     }
@@ -64,10 +65,10 @@ impl Announcer {
     }
 
     /// Returns whether a status message to the relays is due.
-    pub fn poll_relay_status(&mut self, now: LocalTime, is_serving: bool) -> bool {
-        let is_due = self.is_serving_relays != is_serving || now >= self.next_status_at;
+    pub fn poll_relay_status(&mut self, now: LocalTime, is_current: bool) -> bool {
+        let is_due = self.has_current_routes != is_current || now >= self.next_status_at;
         if is_due {
-            (self.is_serving_relays, self.next_status_at) = (is_serving, now + STATUS_INTERVAL);
+            (self.has_current_routes, self.next_status_at) = (is_current, now + STATUS_INTERVAL);
         }
         is_due
     }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use quayvox_protocol::time::LocalTime;
-use quayvox_routing::{Delta, HashedSnapshot};
+use quayvox_routing::{Delta, HashedSnapshot, Revision};
 use raft::eraftpb::Entry;
 
 use super::consensus::stop_replica;
@@ -41,7 +41,13 @@ pub(super) struct AppliedBatch {
     pub remaining: VecDeque<Entry>,
 }
 
-fn apply_batch(state: State, hashed: HashedSnapshot, entries: VecDeque<Entry>) -> AppliedBatch {
+/// Stops early after a command for the node, or at `end_revision`.
+fn apply_batch(
+    state: State,
+    hashed: HashedSnapshot,
+    entries: VecDeque<Entry>,
+    end_revision: Option<Revision>,
+) -> AppliedBatch {
     let mut batch = AppliedBatch { state, hashed, remaining: entries, ..AppliedBatch::default() };
     while let Some(entry) = batch.remaining.pop_front_if(|_| batch.node_command.is_none()) {
         batch.position = LogPosition { term: entry.term, index: entry.index };
@@ -71,6 +77,9 @@ fn apply_batch(state: State, hashed: HashedSnapshot, entries: VecDeque<Entry>) -
             };
             batch.hashes.push(RevisionHash::new(&batch.hashed));
             batch.deltas.push(delta);
+            if Some(state.snapshot.revision) == end_revision {
+                break;
+            }
         }
     }
     batch
@@ -95,13 +104,22 @@ impl Application {
         self.committed.extend(entries);
     }
 
-    pub fn start_jobs(&mut self, now: LocalTime, store: &Store, jobs: &mut Jobs) {
+    /// A batch that reaches `end_revision` ends there.
+    pub fn start_jobs(
+        &mut self,
+        now: LocalTime,
+        store: &Store,
+        end_revision: Option<Revision>,
+        jobs: &mut Jobs,
+    ) {
         if !self.is_applying && (self.hashed.is_none() || !self.committed.is_empty()) {
             self.is_applying = true;
             let state = store.state.clone();
             if let Some(hashed) = self.hashed.clone() {
                 let entries = std::mem::take(&mut self.committed);
-                jobs.start_job(|| JobOutput::Applied(apply_batch(state, hashed, entries).into()));
+                jobs.start_job(move || {
+                    JobOutput::Applied(apply_batch(state, hashed, entries, end_revision).into())
+                });
             } else {
                 jobs.start_job(|| JobOutput::Hashed(HashedSnapshot::new(state.snapshot).into()));
             }

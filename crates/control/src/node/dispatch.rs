@@ -13,6 +13,7 @@ use quayvox_routing::NodeId;
 use super::application::AppliedBatch;
 use super::jobs::JobOutput;
 use super::leadership::Leadership;
+use super::membership::Membership;
 use super::recovery::RaftChange;
 use super::requests::CommittedState;
 use crate::agreement::{Comparison, RevisionHash};
@@ -30,6 +31,11 @@ impl Timed for Control {
         }
         self.next_tick_at = now + TICK_INTERVAL;
         self.tick_connections();
+        if let Some(operation) = self.agreement.poll_write() {
+            // A replay reaches the signed revision only with the commit index.
+            self.consensus.write_metadata();
+            self.consensus.queue_write(operation);
+        }
         self.consensus.handle_tick(now, self.recovery.get_participation(), &self.peers);
         self.send_polls();
         let refusal = (!self.is_ready())
@@ -126,7 +132,9 @@ impl Control {
             while self.consensus.has_output() {
                 self.process_raft_output();
             }
-            self.application.start_jobs(self.now, self.consensus.get_store(), &mut self.jobs);
+            let (store, end_revision) =
+                (self.consensus.get_store(), self.agreement.get_stored_revision());
+            self.application.start_jobs(self.now, store, end_revision, &mut self.jobs);
             if self.recovery.finish_if_caught_up(&mut self.consensus) {
                 let (node, revision) =
                     (self.consensus.get_node(), self.get_state().snapshot.revision);
@@ -136,8 +144,7 @@ impl Control {
             }
             self.compare_hashes();
             self.advance_requests();
-            self.proposer.start_round(&mut self.consensus);
-            self.send_replies();
+            self.advance_proposer();
             if !self.jobs.is_offloaded
                 && let Some(job) = self.jobs.poll_job()
             {
@@ -171,6 +178,11 @@ impl Control {
                         store,
                         &mut self.jobs,
                     );
+                }
+            }
+            RelayToControl::ClosedAlerts(closed) => {
+                if let Some(verification) = verification {
+                    verification.add_closed_alerts(closed, store);
                 }
             }
             RelayToControl::Rejections(rejections) => {
@@ -216,7 +228,9 @@ impl Control {
             Some(PeerMessage::Raft(message)) => {
                 consensus.handle_message(now, self.recovery.get_participation(), node, message)
             }
-            Some(PeerMessage::Forward(forward)) => self.proposer.queue_request(node, forward),
+            Some(PeerMessage::Forward(forward)) => {
+                self.proposer.queue_request(self.now, node, forward)
+            }
             Some(PeerMessage::ForwardReply(reply)) => self.requests.handle_reply(reply),
             Some(PeerMessage::Poll(nonce)) => {
                 let reply = self.recovery.build_poll_reply(nonce, consensus);
@@ -231,7 +245,10 @@ impl Control {
                 self.handle_raft_change(change);
             }
             Some(PeerMessage::Hashes(report)) => self.agreement.record_report(node, report),
-            None => {}
+            Some(PeerMessage::Probe(number)) => {
+                self.send_message(node, PeerMessage::ProbeReply(number))
+            }
+            Some(PeerMessage::ProbeReply(_)) | None => {}
         }
     }
 
@@ -284,6 +301,9 @@ impl Control {
         }
         self.peers.connect_silent_peers(self.now);
         self.addresses.connect_relays(self.now, &mut self.consensus, &mut self.relays);
+        let membership =
+            Membership { now: self.now, consensus: &self.consensus, peers: &self.peers };
+        self.expulsion.check_witnesses(membership, self.addresses.get_topology(), &self.relays);
         self.expulsion.dial_relays(self.now, self.addresses.get_topology(), &mut self.relays);
         self.relays.replenish_budget();
         self.relays.close_removed_connections(self.now);
@@ -322,18 +342,13 @@ impl Control {
     fn compare_hashes(&mut self) {
         self.agreement.set_voting(!self.is_recovering());
         let voters = &self.consensus.get_store().voters;
-        if self.agreement.compare_hashes(self.now, voters) == Comparison::Outvoted {
+        if self.agreement.compare_hashes(voters) == Comparison::Outvoted {
             tracing::error!("this node's routes differ from a majority's at the same revision");
             self.recovery.has_found_damage = true;
             self.discard_log();
         }
         if let Some(report) = self.agreement.poll_report() {
-            for node in Vec::from_iter(self.peers.iter_nodes()) {
-                self.send_message(node, PeerMessage::Hashes(report.clone()));
-            }
-        }
-        if let Some(operation) = self.agreement.poll_write(self.now) {
-            self.consensus.queue_write(operation);
+            self.broadcast_message(PeerMessage::Hashes(report));
         }
     }
 
@@ -351,7 +366,7 @@ impl Control {
         }
         self.application.queue_entries(output.committed_entries);
         for read in output.reads {
-            let availability = self.get_membership().get_availability();
+            let availability = self.get_membership().get_availability(0);
             self.proposer.finish_round(&read, &availability, &mut self.consensus);
         }
     }
@@ -423,7 +438,7 @@ impl Control {
         let is_connected = leader == local || self.peers.get_connection(leader).is_some();
         for forward in self.requests.start_attempts(is_connected.then_some(term), committed) {
             if leader == local {
-                self.proposer.queue_request(local, forward);
+                self.proposer.queue_request(self.now, local, forward);
             } else {
                 self.send_message(leader, PeerMessage::Forward(forward));
             }
@@ -451,7 +466,14 @@ impl Control {
         }
     }
 
-    fn send_replies(&mut self) {
+    fn advance_proposer(&mut self) {
+        if let Some(number) = self.proposer.poll_probe() {
+            self.broadcast_message(PeerMessage::Probe(number));
+        }
+        let membership =
+            Membership { now: self.now, consensus: &self.consensus, peers: &self.peers };
+        self.proposer.finish_probes(membership);
+        self.proposer.start_round(&mut self.consensus);
         while let Some((origin, reply)) = self.proposer.poll_reply() {
             if origin == self.consensus.get_node() {
                 self.requests.handle_reply(reply);
@@ -463,6 +485,12 @@ impl Control {
 
     fn send_message(&mut self, node: NodeId, message: PeerMessage) {
         self.consensus.send_message(&mut self.peers, node, message);
+    }
+
+    fn broadcast_message(&mut self, message: PeerMessage) {
+        for node in Vec::from_iter(self.peers.iter_nodes()) {
+            self.send_message(node, message.clone());
+        }
     }
 
     /// Called when the entry with `nonce`, at `index`, applies.
@@ -498,21 +526,22 @@ impl Control {
     }
 
     fn announce_changes(&mut self) {
-        let is_serving = self.get_readiness().is_serving_relays();
         self.announcer.announce_leader(&self.consensus);
-        // The lineage that a forced recovery has replaced may differ from what relays hold.
+        let status = self.get_readiness().build_relay_status();
         let state = &self.consensus.get_store().state;
-        let lineage = state.snapshot.revision.lineage;
-        let signed =
-            self.agreement.get_signed().filter(|signed| signed.revision.lineage == lineage);
-        if let Some(snapshot) = signed.filter(|_| is_serving) {
-            self.announcer.announce_snapshot(snapshot, &mut self.relays, &mut self.jobs);
+        if let Some(routes) = self.agreement.get_published_routes(state) {
+            self.announcer.announce_snapshot(
+                routes,
+                status.is_current,
+                &mut self.relays,
+                &mut self.jobs,
+            );
+        }
+        if status.is_current {
             self.relays.distribute_rejections(&state.results.rejection_digests);
         }
-        if self.announcer.poll_relay_status(self.now, is_serving) {
-            self.relays.broadcast_message(ControlToRelay::Status(
-                self.get_readiness().build_relay_status(),
-            ));
+        if self.announcer.poll_relay_status(self.now, status.is_current) {
+            self.relays.broadcast_message(ControlToRelay::Status(status));
         }
     }
 }

@@ -1,5 +1,6 @@
 //! Learns from relays that the group was rebuilt without this node. The new group says so too, but it
-//! may be unreachable while the expelled voters reach each other.
+//! may be unreachable while the expelled voters reach each other. If they reach no relay either, they
+//! must suspect a rebuild.
 
 use std::time::Duration;
 
@@ -8,6 +9,7 @@ use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::{Identity, TransportCommand};
 use quayvox_routing::{Lineage, Revision, Role, Topology};
 
+use super::membership::Membership;
 use crate::relays::Relays;
 
 const DIAL_INTERVAL: Duration = Duration::from_millis(500);
@@ -18,11 +20,33 @@ pub(super) struct Expulsion {
     /// It is not stored, and any relay that accepts the node clears it, so one faulty relay cannot
     /// stop a group.
     pub is_reported: bool,
+    /// Since this process started, a relay, every voter or an operator has shown that no rebuild has
+    /// expelled the node. A voter that has a witness counts as one.
+    pub has_witness: bool,
     next_dial_at: LocalTime,
     dial_count: usize,
 }
 
 impl Expulsion {
+    pub fn check_witnesses(
+        &mut self,
+        membership: Membership,
+        topology: &Topology,
+        relays: &Relays,
+    ) {
+        let Membership { now, peers, .. } = membership;
+        let has_witness =
+            |voter| peers.get_heartbeat(now, voter).is_some_and(|peer| peer.has_witness);
+        // An empty disk lists no voter.
+        let reaches_all =
+            membership.iter_voters().map(|voter| membership.is_reachable(voter)).min();
+        self.has_witness = self.has_witness
+            || reaches_all == Some(true)
+            || membership.iter_voters().any(has_witness)
+            || relays.iter_reports(now).next().is_some()
+            || topology.iter_nodes(Role::Relay).next().is_none();
+    }
+
     /// Relays dial only the nodes in their topology, so a node that hears none dials them.
     pub fn dial_relays(&mut self, now: LocalTime, topology: &Topology, relays: &mut Relays) {
         if now < self.next_dial_at || relays.iter_reports(now).next().is_some() {

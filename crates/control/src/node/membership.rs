@@ -39,7 +39,7 @@ pub(super) struct Membership<'a> {
 }
 
 impl Membership<'_> {
-    fn iter_voters(self) -> impl Iterator<Item = NodeId> {
+    pub fn iter_voters(self) -> impl Iterator<Item = NodeId> {
         self.consensus.get_store().voters.iter().copied()
     }
 
@@ -55,14 +55,23 @@ impl Membership<'_> {
             })
     }
 
-    pub fn get_availability(self) -> Availability {
-        let nodes = self.peers.iter_nodes().chain([self.consensus.get_node()]);
-        let unavailable = self.iter_voters().filter(|node| !self.is_available(*node));
+    /// Returns whether a peer that seems available has not answered probe `number`.
+    pub fn awaits_probe_reply(self, number: u64) -> bool {
+        let mut nodes = self.peers.iter_nodes();
+        nodes.any(|node| self.is_available(node) && !self.peers.has_answered_probe(node, number))
+    }
+
+    /// Counts only the peers that have answered probe `number`; 0 needs no answer.
+    pub fn get_availability(self, number: u64) -> Availability {
+        let local = self.consensus.get_node();
+        let is_available = |node: &NodeId| {
+            *node == local
+                || (self.is_available(*node) && self.peers.has_answered_probe(*node, number))
+        };
+        let available = self.peers.iter_nodes().chain([local]).filter(is_available);
+        let unavailable = self.iter_voters().filter(|node| !is_available(node));
         Availability {
-            available_nodes: nodes
-                .filter(|node| self.is_available(*node))
-                .map(|node| node.0)
-                .collect(),
+            available_nodes: available.map(|node| node.0).collect(),
             unavailable_voters: unavailable.map(|node| node.0).collect(),
         }
     }

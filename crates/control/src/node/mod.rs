@@ -191,6 +191,7 @@ impl Control {
         if self.agreement.is_disputed() && self.get_leader().is_some() && !self.is_leader() {
             self.discard_log();
         }
+        self.expulsion.has_witness |= self.get_leader().is_some();
         let excluded = self.collect_unreachable_voters();
         tracing::warn!(?excluded, "forcing recovery");
         let needs_rebuild = excluded.len() * 2 >= self.collect_voters().len();

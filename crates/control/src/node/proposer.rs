@@ -3,23 +3,38 @@
 
 use std::collections::VecDeque;
 
-use quayvox_routing::NodeId;
+use quayvox_protocol::time::LocalTime;
+use quayvox_routing::{Change, NodeId, Operation};
 use raft::ReadState;
 
 use super::consensus::Consensus;
+use super::membership::Membership;
+use crate::peers::SILENCE_TIMEOUT;
 use crate::wire::{Forward, ForwardReply, LogCommand};
-use crate::{Availability, Refusal};
+use crate::{Availability, Command, Refusal, Request};
 
 /// Requests that arrive while this many rounds are open share the next round.
 const MAX_OPEN_ROUND_COUNT: usize = 8;
+/// In bytes. The Raft thread decodes no larger change, and assumes that it alters nodes.
+const MAX_INSPECTED_SIZE: usize = 16 << 10;
 
 /// Requests, each with the node that received it.
 type Batch = Vec<(NodeId, Forward)>;
+
+/// A request whose result depends on the nodes that are alive after its arrival.
+struct ProbedRequest {
+    probe_number: u64,
+    deadline: LocalTime,
+    origin: NodeId,
+    forward: Forward,
+}
 
 #[derive(Default)]
 pub(super) struct Proposer {
     /// `Some` while the node leads.
     term: Option<u64>,
+    probed: VecDeque<ProbedRequest>,
+    sent_probe_number: u64,
     queued: Batch,
     /// By round number.
     rounds: VecDeque<(u64, Batch)>,
@@ -31,20 +46,56 @@ fn can_serve(consensus: &Consensus) -> bool {
     consensus.can_propose() && !consensus.get_store().is_unverified()
 }
 
+fn may_alter_nodes(request: &Request) -> bool {
+    let alters_node = |operation: &Operation| {
+        matches!(operation, Operation::UpdateNode(_) | Operation::RemoveNode(_))
+    };
+    match &request.command {
+        Some(Command::Change(command)) => {
+            command.change.len() > MAX_INSPECTED_SIZE
+                || Change::decode(&command.change)
+                    .is_ok_and(|change| change.operations.iter().any(alters_node))
+        }
+        command => matches!(command, Some(Command::RunScheduled(_))),
+    }
+}
+
 impl Proposer {
     /// Refuses the unproposed requests of the previous term. `term` is `None` for a follower.
     pub fn start_term(&mut self, term: Option<u64>) {
         self.term = term;
         let rounds = self.rounds.drain(..).flat_map(|(_, batch)| batch);
-        let unproposed = rounds.chain(self.queued.drain(..)).collect();
+        let probed = self.probed.drain(..).map(|probed| (probed.origin, probed.forward));
+        let unproposed = rounds.chain(self.queued.drain(..)).chain(probed).collect();
         self.refuse_batch(unproposed);
     }
 
-    pub fn queue_request(&mut self, origin: NodeId, forward: Forward) {
-        if self.term == Some(forward.term) {
-            self.queued.push((origin, forward));
-        } else {
+    pub fn queue_request(&mut self, now: LocalTime, origin: NodeId, forward: Forward) {
+        if self.term != Some(forward.term) {
             self.refuse_batch(vec![(origin, forward)]);
+        } else if forward.request.as_deref().is_some_and(may_alter_nodes) {
+            let (probe_number, deadline) = (self.sent_probe_number + 1, now + SILENCE_TIMEOUT);
+            self.probed.push_back(ProbedRequest { probe_number, deadline, origin, forward });
+        } else {
+            self.queued.push((origin, forward));
+        }
+    }
+
+    /// Returns the number of a probe for all peers.
+    pub fn poll_probe(&mut self) -> Option<u64> {
+        let number = self.probed.back()?.probe_number;
+        (std::mem::replace(&mut self.sent_probe_number, number) < number).then_some(number)
+    }
+
+    /// Queues the requests whose probe is answered or overdue.
+    pub fn finish_probes(&mut self, membership: Membership) {
+        while let Some(mut probed) = self.probed.pop_front_if(|probed| {
+            probed.deadline <= membership.now || !membership.awaits_probe_reply(probed.probe_number)
+        }) {
+            if let Some(request) = &mut probed.forward.request {
+                request.availability = Some(membership.get_availability(probed.probe_number));
+            }
+            self.queued.push((probed.origin, probed.forward));
         }
     }
 
@@ -76,7 +127,7 @@ impl Proposer {
         let mut commands = Vec::new();
         for (origin, Forward { id, request, .. }) in batch {
             if let Some(mut request) = request {
-                request.availability = Some(availability.clone());
+                request.availability.get_or_insert_with(|| availability.clone());
                 commands.push(LogCommand::Request(request));
             } else {
                 let reply = ForwardReply { id, refusal: None, read_index: read.index };

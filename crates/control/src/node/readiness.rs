@@ -1,6 +1,7 @@
 //! What the node can serve at one instant, and how it says so to peers and relays.
 
 use quayvox_protocol::distribution::ControlStatus;
+use quayvox_protocol::signing::SignedSnapshot;
 use quayvox_protocol::storage::DiskHealth;
 
 use super::consensus::Consensus;
@@ -20,7 +21,7 @@ pub(super) struct Readiness<'a> {
     pub expulsion: &'a Expulsion,
 }
 
-impl Readiness<'_> {
+impl<'a> Readiness<'a> {
     pub fn is_ready(self) -> bool {
         self.consensus.get_leader().is_some() && self.find_refusal().is_none()
     }
@@ -35,6 +36,8 @@ impl Readiness<'_> {
             Some(Refusal::NoMajority)
         } else if self.consensus.get_store().is_unverified() {
             Some(Refusal::AwaitingRelays)
+        } else if !self.expulsion.has_witness {
+            Some(Refusal::Isolated)
         } else if self.membership.is_slower_than_majority() {
             Some(Refusal::SlowDisk)
         } else {
@@ -57,21 +60,26 @@ impl Readiness<'_> {
         }
     }
 
-    /// A node that is not a voter gets no entries, so its state would grow old.
-    pub fn is_serving_relays(self) -> bool {
+    fn get_published_routes(self) -> Option<&'a SignedSnapshot> {
+        self.agreement.get_published_routes(&self.consensus.get_store().state)
+    }
+
+    /// Returns whether the published routes follow the log. A node that is no voter gets no entries.
+    pub fn has_current_routes(self) -> bool {
         let store = self.consensus.get_store();
-        !self.recovery.is_recovering()
+        self.get_published_routes().is_some()
+            && !self.recovery.is_recovering()
             && !self.agreement.is_disputed()
             && !store.is_unverified()
             && store.voters.contains(&self.consensus.get_node())
     }
 
     pub fn build_relay_status(self) -> ControlStatus {
-        let snapshot = &self.consensus.get_store().state.snapshot;
+        let routes = self.get_published_routes();
         ControlStatus {
-            revision: snapshot.revision.into(),
-            hash_prefix: snapshot.hash.get_prefix(),
-            is_current: self.is_serving_relays(),
+            revision: routes.map(|routes| routes.revision).unwrap_or_default().into(),
+            hash_prefix: routes.map_or(0, |routes| routes.hash.get_prefix()),
+            is_current: self.has_current_routes(),
             has_majority: self.is_ready(),
         }
     }
@@ -85,6 +93,7 @@ impl Readiness<'_> {
             revision: self.consensus.get_store().state.snapshot.revision.into(),
             disk_health: self.get_disk_health().into(),
             is_receiver_silent: false,
+            has_witness: self.expulsion.has_witness,
             wall_clock_ms,
         }
     }

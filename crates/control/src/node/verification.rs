@@ -5,8 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use quayvox_protocol::access::AlertId;
 use quayvox_protocol::distribution::{
-    CatchUpRequest, ControlToRelay, RejectionDigests, Update, VerifyUpdateError,
+    CatchUpRequest, ClosedAlerts, ControlToRelay, RejectionDigests, Update, VerifyUpdateError,
 };
 use quayvox_protocol::signing::Keyring;
 use quayvox_protocol::time::LocalTime;
@@ -17,10 +18,10 @@ use quayvox_routing::{
 
 use super::consensus::Consensus;
 use super::jobs::{JobOutput, Jobs};
-use crate::Request;
 use crate::relays::Relays;
 use crate::store::Store;
 use crate::wire::{Fence, LogCommand, LogPosition};
+use crate::{AlertRecord, AlertRecords, Command, Request};
 
 /// How long the leader waits for the remaining relays once each site has reported.
 const REPORT_GRACE_PERIOD: Duration = Duration::from_secs(1);
@@ -40,6 +41,7 @@ pub(super) struct Verification {
     rejection_fetches: BTreeMap<NodeId, RejectionFetch>,
     /// Those in the relays' answers that the state lacks.
     rejections: BTreeSet<u64>,
+    closed_alerts: BTreeMap<AlertId, AlertRecord>,
 }
 
 enum RejectionFetch {
@@ -154,10 +156,15 @@ impl Verification {
             .map(|fence| fence.min_lineage)
             .max((!has_all_sites).then_some(self.forced_min_lineage));
         let digests = Vec::from_iter(self.rejections);
+        let records = Vec::from_iter(self.closed_alerts.into_values());
+        let alerts =
+            (!records.is_empty()).then_some(Command::RecordAlerts(AlertRecords { records }));
         let commands = [
             Some(LogCommand::AdoptRejections(RejectionDigests { digests })),
             min_lineage.map(LogCommand::StartLineage),
-            build_topology_request(store, fence).map(|request| LogCommand::Request(request.into())),
+            alerts.map(|command| build_entry(store, "alerts", command)),
+            build_topology_change(store, fence)
+                .map(|change| build_entry(store, "topology", (&change).into())),
             Some(LogCommand::Verify(store.metadata.rollback_epoch)),
         ];
         commands.into_iter().flatten().collect()
@@ -165,7 +172,7 @@ impl Verification {
 
     /// Asks each reachable relay that holds rejections, and returns whether all have answered.
     fn fetch_rejections(&mut self, now: LocalTime, relays: &mut Relays) -> bool {
-        let holders = relays.iter_reports(now).filter(|(_, report)| report.has_rejections);
+        let holders = relays.iter_reports(now).filter(|(_, report)| report.has_recovery_data);
         let mut is_complete = true;
         for relay in Vec::from_iter(holders.map(|(relay, _)| relay)) {
             match self.rejection_fetches.get(&relay) {
@@ -179,6 +186,15 @@ impl Verification {
             is_complete = false;
         }
         is_complete
+    }
+
+    pub fn add_closed_alerts(&mut self, closed: ClosedAlerts, store: &Store) {
+        for record in closed.alerts.into_iter().filter_map(AlertRecord::from_logged) {
+            let id = record.alert.id;
+            if store.state.alerts.get_record(id).is_none_or(|known| known.alert.is_open()) {
+                self.closed_alerts.insert(id, record);
+            }
+        }
     }
 
     pub fn add_rejections(&mut self, relay: NodeId, rejections: RejectionDigests, store: &Store) {
@@ -242,7 +258,7 @@ impl Verification {
 
 /// Returns the change that removes the control nodes that a rebuild left out, so that relays refuse
 /// them, and that records the new addresses of restored ones.
-fn build_topology_request(store: &Store, fence: Option<&Fence>) -> Option<Request> {
+fn build_topology_change(store: &Store, fence: Option<&Fence>) -> Option<Change> {
     let mut excluded = fence.into_iter().flat_map(|fence| &fence.excluded);
     let is_rebuilt = excluded.any(|node| store.metadata.is_expelled(NodeId(*node)));
     let operations = store.state.snapshot.topology.iter_nodes(Role::Control).filter_map(|listed| {
@@ -258,9 +274,11 @@ fn build_topology_request(store: &Store, fence: Option<&Fence>) -> Option<Reques
                 .into(),
         )
     });
-    let change =
-        Some(Change::from_iter(operations)).filter(|change| !change.operations.is_empty())?;
+    Some(Change::from_iter(operations)).filter(|change| !change.operations.is_empty())
+}
+
+fn build_entry(store: &Store, key_prefix: &str, command: Command) -> LogCommand {
     let Request { actor, time_ms, .. } = store.state.build_recovery_request();
-    let key = format!("topology-{}-{}", store.applied.term, store.applied.index);
-    Some(Request { actor, time_ms, ..Request::new(key, &change) })
+    let key = format!("{key_prefix}-{}-{}", store.applied.term, store.applied.index);
+    LogCommand::Request(Request { actor, time_ms, ..Request::new(key, command) }.into())
 }

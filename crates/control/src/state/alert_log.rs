@@ -30,14 +30,25 @@ impl AlertRecord {
     pub fn new(time_ms: i64, alert: Alert) -> Self {
         let age_ms = alert.age_ms.min(MAX_AGE_MS);
         let response_time_ms = alert.response_time_ms.min(age_ms);
-        Self {
-            raised_at_ms: time_ms - age_ms as i64,
-            alert: Alert { age_ms: 0, response_time_ms, is_logged: false, ..alert },
-        }
+        Self::from_press_time(time_ms - age_ms as i64, Alert { response_time_ms, ..alert })
+    }
+
+    /// Returns the record of an alert that a log has held, with its original times.
+    pub(crate) fn from_logged(alert: Alert) -> Option<Self> {
+        Some(Self::from_press_time(alert.raised_at_ms?, alert))
+    }
+
+    fn from_press_time(raised_at_ms: i64, alert: Alert) -> Self {
+        let alert = Alert { age_ms: 0, is_logged: false, raised_at_ms: None, ..alert };
+        Self { raised_at_ms, alert }
     }
 
     pub fn build_message(&self, time_ms: i64) -> Alert {
-        Alert { age_ms: (time_ms - self.raised_at_ms).max(0) as u64, ..self.alert.clone() }
+        Alert {
+            age_ms: (time_ms - self.raised_at_ms).max(0) as u64,
+            raised_at_ms: self.alert.is_logged.then_some(self.raised_at_ms),
+            ..self.alert.clone()
+        }
     }
 
     pub fn get_acknowledgement_time_ms(&self) -> Option<i64> {

@@ -96,3 +96,21 @@ fn node_gets_no_duplicate_address_and_none_of_another_family() {
         assert_is_rejected(&mut cluster, vec![update.into()], expected_text);
     }
 }
+
+#[test]
+fn voter_is_neither_moved_nor_removed_at_the_instant_of_anothers_death() {
+    let (node, address) = ("node1".to_owned(), Some("192.0.2.9:7400".into()));
+    let update =
+        Operation::from(UpdateNode { node: node.clone(), address, ..UpdateNode::default() });
+    for operation in [update, RemoveNode { node }.into()] {
+        let mut cluster = Cluster::start(3, 1);
+        let follower = cluster.get_roles::<3>()[1..].iter().copied().max().unwrap();
+        cluster.get_host(follower).is_paused = true;
+        assert_is_rejected(&mut cluster, vec![operation.clone()], "no majority");
+        cluster.get_host(follower).is_paused = false;
+        cluster.wait_until_converged();
+        let started_at = cluster.now;
+        cluster.commit_operation(follower, operation);
+        assert!(cluster.now - started_at < Duration::from_millis(50));
+    }
+}

@@ -1,12 +1,13 @@
 //! A control node and one mock relay.
 
+use quayvox_protocol::access::Alert;
 use quayvox_protocol::distribution::*;
 use quayvox_protocol::machine::MessageEndpoint;
 use quayvox_protocol::transport::{ConnectionId, TransportEvent};
 use quayvox_routing::{Change, Operation, Revision, Role, SiteId};
 
 use super::cluster::{Cluster, build_add_node, build_request};
-use crate::{Outcome, Refusal, Request};
+use crate::{AlertRecord, AlertRecords, Command, Outcome, Refusal, Request};
 
 pub fn send_message(cluster: &mut Cluster, connection: ConnectionId, message: RelayToControl) {
     let (now, message) = (cluster.now, message.into_bytes());
@@ -111,7 +112,7 @@ fn rejection_lost_by_every_control_disk_is_recovered_from_a_relay() {
     cluster.replace_disk(1, old_disk);
     cluster.advance_ms(1000);
     let connection = cluster.connect_relay(2, 1);
-    let report = RelayReport { revision, has_rejections: true, ..Default::default() };
+    let report = RelayReport { revision, has_recovery_data: true, ..Default::default() };
     send_message(&mut cluster, connection, RelayToControl::Status(report));
     cluster.advance_ms(1500);
     assert_eq!(take_messages(&mut cluster), vec![ControlToRelay::FetchRejections(()); 2]);
@@ -141,7 +142,7 @@ fn old_rejections_of_a_lagging_relay_or_disk_displace_no_newer_ones() {
     let digests = (1..=10_000).map(|index| index << 16).collect();
     for (relay, rejections) in [(2, newest), (3, RejectionDigests { digests })] {
         let connection = cluster.connect_relay(relay, 1);
-        let report = RelayReport { revision, has_rejections: true, ..Default::default() };
+        let report = RelayReport { revision, has_recovery_data: true, ..Default::default() };
         send_message(&mut cluster, connection, RelayToControl::Status(report));
         send_message(&mut cluster, connection, subscription.clone());
         send_message(&mut cluster, connection, RelayToControl::Rejections(rejections));
@@ -223,5 +224,72 @@ fn unsigned_routes_are_adopted_on_confirmation_and_forged_ones_never() {
         offer_update(&mut cluster, &update);
         assert!(cluster.get_node(1).is_ready());
         assert_eq!(cluster.has_user(1, "anna"), !is_forged);
+    }
+}
+
+#[test]
+fn closed_alert_lost_by_every_control_disk_is_recovered_with_its_times() {
+    let mut cluster = Cluster::start(1, 1);
+    cluster.commit_operation(1, build_add_node(2, Role::Relay));
+    let (old_disk, revision) = (cluster.copy_disk(1), Some(Revision::new(1, 2).into()));
+    let alert = Alert { age_ms: 7000, ..Alert::default() }.into_acknowledged("dora");
+    let records = vec![AlertRecord::new(1_000_000, alert)];
+    cluster
+        .execute_request(1, Request::new("alert", Command::RecordAlerts(AlertRecords { records })));
+    let expected = cluster.get_node(1).get_state().alerts.clone();
+    let alerts = Vec::from_iter(expected.iter_records().map(|record| record.build_message(0)));
+    assert_eq!(alerts.len(), 1);
+
+    cluster.replace_disk(1, old_disk);
+    cluster.advance_ms(1000);
+    let connection = cluster.connect_relay(2, 1);
+    for message in [
+        RelayToControl::Status(RelayReport {
+            revision,
+            has_recovery_data: true,
+            ..Default::default()
+        }),
+        RelayToControl::ClosedAlerts(ClosedAlerts { alerts }),
+        RelayToControl::Rejections(RejectionDigests::default()),
+    ] {
+        assert!(!cluster.get_node(1).is_ready());
+        send_message(&mut cluster, connection, message);
+    }
+    assert!(cluster.get_node(1).is_ready());
+    assert_eq!(cluster.get_node(1).get_state().alerts, expected);
+}
+
+#[test]
+fn recovering_node_supplies_its_last_signed_revision() {
+    for has_last_signature in [true, false] {
+        let (mut cluster, key) = (Cluster::start(3, 1), b"control/signature".to_vec());
+        let mut disk = cluster.copy_disk(1);
+        for name in ["anna", "bo"] {
+            let signature = disk[&key].clone();
+            cluster.add_user(1, name);
+            cluster.advance_ms(60);
+            disk = cluster.copy_disk(1);
+            if name == "bo" && !has_last_signature {
+                disk.insert(key.clone(), signature);
+            }
+        }
+        (2..=3).for_each(|node| cluster.crash_node(node));
+        cluster.replace_disk(1, disk);
+        cluster.advance_ms(100);
+        let connection = cluster.connect_relay(4, 1);
+        send_message(
+            &mut cluster,
+            connection,
+            RelayToControl::Subscribe(CatchUpRequest::default()),
+        );
+        let messages = Vec::from_iter(
+            cluster.relay_messages.iter().flat_map(|bytes| ControlToRelay::decode(bytes)),
+        );
+        let [ControlToRelay::Status(status), ControlToRelay::Update(update)] = &messages[..] else {
+            panic!("expected a status and an update, got {messages:?}");
+        };
+        let expected = Revision::new(1, 2 + u64::from(has_last_signature));
+        assert_eq!((status.is_current, status.revision.into()), (false, expected));
+        assert_eq!(update.signature.as_ref().unwrap().get_revision(), expected);
     }
 }

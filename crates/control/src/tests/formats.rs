@@ -57,7 +57,8 @@ fn disk_that_lacks_a_committed_entry_is_damaged() {
     let is_damaged =
         |entries| Store::load(&DiskState { entries, ..DiskState::default() }).unwrap().is_damaged;
     assert!(!is_damaged(disk.clone()));
-    for key in disk.keys().filter(|key| !key.ends_with(b"metadata")) {
+    for key in disk.keys().filter(|key| !key.ends_with(b"metadata") && !key.ends_with(b"signature"))
+    {
         let mut damaged = disk.clone();
         damaged.remove(key);
         assert!(is_damaged(damaged), "{key:?}");

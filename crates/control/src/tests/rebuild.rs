@@ -1,9 +1,11 @@
 //! Forced recoveries by a minority of the voters.
 
+use quayvox_protocol::distribution::{RelayReport, RelayToControl};
 use quayvox_routing::{NodeId, Role};
 
 use super::cluster::{Cluster, build_add_node, build_request};
-use crate::Outcome;
+use super::distribution::send_message;
+use crate::{Outcome, Refusal};
 
 #[test]
 fn minority_rebuilds_the_group_and_the_lost_voters_return_to_no_effect() {
@@ -53,4 +55,50 @@ fn node_that_has_just_started_expels_no_voter() {
     cluster.force_recovery();
     cluster.wait_until_converged();
     assert_eq!(cluster.get_node(1).get_status().voters.len(), 3);
+}
+
+/// Nodes 1 and 2 restart, and reach neither node 3 nor the relay.
+fn start_isolated_majority(is_rebuilt: bool) -> Cluster {
+    let mut cluster = Cluster::start(3, 1);
+    cluster.commit_operation(3, build_add_node(4, Role::Relay));
+    cluster.wait_until_converged();
+    (1..=2).for_each(|node| cluster.crash_node(node));
+    cluster.advance_ms(20_000);
+    if is_rebuilt {
+        cluster.wait_until(|cluster| {
+            cluster.force_recovery();
+            cluster.advance_ms(500);
+            cluster.get_node(3).is_ready()
+        });
+    }
+    cluster.isolated.insert(3);
+    (1..=2).for_each(|node| cluster.start_node(node));
+    cluster.advance_ms(3000);
+    cluster
+}
+
+#[test]
+fn expelled_voters_that_reach_only_each_other_acknowledge_nothing() {
+    let mut cluster = start_isolated_majority(true);
+    for node in 1..=2 {
+        let outcome = cluster.execute_request(node, build_request("anna"));
+        assert_eq!(outcome, Outcome::Refused(Refusal::Isolated));
+    }
+}
+
+#[test]
+fn isolated_majority_serves_after_a_relays_report_or_a_confirmation() {
+    for has_relay in [false, true] {
+        let mut cluster = start_isolated_majority(false);
+        if has_relay {
+            let connection = cluster.connect_relay(4, 1);
+            send_message(&mut cluster, connection, RelayToControl::Status(RelayReport::default()));
+        } else {
+            cluster.force_recovery();
+        }
+        cluster.advance_ms(30_000);
+        cluster.add_user(2, "anna");
+        let status = cluster.get_node(2).get_status();
+        assert_eq!((status.voters.len(), status.revision.lineage.0), (3, 1));
+    }
 }

@@ -49,6 +49,10 @@ pub struct Alert {
     /// The audit log has the alert, with its acknowledgement if there is one.
     #[prost(bool, tag = "7")]
     pub is_logged: bool,
+    /// The Unix time of the press, once the audit log has it.
+    #[prost(int64, optional, tag = "20")]
+    #[serde(skip)]
+    pub raised_at_ms: Option<i64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -24,7 +24,7 @@ pub enum ControlToRelay {
     /// Committed rejections, for a subscriber to store.
     #[prost(message, tag = "5")]
     Rejections(RejectionDigests),
-    /// Like `Fetch`, but asks for the stored rejections.
+    /// Like `Fetch`, but asks for the stored `ClosedAlerts` and `Rejections`.
     #[prost(message, tag = "6")]
     FetchRejections(()),
     /// The relay is removed from the topology as of this revision, and must stop serving.
@@ -55,14 +55,13 @@ impl ControlToRelay {
 
 #[derive(Clone, Copy, PartialEq, prost::Message)]
 pub struct ControlStatus {
-    /// The applied revision.
+    /// The newest revision that the node can supply.
     #[prost(message, required, tag = "1")]
     pub revision: WireRevision,
     /// `ChainHash::get_prefix` of `revision`.
     #[prost(fixed64, tag = "2")]
     pub hash_prefix: u64,
-    /// False while the node is recovering. A relay then ignores `revision`, and does not subscribe.
-    /// A recovering relay becomes current once it reaches a current node's `revision`.
+    /// False while the node is recovering, so that `revision` may be older than a relay's disk was.
     #[prost(bool, tag = "3")]
     pub is_current: bool,
     /// The node follows a leader, so its routes are not stale.

@@ -13,7 +13,9 @@ use std::time::Duration;
 pub use catch_up::{CatchUpRequest, DeltaLog, Update, VerifiedUpdate, VerifyUpdateError};
 pub use control::{ControlStatus, ControlToRelay};
 pub use rejections::RejectionDigests;
-pub use relay::{RelayHealth, RelayReport, RelayToControl, SessionReport, SessionReports};
+pub use relay::{
+    ClosedAlerts, RelayHealth, RelayReport, RelayToControl, SessionReport, SessionReports,
+};
 
 /// The first byte of each message.
 pub const DISTRIBUTION_VERSION: u8 = 1;

@@ -27,6 +27,9 @@ pub enum RelayToControl {
     /// The answer to `ControlToRelay::FetchRejections`.
     #[prost(message, tag = "7")]
     Rejections(RejectionDigests),
+    /// Precedes `Rejections`.
+    #[prost(message, tag = "31")]
+    ClosedAlerts(ClosedAlerts),
     /// Sent after connecting, and whenever it changes.
     #[prost(message, tag = "20")]
     Health(RelayHealth),
@@ -40,7 +43,7 @@ pub enum RelayToControl {
 
 #[derive(Clone, PartialEq, prost::Message)]
 struct Envelope {
-    #[prost(oneof = "RelayToControl", tags = "1, 2, 3, 4, 5, 6, 7, 20, 22, 30")]
+    #[prost(oneof = "RelayToControl", tags = "1, 2, 3, 4, 5, 6, 7, 20, 22, 30, 31")]
     message: Option<RelayToControl>,
 }
 
@@ -76,8 +79,16 @@ pub struct RelayReport {
     pub primary_listener_count: u32,
     #[prost(uint32, tag = "8")]
     pub sent_datagrams_per_s: u32,
+    /// It has an answer to `ControlToRelay::FetchRejections`.
     #[prost(bool, tag = "9")]
-    pub has_rejections: bool,
+    pub has_recovery_data: bool,
+}
+
+/// Alerts whose acknowledgement is in the audit log, for a control group whose disks have rolled back.
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct ClosedAlerts {
+    #[prost(message, repeated, tag = "1")]
+    pub alerts: Vec<Alert>,
 }
 
 /// What keeps speech from passing through a relay that answers.

@@ -161,8 +161,6 @@ fn a_node_keeps_its_identity_at_a_new_address_with_a_dns_name() {
         let mut nodes = status["nodes"].as_array().unwrap().iter();
         nodes.any(|node| node["name"] == "control-0" && node["health"] == "unreachable")
     });
-    // A follower may have answered. The leader decides, after its own silence timeout of 1 s.
-    std::thread::sleep(std::time::Duration::from_secs(1));
     let address = ports.allocate_address().unwrap();
     cluster.expect_failure(&format!("node update control-1 --address {address}"), 1, "no majority");
 }

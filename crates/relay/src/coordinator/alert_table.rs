@@ -1,6 +1,6 @@
 //! The emergency alerts that a relay holds, and who still has to be told about each.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use prost::Message;
@@ -8,6 +8,7 @@ use quayvox_protocol::access::{
     Alert, AlertId, AlertProgress, HeldAlert, MAX_OPEN_ALERTS_PER_USER, OfferTimer,
     STALE_ALERT_AGE_MS,
 };
+use quayvox_protocol::distribution::ClosedAlerts;
 use quayvox_protocol::storage::Entries;
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::ConnectionId;
@@ -16,8 +17,9 @@ use quayvox_routing::{Revision, SiteId, Snapshot, UserId};
 use super::alert_routes::AlertAudience;
 
 pub(super) const ALERTS_KEY: &[u8] = b"alerts";
-/// A closed alert is kept this long, for headsets that were out of reach.
+/// A closed alert is delivered for this long, to headsets that were out of reach, and then archived.
 const CLOSED_RETENTION: Duration = Duration::from_secs(600);
+const MAX_ARCHIVED_COUNT: usize = 4096;
 /// How long a stale alert waits for the audit log's answer before it sounds.
 const LOG_ANSWER_TIMEOUT: Duration = Duration::from_millis(250);
 
@@ -25,6 +27,8 @@ const LOG_ANSWER_TIMEOUT: Duration = Duration::from_millis(250);
 struct StoredAlerts {
     #[prost(message, repeated, tag = "1")]
     alerts: Vec<Alert>,
+    #[prost(message, repeated, tag = "2")]
+    archive: Vec<Alert>,
 }
 
 /// Why an alert is sent to other nodes, in order of the number of recipients.
@@ -54,6 +58,8 @@ struct Entry {
 #[derive(Default)]
 pub(super) struct AlertTable {
     entries: BTreeMap<AlertId, Entry>,
+    /// Closed alerts that have left `entries`, oldest first.
+    archive: VecDeque<Alert>,
     /// The alerts that may have a pending offer, or a recipient who lacks them.
     pending_ids: BTreeSet<AlertId>,
     evaluated_revision: Option<Revision>,
@@ -71,8 +77,9 @@ impl AlertTable {
     pub fn load(now: LocalTime, entries: &Entries) -> Self {
         let stored = StoredAlerts::decode(entries.get(ALERTS_KEY).cloned().unwrap_or_default())
             .inspect_err(|error| tracing::error!(%error, "ignoring the stored emergency alerts"));
-        let mut table = Self::default();
-        for alert in stored.unwrap_or_default().alerts {
+        let StoredAlerts { alerts, archive } = stored.unwrap_or_default();
+        let mut table = Self { archive: archive.into(), ..Self::default() };
+        for alert in alerts {
             table.insert_alert(now, alert, Some(now + LOG_ANSWER_TIMEOUT));
         }
         table
@@ -84,6 +91,20 @@ impl AlertTable {
 
     pub fn iter_alerts(&self, now: LocalTime) -> impl Iterator<Item = Alert> {
         self.entries.values().map(move |entry| entry.alert.build_message(now))
+    }
+
+    pub fn has_closed_alerts(&self) -> bool {
+        !self.archive.is_empty()
+            || self
+                .entries
+                .values()
+                .any(|entry| entry.alert.get_progress() == AlertProgress::Closed)
+    }
+
+    pub fn collect_closed_alerts(&self, now: LocalTime) -> ClosedAlerts {
+        let recent =
+            self.iter_alerts(now).filter(|alert| alert.get_progress() == AlertProgress::Closed);
+        ClosedAlerts { alerts: self.archive.iter().cloned().chain(recent).collect() }
     }
 
     pub fn has_capacity(&self, user: u32) -> bool {
@@ -100,6 +121,12 @@ impl AlertTable {
         cause: OfferCause,
     ) -> Option<Alert> {
         let (id, is_offer_open) = (alert.id, alert.is_open());
+        if !self.entries.contains_key(&id)
+            && let Some(index) = self.archive.iter().position(|archived| archived.id == id)
+            && let Some(archived) = self.archive.remove(index)
+        {
+            self.insert_alert(now, archived, None);
+        }
         let was_open = self.entries.get(&id).map(|entry| entry.alert.is_open());
         if was_open.is_none() {
             let sounds_at = (alert.age_ms >= STALE_ALERT_AGE_MS).then(|| now + LOG_ANSWER_TIMEOUT);
@@ -174,9 +201,13 @@ impl AlertTable {
                 self.pending_ids.insert(*id);
             }
             let is_expired = is_closed && now - entry.changed_at >= CLOSED_RETENTION;
-            self.has_unwritten_change |= is_expired;
+            if is_expired {
+                self.archive.push_back(entry.alert.build_message(now));
+                self.has_unwritten_change = true;
+            }
             !is_expired
         });
+        self.archive.drain(..self.archive.len().saturating_sub(MAX_ARCHIVED_COUNT));
     }
 
     /// Returns the audience of each sender whose alert carries voice, if any may have changed.
@@ -198,7 +229,8 @@ impl AlertTable {
     pub fn poll_write(&mut self) -> Option<Vec<u8>> {
         std::mem::take(&mut self.has_unwritten_change).then(|| {
             let now = self.entries.values().map(|entry| entry.changed_at).max().unwrap_or_default();
-            StoredAlerts { alerts: self.iter_alerts(now).collect() }.encode_to_vec()
+            let archive = self.archive.clone().into();
+            StoredAlerts { alerts: self.iter_alerts(now).collect(), archive }.encode_to_vec()
         })
     }
 

@@ -38,6 +38,7 @@ impl Coordinator {
                 acknowledged_by: offer.acknowledged_by.as_deref().map(truncate_name),
                 site: if is_sender { session.site.0 } else { offer.site },
                 is_logged: false,
+                raised_at_ms: None,
                 ..offer
             };
             self.alerts.merge_alert(now, alert, OfferCause::Originated);

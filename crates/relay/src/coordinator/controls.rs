@@ -68,8 +68,9 @@ struct ControlConnection {
     last_received: LocalTime,
     /// After this much silence, the relay tries to open another connection.
     timeout: Duration,
-    /// `None` unless the node is current.
+    /// The newest revision that the node can supply.
     revision: Option<Revision>,
+    is_current: bool,
     has_majority: bool,
     is_subscribed: bool,
     fallback_until: LocalTime,
@@ -101,17 +102,39 @@ impl Controls {
         self.nodes.values().filter_map(|control| Some(control.connection.as_ref()?.id))
     }
 
+    fn iter_live_connections(&self, now: LocalTime) -> impl Iterator<Item = &ControlConnection> {
+        let connections = self.nodes.values().filter_map(|control| control.connection.as_ref());
+        connections.filter(move |connection| now - connection.last_received <= STATUS_TIMEOUT)
+    }
+
     /// Returns whether a reachable control node follows a leader.
     pub fn has_majority(&self, now: LocalTime) -> bool {
         self.iter_majority_connections(now).next().is_some()
     }
 
     pub fn iter_majority_connections(&self, now: LocalTime) -> impl Iterator<Item = ConnectionId> {
-        self.nodes.values().filter_map(move |control| {
-            let connection = control.connection.as_ref()?;
-            (connection.has_majority && now - connection.last_received <= STATUS_TIMEOUT)
-                .then_some(connection.id)
-        })
+        self.iter_live_connections(now)
+            .filter(|connection| connection.has_majority)
+            .map(|connection| connection.id)
+    }
+
+    pub fn is_node_current(&self, now: LocalTime, id: ConnectionId) -> bool {
+        self.iter_live_connections(now)
+            .any(|connection| connection.id == id && connection.is_current)
+    }
+
+    /// Returns the newest revision of the current nodes, if they are a majority or `accepts_minority`.
+    /// Any minority may lag behind a revision that this relay has confirmed.
+    pub fn find_recovery_target(&self, now: LocalTime, accepts_minority: bool) -> Option<Revision> {
+        let iter_current =
+            || self.iter_live_connections(now).filter(|connection| connection.is_current);
+        let node_count = match self.nodes.values().filter(|control| control.site.is_some()).count()
+        {
+            0 => self.nodes.len(),
+            listed_count => listed_count,
+        };
+        let newest = iter_current().filter_map(|connection| connection.revision).max();
+        newest.filter(|_| accepts_minority || iter_current().count() * 2 > node_count)
     }
 
     pub fn iter_heard_nodes(&self, now: LocalTime) -> impl Iterator<Item = NodeId> {
@@ -128,7 +151,7 @@ impl Controls {
         for control in self.nodes.values_mut() {
             let closed = control.connection.take_if(|connection| connection.id == id);
             // A restarted node resets its old connections, and may be waiting for this relay's report.
-            if closed.is_some_and(|connection| connection.revision.is_some()) {
+            if closed.is_some_and(|connection| connection.is_current) {
                 control.backoff = Backoff::default();
             }
         }
@@ -221,6 +244,7 @@ impl Controls {
             last_received: now,
             timeout,
             revision: None,
+            is_current: false,
             has_majority: false,
             is_subscribed: false,
             fallback_until: now,
@@ -239,7 +263,7 @@ impl Controls {
         }
         let candidates = self.nodes.iter().filter_map(|(node, control)| {
             let connection =
-                control.connection.as_ref().filter(|connection| connection.revision.is_some())?;
+                control.connection.as_ref().filter(|connection| connection.is_current)?;
             let is_silent = now - connection.last_received > STATUS_TIMEOUT;
             let score = compute_rendezvous_score(position.node.0.into(), *node);
             Some((is_silent, control.site != position.site, score, connection.id))
@@ -318,13 +342,19 @@ impl Controls {
         bytes: &[u8],
         revision: Option<Revision>,
     ) -> Option<ControlToRelay> {
+        // A recovering node's history may have been abandoned by a group that serves.
+        let accepts_recovering =
+            self.iter_live_connections(now).all(|other| other.id == id || !other.has_majority);
         let connection = self.iter_connections_mut().find(|connection| connection.id == id)?;
         connection.last_received = now;
         let message = ControlToRelay::decode(bytes);
         match &message {
             Ok(ControlToRelay::Status(status)) => {
-                connection.revision = status.is_current.then(|| status.revision.into());
-                connection.has_majority = status.has_majority;
+                connection.revision = Some(Revision::from(status.revision)).filter(|revision| {
+                    status.is_current || (accepts_recovering && *revision != Revision::default())
+                });
+                (connection.is_current, connection.has_majority) =
+                    (status.is_current, status.has_majority);
                 if connection.revision <= revision {
                     connection.timeout = STATUS_TIMEOUT;
                 }
@@ -346,6 +376,7 @@ fn reconnects_at_once_only_if_the_closing_node_was_current() {
             last_received: now,
             timeout: STATUS_TIMEOUT,
             revision,
+            is_current: revision.is_some(),
             has_majority: false,
             is_subscribed: false,
             fallback_until: now,
@@ -359,4 +390,22 @@ fn reconnects_at_once_only_if_the_closing_node_was_current() {
         let is_due = controls.nodes[&node].backoff.get_next_attempt_time() <= now;
         assert_eq!(is_due, revision.is_some());
     }
+}
+
+#[test]
+fn recovery_target_is_the_newest_revision_of_a_current_majority() {
+    use quayvox_protocol::distribution::ControlStatus;
+    let (now, mut controls, mut outbox) =
+        (LocalTime::MIN_START, Controls::default(), Outbox::new(1));
+    let seeds = [1, 2, 3].map(|id| (NodeId(id), ([192, 0, 2, 1], 7400).into()));
+    controls.set_addresses(None, &seeds, &mut outbox);
+    let targets = [(1, 7, true), (2, 9, false), (3, 5, true)].map(|(node, version, is_current)| {
+        let (id, revision) = (ConnectionId(node.into()), Revision::new(1, version).into());
+        controls.accept_connection(now, NodeId(node), id, &mut outbox);
+        let status = ControlStatus { revision, is_current, ..ControlStatus::default() };
+        controls.receive_bytes(now, id, &ControlToRelay::Status(status).into_bytes(), None);
+        assert_eq!(controls.find_recovery_target(now, true), Some(Revision::new(1, 7)));
+        controls.find_recovery_target(now, false)
+    });
+    assert_eq!(targets, [None, None, Some(Revision::new(1, 7))]);
 }

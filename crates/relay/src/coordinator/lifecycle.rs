@@ -76,6 +76,7 @@ impl Coordinator {
         if readiness.is_current && !previous.is_current {
             self.outbox.events.push_back(RelayEvent::BecameCurrent);
             self.update_control_addresses();
+            self.send_status();
             self.synchronize_all_sessions(now);
         }
         if self

@@ -16,6 +16,7 @@ mod outbox;
 mod peer_connections;
 mod peers;
 mod presence;
+mod recovery;
 mod replica;
 mod reports;
 mod revisions;

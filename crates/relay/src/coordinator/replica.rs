@@ -5,12 +5,15 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use quayvox_protocol::distribution::{DeltaLog, Update, VerifiedUpdate, VerifyUpdateError};
+use quayvox_protocol::distribution::{
+    ControlStatus, DeltaLog, Update, VerifiedUpdate, VerifyUpdateError,
+};
 use quayvox_protocol::signing::{Keyring, RevisionSignature, SignedSnapshot};
 use quayvox_protocol::storage::{DiskState, WriteBatch, WriteError};
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{AppliedBatch, ApplyDeltaError, Delta, Revision, Snapshot};
 
+use super::recovery::Recovery;
 use super::store::Store;
 use crate::RevisionSource;
 
@@ -80,12 +83,9 @@ pub(super) struct Replica {
     /// The verified revision on the disk.
     written_revision: Option<Revision>,
     is_applied_verified: bool,
-    /// The least revision that a current node has advertised since this process started.
-    current_at: Option<Revision>,
     newest_known_revision: Revision,
     has_detected_fork: bool,
-    /// The disk had no routes, so it may have lost a revision that this relay confirmed.
-    has_started_empty: bool,
+    pub recovery: Recovery,
     pub store: Store,
 }
 
@@ -107,10 +107,9 @@ impl Replica {
                 .and_then(Routes::get_verified)
                 .map(|signed| signed.revision),
             is_applied_verified: false,
-            current_at: routes.as_ref().filter(|_| is_current).map(|routes| routes.revision),
             newest_known_revision: Revision::default(),
             has_detected_fork: false,
-            has_started_empty: routes.is_none(),
+            recovery: Recovery::new(now, routes.as_ref().map(|routes| routes.revision), is_current),
             store,
         };
         if let Some(routes) = routes {
@@ -141,13 +140,12 @@ impl Replica {
     }
 
     pub fn is_current(&self) -> bool {
-        self.current_at.is_some()
-            && self.current_at <= self.applied.as_ref().map(|applied| applied.revision)
+        self.recovery.is_current()
     }
 
     /// Returns whether its only routes came from a node that may lag.
     pub fn may_have_rolled_back(&self) -> bool {
-        self.has_started_empty && !self.is_current()
+        self.recovery.has_started_empty() && !self.is_current()
     }
 
     pub fn get_applied(&self) -> Option<&Snapshot> {
@@ -165,26 +163,22 @@ impl Replica {
         self.is_applied_verified
     }
 
-    /// Records the revision that another node holds.
-    pub fn observe_revision(&mut self, revision: Revision, is_node_current: bool) {
+    /// Records a revision that another node holds. With `is_sufficient`, reaching it ends recovery.
+    pub fn observe_revision(&mut self, revision: Revision, is_sufficient: bool) {
         self.newest_known_revision = self.newest_known_revision.max(revision);
-        if is_node_current
-            && !self.is_current()
-            && self.current_at.is_none_or(|other| revision < other)
-        {
-            self.current_at = Some(revision);
+        self.recovery.record_advertisement(revision);
+        if is_sufficient && self.recovery.offer_target(revision) {
             self.store.request_write();
         }
     }
 
-    /// Records the revision of a current control node, and its `ChainHash::get_prefix`.
-    pub fn observe_control_revision(&mut self, revision: Revision, hash_prefix: u64) {
-        let head = self.get_head().filter(|head| head.revision == revision);
-        if head.is_some_and(|head| head.hash.get_prefix() != hash_prefix) {
+    pub fn observe_control_status(&mut self, status: ControlStatus) {
+        let revision = status.revision.into();
+        let head = self.get_head().filter(|head| status.is_current && head.revision == revision);
+        if head.is_some_and(|head| head.hash.get_prefix() != status.hash_prefix) {
             self.report_fork(revision);
-        } else {
-            self.observe_revision(revision, true);
         }
+        self.observe_revision(revision, false);
     }
 
     /// Takes all of `update` or none of it.
@@ -261,11 +255,7 @@ impl Replica {
     /// Returns the next revision that is on disk, or whose write is overdue.
     pub fn poll_applicable(&mut self, now: LocalTime) -> Option<ReleasedRevision> {
         let released = self.unapplied.pop_front_if(|released| released.apply_at <= now)?;
-        let revision = Some(released.batch.snapshot.revision);
-        if self.is_current() {
-            // Verified routes may be older than the unverified ones that they replace.
-            self.current_at = self.current_at.min(revision);
-        }
+        self.recovery.record_application(released.batch.snapshot.revision);
         (self.applied, self.is_applied_verified) =
             (Some(released.batch.snapshot.clone()), released.is_verified);
         Some(released)
@@ -305,12 +295,15 @@ impl Replica {
 
     pub fn poll_write(&mut self) -> Option<WriteBatch> {
         let released = self.released.as_ref()?;
-        let is_current = self.current_at.is_some_and(|revision| revision <= released.revision);
-        if self.has_started_empty && !is_current {
+        let is_current = self.recovery.is_current_at(released.revision);
+        if self.recovery.has_started_empty() && !is_current {
             // After a restart, these routes would pass for the ones that it had confirmed.
             return None;
         }
-        self.store.poll_write(released, is_current)
+        // A failed write of alerts or rejections alone leaves the stored routes current.
+        let is_failure_tolerated = self.written_revision != Some(released.revision);
+        let operations = self.store.poll_write(released)?;
+        Some(WriteBatch { operations, is_current, is_failure_tolerated })
     }
 
     pub fn finish_write(&mut self, now: LocalTime, result: Result<(), WriteError>) {

@@ -86,12 +86,16 @@ impl Coordinator {
     pub(super) fn send_periodic_status(&mut self, now: LocalTime) {
         if now >= self.reports.next_status_at {
             self.reports.next_status_at = now + STATUS_INTERVAL;
-            self.send_to_controls(self.build_status_message());
+            self.send_status();
             if self.reports.health.add_sample(self.sample_health(now)) {
                 let health = self.reports.health.get_health().clone();
                 self.send_to_controls(RelayToControl::Health(health));
             }
         }
+    }
+
+    pub(super) fn send_status(&mut self) {
+        self.send_to_controls(self.build_status_message());
     }
 
     fn sample_health(&self, now: LocalTime) -> HealthSample {
@@ -162,7 +166,8 @@ impl Coordinator {
                 .values()
                 .map(|traffic| traffic.datagrams_per_s)
                 .sum(),
-            has_rejections: !self.replica.store.get_rejections().digests.is_empty(),
+            has_recovery_data: !self.replica.store.get_rejections().digests.is_empty()
+                || (!self.peers.is_spare && self.alerts.has_closed_alerts()),
         })
     }
 }

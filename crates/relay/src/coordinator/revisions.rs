@@ -34,6 +34,10 @@ const STATEMENT_BATCH_DELAY: Duration = Duration::from_millis(20);
 impl Coordinator {
     pub(super) fn maintain_controls(&mut self, now: LocalTime) {
         self.controls.connect_silent_nodes(now, self.get_position(now), &mut self.outbox);
+        if self.replica.recovery.check_timeout(now) {
+            self.synchronize_all_sessions(now);
+        }
+        self.advance_recovery(now);
         self.send_periodic_status(now);
         self.update_stated_rights(now);
     }
@@ -104,10 +108,9 @@ impl Coordinator {
                     self.lifecycle
                         .removed_at
                         .take_if(|revision| *revision < status.revision.into());
-                    self.replica
-                        .observe_control_revision(status.revision.into(), status.hash_prefix);
-                    self.finish_recovery(now);
                 }
+                self.replica.observe_control_status(status);
+                self.advance_recovery(now);
                 self.controls.update_subscriptions(now, self.get_position(now), &mut self.outbox);
             }
             ControlToRelay::Removed(revision) => {
@@ -118,13 +121,15 @@ impl Coordinator {
                 }
                 self.update_readiness(now);
             }
-            ControlToRelay::Update(update) => self.handle_control_update(now, &update),
+            ControlToRelay::Update(update) => self.handle_control_update(now, id, &update),
             ControlToRelay::Fetch(request) => {
                 let update = self.replica.build_update(request.revision.map(Into::into));
                 self.outbox.send_bulk_message(id, RelayToControl::Update(update).into_bytes());
             }
             ControlToRelay::Rejections(rejections) => self.replica.store.add_rejections(rejections),
             ControlToRelay::FetchRejections(()) => {
+                let alerts = self.alerts.collect_closed_alerts(now);
+                self.outbox.send_message(id, RelayToControl::ClosedAlerts(alerts).into_bytes());
                 let rejections = self.replica.store.get_rejections().clone();
                 self.outbox.send_message(id, RelayToControl::Rejections(rejections).into_bytes());
             }
@@ -135,11 +140,12 @@ impl Coordinator {
         }
     }
 
-    fn handle_control_update(&mut self, now: LocalTime, update: &Update) {
-        match self.replica.receive_update(now, update, true) {
+    fn handle_control_update(&mut self, now: LocalTime, id: ConnectionId, update: &Update) {
+        let is_node_current = self.controls.is_node_current(now, id);
+        match self.replica.receive_update(now, update, is_node_current) {
             Ok(reception) => self.schedule_release(now, reception),
             Err(VerifyUpdateError::Revision(error @ VerifyRevisionError::Content(_)))
-                if update.snapshot.is_none() =>
+                if update.snapshot.is_none() && is_node_current =>
             {
                 tracing::error!(%error, "requesting a whole snapshot");
                 self.replica.distrust_head(now);
@@ -187,7 +193,7 @@ impl Coordinator {
     pub(super) fn observe_peer_revision(&mut self, now: LocalTime, state: TrunkState) {
         let Some(revision) = state.revision else { return };
         self.replica.observe_revision(revision, state.readiness.is_current);
-        self.finish_recovery(now);
+        self.advance_recovery(now);
         if self.catch_up.await_revision(revision, self.replica.get_verified_revision()) {
             if self.readiness.is_current {
                 self.timers.schedule(Timer::CatchUp, now + get_lag_tolerance(&self.peers));
@@ -197,8 +203,15 @@ impl Coordinator {
         }
     }
 
-    fn finish_recovery(&mut self, now: LocalTime) {
-        if !self.readiness.is_current && self.replica.is_current() {
+    fn advance_recovery(&mut self, now: LocalTime) {
+        if self.readiness.is_current {
+            return;
+        }
+        let target = self.controls.find_recovery_target(now, self.replica.recovery.has_timed_out());
+        if let Some(target) = target.filter(|_| !self.replica.has_detected_fork()) {
+            self.replica.observe_revision(target, true);
+        }
+        if self.replica.is_current() {
             self.update_readiness(now);
         }
     }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use prost::Message;
 use quayvox_protocol::distribution::RejectionDigests;
 use quayvox_protocol::signing::{Keyring, RevisionSignature, VerifyRevisionError};
-use quayvox_protocol::storage::{DiskState, Entries, WriteBatch, WriteError, WriteOperation};
+use quayvox_protocol::storage::{DiskState, Entries, WriteError, WriteOperation};
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{ApplyDeltaError, DecodeError, Delta, HashedSnapshot, Revision, Snapshot};
 
@@ -172,7 +172,7 @@ impl Store {
     }
 
     /// Returns the batch that brings the disk to `head`.
-    pub fn poll_write(&mut self, head: &Routes, is_current: bool) -> Option<WriteBatch> {
+    pub fn poll_write(&mut self, head: &Routes) -> Option<Vec<WriteOperation>> {
         if self.writing_revision.is_some()
             || self.has_failed()
             || !std::mem::take(&mut self.needs_write)
@@ -211,7 +211,7 @@ impl Store {
         }
         self.writing_alerts = self.unwritten_alerts.take();
         operations.extend(self.writing_alerts.clone().map(|alerts| create_put(ALERTS_KEY, alerts)));
-        Some(WriteBatch { operations, is_current, is_failure_tolerated: true })
+        Some(operations)
     }
 
     /// Returns the revision that the batch held.

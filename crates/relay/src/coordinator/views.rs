@@ -32,7 +32,9 @@ impl Coordinator {
         }
         let Some(snapshot) = &self.snapshot else { return };
         let Some(user) = snapshot.users.get(&user) else { return };
-        self.set_session_channels(connection, &snapshot.collect_heard_channels(user));
+        if self.replica.recovery.may_forward() {
+            self.set_session_channels(connection, &snapshot.collect_heard_channels(user));
+        }
         // A view shows one revision exactly, without stated rights.
         let Some(snapshot) = self.replica.get_applied() else { return };
         let Some(session) = self.sessions.by_connection.get_mut(&connection) else { return };
@@ -55,7 +57,7 @@ impl Coordinator {
         let is_sent = session.sent_view.as_ref().is_some_and(|sent| sent.revision == view.revision);
         if Some(view.revision) == session.state.applied {
             session.sent_view = Some(view);
-        } else if self.readiness.is_current
+        } else if (self.readiness.is_current || self.replica.is_applied_verified())
             && !is_sent
             && Some(view.revision) > session.state.applied
         {

@@ -1,4 +1,5 @@
 use quayvox_protocol::access::{Alert, AlertId, HeadsetMessage};
+use quayvox_protocol::distribution::ControlToRelay;
 use quayvox_routing::Operation;
 use quayvox_routing::operation::UpdateUser;
 
@@ -130,4 +131,20 @@ fn two_hundred_simultaneous_acknowledgements_all_apply() {
     }
     let last = HeadsetMessage::AcknowledgeAlert(AlertId { user: 200, nonce: 1 });
     assert_eq!(exchange_message(&mut cluster, 200, last), [Some(true); 201]);
+}
+
+#[test]
+fn a_closed_alert_stays_closed_after_an_hour_and_a_restart_with_no_control_node() {
+    let mut cluster = Cluster::start(1, 1, &[("a", &[1][..]); 2]);
+    let alert = Alert { id: ALERT, ..Alert::default() }.into_acknowledged("dora");
+    cluster.push_control_message(1, ControlToRelay::Alert(Alert { is_logged: true, ..alert }));
+    cluster.run_for_ms(3600 * 1000);
+    cluster.restart_relay(1);
+    for index in 0..2 {
+        cluster.headsets[index].alerts.clear();
+        cluster.attach_headset(index, 1);
+    }
+    cluster.run_for_ms(500);
+    let states = exchange_message(&mut cluster, 0, HeadsetMessage::RaiseAlert(ALERT.nonce));
+    assert_eq!(states, [Some(true), None]);
 }

@@ -118,7 +118,7 @@ fn an_empty_or_corrupt_disk_is_replaced_from_a_peer() {
 }
 
 #[test]
-fn a_recovering_site_forwards_for_held_views_and_issues_none() {
+fn a_recovering_site_waits_for_other_nodes_and_then_forwards_only_for_held_views() {
     let mut cluster = start_crew();
     cluster.headsets[2].view = None;
     for port in [1, 2] {
@@ -127,6 +127,9 @@ fn a_recovering_site_forwards_for_held_views_and_issues_none() {
         (0..3).for_each(|index| cluster.attach_headset(index, port));
     }
     cluster.run_for_ms(500);
+    cluster.send_frames(0, 2);
+    assert_eq!(cluster.take_frame_counts(), [0, 0, 0]);
+    cluster.run_for_ms(1000);
     cluster.send_frames(0, 2);
     assert_eq!(cluster.take_frame_counts(), [0, 2, 0]);
     assert_eq!(cluster.headsets[2].refusals, [RefusalReason::Unavailable; 2]);

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context as _, bail};
-use quayvox_headset::{Event, Headset, HeadsetConfig, TalkMode};
+use quayvox_headset::{Event, Headset, HeadsetConfig, StoredState, TalkMode};
 use quayvox_protocol::machine::Timed;
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::Identity;
@@ -20,9 +20,13 @@ use crate::state_file::StateFile;
 const STANDBY_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub struct ClientSettings {
-    credentials_path: PathBuf,
+    /// With `None`, the client uses no file or thread, and the host renews the credentials.
+    credentials_path: Option<PathBuf>,
     credentials: Credentials,
     pub state_path: PathBuf,
+    /// Replaces the file at `state_path` in a client with no credentials file. The host then stores
+    /// each result of `Headset::poll_state_write`.
+    pub host_state: StoredState,
     /// Its `talk_mode` is ignored.
     pub engine: HeadsetConfig,
     pub talk_mode: TalkOption,
@@ -36,15 +40,28 @@ impl ClientSettings {
     /// Reads a headset's credentials file, and returns the default settings.
     pub fn load(credentials_path: &Path) -> anyhow::Result<Self> {
         let credentials = Credentials::load(credentials_path)?;
-        let Identity::Headset { user, headset } = credentials.parse_identity()? else {
+        let Ok(settings) = Self::from_credentials(credentials) else {
             bail!(
                 "{} holds a node's credentials; create a headset's with `quayvox headset enrol`",
                 credentials_path.display()
             );
         };
         Ok(Self {
-            credentials_path: credentials_path.into(),
+            credentials_path: Some(credentials_path.into()),
             state_path: credentials_path.with_added_extension("state"),
+            ..settings
+        })
+    }
+
+    /// Returns the default settings of a client that has no files.
+    pub fn from_credentials(credentials: Credentials) -> anyhow::Result<Self> {
+        let Identity::Headset { user, headset } = credentials.parse_identity()? else {
+            bail!("credentials must belong to a headset, got those of {}", credentials.name);
+        };
+        Ok(Self {
+            credentials_path: None,
+            state_path: PathBuf::new(),
+            host_state: StoredState::default(),
             engine: HeadsetConfig::new(
                 user,
                 headset,
@@ -73,8 +90,8 @@ impl ClientSettings {
 pub struct ClientCore {
     pub stack: HeadsetStack<Headset>,
     pub controls: Controls,
-    renewal: Renewal,
-    state_file: StateFile,
+    renewal: Option<Renewal>,
+    state_file: Option<StateFile>,
     has_been_ready: bool,
     ready_deadline: Option<LocalTime>,
 }
@@ -88,17 +105,17 @@ impl ClientCore {
     ) -> anyhow::Result<Self> {
         let ClientSettings { credentials, mut engine, talk_mode, channel, .. } = settings;
         engine.talk_mode = if channel.is_some() { TalkMode::Off } else { talk_mode.into() };
-        let (state_file, state) = StateFile::open(settings.state_path, wake_shell);
+        let has_files = settings.credentials_path.is_some();
+        let (state_file, state) =
+            has_files.then(|| StateFile::open(settings.state_path, wake_shell)).unzip();
+        let state = state.unwrap_or(settings.host_state);
         let engine = Headset::with_state(engine, Some(state), rand::random(), now);
         Ok(Self {
             stack: HeadsetStack::new(engine, &credentials.tls, now)?,
             controls: Controls::new(&credentials, talk_mode, channel),
-            renewal: Renewal::spawn(
-                settings.credentials_path,
-                credentials,
-                None,
-                settings.control_api,
-            )?,
+            renewal: (settings.credentials_path)
+                .map(|path| Renewal::spawn(path, credentials, None, settings.control_api))
+                .transpose()?,
             state_file,
             has_been_ready: false,
             ready_deadline: None,
@@ -112,10 +129,9 @@ impl ClientCore {
         }
         self.stack.handle_timeout(now);
         let HeadsetStack { engine, transport } = &mut self.stack;
-        self.renewal.synchronize(now, &self.controls.directory.topology, transport);
-        if let Some(topology) =
-            self.renewal.discover_topology(now, engine.is_link_up(now), transport)
-        {
+        let Some(renewal) = &mut self.renewal else { return };
+        renewal.synchronize(now, &self.controls.directory.topology, transport);
+        if let Some(topology) = renewal.discover_topology(now, engine.is_link_up(now), transport) {
             engine.update_topology(now, topology);
         }
     }
@@ -127,16 +143,20 @@ impl ClientCore {
 
     /// Finishes and starts writes of the state file. Call it after each input.
     pub fn exchange_writes(&mut self, now: LocalTime) {
-        self.state_file.exchange_writes(now, &mut self.stack.engine);
+        if let Some(file) = &mut self.state_file {
+            file.exchange_writes(now, &mut self.stack.engine);
+        }
     }
 
     pub fn is_writing_state(&self) -> bool {
-        self.state_file.is_writing
+        self.state_file.as_ref().is_some_and(|file| file.is_writing)
     }
 
     /// Passes each new notice to `publish_notice`. Call it after each input.
     pub fn drain_notices(&mut self, now: LocalTime, mut publish_notice: impl FnMut(Notice)) {
-        self.state_file.notices.drain(..).for_each(&mut publish_notice);
+        if let Some(file) = &mut self.state_file {
+            file.notices.drain(..).for_each(&mut publish_notice);
+        }
         let (engine, mut has_new_view) = (&mut self.stack.engine, false);
         while let Some(event) = engine.poll_event() {
             has_new_view |= matches!(event, Event::ViewApplied(_));
@@ -171,6 +191,8 @@ impl ClientCore {
 
     /// Waits until the state is stored, for at most 2 s.
     pub fn flush_writes(&mut self, now: LocalTime) {
-        self.state_file.flush_writes(now, &mut self.stack.engine);
+        if let Some(file) = &mut self.state_file {
+            file.flush_writes(now, &mut self.stack.engine);
+        }
     }
 }

@@ -7,6 +7,7 @@ pub mod command;
 mod controls;
 mod device_clock;
 mod device_monitor;
+mod hosted;
 pub mod notice;
 mod state_file;
 
@@ -14,4 +15,5 @@ pub use client::{ClientCore, ClientSettings};
 pub use controls::Controls;
 pub use device_clock::DeviceClock;
 pub use device_monitor::{DeviceMonitor, InputKind};
+pub use hosted::{HostedClient, OutgoingDatagram};
 pub use state_file::check_writable;

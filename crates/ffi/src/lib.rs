@@ -7,7 +7,6 @@
 #![allow(clippy::missing_safety_doc, reason = "all functions share the contract above")]
 
 mod boundary;
-mod handle;
 #[cfg(test)]
 mod tests;
 mod types;
@@ -16,13 +15,12 @@ use std::ffi::{c_char, c_int};
 use std::slice;
 
 use anyhow::{Context as _, Result, ensure};
-use quayvox_client_core::ClientSettings;
 use quayvox_client_core::command::TalkOption;
+use quayvox_client_core::{ClientSettings, HostedClient as Handle, OutgoingDatagram};
 use quayvox_headset::{AccessPoint, DeviceFaults};
 use quayvox_protocol::confinement::enable_confinement;
 
 use boundary::{PANIC, check_not_null, get_last_error, guard_call, read_string};
-use handle::Handle;
 use types::{ABI_VERSION, Address, Datagram, MAX_SAMPLE_COUNT, Options};
 
 /// Runs `call` on `headset` at `now_us`, inside the panic boundary.
@@ -86,7 +84,8 @@ pub unsafe extern "C" fn quayvox_open_headset(
         settings.engine.has_second_link = options.has_second_link;
         // A panic on one QUIC connection then closes only that connection.
         enable_confinement();
-        let handle = Box::new(Handle::new(settings, options, now_us)?);
+        let mut handle = Box::new(Handle::start(settings, now_us)?);
+        handle.set_latencies(options.input_latency_us, options.output_latency_us)?;
         // SAFETY: the crate's contract.
         unsafe { headset.write(Box::into_raw(handle)) };
         Ok(0)
@@ -130,6 +129,8 @@ pub unsafe extern "C" fn quayvox_poll_datagram(
     call_headset(headset, now_us, |headset| {
         check_not_null("datagram", datagram)?;
         let Some(next) = headset.poll_datagram() else { return Ok(0) };
+        let OutgoingDatagram { destination, uses_link, length, bytes } = next;
+        let next = Datagram { destination: destination.into(), uses_link, length, bytes };
         // SAFETY: the crate's contract.
         unsafe { datagram.write(next) };
         Ok(1)

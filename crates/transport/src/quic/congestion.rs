@@ -4,11 +4,12 @@
 use std::cell::RefCell;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use quayvox_protocol::transport::compute_min_window;
 use quinn_proto::RttEstimator;
 use quinn_proto::congestion::{Controller, ControllerFactory, CubicConfig};
+use web_time::Instant;
 
 const MAX_OUTCOME_COUNT: usize = 4096;
 

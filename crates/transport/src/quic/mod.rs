@@ -12,6 +12,7 @@ mod statistics;
 mod streams;
 mod time_base;
 mod tls;
+pub mod tunnel;
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeSet, VecDeque};
@@ -37,13 +38,15 @@ use quinn_proto::{
 };
 use rustc_hash::FxHashMap;
 pub use statistics::Statistics;
-use time_base::TimeBase;
+pub use time_base::TimeBase;
 
 use crate::pki::{PkiError, TlsCredentials, format_identity};
 
 /// The wire protocol versions that this build supports, the preferred one first.
 /// Version 2 adds the fragments of bulk messages.
 pub const PROTOCOL_VERSIONS: &[u32] = &[2, 1];
+/// A relay tells these handshakes from those of browsers by this length, so it cannot change.
+pub const CONNECTION_ID_LENGTH: usize = 8;
 /// Further incoming connections are refused.
 pub const MAX_CONNECTIONS: usize = 32_768;
 /// Bounds the time for which handshakes delay the datagrams of open connections.

@@ -33,7 +33,7 @@ pub(super) fn create_endpoint_config(credentials: &TlsCredentials) -> Arc<Endpoi
     config
         .grease_quic_bit(false)
         .min_reset_interval(Duration::from_micros(50))
-        .cid_generator(|| Box::new(RandomConnectionIdGenerator::new(8)))
+        .cid_generator(|| Box::new(RandomConnectionIdGenerator::new(super::CONNECTION_ID_LENGTH)))
         .max_udp_payload_size(MAX_DATAGRAM_SIZE as u16)
         .expect("MAX_DATAGRAM_SIZE is QUIC's minimum payload size");
     Arc::new(config)

@@ -1,11 +1,12 @@
 //! Converts between the caller's `LocalTime` and the `Instant` that quinn takes.
 
-use std::time::Instant;
+
 
 use quayvox_protocol::time::LocalTime;
+use web_time::Instant;
 
 #[derive(Clone, Copy, Debug)]
-pub(super) struct TimeBase {
+pub struct TimeBase {
     start_instant: Instant,
     start_time: LocalTime,
 }

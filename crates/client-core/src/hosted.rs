@@ -1,18 +1,19 @@
-//! The state behind a `quayvox_headset`, in safe Rust.
+//! A client inside a host program, which passes it times, datagrams, audio blocks and commands.
+//! The C library and the browser module are wrappers around it.
 
 use std::collections::VecDeque;
 use std::ffi::{CStr, CString};
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use quayvox_client_core::command::Command;
-use quayvox_client_core::notice::{DeviceStatus, Notice, convert_to_millis};
-use quayvox_client_core::{ClientCore, ClientSettings, DeviceClock, DeviceMonitor, InputKind};
 use quayvox_headset::{DeviceFaults, LinkIndex};
 use quayvox_protocol::machine::{DatagramEndpoint, MAX_DATAGRAM_SIZE, Timed};
 use quayvox_protocol::time::LocalTime;
 
-use crate::types::{Datagram, Options};
+use crate::command::{Command, TalkOption};
+use crate::notice::{DeviceStatus, Notice, convert_to_millis};
+use crate::{ClientCore, ClientSettings, DeviceClock, DeviceMonitor, InputKind};
 
 const NOTICE_CAPACITY: usize = 1024;
 const MAX_LATENCY_MICROS: u32 = 1_000_000;
@@ -20,6 +21,22 @@ const MAX_LATENCY_MICROS: u32 = 1_000_000;
 fn convert_time(now_us: u64) -> Result<LocalTime> {
     ensure!(now_us < 1 << 62, "now_us must be below 2^62, got {now_us}");
     Ok(LocalTime::MIN_START + Duration::from_micros(now_us))
+}
+
+fn convert_latency(name: &str, latency_us: u32) -> Result<Duration> {
+    ensure!(
+        latency_us <= MAX_LATENCY_MICROS,
+        "{name} must be at most {MAX_LATENCY_MICROS}, got {latency_us}"
+    );
+    Ok(Duration::from_micros(latency_us.into()))
+}
+
+pub struct OutgoingDatagram {
+    pub destination: SocketAddr,
+    /// By `LinkIndex`.
+    pub uses_link: [bool; 2],
+    pub length: usize,
+    pub bytes: [u8; MAX_DATAGRAM_SIZE],
 }
 
 /// One direction of the host's audio.
@@ -30,13 +47,9 @@ struct AudioStream {
 }
 
 impl AudioStream {
-    fn new(option_name: &str, latency_us: u32) -> Result<Self> {
-        ensure!(
-            latency_us <= MAX_LATENCY_MICROS,
-            "{option_name} must be at most {MAX_LATENCY_MICROS}, got {latency_us}"
-        );
-        let latency = Duration::from_micros(latency_us.into());
-        Ok(Self { clock: DeviceClock::new(quayvox_audio::SAMPLE_RATE), position: 0, latency })
+    fn new() -> Self {
+        let clock = DeviceClock::new(quayvox_audio::SAMPLE_RATE);
+        Self { clock, position: 0, latency: Duration::ZERO }
     }
 
     /// Returns `now` without its scheduling jitter. `sample_count` samples have passed since the
@@ -56,11 +69,11 @@ enum Phase {
     Stopped,
 }
 
-pub struct Handle {
-    pub(crate) core: ClientCore,
+pub struct HostedClient {
+    pub core: ClientCore,
     /// The latest time of any call, because the engine's time must not decrease.
-    pub(crate) now: LocalTime,
-    pub(crate) reported_faults: DeviceFaults,
+    pub now: LocalTime,
+    pub reported_faults: DeviceFaults,
     phase: Phase,
     monitor: DeviceMonitor,
     input: AudioStream,
@@ -72,25 +85,22 @@ pub struct Handle {
     event_json: CString,
 }
 
-impl Handle {
-    pub(crate) fn new(settings: ClientSettings, options: &Options, now_us: u64) -> Result<Self> {
+impl HostedClient {
+    /// `now_us` is on the host's monotonic clock. With `TalkOption::Off`, no microphone is expected.
+    pub fn start(settings: ClientSettings, now_us: u64) -> Result<Self> {
         let now = convert_time(now_us)?;
-        let input = AudioStream::new("input_latency_us", options.input_latency_us)?;
-        let output = AudioStream::new("output_latency_us", options.output_latency_us)?;
-        let input_kind =
-            if options.is_listen_only { InputKind::None } else { InputKind::Microphone };
+        let is_listen_only = settings.talk_mode == TalkOption::Off;
+        let input_kind = if is_listen_only { InputKind::None } else { InputKind::Microphone };
         // The host calls for each audio block, so it needs no wake-up.
-        let mut core = ClientCore::start(settings, now, || {})?;
-        core.stack.engine.set_capture_delay(input.latency);
-        core.stack.engine.set_device_delay(output.latency);
+        let core = ClientCore::start(settings, now, || {})?;
         Ok(Self {
             core,
             now,
             reported_faults: DeviceFaults::default(),
             phase: Phase::Running,
             monitor: DeviceMonitor::new(input_kind, now),
-            input,
-            output,
+            input: AudioStream::new(),
+            output: AudioStream::new(),
             rendered_block_length: 0,
             sample_buffer: Vec::new(),
             datagram_buffer: Vec::new(),
@@ -99,22 +109,31 @@ impl Handle {
         })
     }
 
-    pub(crate) fn advance_time(&mut self, now_us: u64) -> Result<()> {
+    /// Sets the delays from the microphone to `capture_audio`, and from `render_audio` to the ear.
+    pub fn set_latencies(&mut self, input_latency_us: u32, output_latency_us: u32) -> Result<()> {
+        self.input.latency = convert_latency("input_latency_us", input_latency_us)?;
+        self.output.latency = convert_latency("output_latency_us", output_latency_us)?;
+        self.core.stack.engine.set_capture_delay(self.input.latency);
+        self.core.stack.engine.set_device_delay(self.output.latency);
+        Ok(())
+    }
+
+    pub fn advance_time(&mut self, now_us: u64) -> Result<()> {
         self.now = self.now.max(convert_time(now_us)?);
         Ok(())
     }
 
-    pub(crate) fn get_deadline_micros(&self) -> u64 {
+    pub fn get_deadline_micros(&self) -> u64 {
         let deadline = self.core.stack.poll_timeout();
         deadline.map_or(u64::MAX, |time| (time - LocalTime::MIN_START).as_micros() as u64)
     }
 
-    pub(crate) fn handle_datagram(&mut self, source: std::net::SocketAddr, bytes: &[u8]) {
+    pub fn handle_datagram(&mut self, source: SocketAddr, bytes: &[u8]) {
         bytes.clone_into(&mut self.datagram_buffer);
         self.core.stack.handle_datagram(self.now, source, &mut self.datagram_buffer);
     }
 
-    pub(crate) fn poll_datagram(&mut self) -> Option<Datagram> {
+    pub fn poll_datagram(&mut self) -> Option<OutgoingDatagram> {
         let (now, core) = (self.now, &mut self.core);
         let faults = self.monitor.add_stalls(now, self.reported_faults);
         self.monitor.update_faults(now, faults, core.controls.talk_mode, &mut core.stack.engine);
@@ -126,10 +145,10 @@ impl Handle {
 
         let (stack, mut bytes) = (&mut self.core.stack, [0; MAX_DATAGRAM_SIZE]);
         if let Some(transmit) = stack.poll_transmit(now, &mut bytes) {
-            let (destination, length) = (transmit.destination.into(), transmit.length);
+            let (destination, length) = (transmit.destination, transmit.length);
             let links = stack.engine.select_links(now, &bytes[..length]);
             let uses_link = LinkIndex::ALL.map(|link| links.contains(&link));
-            return Some(Datagram { destination, uses_link, length, bytes });
+            return Some(OutgoingDatagram { destination, uses_link, length, bytes });
         }
         if self.phase == Phase::PoweringOff && stack.engine.is_power_off_complete(now) {
             stack.transport.close_all(now);
@@ -140,7 +159,7 @@ impl Handle {
         None
     }
 
-    pub(crate) fn capture_audio(&mut self, samples: &[f32]) {
+    pub fn capture_audio(&mut self, samples: &[f32]) {
         if samples.is_empty() {
             return;
         }
@@ -153,7 +172,7 @@ impl Handle {
         self.core.stack.engine.capture(end_time, &self.sample_buffer);
     }
 
-    pub(crate) fn render_audio(&mut self, samples: &mut [f32]) {
+    pub fn render_audio(&mut self, samples: &mut [f32]) {
         if samples.is_empty() {
             return;
         }
@@ -165,7 +184,7 @@ impl Handle {
         self.monitor.record_output_position(self.now, self.output.position);
     }
 
-    pub(crate) fn execute_command(&mut self, command: Command) -> Result<()> {
+    pub fn execute_command(&mut self, command: Command) -> Result<()> {
         ensure!(self.phase == Phase::Running, "no command is accepted after quit");
         if command == Command::Quit {
             self.phase = Phase::PoweringOff;
@@ -185,7 +204,8 @@ impl Handle {
         Ok(())
     }
 
-    pub(crate) fn poll_event(&mut self) -> Result<Option<&CStr>> {
+    /// Returns the next notice as JSON.
+    pub fn poll_event(&mut self) -> Result<Option<&CStr>> {
         self.queue_notices();
         let Some(notice) = self.notices.pop_front() else { return Ok(None) };
         self.event_json = CString::new(serde_json::to_vec(&notice)?)?;

@@ -16,6 +16,9 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 /// whose clocks are wrong.
 const PERIOD: Duration = Duration::from_hours(4 * 24);
 
+/// SHA-256.
+pub type CertificateHash = Bytes;
+
 /// Browsers verify no signature of a certificate that they know by hash. Unlike ECDSA, Ed25519
 /// gives the same one each time.
 struct DeterministicSigner(Ed25519KeyPair);
@@ -65,8 +68,8 @@ impl CertificateSchedule {
         parameters.signed_by(&self.key, &issuer).expect("the parameters are valid").into()
     }
 
-    /// Returns the SHA-256 hashes of the certificate at `time`, and of its successor.
-    pub fn compute_hashes(&self, time: SystemTime) -> Vec<Bytes> {
+    /// Returns the hashes of the certificate at `time`, and of its successor.
+    pub fn compute_hashes(&self, time: SystemTime) -> Vec<CertificateHash> {
         let compute_hash =
             |time| Bytes::copy_from_slice(digest(&SHA256, &self.derive_certificate(time)).as_ref());
         [time, time + PERIOD].map(compute_hash).into()

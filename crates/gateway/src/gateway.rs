@@ -82,7 +82,8 @@ pub struct Gateway {
     unauthenticated: BTreeMap<TunnelId, IpAddr>,
     timers: BTreeSet<(Instant, TunnelId)>,
     time_base: TimeBase,
- handshake_datagram_limiter: RateLimiter<MAX_HANDSHAKE_DATAGRAMS_PER_SECOND, MAX_HANDSHAKE_DATAGRAM_BURST_COUNT>,
+    handshake_datagram_limiter:
+        RateLimiter<MAX_HANDSHAKE_DATAGRAMS_PER_SECOND, MAX_HANDSHAKE_DATAGRAM_BURST_COUNT>,
     handshake_limiter: RateLimiter<MAX_HANDSHAKES_PER_SECOND, MAX_HANDSHAKE_BURST_COUNT>,
     outputs: VecDeque<Output>,
     statistics: Statistics,
@@ -96,7 +97,7 @@ impl Gateway {
             tunnels: FxHashMap::default(),
             unauthenticated: BTreeMap::new(),
             timers: BTreeSet::new(),
-time_base: TimeBase::new(LocalTime::MIN_START),
+            time_base: TimeBase::new(LocalTime::MIN_START),
             handshake_datagram_limiter: RateLimiter::default(),
             handshake_limiter: RateLimiter::default(),
             outputs: VecDeque::new(),
@@ -130,7 +131,8 @@ time_base: TimeBase::new(LocalTime::MIN_START),
             || self.endpoint.handle(now, source, None, None, datagram.into(), &mut response);
         match confine_panic(parse_datagram).flatten() {
             Some(DatagramEvent::ConnectionEvent(id, event)) => {
-                if self.tunnels.get_mut(&id).is_some_and(|tunnel| tunnel.admit_datagram(local_time)) {
+                if self.tunnels.get_mut(&id).is_some_and(|tunnel| tunnel.admit_datagram(local_time))
+                {
                     self.update_tunnel(now, id, |tunnel| tunnel.quic.handle_event(event));
                 } else {
                     self.count_drop(DropReason::TunnelRate);
@@ -202,7 +204,10 @@ time_base: TimeBase::new(LocalTime::MIN_START),
         {
             return Err(DropReason::TunnelLimit);
         }
-        self.handshake_limiter.try_acquire(self.time_base.to_local_time(now)).then_some(()).ok_or(DropReason::HandshakeRate)
+        self.handshake_limiter
+            .try_acquire(self.time_base.to_local_time(now))
+            .then_some(())
+            .ok_or(DropReason::HandshakeRate)
     }
 
     /// Calls `update`, and then collects the tunnel's outputs. A panic costs only this tunnel.

@@ -9,6 +9,6 @@ mod settings;
 pub mod steering;
 mod tunnel;
 
-pub use certificates::CertificateSchedule;
+pub use certificates::{CertificateHash, CertificateSchedule};
 pub use gateway::{DropReason, Gateway, Output, Statistics, TunnelId};
 pub use server::{SharedStatistics, spawn_gateway};

@@ -7,12 +7,11 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant, SystemTime};
 
-use bytes::Bytes;
 use mio::net::UdpSocket;
 use mio::{Events, Interest, Poll, Token};
 use rustc_hash::FxHashMap;
 
-use crate::{CertificateSchedule, Gateway, Output, Statistics, TunnelId};
+use crate::{CertificateHash, CertificateSchedule, Gateway, Output, Statistics, TunnelId};
 
 const BROWSER_TOKEN: Token = Token(usize::MAX);
 /// A flooded socket yields to the others after this many datagrams.
@@ -34,7 +33,7 @@ impl SharedStatistics {
 pub fn spawn_gateway(
     socket: std::net::UdpSocket,
     private_key: &str,
-    publish_hashes: impl Fn(Vec<Bytes>) + Send + 'static,
+    publish_hashes: impl Fn(Vec<CertificateHash>) + Send + 'static,
 ) -> anyhow::Result<SharedStatistics> {
     let certificates = CertificateSchedule::new(private_key)?;
     let mut relay_address = socket.local_addr()?;
@@ -46,7 +45,7 @@ pub fn spawn_gateway(
     let (poll, mut socket) = (Poll::new()?, UdpSocket::from_std(socket));
     poll.registry().register(&mut socket, BROWSER_TOKEN, Interest::READABLE)?;
     let mut server = GatewayServer {
-        gateway: Gateway::new(&certificates, Instant::now()),
+        gateway: Gateway::new(&certificates),
         certificates,
         hashes: Vec::new(),
         publish_hashes: Box::new(publish_hashes),
@@ -78,8 +77,8 @@ pub fn spawn_gateway(
 struct GatewayServer {
     gateway: Gateway,
     certificates: CertificateSchedule,
-    hashes: Vec<Bytes>,
-    publish_hashes: Box<dyn Fn(Vec<Bytes>) + Send>,
+    hashes: Vec<CertificateHash>,
+    publish_hashes: Box<dyn Fn(Vec<CertificateHash>) + Send>,
     next_certificate_check_at: Instant,
     poll: Poll,
     events: Events,

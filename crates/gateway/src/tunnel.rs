@@ -28,7 +28,8 @@ const H3_NO_ERROR: u32 = 0x100;
 pub(crate) struct Tunnel {
     pub quic: Connection,
     limiter: RateLimiter<MAX_DATAGRAMS_PER_SECOND, MAX_DATAGRAM_BURST_COUNT>,
-    unauthenticated_limiter: RateLimiter<MAX_UNAUTHENTICATED_DATAGRAMS_PER_SECOND, MAX_DATAGRAM_BURST_COUNT>,
+    unauthenticated_limiter:
+        RateLimiter<MAX_UNAUTHENTICATED_DATAGRAMS_PER_SECOND, MAX_DATAGRAM_BURST_COUNT>,
     pub is_authenticated: bool,
     /// This tunnel's entry in the gateway's timers.
     pub scheduled_deadline: Option<Instant>,
@@ -44,7 +45,7 @@ impl Tunnel {
         Self {
             quic,
             limiter: RateLimiter::default(),
-unauthenticated_limiter: RateLimiter::default(),
+            unauthenticated_limiter: RateLimiter::default(),
             is_authenticated: false,
             scheduled_deadline: None,
             expires_at: now + AUTHENTICATION_TIMEOUT,
@@ -55,7 +56,8 @@ unauthenticated_limiter: RateLimiter::default(),
     }
 
     pub fn admit_datagram(&mut self, now: LocalTime) -> bool {
-        (self.is_authenticated || self.unauthenticated_limiter.try_acquire(now)) && self.limiter.try_acquire(now)
+        (self.is_authenticated || self.unauthenticated_limiter.try_acquire(now))
+            && self.limiter.try_acquire(now)
     }
 
     /// Advances the HTTP/3 handshake. Any error, or the session's end, closes the connection.

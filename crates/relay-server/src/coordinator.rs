@@ -20,6 +20,7 @@ const MAX_WAIT: Duration = Duration::from_millis(500);
 
 pub(crate) enum CoordinatorInput {
     Event(WorkerEvent),
+    GatewayCertificateHashes(Vec<quayvox_gateway::CertificateHash>),
     Report(mpsc::Sender<CoordinatorReport>),
 }
 
@@ -84,6 +85,9 @@ impl CoordinatorThread {
             match input {
                 CoordinatorInput::Event(event) => {
                     self.coordinator.handle_worker_event(self.clock.now(), event)
+                }
+                CoordinatorInput::GatewayCertificateHashes(hashes) => {
+                    self.coordinator.set_gateway_certificate_hashes(hashes)
                 }
                 CoordinatorInput::Report(reply) => {
                     let _ = reply.send(CoordinatorReport {

@@ -27,7 +27,7 @@ use quayvox_node::process::{
 use quayvox_node::{Clock, Credentials, Disk, EventLoop, NodeConfig, QuicTransport, Renewal};
 use quayvox_relay::Coordinator;
 
-use crate::coordinator::CoordinatorThread;
+use crate::coordinator::{CoordinatorInput, CoordinatorThread};
 use crate::mailbox::Mailbox;
 use crate::monitor::RelayMonitor;
 use crate::placement::Placement;
@@ -67,6 +67,12 @@ pub fn run_relay(config: &NodeConfig) -> anyhow::Result<()> {
     if config.relay.realtime.unwrap_or_else(realtime::is_realtime_granted) {
         realtime::spawn_supervisor(threads)?;
     }
+    // Each browser's tunnel has a socket.
+    quayvox_node::process::raise_file_limit()?;
+    let gateway = quayvox_gateway::spawn_gateway(sockets.gateway, credentials.get_device_key(), {
+        let mailbox = mailbox.clone();
+        move |hashes| mailbox.send(CoordinatorInput::GatewayCertificateHashes(hashes))
+    })?;
     if placement.has_workers_on_all_cpus() {
         lower_thread_priority();
     }
@@ -76,6 +82,7 @@ pub fn run_relay(config: &NodeConfig) -> anyhow::Result<()> {
             name,
             data_directory: config.data_dir.clone(),
             coordinator: mailbox.clone(),
+            gateway,
             workers: workers.clone(),
         };
         spawn_monitoring_server(address, Arc::new(monitor))?;

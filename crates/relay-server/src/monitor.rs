@@ -18,6 +18,7 @@ pub(crate) struct RelayMonitor {
     pub name: String,
     pub data_directory: std::path::PathBuf,
     pub coordinator: Mailbox<CoordinatorInput>,
+    pub gateway: quayvox_gateway::SharedStatistics,
     pub workers: Vec<Mailbox<WorkerInput>>,
 }
 
@@ -49,6 +50,7 @@ impl RelayMonitor {
             ("send_error", sum(|worker| worker.sender.error_count)),
             ("worker_ring_full", sum(|worker| worker.mesh_drop_count)),
         ];
+        let shell_drops = self.gateway.get_statistics().iter_drop_counts().chain(shell_drops);
         Ok(Report {
             coordinator: query_thread(&self.coordinator, CoordinatorInput::Report)?,
             totals: counters.iter_counts().chain(shell_totals).collect(),
@@ -63,6 +65,8 @@ impl Monitor for RelayMonitor {
         let mut metrics = build_transport_metrics(&report.coordinator.transport);
         metrics.push(quayvox_node::disk::build_damage_metric(&self.data_directory));
         metrics.extend(convert_status(&report.coordinator.status));
+        let tunnel_count = self.gateway.get_statistics().tunnel_count as f64;
+        metrics.push(Metric::new_gauge("relay_browser_tunnels", "Open tunnels", tunnel_count));
         metrics.extend(report.totals.into_iter().map(|(event, count)| {
             Metric::new_counter("relay_events", "Datagrams, frames, repairs and takeovers", count)
                 .with_label("event", event)

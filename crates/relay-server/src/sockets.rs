@@ -1,4 +1,4 @@
-//! One UDP port, split by the kernel into a socket for each worker and one for QUIC.
+//! One UDP port, split by the kernel into a socket for each worker, one for QUIC and one for browsers.
 
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
@@ -14,6 +14,7 @@ pub(crate) struct SocketGroup {
     /// Socket `i` receives the voice datagrams for worker `i`.
     pub voice: Vec<UdpSocket>,
     pub quic: UdpSocket,
+    pub gateway: UdpSocket,
 }
 
 pub(crate) fn bind_socket_group(
@@ -31,17 +32,20 @@ pub(crate) fn bind_socket_group(
     let voice = (0..worker_count).map(|_| bind_member()).collect::<io::Result<_>>()?;
     let quic = bind_member()?;
     allow_fragmentation(&quic)?;
+    let gateway = bind_member()?;
+    allow_fragmentation(&gateway)?;
     let mut instructions = create_steering_filter(worker_count as u32);
     let program =
         libc::sock_fprog { len: instructions.len() as u16, filter: instructions.as_mut_ptr() };
     setsockopt(&quic, sockopt::AttachReusePortCbpf, &program)?;
-    Ok(SocketGroup { voice, quic })
+    Ok(SocketGroup { voice, quic, gateway })
 }
 
 /// `if payload[0] >= 0x40 { worker_count } else { payload[1] % worker_count }` in classic BPF,
 /// which needs no privileges. A load past the end of the payload returns 0.
-fn create_steering_filter(worker_count: u32) -> [libc::sock_filter; 6] {
-    [
+/// The gateway's socket takes its own datagrams from the QUIC branch.
+fn create_steering_filter(worker_count: u32) -> Vec<libc::sock_filter> {
+    let [voice_instructions @ .., quic_instruction] = [
         (BPF_LD | BPF_B | BPF_ABS, 0, 0),
         (BPF_JMP | BPF_JGE | BPF_K, 3, 0x40),
         (BPF_LD | BPF_B | BPF_ABS, 0, 1),
@@ -49,7 +53,9 @@ fn create_steering_filter(worker_count: u32) -> [libc::sock_filter; 6] {
         (BPF_RET | BPF_A, 0, 0),
         (BPF_RET | BPF_K, 0, worker_count),
     ]
-    .map(|(code, jt, k)| libc::sock_filter { code: code as u16, jt, jf: 0, k })
+    .map(|(code, jt, k)| libc::sock_filter { code: code as u16, jt, jf: 0, k });
+    let gateway = quayvox_gateway::steering::build_steering_instructions(worker_count + 1);
+    [&voice_instructions[..], &gateway, &[quic_instruction]].concat()
 }
 
 #[cfg(test)]
@@ -62,13 +68,16 @@ mod tests {
     fn steers_each_datagram_to_its_socket() {
         let group = bind_socket_group(([127, 0, 0, 1], 0).into(), 3).unwrap();
         let client = UdpSocket::bind("127.0.0.1:0").unwrap();
-        let cases: [(&[u8], _); 6] = [
+        let cases: [(&[u8], _); 9] = [
             (&[1, 0, 9], &group.voice[0]),
             (&[1, 2, 9], &group.voice[2]),
             (&[1, 4, 9], &group.voice[1]),
             (&[1], &group.voice[0]),
-            (&[0x40, 1], &group.quic),
-            (&[0xc3, 0], &group.quic),
+            (b"\x40qvwx", &group.quic),
+            (b"\x40qvwt", &group.gateway),
+            (&[0xc3, 0, 0, 0, 1, 2, 0, 0, 8], &group.quic),
+            (&[0xc3, 0, 0, 0, 1, 2, 8, 8, 0], &group.gateway),
+            (&[0xc3, 0, 0, 0, 1, 0, 3], &group.gateway),
         ];
         for (payload, socket) in cases {
             client.send_to(payload, group.quic.local_addr().unwrap()).unwrap();

@@ -9,7 +9,7 @@ mod config;
 mod coordinator;
 mod counters;
 mod forwarder;
-mod rate_limit;
+pub mod rate_limit;
 mod recording;
 mod relay;
 mod status;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use quayvox_protocol::time::LocalTime;
 
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct RateLimiter<const PER_SECOND: u64, const BURST: u64> {
+pub struct RateLimiter<const PER_SECOND: u64, const BURST: u64> {
     theoretical_arrival: LocalTime,
 }
 

@@ -128,6 +128,9 @@ pub struct RelayHealth {
     /// The control nodes that it has received from within `STATUS_TIMEOUT`.
     #[prost(uint32, repeated, tag = "15")]
     pub heard_control_nodes: Vec<u32>,
+    /// The SHA-256 hashes of the certificates that browsers may get from this relay.
+    #[prost(bytes = "bytes", repeated, tag = "41")]
+    pub gateway_certificate_hashes: Vec<bytes::Bytes>,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]

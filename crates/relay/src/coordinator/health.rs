@@ -13,6 +13,7 @@ pub(super) struct HealthSample {
     pub is_disk_failing: bool,
     pub has_found_disk_damage: bool,
     pub heard_control_nodes: Vec<u32>,
+    pub gateway_certificate_hashes: Vec<bytes::Bytes>,
     pub reachable_headset_count: u32,
     /// Connected headsets that have stopped sending. One that shuts down closes its connection.
     pub silent_headset_count: u32,
@@ -78,6 +79,7 @@ impl HealthDetector {
             is_disk_failing: sample.is_disk_failing,
             has_found_disk_damage: sample.has_found_disk_damage,
             heard_control_nodes: sample.heard_control_nodes,
+            gateway_certificate_hashes: sample.gateway_certificate_hashes,
             has_reachable_headsets: reachable_count > 0,
             lost_headset_count: self.outage.map_or(0, |outage| outage.silent_count),
             // A worker with no headsets stops reporting.

@@ -28,6 +28,11 @@ pub(super) struct Lifecycle {
 }
 
 impl Coordinator {
+    /// The next health report carries `hashes` to the control nodes, which pass them to browsers.
+    pub fn set_gateway_certificate_hashes(&mut self, hashes: Vec<bytes::Bytes>) {
+        self.reports.gateway_certificate_hashes = hashes;
+    }
+
     /// Asks headsets and peers to leave; `RelayEvent::Drained` follows within 10 s.
     pub fn start_drain(&mut self, now: LocalTime) {
         if !std::mem::replace(&mut self.lifecycle.is_stopping, true) {

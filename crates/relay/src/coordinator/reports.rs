@@ -26,6 +26,7 @@ pub(super) struct Reports {
     changed_sessions: BTreeSet<(UserId, HeadsetId)>,
     next_status_at: LocalTime,
     health: HealthDetector,
+    pub gateway_certificate_hashes: Vec<bytes::Bytes>,
     /// By worker index.
     pub traffic: BTreeMap<usize, WorkerTraffic>,
 }
@@ -104,6 +105,7 @@ impl Coordinator {
             sessions.values().filter(|session| session.state.is_reachable).count();
         HealthSample {
             is_disk_failing: self.replica.store.has_failed(),
+            gateway_certificate_hashes: self.reports.gateway_certificate_hashes.clone(),
             has_found_disk_damage: self.replica.store.has_found_damage,
             heard_control_nodes: self.controls.iter_heard_nodes(now).map(|node| node.0).collect(),
             reachable_headset_count: reachable_count as u32,

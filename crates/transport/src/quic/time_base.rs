@@ -1,7 +1,5 @@
 //! Converts between the caller's `LocalTime` and the `Instant` that quinn takes.
 
-
-
 use quayvox_protocol::time::LocalTime;
 use web_time::Instant;
 

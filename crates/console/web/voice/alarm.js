@@ -1,0 +1,74 @@
+// Tells the dispatcher that this page cannot hear or talk: by a banner, a tone and the tab's title.
+
+import { createButton, createElement, formatError, setText } from "../dom.js";
+import { publishUpdate } from "../store.js";
+import { findProblem, isStarting, sendCommand, startVoice, subscribeToVoice, voice } from "./client.js";
+
+const TONE_INTERVAL_MS = 3000;
+const NOTE_FREQUENCIES = [660, 520, 400];
+const NOTE_DURATION_S = 0.18;
+const TONE_GAIN = 0.4;
+
+let silencedCause = "";
+
+/** @returns {import("./client.js").Problem | undefined} */
+export function findAlarm() {
+  const problem = findProblem();
+  if (problem) return isStarting() ? undefined : problem;
+  const names = voice.client?.status?.lost_members.join(", ");
+  return names ? { title: "Contact lost", cause: `speech does not pass to or from ${names}` } : undefined;
+}
+
+/** @param {AbortSignal} signal */
+export function createAlarmBanner(signal) {
+  const [title, cause] = [createElement("strong", {}), createElement("span", {})];
+  const takeOverButton = createButton("Use this tab", startVoice);
+  const silenceButton = createButton("Silence", () => {
+    silencedCause = findAlarm()?.cause ?? "";
+    sendCommand("acknowledge");
+  });
+  const properties = { className: "voice-alarm alert", role: "alert", hidden: true };
+  const banner = createElement("div", properties, title, cause, takeOverButton, silenceButton);
+  subscribeToVoice(() => {
+    const alarm = findAlarm();
+    banner.hidden = !alarm;
+    takeOverButton.hidden = !voice.client?.status?.is_replaced;
+    silenceButton.disabled = alarm?.cause === silencedCause;
+    setText(title, alarm?.title ?? "");
+    setText(cause, alarm ? `${formatError(alarm.cause).replace(/\.$/, "")}.` : "");
+  }, signal);
+  return banner;
+}
+
+/** The engine sounds its own alarms. This tone is for when it cannot. */
+export function startVoiceAlarm() {
+  /** @type {AudioContext | undefined} */
+  let audio;
+  let [playedAt, shownTitle] = [-Infinity, ""];
+  subscribeToVoice(() => {
+    const { title = "", cause = "" } = findAlarm() ?? {};
+    if (title !== shownTitle) {
+      shownTitle = title;
+      publishUpdate("status");
+    }
+    if (!cause) silencedCause = "";
+    const status = (voice.client?.missedCheckCount ?? 0) > 1 ? undefined : voice.client?.status;
+    const isEngineAudible = status?.alarms.length && !status.is_earpiece_lost;
+    if (cause === silencedCause || isEngineAudible || performance.now() - playedAt < TONE_INTERVAL_MS) return;
+    playedAt = performance.now();
+    playTone((audio ??= new AudioContext()));
+  });
+}
+
+/** @param {AudioContext} audio */
+function playTone(audio) {
+  if (navigator.userActivation.hasBeenActive) audio.resume();
+  else if (audio.state !== "running") return;
+  const oscillator = new OscillatorNode(audio, { type: "triangle" });
+  NOTE_FREQUENCIES.forEach((frequency, index) =>
+    oscillator.frequency.setValueAtTime(frequency, audio.currentTime + index * NOTE_DURATION_S),
+  );
+  oscillator.connect(new GainNode(audio, { gain: TONE_GAIN })).connect(audio.destination);
+  oscillator.start();
+  oscillator.stop(audio.currentTime + NOTE_FREQUENCIES.length * NOTE_DURATION_S);
+}

@@ -1,0 +1,211 @@
+// The page's end of the headset: it starts the Worker, supplies its certificate, and holds its status.
+
+import { ApiError, canChange, getJson, getToken, postJson } from "../api.js";
+import { formatError, showToast } from "../dom.js";
+import { HAS_VOICE_MODULE } from "./build.js";
+import { AudioDevices } from "./devices.js";
+import { getSettings } from "./settings.js";
+
+const STATE_KEY = "quayvox-voice-state-1";
+const SESSION_TOKEN_PREFIX = "qvs1.";
+/** A new grant brings the next CA of a rotation, and new relays. */
+const GRANT_INTERVAL_MS = 30_000;
+const RETRY_INTERVAL_MS = 1000;
+/** For this long after a start, a missing link or device is no alarm. */
+const START_TIMEOUT_MS = 5000;
+/** The Worker has failed if it misses this many checks. Counting checks excuses a page that was suspended. */
+const MAX_MISSED_CHECK_COUNT = 3;
+const WORKER_CHECK_INTERVAL_MS = 500;
+
+/** @typedef {{name: string, can_speak: boolean, is_selected: boolean, volume_percent: number, priority: boolean, safety_critical: boolean, talkers: {name: string}[]}} ChannelStatus */
+/**
+ * The `status` event of every client; see `docs/headset.md`.
+ * @typedef {object} HeadsetStatus
+ * @property {string} user
+ * @property {boolean} is_link_up
+ * @property {boolean} is_replaced
+ * @property {boolean} muted
+ * @property {boolean} is_talking
+ * @property {boolean} is_microphone_lost
+ * @property {boolean} is_earpiece_lost
+ * @property {ChannelStatus[]} channels
+ * @property {string[]} alarms
+ * @property {string[]} lost_members
+ * @property {string[]} emergencies
+ */
+/** @typedef {{title: string, cause: string}} Problem */
+
+const updates = new EventTarget();
+
+/** @type {(listener: () => void, signal?: AbortSignal) => void} */
+export const subscribeToVoice = (listener, signal) => updates.addEventListener("update", listener, { signal });
+
+export const publishVoiceUpdate = () => updates.dispatchEvent(new Event("update"));
+
+/** One run of the Worker. */
+class WorkerClient {
+  /** @type {HeadsetStatus | undefined} */
+  status;
+  /** Why the Worker has no certificate yet. */
+  grantProblem = "";
+  missedCheckCount = 0;
+  #worker = new Worker("/voice/worker.js", { type: "module" });
+  devices = new AudioDevices(this.#worker, getSettings().cancelsEcho);
+  #certificateRequest = "";
+  /** The user and headset of the certificate. */
+  #identity = "";
+  #nextGrantAt = Infinity;
+  #isStopped = false;
+
+  constructor() {
+    this.#worker.onmessage = ({ data }) => this.#isStopped || this.#handleEvent(data);
+    this.#worker.onerror = (event) => {
+      event.preventDefault();
+      restartVoice(event.message ?? "the voice module did not load");
+    };
+  }
+
+  /** @param {string} command */
+  sendCommand(command) {
+    this.#worker.postMessage({ type: "command", command });
+  }
+
+  /** The Worker first announces its departure, so that no crew gets an alarm. */
+  stopWorker() {
+    this.#isStopped = true;
+    this.#worker.onerror = (event) => event.preventDefault();
+    this.sendCommand("quit");
+    this.devices.closeDevices();
+    setTimeout(() => this.#worker.terminate(), RETRY_INTERVAL_MS);
+  }
+
+  /** @param {any} message */
+  #handleEvent(message) {
+    switch (message.event) {
+      case "loaded":
+        this.#certificateRequest = message.certificate_request;
+        return this.#renewGrant();
+      case "tick":
+        this.missedCheckCount = 0;
+        this.devices.repairDevices();
+        this.#worker.postMessage({ type: "heartbeat", ...this.devices.getLatencies() });
+        return performance.now() >= this.#nextGrantAt && this.#renewGrant();
+      case "status":
+        this.status = message;
+        if (message.is_link_up) voice.failure = "";
+        return publishVoiceUpdate();
+      case "relays_needed":
+        return getJson("/v1/voice/relays")
+          .catch(() => [])
+          .then((relays) => this.#worker.postMessage({ type: "relays", relays }));
+      case "relay_unavailable":
+        // The headset may have been revoked, or its CA retired.
+        if (this.#nextGrantAt < Infinity)
+          this.#nextGrantAt = Math.min(this.#nextGrantAt, performance.now() + RETRY_INTERVAL_MS);
+        return;
+      case "state_changed":
+        return this.#worker.postMessage({ type: "state_stored", isStored: this.#storeState(message.state) });
+      case "error":
+        return showToast(formatError(message.message));
+    }
+  }
+
+  async #renewGrant() {
+    this.#nextGrantAt = Infinity;
+    try {
+      const grant = await postJson("/v1/voice", { certificate_request: this.#certificateRequest });
+      const [previousIdentity, identity] = [this.#identity, `${grant.user}-${grant.headset}`];
+      if (this.#isStopped) return;
+      if (previousIdentity && previousIdentity !== identity) return restartVoice("this page's headset was revoked");
+      this.#identity = identity;
+      const state = sessionStorage.getItem(`${STATE_KEY}:${identity}`);
+      this.#worker.postMessage({ type: "grant", grant, state: state ? Uint8Array.from(JSON.parse(state)) : undefined });
+      [this.grantProblem, this.#nextGrantAt] = ["", performance.now() + GRANT_INTERVAL_MS];
+      if (!previousIdentity) await this.devices.connectWorker();
+    } catch (error) {
+      if (!(error instanceof ApiError) && !this.#isStopped) return restartVoice(formatError(error));
+      [this.grantProblem, this.#nextGrantAt] = [formatError(error), performance.now() + RETRY_INTERVAL_MS];
+    }
+  }
+
+  /** @param {Uint8Array} state */
+  #storeState(state) {
+    try {
+      sessionStorage.setItem(`${STATE_KEY}:${this.#identity}`, JSON.stringify([...state]));
+      return true;
+    } catch {
+      return false;
+    }
+  }
+}
+
+export const voice = {
+  isOn: false,
+  client: /** @type {WorkerClient | undefined} */ (undefined),
+  /** Why the Worker was restarted, until its successor has a link. */
+  failure: "",
+  startedAt: 0,
+};
+
+/** Returns why this page can have no voice, or the empty string. */
+export function explainUnavailability() {
+  if (!canChange()) return "Voice needs the dispatcher role.";
+  if (!HAS_VOICE_MODULE)
+    return "This build has no browser voice. To add it, build the control nodes' binary with `make build` or `make package`.";
+  if (!getToken()?.startsWith(SESSION_TOKEN_PREFIX)) return "Voice needs an account. Sign in with a name and password.";
+  return "WebTransport" in globalThis ? "" : "Voice needs a browser with WebTransport, such as Chrome, Edge or Firefox.";
+}
+
+export function startVoice() {
+  stopVoice();
+  Object.assign(voice, { isOn: true, client: new WorkerClient(), startedAt: performance.now() });
+  publishVoiceUpdate();
+}
+
+export function stopVoice() {
+  voice.client?.stopWorker();
+  Object.assign(voice, { isOn: false, client: undefined, failure: "" });
+  publishVoiceUpdate();
+}
+
+/** @param {string} cause */
+function restartVoice(cause) {
+  console.warn("voice restarts:", cause);
+  voice.client?.stopWorker();
+  Object.assign(voice, { client: undefined, failure: cause });
+  publishVoiceUpdate();
+  setTimeout(() => voice.isOn && (voice.client ??= new WorkerClient()), RETRY_INTERVAL_MS);
+}
+
+/** @type {(command: string) => void} */
+export const sendCommand = (command) => voice.client?.sendCommand(command);
+
+export const isStarting = () => !voice.failure && performance.now() - voice.startedAt < START_TIMEOUT_MS;
+
+/** @returns {Problem | undefined} What keeps this page from hearing or speaking. */
+export function findProblem() {
+  const { isOn, client, failure } = voice;
+  if (!isOn) return undefined;
+  /** @type {(cause: string) => Problem} */
+  const describeOutage = (cause) => ({ title: "Cannot hear or talk", cause });
+  if (!client || failure) return describeOutage(`voice is restarting after an error: ${failure}`);
+  const { status, devices, grantProblem, missedCheckCount } = client;
+  if (!status) return describeOutage(grantProblem || "the voice module has not started");
+  if (missedCheckCount >= MAX_MISSED_CHECK_COUNT) return describeOutage("the voice module does not respond");
+  if (status.is_replaced) return describeOutage("another tab has taken over this session's voice");
+  if (!status.is_link_up) return describeOutage("no relay answers. This browser must reach the relays' UDP port");
+  if (devices.isOutputBlocked()) return { title: "Cannot hear", cause: "the browser blocks sound. Click anywhere on this page" };
+  if (status.is_earpiece_lost) return { title: "Cannot hear", cause: "the sound output has stopped" };
+  const cause = devices.microphoneProblem || (status.is_microphone_lost && "the microphone delivers no sound");
+  if (cause) return { title: "Cannot talk", cause };
+  // From now on, each problem is an alarm.
+  voice.startedAt = -Infinity;
+  return undefined;
+}
+
+setInterval(() => {
+  if (!voice.isOn) return;
+  if (voice.client?.status && ++voice.client.missedCheckCount > 4 * MAX_MISSED_CHECK_COUNT)
+    restartVoice("the voice module does not respond");
+  publishVoiceUpdate();
+}, WORKER_CHECK_INTERVAL_MS);

@@ -1,0 +1,115 @@
+// The voice controls. They are a bar above every page, and fill the Voice page, which suits a phone.
+
+import { createButton, createElement, setText } from "../dom.js";
+import { createAlarmBanner, startVoiceAlarm } from "./alarm.js";
+import { createChannelList, showListenDialog } from "./channels.js";
+import { explainUnavailability, publishVoiceUpdate, startVoice, stopVoice, subscribeToVoice, voice } from "./client.js";
+import { getSettings, updateSettings } from "./settings.js";
+import { attachTalkButton, listenForTalkControls, startBinding, talkControl } from "./talk_control.js";
+
+let isInitialized = false;
+
+/** @param {boolean} isEnabled */
+function setVoiceEnabled(isEnabled) {
+  updateSettings({ isEnabled });
+  if (isEnabled) startVoice();
+  else stopVoice();
+}
+
+const getTalkControlName = () => getSettings().talkControl.replace(/^(Key|Digit)/, "");
+
+/** @param {AbortSignal} signal */
+function createTalkButton(signal) {
+  const [action, target, key] = [createElement("span", {}), createElement("strong", {}), createElement("kbd", {})];
+  const button = createElement("button", { type: "button" }, createElement("span", {}, action, key), target);
+  attachTalkButton(button);
+  subscribeToVoice(() => {
+    const status = voice.client?.status;
+    const channel = status?.channels.find(({ is_selected }) => is_selected);
+    const obstacle = !status?.is_link_up ? "Connecting" : status.muted ? "You are muted" : !channel && "No talk channel";
+    const isTalking = !obstacle && !!status?.is_talking;
+    setText(action, obstacle || (isTalking ? "Talking" : "Hold to talk"));
+    setText(key, obstacle ? "" : getTalkControlName());
+    setText(target, channel?.name ?? "");
+    button.classList.toggle("primary", !obstacle);
+    button.ariaPressed = String(isTalking);
+  }, signal);
+  return button;
+}
+
+/**
+ * @param {string} className
+ * @param {AbortSignal} signal
+ */
+function createVoiceControls(className, signal) {
+  const listenButton = createButton("Listen to…", showListenDialog);
+  const controls = createElement(
+    "section",
+    { className: `voice-controls ${className}`, ariaLabel: "Voice" },
+    createAlarmBanner(signal),
+    createTalkButton(signal),
+    createChannelList(signal),
+    createElement("div", "row voice-actions", listenButton),
+  );
+  subscribeToVoice(() => {
+    controls.hidden = !voice.isOn;
+    listenButton.disabled = !voice.client?.status;
+  }, signal);
+  return controls;
+}
+
+/** @param {AbortSignal} signal */
+function createSettings(signal) {
+  const bindButton = createButton("", startBinding);
+  const checkbox = createElement("input", { type: "checkbox", checked: getSettings().cancelsEcho });
+  checkbox.onchange = () => {
+    updateSettings({ cancelsEcho: checkbox.checked });
+    startVoice();
+  };
+  const settings = createElement(
+    "div",
+    "row voice-settings",
+    bindButton,
+    createElement("label", {}, "Cancel echo (not needed with headphones)", checkbox),
+    createButton("Turn voice off", () => setVoiceEnabled(false)),
+  );
+  subscribeToVoice(() => {
+    settings.hidden = !voice.isOn;
+    setText(bindButton, talkControl.isBinding ? "Press a key or pedal…" : `Talk key or pedal: ${getTalkControlName()}`);
+  }, signal);
+  return settings;
+}
+
+/**
+ * Call it whenever the session's rights change. It starts voice if the account last used it here.
+ * @param {AbortSignal} signal
+ */
+export function createVoiceBar(signal) {
+  const bar = createVoiceControls("voice-bar", signal);
+  if (explainUnavailability()) stopVoice();
+  else if (!voice.isOn && getSettings().isEnabled) startVoice();
+  if (!isInitialized) {
+    isInitialized = true;
+    listenForTalkControls();
+    startVoiceAlarm();
+  }
+  publishVoiceUpdate();
+  return bar;
+}
+
+/** @param {AbortSignal} signal */
+export function createVoicePage(signal) {
+  const obstacle = explainUnavailability();
+  if (obstacle) return [createElement("p", "banner warning", obstacle)];
+  const invitation = createElement(
+    "section",
+    "panel voice-invitation",
+    createElement("h2", {}, "Voice is off"),
+    createElement("p", {}, "Listen to channels, talk, and answer emergencies from this browser. The board and the audit log show what you listen to."),
+    createButton("Turn voice on", () => setVoiceEnabled(true), "primary"),
+  );
+  subscribeToVoice(() => (invitation.hidden = voice.isOn), signal);
+  const elements = [invitation, createVoiceControls("voice-page", signal), createSettings(signal)];
+  publishVoiceUpdate();
+  return elements;
+}

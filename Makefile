@@ -4,13 +4,21 @@ TEST_PACKAGES := libnss3-tools nftables prometheus \
 	openssl python3-dev python3-venv shellcheck tmux dbus-daemon pipewire-pulse wireplumber
 QUAYVOX := target/release/quayvox
 PYTHON := .venv/bin/python
-ACCEPTANCE_TARGETS := $(addprefix acceptance-,scenarios faults wifi audio console sweeps years)
+ACCEPTANCE_TARGETS := $(addprefix acceptance-,scenarios faults wifi audio console browser sweeps years)
 
-.PHONY: $(ACCEPTANCE_TARGETS) build c-library aarch64 demo test lint acceptance bench package build-packages test-packages
+.PHONY: $(ACCEPTANCE_TARGETS) build voice-module c-library aarch64 demo test lint acceptance bench package build-packages test-packages
 .NOTPARALLEL:
 
-build: build-packages
+# These embed browser voice. `demo` needs no WebAssembly toolchain, and uses one that is installed.
+VOICE_TARGETS := build test $(ACCEPTANCE_TARGETS) $(if $(wildcard target/wasm/module),demo)
+$(VOICE_TARGETS): export QUAYVOX_VOICE_MODULE := $(CURDIR)/target/wasm/module
+$(VOICE_TARGETS): voice-module
+
+build:
 	cargo build --locked --release --package quayvox
+
+voice-module: build-packages
+	tools/build-wasm.sh
 
 c-library: build-packages
 	cargo build --locked --release --package quayvox-ffi
@@ -19,7 +27,8 @@ aarch64: build-packages
 	@tools/install-packages.sh g++-aarch64-linux-gnu
 	tools/build-aarch64.sh
 
-demo: build
+demo: build-packages
+	cargo build --locked --release --package quayvox
 	$(QUAYVOX) loadtest scenarios/demo.toml --report output/demo/report.json \
 		--html output/demo/report.html --wav-dir output/demo
 
@@ -71,6 +80,11 @@ acceptance-audio: .venv/acceptance.installed
 
 acceptance-console:
 	QUAYVOX=$(QUAYVOX) $(PYTHON) tools/console_benchmark.py shift-change
+
+# Needs root, for network namespaces.
+acceptance-browser:
+	@tools/install-packages.sh xvfb
+	QUAYVOX=$(QUAYVOX) $(PYTHON) -m tools.voice_benchmark
 
 acceptance-years:
 	QUAYVOX=$(QUAYVOX) $(PYTHON) tools/operate_for_years.py

@@ -33,13 +33,16 @@ compile_module() (
     export CFLAGS_wasm32_unknown_unknown="-isystem /usr/include/wasm32-wasi -D__wasi__ -DOVERRIDE_celt_fatal -msimd128"
     export RUSTFLAGS="-C target-feature=+simd128 -C link-arg=/usr/lib/wasm32-wasi/libc.a"
     cargo rustc --locked --release --package quayvox-browser --crate-type cdylib \
+        --config 'profile.release.opt-level="s"' --config 'profile.release.lto="off"' \
+        --config profile.release.package.opusic-sys.opt-level=2 \
+        --config profile.release.package.quayvox-audio.opt-level=3 \
         --target "$target" --target-dir "$wasm_directory/build"
 )
 
 tools/install-packages.sh clang llvm wasi-libc
 compile_module
 cargo run --locked --package quayvox-console --features bindings-generator --example generate_bindings \
-    --config profile.dev.opt-level=0 --target-dir "$wasm_directory/generator" \
+    --config profile.dev.opt-level=0 --config profile.dev.debug=false --target-dir "$wasm_directory/generator" \
     -- "$wasm_directory/build/$target/release/quayvox_browser.wasm" "$wasm_directory/generated"
 # An unchanged file keeps its modification time, so the binary is not linked again.
 install -D --compare --mode 644 --target-directory "$wasm_directory/module" "$wasm_directory"/generated/engine*

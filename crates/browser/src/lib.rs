@@ -112,7 +112,7 @@ impl BrowserHeadset {
     ) -> CallResult<Self> {
         std::panic::set_hook(Box::new(|panic| log_error(&panic.to_string())));
         let mut settings = ClientSettings::from_credentials(key.build_credentials(grant_json)?)?;
-        let _ = DEADLINE;
+        settings.engine.min_deadline = DEADLINE;
         match state.map(|bytes| StoredState::decode(&bytes)) {
             Some(Ok(state)) => settings.host_state = state,
             Some(Err(_)) => settings.host_state.mark_outdated(),

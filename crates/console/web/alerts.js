@@ -5,6 +5,7 @@ import { createButton, createElement, createRow, createTime } from "./dom.js";
 import { showOnBoard } from "./pages/board.js";
 import { TOUCH_REACTION_MS } from "./pointer.js";
 import { canChangeEntity, listOpenAlerts, publishUpdate, store } from "./store.js";
+import { isPlayingEmergency } from "./voice/client.js";
 
 /**
  * One press of the emergency button.
@@ -94,7 +95,8 @@ export function startAlertTone() {
   setInterval(() => {
     audio ??= new AudioContext();
     button.hidden = audio.state === "running" || navigator.userActivation.hasBeenActive;
-    if (listOpenAlerts().length === 0 || !button.hidden) return;
+    // The tone would mask the sender's speech, so the headset's own siren replaces it.
+    if (listOpenAlerts().length === 0 || !button.hidden || isPlayingEmergency()) return;
     audio.resume();
     const oscillator = new OscillatorNode(audio, { frequency: 880, type: "triangle" });
     oscillator.connect(audio.destination);

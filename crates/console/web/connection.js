@@ -5,6 +5,7 @@ import { createButton, createElement, createRow } from "./dom.js";
 import { createValueRow } from "./live_list.js";
 import { listOpenAlerts, store, subscribeTo } from "./store.js";
 import { listUsableControlNodes } from "./stream.js";
+import { findAlarm } from "./voice/alarm.js";
 
 const NOT_LIVE_TEXT =
   "Connection lost. This page is out of date, and shows no new emergency alerts. Reconnecting.";
@@ -50,7 +51,8 @@ export function createConnectionState(signal) {
   function renderState() {
     const [label, kind, text] = describeConnection();
     const names = [...new Set(listOpenAlerts().map((alert) => alert.user_name))];
-    document.title = names.length ? `EMERGENCY: ${names.join(", ")}` : `${text && `${label}: `}Quayvox`;
+    const warning = findAlarm()?.title ?? (text && label);
+    document.title = names.length ? `EMERGENCY: ${names.join(", ")}` : `${warning && `${warning}: `}Quayvox`;
     const title = `Control node: ${store.status?.node ?? "none"}`;
     Object.assign(indicator, { textContent: label, className: `badge ${kind}`, title });
     Object.assign(banner.element, { hidden: !text, className: `banner ${kind}` });

@@ -26,10 +26,12 @@ import { Poller } from "./poller.js";
 import { schedulePoller } from "./schedules.js";
 import { subscribeTo } from "./store.js";
 import { followStream } from "./stream.js";
+import { createVoiceBar, createVoicePage } from "./voice/panel.js";
 
 /** @type {Record<string, (signal: AbortSignal) => HTMLElement[]>} */
 const PAGES = {
   Board: createBoardPage,
+  Voice: createVoicePage,
   Rosters: createRosterPage,
   Audit: createAuditPage,
   Cluster: createClusterPage,
@@ -94,6 +96,7 @@ function renderFrame(changePane, soundButton, signal) {
   );
   document.body.replaceChildren(
     header,
+    createVoiceBar(signal),
     main,
     createElement("aside", {}, createAttentionPane(banner, signal), changePane),
   );

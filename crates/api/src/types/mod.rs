@@ -11,6 +11,7 @@ mod error;
 mod recovery;
 mod schedule;
 mod status;
+mod voice;
 
 pub use access::*;
 pub use board::*;
@@ -23,3 +24,4 @@ pub use error::*;
 pub use recovery::*;
 pub use schedule::*;
 pub use status::*;
+pub use voice::*;

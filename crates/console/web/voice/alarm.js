@@ -2,7 +2,15 @@
 
 import { createButton, createElement, formatError, setText } from "../dom.js";
 import { publishUpdate } from "../store.js";
-import { findProblem, isStarting, sendCommand, startVoice, subscribeToVoice, voice } from "./client.js";
+import {
+  findProblem,
+  getAudibleStatus,
+  isStarting,
+  sendCommand,
+  startVoice,
+  subscribeToVoice,
+  voice,
+} from "./client.js";
 
 const TONE_INTERVAL_MS = 3000;
 const NOTE_FREQUENCIES = [660, 520, 400];
@@ -52,8 +60,7 @@ export function startVoiceAlarm() {
       publishUpdate("status");
     }
     if (!cause) silencedCause = "";
-    const status = (voice.client?.missedCheckCount ?? 0) > 1 ? undefined : voice.client?.status;
-    const isEngineAudible = status?.alarms.length && !status.is_earpiece_lost;
+    const isEngineAudible = getAudibleStatus()?.alarms.length;
     if (cause === silencedCause || isEngineAudible || performance.now() - playedAt < TONE_INTERVAL_MS) return;
     playedAt = performance.now();
     playTone((audio ??= new AudioContext()));

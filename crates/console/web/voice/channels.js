@@ -45,7 +45,9 @@ async function selectChannel({ name, can_speak }) {
 
 function applyPendingSelection() {
   const { name, expiresAt } = pendingSelection;
-  const canSpeak = voice.client?.status?.channels.some((channel) => channel.name === name && channel.can_speak);
+  const canSpeak = voice.client?.status?.channels.some(
+    (channel) => channel.name === name && channel.can_speak,
+  );
   if (!canSpeak || performance.now() > expiresAt) return;
   pendingSelection.expiresAt = 0;
   sendCommand(`channel ${name}`);
@@ -61,9 +63,16 @@ function createChannelRow(channel) {
   const { name } = channel;
   const talkers = createElement("span", "voice-talkers");
   const selectButton = createButton("Talk here", () => selectChannel(channel));
-  const leaveButton = createButton("✕", () => changeMembership(`Stop listening to ${name}`, { op: "leave", channel: name }));
+  const leaveButton = createButton("✕", () =>
+    changeMembership(`Stop listening to ${name}`, { op: "leave", channel: name }),
+  );
   Object.assign(leaveButton, { ariaLabel: "Stop listening", title: "Stop listening" });
-  const volume = createElement("input", { type: "range", max: `${MAX_VOLUME_PERCENT}`, step: "10", ariaLabel: "Volume" });
+  const volume = createElement("input", {
+    type: "range",
+    max: `${MAX_VOLUME_PERCENT}`,
+    step: "10",
+    ariaLabel: "Volume",
+  });
   volume.oninput = () => sendCommand(`volume ${volume.value} ${name}`);
   const label = createElement("p", {}, createElement("strong", { title: name }, name), talkers);
   const element = createElement("li", { ariaLabel: name }, label, leaveButton, volume, selectButton);

@@ -38,7 +38,8 @@ const WORKER_CHECK_INTERVAL_MS = 500;
 const updates = new EventTarget();
 
 /** @type {(listener: () => void, signal?: AbortSignal) => void} */
-export const subscribeToVoice = (listener, signal) => updates.addEventListener("update", listener, { signal });
+export const subscribeToVoice = (listener, signal) =>
+  updates.addEventListener("update", listener, { signal });
 
 export const publishVoiceUpdate = () => updates.dispatchEvent(new Event("update"));
 
@@ -116,10 +117,15 @@ class WorkerClient {
       const grant = await postJson("/v1/voice", { certificate_request: this.#certificateRequest });
       const [previousIdentity, identity] = [this.#identity, `${grant.user}-${grant.headset}`];
       if (this.#isStopped) return;
-      if (previousIdentity && previousIdentity !== identity) return restartVoice("this page's headset was revoked");
+      if (previousIdentity && previousIdentity !== identity)
+        return restartVoice("this page's headset was revoked");
       this.#identity = identity;
       const state = sessionStorage.getItem(`${STATE_KEY}:${identity}`);
-      this.#worker.postMessage({ type: "grant", grant, state: state ? Uint8Array.from(JSON.parse(state)) : undefined });
+      this.#worker.postMessage({
+        type: "grant",
+        grant,
+        state: state ? Uint8Array.from(JSON.parse(state)) : undefined,
+      });
       [this.grantProblem, this.#nextGrantAt] = ["", performance.now() + GRANT_INTERVAL_MS];
       if (!previousIdentity) await this.devices.connectWorker();
     } catch (error) {
@@ -152,8 +158,11 @@ export function explainUnavailability() {
   if (!canChange()) return "Voice needs the dispatcher role.";
   if (!HAS_VOICE_MODULE)
     return "This build has no browser voice. To add it, build the control nodes' binary with `make build` or `make package`.";
-  if (!getToken()?.startsWith(SESSION_TOKEN_PREFIX)) return "Voice needs an account. Sign in with a name and password.";
-  return "WebTransport" in globalThis ? "" : "Voice needs a browser with WebTransport, such as Chrome, Edge or Firefox.";
+  if (!getToken()?.startsWith(SESSION_TOKEN_PREFIX))
+    return "Voice needs an account. Sign in with a name and password.";
+  return "WebTransport" in globalThis
+    ? ""
+    : "Voice needs a browser with WebTransport, such as Chrome, Edge or Firefox.";
 }
 
 export function startVoice() {
@@ -193,10 +202,13 @@ export function findProblem() {
   if (!status) return describeOutage(grantProblem || "the voice module has not started");
   if (missedCheckCount >= MAX_MISSED_CHECK_COUNT) return describeOutage("the voice module does not respond");
   if (status.is_replaced) return describeOutage("another tab has taken over this session's voice");
-  if (!status.is_link_up) return describeOutage("no relay answers. This browser must reach the relays' UDP port");
-  if (devices.isOutputBlocked()) return { title: "Cannot hear", cause: "the browser blocks sound. Click anywhere on this page" };
+  if (!status.is_link_up)
+    return describeOutage("no relay answers. This browser must reach the relays' UDP port");
+  if (devices.isOutputBlocked())
+    return { title: "Cannot hear", cause: "the browser blocks sound. Click anywhere on this page" };
   if (status.is_earpiece_lost) return { title: "Cannot hear", cause: "the sound output has stopped" };
-  const cause = devices.microphoneProblem || (status.is_microphone_lost && "the microphone delivers no sound");
+  const cause =
+    devices.microphoneProblem || (status.is_microphone_lost && "the microphone delivers no sound");
   if (cause) return { title: "Cannot talk", cause };
   // From now on, each problem is an alarm.
   voice.startedAt = -Infinity;
@@ -209,3 +221,13 @@ setInterval(() => {
     restartVoice("the voice module does not respond");
   publishVoiceUpdate();
 }, WORKER_CHECK_INTERVAL_MS);
+
+/** Returns the status only while the engine's own cues are audible. */
+export function getAudibleStatus() {
+  const { client } = voice;
+  const isRunning =
+    client && client.missedCheckCount < MAX_MISSED_CHECK_COUNT && !client.devices.isOutputBlocked();
+  return isRunning && !client.status?.is_earpiece_lost ? client.status : undefined;
+}
+
+export const isPlayingEmergency = () => !!getAudibleStatus()?.emergencies.length;

@@ -46,7 +46,8 @@ export class AudioDevices {
 
   /** Call it often. It resumes a suspended output, and replaces a microphone that was unplugged. */
   repairDevices() {
-    if (this.isOutputBlocked() && navigator.userActivation.hasBeenActive) this.#context.resume().catch(() => {});
+    if (this.isOutputBlocked() && navigator.userActivation.hasBeenActive)
+      this.#context.resume().catch(() => {});
     if (this.#microphone?.track.readyState === "ended") {
       this.#closeMicrophone();
       [this.microphoneProblem, this.#nextMicrophoneAttemptAt] = ["the microphone was disconnected", 0];
@@ -75,11 +76,19 @@ export class AudioDevices {
     this.#nextMicrophoneAttemptAt = Infinity;
     try {
       // Asking again after a refusal would repeat the browser's prompt.
-      if (this.#isPermissionDenied && (await navigator.permissions.query({ name: "microphone" })).state !== "granted")
+      if (
+        this.#isPermissionDenied &&
+        (await navigator.permissions.query({ name: "microphone" })).state !== "granted"
+      )
         throw new DOMException("", "NotAllowedError");
       const stream = await navigator.mediaDevices.getUserMedia({
         // The engine has its own gain control.
-        audio: { echoCancellation: this.#cancelsEcho, noiseSuppression: true, autoGainControl: false, channelCount: 1 },
+        audio: {
+          echoCancellation: this.#cancelsEcho,
+          noiseSuppression: true,
+          autoGainControl: false,
+          channelCount: 1,
+        },
       });
       this.#microphone = { track: stream.getAudioTracks()[0] };
       if (this.#context.state === "closed") return this.#closeMicrophone();

@@ -3,7 +3,14 @@
 import { createButton, createElement, setText } from "../dom.js";
 import { createAlarmBanner, startVoiceAlarm } from "./alarm.js";
 import { createChannelList, showListenDialog } from "./channels.js";
-import { explainUnavailability, publishVoiceUpdate, startVoice, stopVoice, subscribeToVoice, voice } from "./client.js";
+import {
+  explainUnavailability,
+  publishVoiceUpdate,
+  startVoice,
+  stopVoice,
+  subscribeToVoice,
+  voice,
+} from "./client.js";
 import { getSettings, updateSettings } from "./settings.js";
 import { attachTalkButton, listenForTalkControls, startBinding, talkControl } from "./talk_control.js";
 
@@ -20,13 +27,21 @@ const getTalkControlName = () => getSettings().talkControl.replace(/^(Key|Digit)
 
 /** @param {AbortSignal} signal */
 function createTalkButton(signal) {
-  const [action, target, key] = [createElement("span", {}), createElement("strong", {}), createElement("kbd", {})];
+  const [action, target, key] = [
+    createElement("span", {}),
+    createElement("strong", {}),
+    createElement("kbd", {}),
+  ];
   const button = createElement("button", { type: "button" }, createElement("span", {}, action, key), target);
   attachTalkButton(button);
   subscribeToVoice(() => {
     const status = voice.client?.status;
     const channel = status?.channels.find(({ is_selected }) => is_selected);
-    const obstacle = !status?.is_link_up ? "Connecting" : status.muted ? "You are muted" : !channel && "No talk channel";
+    const obstacle = !status?.is_link_up
+      ? "Connecting"
+      : status.muted
+        ? "You are muted"
+        : !channel && "No talk channel";
     const isTalking = !obstacle && !!status?.is_talking;
     setText(action, obstacle || (isTalking ? "Talking" : "Hold to talk"));
     setText(key, obstacle ? "" : getTalkControlName());
@@ -75,7 +90,10 @@ function createSettings(signal) {
   );
   subscribeToVoice(() => {
     settings.hidden = !voice.isOn;
-    setText(bindButton, talkControl.isBinding ? "Press a key or pedal…" : `Talk key or pedal: ${getTalkControlName()}`);
+    setText(
+      bindButton,
+      talkControl.isBinding ? "Press a key or pedal…" : `Talk key or pedal: ${getTalkControlName()}`,
+    );
   }, signal);
   return settings;
 }
@@ -105,7 +123,11 @@ export function createVoicePage(signal) {
     "section",
     "panel voice-invitation",
     createElement("h2", {}, "Voice is off"),
-    createElement("p", {}, "Listen to channels, talk, and answer emergencies from this browser. The board and the audit log show what you listen to."),
+    createElement(
+      "p",
+      {},
+      "Listen to channels, talk, and answer emergencies from this browser. The board and the audit log show what you listen to.",
+    ),
     createButton("Turn voice on", () => setVoiceEnabled(true), "primary"),
   );
   subscribeToVoice(() => (invitation.hidden = voice.isOn), signal);

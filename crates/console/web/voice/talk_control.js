@@ -41,7 +41,8 @@ export function startBinding() {
 
 /** @param {string} control */
 function finishBinding(control) {
-  if (!["Escape", "Tab", ""].includes(control)) updateSettings({ talkControl: control, isTalkKeyRepeating: false });
+  if (!["Escape", "Tab", ""].includes(control))
+    updateSettings({ talkControl: control, isTalkKeyRepeating: false });
   talkControl.isBinding = false;
   publishVoiceUpdate();
 }
@@ -54,7 +55,8 @@ function handleKeyDown(event) {
   const { code, key, repeat, target } = event;
   const { talkControl: talkCode, isTalkKeyRepeating } = getSettings();
   const element = target instanceof Element ? target : undefined;
-  const isTyping = (key?.length === 1 || key === "Enter") && element?.closest("input:not([type=range], [type=checkbox])");
+  const isTyping =
+    (key?.length === 1 || key === "Enter") && element?.closest("input:not([type=range], [type=checkbox])");
   const isOnButton = [" ", "Enter"].includes(key) && element?.closest(".talk-button");
   if (!talkControl.isBinding && !isOnButton && (code !== talkCode || isTyping)) return;
   event.preventDefault();
@@ -64,7 +66,10 @@ function handleKeyDown(event) {
   if (!repeat) setControlState(code, true);
   if (repeat && code === talkCode && !isTalkKeyRepeating) updateSettings({ isTalkKeyRepeating: true });
   if (repeat || (code === talkCode && isTalkKeyRepeating))
-    repeatTimer = setTimeout(() => setControlState(code, false), repeat ? REPEAT_TIMEOUT_MS : FIRST_REPEAT_TIMEOUT_MS);
+    repeatTimer = setTimeout(
+      () => setControlState(code, false),
+      repeat ? REPEAT_TIMEOUT_MS : FIRST_REPEAT_TIMEOUT_MS,
+    );
 }
 
 /** @param {KeyboardEvent} event */
@@ -80,7 +85,10 @@ function pollPedals() {
   const previous = pressedPedals;
   pressedPedals = navigator
     .getGamepads()
-    .flatMap((gamepad) => gamepad?.buttons.flatMap(({ pressed }, index) => (pressed ? `Pedal ${index + 1}` : [])) ?? []);
+    .flatMap(
+      (gamepad) =>
+        gamepad?.buttons.flatMap(({ pressed }, index) => (pressed ? `Pedal ${index + 1}` : [])) ?? [],
+    );
   for (const pedal of previous) if (!pressedPedals.includes(pedal)) setControlState(pedal, false);
   for (const pedal of pressedPedals.filter((name) => !previous.includes(name))) {
     if (talkControl.isBinding) finishBinding(pedal);

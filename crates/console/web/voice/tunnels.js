@@ -61,13 +61,16 @@ class Tunnel {
   /** @param {Uint8Array} fragment */
   sendFragment(fragment) {
     this.#unansweredSince = Math.min(this.#unansweredSince, performance.now());
-    if (!this.#session) this.#queuedFragments = [...this.#queuedFragments, fragment].slice(-MAX_QUEUED_FRAGMENT_COUNT);
+    if (!this.#session)
+      this.#queuedFragments = [...this.#queuedFragments, fragment].slice(-MAX_QUEUED_FRAGMENT_COUNT);
     else if ((this.#session.writer.desiredSize ?? 0) > -DATAGRAM_BUFFER_COUNT)
       this.#session.writer.write(fragment).catch(() => {});
   }
 
   needsSession() {
-    return !this.isDialling && (!this.#session || performance.now() - this.#unansweredSince > SILENCE_TIMEOUT_MS);
+    return (
+      !this.isDialling && (!this.#session || performance.now() - this.#unansweredSince > SILENCE_TIMEOUT_MS)
+    );
   }
 
   /** The previous session carries datagrams until the new one is open. */
@@ -160,7 +163,9 @@ export class Tunnels {
     const isUnconfirmed = performance.now() - tunnel.confirmedAt > CONFIRMATION_LIFETIME_MS;
     if (isUnconfirmed && (this.#isDiallingUnconfirmed || !this.#backoff.hasElapsed())) return;
     this.#isDiallingUnconfirmed ||= isUnconfirmed;
-    await tunnel.openSession().catch(() => [tunnel.backoff, this.#backoff].forEach((backoff) => backoff.recordFailure()));
+    await tunnel
+      .openSession()
+      .catch(() => [tunnel.backoff, this.#backoff].forEach((backoff) => backoff.recordFailure()));
     this.#isDiallingUnconfirmed &&= !isUnconfirmed;
   }
 }

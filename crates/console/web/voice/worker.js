@@ -64,7 +64,10 @@ const HANDLERS = {
   },
   heartbeat({ inputLatencyMs, outputLatencyMs }) {
     if (pressExpiresAt < Infinity) pressExpiresAt = performance.now() + PAGE_TIMEOUT_MS;
-    headset?.setLatencies(inputLatencyMs, outputLatencyMs + (leadBlockCount * BLOCK_SAMPLE_COUNT) / SAMPLES_PER_MS);
+    headset?.setLatencies(
+      inputLatencyMs,
+      outputLatencyMs + (leadBlockCount * BLOCK_SAMPLE_COUNT) / SAMPLES_PER_MS,
+    );
   },
   /** @param {{port: MessagePort, leadMs: number}} message */
   worklet({ port, leadMs }) {

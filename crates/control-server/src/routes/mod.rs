@@ -16,6 +16,7 @@ mod rosters;
 mod rotation;
 mod schedules;
 mod sessions;
+mod voice;
 
 use std::sync::Arc;
 
@@ -73,6 +74,7 @@ pub(crate) fn build_router(server: Arc<crate::Server>) -> Router {
         .merge(rotation::build_router())
         .merge(schedules::build_router())
         .merge(sessions::build_router())
+        .merge(voice::build_router())
         .split_for_parts();
     add_shared_definitions(&mut document);
     router

@@ -42,7 +42,7 @@ async fn start_voice(
     let headset = quayvox_routing::HeadsetId(7);
     if caller.get_state().snapshot.find_user(&name).is_none() {
         use quayvox_routing::operation::*;
-        let change = Change { operations: vec![AddUser { name: name.clone(), dispatcher: true, ..Default::default() }.into(), AddHeadset { user: name.clone(), headset: 7 }.into()] };
+        let change = Change { operations: vec![AddUser { name: name.clone(), dispatcher: true, site: Some("site-0".into()), ..Default::default() }.into(), AddHeadset { user: name.clone(), headset: 7 }.into()] };
         caller.submit_command(&generate_key(), &change).await?;
     }
     let state = caller.get_state();

@@ -41,7 +41,8 @@ pub struct ReportedSession {
 pub struct SoftState {
     /// The last report of each reachable relay, and when it arrived.
     relays: OrdMap<NodeId, (RelayReport, Instant)>,
-    relay_health: OrdMap<NodeId, Arc<RelayHealth>>,
+    /// An unreachable relay keeps its last report.
+    pub relay_health: OrdMap<NodeId, Arc<RelayHealth>>,
     /// An unreachable relay's sessions stay, as the last known location of its headsets.
     sessions: OrdMap<(UserId, HeadsetId, NodeId), ReportedSession>,
     /// The keys of `sessions`, by relay.

@@ -1,0 +1,236 @@
+"""Speech between Chromium and native headsets, judged from what their sound devices carry."""
+
+import os
+import re
+import signal
+import time
+from contextlib import ExitStack, contextmanager
+
+import pytest
+from console_page import PHONE, Console, get_center
+from faults import block_udp
+from local_cluster import pause_processes, wait_until
+from playwright.sync_api import expect
+from voice_testbed import (
+    VoicePage,
+    create_account,
+    generate_tone,
+    launch_voice_browser,
+    measure_tone,
+    run_native_client,
+    run_sound_server,
+)
+
+BROWSER, NATIVE, OTHER_NATIVE = STATIONS = range(3)
+# By station. No cue has these frequencies.
+FREQUENCIES = [1130, 1490, 1870]
+HEARD_RMS = 0.005
+SILENT_RMS = 0.0005
+
+
+@pytest.fixture(scope="module")
+def sound(cluster):
+    if b"= false" in cluster.fetch_bytes("/voice/build.js"):
+        assert not os.environ.get("QUAYVOX_VOICE_MODULE"), "the binary lacks the voice module"
+        pytest.skip("this build has no voice module; run `make test`")
+    with run_sound_server(len(STATIONS)) as server:
+        yield server
+
+
+@pytest.fixture(scope="module")
+def voice_browser(cluster, browser, sound):
+    environment = sound.get_environment(BROWSER)
+    with launch_voice_browser(browser.browser_type, cluster, environment) as voice_browser:
+        yield voice_browser
+
+
+@pytest.fixture
+def account(cluster, crew):
+    create_account(cluster, f"mette{crew.suffix}", "dispatcher", "site-0")
+    yield f"mette{crew.suffix}"
+    cluster.run_ctl("account", "remove", f"mette{crew.suffix}")
+
+
+@pytest.fixture
+def open_voice(cluster, voice_browser, sound, account):
+    """Everyone speaks throughout, each at the frequency of their station."""
+    uncaught_errors = []
+
+    def open_page(permissions=("microphone",), **options):
+        page = stack.enter_context(voice_browser.new_page(permissions=permissions, **options))
+        page.on("pageerror", lambda error: uncaught_errors.append(error))
+        page.on("console", lambda message: print(message.text))
+        voice = VoicePage(page)
+        voice.sign_in(cluster.url, account)
+        voice.click_button("Turn voice on")
+        expect(voice.talk_button).to_contain_text("No talk channel")
+        return voice
+
+    tones = {station: generate_tone(FREQUENCIES[station], 180) for station in STATIONS}
+    with sound.play_signals(tones), ExitStack() as stack:
+        yield open_page
+    assert not uncaught_errors
+
+
+@pytest.fixture
+def native(cluster, crew, sound):
+    with run_native_client(cluster, crew.talker, sound.get_environment(NATIVE)) as headset:
+        yield headset
+
+
+@pytest.fixture
+def other_native(cluster, crew, sound):
+    """It is alone in `crew.other_channel`."""
+    move = {"op": "move", "user": crew.listener, "from": crew.channel, "to": crew.other_channel}
+    cluster.apply_operations(move)
+    with run_native_client(cluster, crew.listener, sound.get_environment(OTHER_NATIVE)) as headset:
+        yield headset
+
+
+@pytest.fixture
+def voice(open_voice, crew):
+    voice = open_voice()
+    voice.listen_to(crew.channel)
+    voice.select_channel(crew.channel)
+    return voice
+
+
+def measure_level(sound, listener, talker):
+    return measure_tone(sound.record_loudspeaker(listener, 0.5), FREQUENCIES[talker])
+
+
+def wait_until_heard(sound, listener, talker):
+    wait_until(lambda: measure_level(sound, listener, talker) > HEARD_RMS)
+
+
+def wait_until_silent(sound, listener, talker):
+    """The timeout is far below that of the engine for a stuck button."""
+    wait_until(lambda: measure_level(sound, listener, talker) < SILENT_RMS, timeout_s=10)
+
+
+def assert_silent(sound, listener, talker):
+    assert measure_level(sound, listener, talker) < SILENT_RMS
+
+
+@contextmanager
+def hold_talk_button(voice):
+    voice.talk_button.hover()
+    voice.page.mouse.down()
+    yield
+    voice.page.mouse.up()
+
+
+def test_hears_several_channels_and_talks_on_one(voice, sound, crew, native, other_native):
+    for headset in [native, other_native]:
+        headset.send_command("mode open")
+    wait_until_heard(sound, BROWSER, NATIVE)
+    assert_silent(sound, BROWSER, OTHER_NATIVE)
+    assert_silent(sound, NATIVE, BROWSER)
+
+    Console(voice.page).open_page("Board")
+    voice.listen_to(crew.other_channel)
+    voice.find_channel(crew.channel).get_by_label("Volume").fill("0")
+    wait_until_silent(sound, BROWSER, NATIVE)
+    wait_until_heard(sound, BROWSER, OTHER_NATIVE)
+
+    with hold_talk_button(voice):
+        wait_until_heard(sound, NATIVE, BROWSER)
+        assert_silent(sound, OTHER_NATIVE, BROWSER)
+    wait_until_silent(sound, NATIVE, BROWSER)
+
+    voice.select_channel(crew.other_channel)
+    voice.page.reload()
+    expect(voice.talk_button).to_contain_text(re.compile(f"Hold to talk.*{crew.other_channel}"))
+    expect(voice.find_channel(crew.channel)).to_contain_text("volume off")
+    voice.page.keyboard.down("F8")
+    wait_until_heard(sound, OTHER_NATIVE, BROWSER)
+    assert_silent(sound, NATIVE, BROWSER)
+    voice.page.keyboard.up("F8")
+
+    voice.find_channel(crew.other_channel).get_by_label("Stop listening").click()
+    wait_until_silent(sound, BROWSER, OTHER_NATIVE)
+    expect(voice.talk_button).to_contain_text("No talk channel")
+
+
+def test_the_microphone_never_latches(voice, sound, native):
+    page, keyboard = voice.page, voice.page.keyboard
+    keyboard.down("F8")
+    wait_until_heard(sound, NATIVE, BROWSER)
+    page.evaluate("dispatchEvent(new Event('blur'))")
+    wait_until_silent(sound, NATIVE, BROWSER)
+    keyboard.up("F8")
+
+    # The key repeats once, and its release is lost.
+    keyboard.down("F8")
+    wait_until_heard(sound, NATIVE, BROWSER)
+    keyboard.down("F8")
+    wait_until_silent(sound, NATIVE, BROWSER)
+    keyboard.up("F8")
+
+    with hold_talk_button(voice):
+        wait_until_heard(sound, NATIVE, BROWSER)
+        page.evaluate("for (const end = Date.now() + 2500; Date.now() < end; );")
+        wait_until_silent(sound, NATIVE, BROWSER)
+
+
+def test_talks_by_a_pedal_and_by_touch(open_voice, sound, crew, native):
+    voice = open_voice(**PHONE)
+    page = voice.page
+    voice.listen_to(crew.channel)
+    voice.select_channel(crew.channel)
+    expect(voice.talk_button).to_be_in_viewport(ratio=1)
+    assert voice.talk_button.bounding_box()["height"] > PHONE["viewport"]["height"] / 3
+    (x, y), devtools = get_center(voice.talk_button), page.context.new_cdp_session(page)
+    devtools.send("Input.dispatchTouchEvent", {"type": "touchStart", "touchPoints": [{"x": x, "y": y}]})
+    wait_until_heard(sound, NATIVE, BROWSER)
+    devtools.send("Input.dispatchTouchEvent", {"type": "touchCancel", "touchPoints": []})
+    wait_until_silent(sound, NATIVE, BROWSER)
+
+    voice.click_button("Talk key or pedal: F8")
+    page.evaluate("window.pedal = {pressed: true}; navigator.getGamepads = () => [{buttons: [pedal]}]")
+    expect(page.get_by_text("Talk key or pedal: Pedal 1")).to_be_visible()
+    page.evaluate("pedal.pressed = false; setTimeout(() => (pedal.pressed = true), 100)")
+    wait_until_heard(sound, NATIVE, BROWSER)
+    page.evaluate("navigator.getGamepads = () => [null]")
+    wait_until_silent(sound, NATIVE, BROWSER)
+
+
+def test_survives_one_relay_and_sounds_an_alarm_with_none(cluster, voice, sound, relays, native):
+    native.send_command("mode open")
+    wait_until_heard(sound, BROWSER, NATIVE)
+    (primary,) = (relay for relay in relays if relay["name"] == voice.get_status()["primary"])
+    with pause_processes(primary["pid"]), hold_talk_button(voice):
+        wait_until_heard(sound, NATIVE, BROWSER)
+        wait_until_heard(sound, BROWSER, NATIVE)
+
+    with block_udp(relays, cluster.nodes, invert_peers=True):
+        expect(voice.alarm).to_contain_text("Cannot hear or talk")
+        expect(voice.page).to_have_title(re.compile("^Cannot hear or talk"))
+        wait_until(lambda: sound.record_loudspeaker(BROWSER, 0.5).std() > 0.02)
+    wait_until_heard(sound, BROWSER, NATIVE)
+    expect(voice.alarm).to_be_hidden()
+
+
+def test_a_blocked_microphone_is_an_alarm_until_it_is_allowed(open_voice, sound, crew, native):
+    voice = open_voice(permissions=[])
+    expect(voice.alarm).to_contain_text(re.compile("Cannot talk.*microphone is blocked"))
+    wait_until(lambda: sound.record_loudspeaker(BROWSER, 0.5).std() > 0.02)
+    voice.listen_to(crew.channel)
+    native.send_command("mode open")
+    wait_until_heard(sound, BROWSER, NATIVE)
+
+    voice.page.context.grant_permissions(["microphone"])
+    expect(voice.alarm).to_be_hidden()
+    voice.select_channel(crew.channel)
+    with hold_talk_button(voice):
+        wait_until_heard(sound, NATIVE, BROWSER)
+
+
+def test_a_failed_worker_is_reported_and_restarted(voice, sound, native):
+    native.send_command("mode open")
+    voice.page.workers[-1].evaluate("setTimeout(() => { throw new WebAssembly.RuntimeError('seeded') })")
+    expect(voice.alarm).to_contain_text("seeded")
+    expect(voice.alarm).to_be_hidden()
+    wait_until_heard(sound, BROWSER, NATIVE)
+    with hold_talk_button(voice):
+        wait_until_heard(sound, NATIVE, BROWSER)

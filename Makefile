@@ -84,7 +84,7 @@ acceptance-console:
 # Needs root, for network namespaces.
 acceptance-browser:
 	@tools/install-packages.sh xvfb
-	QUAYVOX=$(QUAYVOX) $(PYTHON) -m tools.voice_benchmark
+	QUAYVOX=$(QUAYVOX) $(PYTHON) tools/voice_benchmark.py
 
 acceptance-years:
 	QUAYVOX=$(QUAYVOX) $(PYTHON) tools/operate_for_years.py

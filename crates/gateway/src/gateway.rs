@@ -65,6 +65,10 @@ pub struct Statistics {
 }
 
 impl Statistics {
+    fn count_drop(&mut self, reason: DropReason) {
+        self.drop_counts[reason as usize] += 1;
+    }
+
     pub fn get_drop_count(&self, reason: DropReason) -> u64 {
         self.drop_counts[reason as usize]
     }
@@ -124,7 +128,7 @@ impl Gateway {
         if datagram.first().is_some_and(|byte| byte & LONG_HEADER_BIT != 0)
             && !self.handshake_datagram_limiter.try_acquire(local_time)
         {
-            return self.count_drop(DropReason::HandshakeRate);
+            return self.statistics.count_drop(DropReason::HandshakeRate);
         }
         let mut response = Vec::new();
         let parse_datagram =
@@ -135,13 +139,15 @@ impl Gateway {
                 {
                     self.update_tunnel(now, id, |tunnel| tunnel.quic.handle_event(event));
                 } else {
-                    self.count_drop(DropReason::TunnelRate);
+                    self.statistics.count_drop(DropReason::TunnelRate);
                 }
             }
             Some(DatagramEvent::NewConnection(incoming)) => {
                 confine_panic(|| self.admit_connection(now, incoming, &mut response));
             }
-            Some(DatagramEvent::Response(_)) | None => self.count_drop(DropReason::Stray),
+            Some(DatagramEvent::Response(_)) | None => {
+                self.statistics.count_drop(DropReason::Stray)
+            }
         }
         // The source may be forged, so a response must not amplify.
         if (1..=datagram.len()).contains(&response.len()) {
@@ -168,10 +174,6 @@ impl Gateway {
         self.outputs.pop_front()
     }
 
-    fn count_drop(&mut self, reason: DropReason) {
-        self.statistics.drop_counts[reason as usize] += 1;
-    }
-
     /// Keeps no state for a client until it has shown that it receives at its address.
     fn admit_connection(&mut self, now: Instant, incoming: Incoming, response: &mut Vec<u8>) {
         if !incoming.remote_address_validated() {
@@ -182,7 +184,7 @@ impl Gateway {
         }
         let ip = incoming.remote_address().ip();
         if let Err(reason) = self.check_limits(now, ip) {
-            self.count_drop(reason);
+            self.statistics.count_drop(reason);
             // Unlike a refusal, this makes the browser retransmit.
             return self.endpoint.ignore(incoming);
         }
@@ -192,7 +194,7 @@ impl Gateway {
                 self.unauthenticated.insert(id, ip);
                 self.update_tunnel(now, id, |_| {});
             }
-            Err(_) => self.count_drop(DropReason::Stray),
+            Err(_) => self.statistics.count_drop(DropReason::Stray),
         }
     }
 
@@ -224,8 +226,14 @@ impl Gateway {
                     tunnel.quic.handle_event(reply);
                 }
             }
-            while let Some(datagram) = tunnel.poll_datagram() {
-                self.outputs.push_back(Output::ToRelay(id, datagram));
+            // A packet can hold hundreds of datagrams, and was admitted as one.
+            for index in 0.. {
+                let Some(datagram) = tunnel.poll_datagram() else { break };
+                if index == 0 || tunnel.admit_datagram(self.time_base.to_local_time(now)) {
+                    self.outputs.push_back(Output::ToRelay(id, datagram));
+                } else {
+                    self.statistics.count_drop(DropReason::TunnelRate);
+                }
             }
             let mut buffer = Vec::new();
             while let Some(transmit) = tunnel.quic.poll_transmit(now, 1, &mut buffer) {

@@ -5,16 +5,13 @@ import { trackChange } from "../changes.js";
 import { createButton, createElement, setText } from "../dom.js";
 import { showDialog } from "../forms.js";
 import { LiveList } from "../live_list.js";
+import { createConversationRow, listConversations } from "./calls.js";
 import { sendCommand, subscribeToVoice, voice } from "./client.js";
+import { cancelSelection, requestSelection } from "./selection.js";
 
 /** @typedef {import("./client.js").ChannelStatus} ChannelStatus */
 
 const MAX_VOLUME_PERCENT = 200;
-/** A speak right that arrives later than this no longer takes the talk button. */
-const SELECTION_TIMEOUT_MS = 5000;
-
-/** The channel to select once the headset has its speak right. */
-let pendingSelection = { name: "", expiresAt: 0 };
 
 /**
  * Changes the membership of this page's user, like that of any other.
@@ -38,25 +35,13 @@ export function showListenDialog() {
 
 /** @param {ChannelStatus} channel */
 async function selectChannel({ name, can_speak }) {
-  pendingSelection = { name, expiresAt: performance.now() + SELECTION_TIMEOUT_MS };
-  if (!can_speak) await changeMembership(`Talk on ${name}`, { op: "join", channel: name });
-  applyPendingSelection();
+  requestSelection(`channel ${name}`, (channel) => channel.name === name);
+  if (can_speak) return;
+  await changeMembership(`Talk on ${name}`, { op: "join", channel: name }).catch((error) => {
+    cancelSelection();
+    throw error;
+  });
 }
-
-function applyPendingSelection() {
-  const { name, expiresAt } = pendingSelection;
-  const canSpeak = voice.client?.status?.channels.some(
-    (channel) => channel.name === name && channel.can_speak,
-  );
-  if (!canSpeak || performance.now() > expiresAt) return;
-  pendingSelection.expiresAt = 0;
-  sendCommand(`channel ${name}`);
-}
-
-/** Until then, a press would go to the previous channel. */
-export const isSelectionPending = () => performance.now() <= pendingSelection.expiresAt;
-
-subscribeToVoice(applyPendingSelection);
 
 /** @param {ChannelStatus} channel */
 function createChannelRow(channel) {
@@ -66,7 +51,11 @@ function createChannelRow(channel) {
   const leaveButton = createButton("✕", () =>
     changeMembership(`Stop listening to ${name}`, { op: "leave", channel: name }),
   );
-  Object.assign(leaveButton, { ariaLabel: "Stop listening", title: "Stop listening" });
+  Object.assign(leaveButton, {
+    className: "voice-leave",
+    ariaLabel: "Stop listening",
+    title: "Stop listening",
+  });
   const volume = createElement("input", {
     type: "range",
     max: `${MAX_VOLUME_PERCENT}`,
@@ -81,8 +70,14 @@ function createChannelRow(channel) {
   function renderItem(item) {
     channel = item;
     const names = item.talkers.map((talker) => talker.name).join(", ");
+    const patches = item.patched_with.join(", ");
     const isSilent = item.volume_percent === 0 && !item.safety_critical && !item.priority;
-    setText(talkers, [isSilent && "volume off", names].filter(Boolean).join(" · "));
+    setText(
+      talkers,
+      [isSilent && "volume off", names, patches && `patched with ${patches}`, item.recorded && "recorded"]
+        .filter(Boolean)
+        .join(" · "),
+    );
     element.classList.toggle("active", names !== "");
     selectButton.ariaPressed = String(item.is_selected);
     if (item.volume_percent === shownPercent || volume.matches(":active")) return;
@@ -94,10 +89,21 @@ function createChannelRow(channel) {
 
 /** @param {AbortSignal} signal */
 export function createChannelList(signal) {
-  const list = new LiveList(createElement("ul", "voice-channels"), {
+  const conversations = new LiveList(createElement("ul", {}), {
+    getKey: ({ key }) => key,
+    createRow: createConversationRow,
+    isUrgent: () => true,
+  });
+  const channels = new LiveList(createElement("ul", {}), {
     getKey: ({ name }) => name,
     createRow: createChannelRow,
   });
-  subscribeToVoice(() => list.renderItems(voice.client?.status?.channels ?? []), signal);
-  return list.element;
+  const element = createElement("div", "voice-channels", conversations.element, channels.element);
+  subscribeToVoice(() => {
+    const [status, previousCount] = [voice.client?.status, conversations.element.childElementCount];
+    conversations.renderItems(status ? listConversations(status) : []);
+    channels.renderItems(status?.channels.filter(({ emergency_of }) => !emergency_of) ?? []);
+    if (conversations.element.childElementCount > previousCount) element.scrollTo(0, 0);
+  }, signal);
+  return element;
 }

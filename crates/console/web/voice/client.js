@@ -17,7 +17,7 @@ const START_TIMEOUT_MS = 5000;
 const MAX_MISSED_CHECK_COUNT = 3;
 const WORKER_CHECK_INTERVAL_MS = 500;
 
-/** @typedef {{name: string, can_speak: boolean, is_selected: boolean, volume_percent: number, priority: boolean, safety_critical: boolean, talkers: {name: string}[]}} ChannelStatus */
+/** @typedef {{name: string, can_speak: boolean, is_selected: boolean, volume_percent: number, priority: boolean, safety_critical: boolean, recorded: boolean, patched_with: string[], emergency_of: string | null, talkers: {name: string}[]}} ChannelStatus */
 /**
  * The `status` event of every client; see `docs/headset.md`.
  * @typedef {object} HeadsetStatus
@@ -29,6 +29,7 @@ const WORKER_CHECK_INTERVAL_MS = 500;
  * @property {boolean} is_microphone_lost
  * @property {boolean} is_earpiece_lost
  * @property {ChannelStatus[]} channels
+ * @property {{user: string, state: "calling" | "ringing" | "active", has_talk_button: boolean} | null} call
  * @property {string[]} alarms
  * @property {string[]} lost_members
  * @property {string[]} emergencies
@@ -106,6 +107,8 @@ class WorkerClient {
         return;
       case "state_changed":
         return this.#worker.postMessage({ type: "state_stored", isStored: this.#storeState(message.state) });
+      case "request_refused":
+        return showToast(`The call failed: ${message.reason}`);
       case "error":
         return showToast(formatError(message.message));
     }

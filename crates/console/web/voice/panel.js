@@ -2,6 +2,7 @@
 
 import { createButton, createElement, setText } from "../dom.js";
 import { createAlarmBanner, startVoiceAlarm } from "./alarm.js";
+import { showCallDialog } from "./calls.js";
 import { createChannelList, showListenDialog } from "./channels.js";
 import {
   explainUnavailability,
@@ -11,6 +12,7 @@ import {
   subscribeToVoice,
   voice,
 } from "./client.js";
+import { requestSelection } from "./selection.js";
 import { getSettings, updateSettings } from "./settings.js";
 import { attachTalkButton, listenForTalkControls, startBinding, talkControl } from "./talk_control.js";
 
@@ -25,6 +27,15 @@ function setVoiceEnabled(isEnabled) {
 
 const getTalkControlName = () => getSettings().talkControl.replace(/^(Key|Digit)/, "");
 
+/** @param {import("./client.js").HeadsetStatus} status */
+function describeTalkTarget({ channels, call }) {
+  const channel = channels.find(({ is_selected }) => is_selected);
+  if (channel?.emergency_of) return `Emergency: ${channel.emergency_of}`;
+  return call?.has_talk_button
+    ? `Call: ${call.user}`
+    : channel && [channel.name, ...channel.patched_with].join(" + ");
+}
+
 /** @param {AbortSignal} signal */
 function createTalkButton(signal) {
   const [action, target, key] = [
@@ -36,7 +47,7 @@ function createTalkButton(signal) {
   attachTalkButton(button);
   subscribeToVoice(() => {
     const status = voice.client?.status;
-    const channel = status?.channels.find(({ is_selected }) => is_selected);
+    const channel = status && describeTalkTarget(status);
     const obstacle = !status?.is_link_up
       ? "Connecting"
       : status.muted
@@ -45,7 +56,7 @@ function createTalkButton(signal) {
     const isTalking = !obstacle && !!status?.is_talking;
     setText(action, obstacle || (isTalking ? "Talking" : "Hold to talk"));
     setText(key, obstacle ? "" : getTalkControlName());
-    setText(target, channel?.name ?? "");
+    setText(target, channel ?? "");
     button.classList.toggle("primary", !obstacle);
     button.ariaPressed = String(isTalking);
   }, signal);
@@ -58,17 +69,18 @@ function createTalkButton(signal) {
  */
 function createVoiceControls(className, signal) {
   const listenButton = createButton("Listen to…", showListenDialog);
+  const callButton = createButton("Call…", showCallDialog);
   const controls = createElement(
     "section",
     { className: `voice-controls ${className}`, ariaLabel: "Voice" },
     createAlarmBanner(signal),
     createTalkButton(signal),
     createChannelList(signal),
-    createElement("div", "row voice-actions", listenButton),
+    createElement("div", "row voice-actions", listenButton, callButton),
   );
   subscribeToVoice(() => {
     controls.hidden = !voice.isOn;
-    listenButton.disabled = !voice.client?.status;
+    listenButton.disabled = callButton.disabled = !voice.client?.status;
   }, signal);
   return controls;
 }
@@ -134,4 +146,16 @@ export function createVoicePage(signal) {
   const elements = [invitation, createVoiceControls("voice-page", signal), createSettings(signal)];
   publishVoiceUpdate();
   return elements;
+}
+
+/**
+ * Returns a button for an emergency's row, which also turns voice on.
+ * @param {string} userName
+ */
+export function createAnswerButton(userName) {
+  function answerEmergency() {
+    if (!voice.isOn) setVoiceEnabled(true);
+    requestSelection(`answer-emergency ${userName}`, ({ emergency_of }) => emergency_of === userName);
+  }
+  return !explainUnavailability() && createButton("Answer", answerEmergency, "link");
 }

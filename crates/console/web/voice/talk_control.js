@@ -1,8 +1,8 @@
 // Push-to-talk by pointer, key or foot pedal. Whenever the page might miss a release, it releases.
 
 import { showToast } from "../dom.js";
-import { isSelectionPending } from "./channels.js";
 import { publishVoiceUpdate, sendCommand, subscribeToVoice, voice } from "./client.js";
+import { isSelectionPending } from "./selection.js";
 import { getSettings, updateSettings } from "./settings.js";
 
 const PEDAL_POLL_INTERVAL_MS = 20;

@@ -3,11 +3,11 @@
 use data_encoding::BASE64;
 use quayvox_api::generate_key;
 use quayvox_api::types::*;
+use quayvox_control::{Command, StartVoice};
 use quayvox_node::pki::Subject;
 use quayvox_protocol::transport::Identity;
-use quayvox_routing::{Node, Role, SiteId};
+use quayvox_routing::{HeadsetId, Node, Role, SiteId, UserId};
 
-use super::credentials::require_member;
 use super::prelude::*;
 use super::to_timestamp;
 
@@ -37,18 +37,19 @@ async fn start_voice(
         let certificate = signer.sign_request(&request.certificate_request, &subject);
         certificate.map_err(|error| HttpError::invalid(format!("certificate_request: {error}")))
     };
-    // TEMP
-    let name = format!("{} (console)", caller.actor);
-    let headset = quayvox_routing::HeadsetId(7);
-    if caller.get_state().snapshot.find_user(&name).is_none() {
-        use quayvox_routing::operation::*;
-        let change = Change { operations: vec![AddUser { name: name.clone(), dispatcher: true, site: Some("site-0".into()), ..Default::default() }.into(), AddHeadset { user: name.clone(), headset: 7 }.into()] };
-        caller.submit_command(&generate_key(), &change).await?;
+    if caller.get_state().find_voice(&session.id).is_none() {
+        let headset = rand::random();
+        // A malformed request must change nothing.
+        sign_request(UserId(0), HeadsetId(headset))?;
+        caller.require_upgraded_relays()?;
+        let command = StartVoice { headset, expires_at_ms: session.expires_at_ms };
+        caller.submit_command(&generate_key(), Command::StartVoice(command)).await?;
     }
     let state = caller.get_state();
-    let user = state.snapshot.find_user(&name).unwrap().id;
-    // ENDTEMP
-    require_member(&state.snapshot, Identity::Headset { user, headset })?;
+    let record = state.find_voice(&session.id).ok_or_else(|| {
+        HttpError::new(ErrorCode::Forbidden, "the session's headset has just been revoked")
+    })?;
+    let (user, headset) = (UserId(record.user), HeadsetId(record.headset));
     Ok(Json(VoiceGrant {
         user,
         user_name: state.snapshot.users[&user].name.to_string(),

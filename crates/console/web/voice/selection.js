@@ -1,0 +1,31 @@
+// Gives the talk button to a channel as soon as the headset has its speak right.
+
+import { sendCommand, subscribeToVoice, voice } from "./client.js";
+
+/** A speak right that arrives later than this no longer takes the talk button. */
+const SELECTION_TIMEOUT_MS = 5000;
+
+/** @typedef {(channel: import("./client.js").ChannelStatus) => boolean} ChannelFilter */
+
+/** @type {{command: string, isTarget: ChannelFilter, expiresAt: number} | undefined} */
+let pendingSelection;
+
+/** @type {(command: string, isTarget: ChannelFilter) => void} */
+export const requestSelection = (command, isTarget) => {
+  pendingSelection = { command, isTarget, expiresAt: performance.now() + SELECTION_TIMEOUT_MS };
+  applyPendingSelection();
+};
+
+export const cancelSelection = () => (pendingSelection = undefined);
+
+/** Meanwhile, a press would go to the previous channel. */
+export const isSelectionPending = () => performance.now() <= (pendingSelection?.expiresAt ?? -Infinity);
+
+function applyPendingSelection() {
+  if (!pendingSelection || !isSelectionPending()) return;
+  if (!voice.client?.status?.channels.find(pendingSelection.isTarget)?.can_speak) return;
+  sendCommand(pendingSelection.command);
+  cancelSelection();
+}
+
+subscribeToVoice(applyPendingSelection);

@@ -87,7 +87,9 @@ def run_impaired_link(index: int) -> Iterator[list[str]]:
     with ThreadPoolExecutor(1) as executor:
         client_device, namespace = executor.submit(create_client_namespace).result()
     devices = [client_device, open_tun_device(f"wifi{index}", f"10.0.{index}.1")]
-    forwarder = multiprocessing.get_context("fork").Process(target=forward_packets, args=(devices, index))
+    forwarder = multiprocessing.get_context("fork").Process(
+        target=forward_packets, args=(devices, index)
+    )
     forwarder.start()
     try:
         yield ["nsenter", f"--net=/proc/{os.getpid()}/fd/{namespace}"]

@@ -32,5 +32,9 @@ def measure_delays_ms(microphone: Samples, loudspeaker: Samples) -> Samples:
 def summarize_delays(delays_ms: Samples) -> dict[str, float]:
     matched = delays_ms[np.isfinite(delays_ms)]
     median, p95 = np.percentile(matched, [50, 95]) if len(matched) else (np.inf, np.inf)
-    figures = {"p50_ms": median, "p95_ms": p95, "matched_percent": 100 * len(matched) / len(delays_ms)}
+    figures = {
+        "p50_ms": median,
+        "p95_ms": p95,
+        "matched_percent": 100 * len(matched) / len(delays_ms),
+    }
     return {name: round(float(value), 1) for name, value in figures.items()}

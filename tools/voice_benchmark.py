@@ -1,5 +1,5 @@
-"""Measures browser voice in Chromium, and fails if it misses a target. It needs root. QUAYVOX is the
-binary's path. Each result is one line of JSON.
+"""Measures browser voice in Chromium, and fails if it misses a target. It needs root. QUAYVOX is
+the binary's path. Each result is one line of JSON.
 
 link    delay and concealment in both directions and in a WebRTC call, on the reference link
 crash   the speech that a crash of the browser's primary relay costs
@@ -60,7 +60,8 @@ CREATE_PEER = """async (offer) => {
   peer.addTrack((await navigator.mediaDevices.getUserMedia({ audio: true })).getTracks()[0]);
   if (offer) await peer.setRemoteDescription(offer);
   await peer.setLocalDescription();
-  while (!peer.localDescription.sdp.includes(" udp ")) await new Promise((resolve) => setTimeout(resolve, 10));
+  while (!peer.localDescription.sdp.includes(" udp "))
+    await new Promise((resolve) => setTimeout(resolve, 10));
   const { type, sdp } = peer.localDescription;
   return { type, sdp: sdp.replace(/a=candidate.* tcp .*\\r\\n/g, "") };
 }"""
@@ -72,10 +73,16 @@ class Testbed:
     """A cluster, and a native headset in `CHANNEL`."""
 
     def __init__(
-        self, stack: ExitStack, chromium: BrowserType, arguments: argparse.Namespace, is_impaired: bool
+        self,
+        stack: ExitStack,
+        chromium: BrowserType,
+        arguments: argparse.Namespace,
+        is_impaired: bool,
     ) -> None:
         self.stack, self.chromium, self.arguments = stack, chromium, arguments
-        self.directory = Path(stack.enter_context(tempfile.TemporaryDirectory(ignore_cleanup_errors=True)))
+        self.directory = Path(
+            stack.enter_context(tempfile.TemporaryDirectory(ignore_cleanup_errors=True))
+        )
         self.cluster = stack.enter_context(run_cluster(self.directory / "cluster"))
         self.prefixes: list[list[str]] = [[], []]
         if is_impaired:
@@ -89,7 +96,9 @@ class Testbed:
             {"op": "join", "user": USER, "channel": CHANNEL},
         )
         environment, prefix = self.sound.get_environment(NATIVE), self.prefixes[NATIVE]
-        self.native = stack.enter_context(run_native_client(self.cluster, USER, environment, prefix=prefix))
+        self.native = stack.enter_context(
+            run_native_client(self.cluster, USER, environment, prefix=prefix)
+        )
 
     def open_page(self, station: int) -> Page:
         environment, prefix = self.sound.get_environment(station), self.prefixes[station]
@@ -111,7 +120,10 @@ class Testbed:
         return wait_until(lambda: self.native.find_events("status")[index:])[0]
 
     def play_speech(
-        self, stations: Sequence[int], duration_s: float, disturb: Callable[[], object] = lambda: None
+        self,
+        stations: Sequence[int],
+        duration_s: float,
+        disturb: Callable[[], object] = lambda: None,
     ) -> Result:
         """Plays into the first station's microphone, and listens at the second's loudspeaker."""
         start, length = self.sound.get_position(), round(duration_s * SAMPLE_RATE)
@@ -123,14 +135,22 @@ class Testbed:
         return summarize_delays(measure_delays_ms(microphone, loudspeaker))
 
     def measure_burst(
-        self, voice: VoicePage, direction: str, duration_s: float, disturb: Callable[[], object] = lambda: None
+        self,
+        voice: VoicePage,
+        direction: str,
+        duration_s: float,
+        disturb: Callable[[], object] = lambda: None,
     ) -> Result:
         talker, listener = DIRECTIONS[direction]
 
         def read_counts() -> Any:
             statuses = [voice.get_status(), self.get_native_status()]
             sent, heard = statuses[talker]["counters"], statuses[listener]["counters"]
-            counts = [sent["captured_frame_count"], heard["played_frame_count"], heard["concealed_frame_count"]]
+            counts = [
+                sent["captured_frame_count"],
+                heard["played_frame_count"],
+                heard["concealed_frame_count"],
+            ]
             return np.array([*counts, statuses[listener]["output_dropout_count"]])
 
         initial_counts = read_counts()
@@ -142,7 +162,9 @@ class Testbed:
         voice.page.keyboard.up("F8")
         self.native.send_command("release")
         time.sleep(1)
-        sent_count, played_count, concealed_count, dropout_count = (read_counts() - initial_counts).tolist()
+        sent_count, played_count, concealed_count, dropout_count = (
+            read_counts() - initial_counts
+        ).tolist()
         return {
             "direction": direction,
             **delays,
@@ -158,7 +180,10 @@ def is_audible(result: Result) -> bool:
 
 
 def measure_link(testbed: Testbed) -> Iterator[Result]:
-    voice, duration_s = testbed.start_voice(testbed.open_page(BROWSER)), testbed.arguments.duration_s
+    voice, duration_s = (
+        testbed.start_voice(testbed.open_page(BROWSER)),
+        testbed.arguments.duration_s,
+    )
     stations = [WEBRTC_TALKER, WEBRTC_LISTENER]
     caller, callee = map(testbed.open_page, stations)
     for page in [caller, callee]:
@@ -170,13 +195,23 @@ def measure_link(testbed: Testbed) -> Iterator[Result]:
     for _ in range(testbed.arguments.repeat_count):
         before = callee.evaluate(READ_INBOUND_STATISTICS)
         delays = testbed.play_speech(stations, duration_s)
-        sample_count = callee.evaluate(READ_INBOUND_STATISTICS)["concealedSamples"] - before["concealedSamples"]
+        sample_count = (
+            callee.evaluate(READ_INBOUND_STATISTICS)["concealedSamples"]
+            - before["concealedSamples"]
+        )
         webrtc_count = round(sample_count * 1000 / SAMPLE_RATE / FRAME_MS)
-        yield {"direction": "webrtc", **delays, "concealed_frames": webrtc_count, "passed": is_audible(delays)}
+        yield {
+            "direction": "webrtc",
+            **delays,
+            "concealed_frames": webrtc_count,
+            "passed": is_audible(delays),
+        }
         for direction in DIRECTIONS:
             result = testbed.measure_burst(voice, direction, duration_s)
             is_clean = result["concealed_frames"] <= MAX_CONCEALMENT_RATIO * webrtc_count
-            yield result | {"passed": is_audible(result) and is_clean and result["p95_ms"] <= MAX_DELAY_MS}
+            yield result | {
+                "passed": is_audible(result) and is_clean and result["p95_ms"] <= MAX_DELAY_MS
+            }
 
 
 def measure_crash(testbed: Testbed) -> Iterator[Result]:
@@ -193,7 +228,10 @@ def measure_crash(testbed: Testbed) -> Iterator[Result]:
         primary = nodes[voice.get_status()["primary"]]
         result = testbed.measure_burst(voice, direction, 6, kill_primary)
         cost_ms = FRAME_MS * max(result["missed_frames"], result["concealed_frames"])
-        yield result | {"cost_ms": cost_ms, "passed": is_audible(result) and cost_ms <= MAX_CRASH_COST_MS}
+        yield result | {
+            "cost_ms": cost_ms,
+            "passed": is_audible(result) and cost_ms <= MAX_CRASH_COST_MS,
+        }
         restart = run_process(*primary["command"], stderr=subprocess.DEVNULL)
         primary["pid"] = testbed.stack.enter_context(restart).pid
         time.sleep(5)
@@ -206,7 +244,9 @@ def measure_board(testbed: Testbed) -> Iterator[Result]:
     (path := testbed.directory / "roster.csv").write_bytes(build_roster(BOARD_USER_COUNT, 0))
     cluster.run_ctl("roster", "apply", str(path), "--create-users", "--create-channels")
     names = [user["name"] for user in cluster.run_ctl("user", "list") if user["name"] != USER]
-    operations = ({"op": op, "user": name} for name in itertools.cycle(names) for op in ["mute", "unmute"])
+    operations = (
+        {"op": op, "user": name} for name in itertools.cycle(names) for op in ["mute", "unmute"]
+    )
     voice = testbed.start_voice(testbed.open_page(BROWSER))
     voice.page.get_by_role("link", name="Board", exact=True).click()
 
@@ -221,19 +261,39 @@ def measure_board(testbed: Testbed) -> Iterator[Result]:
 
     for direction in [*DIRECTIONS] * testbed.arguments.repeat_count:
         result = testbed.measure_burst(voice, direction, duration_s, load_board)
-        yield result | {"passed": is_audible(result) and result["missed_frames"] == result["output_dropouts"] == 0}
+        yield result | {
+            "passed": is_audible(result)
+            and result["missed_frames"] == result["output_dropouts"] == 0
+        }
 
 
-def measure_hidden_tabs(testbed: Testbed, start_count: int, burst_count: int, burst_s: float, pause_s: float) -> Iterator[Result]:
-    """A debugger would keep the tab visible and its timers fast, so one attaches only afterwards."""
+def measure_hidden_tabs(
+    testbed: Testbed, start_count: int, burst_count: int, burst_s: float, pause_s: float
+) -> Iterator[Result]:
+    """A debugger would keep the tab visible and its timers fast, so it attaches last."""
     program = testbed.stack.enter_context(prepare_chromium(testbed.cluster))
     profile, environment = testbed.directory / "profile", testbed.sound.get_environment(BROWSER)
-    with testbed.chromium.launch_persistent_context(profile, executable_path=program, env={**environment}) as context:
-        token = testbed.start_voice(context.new_page()).page.evaluate("sessionStorage['quayvox-token']")
-    display = testbed.stack.enter_context(run_process("Xvfb", "-displayfd", "1", "-nolisten", "unix", stdout=subprocess.PIPE))
+    with testbed.chromium.launch_persistent_context(
+        profile, executable_path=program, env={**environment}
+    ) as context:
+        token = testbed.start_voice(context.new_page()).page.evaluate(
+            "sessionStorage['quayvox-token']"
+        )
+    display = testbed.stack.enter_context(
+        run_process("Xvfb", "-displayfd", "1", "-nolisten", "unix", stdout=subprocess.PIPE)
+    )
     environment["DISPLAY"] = f":{int(display.stdout.readline() if display.stdout else '')}"
-    command = [str(program), "--no-sandbox", "--use-fake-ui-for-media-stream", "--remote-debugging-port=0"]
-    command += [f"--user-data-dir={profile}", "about:blank", f"{testbed.cluster.url}/#token={token}"]
+    command = [
+        str(program),
+        "--no-sandbox",
+        "--use-fake-ui-for-media-stream",
+        "--remote-debugging-port=0",
+    ]
+    command += [
+        f"--user-data-dir={profile}",
+        "about:blank",
+        f"{testbed.cluster.url}/#token={token}",
+    ]
     for _ in range(start_count):
         wait_until(lambda: testbed.cluster.call_api("/v1/status")["online_user_count"] == 1)
         with run_process(*command, env=environment, stderr=subprocess.DEVNULL):
@@ -246,9 +306,16 @@ def measure_hidden_tabs(testbed: Testbed, start_count: int, burst_count: int, bu
                 yield result | {"passed": is_audible(result)}
             port = (profile / "DevToolsActivePort").read_text().split()[0]
             with testbed.chromium.connect_over_cdp(f"http://127.0.0.1:{port}") as browser:
-                (page,) = (page for page in browser.contexts[0].pages if page.url.startswith("https:"))
-                states = page.evaluate("performance.getEntriesByType('visibility-state').map((entry) => entry.toJSON())")
-            shown_at_s = min((state["startTime"] / 1000 for state in states if state["name"] == "visible"), default=np.inf)
+                (page,) = (
+                    page for page in browser.contexts[0].pages if page.url.startswith("https:")
+                )
+                states = page.evaluate(
+                    "performance.getEntriesByType('visibility-state').map((item) => item.toJSON())"
+                )
+            shown_at_s = min(
+                (state["startTime"] / 1000 for state in states if state["name"] == "visible"),
+                default=np.inf,
+            )
             if not states or shown_at_s < burst_count * (burst_s + pause_s):
                 raise RuntimeError(f"the tab must stay hidden, got the states {states}")
 
@@ -257,16 +324,22 @@ MEASUREMENTS: dict[str, Callable[[Testbed], Iterator[Result]]] = {
     "link": measure_link,
     "crash": measure_crash,
     "board": measure_board,
-    "starts": lambda testbed: measure_hidden_tabs(testbed, START_COUNT, burst_count=1, burst_s=4, pause_s=1),
+    "starts": lambda testbed: measure_hidden_tabs(
+        testbed, START_COUNT, burst_count=1, burst_s=4, pause_s=1
+    ),
     # Chromium treats a tab differently after 30 s of silence.
     "hour": lambda testbed: measure_hidden_tabs(testbed, 1, burst_count=30, burst_s=49, pause_s=70),
 }
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawTextHelpFormatter
+    )
     parser.add_argument("--only", nargs="+", choices=MEASUREMENTS, default=[*MEASUREMENTS])
-    parser.add_argument("--duration-s", type=float, default=55, help="of one burst of `link`; at most 55")
+    parser.add_argument(
+        "--duration-s", type=float, default=55, help="of one burst of `link`; at most 55"
+    )
     parser.add_argument("--repeat-count", type=int, default=3)
     parser.add_argument("--headphones", action="store_true", help="turn echo cancellation off")
     arguments, has_passed = parser.parse_args(), True

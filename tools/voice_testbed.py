@@ -45,16 +45,28 @@ class SoundServer:
     def build_stream_command(self, program: str, device: str, *options: str) -> list[str]:
         layout = [f"--channels={self.channel_count}", f"--channel-map={self.channel_map}"]
         encoding = ["--raw", "--format=s16le", f"--rate={SAMPLE_RATE}"]
-        return [program, f"--server={self.address}", f"--device={device}", *layout, *encoding, *options]
+        return [
+            program,
+            f"--server={self.address}",
+            f"--device={device}",
+            *layout,
+            *encoding,
+            *options,
+        ]
 
     def list_modules(self) -> Iterator[str]:
         yield f"module-native-protocol-unix socket={self.directory}/socket auth-anonymous=1"
         layout = f"channels={self.channel_count} channel_map={self.channel_map}"
         yield f"module-null-sink sink_name=bus rate={SAMPLE_RATE} format=s16le norewinds=1 {layout}"
         for station in range(self.channel_count // 2):
-            mono = "channels=1 channel_map=mono remix=no master_channel_map=aux"
-            yield f"module-remap-source source_name=microphone{station} master=bus.monitor {mono}{2 * station}"
-            yield f"module-remap-sink sink_name=loudspeaker{station} master=bus {mono}{2 * station + 1}"
+            for kind, name, master, channel in [
+                ("source", "microphone", "bus.monitor", 2 * station),
+                ("sink", "loudspeaker", "bus", 2 * station + 1),
+            ]:
+                yield (
+                    f"module-remap-{kind} {kind}_name={name}{station} master={master} remix=no "
+                    f"channels=1 channel_map=mono master_channel_map=aux{channel}"
+                )
 
     @contextmanager
     def play_signals(self, signals: dict[int, Samples]) -> Iterator[subprocess.Popen[str]]:
@@ -94,7 +106,13 @@ def run_sound_server(station_count: int) -> Iterator[SoundServer]:
         (directory / "daemon.conf").write_text(f"default-sample-rate = {SAMPLE_RATE}\n")
         names = ["HOME", "XDG_RUNTIME_DIR", "XDG_CONFIG_HOME", "PULSE_CONFIG_PATH"]
         environment = {"PATH": os.environ["PATH"]} | dict.fromkeys(names, str(directory))
-        command = ["pulseaudio", "-n", "--exit-idle-time=-1", "--use-pid-file=no", "--log-level=error"]
+        command = [
+            "pulseaudio",
+            "-n",
+            "--exit-idle-time=-1",
+            "--use-pid-file=no",
+            "--log-level=error",
+        ]
         command += [f"--load={module}" for module in server.list_modules()]
         stack.enter_context(run_process(*command, env=environment))
         wait_until((directory / "socket").exists)
@@ -111,7 +129,7 @@ def run_sound_server(station_count: int) -> Iterator[SoundServer]:
 def generate_tone(frequency: float, duration_s: float) -> Samples:
     """It pulses like syllables, because noise suppression removes a steady tone."""
     times = np.arange(round(duration_s * SAMPLE_RATE)) / SAMPLE_RATE
-    return 0.2 * np.sin(2 * np.pi * frequency * times) * np.sin(4 * np.pi * times) ** 2
+    return np.asarray(0.2 * np.sin(2 * np.pi * frequency * times) * np.sin(4 * np.pi * times) ** 2)
 
 
 def measure_tone(samples: Samples, frequency: float) -> float:
@@ -124,7 +142,11 @@ def measure_tone(samples: Samples, frequency: float) -> float:
 
 @contextmanager
 def run_native_client(
-    cluster: Cluster, user: str, environment: dict[str, str], *options: str, prefix: Sequence[str] = ()
+    cluster: Cluster,
+    user: str,
+    environment: dict[str, str],
+    *options: str,
+    prefix: Sequence[str] = (),
 ) -> Iterator[Headset]:
     """Enrols and starts a headset on the sound devices that `environment` names."""
     credentials = f"--credentials={cluster.directory / user}.json"
@@ -155,7 +177,10 @@ def prepare_chromium(cluster: Cluster, prefix: Sequence[str] = ()) -> Iterator[P
 
 @contextmanager
 def launch_voice_browser(
-    browser_type: BrowserType, cluster: Cluster, environment: dict[str, str], prefix: Sequence[str] = ()
+    browser_type: BrowserType,
+    cluster: Cluster,
+    environment: dict[str, str],
+    prefix: Sequence[str] = (),
 ) -> Iterator[Browser]:
     with prepare_chromium(cluster, prefix) as program:
         with browser_type.launch(
@@ -202,4 +227,6 @@ class VoicePage:
         expect(self.talk_button).to_contain_text(channel, timeout=TIMEOUT_S * 1000)
 
     def get_status(self) -> Any:
-        return self.page.evaluate("async () => (await import('/voice/client.js')).voice.client?.status")
+        return self.page.evaluate(
+            "async () => (await import('/voice/client.js')).voice.client?.status"
+        )

@@ -1,10 +1,12 @@
 """Speech between Chromium and native headsets, judged from what their sound devices carry."""
 
+import copy
+import json
 import os
 import re
-import signal
-import time
 from contextlib import ExitStack, contextmanager
+from subprocess import CalledProcessError
+from urllib.error import HTTPError
 
 import pytest
 from console_page import PHONE, Console, get_center
@@ -12,6 +14,7 @@ from faults import block_udp
 from local_cluster import pause_processes, wait_until
 from playwright.sync_api import expect
 from voice_testbed import (
+    PASSWORD,
     VoicePage,
     create_account,
     generate_tone,
@@ -181,13 +184,17 @@ def test_talks_by_a_pedal_and_by_touch(open_voice, sound, crew, native):
     expect(voice.talk_button).to_be_in_viewport(ratio=1)
     assert voice.talk_button.bounding_box()["height"] > PHONE["viewport"]["height"] / 3
     (x, y), devtools = get_center(voice.talk_button), page.context.new_cdp_session(page)
-    devtools.send("Input.dispatchTouchEvent", {"type": "touchStart", "touchPoints": [{"x": x, "y": y}]})
+    devtools.send(
+        "Input.dispatchTouchEvent", {"type": "touchStart", "touchPoints": [{"x": x, "y": y}]}
+    )
     wait_until_heard(sound, NATIVE, BROWSER)
     devtools.send("Input.dispatchTouchEvent", {"type": "touchCancel", "touchPoints": []})
     wait_until_silent(sound, NATIVE, BROWSER)
 
     voice.click_button("Talk key or pedal: F8")
-    page.evaluate("window.pedal = {pressed: true}; navigator.getGamepads = () => [{buttons: [pedal]}]")
+    page.evaluate(
+        "window.pedal = {pressed: true}; navigator.getGamepads = () => [{buttons: [pedal]}]"
+    )
     expect(page.get_by_text("Talk key or pedal: Pedal 1")).to_be_visible()
     page.evaluate("pedal.pressed = false; setTimeout(() => (pedal.pressed = true), 100)")
     wait_until_heard(sound, NATIVE, BROWSER)
@@ -228,9 +235,79 @@ def test_a_blocked_microphone_is_an_alarm_until_it_is_allowed(open_voice, sound,
 
 def test_a_failed_worker_is_reported_and_restarted(voice, sound, native):
     native.send_command("mode open")
-    voice.page.workers[-1].evaluate("setTimeout(() => { throw new WebAssembly.RuntimeError('seeded') })")
+    voice.page.workers[-1].evaluate(
+        "setTimeout(() => { throw new WebAssembly.RuntimeError('seeded') })"
+    )
     expect(voice.alarm).to_contain_text("seeded")
     expect(voice.alarm).to_be_hidden()
     wait_until_heard(sound, BROWSER, NATIVE)
     with hold_talk_button(voice):
         wait_until_heard(sound, NATIVE, BROWSER)
+
+
+def test_listening_is_visible_and_ends_with_the_site_or_the_session(
+    cluster, console, voice, sound, account, crew, native
+):
+    user = f"{account} (console)"
+    expect(console.find_member(crew.channel, user)).to_contain_text(re.compile("browser", re.I))
+    records = cluster.capture_ctl_output("audit", f"--search={user}")
+    assert crew.channel in records and f'"{account}"' in records
+
+    native.send_command("mode open")
+    wait_until_heard(sound, BROWSER, NATIVE)
+    cluster.run_ctl("account", "update", account, "--site=site-1")
+    wait_until_silent(sound, BROWSER, NATIVE)
+    with pytest.raises(CalledProcessError):
+        cluster.apply_operations({"op": "join", "user": user, "channel": crew.channel})
+
+    cluster.run_ctl("account", "update", account, "--site=site-0")
+    cluster.apply_operations({"op": "join", "user": user, "channel": crew.channel})
+    wait_until_heard(sound, BROWSER, NATIVE)
+    # The page does not learn of the revocation, so only the relays can end its voice.
+    voice.page.evaluate("() => { window.fetch = () => new Promise(() => {}) }")
+    cluster.run_ctl("session", "revoke", f"--account={account}")
+    wait_until_silent(sound, BROWSER, NATIVE)
+    expect(console.find_member(crew.channel, user)).to_be_hidden()
+
+
+def test_voice_needs_a_dispatchers_session(cluster, sound, console, open_console, account):
+    console.open_page("Voice")
+    expect(console.page.locator("main")).to_contain_text("Voice needs an account")
+    version = cluster.call_api("/v1/status")["version"]
+    client = copy.copy(cluster)
+
+    def request_voice():
+        with pytest.raises(HTTPError) as error:
+            client.call_api("/v1/voice", {"certificate_request": "malformed"})
+        return json.load(error.value)["code"]
+
+    assert request_voice() == "forbidden"
+    client.token = cluster.call_api("/v1/session", {"name": account, "password": PASSWORD})["token"]
+    assert request_voice() == "invalid"
+    assert "(console)" not in cluster.capture_ctl_output("audit", f"--after={version}")
+    cluster.run_ctl("account", "update", account, "--role=viewer", "--all-sites")
+    wait_until(lambda: request_voice() == "forbidden")
+    viewer = open_console(client.token)
+    viewer.open_page("Voice")
+    expect(viewer.page.locator("main")).to_contain_text("Voice needs the dispatcher role")
+
+
+def test_a_build_without_the_module_says_how_to_add_it(console):
+    script = {"body": "export const HAS_VOICE_MODULE = false;", "content_type": "text/javascript"}
+    console.page.route("**/voice/build.js", lambda route: route.fulfill(**script))
+    console.page.reload()
+    console.open_page("Voice")
+    expect(console.page.locator("main")).to_contain_text("make build")
+
+
+def test_hears_and_answers_an_emergency(voice, sound, crew, native, other_native):
+    other_native.send_command("emergency")
+    wait_until_heard(sound, BROWSER, OTHER_NATIVE)
+    expect(voice.talk_button).to_contain_text(crew.channel)
+    Console(voice.page).attention.get_by_role("button", name="Answer").click()
+    expect(voice.talk_button).to_contain_text(f"Emergency: {crew.listener}")
+    with hold_talk_button(voice):
+        wait_until_heard(sound, OTHER_NATIVE, BROWSER)
+        assert_silent(sound, NATIVE, BROWSER)
+    voice.click_button("Hang up")
+    expect(voice.talk_button).to_contain_text(crew.channel)

@@ -6,6 +6,7 @@ import { showOnBoard } from "./pages/board.js";
 import { TOUCH_REACTION_MS } from "./pointer.js";
 import { canChangeEntity, listOpenAlerts, publishUpdate, store } from "./store.js";
 import { isPlayingEmergency } from "./voice/client.js";
+import { createAnswerButton } from "./voice/panel.js";
 
 /**
  * One press of the emergency button.
@@ -62,6 +63,7 @@ export function createEmergencyContent({ isOpen, alerts, mayAcknowledge }, row) 
     ),
     createRow(
       isOpen && createButton("Show on board", () => showOnBoard(user_name), "link"),
+      isOpen && mayAcknowledge && createAnswerButton(user_name),
       isOpen ? mayAcknowledge && createAcknowledgeButton(id) : createButton("Dismiss", dismissAlerts, "link"),
     ),
   ];

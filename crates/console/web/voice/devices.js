@@ -2,7 +2,7 @@
 
 const SAMPLE_RATE = 48_000;
 /** How late the Worker may be before the output has a dropout. */
-const RENDER_MARGIN_MS = 8;
+const RENDER_MARGIN_MS = 16;
 /** For a browser that reports no input latency. */
 const DEFAULT_INPUT_LATENCY_S = 0.01;
 const MICROPHONE_RETRY_INTERVAL_MS = 2000;
@@ -63,7 +63,7 @@ export class AudioDevices {
     const settings = /** @type {{latency?: number} | undefined} */ (this.#microphone?.track.getSettings());
     return {
       inputLatencyMs: (settings?.latency || DEFAULT_INPUT_LATENCY_S) * 1000,
-      outputLatencyMs: (this.#context.outputLatency ?? 0) * 1000,
+      outputLatencyMs: (this.#context.baseLatency + (this.#context.outputLatency ?? 0)) * 1000,
     };
   }
 

@@ -75,8 +75,8 @@ function createVoiceControls(className, signal) {
     { className: `voice-controls ${className}`, ariaLabel: "Voice" },
     createAlarmBanner(signal),
     createTalkButton(signal),
-    createChannelList(signal),
     createElement("div", "row voice-actions", listenButton, callButton),
+    createChannelList(signal),
   );
   subscribeToVoice(() => {
     controls.hidden = !voice.isOn;

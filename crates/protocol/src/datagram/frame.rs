@@ -55,7 +55,7 @@ pub struct Stamp {
     /// time. NACK timers count from that instant.
     pub next_due_micros: u32,
     /// The talker's site, which selects the listener's deadline. `None` while the talker uses the
-    /// relays of another site.
+    /// relays of another site, and for a browser.
     pub site: Option<SiteId>,
     /// The frame's index in its burst, saturating at 255.
     pub burst_index: u8,

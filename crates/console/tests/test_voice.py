@@ -311,3 +311,25 @@ def test_hears_and_answers_an_emergency(voice, sound, crew, native, other_native
         assert_silent(sound, NATIVE, BROWSER)
     voice.click_button("Hang up")
     expect(voice.talk_button).to_contain_text(crew.channel)
+
+
+def test_makes_and_takes_a_private_call(voice, sound, account, crew, native, other_native):
+    voice.click_button("Call…")
+    Console(voice.page).submit_dialog(name=crew.listener)
+    wait_until(lambda: other_native.find_events("call_changed", state="ringing"))
+    other_native.send_command("answer\npress")
+    wait_until_heard(sound, BROWSER, OTHER_NATIVE)
+    other_native.send_command("release")
+    voice.click_button("Hang up")
+    wait_until(lambda: other_native.find_events("call_ended"))
+
+    other_native.send_command(f"call {account} (console)")
+    expect(voice.controls).to_contain_text(f"Call from {crew.listener}")
+    with hold_talk_button(voice):
+        wait_until_heard(sound, NATIVE, BROWSER)
+        assert_silent(sound, OTHER_NATIVE, BROWSER)
+    voice.click_button("Answer")
+    expect(voice.talk_button).to_contain_text(f"Call: {crew.listener}")
+    with hold_talk_button(voice):
+        wait_until_heard(sound, OTHER_NATIVE, BROWSER)
+        assert_silent(sound, NATIVE, BROWSER)

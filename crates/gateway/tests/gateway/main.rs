@@ -74,7 +74,7 @@ fn stray_datagrams_create_no_state_and_get_no_larger_response() {
     let (mut testbed, mut rng) = (Testbed::new(), SmallRng::seed_from_u64(1));
     let mut tunnel = open_tunnel(&mut testbed, 1, 1);
     let mut initial = Vec::new();
-    testbed.create_client(2, 1).quic.poll_transmit(testbed.now, 1, &mut initial).unwrap();
+    assert!(testbed.create_client(2, 1).quic.poll_transmit(testbed.now, 1, &mut initial).is_some());
     for index in 0..20_000u16 {
         let mut datagram = initial.clone();
         if index % 2 == 1 {

@@ -18,6 +18,8 @@ waits 300 ms more, so that it learns whether the others are slow too.
 
 Whether a removal costs the majority depends on liveness, which is not replicated. The leader writes what it sees into the entry, and the
 rule runs when the entry applies. A check in the API handler would have missed schedules, and two concurrent removals.
+The leader's view was up to 1 s old, so it accepted a move just after another node's death, which left no majority. It now probes its peers after such a
+request arrives, and counts those that answer. The ReadIndex round could not serve, because it ends at a majority.
 
 ## Rebuilding
 
@@ -30,9 +32,12 @@ Two lost hosts ended the cluster, although the third had all the data.
 | What if it is only a partition? | Relays report which control nodes they hear, and the confirmation is then dropped | Keeping the confirmation: it could take effect hours later, unattended |
 | How do restored nodes find each other? | `--new-address` stores the addresses until the topology has them, and the nodes dial the relays | Taking `listen`: behind NAT it is not the advertised address |
 
-The new group keeps dialling expelled voters, which stop once they get the fence. Relays do not tell them. Two expelled voters that
-return with their runtime records, and reach each other but no node of the new group, can therefore acknowledge changes. No relay
-applies those. After a reboot they wait for relays for ever, and acknowledge nothing.
+The new group keeps dialling expelled voters, which stop once they get the fence, and relays tell them too. Two that returned with their runtime
+records, and reached only each other, still acknowledged changes. A starting node now needs a witness: a relay, every voter, or a voter that has one.
+Needing a witness continuously would also stop a pair that never restarted, but a majority with one dead voter must accept changes while its relays are stopped.
+
+Relays deleted an acknowledged alert after 10 minutes, so a rollback of the control disks lost its record. They now keep the last 4,096 with their logged times, and
+the leader commits the missing ones before it accepts requests. Offering them like live alerts would have dated them by an age that omits a relay's downtime.
 
 A seeded bug exposed an older flaw. With two empty voters and the third down, a confirmation could not finish, but stayed in memory. When
 the third returned with the only copy, it would have been excluded, and have discarded its log. An unused confirmation now ends when an

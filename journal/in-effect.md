@@ -48,11 +48,19 @@ From the acknowledgement to "in effect", in ms; four sites, two headsets, 12 mut
 
 The answer now waits for the relays of other sites, which batch deltas that do not concern them for up to 250 ms. Speech stops as soon as before.
 
-## Open: a relay's confirmation does not survive an older copy of its disk
+## A relay's confirmation and an older copy of its disk
 
-Random seeds 108478 and 112490 (at 699dc4e) play speech 2.3 to 3.9 s after "in effect". The only relay had stored the change while the listener
-was unreachable. It then rebooted from version 2, and served that listener before it caught up: 1.1 s with two control nodes paused, and 0.4 s while isolated.
-In the second seed a majority existed and the talker had the change, so the documented limit was too narrow. The checker still reports both.
+Six of 100,000 random seeds played speech 1.2 to 6.4 s after "in effect". Each time, the relays had stored the change while a running headset was out of reach.
+One then restarted on an older or empty disk, and served that headset.
 
-The relay cannot tell an older disk from an intact one. Refusing headsets until it is current would break promise 5, and waiting for each headset would
-keep a change pending while any is off. A bounded wait after a reboot would cover these seeds, but no longer outage. None of the three was built.
+No rule ends this wholly. A relay cannot tell an older disk from a reboot, and a control node cannot tell a dead spot from a pulled battery. Refusing headsets until
+the relay is current breaks promise 5, and waiting for each headset keeps a change pending while any is off.
+
+| Option | Verdict |
+| --- | --- |
+| A lease on each view, which "in effect" waits out | Rejected. A real reboot outlasts any tolerable lease, so it would only move the failure past the simulator's 8 s of faults |
+| Crew members present the speakers of their newer views | Rejected. It misses listen-only users, and needs a signature on each view, or one headset could silence a crew |
+| **A headset that loses a right has 3 s to return to a restarted relay** | Adopted. Seeds 22856 and 108478 had "in effect" from a relay that had just started, before any headset could reach it |
+| **A recovering relay uses all evidence before it forwards** | Adopted; see [relay-rollback](relay-rollback.md#waiting-for-evidence) |
+
+Together they left no such failure in the same 100,000 seeds. Their separate gains were not measured. What remains is the limit of promise 2.

@@ -34,3 +34,21 @@ On-time share of `relay-rollback` from 13 s to 40 s, when the control nodes retu
 | Real processes, with a stale disk in place of the slow one; one run each on a busy machine, both marked invalid | 19.6% | 100% |
 
 A headset that restarts too has no view, and a recovering relay still refuses it. Its stored view could predate other users' mutes.
+
+## Waiting for evidence
+
+A recovering relay forwarded at once, and became current from the first current node that it heard. Random seeds showed four flaws.
+
+| Flaw | Seeds | Change |
+| --- | --- | --- |
+| Headsets reattach sooner than a paused or partitioned node answers | 14986 | It forwards no channel for 1.5 s, or 5 s if it knows that routes are missing. Headsets attach meanwhile, so alerts pass and statements arrive |
+| The first control node to answer lagged | 14402, 47723 | It needs a current peer, or the newest revision of a control majority. A minority counts only after that wait |
+| A recovering control node held the revision, and kept it to itself | 37455, 44607; `liveness` in 1679, 5487 and others | A signed revision is committed, so any node supplies it. The signature is now stored with the commit index, not after a quiet second, and a replay stops at it |
+| After the wait, a lagging minority was believed, although refused headsets had shown newer views | 114735 | Such a view rules the minority out |
+
+Refusing headsets during the wait was the alternative. Their backoff would have prolonged it, and emergencies would have waited too. The wait costs 1.5 s only when
+no current peer and no majority answers, as in `relay-rollback`.
+
+Two kinds of silence remain while a damaged majority waits for an operator. If only headsets still hold a revision, a listener that missed it cannot play a talker whom it
+moved, because promise 2 forbids that. And a relay that restarts after a failed write of routes refuses restarted headsets, like a rebooted one. Counting it as current was
+tempting, since it has each revision that it confirmed, but its disk may have been full for days. A failed write of alerts alone no longer has that effect (seed 29031).

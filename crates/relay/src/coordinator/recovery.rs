@@ -20,6 +20,8 @@ pub(super) struct Recovery {
     applied: Option<Revision>,
     /// The greatest revision that another node has advertised.
     advertised: Option<Revision>,
+    /// The greatest revision of a view that a headset has presented.
+    presented: Option<Revision>,
     has_timed_out: bool,
 }
 
@@ -32,6 +34,7 @@ impl Recovery {
             target: stored.filter(|_| is_current),
             applied: None,
             advertised: None,
+            presented: None,
             has_timed_out: false,
         }
     }
@@ -48,9 +51,9 @@ impl Recovery {
         self.has_started_empty
     }
 
-    /// Returns whether the relay has stopped waiting for the nodes that it has not heard.
-    pub fn has_timed_out(&self) -> bool {
-        self.has_timed_out
+    /// Returns whether a control minority may end recovery: the wait is over, and nothing shows a lag.
+    pub fn accepts_minority(&self) -> bool {
+        self.has_timed_out && self.applied >= self.advertised.max(self.presented)
     }
 
     pub fn may_forward(&self) -> bool {
@@ -70,6 +73,10 @@ impl Recovery {
         self.advertised = self.advertised.max(Some(revision));
     }
 
+    pub fn record_view(&mut self, revision: Option<Revision>) {
+        self.presented = self.presented.max(revision);
+    }
+
     /// Returns whether `revision` has become the target.
     pub fn offer_target(&mut self, revision: Revision) -> bool {
         let is_accepted = !self.is_current() && !self.is_current_at(revision);
@@ -85,5 +92,27 @@ impl Recovery {
             self.target = self.target.min(Some(revision));
         }
         self.applied = Some(revision);
+    }
+}
+
+#[test]
+fn waits_longer_for_missing_routes_and_accepts_no_minority_that_a_view_contradicts() {
+    let [old, new] = [1, 2].map(|version| Revision::new(1, version));
+    for (stored, advertised, presented, timeout, expected) in [
+        (Some(old), old, old, DISCOVERY_TIMEOUT, true),
+        (Some(old), old, new, DISCOVERY_TIMEOUT, false),
+        (Some(old), new, old, CATCH_UP_TIMEOUT, false),
+        (None, old, old, CATCH_UP_TIMEOUT, true),
+        (None, old, new, CATCH_UP_TIMEOUT, false),
+    ] {
+        let start = LocalTime::MIN_START;
+        let mut recovery = Recovery::new(start, stored, false);
+        recovery.record_application(old);
+        recovery.record_advertisement(advertised);
+        recovery.record_view(Some(presented));
+        recovery.check_timeout(start + (timeout - Duration::from_millis(1)));
+        assert!(!recovery.may_forward() && !recovery.accepts_minority());
+        assert!(recovery.check_timeout(start + timeout) && recovery.may_forward());
+        assert_eq!(recovery.accepts_minority(), expected);
     }
 }

@@ -207,7 +207,8 @@ impl Coordinator {
         if self.readiness.is_current {
             return;
         }
-        let target = self.controls.find_recovery_target(now, self.replica.recovery.has_timed_out());
+        let target =
+            self.controls.find_recovery_target(now, self.replica.recovery.accepts_minority());
         if let Some(target) = target.filter(|_| !self.replica.has_detected_fork()) {
             self.replica.observe_revision(target, true);
         }

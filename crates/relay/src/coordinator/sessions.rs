@@ -143,6 +143,7 @@ impl Coordinator {
         let result = match (HeadsetMessage::decode(message), handshake.deferred_attach) {
             (Ok(HeadsetMessage::Attach(attach)), None) => {
                 let applied = attach.applied.map(Revision::from);
+                self.replica.recovery.record_view(applied);
                 if let Some(snapshot) =
                     self.snapshot.as_ref().filter(|snapshot| applied > Some(snapshot.revision))
                 {

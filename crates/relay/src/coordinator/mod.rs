@@ -15,6 +15,7 @@ mod lifecycle;
 mod outbox;
 mod peer_connections;
 mod peers;
+mod pending;
 mod presence;
 mod recovery;
 mod replica;
@@ -28,44 +29,28 @@ mod topology_slices;
 mod tunnels;
 mod views;
 
-use std::collections::BTreeMap;
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
-use quayvox_protocol::access::Attach;
 use quayvox_protocol::distribution::RelayToControl;
 use quayvox_protocol::machine::{MessageEndpoint, Persistent, Timed};
 use quayvox_protocol::storage::{DiskState, WriteBatch, WriteError};
 use quayvox_protocol::time::LocalTime;
-use quayvox_protocol::transport::{
-    ConnectionId, Identity, TransportCommand, TransportEvent, VoiceKeys,
-};
+use quayvox_protocol::transport::{ConnectionId, Identity, TransportCommand, TransportEvent};
 use quayvox_protocol::trunk::TrunkMessage;
 use quayvox_routing::Snapshot;
 use strum::IntoEnumIterator;
 
 use self::peers::Scope;
+use self::pending::Handshake;
 use self::timers::Timer;
-use crate::worker::{Observation, Readiness};
+use crate::worker::Observation;
 use crate::{RelayConfig, RelayEvent, RelayStatus, WorkerCommand, WorkerEvent};
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
 const FIRST_MESSAGE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Closing a connection discards its unsent messages.
 const REMOVAL_CLOSE_DELAY: Duration = Duration::from_secs(2);
-
-/// An established connection.
-struct Handshake {
-    connection: ConnectionId,
-    peer: Identity,
-    address: SocketAddr,
-    keys: VoiceKeys,
-    /// Zero unless `peer` is a relay.
-    trunk_generation: u8,
-    /// Waits for the signed rights of a headset that was enrolled after this relay's revision.
-    deferred_attach: Option<Attach>,
-}
 
 pub struct Coordinator {
     config: RelayConfig,
@@ -74,11 +59,7 @@ pub struct Coordinator {
     /// The applied snapshot with `stated_rights`, which the forwarders use.
     snapshot: Option<Snapshot>,
     topology_slices: topology_slices::TopologySlices,
-    readiness: Readiness,
-    is_draining: bool,
-    /// Connections whose first message has not arrived.
-    handshakes: BTreeMap<ConnectionId, Handshake>,
-    close_deadlines: BTreeMap<ConnectionId, LocalTime>,
+    pending: pending::PendingConnections,
     lifecycle: lifecycle::Lifecycle,
     replica: replica::Replica,
     stated_rights: stated_rights::StatedRights,
@@ -110,10 +91,7 @@ impl Coordinator {
             incarnation: seed,
             snapshot: None,
             topology_slices: Default::default(),
-            readiness: Readiness::default(),
-            is_draining: false,
-            handshakes: BTreeMap::new(),
-            close_deadlines: BTreeMap::new(),
+            pending: Default::default(),
             lifecycle: Default::default(),
             replica: replica::Replica::new(now, &disk, config.keyring.clone()),
             stated_rights: stated_rights::StatedRights::new(config.keyring.clone()),
@@ -173,9 +151,9 @@ impl Coordinator {
         RelayStatus {
             revision: self.snapshot.as_ref().map(|snapshot| snapshot.revision),
             newest_known_revision: self.replica.get_newest_known_revision(),
-            is_current: self.readiness.is_current,
-            is_draining: self.is_draining,
-            is_removed: self.lifecycle.removed_at.is_some(),
+            is_current: self.lifecycle.is_current(),
+            is_draining: self.lifecycle.is_draining(),
+            is_removed: self.lifecycle.is_removed(),
             has_detected_fork: self.replica.has_detected_fork(),
             is_disk_failing: self.replica.store.has_failed(),
             session_count: states.len(),
@@ -205,16 +183,13 @@ impl Coordinator {
         self.alerts.run_maintenance(now, self.snapshot.as_ref().map(|snapshot| snapshot.revision));
         self.send_pending_alerts(now);
         self.replica.store.retry_failed_write(now);
-        let overdue: Vec<_> =
-            self.close_deadlines.extract_if(.., |_, deadline| *deadline <= now).collect();
-        for (connection, _) in overdue {
+        for connection in self.pending.take_overdue(now) {
             self.close_connection(now, connection);
         }
     }
 
     fn handle_message(&mut self, now: LocalTime, connection: ConnectionId, message: Bytes) {
-        if let Some(handshake) = self.handshakes.remove(&connection) {
-            self.close_deadlines.remove(&connection);
+        if let Some(handshake) = self.pending.take_handshake(connection) {
             match handshake.peer {
                 Identity::Headset { user, headset } => {
                     self.accept_headset(now, handshake, (user, headset), &message)
@@ -237,8 +212,7 @@ impl Coordinator {
     }
 
     fn remove_connection(&mut self, now: LocalTime, connection: ConnectionId) {
-        self.handshakes.remove(&connection);
-        self.close_deadlines.remove(&connection);
+        self.pending.remove_connection(connection);
         self.remove_session(now, connection);
         self.remove_peer_connection(connection);
         for tunnel in self.tunnels.close_tunnels(|carrier| carrier == connection, &mut self.outbox)
@@ -288,7 +262,7 @@ impl MessageEndpoint for Coordinator {
                 {
                     let message = RelayToControl::Removed(routes.revision.into());
                     self.outbox.send_message(connection, message.into_bytes());
-                    self.close_deadlines.insert(connection, now + REMOVAL_CLOSE_DELAY);
+                    self.pending.schedule_close(connection, now + REMOVAL_CLOSE_DELAY);
                 } else if self.controls.accept_connection(now, node, connection, &mut self.outbox) {
                     self.send_complete_report(now, connection);
                 }
@@ -311,8 +285,7 @@ impl MessageEndpoint for Coordinator {
                         self.finish_dial(now, node, false);
                     }
                 }
-                self.handshakes.insert(connection, handshake);
-                self.close_deadlines.insert(connection, now + FIRST_MESSAGE_TIMEOUT);
+                self.pending.add_handshake(handshake, now + FIRST_MESSAGE_TIMEOUT);
             }
             TransportEvent::ConnectFailed { peer, reason } => {
                 tracing::debug!(?peer, reason, "connection failed");

@@ -116,7 +116,7 @@ impl Coordinator {
             incarnation: self.incarnation,
             nonce: compute_rendezvous_score(self.incarnation ^ handshake.connection.0, node),
             revision: self.replica.get_revision().map(Into::into),
-            is_current: self.readiness.is_current,
+            is_current: self.lifecycle.is_current(),
         }
     }
 

@@ -62,7 +62,7 @@ impl Coordinator {
 
     fn update_stated_rights(&mut self, now: LocalTime) {
         self.stated_rights
-            .set_enabled(now, !self.readiness.is_current || !self.controls.has_majority(now));
+            .set_enabled(now, !self.lifecycle.is_current() || !self.controls.has_majority(now));
         if self.stated_rights.has_changed() {
             self.timers.schedule(Timer::Publish, now + STATEMENT_BATCH_DELAY);
         }
@@ -104,21 +104,14 @@ impl Coordinator {
         match message {
             ControlToRelay::Status(status) => {
                 if status.is_current {
-                    // A restore from backup may bring a removed relay back.
-                    self.lifecycle
-                        .removed_at
-                        .take_if(|revision| *revision < status.revision.into());
+                    self.lifecycle.observe_control_revision(status.revision.into());
                 }
                 self.replica.observe_control_status(status);
                 self.advance_recovery(now);
                 self.controls.update_subscriptions(now, self.get_position(now), &mut self.outbox);
             }
             ControlToRelay::Removed(revision) => {
-                if self.lifecycle.removed_at.replace(revision.into()).is_none() {
-                    tracing::error!(
-                        "this relay was removed from the cluster, and serves no headsets"
-                    );
-                }
+                self.lifecycle.record_removal(revision.into());
                 self.update_readiness(now);
             }
             ControlToRelay::Update(update) => self.handle_control_update(now, id, &update),
@@ -195,7 +188,7 @@ impl Coordinator {
         self.replica.observe_revision(revision, state.readiness.is_current);
         self.advance_recovery(now);
         if self.catch_up.await_revision(revision, self.replica.get_verified_revision()) {
-            if self.readiness.is_current {
+            if self.lifecycle.is_current() {
                 self.timers.schedule(Timer::CatchUp, now + get_lag_tolerance(&self.peers));
             } else {
                 self.request_missing_revisions(now);
@@ -204,7 +197,7 @@ impl Coordinator {
     }
 
     fn advance_recovery(&mut self, now: LocalTime) {
-        if self.readiness.is_current {
+        if self.lifecycle.is_current() {
             return;
         }
         let target =
@@ -229,7 +222,7 @@ impl Coordinator {
     fn schedule_release(&mut self, now: LocalTime, reception: Reception) {
         let release_at = self.replica.get_release_time() + MAX_DEFERRAL;
         let may_wait =
-            |batch| now < release_at && self.readiness.is_current && !self.concerns_site(batch);
+            |batch| now < release_at && self.lifecycle.is_current() && !self.concerns_site(batch);
         match reception {
             Reception::Stale => {}
             Reception::Deferred if self.replica.get_last_deferred_batch().is_some_and(may_wait) => {
@@ -320,7 +313,7 @@ impl Coordinator {
         for connection in connections {
             self.synchronize_session(now, connection);
         }
-        if has_new_topology || !self.readiness.is_current {
+        if has_new_topology || !self.lifecycle.is_current() {
             self.update_readiness(now);
         }
     }

@@ -152,8 +152,7 @@ impl Coordinator {
                     self.send_to_headset(handshake.connection, RelayMessage::RequestRights(()));
                     if needs_rights {
                         handshake.deferred_attach = Some(attach);
-                        self.close_deadlines.insert(handshake.connection, now + REFUSAL_TIMEOUT);
-                        self.handshakes.insert(handshake.connection, handshake);
+                        self.pending.add_handshake(handshake, now + REFUSAL_TIMEOUT);
                         return;
                     }
                 }
@@ -185,9 +184,10 @@ impl Coordinator {
         let applied = attach.applied.map(Revision::from);
         let snapshot = self.snapshot.clone().ok_or(RefusalReason::Unavailable)?;
         self.check_enrolment(user, headset, applied)?;
-        if !self.readiness.is_current && applied.is_none() || self.replica.may_have_rolled_back() {
+        if !self.lifecycle.is_current() && applied.is_none() || self.replica.may_have_rolled_back()
+        {
             return Err(RefusalReason::Unavailable);
-        } else if self.is_draining {
+        } else if self.lifecycle.is_draining() {
             return Err(RefusalReason::Draining);
         } else if self.sessions.by_connection.len() >= MAX_SESSION_COUNT {
             return Err(RefusalReason::Overloaded);
@@ -195,7 +195,7 @@ impl Coordinator {
         let replaced_connection = self.sessions.find_connection(user, headset);
         if let Some(replaced) = replaced_connection {
             self.remove_session(now, replaced);
-            self.close_deadlines.insert(replaced, now + REFUSAL_TIMEOUT);
+            self.pending.schedule_close(replaced, now + REFUSAL_TIMEOUT);
         }
 
         let connection = handshake.connection;
@@ -270,7 +270,7 @@ impl Coordinator {
             _ if self.replica.get_head().is_some_and(is_enrolled) => {
                 Err(RefusalReason::Unavailable)
             }
-            Some(snapshot) if self.readiness.is_current && applied <= Some(snapshot.revision) => {
+            Some(snapshot) if self.lifecycle.is_current() && applied <= Some(snapshot.revision) => {
                 Err(RefusalReason::NotEnrolled)
             }
             _ => Err(RefusalReason::Unavailable),
@@ -285,7 +285,7 @@ impl Coordinator {
     ) {
         self.remove_session(now, connection);
         self.send_to_headset(connection, RelayMessage::Refused(Refused { reason: reason.into() }));
-        self.close_deadlines.insert(connection, now + REFUSAL_TIMEOUT);
+        self.pending.schedule_close(connection, now + REFUSAL_TIMEOUT);
     }
 
     pub(super) fn remove_session(&mut self, now: LocalTime, connection: ConnectionId) {

@@ -57,7 +57,7 @@ impl Coordinator {
         let is_sent = session.sent_view.as_ref().is_some_and(|sent| sent.revision == view.revision);
         if Some(view.revision) == session.state.applied {
             session.sent_view = Some(view);
-        } else if (self.readiness.is_current || self.replica.is_applied_verified())
+        } else if (self.lifecycle.is_current() || self.replica.is_applied_verified())
             && !is_sent
             && Some(view.revision) > session.state.applied
         {

@@ -33,7 +33,7 @@ const STATE_TONES = {
  * @property {string[]} [names] The affected users, if `summary` only counts them.
  * @property {boolean} [isPermanent] It cannot be undone.
  * @property {number} [revertedVersion] The version that it undoes.
- * @property {{path: string, body: object}} [request] Absent for a roster, which is too large to store.
+ * @property {{path: string, body: object}} [request] Absent for a roster or a badge, which is not stored.
  */
 /**
  * @typedef {object} Progress
@@ -127,23 +127,25 @@ export function createChangePane() {
 
 /**
  * It is a conflict if a user or channel that it alters has changed after `baseVersion`.
- * @type {(description: ChangeDescription, operations: object[], baseVersion: number) => Promise<Outcome>}
+ * @type {(description: ChangeDescription, operations: object[], baseVersion: number, badges?: object[]) => Promise<Outcome>}
  */
-export const submitChange = (description, operations, baseVersion) =>
-  trackChange({
-    ...description,
-    request: { path: "/v1/changes", body: { operations, base_version: baseVersion } },
-  });
+export const submitChange = (description, operations, baseVersion, badges = []) => {
+  const [path, body] = ["/v1/changes", { operations, base_version: baseVersion }];
+  // `request` is written to session storage, where a badge must not be.
+  return badges.length
+    ? trackChange(description, (options) => postJson(path, { ...body, badges, ...options }))
+    : trackChange({ ...description, request: { path, body } });
+};
 
 /**
  * Returns a function that submits a dialog's change, and throws if that is rejected, so that the dialog
  * stays open. Once the dialog has shown a conflict, the dispatcher has seen the newer version.
  * @param {number} baseVersion
- * @returns {(description: ChangeDescription, operations: object[]) => Promise<void>}
+ * @returns {(description: ChangeDescription, operations: object[], badges?: object[]) => Promise<void>}
  */
-export const createDialogSubmitter = (baseVersion) => async (description, operations) => {
+export const createDialogSubmitter = (baseVersion) => async (description, operations, badges) => {
   const currentVersion = store.version;
-  const { rejection } = await submitChange(description, operations, baseVersion);
+  const { rejection } = await submitChange(description, operations, baseVersion, badges);
   if (rejection?.code === "conflict") baseVersion = currentVersion;
   if (rejection) throw rejection;
 };

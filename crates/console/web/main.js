@@ -21,6 +21,7 @@ import { createAccessPage } from "./pages/access.js";
 import { createAuditPage } from "./pages/audit.js";
 import { createBoardPage } from "./pages/board.js";
 import { createClusterPage } from "./pages/cluster.js";
+import { createDevicePage } from "./pages/devices.js";
 import { createRosterPage } from "./pages/rosters.js";
 import { Poller } from "./poller.js";
 import { schedulePoller } from "./schedules.js";
@@ -33,6 +34,7 @@ const PAGES = {
   Board: createBoardPage,
   Voice: createVoicePage,
   Rosters: createRosterPage,
+  Devices: createDevicePage,
   Audit: createAuditPage,
   Cluster: createClusterPage,
   Access: createAccessPage,

@@ -8,8 +8,9 @@ const DEVICE_FAULTS = ["", "microphone lost", "earpiece lost", "microphone and e
 const LOST_LINKS = ["", "first link down", "second link down", "one link down"];
 
 /** @typedef {{id: number, name: string, searchText: string, site: number | null}} Entity */
-/** @typedef {Entity & {muted: boolean, dispatcher: boolean, channels: number[], listenOnly: number[]}} User */
-/** @typedef {Entity & {priority: boolean, safetyCritical: boolean, members: Set<User>}} Channel */
+/** @typedef {{number?: string, device?: string, call_with?: number}} UserDetails */
+/** @typedef {Entity & {muted: boolean, dispatcher: boolean, isBrowser: boolean, details: UserDetails, channels: number[], listenOnly: number[]}} User */
+/** @typedef {Entity & {priority: boolean, safetyCritical: boolean, recorded: boolean, evacuation: boolean, patches: number[], members: Set<User>}} Channel */
 /** @typedef {{site: number, poorLink: boolean, lostLink: string, powerSave: boolean, deviceFault: string, talkChannel: number | null}} Presence */
 
 export const store = {
@@ -35,6 +36,9 @@ export const unassigned = /** @type {Channel} */ ({
   site: null,
   priority: false,
   safetyCritical: false,
+  recorded: false,
+  evacuation: false,
+  patches: [],
   members: new Set(),
 });
 
@@ -59,7 +63,7 @@ export const foldCase = (text) => text.trim().normalize().toLowerCase();
  * @param {string} name
  */
 function toSearchText(name) {
-  if (/^[ -~]*$/.test(name)) return name.toLowerCase();
+  if (/^[\n -~]*$/.test(name)) return name.toLowerCase();
   const text = foldCase(name);
   const unaccented = text.normalize("NFD").replace(/\p{M}/gu, "").replaceAll("ø", "o").replaceAll("æ", "ae");
   return [text, text.replace(/[æøå]/g, (letter) => DANISH_SPELLINGS[letter]), unaccented].join("\n");
@@ -115,7 +119,7 @@ export function applyMessage(message) {
   const hasRouteChange = isFirst || version !== store.version || message.users;
   const isNewLineage = store.status && store.status.lineage !== status.lineage;
   Object.assign(store, { isLive: true, version, sites, alerts, status });
-  for (const [id, name, site, flags] of message.channels ?? []) {
+  for (const [id, name, site, flags, patches] of message.channels ?? []) {
     const members = store.channels.get(id)?.members ?? new Set();
     store.channels.set(id, {
       id,
@@ -124,20 +128,25 @@ export function applyMessage(message) {
       site,
       priority: !!(flags & 1),
       safetyCritical: !!(flags & 2),
+      recorded: !!(flags & 4),
+      evacuation: !!(flags & 8),
+      patches: patches ?? [],
       members,
     });
   }
-  for (const [id, name, site, flags, channels, listenOnly] of message.users ?? []) {
+  for (const [id, name, site, flags, channels, listenOnly, details] of message.users ?? []) {
     // The object is reused, so that the user's rows keep the keyboard focus.
     const previous = store.users.get(id) ?? {};
     removeUser(id);
     const user = Object.assign(previous, {
       id,
       name,
-      searchText: toSearchText(name),
+      searchText: toSearchText(details?.number ? `${name}\n${details.number}` : name),
       site,
       muted: !!(flags & 1),
       dispatcher: !!(flags & 2),
+      isBrowser: !!(flags & 8),
+      details: details ?? {},
       channels,
       listenOnly,
     });

@@ -5,6 +5,7 @@ import { LiveList } from "../live_list.js";
 import { releaseLayout } from "../pointer.js";
 import { canChangeEntity, compareNames, countOnlineMembers, store, unassigned } from "../store.js";
 import { showChannelDialog } from "./editors.js";
+import { describePatch, showPatchDialog } from "./patch_dialog.js";
 import { listMembersAtRisk } from "./risk.js";
 import { getMembershipKey } from "./selection.js";
 
@@ -79,6 +80,9 @@ export class Card {
       channel.site,
       channel.priority,
       channel.safetyCritical,
+      channel.recorded,
+      channel.evacuation,
+      describePatch(channel),
       isUnsupervised,
     ].join();
     if (titleKey === this.#titleKey) return;
@@ -88,12 +92,17 @@ export class Card {
     nameButton.title = "Select all members";
     this.#title.replaceChildren(
       nameButton,
-      channel.priority ? createBadge("Priority", "accent") : "",
+      channel.priority ? createBadge(channel.evacuation ? "Evacuation" : "Priority", "accent") : "",
       channel.safetyCritical ? createBadge("Safety-critical", "warning") : "",
       isUnsupervised ? createBadge("Not supervised", "danger") : "",
-      canChangeEntity(channel) && channel !== unassigned
-        ? createButton("Edit", () => showChannelDialog(this.#group.channel), "link edit")
-        : "",
+      channel.recorded ? createBadge("Recorded") : "",
+      channel.patches.length ? createBadge(describePatch(channel), "accent patch") : "",
+      ...(canChangeEntity(channel) && channel !== unassigned
+        ? [
+            createButton("Edit", () => showChannelDialog(this.#group.channel), "link edit"),
+            createButton("Patch", () => showPatchDialog(this.#group.channel), "link edit"),
+          ]
+        : []),
     );
   }
 
@@ -166,6 +175,8 @@ export class Card {
     const states = [
       !presence && "offline",
       user.muted ? "muted" : presence?.talkChannel === channel.id && "talking",
+      user.details.call_with && `call with ${store.users.get(user.details.call_with)?.name}`,
+      user.isBrowser && "browser",
       presence?.deviceFault,
       presence?.poorLink && "poor link",
       presence?.lostLink,

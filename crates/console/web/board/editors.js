@@ -26,14 +26,26 @@ const selectEditedValues = (values, previous) => {
   return entries.length ? Object.fromEntries(entries) : null;
 };
 
-/** @type {(entity?: import("../store.js").Entity) => HTMLElement[]} */
-const createCommonFields = (entity) => {
+/** @param {import("../store.js").Entity} [entity] */
+export function createSiteField(entity) {
   const sites = session.sites.length ? session.sites : [...Object.values(store.sites), ""];
-  const site = entity ? getSiteName(entity) : sites[0];
-  return [
-    createField("Name", "name", { required: true, value: entity?.name ?? "" }),
-    createSelectField("Site", "site", [...new Set([site, ...sites])]),
-  ];
+  return createSelectField("Site", "site", [...new Set([entity ? getSiteName(entity) : sites[0], ...sites])]);
+}
+
+/** @type {(entity?: import("../store.js").Entity) => HTMLElement[]} */
+const createCommonFields = (entity) => [
+  createField("Name", "name", { required: true, value: entity?.name ?? "" }),
+  createSiteField(entity),
+];
+
+/** @type {(title: string, user: string) => Promise<void>} */
+export const showEnrolmentToken = async (title, user) => {
+  const { token, expires_at } = await postJson("/v1/enrolment-tokens", { user });
+  showSecret(
+    title,
+    `Run this on the device before ${formatTime(expires_at)}. It works once.`,
+    `quayvox headset enrol ${token} --credentials headset.json`,
+  );
 };
 
 /**
@@ -70,6 +82,9 @@ export function showChannelDialog(channel) {
     ...createCommonFields(channel),
     createCheckbox("Priority: lowers other audio", "priority", channel?.priority),
     createCheckbox("Safety-critical: warns when a member drops out", "safety", channel?.safetyCritical),
+    createCheckbox("Evacuation: louder than all other speech", "evacuation", channel?.evacuation),
+    session.role === "admin" &&
+      createCheckbox("Recorded: its members are told", "recorded", channel?.recorded),
     channel &&
       createRow(
         createRemovalButton(submitFromDialog, {
@@ -81,34 +96,63 @@ export function showChannelDialog(channel) {
         }),
       ),
   ];
-  showDialog(channel ? "Edit channel" : "Add channel", fields, "Save", ({ name, site, priority, safety }) => {
-    const values = { name, site, priority: !!priority, safety_critical: !!safety };
-    if (!channel)
-      return submitFromDialog({ summary: `Add channel ${name}` }, [{ op: "add_channel", ...values }]);
-    const previous = { ...channel, site: getSiteName(channel), safety_critical: channel.safetyCritical };
-    const edited = selectEditedValues(values, previous);
-    const operation = { op: "update_channel", channel: channel.name, ...edited };
-    return edited && submitFromDialog({ summary: `Edit channel ${name}` }, [operation]);
-  });
+  showDialog(
+    channel ? "Edit channel" : "Add channel",
+    fields,
+    "Save",
+    ({ name, site, priority, safety, evacuation, recorded }) => {
+      const values = {
+        name,
+        site,
+        priority: !!(priority || evacuation),
+        safety_critical: !!safety,
+        evacuation: !!evacuation,
+        ...(session.role === "admin" && { recorded: !!recorded }),
+      };
+      if (!channel)
+        return submitFromDialog({ summary: `Add channel ${name}` }, [{ op: "add_channel", ...values }]);
+      const previous = { ...channel, site: getSiteName(channel), safety_critical: channel.safetyCritical };
+      const edited = selectEditedValues(values, previous);
+      const operation = { op: "update_channel", channel: channel.name, ...edited };
+      return edited && submitFromDialog({ summary: `Edit channel ${name}` }, [operation]);
+    },
+  );
 }
 
 /** @param {import("../store.js").User} [user] Absent for a new user. */
 export async function showUserDialog(user) {
   const submitFromDialog = createDialogSubmitter(store.version);
   // The store updates `user` in place.
-  const previous = user && { ...user, site: getSiteName(user) };
+  const previous = user && { ...user, site: getSiteName(user), number: user.details.number ?? "" };
   const fields = [
     ...createCommonFields(user),
+    createField("Employee number", "number", { value: previous?.number ?? "" }),
+    createField(user ? "New badge" : "Badge", "badge", { type: "password", autocomplete: "new-password" }),
+    user && createCheckbox("Block the present badge", "blocksBadge"),
+    user?.details.device && createElement("p", {}, `Signed in on ${user.details.device}.`),
     createCheckbox("Receives the site's emergency alerts", "dispatcher", user?.dispatcher),
     ...(user ? await createUserActions(user.name, submitFromDialog) : []),
   ];
-  showDialog(user ? "Edit user" : "Add user", fields, "Save", ({ name, site, dispatcher }) => {
-    const values = { name, site, dispatcher: !!dispatcher };
-    if (!previous) return submitFromDialog({ summary: `Add user ${name}` }, [{ op: "add_user", ...values }]);
-    const edited = selectEditedValues(values, previous);
-    const operation = { op: "update_user", user: previous.name, ...edited };
-    return edited && submitFromDialog({ summary: `Edit user ${name}` }, [operation]);
-  });
+  showDialog(
+    user ? "Edit user" : "Add user",
+    fields,
+    "Save",
+    ({ name, site, number, badge, blocksBadge, dispatcher }) => {
+      const values = { name, site, number, dispatcher: !!dispatcher };
+      const reference = previous?.name ?? (number ? `${name} (${number})` : name);
+      const badges = badge || blocksBadge ? [{ user: reference, badge }] : [];
+      if (!previous) {
+        const operation = { op: "add_user", ...values, number: number || undefined };
+        return submitFromDialog({ summary: `Add user ${name}` }, [operation], badges);
+      }
+      const edited = selectEditedValues(values, previous);
+      const operations = edited ? [{ op: "update_user", user: previous.name, ...edited }] : [];
+      return (
+        (edited || badges.length > 0) &&
+        submitFromDialog({ summary: `Edit user ${name}` }, operations, badges)
+      );
+    },
+  );
 }
 
 /**
@@ -129,13 +173,8 @@ async function createUserActions(user, submitFromDialog) {
     }),
   ]);
   const enrolButton = createButton("Enrol a headset", async () => {
-    const { token, expires_at } = await postJson("/v1/enrolment-tokens", { user });
+    await showEnrolmentToken(`Enrol a headset for ${user}`, user);
     enrolButton.closest("dialog")?.close();
-    showSecret(
-      `Enrol a headset for ${user}`,
-      `Run this on the device before ${formatTime(expires_at)}. It works once.`,
-      `quayvox headset enrol ${token} --credentials headset.json`,
-    );
   });
   const removeButton = createRemovalButton(submitFromDialog, {
     label: "Remove user",

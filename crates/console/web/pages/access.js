@@ -17,7 +17,7 @@ import { Poller } from "../poller.js";
 import { store } from "../store.js";
 
 /** @typedef {{creator: string | null, creator_removed: boolean}} Origin */
-/** @typedef {Origin & {name: string, role: string, sites: string[], expires_at: string | null, version: number}} Principal */
+/** @typedef {Origin & {name: string, role: string, sites: string[], expires_at: string | null, can_play_recordings: boolean, version: number}} Principal */
 
 /** Dispatches `change` after each write, because one can alter every list. */
 const writes = new EventTarget();
@@ -46,8 +46,24 @@ const createRemovalButton = (verb, subject, path, body, consequence = "It stops 
     "danger",
   );
 
-/** @type {(principal: Principal) => string[]} */
-const createPrincipalCells = ({ name, role, sites }) => [name, role, sites.join(", ") || "All"];
+/** @type {(principal: Principal, actor: string) => import("../dom.js").Child[]} */
+const createPrincipalCells = ({ name, role, sites, can_play_recordings: isGranted }, actor) => {
+  const verb = isGranted ? "Forbid" : "Allow";
+  const text = createElement(
+    "p",
+    {},
+    "This covers the recordings of its sites. Each playback and export is audited.",
+  );
+  const confirmChange = () =>
+    showDialog(`${verb} ${name} to play recordings`, [text], "Confirm", () =>
+      postChange("/v1/recording-rights", { name: actor, granted: !isGranted }),
+    );
+  const right = createRow(
+    isGranted ? "May play" : "No",
+    role !== "admin" && createButton(verb, confirmChange, "link"),
+  );
+  return [name, role, sites.join(", ") || "All", right];
+};
 
 /** @type {(origin: Origin) => HTMLElement} */
 const createCreatorCell = ({ creator, creator_removed }) =>
@@ -58,9 +74,9 @@ const LISTS = [
   {
     title: "Accounts",
     path: "/v1/accounts",
-    headings: ["Name", "Role", "Sites", ""],
+    headings: ["Name", "Role", "Sites", "Recordings", ""],
     createCells: (account) => [
-      ...createPrincipalCells(account),
+      ...createPrincipalCells(account, account.name),
       createRow(
         createButton("Edit", () => showAccountEditor(account)),
         createRemovalButton(
@@ -95,9 +111,9 @@ const LISTS = [
   {
     title: "API tokens",
     path: "/v1/tokens",
-    headings: ["Name", "Role", "Sites", "Created by", "Expires", ""],
+    headings: ["Name", "Role", "Sites", "Recordings", "Created by", "Expires", ""],
     createCells: (token) => [
-      ...createPrincipalCells(token),
+      ...createPrincipalCells(token, `token:${token.name}`),
       createCreatorCell(token),
       token.expires_at ? createTime(token.expires_at) : "Never",
       createRemovalButton("Revoke", `token ${token.name}`, "/v1/tokens/revoke", { name: token.name }),

@@ -26,7 +26,7 @@ import { createSchedulePanel, schedulePoller } from "../schedules.js";
  * @property {string[]} ignored_columns
  * @property {string[]} hidden_columns
  * @property {number} hidden_row_count
- * @property {{row: number, user: string, is_new: boolean, site: string | null, before: Assignment[], after: Assignment[], needs_confirmation: boolean}[]} changes
+ * @property {{row: number, user: string, is_new: boolean, number?: string, site: string | null, before: Assignment[], after: Assignment[], needs_confirmation: boolean}[]} changes
  * @property {number} issue_count
  * @property {{row: number, message: string, suggestion: string | null}[]} issues
  */
@@ -157,13 +157,14 @@ function describeChanges(
   function renderRows(count) {
     const rows = sorted
       .slice(0, count)
-      .map(({ row, user, is_new, site, before, after, needs_confirmation }) => [
+      .map(({ row, user, is_new, number, site, before, after, needs_confirmation }) => [
         String(row),
         user,
         formatAssignments(before),
         formatAssignments(after),
         createRow(
           is_new && createBadge("New user", "accent"),
+          number && createBadge(`Number ${number}`),
           site && createBadge(site),
           needs_confirmation && createBadge("Safety-critical channel in use", "warning"),
         ),

@@ -17,6 +17,7 @@ mod job_pool;
 mod monitor;
 mod previews;
 mod quality_store;
+mod recordings;
 #[cfg(test)]
 mod released_directory_tests;
 mod route_expiry;
@@ -74,6 +75,7 @@ struct Server {
     previews: previews::PreviewSnapshots,
     name_changes: analysis::name_history::NameChangeCache,
     sign_in_limiter: SignInLimiter,
+    recorders: recordings::RecorderClient,
 }
 
 /// Runs a control node until SIGINT or SIGTERM. `api_hosts` are further names for its HTTPS
@@ -104,6 +106,8 @@ pub fn run_control_node(config: &NodeConfig, mut api_hosts: Vec<String>) -> anyh
     }
     let socket =
         enable_reply_addresses(bind_server_socket(config.resolve_listen_address(address))?)?;
+    let (recorders, recorder_thread) =
+        recordings::RecorderClient::bind(socket.local_addr()?.ip(), config.credentials.clone())?;
     let transport = QuicTransport::new(&credentials.tls, clock.now())?;
     let event_loop = EventLoop::new(clock, socket, transport, disk)?;
     let renewal = Renewal::spawn(
@@ -136,7 +140,9 @@ pub fn run_control_node(config: &NodeConfig, mut api_hosts: Vec<String>) -> anyh
         previews: previews::PreviewSnapshots::default(),
         name_changes: Default::default(),
         sign_in_limiter: SignInLimiter::default(),
+        recorders,
     });
+    recorder_thread.spawn(server.clone())?;
     let tls = http::build_acceptor(server.clone(), config)?;
     if let Some(address) = config.monitoring_listen {
         spawn_monitoring_server(address, server.clone())?;

@@ -23,6 +23,7 @@ pub struct NodeState {
     pub replicated: State,
     pub status: Status,
     pub soft: SoftState,
+    pub recorders: crate::recordings::health::RecorderReports,
     pub evidence: Evidence,
     pub clock: crate::cluster_clock::ClusterClock,
     pub unlogged_alerts: quayvox_control::UnloggedAlerts,
@@ -141,7 +142,7 @@ impl NodeState {
             }
             (Some(report), _) => (Some(!report.is_current), report.revision.map(Revision::from)),
             (_, Some(peer)) => (Some(peer.is_recovering), peer.revision),
-            (None, None) => (None, None),
+            (None, None) => (self.recorders.load().get(&node.id).map(|_| false), None),
         };
         let is_draining = node.draining || report.is_some_and(|report| report.is_draining);
         let current = self.snapshot.revision;
@@ -166,7 +167,7 @@ impl NodeState {
                 None => NodeHealth::Unreachable,
                 _ if report.is_some_and(|report| report.has_detected_fork) => NodeHealth::Forked,
                 Some(true) => NodeHealth::Recovering,
-                Some(false) if is_draining && node.role == Role::Relay => NodeHealth::Draining,
+                Some(false) if is_draining && node.role != Role::Control => NodeHealth::Draining,
                 Some(false) if is_node_degraded(self, node.id) => NodeHealth::Degraded,
                 Some(false) => NodeHealth::Healthy,
             },

@@ -45,7 +45,7 @@ pub struct Request {
     pub availability: Option<Availability>,
     #[prost(
         oneof = "Command",
-        tags = "10, 11, 12, 13, 14, 16, 17, 18, 19, 20, 21, 30, 50, 51, 52, 53, 54, 55, 56, 57, 40, 70, 80, 81, 82"
+        tags = "10, 11, 12, 13, 14, 16, 17, 18, 19, 20, 21, 30, 50, 51, 52, 53, 54, 55, 56, 57, 58, 40, 70, 80, 81, 82"
     )]
     pub command: Option<Command>,
 }
@@ -137,6 +137,8 @@ pub enum Command {
     /// Adds this summary to the administration log.
     #[prost(string, tag = 57)]
     LogAdministration(String),
+    #[prost(message, tag = 58)]
+    SetRecordingRight(crate::RecordingRight),
     /// Merges emergency alerts into the log.
     #[prost(message, tag = 40)]
     RecordAlerts(AlertRecords),

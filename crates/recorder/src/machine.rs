@@ -12,7 +12,7 @@ use quayvox_protocol::recording::{
 };
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::{ConnectionId, Identity, TransportCommand, TransportEvent};
-use quayvox_routing::{NodeId, Topology};
+use quayvox_routing::{NodeId, Role, Topology};
 
 use crate::cluster_time::ClusterTime;
 use crate::intake::Intake;
@@ -21,6 +21,8 @@ const WRITE_INTERVAL: Duration = Duration::from_secs(1);
 /// A write that takes longer counts as failed.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Exceeds a relay's restart.
+const RELAY_TIMEOUT: Duration = Duration::from_secs(15);
 /// In bytes. Past it, batches wait on their relays.
 const MAX_INTAKE_SIZE: usize = 24 << 20;
 const MAX_PENDING_QUERY_COUNT: usize = 16;
@@ -65,9 +67,12 @@ struct PendingWrite {
 }
 
 pub struct Recorder {
+    node: NodeId,
     topology: Arc<Topology>,
     time: ClusterTime,
     peers: BTreeMap<ConnectionId, Peer>,
+    /// When each relay that selects this recorder counts as silent.
+    relay_deadlines: BTreeMap<NodeId, LocalTime>,
     intake: Intake,
     intake_size: usize,
     next_write_at: LocalTime,
@@ -80,8 +85,10 @@ pub struct Recorder {
 }
 
 impl Recorder {
-    pub fn new(topology: Arc<Topology>, now: LocalTime, wall_time_ms: i64) -> Self {
+    pub fn new(node: NodeId, topology: Arc<Topology>, now: LocalTime, wall_time_ms: i64) -> Self {
         Self {
+            node,
+            relay_deadlines: collect_relay_deadlines(node, &topology, now),
             topology,
             time: ClusterTime::new(now, wall_time_ms),
             peers: BTreeMap::new(),
@@ -106,10 +113,7 @@ impl Recorder {
             self.store_health.clone();
         let stalled =
             self.pending_writes.front().filter(|write| now > write.started_at + WRITE_TIMEOUT);
-        let relays = self.peers.values().filter_map(|peer| match peer.identity {
-            Identity::Relay(relay) => Some(relay.0),
-            _ => None,
-        });
+        let silent = self.relay_deadlines.iter().filter(|(_, deadline)| now > **deadline);
         RecorderHealth {
             topology: self.topology.revision.into(),
             write_error: write_error
@@ -118,7 +122,7 @@ impl Recorder {
             is_nearly_full,
             free_bytes,
             has_found_damage: self.has_found_damage,
-            connected_relays: relays.collect(),
+            silent_relays: silent.map(|(relay, _)| relay.0).collect(),
         }
     }
 
@@ -170,7 +174,8 @@ impl Recorder {
         let Some(peer) = self.peers.get_mut(&connection) else { return };
         peer.heard_at = now;
         match (peer.identity, ToRecorder::decode(message)) {
-            (Identity::Relay(_), Ok(ToRecorder::ClockRequest(requested_at_micros))) => {
+            (Identity::Relay(relay), Ok(ToRecorder::ClockRequest(requested_at_micros))) => {
+                self.relay_deadlines.entry(relay).and_modify(|time| *time = now + RELAY_TIMEOUT);
                 let reply = ClockReply { requested_at_micros, time_ms: self.time.get_time_ms(now) };
                 self.send_message(connection, FromRecorder::ClockReply(reply));
             }
@@ -212,6 +217,7 @@ impl Recorder {
         if let Some(topology) = request.topology.and_then(|bytes| Topology::decode(&bytes).ok())
             && topology.revision > self.topology.revision
         {
+            self.relay_deadlines = collect_relay_deadlines(self.node, &topology, now);
             self.topology = topology.into();
             self.close_unlisted_connections();
         }
@@ -242,6 +248,17 @@ impl Recorder {
             removes_expired: self.time.is_confirmed(),
         });
     }
+}
+
+fn collect_relay_deadlines(
+    recorder: NodeId,
+    topology: &Topology,
+    now: LocalTime,
+) -> BTreeMap<NodeId, LocalTime> {
+    let relays = topology.iter_nodes(Role::Relay).filter(|relay| {
+        topology.select_recorders(relay.id).iter().any(|selected| selected.id == recorder)
+    });
+    relays.map(|relay| (relay.id, now + RELAY_TIMEOUT)).collect()
 }
 
 impl MessageEndpoint for Recorder {

@@ -35,7 +35,11 @@ impl Monitor for RecorderMonitor {
             ),
             ("recorder_disk_full", "1 while data_dir has no space", health.is_full.into()),
             ("recorder_disk_available_bytes", "Free space in data_dir", health.free_bytes as f64),
-            ("recorder_relays", "Connected relays", health.connected_relays.len() as f64),
+            (
+                "recorder_silent_relays",
+                "Relays that send nothing",
+                health.silent_relays.len() as f64,
+            ),
         ];
         let counters = [
             ("recorder_stored_frames", "Frames synced to the disk", *stored_frame_count),
@@ -61,7 +65,7 @@ impl Monitor for RecorderMonitor {
         serde_json::json!({
             "write_error": report.health.write_error,
             "free_bytes": report.health.free_bytes,
-            "connected_relays": report.health.connected_relays,
+            "silent_relays": report.health.silent_relays,
             "stored_frame_count": report.stored_frame_count,
             "stored_receipt_count": report.stored_receipt_count,
         })

@@ -49,7 +49,8 @@ pub fn run_recorder(config: &NodeConfig) -> anyhow::Result<()> {
     let transport = QuicTransport::new(&credentials.tls, clock.now())?;
     let mut event_loop = EventLoop::without_disk(clock, socket, transport)?;
     let wall_time_ms = jiff::Timestamp::now().as_millisecond();
-    let mut recorder = Recorder::new(credentials.topology.clone(), clock.now(), wall_time_ms);
+    let mut recorder =
+        Recorder::new(node.id, credentials.topology.clone(), clock.now(), wall_time_ms);
     let mut renewal = Renewal::spawn(
         config.credentials.clone(),
         credentials,

@@ -51,6 +51,9 @@ pub struct Principal {
     pub sites: Vec<String>,
     #[schema(value_type = Option<String>, format = DateTime)]
     pub expires_at: Option<Timestamp>,
+    /// It may play and export the recordings of its sites.
+    #[serde(default)]
+    pub can_play_recordings: bool,
     /// For an account: pass it as `base_version` when updating or removing it.
     #[serde(default)]
     pub version: u64,

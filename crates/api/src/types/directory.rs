@@ -113,6 +113,9 @@ pub struct ExplainQuery {
     /// Default: now.
     #[param(value_type = Option<String>, format = DateTime)]
     pub at: Option<Timestamp>,
+    /// For the times within sentences. Default: 0.
+    #[serde(default)]
+    pub utc_offset_s: i32,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

@@ -94,6 +94,8 @@ pub enum ProblemKind {
     LineFull,
     DiskFailing,
     DiskDamaged,
+    /// A recorder stores nothing.
+    RecorderDiskFull,
     Forked,
     /// The answering node refuses changes.
     ChangesRefused,
@@ -113,6 +115,12 @@ pub enum ProblemKind {
     RelayWakesLate,
     NodeRecovering,
     DiskSlow,
+    /// A recorder has space for less than 6 hours.
+    RecorderDiskLow,
+    /// A running relay does not reach its recorder.
+    RecorderDisconnected,
+    /// A channel is set to be recorded, and the cluster has no recorder.
+    NoRecorder,
     /// Until the node restarts.
     DiskRepaired,
     /// Most of one relay's headsets went silent, while another relay of its site has headsets.
@@ -143,6 +151,7 @@ impl ProblemKind {
             | Self::LineFull
             | Self::DiskFailing
             | Self::DiskDamaged
+            | Self::RecorderDiskFull
             | Self::Forked => Severity::Critical,
             _ => Severity::Warning,
         }

@@ -37,6 +37,12 @@ pub fn describe_record(
     })
 }
 
+/// Returns `text` in a form that a spreadsheet does not evaluate.
+pub fn escape_formula(text: &str) -> String {
+    let is_formula = text.trim_start().starts_with(['=', '+', '-', '@']);
+    format!("{}{text}", if is_formula { "'" } else { "" })
+}
+
 /// With a `zone`, the file is for a spreadsheet, like a roster: it has semicolons and local times.
 /// Without one, it has commas and UTC.
 pub fn write_csv(
@@ -52,9 +58,7 @@ pub fn write_csv(
     for AuditRecord { time, time_unknown, lineage, version, mut actor, descriptions, .. } in records
     {
         // An operation's text starts with a verb, but a name could start a formula.
-        if actor.trim_start().starts_with(['=', '+', '-', '@']) {
-            actor.insert(0, '\'');
-        }
+        actor = escape_formula(&actor);
         let format_local_time =
             |format| Some(time.to_zoned(zone.clone()?).strftime(format).to_string());
         let offset = format_local_time("UTC%:z");

@@ -56,7 +56,8 @@ pub fn authenticate_token(server: &Arc<Server>, state: &State, text: &str) -> Ht
     let account = state.find_account(&session.account).expect("a valid session has an account");
     let Account { name, role, sites, .. } = Account::clone(account);
     let (actor, expires_at_ms) = (name.clone(), Some(session.expires_at_ms));
-    let permissions = Arc::new(Token { name, role, sites, expires_at_ms, ..Token::default() });
+    let rights = Token { can_play_recordings: account.can_play_recordings, ..Token::default() };
+    let permissions = Arc::new(Token { name, role, sites, expires_at_ms, ..rights });
     let credential = Credential::Account(Account::clone(account).into());
     Ok(Caller { server, actor, permissions, session: Some(session), credential, bearer_token })
 }

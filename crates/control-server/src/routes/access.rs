@@ -124,7 +124,7 @@ async fn add_token(caller: Admin, Json(request): Json<TokenRequest>) -> JsonResu
         role,
         sites,
         expires_at_ms,
-        origin: None,
+        ..Token::default()
     };
     caller.submit_command(&key, Command::AddToken(record)).await?;
     let state = caller.get_state();
@@ -215,11 +215,9 @@ pub fn describe_origin(state: &NodeState, origin: Option<&control::Origin>) -> O
 }
 
 pub fn describe_account(state: &NodeState, account: &Account) -> Principal {
-    let Account { name, role, sites, origin, version, .. } = account.clone();
-    Principal {
-        version,
-        ..describe_token(state, &Token { name, role, sites, origin, ..Token::default() })
-    }
+    let Account { name, role, sites, origin, version, can_play_recordings, .. } = account.clone();
+    let token = Token { name, role, sites, origin, can_play_recordings, ..Token::default() };
+    Principal { version, ..describe_token(state, &token) }
 }
 
 pub fn describe_token(state: &NodeState, token: &Token) -> Principal {
@@ -228,6 +226,8 @@ pub fn describe_token(state: &NodeState, token: &Token) -> Principal {
         role: ROLES[token.role() as usize].0,
         sites: token.sites.iter().map(|id| state.get_site_name(SiteId(*id))).collect(),
         expires_at: token.expires_at_ms.map(to_timestamp),
+        can_play_recordings: token.can_play_recordings
+            || token.role() == control::AccessRole::Admin,
         version: 0,
         origin: describe_origin(state, token.origin.as_ref()),
     }

@@ -9,6 +9,8 @@ use super::prelude::*;
 use crate::analysis::audit_filter::AuditFilter;
 use crate::analysis::explanation::{RouteExplanation, explain_route};
 use crate::analysis::name_history::find_user_history;
+use crate::recordings::explanation::explain_receipts;
+use crate::recordings::narrator::parse_utc_offset;
 
 const LISTED_CHANGE_COUNT: usize = 5;
 
@@ -16,7 +18,7 @@ pub fn build_router() -> ApiRouter {
     ApiRouter::new().routes(routes!(get_explanation))
 }
 
-/// Explain the route from a talker to a listener
+/// Explain the route from a talker to a listener and, for a past time, what was played
 #[utoipa::path(get, path = "/v1/explain", params(ExplainQuery),
     responses((status = OK, body = Explanation)))]
 async fn get_explanation(
@@ -24,30 +26,42 @@ async fn get_explanation(
     Query(query): Query<ExplainQuery>,
 ) -> JsonResult<Explanation> {
     let state = caller.read_state().await?;
-    block_in_place(|| build_explanation(&caller.server, &state, &query)).map(Json)
+    let utc_offset = parse_utc_offset(query.utc_offset_s)?;
+    let snapshot = block_in_place(|| match query.at {
+        Some(time) => find_snapshot_at(&state, time, caller.server.control.get_time()),
+        None => Ok(state.snapshot.clone()),
+    })?;
+    let (mut explanation, users) =
+        block_in_place(|| build_explanation(&caller.server, &state, &snapshot, &query))?;
+    if let (Some(time), [Some(talker), Some(listener)]) = (query.at, users) {
+        let recorders = (&caller.server.recorders, state.get_topology());
+        let time_ms = time.as_millisecond();
+        let sentences =
+            explain_receipts(recorders, &snapshot, [talker, listener], time_ms, utc_offset);
+        explanation.reasons.extend(sentences.await?);
+    }
+    Ok(Json(explanation))
 }
 
-fn build_explanation(
+/// Also returns the talker and the listener, if `snapshot` has them.
+fn build_explanation<'a>(
     server: &crate::Server,
     state: &NodeState,
+    snapshot: &'a Snapshot,
     query: &ExplainQuery,
-) -> HttpResult<Explanation> {
-    let snapshot = match query.at {
-        Some(time) => find_snapshot_at(state, time, server.control.get_time())?,
-        None => state.snapshot.clone(),
-    };
+) -> HttpResult<(Explanation, [Option<&'a User>; 2])> {
     let version = snapshot.revision.version;
     let histories = server.name_changes.collect_histories(&state.audit);
     let find_history = |name: &str| {
-        find_user_history(&histories, &snapshot, name)
-            .ok_or_else(|| HttpError::not_found("user", name))
+        find_user_history(&histories, snapshot, name)
+            .ok_or_else(|| super::directory::reject_user_name(snapshot, name))
     };
     let subjects = [find_history(&query.talker)?, find_history(&query.listener)?];
     let users = subjects
         .each_ref()
         .map(|subject| snapshot.find_user(subject.get_name_at(snapshot.revision)?));
     let RouteExplanation { channels, mut reasons } = match users {
-        [Some(talker), Some(listener)] => explain_route(&snapshot, talker, listener),
+        [Some(talker), Some(listener)] => explain_route(snapshot, talker, listener),
         _ => {
             let ExplainQuery { talker, listener, .. } = query;
             let conclusion = format!("At version {version}, {talker} is not routed to {listener}.");
@@ -100,12 +114,14 @@ fn build_explanation(
         Some(_) if is_undated => {
             reasons.push("A recovery or a restore lost the times of nearby changes, so another version may have held then.".into());
         }
-        Some(_) => reasons.push("Whether their headsets were online then is not recorded.".into()),
+        Some(_) => {}
         None => {
             reasons.extend(users.iter().flatten().filter_map(|user| describe_link(state, user)))
         }
     }
-    Ok(Explanation { version, routed: !channels.is_empty(), channels, reasons, changes })
+    let explanation =
+        Explanation { version, routed: !channels.is_empty(), channels, reasons, changes };
+    Ok((explanation, users.map(|user| user.map(AsRef::as_ref))))
 }
 
 fn find_snapshot_at(state: &NodeState, time: Timestamp, now: Timestamp) -> HttpResult<Snapshot> {

@@ -10,6 +10,7 @@ mod directory;
 mod enrolments;
 mod explain;
 mod live;
+mod recordings;
 mod recovery;
 mod renewal;
 mod rosters;
@@ -68,6 +69,7 @@ pub(crate) fn build_router(server: Arc<crate::Server>) -> Router {
         .merge(enrolments::build_router())
         .merge(explain::build_router())
         .merge(live::build_router())
+        .merge(recordings::build_router())
         .merge(recovery::build_router())
         .merge(renewal::build_router())
         .merge(rosters::build_router())

@@ -133,6 +133,7 @@ async fn issue_recovery_token(
         role: control::AccessRole::Admin.into(),
         sites: Vec::new(),
         origin: None,
+        can_play_recordings: false,
         expires_at_ms: Some(compute_expiry(
             &server,
             RECOVERY_TOKEN_LIFETIME_S,

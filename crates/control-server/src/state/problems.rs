@@ -10,6 +10,7 @@ use quayvox_protocol::storage::DiskHealth;
 use quayvox_routing::{NodeId, Role, SiteId};
 
 use super::NodeState;
+use crate::recordings::health::collect_recorder_problems;
 
 /// In the whole cluster. One silent headset says nothing about the network.
 const MIN_LOST_HEADSET_COUNT: u32 = 2;
@@ -45,6 +46,7 @@ pub fn collect_problems(state: &NodeState, nodes: &[NodeStatus]) -> Vec<Problem>
         problems.push(Problem::new(Kind::NoHeadsets, "cluster", message.into()));
     }
     check_supervision(state, &mut problems);
+    problems.extend(crate::recordings::health::check_recorder_count(state));
     super::certificate_problems::check_certificates(state, &mut problems);
     for schedule in
         state.schedules.records.values().filter(|schedule| schedule.is_suspended(&state.principals))
@@ -63,6 +65,7 @@ pub fn collect_problems(state: &NodeState, nodes: &[NodeStatus]) -> Vec<Problem>
 pub fn is_node_degraded(state: &NodeState, node: NodeId) -> bool {
     get_disk_health(state, node) >= DiskHealth::Slow
         || !list_unreachable_peers(state, node).is_empty()
+        || state.recorders.load().get(&node).is_some_and(|health| health.write_error.is_some())
 }
 
 fn get_disk_health(state: &NodeState, node: NodeId) -> DiskHealth {
@@ -129,6 +132,9 @@ fn check_node(state: &NodeState, node: &NodeStatus, problems: &mut Vec<Problem>)
                 "wakes too late for speech; check its host's load and its real-time priority",
             );
         }
+    }
+    for (kind, predicate) in collect_recorder_problems(state, node.id) {
+        add_problem(kind, &predicate);
     }
     if let Some(address) = state.soft.find_duplicate(node.id) {
         add_problem(

@@ -129,6 +129,7 @@ impl State {
                 principals.update_account(request, update, next_version)?
             }
             Command::RemoveAccount(target) => principals.remove_account(target)?,
+            Command::SetRecordingRight(right) => right.apply_to(principals, next_version)?,
             Command::RemoveAccountByName(name) => principals
                 .remove_account(&AccountTarget { name: name.clone(), base_version: None })?,
             Command::AddToken(token) => principals.add_token(request, token)?,

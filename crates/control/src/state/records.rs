@@ -53,6 +53,8 @@ pub struct Account {
     pub password_hash: String,
     #[prost(message, optional, tag = 5)]
     pub origin: Option<Origin>,
+    #[prost(bool, tag = 20)]
+    pub can_play_recordings: bool,
     /// The routing version at the account's last change.
     #[prost(uint64, tag = 6)]
     pub version: u64,
@@ -82,6 +84,8 @@ pub struct Token {
     /// From [`hash_token`].
     #[prost(bytes = "bytes", tag = 1)]
     pub hash: Bytes,
+    #[prost(bool, tag = 20)]
+    pub can_play_recordings: bool,
     /// Unique without regard to case.
     #[prost(string, tag = 2)]
     pub name: String,

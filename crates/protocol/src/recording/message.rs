@@ -16,7 +16,7 @@ pub enum ToRecorder {
     /// From a relay.
     #[prost(message, tag = 2)]
     Batch(Batch),
-    /// From a control node, each second.
+    /// From a control node, twice a second.
     #[prost(message, tag = 3)]
     StatusRequest(StatusRequest),
     /// From a control node.
@@ -120,9 +120,9 @@ pub struct RecorderHealth {
     /// A query since the start has met altered or damaged data.
     #[prost(bool, tag = 6)]
     pub has_found_damage: bool,
-    /// The relays that have sent a message in the last seconds.
+    /// The relays that should send to this recorder, and have not for 15 s.
     #[prost(uint32, repeated, tag = 7)]
-    pub connected_relays: Vec<u32>,
+    pub silent_relays: Vec<u32>,
 }
 
 /// Selects the records of an interval.

@@ -13,6 +13,7 @@ mod fixtures;
 mod links;
 mod measurements;
 mod provisioning;
+mod recording;
 mod rosters;
 mod selection;
 mod speech;

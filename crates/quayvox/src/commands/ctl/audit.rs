@@ -101,7 +101,8 @@ pub async fn run_command(command: AuditCommand, context: &Context) -> anyhow::Re
             }
         }
         AuditCommand::Explain { talker, listener, at } => {
-            let query = ExplainQuery { talker, listener, at };
+            let utc_offset_s = at.map_or(0, super::recordings::get_utc_offset_s);
+            let query = ExplainQuery { talker, listener, at, utc_offset_s };
             let request = Request::get("/v1/explain").with_query(&query);
             context.print_response(request, format_explanation).await
         }

@@ -12,6 +12,7 @@ mod node_enrolment;
 mod nodes;
 mod output;
 mod patches;
+mod recordings;
 mod recovery;
 mod rosters;
 mod schedules;
@@ -81,10 +82,13 @@ enum Command {
     /// Apply changes at a set time
     #[command(subcommand, after_help = "Example:\n  quayvox ctl schedule list")]
     Schedule(schedules::ScheduleCommand),
+    /// Export recordings, and list what was said and heard
+    #[command(subcommand, after_help = "Example:\n  quayvox ctl recording grant mette")]
+    Recording(recordings::RecordingCommand),
     /// Manage sites
     #[command(subcommand, after_help = "Example:\n  quayvox ctl site add North")]
     Site(sites::SiteCommand),
-    /// Add, drain, replace and remove relays and control nodes
+    /// Add, drain, replace and remove relays, recorders and control nodes
     #[command(subcommand, after_help = "Example:\n  quayvox ctl node drain north-1 --wait")]
     Node(nodes::NodeCommand),
     #[command(flatten)]
@@ -135,6 +139,7 @@ async fn dispatch_command(
         Command::Ca(command) => authority::run_command(command, &context?).await,
         Command::Schedule(command) => schedules::run_command(command, &context?).await,
         Command::Roster(command) => rosters::run_command(command, &context?).await,
+        Command::Recording(command) => recordings::run_command(command, &context?).await,
         Command::Site(command) => sites::run_command(command, &context?).await,
         Command::Node(command) => nodes::run_command(command, context, is_json).await,
         Command::Recovery(command) => recovery::run_command(command, &context?).await,

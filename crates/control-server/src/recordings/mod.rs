@@ -1,0 +1,12 @@
+//! Reads from recorders. Nothing here passes through Raft, or runs on its thread.
+
+pub mod archive;
+mod client;
+mod connections;
+pub mod explanation;
+pub mod health;
+pub mod narrator;
+pub mod route_history;
+pub mod timeline;
+
+pub use client::{Answers, RecorderClient};

@@ -1,0 +1,85 @@
+//! Says in words what a listener played of a burst.
+
+use std::collections::BTreeMap;
+
+use jiff::tz::Offset;
+use quayvox_api::types::ListenerReceipt;
+use quayvox_evidence::{Burst, Interval, PlayedCount, find_link_outages, intersect_intervals};
+use quayvox_protocol::recording::{Evidence, Source};
+use quayvox_routing::{ChannelId, Lineage, Route, UserId, Version};
+
+use crate::analysis::to_timestamp;
+use crate::http::{HttpError, HttpResult};
+
+pub fn parse_utc_offset(seconds: i32) -> HttpResult<Offset> {
+    Offset::from_seconds(seconds).map_err(|_| {
+        HttpError::invalid(format!("utc_offset_s must be within 26 hours of 0, got {seconds}"))
+    })
+}
+
+pub fn get_route(burst: &Burst) -> Route {
+    let Source { talker, channel, lineage, grant, .. } = burst.source;
+    let (talker, channel) = (UserId(talker), ChannelId(channel));
+    Route { lineage: Lineage(lineage), talker, channel, grant: Version(grant) }
+}
+
+pub struct Narrator {
+    utc_offset: Offset,
+    /// By user id.
+    pub outages: BTreeMap<u32, Vec<Interval>>,
+}
+
+impl Narrator {
+    pub fn new(evidence: &Evidence, from_ms: i64, utc_offset: Offset) -> Self {
+        Self { utc_offset, outages: find_link_outages(evidence, from_ms) }
+    }
+
+    pub fn format_time(&self, time_ms: i64) -> String {
+        self.utc_offset.to_datetime(to_timestamp(time_ms)).strftime("%T").to_string()
+    }
+
+    pub fn format_interval(&self, interval: &Interval) -> String {
+        let start = self.format_time(interval.start);
+        match interval.end {
+            i64::MAX => format!("from {start}"),
+            end => format!("from {start} to {}", self.format_time(end)),
+        }
+    }
+
+    /// Returns a clause to append, which is empty if the link of `user` was up throughout `interval`.
+    pub fn describe_outage(&self, user: UserId, interval: &Interval) -> String {
+        let mut outages = self.outages.get(&user.0).into_iter().flatten();
+        let outage = outages.find(|outage| intersect_intervals(outage, interval).is_some());
+        outage.map_or(String::new(), |outage| {
+            format!("; its link was down {}", self.format_interval(outage))
+        })
+    }
+
+    pub fn describe_listener(&self, burst: &Burst, user: UserId, name: String) -> ListenerReceipt {
+        let (counts, time) = (burst.count_played(user.0), self.format_time(burst.start_ms));
+        let PlayedCount { played_count, late_count, inaudible_count } = counts.unwrap_or_default();
+        let bound = if burst.has_known_end() { "" } else { "at least " };
+        let mut text = match counts {
+            Some(_) => {
+                format!("played {played_count} of {bound}{} frames at {time}", burst.frame_count)
+            }
+            None => format!("sent no receipt for the burst at {time}"),
+        };
+        if late_count > 0 {
+            text += &format!(", {late_count} of them late");
+        }
+        if inaudible_count > 0 {
+            text += &format!(", {inaudible_count} of them with no earpiece or at volume 0");
+        }
+        if played_count < burst.frame_count {
+            text += &self.describe_outage(user, &burst.get_interval());
+        }
+        ListenerReceipt {
+            user: name,
+            played_frame_count: counts.map(|_| played_count),
+            late_frame_count: late_count,
+            inaudible_frame_count: inaudible_count,
+            text,
+        }
+    }
+}

@@ -1,0 +1,336 @@
+//! One channel's bursts, receipts, holes, route changes and alarms, in the order of time.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use jiff::tz::Offset;
+use quayvox_api::types::{BurstDetails, Timeline, TimelineEvent, TimelineEventKind as Kind};
+use quayvox_evidence::*;
+use quayvox_protocol::recording::{AlarmRecord, EvidenceLevel, FRAME_MS, Query};
+use quayvox_routing::{ChannelId, EntityKind, Role, UserId, fold_name};
+
+use super::Answers;
+use super::narrator::{Narrator, get_route};
+use super::route_history::{Epoch, RouteHistory};
+use crate::analysis::audit_format::describe_record;
+use crate::analysis::to_timestamp;
+use crate::state::NodeState;
+
+/// Gaps of one burst that are closer than this many frames are one hole.
+const HOLE_DISTANCE: i64 = 25;
+
+/// Selects the channel, those that were patched to it, and the emergencies of their members.
+pub fn build_query(history: &RouteHistory, interval: &Interval) -> Query {
+    let users = BTreeSet::from_iter(history.epochs.iter().flat_map(Epoch::collect_audience));
+    let mut channels =
+        BTreeSet::from_iter(users.iter().map(|id| ChannelId::from_alert_sender(*id)));
+    for channel in history.iter_channels() {
+        channels.extend(channel.patches.iter().map(|link| link.channel).chain([channel.id]));
+    }
+    Query {
+        from_ms: interval.start,
+        until_ms: interval.end,
+        channels: channels.iter().map(|id| id.0).collect(),
+        users: users.iter().map(|id| id.0).collect(),
+        ..Query::default()
+    }
+}
+
+/// Everything that is known about one channel in one interval.
+pub struct Incident {
+    pub state: std::sync::Arc<NodeState>,
+    pub history: RouteHistory,
+    pub answers: Answers,
+    pub interval: Interval,
+    pub utc_offset: Offset,
+}
+
+fn create_event(
+    kind: Kind,
+    interval: Interval,
+    user: Option<String>,
+    text: String,
+) -> TimelineEvent {
+    let until =
+        (!interval.is_empty() && interval.end != i64::MAX).then(|| to_timestamp(interval.end));
+    TimelineEvent { kind, time: to_timestamp(interval.start), until, user, text, burst: None }
+}
+
+/// Returns a marker for each hole of `timeline`.
+pub fn collect_markers(timeline: &Timeline) -> Vec<Marker> {
+    let holes = timeline.events.iter().filter(|event| event.kind == Kind::Hole);
+    let create_marker = |hole: &TimelineEvent| Marker {
+        interval: hole.time.as_millisecond()..hole.until.unwrap_or(timeline.until).as_millisecond(),
+        label: format!("Hole: {}", hole.text),
+    };
+    holes.map(create_marker).collect()
+}
+
+impl Incident {
+    /// Returns the bursts in the interval that reached the channel, in the order of their start.
+    pub fn collect_bursts(&self) -> Vec<Burst<'_>> {
+        let mut bursts = assemble_bursts(&self.answers.evidence);
+        bursts.retain(|burst| self.find_burst_epoch(burst).is_some());
+        bursts
+    }
+
+    /// Returns the first epoch in which `burst` reached the channel.
+    fn find_burst_epoch(&self, burst: &Burst) -> Option<&Epoch> {
+        let (route, interval) = (get_route(burst), burst.get_interval());
+        let epochs = &self.history.epochs;
+        let later = &epochs[epochs.partition_point(|epoch| epoch.interval.end <= interval.start)..];
+        later.iter().take_while(|epoch| epoch.interval.start < interval.end).find(|epoch| {
+            let Some(channel) = &epoch.channel else { return false };
+            let origin = epoch.snapshot.channels.get(&route.channel).into_iter();
+            let mut reached = origin.flat_map(|origin| origin.iter_reached_channels(&route));
+            let sender = route.channel.get_alert_sender();
+            route.lineage == epoch.snapshot.revision.lineage
+                && (reached.any(|id| id == channel.id)
+                    || sender.is_some_and(|sender| channel.listeners.contains(&sender)))
+        })
+    }
+
+    pub fn get_user_name(&self, user: u32, time_ms: i64) -> String {
+        let snapshots =
+            [time_ms, i64::MAX].map(|time_ms| &self.history.find_epoch(time_ms).snapshot);
+        let found = snapshots.iter().find_map(|snapshot| snapshot.users.get(&UserId(user)));
+        found.map_or_else(|| format!("user {user}"), |user| user.name.to_string())
+    }
+
+    /// `bursts` is the result of [`Self::collect_bursts`].
+    pub fn build_timeline(&self, bursts: &[Burst], has_only_holes: bool) -> Timeline {
+        let narrator = Narrator::new(&self.answers.evidence, self.interval.start, self.utc_offset);
+        let mut warnings = self.answers.warnings.clone();
+        let mut events = self.describe_missing_intervals(&narrator, &mut warnings);
+        events
+            .extend(bursts.iter().flat_map(|burst| self.describe_missing_frames(burst, &narrator)));
+        if !has_only_holes {
+            events.extend(self.describe_route_changes());
+            events.extend(bursts.iter().filter_map(|burst| self.describe_burst(burst, &narrator)));
+            events.extend(self.describe_members(&narrator));
+        }
+        events.sort_by_key(|event| event.time);
+        let conflicts = Vec::from_iter(bursts.iter().filter(|burst| burst.has_conflict));
+        warnings.extend(conflicts.iter().map(|burst| {
+            let time = narrator.format_time(burst.start_ms);
+            format!("The recorders hold different audio for the burst at {time}.")
+        }));
+        if self.history.is_incomplete {
+            warnings.push("The audit log lacks changes of this interval, or their times.".into());
+        }
+        let channel = self.history.iter_channels().last();
+        Timeline {
+            channel: channel.map(|channel| channel.name.to_string()).unwrap_or_default(),
+            from: to_timestamp(self.interval.start),
+            until: to_timestamp(self.interval.end),
+            events,
+            warnings,
+            damaged: self.answers.has_damage || !conflicts.is_empty(),
+        }
+    }
+
+    /// Returns the holes in which whole bursts are, or may be, missing.
+    fn describe_missing_intervals(
+        &self,
+        narrator: &Narrator,
+        warnings: &mut Vec<String>,
+    ) -> Vec<TimelineEvent> {
+        let mut holes = BTreeMap::<String, Vec<Interval>>::new();
+        let mut relay_gaps = BTreeMap::<_, Vec<Interval>>::new();
+        for Epoch { interval, snapshot, channel, .. } in &self.history.epochs {
+            let level = channel.as_ref().map(|channel| EvidenceLevel::from_channel(channel));
+            if level != Some(EvidenceLevel::Audio) && !interval.is_empty() {
+                let text = "The channel was not recorded.".into();
+                holes.entry(text).or_default().push(interval.clone());
+            }
+            if level <= Some(EvidenceLevel::Nothing) {
+                continue;
+            }
+            let mut sites = BTreeMap::<_, Vec<_>>::new();
+            for relay in snapshot.topology.iter_nodes(Role::Relay) {
+                let gaps = find_uncovered(&self.answers.evidence.coverage, relay.id.0, interval);
+                relay_gaps.entry(&relay.name).or_default().extend(gaps);
+                sites
+                    .entry(&snapshot.topology.sites[&relay.site].name)
+                    .or_default()
+                    .push(relay.id.0);
+            }
+            for (site, relays) in sites {
+                let text = format!("The recording lacks any speech from {site}.");
+                let intervals = find_site_holes(&self.answers.evidence.coverage, &relays, interval);
+                holes.entry(text).or_default().extend(intervals);
+            }
+        }
+        for (relay, gaps) in relay_gaps.into_iter().filter(|(_, gaps)| !gaps.is_empty()) {
+            let gaps = merge_intervals(gaps);
+            let times = Vec::from_iter(gaps.iter().map(|gap| narrator.format_interval(gap)));
+            warnings.push(format!("There are no records of {relay} {}.", times.join(", ")));
+        }
+        let describe_holes = |(text, intervals): (String, _)| {
+            let intervals = merge_intervals(intervals).into_iter();
+            intervals.map(move |interval| create_event(Kind::Hole, interval, None, text.clone()))
+        };
+        holes.into_iter().flat_map(describe_holes).collect()
+    }
+
+    fn describe_missing_frames(&self, burst: &Burst, narrator: &Narrator) -> Vec<TimelineEvent> {
+        let talker = self.get_user_name(burst.source.talker, burst.start_ms);
+        let mut groups: Vec<(Interval, usize)> = Vec::new();
+        for gap in burst.collect_gaps() {
+            let interval = burst.get_time_ms(gap.start)..burst.get_time_ms(gap.end);
+            match groups.last_mut() {
+                Some((last, count)) if interval.start - last.end < HOLE_DISTANCE * FRAME_MS => {
+                    (last.end, *count) = (interval.end, *count + gap.len())
+                }
+                _ => groups.push((interval, gap.len())),
+            }
+        }
+        let holes = groups.into_iter().map(|(interval, count)| {
+            let noun = if count == 1 { "frame" } else { "frames" };
+            (interval, format!("The recording lacks {count} {noun} of {talker}'s headset"))
+        });
+        let end_ms = burst.get_interval().end;
+        let tail = (!burst.has_known_end()).then(|| {
+            let text = format!("The recording lacks the end of a burst of {talker}'s headset");
+            (end_ms..end_ms + FRAME_MS, text)
+        });
+        let describe_hole = |(interval, text): (Interval, String)| {
+            let outage = narrator.describe_outage(UserId(burst.source.talker), &interval);
+            let interval = intersect_intervals(&interval, &self.interval)?;
+            Some(create_event(
+                Kind::Hole,
+                interval,
+                Some(talker.clone()),
+                format!("{text}{outage}."),
+            ))
+        };
+        holes.chain(tail).filter_map(describe_hole).collect()
+    }
+
+    fn describe_burst(&self, burst: &Burst, narrator: &Narrator) -> Option<TimelineEvent> {
+        let (route, epoch) = (get_route(burst), self.find_burst_epoch(burst)?);
+        let get_name = |user: UserId| self.get_user_name(user.0, epoch.interval.start);
+        let mut listeners =
+            BTreeSet::from_iter(burst.collect_reporting_users().into_iter().map(UserId));
+        listeners.extend(&epoch.channel.as_ref()?.listeners);
+        listeners.remove(&route.talker);
+        let listeners = listeners
+            .into_iter()
+            .map(|user| narrator.describe_listener(burst, user, get_name(user)));
+        let origin =
+            match (route.channel.get_alert_sender(), epoch.snapshot.channels.get(&route.channel)) {
+                (Some(sender), _) => format!(", in the emergency of {}", get_name(sender)),
+                (_, origin) if origin != epoch.channel.as_ref() => {
+                    format!(", patched from {}", origin?.name)
+                }
+                _ => String::new(),
+            };
+        let duration_s = f64::from(burst.frame_count) * FRAME_MS as f64 / 1000.0;
+        let text = format!("Talked for {duration_s:.1} s{origin}.");
+        let details = BurstDetails {
+            frame_count: burst.frame_count,
+            stored_frame_count: burst.payloads.len() as u32,
+            has_audio: burst.has_audio,
+            listeners: listeners.collect(),
+        };
+        let event =
+            create_event(Kind::Burst, burst.get_interval(), Some(get_name(route.talker)), text);
+        Some(TimelineEvent { burst: Some(details), ..event })
+    }
+
+    /// Of each change to the channel, keeps the operations that name it, or only one of its members.
+    fn describe_route_changes(&self) -> impl Iterator<Item = TimelineEvent> {
+        let epochs = self.history.epochs.iter();
+        let changes = epochs.clone().zip(epochs.skip(1));
+        changes.filter(|(before, after)| before.channel != after.channel).filter_map(
+            |(before, after)| {
+                let mut names = BTreeSet::new();
+                for Epoch { snapshot, channel, .. } in [before, after] {
+                    let Some(channel) = channel else { continue };
+                    let members = channel.listeners.iter().filter_map(|id| snapshot.users.get(id));
+                    names.extend(members.map(|user| (false, fold_name(&user.name))));
+                    names.insert((true, fold_name(&channel.name)));
+                }
+                let record = after.record.as_ref()?;
+                let described = describe_record(record, 0, |operation| {
+                    let mut named = Vec::new();
+                    operation.visit_names(|kind, _, name| {
+                        named.push((kind == EntityKind::Channel, fold_name(name)))
+                    });
+                    let has_channel = named.iter().any(|(is_channel, _)| *is_channel);
+                    named.iter().any(|name| name.0 == has_channel && names.contains(name))
+                });
+                let summary = described.or_else(|| describe_record(record, 0, |_| true))?.summary;
+                let text = format!("Version {}: {summary}", record.get_revision().version);
+                let time_ms = after.interval.start;
+                Some(create_event(
+                    Kind::RouteChange,
+                    time_ms..time_ms,
+                    Some(record.actor.clone()),
+                    text,
+                ))
+            },
+        )
+    }
+
+    /// Returns the alarms, link outages and emergencies of users while they were members.
+    fn describe_members(&self, narrator: &Narrator) -> Vec<TimelineEvent> {
+        let mut events = Vec::new();
+        let mut add_event = |kind, interval: Interval, user: u32, text| {
+            let extent = interval.start..interval.end.max(interval.start + 1);
+            let was_member = self.history.epochs.iter().any(|epoch| {
+                intersect_intervals(&epoch.interval, &extent).is_some()
+                    && epoch.channel.iter().any(|channel| channel.listeners.contains(&UserId(user)))
+            });
+            if was_member {
+                let name = self.get_user_name(user, interval.start);
+                events.push(create_event(kind, interval, Some(name), text));
+            }
+        };
+        for alarm in &self.answers.evidence.alarms {
+            add_event(
+                Kind::Alarm,
+                alarm.time_ms..alarm.time_ms,
+                alarm.user,
+                self.describe_alarm(alarm),
+            );
+        }
+        for (user, outages) in &narrator.outages {
+            for outage in outages {
+                let text =
+                    format!("The headset's link was down {}.", narrator.format_interval(outage));
+                add_event(Kind::LinkDown, outage.clone(), *user, text);
+            }
+        }
+        let since = Some(to_timestamp(self.interval.start));
+        for alert in crate::routes::alerts::collect_alerts(&self.state, since) {
+            let end_ms = alert.acknowledged_at.map_or(i64::MAX, |time| time.as_millisecond());
+            let text = match alert.acknowledged_by {
+                Some(name) => format!(
+                    "Raised an emergency, which {name} acknowledged at {}.",
+                    narrator.format_time(end_ms)
+                ),
+                None => "Raised an emergency, which is still open.".into(),
+            };
+            add_event(
+                Kind::Emergency,
+                alert.raised_at.as_millisecond()..end_ms,
+                alert.user.0,
+                text,
+            );
+        }
+        events
+    }
+
+    fn describe_alarm(&self, alarm: &AlarmRecord) -> String {
+        let mut text = "The".to_string();
+        for character in alarm.cue.chars() {
+            text.extend(character.is_ascii_uppercase().then_some(' '));
+            text.push(character.to_ascii_lowercase());
+        }
+        text += " alarm";
+        if alarm.subject != 0 {
+            text += &format!(" for {}", self.get_user_name(alarm.subject, alarm.time_ms));
+        }
+        text + if alarm.is_active { " sounded." } else { " ended." }
+    }
+}

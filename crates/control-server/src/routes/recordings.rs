@@ -1,0 +1,214 @@
+//! Timelines, playback and export.
+
+use std::io::{self, BufWriter, Write};
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::http::header::CONTENT_TYPE;
+use quayvox_api::types::{ErrorCode, RecordingRightRequest, Timeline, TimelineQuery};
+use quayvox_control::{AccessRole, Command, RecordingRight};
+use quayvox_evidence::Interval;
+use quayvox_protocol::confinement::confine_panic;
+use quayvox_routing::Role;
+use tokio::sync::{Semaphore, mpsc};
+use tokio::task::block_in_place;
+
+use super::prelude::*;
+use super::to_timestamp;
+use crate::recordings::archive::{write_archive, write_mix};
+use crate::recordings::narrator::parse_utc_offset;
+use crate::recordings::route_history::RouteHistory;
+use crate::recordings::timeline::{Incident, build_query};
+
+const MAX_DURATION_HOURS: i64 = 2;
+/// Speech is at the recorders this long after its capture.
+const ARRIVAL_DELAY_MS: i64 = 900;
+const QUERY_TIMEOUT: Duration = Duration::from_secs(30);
+const CHUNK_SIZE: usize = 256 << 10;
+/// Bounds the memory and the CPU time that recordings take from a control node.
+static REQUEST_SLOTS: Semaphore = Semaphore::const_new(4);
+
+pub fn build_router() -> ApiRouter {
+    ApiRouter::new()
+        .routes(routes!(get_timeline))
+        .routes(routes!(export_audio))
+        .routes(routes!(export_incident))
+        .routes(routes!(set_recording_right))
+}
+
+/// List a channel's bursts, receipts, holes, route changes and alarms
+#[utoipa::path(get, path = "/v1/timeline", params(TimelineQuery),
+    responses((status = OK, body = Timeline)))]
+async fn get_timeline(caller: Caller, Query(query): Query<TimelineQuery>) -> HttpResult<Response> {
+    let _slot = REQUEST_SLOTS.acquire().await;
+    let incident = fetch_incident(&caller, &query, false).await?;
+    Ok(block_in_place(|| {
+        Json(incident.build_timeline(&incident.collect_bursts(), query.holes_only)).into_response()
+    }))
+}
+
+/// Export a channel's mix as 48 kHz mono s16le, with a labelled region for each hole
+///
+/// It needs the right to play recordings, and is added to the administration log.
+#[utoipa::path(get, path = "/v1/recording.wav", params(TimelineQuery),
+    responses((status = OK, content_type = "audio/wav", body = String)))]
+async fn export_audio(caller: Caller, Query(query): Query<TimelineQuery>) -> HttpResult<Response> {
+    export_file(&caller, &query, "audio/wav", write_mix).await
+}
+
+/// Export a channel's timeline, its mix and each burst
+///
+/// It needs the right to play recordings, and is added to the administration log.
+#[utoipa::path(get, path = "/v1/recording.zip", params(TimelineQuery),
+    responses((status = OK, content_type = "application/zip", body = String)))]
+async fn export_incident(
+    caller: Caller,
+    Query(query): Query<TimelineQuery>,
+) -> HttpResult<Response> {
+    export_file(&caller, &query, "application/zip", write_archive).await
+}
+
+/// Grant or revoke the right to play and export recordings; an admin always has it
+#[utoipa::path(post, path = "/v1/recording-rights", request_body = RecordingRightRequest,
+    responses((status = OK, body = RecordingRightRequest)))]
+async fn set_recording_right(
+    caller: Admin,
+    Json(request): Json<RecordingRightRequest>,
+) -> JsonResult<RecordingRightRequest> {
+    let state = caller.read_state().await?;
+    let actor = super::access::resolve_account_name(&state, &request.name);
+    if !request.granted
+        && matches!(state.principals.find_rights(&actor), Some((AccessRole::Admin, _)))
+    {
+        return Err(HttpError::invalid(format!(
+            "{actor:?} is an admin, who always has this right"
+        )));
+    }
+    let right = RecordingRight { actor, is_granted: request.granted };
+    caller.submit_command(&request.key, Command::SetRecordingRight(right)).await?;
+    Ok(Json(request))
+}
+
+fn parse_interval(query: &TimelineQuery, now_ms: i64) -> HttpResult<Interval> {
+    let TimelineQuery { from, until, .. } = query;
+    let interval = from.as_millisecond()..until.as_millisecond().min(now_ms);
+    let requirement = if interval.start >= now_ms {
+        "from must be in the past".into()
+    } else if interval.is_empty() {
+        "until must be after from".into()
+    } else if interval.end - interval.start > MAX_DURATION_HOURS * 3_600_000 {
+        format!("until must be at most {MAX_DURATION_HOURS} hours after from")
+    } else {
+        return Ok(interval);
+    };
+    Err(HttpError::invalid(format!("{requirement}, got from {from} and until {until}")))
+}
+
+async fn fetch_incident(
+    caller: &Caller,
+    query: &TimelineQuery,
+    includes_audio: bool,
+) -> HttpResult<Incident> {
+    let get_time_ms = || caller.server.control.get_time().as_millisecond();
+    let (interval, utc_offset) =
+        (parse_interval(query, get_time_ms())?, parse_utc_offset(query.utc_offset_s)?);
+    let state = caller.read_state().await?;
+    let history =
+        block_in_place(|| RouteHistory::from_audit_log(&state, &query.channel, &interval));
+    let current = state.snapshot.find_channel(&query.channel);
+    if history.iter_channels().next().is_none() {
+        return Err(HttpError::new(
+            ErrorCode::NotFound,
+            format!("channel {:?} did not exist in that interval", query.channel),
+        ));
+    }
+    let limit = caller.get_site_limit();
+    for channel in history.iter_channels().chain(current) {
+        if limit.check_site("channel", &channel.name, channel.site).is_err() {
+            let message =
+                format!("channel {:?} is outside the sites of {:?}", channel.name, caller.actor);
+            return Err(HttpError::new(ErrorCode::Forbidden, message));
+        }
+    }
+    let topology = &state.snapshot.topology;
+    if topology.iter_nodes(Role::Recorder).next().is_none() {
+        let message = "the cluster has no recorder; add one with `ctl node add --role recorder`";
+        return Err(HttpError::invalid(message));
+    }
+    if includes_audio
+        && !history.is_incomplete
+        && !history.iter_channels().any(|channel| channel.recorded)
+    {
+        let message = format!("channel {:?} was not recorded in that interval", query.channel);
+        return Err(HttpError::invalid(message));
+    }
+    let delay_ms = (interval.end + ARRIVAL_DELAY_MS - get_time_ms()).clamp(0, ARRIVAL_DELAY_MS);
+    tokio::time::sleep(Duration::from_millis(delay_ms as u64)).await;
+    let mut selection = build_query(&history, &interval);
+    selection.includes_payloads = includes_audio;
+    let answers =
+        caller.server.recorders.collect_answers(topology, selection, QUERY_TIMEOUT).await?;
+    if answers.answer_count == 0 {
+        let message = format!("no recorder answers. {}", answers.warnings.join(" "));
+        return Err(HttpError::new(ErrorCode::Refused, message));
+    }
+    Ok(Incident { state, history, answers, interval, utc_offset })
+}
+
+/// Sends no audio unless the administration log has committed the access.
+async fn export_file(
+    caller: &Caller,
+    query: &TimelineQuery,
+    content_type: &'static str,
+    write_file: fn(&mut BufWriter<BodyWriter>, &Incident) -> io::Result<()>,
+) -> HttpResult<Response> {
+    if !caller.permissions.can_play_recordings && caller.require_role(AccessRole::Admin).is_err() {
+        let message =
+            format!("{:?} needs the right to play recordings; ask an admin", caller.actor);
+        return Err(HttpError::new(ErrorCode::Forbidden, message));
+    }
+    if !quayvox_evidence::HAS_DECODER {
+        return Err(HttpError::invalid("this control node was built without the feature `sound`"));
+    }
+    let slot = REQUEST_SLOTS.acquire().await;
+    let incident = fetch_incident(caller, query, true).await?;
+    let verb = if query.playback { "play" } else { "export" };
+    let name = incident.history.iter_channels().last().map_or("", |channel| &channel.name);
+    let [from, until] = [incident.interval.start, incident.interval.end].map(to_timestamp);
+    let summary = format!("{verb} the recording of channel {name:?} from {from} until {until}");
+    caller
+        .submit_command(&quayvox_api::generate_key(), Command::LogAdministration(summary))
+        .await?;
+
+    let (sender, mut receiver) = mpsc::channel(4);
+    let write_body = move || {
+        quayvox_node::process::lower_thread_priority();
+        let mut output = BufWriter::with_capacity(CHUNK_SIZE, BodyWriter(sender.clone()));
+        let result =
+            confine_panic(|| write_file(&mut output, &incident).and_then(|()| output.flush()));
+        if let Err(error) = result.unwrap_or(Err(io::ErrorKind::InvalidData.into())) {
+            // This resets the response, unless the client has disconnected.
+            let _ = sender.blocking_send(Err(error));
+        }
+        drop(slot);
+    };
+    (std::thread::Builder::new().name("export".into()).spawn(write_body))
+        .map_err(|error| HttpError::new(ErrorCode::Refused, error))?;
+    let body = Body::from_stream(futures_util::stream::poll_fn(move |context| {
+        receiver.poll_recv(context)
+    }));
+    Ok(([(CONTENT_TYPE, content_type)], body).into_response())
+}
+
+struct BodyWriter(mpsc::Sender<io::Result<Vec<u8>>>);
+
+impl Write for BodyWriter {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.blocking_send(Ok(bytes.into())).or(Err(io::ErrorKind::BrokenPipe))?;
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

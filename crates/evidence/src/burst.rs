@@ -1,0 +1,161 @@
+//! Joins runs of frames, and receipts, into bursts.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use quayvox_protocol::recording::{Evidence, FRAME_MS, FrameRun, Receipt, Source, Span};
+
+use crate::Interval;
+
+/// Past its 255th frame, a span belongs to a burst if its time agrees with its sequence this well.
+const MAX_TIME_ERROR_MS: u64 = 1000;
+
+/// Whatever a relay, the talker or any listener knows of one burst.
+pub struct Burst<'a> {
+    pub source: Source,
+    pub start_ms: i64,
+    pub frame_count: u32,
+    pub first_sequence: u32,
+    /// Payloads are stored, even if the query has omitted them.
+    pub has_audio: bool,
+    has_last_frame: bool,
+    /// The payload of each stored frame, by index. It is empty if the channel was not recorded.
+    pub payloads: BTreeMap<u32, &'a [u8]>,
+    /// Two recorders hold different payloads for one frame.
+    pub has_conflict: bool,
+    /// By user, headset and the index of the first frame.
+    receipts: BTreeMap<(u32, u32, u32), &'a Receipt>,
+}
+
+/// The sum of one headset's receipts for a burst.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct PlayedCount {
+    pub played_count: u32,
+    pub late_count: u32,
+    pub inaudible_count: u32,
+}
+
+enum Record<'a> {
+    Run(&'a FrameRun),
+    Receipt(&'a Receipt),
+}
+
+/// Returns the bursts in the order of their start.
+pub fn assemble_bursts(evidence: &Evidence) -> Vec<Burst<'_>> {
+    let runs = evidence.runs.iter().map(|run| (run.span, Record::Run(run)));
+    let receipts = evidence.receipts.iter().map(|receipt| (receipt.span, Record::Receipt(receipt)));
+    let mut streams = BTreeMap::<_, Vec<_>>::new();
+    for (span, record) in runs.chain(receipts).filter(|(span, _)| span.is_valid()) {
+        // A safety-critical burst continues under a renewed grant.
+        streams.entry(Source { grant: 0, ..span.source }).or_default().push((span, record));
+    }
+    let mut bursts: Vec<Burst> = Vec::new();
+    for mut records in streams.into_values() {
+        let (base, first_index) = (records[0].0.first_sequence, bursts.len());
+        records.sort_by_key(|(span, _)| span.first_sequence.wrapping_sub(base) as i32);
+        for (span, record) in records {
+            if !bursts[first_index..].last().is_some_and(|burst| burst.includes_span(&span)) {
+                bursts.push(Burst::from_span(&span));
+            }
+            bursts.last_mut().expect("a burst was added").add_record(&span, record);
+        }
+    }
+    bursts.sort_by_key(|burst| burst.start_ms);
+    bursts
+}
+
+impl<'a> Burst<'a> {
+    fn from_span(span: &Span) -> Self {
+        Self {
+            source: span.source,
+            start_ms: span.time_ms - i64::from(span.burst_index) * FRAME_MS,
+            frame_count: 0,
+            first_sequence: span.first_sequence.wrapping_sub(span.burst_index),
+            has_audio: false,
+            has_last_frame: false,
+            payloads: BTreeMap::new(),
+            has_conflict: false,
+            receipts: BTreeMap::new(),
+        }
+    }
+
+    fn get_index(&self, span: &Span) -> u32 {
+        span.first_sequence.wrapping_sub(self.first_sequence)
+    }
+
+    fn includes_span(&self, span: &Span) -> bool {
+        let index = self.get_index(span);
+        index < self.frame_count
+            || !self.has_last_frame
+                && span.burst_index == index.min(Span::MAX_BURST_INDEX)
+                && (index <= self.frame_count.max(Span::MAX_BURST_INDEX)
+                    || span.time_ms.abs_diff(self.get_time_ms(index)) < MAX_TIME_ERROR_MS)
+    }
+
+    fn add_record(&mut self, span: &Span, record: Record<'a>) {
+        let first_index = self.get_index(span);
+        self.frame_count = self.frame_count.max(first_index + span.frame_count);
+        self.has_last_frame |= span.is_last;
+        match record {
+            Record::Receipt(receipt) => {
+                self.receipts.insert((receipt.user, receipt.headset, first_index), receipt);
+            }
+            Record::Run(run) => {
+                self.has_audio |= run.sizes.iter().any(|size| *size > 0);
+                for (index, (_, payload)) in (first_index..).zip(run.iter_frames()) {
+                    let stored = self.payloads.entry(index).or_default();
+                    if stored.is_empty() {
+                        *stored = payload;
+                    }
+                    self.has_conflict |= !payload.is_empty() && *stored != payload;
+                }
+            }
+        }
+    }
+
+    pub fn get_time_ms(&self, index: u32) -> i64 {
+        self.start_ms + i64::from(index) * FRAME_MS
+    }
+
+    pub fn get_interval(&self) -> Interval {
+        self.start_ms..self.get_time_ms(self.frame_count)
+    }
+
+    /// Returns false if the burst may have had more than `frame_count` frames.
+    pub fn has_known_end(&self) -> bool {
+        // A mute or a move ends a burst with no last frame.
+        self.has_last_frame
+            || self.iter_receipts(self.source.talker).any(|Receipt { span, .. }| {
+                span.frame_count < Span::MAX_FRAME_COUNT
+                    && self.get_index(span) + span.frame_count == self.frame_count
+            })
+    }
+
+    /// Returns the indexes of the frames that no recorder holds.
+    pub fn collect_gaps(&self) -> Vec<Range<u32>> {
+        let starts = [0].into_iter().chain(self.payloads.keys().map(|index| index + 1));
+        let ends = self.payloads.keys().copied().chain([self.frame_count]);
+        starts.zip(ends).map(|(start, end)| start..end).filter(|gap| !gap.is_empty()).collect()
+    }
+
+    /// Returns the users that have a receipt, which can include the talker.
+    pub fn collect_reporting_users(&self) -> BTreeSet<u32> {
+        self.receipts.keys().map(|(user, ..)| *user).collect()
+    }
+
+    fn iter_receipts(&self, user: u32) -> impl Iterator<Item = &Receipt> {
+        self.receipts.range((user, 0, 0)..=(user, u32::MAX, u32::MAX)).map(|(_, receipt)| *receipt)
+    }
+
+    /// Returns the counts of that headset of `user` on which the most frames were audible.
+    pub fn count_played(&self, user: u32) -> Option<PlayedCount> {
+        let mut headsets = BTreeMap::<_, PlayedCount>::new();
+        for receipt in self.iter_receipts(user) {
+            let sum = headsets.entry(receipt.headset).or_default();
+            sum.played_count += receipt.played_count;
+            sum.late_count += receipt.late_count;
+            sum.inaudible_count += receipt.inaudible_count;
+        }
+        headsets.into_values().max_by_key(|sum| sum.played_count - sum.inaudible_count)
+    }
+}

@@ -4,6 +4,7 @@
 //! Entities are hashed in their protobuf form, so a new field leaves each hash as it is until the
 //! field is set. A new kind of entity needs its own tree, and an optional field in `RootRecord`.
 
+mod leaf;
 mod tree;
 
 use prost::Message;

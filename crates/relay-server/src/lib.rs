@@ -12,6 +12,7 @@ mod revision_log;
 pub mod sender;
 mod settings;
 mod sockets;
+mod ticker;
 mod wake_limiter;
 mod worker;
 mod worker_thread;

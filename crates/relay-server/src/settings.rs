@@ -10,16 +10,13 @@ use quayvox_node::{ClusterKeyring, Credentials, NodeConfig};
 use quayvox_protocol::transport::Identity;
 use quayvox_relay::RelayConfig;
 
-/// 1300 saves about a tenth of the CPU time at `peak`, but causes 4% more Wi-Fi datagrams. Select it
-/// when a relay is short of CPU. See journal/relay-batching.md.
-const DEFAULT_BATCH_INTERVAL_US: u64 = 600;
 const MAX_BATCH_INTERVAL_US: u64 = 5000;
 
 pub(crate) struct Settings {
     pub relay: RelayConfig,
     pub keyring: Arc<ClusterKeyring>,
     pub listen: SocketAddr,
-    pub batch_interval: Duration,
+    pub batch_interval: Option<Duration>,
     pub backend: Backend,
     pub interface: Option<String>,
 }
@@ -44,7 +41,7 @@ impl Settings {
             RelayConfig::MAX_WORKER_COUNT,
             relay.worker_count
         );
-        let interval_us = config.relay.batch_interval_us.unwrap_or(DEFAULT_BATCH_INTERVAL_US);
+        let interval_us = config.relay.batch_interval_us.unwrap_or_default();
         ensure!(
             interval_us <= MAX_BATCH_INTERVAL_US,
             "relay.batch_interval_us must be in 0..={MAX_BATCH_INTERVAL_US}, got {interval_us}"
@@ -58,7 +55,7 @@ impl Settings {
             relay,
             keyring,
             listen,
-            batch_interval: Duration::from_micros(interval_us),
+            batch_interval: config.relay.batch_interval_us.map(Duration::from_micros),
             backend: config.relay.backend,
             interface: config.relay.interface.clone(),
         })

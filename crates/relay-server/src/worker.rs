@@ -141,6 +141,10 @@ impl Worker {
         round.has_backlog = true;
     }
 
+    pub fn has_slack(&self, now: LocalTime) -> bool {
+        self.forwarder.has_slack(now)
+    }
+
     pub fn get_socket(&self) -> BorrowedFd<'_> {
         self.socket.as_fd()
     }

@@ -14,17 +14,20 @@ use quayvox_protocol::time::LocalTime;
 
 use crate::load::{LoadMonitor, SharedLoad};
 use crate::moderation::Moderation;
+use crate::ticker::Ticker;
 use crate::worker::{Round, Worker};
 
 const MAX_WAIT: Duration = Duration::from_secs(10);
 const SCHEDULER_SLICE: Duration = Duration::from_micros(500);
+/// What arrives during a longer round is handled right after it, and does not wait for a tick.
+const MAX_SINGLE_ROUND_DURATION: Duration = Duration::from_micros(125);
 
 /// Starts one thread for each of `workers`, pinned to its entry in `cpus`, if any. The threads run
 /// until the process exits.
 pub(crate) fn spawn_threads(
     workers: Vec<Worker>,
     cpus: &[usize],
-    batch_interval: Duration,
+    batch_interval: Option<Duration>,
     clock: Clock,
 ) -> io::Result<Vec<JoinHandle<()>>> {
     let create_channel = |worker: &Worker| {
@@ -45,6 +48,7 @@ pub(crate) fn spawn_threads(
             load_monitor: (index == 0).then(|| LoadMonitor::new(clock.now())),
             confinement: LoopConfinement::default(),
             moderation: Moderation::new(batch_interval),
+            ticker: Ticker::new()?,
         };
         let cpu = cpus.get(index).copied();
         let handle =
@@ -87,6 +91,7 @@ struct WorkerThread {
     load: Arc<SharedLoad>,
     load_monitor: Option<LoadMonitor>,
     moderation: Moderation,
+    ticker: Ticker,
     confinement: LoopConfinement,
 }
 
@@ -97,18 +102,22 @@ impl WorkerThread {
                 self.workers.extend(self.transferred_workers.recv());
             }
             let wake_time = self.clock.now();
-            let (read_time, arrival_count) = self.process_until_idle(wake_time)?;
-            match self.moderation.schedule_poll(wake_time..read_time, arrival_count) {
+            let mut arrival_count = self.process_until_idle(wake_time)?;
+            if self.clock.now() - wake_time > MAX_SINGLE_ROUND_DURATION {
+                arrival_count += self.process_until_idle(wake_time)?;
+            }
+            let has_slack = self.workers.iter().all(|worker| worker.has_slack(wake_time));
+            match self.moderation.select_interval(wake_time, arrival_count, has_slack) {
                 _ if self.workers.is_empty() => {}
-                Some(poll_time) => std::thread::sleep(poll_time - self.clock.now()),
+                Some(interval) => self.ticker.wait_for_tick(interval)?,
                 None => self.wait_for_input()?,
             }
         }
     }
 
-    /// Returns the start of the last round, and the number of arrivals.
-    fn process_until_idle(&mut self, wake_time: LocalTime) -> io::Result<(LocalTime, usize)> {
-        let (mut arrival_count, mut now) = (0, wake_time);
+    /// Returns the number of arrivals.
+    fn process_until_idle(&mut self, wake_time: LocalTime) -> io::Result<usize> {
+        let (mut arrival_count, mut now) = (0, self.clock.now());
         loop {
             self.workers.extend(self.transferred_workers.try_iter());
             let mut round = Round::default();
@@ -127,7 +136,7 @@ impl WorkerThread {
             }
             self.transfer_workers();
             if !round.has_backlog {
-                return Ok((start_time, arrival_count));
+                return Ok(arrival_count);
             }
         }
     }

@@ -279,6 +279,7 @@ impl Forwarder {
                 },
             );
             let listener = &mut self.table.listeners[index as usize];
+            self.slack.record_frame(now, listener.hold_planner.get_slack(now, &timing));
             if is_priority {
                 listener.priority_speech_until = now + Deadline::CrossSite.get_duration();
             }
@@ -413,7 +414,14 @@ impl Forwarder {
                 ));
             }
             for &site in remote_sites {
-                count_result(self.trunks.queue_for_site(now, site, paths, frame, &mut self.lines));
+                count_result(self.trunks.queue_for_site(
+                    now,
+                    site,
+                    paths,
+                    frame,
+                    &mut self.lines,
+                    &mut self.slack,
+                ));
             }
         } else if mesh_peers.next().is_some() || !remote_sites.is_empty() {
             worker_mask |= 1 << TRUNK_WORKER;

@@ -7,10 +7,13 @@ use quayvox_protocol::datagram::{Deadline, FRAME_DURATION, RepairPolicy, StreamI
 use quayvox_protocol::time::LocalTime;
 use smallvec::SmallVec;
 
+use super::slack::Slack;
 use crate::worker::StoredFrame;
 
 /// A frame usually reaches the relay within this time after it is due.
 const ARRIVAL_MARGIN: Duration = Duration::from_millis(2);
+/// Covers long ticks at two relays, and as much again of jitter.
+const MIN_SLACK: Duration = Duration::from_millis(8);
 
 /// The times of one frame.
 #[derive(Clone, Copy)]
@@ -55,8 +58,9 @@ pub(super) fn get_line_batch_size(is_priority: bool) -> u8 {
 pub(super) struct HoldPlanner {
     frames_per_datagram: u8,
     hold_millis: u8,
+    on_site_slack: Slack,
     /// When the next frame of each stream that the listener hears is due, in ascending order.
-    due_times: SmallVec<[(LocalTime, StreamId); 2]>,
+    due_times: SmallVec<[(LocalTime, StreamId); 3]>,
 }
 
 impl HoldPlanner {
@@ -64,6 +68,25 @@ impl HoldPlanner {
         self.frames_per_datagram =
             policy.frames_per_datagram.min(RepairPolicy::MAX_FRAMES_PER_DATAGRAM);
         self.hold_millis = policy.hold_millis;
+        // A tick delays both a frame's arrival and the end of its hold.
+        let holds = MIN_SLACK..=Deadline::OnSite.get_max_transit() - MIN_SLACK;
+        let is_ample = holds.contains(&Duration::from_millis(policy.hold_millis.into()))
+            && !policy.has_redundancy
+            && !policy.has_slow_pings;
+        self.on_site_slack = match (policy.is_mirror, is_ample) {
+            (true, _) => Slack::None,
+            (false, false) => Slack::ForRepair,
+            (false, true) => Slack::Ample,
+        };
+    }
+
+    #[inline]
+    pub fn get_slack(&self, now: LocalTime, frame: &FrameTiming) -> Slack {
+        match frame.deadline {
+            Deadline::OnSite => self.on_site_slack,
+            deadline if now < frame.ended_at + deadline.get_max_transit() / 2 => Slack::Ample,
+            Deadline::CrossSite => Slack::None,
+        }
     }
 
     /// Returns until when to hold `frame`, or `None` to send it at once. `held_until` is the
@@ -178,7 +201,27 @@ mod tests {
             };
             let mut planner = HoldPlanner { frames_per_datagram: 1, ..Default::default() };
             assert_eq!(planner.plan_hold(now, &frame, None).is_some(), is_expected_held);
+            assert_eq!(planner.get_slack(now, &frame) == Slack::Ample, is_expected_held);
         }
+    }
+
+    #[test]
+    fn only_a_clean_and_idle_link_has_slack_on_site() {
+        let clean =
+            RepairPolicy { hold_millis: 12, has_redundancy: false, ..RepairPolicy::default() };
+        let policies = [
+            clean,
+            RepairPolicy { has_redundancy: true, ..clean },
+            RepairPolicy { has_slow_pings: true, ..clean },
+            RepairPolicy { hold_millis: 18, ..clean },
+            RepairPolicy { hold_millis: 0, ..clean },
+        ];
+        let results = policies.map(|policy| {
+            let mut planner = HoldPlanner::default();
+            planner.adopt_policy(&policy);
+            planner.on_site_slack == Slack::Ample
+        });
+        assert_eq!(results, [true, false, false, false, false]);
     }
 
     #[test]

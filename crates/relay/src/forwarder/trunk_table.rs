@@ -19,6 +19,7 @@ use super::cache::FrameHandle;
 use super::detour::DatagramQueue;
 use super::failure_detector::MESH_FAST_INTERVAL;
 use super::line::{FRAME_OVERHEAD, Lines, Recipient};
+use super::slack::{Slack, SlackMonitor};
 use super::trunk::Trunk;
 use crate::DropReason;
 use crate::worker::{
@@ -233,6 +234,7 @@ impl TrunkTable {
         paths: Paths,
         frame: OutgoingFrame<'_>,
         lines: &mut Lines,
+        slack: &mut SlackMonitor,
     ) -> Result<(), DropReason> {
         let mut result = Ok(());
         let ingresses = self.select_ingresses(site, paths, lines);
@@ -253,6 +255,9 @@ impl TrunkTable {
             }
             result = self.queue_frame(index, frame.handle).and(result);
             let trunk = &self.trunks[index];
+            if !frame.has_slack(now, trunk) && !frame.frame.is_recovered {
+                slack.record_frame(now, Slack::None);
+            }
             // The previous batch's copies are in `pending_frames`, and do not end this batch early.
             match (trunk.pending_frames.len(), trunk.pending_copies.len()) {
                 (FULL_DATAGRAM_FRAME_COUNT.., 0) | (_, FULL_DATAGRAM_FRAME_COUNT..) => {

@@ -129,7 +129,7 @@ impl Consensus {
         self.raft.raft.state == StateRole::Leader
     }
 
-    fn is_running(&self, now: LocalTime, participation: Participation) -> bool {
+    pub fn is_running(&self, now: LocalTime, participation: Participation) -> bool {
         participation != Participation::None
             && self.writes.get_error().is_none()
             && self.writes.get_write_duration(now) < STALLED_WRITE_TIMEOUT

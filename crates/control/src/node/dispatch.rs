@@ -225,6 +225,12 @@ impl Control {
                     leadership.propose_admission(node, nonce, &mut self.consensus);
                 }
             }
+            // The leader waits for the answer to a checkpoint until the next connection.
+            Some(PeerMessage::Raft(RaftMessage { checkpoint: Some(_), .. }))
+                if !consensus.is_running(now, self.recovery.get_participation()) =>
+            {
+                peers.close_connection(connection)
+            }
             Some(PeerMessage::Raft(message)) => {
                 consensus.handle_message(now, self.recovery.get_participation(), node, message)
             }

@@ -1,5 +1,7 @@
 //! Nodes that run but serve badly, and changes that would cost the majority.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use quayvox_protocol::storage::DiskHealth;
@@ -7,6 +9,7 @@ use quayvox_routing::operation::{AddNode, RemoveNode, UpdateNode};
 use quayvox_routing::{Change, Operation, Role};
 
 use super::cluster::{Cluster, build_add_node, build_request};
+use crate::wire::PeerMessage;
 use crate::{Outcome, Request};
 
 /// The API client stops retrying refusals after this time, and unknown outcomes after 4.5 s.
@@ -113,4 +116,31 @@ fn voter_is_neither_moved_nor_removed_at_the_instant_of_anothers_death() {
         cluster.commit_operation(follower, operation);
         assert!(cluster.now - started_at < Duration::from_millis(50));
     }
+}
+
+#[test]
+fn follower_whose_disk_fails_as_a_checkpoint_arrives_gets_another() {
+    let mut cluster = Cluster::start(3, 1);
+    let [leader, follower, _] = cluster.get_roles();
+    cluster.get_host(follower).sync_duration = Duration::from_millis(600);
+    cluster.add_user(leader, "anna");
+    cluster.discard =
+        Some(Box::new(move |_, to, message| to == follower && message.is_replication()));
+    (0..50).for_each(|index| cluster.add_user(leader, &format!("user{index}")));
+    cluster.discard = None;
+    let is_held = Rc::new(Cell::new(false));
+    let flag = is_held.clone();
+    cluster.hold = Some(Box::new(move |_, _, message| {
+        let is_checkpoint = matches!(message, PeerMessage::Raft(raft) if raft.checkpoint.is_some());
+        flag.set(flag.get() || is_checkpoint);
+        is_checkpoint
+    }));
+    cluster.wait_until(|_| is_held.get());
+    cluster.get_host(follower).is_disk_full = true;
+    cluster.wait_until(|cluster| cluster.get_node(follower).get_status().disk_error.is_some());
+    cluster.hold = None;
+    cluster.advance_ms(10);
+    let host = cluster.get_host(follower);
+    (host.is_disk_full, host.sync_duration) = (false, Duration::ZERO);
+    cluster.wait_until_converged();
 }

@@ -382,3 +382,19 @@ fn a_burst_continues_after_a_mute_and_an_unmute_that_no_view_showed() {
     let played_count = testbed.clients[DRIVER].iter_played().count();
     assert!(played_count >= 140, "{played_count} of 150 frames played");
 }
+
+#[test]
+fn a_member_who_returns_from_another_channel_is_warned_of_a_listener_lost_meanwhile() {
+    let mut testbed = start_lift(4, 0);
+    testbed.apply_change([
+        Operation::join_channel("user-2", "crane", true),
+        Operation::join_channel("user-3", "crane", false),
+    ]);
+    testbed.advance_millis(3000);
+    testbed.set_link_state(THIRD, LinkState::Down);
+    testbed.advance_millis(20_000);
+    assert_eq!(count_member_cues(&testbed, 3), [0, 0]);
+    testbed.clients[3].engine.select_channel(CRANE).unwrap();
+    testbed.advance_millis(2000);
+    assert_eq!(list_lost_members(&testbed, 3), ["user-2"]);
+}

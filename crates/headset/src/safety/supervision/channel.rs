@@ -321,6 +321,11 @@ impl SupervisedChannel {
                 report_change(member.user, MemberChange::Lost);
             }
         }
+        // The wearer may select this channel again, and must then be warned.
+        let own = match own.role {
+            MemberRole::OtherChannelSelected => OwnState { role: MemberRole::Speaker, ..own },
+            _ => own,
+        };
         self.members.retain(|member| {
             let is_expected =
                 own.supervises_member(member) && member.alarm != AlarmState::Acknowledged;

@@ -68,3 +68,20 @@ marked every run invalid, so none shows whether speech meets its target during a
 Starting 5,000 threads during the run may itself stall the generator, so `loadtest --renew-credentials` starts them at boot.
 A device's retry delay grows to 60 s, but `ctl` waited only 15 s for progress, and with `--confirm` would have excluded running
 headsets. Its timeout now grows with the phase's duration.
+
+## Pacing
+
+On idle machines the loss was real. Each of the four phases made every headset write its credentials file and send a check within a second. A relay opened
+one TLS connection for each concurrent check, so a check cost about 8 ms of server CPU. With 1,000 headsets, and 13 servers on two vCPUs, the worst second was 44% on time.
+
+A wider random delay in each headset was the first idea, but a headset does not know the size of the fleet, and a crew of four would wait as long as a port.
+So each relay prompts ten headsets a second, and only in the two phases that change a headset's credentials. A phase alone causes no write, and eight checks share a connection.
+
+`peak` for 190 s, with `loadtest --cluster --renew-credentials` and `ctl ca rotate`; one site on each of four machines of 8 vCPUs. Each run was valid, with no false alarm.
+The runs were simultaneous, on different machines, and the changes were not measured separately.
+
+| | Rotation | On time | Worst 10 s | Longest silence |
+| --- | --- | --- | --- | --- |
+| Before, seed 1 | 16 s | 99.595% | 97.03% | 580 ms |
+| Paced, seed 1 | 90 s | 99.984% | 99.84% | 420 ms |
+| Paced, seed 2 | 93 s | 99.990% | 99.93% | 580 ms |

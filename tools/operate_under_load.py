@@ -180,7 +180,7 @@ def main() -> int:
     parser.add_argument("--scenario", type=Path, default=REPOSITORY / "scenarios/peak.toml")
     job = parser.add_mutually_exclusive_group()
     job.add_argument("--upgrade-from", metavar="BINARY", help="start the cluster with this one")
-    job.add_argument("--rotate-ca", action="store_true", help="needs about --duration-s=90")
+    job.add_argument("--rotate-ca", action="store_true", help="needs about --duration-s=180")
     arguments = parser.parse_args()
     os.sched_setaffinity(0, CPUS[: max(1, len(CPUS) // 3)])
     with ExitStack() as processes:

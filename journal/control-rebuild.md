@@ -21,6 +21,16 @@ rule runs when the entry applies. A check in the API handler would have missed s
 The leader's view was up to 1 s old, so it accepted a move just after another node's death, which left no majority. It now probes its peers after such a
 request arrives, and counts those that answer. The ReadIndex round could not serve, because it ends at a majority.
 
+## Followers that fall behind
+
+A follower behind a 2 Mbit/s line stayed ready, and answered only after its own apply. Its clients retried, and the leader logged each retry again, a 300 kB batch too.
+The leader now logs a key once, and a follower refuses requests while entries reach it 300 ms late. In `wan-transfers` with 300 headsets, the slowest mute of each of four seeds
+took effect after 1.9 to 4.4 s before, and 0.13 to 0.16 s after; the two changes were measured together. Judging the lag by applied revisions failed a test of a stalled disk, which has
+its own rule. Letting the leader return the result was rejected, because handlers read their own node's state after a write.
+
+One of 40,000 fault schedules left a follower behind for ever, and healthy in status. Its disk was failing as a checkpoint arrived, so it dropped that, and the leader
+waited for an answer. It now closes the connection, which makes the leader start again.
+
 ## Rebuilding
 
 Two lost hosts ended the cluster, although the third had all the data.

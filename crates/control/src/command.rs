@@ -406,4 +406,6 @@ pub enum Refusal {
         "this control node reaches no relay and not every control node, so the group may have been rebuilt without it; start a relay, or see `quayvox ctl recover --help`"
     )]
     Isolated = 12,
+    #[error("this control node lags behind the leader; the other control nodes serve requests")]
+    Lagging = 13,
 }

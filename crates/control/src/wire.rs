@@ -128,6 +128,8 @@ pub(crate) struct Heartbeat {
     /// The sender has no reason to suspect a rebuild without it.
     #[prost(bool, tag = 20)]
     pub has_witness: bool,
+    #[prost(uint64, tag = 21)]
+    pub applied_index: u64,
 }
 
 #[derive(Clone, PartialEq, Message)]

@@ -309,6 +309,7 @@ impl Control {
         self.addresses.connect_relays(self.now, &mut self.consensus, &mut self.relays);
         let membership =
             Membership { now: self.now, consensus: &self.consensus, peers: &self.peers };
+        self.lag.handle_tick(membership);
         self.expulsion.check_witnesses(membership, self.addresses.get_topology(), &self.relays);
         self.expulsion.dial_relays(self.now, self.addresses.get_topology(), &mut self.relays);
         self.relays.replenish_budget();
@@ -431,7 +432,10 @@ impl Control {
             }
         }
         let committed = CommittedState::new(self.consensus.get_store(), &self.agreement);
-        batch.keys.iter().for_each(|key| self.requests.finish_key(key, committed));
+        for key in &batch.keys {
+            self.proposer.finish_key(key);
+            self.requests.finish_key(key, committed);
+        }
     }
 
     fn advance_requests(&mut self) {

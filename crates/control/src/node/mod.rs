@@ -9,6 +9,7 @@ mod dispatch;
 mod election_timer;
 mod expulsion;
 mod jobs;
+mod lag;
 mod leadership;
 mod membership;
 mod proposer;
@@ -29,6 +30,7 @@ use consensus::Consensus;
 use expulsion::Expulsion;
 use jobs::Jobs;
 pub use jobs::{Job, JobResult};
+use lag::LagDetector;
 use leadership::Leadership;
 use membership::Membership;
 use proposer::Proposer;
@@ -73,6 +75,7 @@ pub struct Control {
     jobs: Jobs,
     addresses: Addresses,
     expulsion: Expulsion,
+    lag: LagDetector,
     peers: Peers,
     relays: Relays,
     announcer: Announcer,
@@ -104,6 +107,7 @@ impl Control {
             jobs: Jobs::default(),
             addresses: Addresses::new(config.topology),
             expulsion: Expulsion::default(),
+            lag: LagDetector::default(),
             peers: Peers::new(node),
             relays: Relays::default(),
             announcer: Announcer::default(),
@@ -304,8 +308,15 @@ impl Control {
     }
 
     fn get_readiness(&self) -> Readiness<'_> {
-        let Self { consensus, recovery, agreement, expulsion, .. } = self;
-        Readiness { membership: self.get_membership(), consensus, recovery, agreement, expulsion }
+        let Self { consensus, recovery, agreement, expulsion, lag, .. } = self;
+        Readiness {
+            membership: self.get_membership(),
+            consensus,
+            recovery,
+            agreement,
+            expulsion,
+            lag,
+        }
     }
 
     /// An old or empty disk does not know the voters, so the polled logs come first.

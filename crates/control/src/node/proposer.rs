@@ -1,7 +1,7 @@
 //! Requests at the leader. It proposes one only after a ReadIndex round that began after the request
 //! arrived, so a leader with no majority can promise that a refused request never applies.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{Change, NodeId, Operation};
@@ -39,6 +39,8 @@ pub(super) struct Proposer {
     /// By round number.
     rounds: VecDeque<(u64, Batch)>,
     next_round: u64,
+    /// The key and actor of each request of this term that has not applied yet.
+    proposed_keys: BTreeSet<(String, String)>,
     replies: VecDeque<(NodeId, ForwardReply)>,
 }
 
@@ -64,6 +66,7 @@ impl Proposer {
     /// Refuses the unproposed requests of the previous term. `term` is `None` for a follower.
     pub fn start_term(&mut self, term: Option<u64>) {
         self.term = term;
+        self.proposed_keys.clear();
         let rounds = self.rounds.drain(..).flat_map(|(_, batch)| batch);
         let probed = self.probed.drain(..).map(|probed| (probed.origin, probed.forward));
         let unproposed = rounds.chain(self.queued.drain(..)).chain(probed).collect();
@@ -128,13 +131,24 @@ impl Proposer {
         for (origin, Forward { id, request, .. }) in batch {
             if let Some(mut request) = request {
                 request.availability.get_or_insert_with(|| availability.clone());
-                commands.push(LogCommand::Request(request));
+                // The origin of a retry gets its result from the first entry.
+                if consensus.get_store().state.find_result(&request).is_none()
+                    && self.proposed_keys.insert((request.key.clone(), request.actor.clone()))
+                {
+                    commands.push(LogCommand::Request(request));
+                }
             } else {
                 let reply = ForwardReply { id, refusal: None, read_index: read.index };
                 self.replies.push_back((origin, reply));
             }
         }
         consensus.propose_commands(commands);
+    }
+
+    /// Called when an entry with `key` has applied.
+    pub fn finish_key(&mut self, key: &str) {
+        let range = (key.to_owned(), String::new())..(format!("{key}\0"), String::new());
+        self.proposed_keys.extract_if(range, |_| true).for_each(drop);
     }
 
     /// Returns a reply, and the node that received its request.

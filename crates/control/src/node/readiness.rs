@@ -6,6 +6,7 @@ use quayvox_protocol::storage::DiskHealth;
 
 use super::consensus::Consensus;
 use super::expulsion::Expulsion;
+use super::lag::LagDetector;
 use super::membership::Membership;
 use super::recovery::Recovery;
 use crate::Refusal;
@@ -19,6 +20,7 @@ pub(super) struct Readiness<'a> {
     pub recovery: &'a Recovery,
     pub agreement: &'a Agreement,
     pub expulsion: &'a Expulsion,
+    pub lag: &'a LagDetector,
 }
 
 impl<'a> Readiness<'a> {
@@ -40,8 +42,10 @@ impl<'a> Readiness<'a> {
             Some(Refusal::Isolated)
         } else if self.membership.is_slower_than_majority() {
             Some(Refusal::SlowDisk)
+        } else if self.membership.is_silent_to_leader() {
+            Some(Refusal::SendFailure)
         } else {
-            self.membership.is_silent_to_leader().then_some(Refusal::SendFailure)
+            self.lag.is_lagging().then_some(Refusal::Lagging)
         }
     }
 
@@ -93,6 +97,7 @@ impl<'a> Readiness<'a> {
             revision: self.consensus.get_store().state.snapshot.revision.into(),
             disk_health: self.get_disk_health().into(),
             is_receiver_silent: false,
+            applied_index: self.consensus.get_store().applied.index,
             has_witness: self.expulsion.has_witness,
             wall_clock_ms,
         }

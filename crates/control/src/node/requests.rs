@@ -201,7 +201,9 @@ impl Requests {
         let timeout = match self.unready_since {
             None => COMMIT_TIMEOUT,
             // The other nodes can serve, so the client's time is better spent on them.
-            _ if matches!(refusal, Refusal::SlowDisk | Refusal::SendFailure) => Duration::ZERO,
+            _ if matches!(refusal, Refusal::SlowDisk | Refusal::SendFailure | Refusal::Lagging) => {
+                Duration::ZERO
+            }
             Some(since) if now - since < LEADER_TIMEOUT => LEADER_TIMEOUT,
             Some(_) => Duration::ZERO,
         };

@@ -10,7 +10,7 @@ use quayvox_routing::{Change, Operation, Role};
 
 use super::cluster::{Cluster, build_add_node, build_request};
 use crate::wire::PeerMessage;
-use crate::{Outcome, Request};
+use crate::{Outcome, Refusal, Request};
 
 /// The API client stops retrying refusals after this time, and unknown outcomes after 4.5 s.
 const REFUSAL_DEADLINE: Duration = Duration::from_millis(1350);
@@ -142,5 +142,26 @@ fn follower_whose_disk_fails_as_a_checkpoint_arrives_gets_another() {
     cluster.advance_ms(10);
     let host = cluster.get_host(follower);
     (host.is_disk_full, host.sync_duration) = (false, Duration::ZERO);
+    cluster.wait_until_converged();
+}
+
+#[test]
+fn lagging_follower_refuses_requests_and_retries_add_no_entry() {
+    let mut cluster = Cluster::start(3, 1);
+    let [leader, follower, _] = cluster.get_roles();
+    cluster.discard =
+        Some(Box::new(move |_, to, message| to == follower && message.is_replication()));
+    let record_count = cluster.copy_disk(leader).len();
+    let ids = [0, 20, 0].map(|delay_ms| {
+        let id = cluster.submit_request(follower, build_request("anna"));
+        cluster.advance_ms(delay_ms);
+        id
+    });
+    cluster.advance_ms(600);
+    assert!(ids.iter().all(|id| cluster.outcomes[id] == Outcome::Unknown));
+    assert_eq!(cluster.copy_disk(leader).len(), record_count + 1);
+    let outcome = cluster.execute_request(follower, build_request("bo"));
+    assert_eq!(outcome, Outcome::Refused(Refusal::Lagging));
+    cluster.discard = None;
     cluster.wait_until_converged();
 }

@@ -10,11 +10,11 @@ ACCEPTANCE_TARGETS := $(addprefix acceptance-,scenarios faults wifi audio consol
 .NOTPARALLEL:
 
 # These embed browser voice. `demo` needs no WebAssembly toolchain, and uses one that is installed.
-VOICE_TARGETS := build test $(ACCEPTANCE_TARGETS) $(if $(wildcard target/wasm/module),demo)
+HAS_VOICE_MODULE := $(wildcard target/wasm/module)
+VOICE_TARGETS := build test $(ACCEPTANCE_TARGETS) $(if $(HAS_VOICE_MODULE),demo)
 $(VOICE_TARGETS): export QUAYVOX_VOICE_MODULE := $(CURDIR)/target/wasm/module
-$(VOICE_TARGETS): voice-module
 
-build:
+build: voice-module
 	cargo build --locked --release --package quayvox
 
 voice-module: build-packages
@@ -27,12 +27,12 @@ aarch64: build-packages
 	@tools/install-packages.sh g++-aarch64-linux-gnu
 	tools/build-aarch64.sh
 
-demo: build-packages
+demo: build-packages $(if $(HAS_VOICE_MODULE),voice-module)
 	cargo build --locked --release --package quayvox
 	$(QUAYVOX) loadtest scenarios/demo.toml --report output/demo/report.json \
 		--html output/demo/report.html --wav-dir output/demo
 
-test: lint
+test: voice-module lint
 	cargo test --locked --workspace --no-fail-fast
 	$(PYTHON) -m pytest --quiet crates/console/tests
 
@@ -82,7 +82,7 @@ acceptance-console:
 	QUAYVOX=$(QUAYVOX) $(PYTHON) tools/console_benchmark.py shift-change
 
 # Needs root, for network namespaces.
-acceptance-browser:
+acceptance-browser: .venv/acceptance.installed
 	@tools/install-packages.sh xvfb
 	QUAYVOX=$(QUAYVOX) $(PYTHON) tools/voice_benchmark.py
 

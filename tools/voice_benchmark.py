@@ -35,6 +35,7 @@ from voice_testbed import (
     create_account,
     launch_voice_browser,
     prepare_chromium,
+    request_status,
     run_native_client,
     run_sound_server,
 )
@@ -114,11 +115,6 @@ class Testbed:
         voice.select_channel(CHANNEL)
         return voice
 
-    def get_native_status(self) -> Any:
-        index = len(self.native.find_events("status"))
-        self.native.send_command("status")
-        return wait_until(lambda: self.native.find_events("status")[index:])[0]
-
     def play_speech(
         self,
         stations: Sequence[int],
@@ -144,7 +140,7 @@ class Testbed:
         talker, listener = DIRECTIONS[direction]
 
         def read_counts() -> Any:
-            statuses = [voice.get_status(), self.get_native_status()]
+            statuses = [voice.get_status(), request_status(self.native)]
             sent, heard = statuses[talker]["counters"], statuses[listener]["counters"]
             counts = [
                 sent["captured_frame_count"],
@@ -224,7 +220,9 @@ def measure_crash(testbed: Testbed) -> Iterator[Result]:
         os.kill(primary["pid"], signal.SIGKILL)
 
     for direction in [*DIRECTIONS] * testbed.arguments.repeat_count:
-        wait_until(lambda: voice.get_status()["standby"] and testbed.get_native_status()["standby"])
+        wait_until(
+            lambda: voice.get_status()["standby"] and request_status(testbed.native)["standby"]
+        )
         primary = nodes[voice.get_status()["primary"]]
         result = testbed.measure_burst(voice, direction, 6, kill_primary)
         cost_ms = FRAME_MS * max(result["missed_frames"], result["concealed_frames"])
@@ -325,7 +323,7 @@ MEASUREMENTS: dict[str, Callable[[Testbed], Iterator[Result]]] = {
     "crash": measure_crash,
     "board": measure_board,
     "starts": lambda testbed: measure_hidden_tabs(
-        testbed, START_COUNT, burst_count=1, burst_s=4, pause_s=1
+        testbed, START_COUNT, burst_count=1, burst_s=8, pause_s=1
     ),
     # Chromium treats a tab differently after 30 s of silence.
     "hour": lambda testbed: measure_hidden_tabs(testbed, 1, burst_count=30, burst_s=49, pause_s=70),

@@ -163,6 +163,12 @@ def run_native_client(
         yield headset
 
 
+def request_status(headset: Headset) -> Any:
+    index = len(headset.find_events("status"))
+    headset.send_command("status")
+    return wait_until(lambda: headset.find_events("status")[index:])[0]
+
+
 @contextmanager
 def prepare_chromium(cluster: Cluster, prefix: Sequence[str] = ()) -> Iterator[Path]:
     """Yields a program that runs Chromium behind `prefix`, with trust in the cluster's console."""

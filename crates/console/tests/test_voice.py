@@ -20,6 +20,7 @@ from voice_testbed import (
     generate_tone,
     launch_voice_browser,
     measure_tone,
+    request_status,
     run_native_client,
     run_sound_server,
 )
@@ -333,3 +334,29 @@ def test_makes_and_takes_a_private_call(voice, sound, account, crew, native, oth
     with hold_talk_button(voice):
         wait_until_heard(sound, OTHER_NATIVE, BROWSER)
         assert_silent(sound, NATIVE, BROWSER)
+
+
+def test_a_crew_is_warned_when_the_page_fails_but_not_when_it_closes(cluster, voice, crew, native):
+    cluster.apply_operations(
+        {"op": "update_channel", "channel": crew.channel, "safety_critical": True}
+    )
+    # Supervision starts with the first contact.
+    voice.page.wait_for_timeout(2000)
+    voice.page.workers[-1].evaluate("for (const end = Date.now() + 3000; Date.now() < end; );")
+    wait_until(lambda: native.find_events("member_dropped"))
+    wait_until(lambda: not request_status(native)["lost_members"])
+    assert not native.find_events("member_left")
+    voice.page.goto("about:blank")
+    wait_until(lambda: native.find_events("member_left"))
+
+
+def test_voice_starts_after_the_pages_control_node_has_failed(cluster, voice, sound, native):
+    voice.click_button("Turn voice off")
+    voice.page.context.route(f"{cluster.url}/**", lambda route: route.abort())
+    with pause_processes(cluster.control_nodes[0]["pid"]):
+        names = "|".join(node["name"] for node in cluster.control_nodes[1:])
+        expect(Console(voice.page).connection).to_have_attribute("title", re.compile(names))
+        voice.click_button("Turn voice on")
+        expect(voice.talk_button).to_contain_text("Hold to talk")
+        native.send_command("mode open")
+        wait_until_heard(sound, BROWSER, NATIVE)

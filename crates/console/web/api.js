@@ -18,6 +18,9 @@ export const session = { name: "", role: "viewer", sites: /** @type {string[]} *
 /** The control node whose board stream the page follows. */
 export const server = { origin: location.origin };
 
+/** @type {Record<string, string>} What `moveSession` passes on beside the token. */
+export const linkParameters = {};
+
 /** @type {() => boolean} */
 export const canChange = () => session.role !== "viewer";
 
@@ -61,7 +64,7 @@ export function moveSession(origin) {
   if (origin === location.origin) return location.reload();
   const token = getToken();
   sessionStorage.clear();
-  location.replace(`${origin}/#token=${token}`);
+  location.replace(`${origin}/#${new URLSearchParams({ token: token ?? "", ...linkParameters })}`);
 }
 
 /** @type {(token: string) => Record<string, string>} */

@@ -1,6 +1,6 @@
 // The page's end of the headset: it starts the Worker, supplies its certificate, and holds its status.
 
-import { ApiError, canChange, getJson, getToken, postJson } from "../api.js";
+import { ApiError, canChange, getJson, getToken, moveSession, postJson, server } from "../api.js";
 import { formatError, showToast } from "../dom.js";
 import { HAS_VOICE_MODULE } from "./build.js";
 import { AudioDevices } from "./devices.js";
@@ -15,6 +15,7 @@ const RETRY_INTERVAL_MS = 1000;
 const START_TIMEOUT_MS = 5000;
 /** The Worker has failed if it misses this many checks. Counting checks excuses a page that was suspended. */
 const MAX_MISSED_CHECK_COUNT = 3;
+const DEPARTURE_DELAY_MS = 200;
 const WORKER_CHECK_INTERVAL_MS = 500;
 
 /** @typedef {{name: string, can_speak: boolean, is_selected: boolean, volume_percent: number, priority: boolean, safety_critical: boolean, recorded: boolean, patched_with: string[], emergency_of: string | null, talkers: {name: string}[]}} ChannelStatus */
@@ -63,6 +64,8 @@ class WorkerClient {
     this.#worker.onmessage = ({ data }) => this.#isStopped || this.#handleEvent(data);
     this.#worker.onerror = (event) => {
       event.preventDefault();
+      // A Worker loads only from the control node that served the page, which may have failed.
+      if (!this.#certificateRequest && server.origin !== location.origin) return moveSession(server.origin);
       restartVoice(event.message ?? "the voice module did not load");
     };
   }
@@ -217,6 +220,13 @@ export function findProblem() {
   voice.startedAt = -Infinity;
   return undefined;
 }
+
+// The Worker ends with the page, which therefore waits while the Worker announces its departure.
+addEventListener("pagehide", () => {
+  const deadline = performance.now() + (voice.client ? DEPARTURE_DELAY_MS : 0);
+  stopVoice();
+  while (performance.now() < deadline);
+});
 
 setInterval(() => {
   if (!voice.isOn) return;

@@ -13,7 +13,7 @@ import {
   voice,
 } from "./client.js";
 import { requestSelection } from "./selection.js";
-import { getSettings, updateSettings } from "./settings.js";
+import { getSettings, loadSettings, updateSettings } from "./settings.js";
 import { attachTalkButton, listenForTalkControls, startBinding, talkControl } from "./talk_control.js";
 
 let isInitialized = false;
@@ -117,7 +117,7 @@ function createSettings(signal) {
 export function createVoiceBar(signal) {
   const bar = createVoiceControls("voice-bar", signal);
   if (explainUnavailability()) stopVoice();
-  else if (!voice.isOn && getSettings().isEnabled) startVoice();
+  else if (!voice.isOn && loadSettings().isEnabled) startVoice();
   if (!isInitialized) {
     isInitialized = true;
     listenForTalkControls();
@@ -125,6 +125,20 @@ export function createVoiceBar(signal) {
   }
   publishVoiceUpdate();
   return bar;
+}
+
+/**
+ * A phone that locks its screen hides the talk button, and may suspend the page.
+ * @param {AbortSignal} signal
+ */
+function keepScreenOn(signal) {
+  async function requestLock() {
+    const lock = await navigator.wakeLock?.request().catch(() => undefined);
+    if (signal.aborted) lock?.release();
+    signal.addEventListener("abort", () => lock?.release());
+  }
+  document.addEventListener("visibilitychange", requestLock, { signal });
+  requestLock();
 }
 
 /** @param {AbortSignal} signal */
@@ -143,6 +157,7 @@ export function createVoicePage(signal) {
     createButton("Turn voice on", () => setVoiceEnabled(true), "primary"),
   );
   subscribeToVoice(() => (invitation.hidden = voice.isOn), signal);
+  keepScreenOn(signal);
   const elements = [invitation, createVoiceControls("voice-page", signal), createSettings(signal)];
   publishVoiceUpdate();
   return elements;

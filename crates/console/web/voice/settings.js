@@ -1,6 +1,6 @@
 // The voice settings of an account in this browser.
 
-import { session } from "../api.js";
+import { linkParameters, session } from "../api.js";
 
 const DEFAULT_SETTINGS = {
   /** Voice starts at sign-in. */
@@ -12,6 +12,9 @@ const DEFAULT_SETTINGS = {
   isTalkKeyRepeating: false,
 };
 
+/** The talk control of a session that had voice on, and has moved here from another control node. */
+let movedTalkControl = new URLSearchParams(location.hash.slice(1)).get("voice");
+
 const getStorageKey = () => `quayvox-voice-1:${session.name}`;
 
 /** @type {() => typeof DEFAULT_SETTINGS} */
@@ -20,6 +23,16 @@ export const getSettings = () => ({
   ...JSON.parse(localStorage.getItem(getStorageKey()) ?? "{}"),
 });
 
-/** @type {(changes: Partial<typeof DEFAULT_SETTINGS>) => void} */
-export const updateSettings = (changes) =>
-  localStorage.setItem(getStorageKey(), JSON.stringify({ ...getSettings(), ...changes }));
+/** @param {Partial<typeof DEFAULT_SETTINGS>} changes */
+export function updateSettings(changes) {
+  const settings = { ...getSettings(), ...changes };
+  linkParameters.voice = settings.isEnabled ? settings.talkControl : "";
+  localStorage.setItem(getStorageKey(), JSON.stringify(settings));
+}
+
+/** Call it after sign-in. */
+export function loadSettings() {
+  updateSettings(movedTalkControl ? { isEnabled: true, talkControl: movedTalkControl } : {});
+  movedTalkControl = null;
+  return getSettings();
+}

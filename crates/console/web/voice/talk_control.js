@@ -67,9 +67,20 @@ function handleKeyDown(event) {
   if (repeat && code === talkCode && !isTalkKeyRepeating) updateSettings({ isTalkKeyRepeating: true });
   if (repeat || (code === talkCode && isTalkKeyRepeating))
     repeatTimer = setTimeout(
-      () => setControlState(code, false),
+      () => releaseSilentKey(code, repeat),
       repeat ? REPEAT_TIMEOUT_MS : FIRST_REPEAT_TIMEOUT_MS,
     );
+}
+
+/**
+ * @param {string} code
+ * @param {boolean} hasRepeated
+ */
+function releaseSilentKey(code, hasRepeated) {
+  if (!heldControls.has(code)) return;
+  setControlState(code, false);
+  showToast("Talking stopped, because the key no longer reports that it is down. Press it again.");
+  if (!hasRepeated) updateSettings({ isTalkKeyRepeating: false });
 }
 
 /** @param {KeyboardEvent} event */

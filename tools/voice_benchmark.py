@@ -4,6 +4,7 @@ the binary's path. Each result is one line of JSON.
 link    delay and concealment in both directions and in a WebRTC call, on the reference link
 crash   the speech that a crash of the browser's primary relay costs
 board   the speech that a busy board costs
+alert   the time from the emergency button to the sender's voice
 starts  twenty starts in a hidden tab
 hour    one hidden tab that plays for an hour
 """
@@ -49,6 +50,7 @@ FRAME_MS = 20
 MAX_DELAY_MS = 150
 MAX_CONCEALMENT_RATIO = 0.2
 MAX_CRASH_COST_MS = 100
+MAX_EMERGENCY_DELAY_MS = 500
 # The share of windows with speech that must be found in the output. Resampling hides some.
 MIN_MATCHED_PERCENT = 80
 START_COUNT = 20
@@ -66,6 +68,7 @@ CREATE_PEER = """async (offer) => {
   const { type, sdp } = peer.localDescription;
   return { type, sdp: sdp.replace(/a=candidate.* tcp .*\\r\\n/g, "") };
 }"""
+BLOCK_THREAD = "setInterval(() => { for (const end = Date.now() + 100; Date.now() < end; ); }, 200)"
 READ_INBOUND_STATISTICS = """async () =>
   [...(await peer.getStats()).values()].find(({ type }) => type === "inbound-rtp")"""
 
@@ -147,7 +150,7 @@ class Testbed:
                 heard["played_frame_count"],
                 heard["concealed_frame_count"],
             ]
-            return np.array([*counts, statuses[listener]["output_dropout_count"]])
+            return np.array([*counts, statuses[BROWSER]["output_dropout_count"]])
 
         initial_counts = read_counts()
         if talker == BROWSER:
@@ -167,7 +170,7 @@ class Testbed:
             "sent_frames": sent_count,
             "missed_frames": sent_count - played_count,
             "concealed_frames": concealed_count,
-            "output_dropouts": dropout_count,
+            "browser_dropouts": dropout_count,
         }
 
 
@@ -247,6 +250,7 @@ def measure_board(testbed: Testbed) -> Iterator[Result]:
     )
     voice = testbed.start_voice(testbed.open_page(BROWSER))
     voice.page.get_by_role("link", name="Board", exact=True).click()
+    voice.page.evaluate(BLOCK_THREAD)
 
     def load_board() -> None:
         deadline = time.monotonic() + duration_s
@@ -261,8 +265,24 @@ def measure_board(testbed: Testbed) -> Iterator[Result]:
         result = testbed.measure_burst(voice, direction, duration_s, load_board)
         yield result | {
             "passed": is_audible(result)
-            and result["missed_frames"] == result["output_dropouts"] == 0
+            and result["missed_frames"] == result["browser_dropouts"] == 0
         }
+
+
+def measure_emergency(testbed: Testbed) -> Iterator[Result]:
+    """Times the button to the first 20 ms of the sender's tone. No cue has its frequency."""
+    voice, sound = testbed.start_voice(testbed.open_page(BROWSER)), testbed.sound
+    phasors = np.exp(2j * np.pi * 2400 * np.arange(SAMPLE_RATE * FRAME_MS // 1000) / SAMPLE_RATE)
+    for _ in range(testbed.arguments.repeat_count):
+        with sound.play_signals({NATIVE: np.resize(0.2 * phasors.real, 4 * SAMPLE_RATE)}):
+            time.sleep(1)
+            testbed.native.send_command("emergency")
+            blocks = sound.record_loudspeaker(BROWSER, 2).reshape(-1, len(phasors))
+        is_heard = abs(blocks @ phasors) / len(phasors) > 0.01
+        delay_ms = FRAME_MS * (1 + int(np.append(is_heard, True).argmax()))
+        yield {"delay_ms": delay_ms, "passed": delay_ms <= MAX_EMERGENCY_DELAY_MS}
+        voice.click_button("Acknowledge")
+        wait_until(lambda: not request_status(testbed.native)["is_talking"])
 
 
 def measure_hidden_tabs(
@@ -322,6 +342,7 @@ MEASUREMENTS: dict[str, Callable[[Testbed], Iterator[Result]]] = {
     "link": measure_link,
     "crash": measure_crash,
     "board": measure_board,
+    "alert": measure_emergency,
     "starts": lambda testbed: measure_hidden_tabs(
         testbed, START_COUNT, burst_count=1, burst_s=8, pause_s=1
     ),

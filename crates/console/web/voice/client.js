@@ -93,7 +93,7 @@ class WorkerClient {
       case "tick":
         this.missedCheckCount = 0;
         this.devices.repairDevices();
-        this.#worker.postMessage({ type: "heartbeat", ...this.devices.getLatencies() });
+        this.#worker.postMessage({ type: "heartbeat", ...this.devices.measureLatencies() });
         return performance.now() >= this.#nextGrantAt && this.#renewGrant();
       case "status":
         this.status = message;

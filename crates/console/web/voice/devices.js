@@ -5,6 +5,9 @@ const SAMPLE_RATE = 48_000;
 const RENDER_MARGIN_MS = 16;
 /** For a browser that reports no input latency. */
 const DEFAULT_INPUT_LATENCY_S = 0.01;
+const LATENCY_READING_COUNT = 50;
+/** Measured: the output takes about half a buffer longer than `outputLatency`. The rest is a margin. */
+const UNREPORTED_BUFFER_SHARE = 0.75;
 const MICROPHONE_RETRY_INTERVAL_MS = 2000;
 
 export class AudioDevices {
@@ -17,6 +20,8 @@ export class AudioDevices {
   #microphone;
   #nextMicrophoneAttemptAt = Infinity;
   #isPermissionDenied = false;
+  /** @type {number[]} In seconds, newest first. */
+  #outputLatencies = [];
   #worker;
   #cancelsEcho;
 
@@ -59,11 +64,18 @@ export class AudioDevices {
     return this.#context.state !== "running";
   }
 
-  getLatencies() {
+  measureLatencies() {
+    // A single reading varies by several milliseconds, and each change would shift the playout schedule.
+    const readings = [this.#context.outputLatency ?? 0, ...this.#outputLatencies].slice(
+      0,
+      LATENCY_READING_COUNT,
+    );
+    const outputLatency = readings.toSorted((left, right) => left - right)[readings.length >> 1];
+    this.#outputLatencies = readings;
     const settings = /** @type {{latency?: number} | undefined} */ (this.#microphone?.track.getSettings());
     return {
       inputLatencyMs: (settings?.latency || DEFAULT_INPUT_LATENCY_S) * 1000,
-      outputLatencyMs: (this.#context.baseLatency + (this.#context.outputLatency ?? 0)) * 1000,
+      outputLatencyMs: (outputLatency + this.#context.baseLatency * UNREPORTED_BUFFER_SHARE) * 1000,
     };
   }
 

@@ -63,9 +63,17 @@ pub struct User {
     pub sites: Vec<SiteId>,
     /// The last change to these fields, or to one of the user's speak rights.
     pub changed_at: Version,
+    /// See [`Self::get_edit_version`]. `None` means `changed_at`.
+    pub edited_at: Option<Version>,
 }
 
 impl User {
+    /// Returns the last change that an operator's edit can conflict with. That excludes sign-ins,
+    /// calls and patches.
+    pub fn get_edit_version(&self) -> Version {
+        self.edited_at.unwrap_or(self.changed_at)
+    }
+
     /// Returns the user's right in [`ChannelId::RADIO_CHECK`].
     pub fn get_radio_check_right(&self) -> SpeakRight {
         let muted = self.muted || self.kind == UserKind::Device;
@@ -124,6 +132,8 @@ pub struct ChannelSlice {
     pub call: Option<Call>,
     /// In id order.
     pub patches: Vec<PatchLink>,
+    /// The newest `since` that `patches` has ever had.
+    pub patched_at: Version,
     pub speakers: OrdMap<UserId, Speaker>,
     pub changed_at: Version,
 }
@@ -139,11 +149,6 @@ impl ChannelSlice {
     pub fn iter_reached_channels(&self, route: &Route) -> impl Iterator<Item = ChannelId> {
         let crossed = self.patches.iter().filter(|link| route.grant >= link.since);
         std::iter::once(self.id).chain(crossed.map(|link| link.channel))
-    }
-
-    /// Returns the least grant that crosses every patch of this channel.
-    pub fn get_patch_version(&self) -> Version {
-        self.patches.iter().map(|link| link.since).max().unwrap_or_default()
     }
 }
 

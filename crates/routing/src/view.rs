@@ -92,13 +92,13 @@ impl View {
     pub fn get_talk_route(&self, channel: ChannelId) -> Option<Route> {
         let (lineage, talker) = (self.revision.lineage, self.user.id);
         let right = self.get_speak_right(talker, channel).filter(|right| !right.muted)?;
-        let patch_version = self.get_channel(channel).map(|slice| slice.get_patch_version());
+        let patch_version = self.get_channel(channel).map(|slice| slice.patched_at);
         let grant = right.speak_since.max(patch_version.unwrap_or_default());
         Some(Route { lineage, talker, channel, grant })
     }
 
-    /// Returns whether the user may continue a burst on `route`. The start or end of a patch
-    /// changes [`Self::get_talk_route`], and leaves earlier routes valid.
+    /// Returns whether the user may continue a burst on `route`. The start of a patch changes
+    /// [`Self::get_talk_route`], and leaves earlier routes valid.
     pub fn is_route_valid(&self, route: &Route) -> bool {
         let right = self.get_speak_right(route.talker, route.channel);
         evaluate_gate(self.revision, route, right, route.talker == self.user.id) == Verdict::Pass
@@ -125,7 +125,10 @@ impl View {
         let channels = self.iter_slices().filter_map(|channel| {
             let old = base.and_then(|base| base.get_channel(channel.id));
             let is_changed = old.is_none_or(|old| old.changed_at != channel.changed_at);
-            is_changed.then(|| SliceRecord::new(channel, old.map(Arc::as_ref)))
+            is_changed.then(|| {
+                SliceRecord::new(channel, old.map(Arc::as_ref))
+                    .state_own_grant(channel, self.user.id)
+            })
         });
         let patched_channels = Vec::from_iter(self.patched.iter().map(|slice| slice.id.0));
         let mut user = Box::new(UserRecord::from(self.user.as_ref()));

@@ -16,6 +16,8 @@ pub struct DeviceDetails {
     /// The name of the user who is signed in.
     pub holder: Option<String>,
     pub online: bool,
+    /// After a sign-out or another badge, it no longer acts as `holder`, who is still signed in.
+    pub locked: bool,
     /// This and the next three fields are from the device's last report to this control node.
     #[schema(value_type = Option<String>, format = DateTime)]
     pub last_seen: Option<Timestamp>,

@@ -15,11 +15,16 @@ pub fn find_undo_conflict(
     let suspect = inverse.iter().find_map(|operation| match operation {
         Operation::UpdateChannel(update) => Some(format!("channel {:?}", update.channel)),
         Operation::RemoveChannel(removal) => Some(format!("channel {:?}", removal.channel)),
+        Operation::RemoveUser(removal) => {
+            let user = state.snapshot.find_user(&removal.user)?;
+            (user.changed_at > record.get_revision().version)
+                .then(|| format!("user {:?}", user.name))
+        }
         Operation::AddPatch(patch) => Some(format!("channel {:?}", patch.channels.first()?)),
         Operation::RemovePatch(removal) => Some(format!("channel {:?}", removal.channel)),
         _ => {
             let user = state.snapshot.find_user(operation.get_user_name()?)?;
-            (user.changed_at > record.get_revision().version)
+            (user.get_edit_version() > record.get_revision().version)
                 .then(|| format!("user {:?}", user.name))
         }
     })?;
@@ -102,7 +107,7 @@ impl UndoneChange {
         };
         let mut channels = before.channels.iter().chain(&after.channels);
         // A later change may rely on a mute, and the undo's operations rely on the name.
-        before.muted != after.muted
+        (before.muted != after.muted && user.get_edit_version() > after.get_edit_version())
             || after.build_reference() != user.build_reference()
             || (get_settings(before) != get_settings(after) && has_new_settings)
             || channels.any(|channel| {

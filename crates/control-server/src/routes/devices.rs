@@ -46,6 +46,8 @@ fn describe_device(state: &NodeState, device: &User) -> DeviceDetails {
         enrolled: !device.headsets.is_empty(),
         holder: device.holder.map(|id| state.snapshot.users[&id].name.to_string()),
         online,
+        locked: device.holder.is_some()
+            && state.soft.iter_sessions(device.id).any(|session| session.is_locked),
         last_seen: sighting.map(|last| if online { state.clock.get_time() } else { last.time }),
         last_site: sighting.map(|last| state.get_site_name(last.site)),
         battery_percent: sighting.and_then(|last| last.battery_percent),

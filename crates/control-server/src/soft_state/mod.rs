@@ -35,6 +35,8 @@ pub struct ReportedSession {
     pub talk_channel: Option<ChannelId>,
     pub link: quality::LinkState,
     pub device_faults: DeviceFaults,
+    /// A pooled device that no longer acts as its holder.
+    pub is_locked: bool,
 }
 
 #[derive(Clone, Default)]
@@ -114,6 +116,7 @@ impl SoftState {
             talk_channel: report.talk_channel.map(ChannelId),
             link,
             device_faults: report.device_faults.unwrap_or_default(),
+            is_locked: report.device_details.is_some_and(|details| details.is_locked),
         };
         self.sessions.insert((user, headset, relay), session);
     }
@@ -166,10 +169,11 @@ impl SoftState {
         self.sessions.range(first..=last).map(|(_, session)| session)
     }
 
-    /// Includes the sessions of the device that `user` holds.
+    /// Includes the sessions of the device that `user` holds, unless that is locked.
     pub fn iter_sessions(&self, user: UserId) -> impl Iterator<Item = &ReportedSession> {
         let device = self.routes.users.get(&user).and_then(|user| user.device);
         let sessions = [user].into_iter().chain(device).flat_map(|id| self.iter_last_sessions(id));
+        let sessions = sessions.filter(move |session| session.user == user || !session.is_locked);
         sessions.filter(|session| self.relays.contains_key(&session.relay))
     }
 
@@ -194,8 +198,8 @@ impl SoftState {
                 | u8::from(session.link.has_power_save) << 6;
             let kind = self.routes.users.get(&session.user).map(|user| (user.kind, user.holder));
             let user = match kind {
-                Some((UserKind::Device, None)) => continue,
-                Some((_, Some(holder))) => holder,
+                Some((_, Some(holder))) if !session.is_locked => holder,
+                Some((UserKind::Device, _)) => continue,
                 _ => session.user,
             };
             let channel = session.talk_channel.filter(|channel| channel.is_named());

@@ -45,6 +45,10 @@ impl Sightings {
     pub(super) fn record_report(&mut self, time: Timestamp, report: &SessionReport) {
         let sighting = self.0.entry(UserId(report.user)).or_default();
         (sighting.time, sighting.site) = (time, SiteId(report.site));
+        if let Some(details) = report.device_details {
+            sighting.battery_percent = details.battery_percent.filter(|percent| *percent <= 100);
+            sighting.software_version = Some(details.software_version.to_string().into());
+        }
     }
 
     /// Takes constant time on average.

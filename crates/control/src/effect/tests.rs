@@ -228,3 +228,29 @@ fn a_mute_waits_3_s_for_a_talker_whose_relays_have_restarted() {
         assert_eq!(fixture.check_effect(&mut mute), Ok(()));
     }
 }
+
+#[test]
+fn a_pooled_device_confirms_its_sign_in_and_the_changes_of_its_holder() {
+    use quayvox_routing::operation::{AddDevice, SignIn};
+    const DEVICE: u32 = 3;
+    let sign_in = |user: &str| Operation::from(SignIn { device: "A17".into(), user: user.into() });
+    let mut fixture = Fixture::new();
+    fixture.apply_change(Change::from_iter([
+        AddDevice { label: "A17".into(), site: None }.into(),
+        AddHeadset { user: "A17".into(), headset: 7 }.into(),
+        sign_in("Anna"),
+    ]));
+    fixture.report_session(2, DEVICE, Some((2, 2)));
+    let mut mute = fixture.apply_change(Operation::mute_user("Bo"));
+    [ANNA, BO].into_iter().for_each(|user| fixture.report_session(2, user, Some((3, 3))));
+    assert_eq!(fixture.check_effect(&mut mute), Err(vec![DEVICE]));
+
+    // The relay that is cut off would still serve the device as Anna.
+    fixture.cut_off_relay(&[]);
+    let mut handover = fixture.apply_change(sign_in("Bo"));
+    [ANNA, BO, DEVICE].into_iter().for_each(|user| fixture.report_session(2, user, Some((4, 3))));
+    assert_eq!(fixture.check_effect(&mut handover), Err(vec![DEVICE]));
+    fixture.report_session(2, DEVICE, Some((4, 4)));
+    fixture.advance_ms(300);
+    assert_eq!(fixture.check_effect(&mut handover), Ok(()));
+}

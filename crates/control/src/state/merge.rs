@@ -26,7 +26,9 @@ pub(super) fn merge_change(
     let (mut conflicting_user, mut skipped_user) = (None, None);
     change.operations.retain(|operation| {
         let user = operation.get_user_name().and_then(|name| snapshot.find_user(name));
-        let Some(user) = user.filter(|user| user.changed_at.0 > base_version) else { return true };
+        let Some(user) = user.filter(|user| user.get_edit_version().0 > base_version) else {
+            return true;
+        };
         match (rule, compare_membership(snapshot, user, operation)) {
             (ConflictRule::SkipSuperseded, Overlap::Superseded) => {
                 skipped_user = Some(user);
@@ -41,10 +43,10 @@ pub(super) fn merge_change(
     });
     match conflicting_user.or(skipped_user.filter(|_| change.operations.is_empty())) {
         Some(user) => {
-            let record = state.find_audit_record(user.changed_at);
+            let record = state.find_audit_record(user.get_edit_version());
             Err(describe_conflict(
                 (EntityKind::User, &user.name),
-                user.changed_at,
+                user.get_edit_version(),
                 record.as_deref(),
             ))
         }

@@ -229,3 +229,16 @@ fn a_browser_route_ends_in_the_version_that_ends_its_right() {
         assert_eq!(port.state.find_voice("1").is_some(), channel_count.is_some());
     }
 }
+
+#[test]
+fn a_sign_in_or_a_call_is_no_conflict_for_an_operator() {
+    let mut port = Port::new();
+    let base_version = Some(port.state.snapshot.revision.version.0);
+    port.sign_in("unit 1", "badge-of-anna").unwrap();
+    port.send_action("Bo", HeadsetAction::StartCall { callee: "Anna".into() }).unwrap();
+    let mute = ChangeCommand::new(&Operation::mute_user("Anna").into());
+    let mute = ChangeCommand { base_version, ..mute };
+    port.apply_command(mute.clone()).unwrap();
+    port.send_action("unit 1", HeadsetAction::SignOut).unwrap();
+    assert_eq!(port.apply_command(mute).unwrap_err().kind(), RejectionKind::Conflict);
+}

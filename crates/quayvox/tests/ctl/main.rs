@@ -25,3 +25,4 @@ mod rebuild;
 mod relay_addresses;
 mod rights;
 mod routing;
+mod shift;

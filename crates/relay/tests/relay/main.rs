@@ -7,6 +7,7 @@ mod faulty_headset;
 mod forwarding;
 mod limits;
 mod overload;
+mod patches;
 mod presence;
 mod revisions;
 mod scale;

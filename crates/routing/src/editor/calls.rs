@@ -28,7 +28,7 @@ impl Snapshot {
         };
         for (party, other) in [(caller, callee), (callee, caller)] {
             self.check_reach(party, &self.users[&other].name, self.users[&other].site)?;
-            let user = self.edit_user(party);
+            let user = self.edit_user_status(party);
             user.call = Some(id);
             let (name, right_id) = (user.name.clone(), RightId::from_channel(id));
             let speaker = Speaker { name, right_id, speak_since: version, muted: user.muted };
@@ -57,7 +57,7 @@ impl Snapshot {
     pub(super) fn end_call(&mut self, user: UserId) {
         let channel = self.users[&user].call.and_then(|id| self.channels.remove(&id));
         for party in channel.iter().flat_map(|channel| &channel.listeners) {
-            self.edit_user(*party).call = None;
+            self.edit_user_status(*party).call = None;
         }
     }
 }

@@ -24,8 +24,8 @@ impl Snapshot {
         let version = self.revision.version;
         // A headset that predates calls computes its view's version without the call's slice.
         if let Some(call) = self.channels[&id].call {
-            self.edit_user(call.caller);
-            self.edit_user(call.callee);
+            self.edit_user_status(call.caller);
+            self.edit_user_status(call.callee);
         }
         let slice = Arc::make_mut(&mut self.edit_channel(id).slice);
         slice.changed_at = version;

@@ -48,7 +48,7 @@ impl Snapshot {
     }
 
     fn edit_holding(&mut self, id: UserId) -> &mut User {
-        let user = self.edit_user(id);
+        let user = self.edit_user_status(id);
         user.holding_changed_at = user.changed_at;
         user
     }

@@ -22,7 +22,9 @@ impl Snapshot {
             for &channel in ids.iter().filter(|other| **other != id) {
                 let links = &self.channels[&id].patches;
                 if let Err(index) = links.binary_search_by_key(&channel, |link| link.channel) {
-                    self.edit_slice(id).patches.insert(index, PatchLink { channel, since });
+                    let slice = self.edit_slice(id);
+                    slice.patches.insert(index, PatchLink { channel, since });
+                    slice.patched_at = since;
                 }
             }
         }
@@ -45,7 +47,7 @@ impl Snapshot {
         }
         // Each member loses a right, and a headset stores its view only when its user changes.
         for user in Vec::from_iter(self.iter_audience(&channel)) {
-            self.edit_user(user);
+            self.edit_user_status(user);
         }
         self.patched_channels.remove(&id);
         for link in std::mem::take(&mut self.edit_slice(id).patches) {

@@ -26,7 +26,15 @@ impl Snapshot {
 
     pub(super) fn edit_user(&mut self, id: UserId) -> &mut User {
         let user = Arc::make_mut(&mut self.users[&id]);
-        user.changed_at = self.revision.version;
+        (user.changed_at, user.edited_at) = (self.revision.version, None);
+        user
+    }
+
+    /// Like [`Self::edit_user`], but keeps [`User::get_edit_version`].
+    pub(super) fn edit_user_status(&mut self, id: UserId) -> &mut User {
+        let edited_at = Some(self.users[&id].get_edit_version());
+        let user = self.edit_user(id);
+        user.edited_at = edited_at;
         user
     }
 

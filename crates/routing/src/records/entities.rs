@@ -45,6 +45,8 @@ pub(crate) struct UserRecord {
     sites: Vec<u32>,
     #[prost(uint32, tag = 19)]
     badge_serial: u32,
+    #[prost(uint64, optional, tag = 20)]
+    edited_at: Option<u64>,
 }
 
 #[derive(Clone, Copy, PartialEq, prost::Message)]
@@ -110,6 +112,8 @@ pub(crate) struct SliceRecord {
     call: Option<CallRecord>,
     #[prost(message, repeated, tag = 11)]
     patches: Vec<PatchLinkRecord>,
+    #[prost(uint64, tag = 12)]
+    patched_at: u64,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
@@ -125,6 +129,9 @@ pub(crate) struct SpeakerRecord {
     /// Absent if it is `RightId::from_channel` of the slice's channel.
     #[prost(message, optional, tag = 5)]
     right_id: Option<RightIdRecord>,
+    /// Present if `speak_since` holds a grant instead; see `SliceRecord::state_own_grant`.
+    #[prost(uint64, optional, tag = 6)]
+    actual_speak_since: Option<u64>,
 }
 
 impl From<&User> for UserRecord {
@@ -144,6 +151,7 @@ impl From<&User> for UserRecord {
             number: user.number.as_deref().map(Into::into),
             shares_name: user.shares_name,
             badge_serial: user.badge_serial,
+            edited_at: user.edited_at.map(|version| version.0),
             holder: user.holder.map(|id| id.0),
             device: user.device.map(|id| id.0),
             holding_changed_at: user.holding_changed_at.0,
@@ -170,6 +178,7 @@ impl From<&UserRecord> for User {
             number: record.number.as_deref().map(Into::into),
             shares_name: record.shares_name,
             badge_serial: record.badge_serial,
+            edited_at: record.edited_at.map(Version),
             holder: record.holder.map(UserId),
             device: record.device.map(UserId),
             holding_changed_at: Version(record.holding_changed_at),
@@ -187,6 +196,7 @@ impl SpeakerRecord {
             name: name.to_string(),
             speak_since: speak_since.0,
             muted: *muted,
+            actual_speak_since: None,
             right_id: (*right_id != RightId::from_channel(channel)).then(|| (*right_id).into()),
         }
     }
@@ -206,6 +216,7 @@ impl SliceRecord {
             safety_critical: slice.safety_critical,
             evacuation: slice.evacuation,
             recorded: slice.recorded,
+            patched_at: slice.patched_at.0,
             call: slice.call.map(|Call { caller, callee, is_answered }| CallRecord {
                 caller: caller.0,
                 callee: callee.0,
@@ -228,13 +239,30 @@ impl SliceRecord {
         record
     }
 
+    /// A headset of version 0.1.0 stamps its `speak_since` as the grant, so in the view of `user`
+    /// that field must cover the patches of `slice`.
+    pub fn state_own_grant(mut self, slice: &ChannelSlice, user: UserId) -> Self {
+        if let Some(own) =
+            slice.speakers.get(&user).filter(|own| own.speak_since < slice.patched_at)
+        {
+            self.speakers.retain(|record| record.user != user.0);
+            self.speakers.push(SpeakerRecord {
+                speak_since: slice.patched_at.0,
+                actual_speak_since: Some(own.speak_since.0),
+                ..SpeakerRecord::new(slice.id, user, own)
+            });
+        }
+        self
+    }
+
     pub fn apply_to(&self, base: Option<&ChannelSlice>) -> ChannelSlice {
         let mut speakers = get_speakers(base);
         for user in &self.removed_speakers {
             speakers.remove(&UserId(*user));
         }
         for record in &self.speakers {
-            let (name, speak_since) = (record.name.as_str().into(), Version(record.speak_since));
+            let name = record.name.as_str().into();
+            let speak_since = Version(record.actual_speak_since.unwrap_or(record.speak_since));
             let right_id =
                 record.right_id.map_or(RightId::from_channel(ChannelId(self.id)), Into::into);
             let speaker = Speaker { name, right_id, speak_since, muted: record.muted };
@@ -248,6 +276,7 @@ impl SliceRecord {
             safety_critical: self.safety_critical,
             evacuation: self.evacuation,
             recorded: self.recorded,
+            patched_at: Version(self.patched_at),
             call: self.call.map(|CallRecord { caller, callee, is_answered }| Call {
                 caller: UserId(caller),
                 callee: UserId(callee),

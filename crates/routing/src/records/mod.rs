@@ -97,13 +97,14 @@ impl ChannelRecord {
             .speakers
             .get(&user)
             .map(|speaker| (user, Speaker { name: "".into(), ..speaker.clone() }));
-        let (name, changed_at, patches) = Default::default();
+        let (name, changed_at, patches, patched_at) = Default::default();
         Self::new(
             channel,
             &ChannelSlice {
                 name,
                 changed_at,
                 patches,
+                patched_at,
                 speakers: speaker.into_iter().collect(),
                 ..ChannelSlice::clone(channel)
             },

@@ -79,14 +79,24 @@ pub async fn run_command(command: ChangeCommand, context: &Context) -> anyhow::R
         ChangeCommand::Unmute { users } => {
             users.iter().map(|user| Operation::unmute_user(user)).collect()
         }
-        ChangeCommand::Apply { file } => read_change(&file)?,
+        ChangeCommand::Apply { file } => {
+            let Batch { operations, badges } = read_change(&file)?;
+            return context.submit_with_badges(Change { operations }, badges).await;
+        }
         ChangeCommand::Undo { version } => return undo_change(version, context).await,
         ChangeCommand::Effect { version } => return show_effect(Version(version), context).await,
     };
     context.submit_change(change).await
 }
 
-pub fn read_change(path: &Path) -> anyhow::Result<Change> {
+#[derive(Default, serde::Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct Batch {
+    operations: Vec<Operation>,
+    badges: Vec<quayvox_api::types::BadgeAssignment>,
+}
+
+pub fn read_change<T: serde::de::DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
     let text = match path.to_str() {
         Some("-") => std::io::read_to_string(std::io::stdin()),
         _ => std::fs::read_to_string(path),

@@ -4,7 +4,7 @@ use std::cell::OnceCell;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use quayvox_api::types::{Acknowledgement, ChangeRequest, Effect};
+use quayvox_api::types::{Acknowledgement, BadgeAssignment, ChangeRequest, Effect};
 use quayvox_api::{Client, ClientConfig, ClusterFile, Request};
 use quayvox_node::files::write_private_file;
 use quayvox_routing::{Change, Version};
@@ -136,7 +136,15 @@ impl Context {
 
     /// Submits `change`, and prints its version.
     pub async fn submit_change(&self, change: impl Into<Change>) -> anyhow::Result<()> {
-        let request = self.build_change_request(change);
+        self.submit_with_badges(change, Vec::new()).await
+    }
+
+    pub async fn submit_with_badges(
+        &self,
+        change: impl Into<Change>,
+        badges: Vec<BadgeAssignment>,
+    ) -> anyhow::Result<()> {
+        let request = ChangeRequest { badges, ..self.build_change_request(change) };
         self.report_change(self.get_client().submit_change(&request).await?).await
     }
 

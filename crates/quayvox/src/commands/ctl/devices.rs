@@ -109,6 +109,7 @@ fn format_devices(devices: &[DeviceDetails]) -> String {
     let rows = devices.iter().map(|device| {
         let state = match (device.enrolled, device.online) {
             (false, _) => "not enrolled",
+            _ if device.locked => "locked",
             (true, true) => "online",
             (true, false) => "offline",
         };

@@ -177,8 +177,7 @@ async fn submit_with_badge(
     context: &Context,
 ) -> anyhow::Result<()> {
     let badges = Vec::from_iter(badge.map(|badge| BadgeAssignment { user, badge }));
-    let request = ChangeRequest { badges, ..context.build_change_request(operation) };
-    context.report_change(context.get_client().submit_change(&request).await?).await
+    context.submit_with_badges(operation, badges).await
 }
 
 pub async fn print_enrolment_token(

@@ -252,6 +252,8 @@ fn parse_entry(
         }
         match kind {
             Column::Name => entry.name = text,
+            // A placeholder, such as "-" or "n/a".
+            Column::Number if !text.contains(char::is_numeric) => {}
             Column::Number => entry.number = Some(remove_number_format(&text)),
             Column::Site => entry.site = Some(text),
             Column::Channel { listen_only } => {

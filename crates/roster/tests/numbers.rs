@@ -59,6 +59,7 @@ fn a_number_matches_however_a_spreadsheet_saved_it() {
 fn a_row_that_could_mean_two_people_is_an_issue() {
     for (rows, options, expected) in [
         ("Jan;;B", CREATE, r#"use one of "Jan (001234)", "Jan (7)""#),
+        ("Jan;n/a;B", CREATE, "is ambiguous"),
         ("Bo;7;B", CREATE, r#"belongs to "Jan (7)", not to "Bo""#),
         ("Jan;8;B", CREATE, r#"belongs to "Bo", not to "Jan""#),
         ("Bo;9;B", MATCH, r#"with number "9" does not exist"#),

@@ -19,7 +19,9 @@ pub fn fold_number(number: &str) -> String {
 pub fn normalize_number(number: &str) -> Result<Arc<str>, OperationError> {
     let number: String = number.trim().chars().take(MAX_NUMBER_LENGTH + 1).collect();
     let is_allowed = |character: char| character.is_alphanumeric() || "-_/".contains(character);
-    if !(1..=MAX_NUMBER_LENGTH).contains(&number.chars().count()) || !number.chars().all(is_allowed)
+    if !(1..=MAX_NUMBER_LENGTH).contains(&number.chars().count())
+        || !number.chars().all(is_allowed)
+        || !number.contains(char::is_numeric)
     {
         return Err(OperationError::InvalidNumber(number));
     }

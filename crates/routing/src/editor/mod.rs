@@ -64,7 +64,7 @@ pub enum OperationError {
     #[error("phase {0:?} does not follow the present phase of the CA's rotation")]
     UnexpectedPhase(crate::RotationPhase),
     #[error(
-        "number must have 1 to {MAX_NUMBER_LENGTH} letters, digits, '-', '_' or '/', got {0:?}"
+        "number must have 1 to {MAX_NUMBER_LENGTH} letters, digits, '-', '_' or '/', one of them a digit, got {0:?}"
     )]
     InvalidNumber(String),
     #[error("number {number:?} belongs to user {user:?}; case and leading zeros are ignored")]

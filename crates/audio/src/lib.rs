@@ -7,6 +7,9 @@
 mod codec;
 mod cue;
 mod drift;
+#[cfg(feature = "echo-cancellation")]
+mod echo_canceller;
+mod echo_filter;
 mod frame_queue;
 mod gain_control;
 mod limiter;
@@ -22,6 +25,9 @@ pub use codec::{
     CodecError, CodecMode, Decoder, Encoder, EncoderConfig, MAX_ENCODED_FRAME_SIZE, Payload,
 };
 pub use cue::{Cue, CuePlayer};
+#[cfg(feature = "echo-cancellation")]
+pub use echo_canceller::EchoCanceller;
+pub use echo_filter::EchoFilter;
 pub use frame_queue::{Frame, InsertOutcome};
 pub use gain_control::GainControl;
 pub use mixer::{Bus, Mixer};

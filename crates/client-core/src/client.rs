@@ -159,7 +159,7 @@ impl ClientCore {
         }
         let (engine, mut has_new_view) = (&mut self.stack.engine, false);
         while let Some(event) = engine.poll_event() {
-            has_new_view |= matches!(event, Event::ViewApplied(_));
+            has_new_view |= matches!(event, Event::ViewApplied(_) | Event::HolderChanged { .. });
             let is_overridden = matches!(event, Event::TalkChannelChanged { .. })
                 && self.controls.pending_channel.is_some();
             if !is_overridden

@@ -42,6 +42,10 @@ pub struct Options {
     /// Leave the microphone's level unchanged
     #[arg(long)]
     pub(crate) no_gain_control: bool,
+    /// Remove a loudspeaker's sound from the microphone, which takes 9 ms of the deadline
+    // Off because a headset needs those 9 ms for loss repair. See `journal/echo-cancellation.md`.
+    #[arg(long)]
+    pub(crate) echo_cancellation: bool,
     /// Bind a key of an input device to `talk` or to any command, as in
     /// talk=/dev/input/event3:KEY_F1; repeatable
     #[arg(long = "button", value_name = "ACTION=DEVICE:KEY")]

@@ -81,7 +81,8 @@ int quayvox_get_deadline(quayvox_headset *headset, uint64_t *deadline_us);
 int quayvox_capture_audio(quayvox_headset *headset, uint64_t now_us, const float *samples, size_t sample_count);
 int quayvox_render_audio(quayvox_headset *headset, uint64_t now_us, float *samples, size_t sample_count);
 
-/* Executes a command of docs/headset.md, such as "press", "channel crane-1" or "emergency".
+/* Executes a command of docs/headset.md, such as "press", "emergency", "call Anna" or
+ * "sign-in 04A1B2".
  * "status" produces a "status" event. */
 int quayvox_execute_command(quayvox_headset *headset, uint64_t now_us, const char *command);
 
@@ -92,6 +93,10 @@ int quayvox_poll_event(quayvox_headset *headset, const char **json);
 /* Call it within 100 ms when a device is unplugged or muted, and again when it recovers. */
 int quayvox_set_device_faults(quayvox_headset *headset, uint64_t now_us, bool is_microphone_lost,
                               bool is_earpiece_lost, bool is_talk_control_lost);
+
+/* For a loudspeaker: removes its sound from the microphone, which takes 9 ms of the deadline. Call it
+ * before the first block. */
+int quayvox_enable_echo_cancellation(quayvox_headset *headset);
 
 /* Optional: tells the relays at once that a socket has a new local address. */
 int quayvox_handle_address_change(quayvox_headset *headset, uint64_t now_us);

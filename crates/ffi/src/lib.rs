@@ -15,6 +15,7 @@ use std::ffi::{c_char, c_int};
 use std::slice;
 
 use anyhow::{Context as _, Result, ensure};
+use quayvox_audio::EchoCanceller;
 use quayvox_client_core::command::TalkOption;
 use quayvox_client_core::{ClientSettings, HostedClient as Handle, OutgoingDatagram};
 use quayvox_headset::{AccessPoint, DeviceFaults};
@@ -258,6 +259,14 @@ pub extern "C" fn quayvox_set_radio_state(
             (&mut headset.core.stack.engine, (signal_dbm != 0).then_some(signal_dbm));
         engine.set_power_save(headset.now, has_power_save);
         engine.set_access_point((bssid != 0).then_some(AccessPoint { bssid, signal_dbm }));
+        Ok(0)
+    })
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn quayvox_enable_echo_cancellation(headset: Option<&mut Handle>) -> c_int {
+    call_headset(headset, 0, |headset| {
+        headset.core.stack.engine.set_echo_filter(Box::<EchoCanceller>::default());
         Ok(0)
     })
 }

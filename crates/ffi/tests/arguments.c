@@ -76,6 +76,8 @@ int main(int argument_count, char **arguments) {
     assert(strstr(status, "\"input_level\":1.0") && strstr(status, "\"device_delay_ms\":7.0"));
     assert(strstr(status, "\"is_microphone_lost\":false,\"is_earpiece_lost\":true,\"is_talk_control_lost\":false"));
 
+    assert(quayvox_enable_echo_cancellation(headset) == 0);
+    for (int index = 0; index < 4; index++) assert(quayvox_capture_audio(headset, now_us, samples, 240) == 0);
     assert(quayvox_execute_command(headset, now_us, "volume 150") == 0);
     quayvox_close_headset(headset);
     options.is_listen_only = true;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quayvox_audio::Cue;
+use quayvox_audio::{Cue, EchoFilter};
 use quayvox_protocol::access::{AlertId, MAX_REQUEST_TEXT_LENGTH, RequestAction, RequestKind};
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{ChannelId, UserId};
@@ -49,7 +49,13 @@ impl Headset {
     /// Sets how long after their `end_time` samples reach `capture`. Frames announce it, so that
     /// relays and listeners wait for them.
     pub fn set_capture_delay(&mut self, delay: Duration) {
-        self.uplink.set_capture_delay(delay);
+        self.uplink.set_capture_delay(delay + self.transmitter.get_filter_delay());
+    }
+
+    /// For a loudspeaker. No call of `capture` or `render` may be omitted afterwards. The filter's
+    /// delay counts towards each frame's age.
+    pub fn set_echo_filter(&mut self, filter: Box<dyn EchoFilter>) {
+        self.transmitter.set_echo_filter(filter);
     }
 
     /// Returns how many more samples `capture` needs to complete a frame. Until the microphone has
@@ -169,8 +175,8 @@ impl Headset {
     /// Leaves or declines the call, and returns the next bursts to the selected channel. It needs no
     /// control majority.
     pub fn hang_up(&mut self, now: LocalTime) {
-        self.end_call(now);
         self.divert_talk(None);
+        self.end_call(now);
     }
 
     fn end_call(&mut self, now: LocalTime) {

@@ -161,6 +161,8 @@ impl Headset {
             diversion = slice.map(|slice| Diversion::Channel(slice.id));
             if diversion.is_none() {
                 self.outputs.play_cue(Cue::CallEnded);
+                let (transmitter, mut context) = self.borrow_transmitter();
+                transmitter.abandon_call(&mut context);
             }
             self.divert_talk(diversion);
         }
@@ -228,7 +230,8 @@ impl Headset {
                 self.outputs.play_cue(Cue::RequestRefused);
                 if kind == RequestKind::StartCall {
                     self.call.has_abandoned_request = may_apply;
-                    self.divert_talk(None);
+                    let (transmitter, mut context) = self.borrow_transmitter();
+                    transmitter.abandon_call(&mut context);
                 }
             }
             _ => {}

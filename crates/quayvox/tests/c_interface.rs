@@ -134,6 +134,30 @@ fn the_example_talks_and_listens_before_and_after_a_relay_crash() {
 }
 
 #[test]
+fn the_example_signs_in_on_a_pooled_device_and_calls() {
+    let (cluster, _) = start_cluster();
+    let path = cluster.get_path("unit.json");
+    cluster.run_ctl_json(&["user", "update", "alice", "--badge", "04A1B2"]);
+    cluster.run_ctl_json(&["device", "add", "unit"]);
+    cluster.run_ctl_json(&["device", "credentials", "unit", "--output", path.to_str().unwrap()]);
+    let mut intercom = Intercom::start(&cluster, &path);
+    let mut peer = Client::connect(&cluster.add_member("bob", "crew")).unwrap();
+    intercom.send_command("sign-in 04a1b2");
+    assert_eq!(intercom.wait_for_event("signed_in")["user"], "alice");
+    peer.press_talk().unwrap();
+    for (commands, channel) in
+        [("call bob\npress", "private call"), ("hang-up\nemergency", "emergency of alice")]
+    {
+        intercom.send_command(commands);
+        wait_until("the burst starts", || {
+            peer.exchange_block(&[0.0; _]).unwrap();
+            intercom.wait_for_event("burst_started")["channel"] == channel
+        });
+        intercom.exchange_tones(&mut peer);
+    }
+}
+
+#[test]
 fn each_function_accepts_valid_arguments_and_names_an_invalid_one() {
     let (cluster, credentials_path) = start_cluster();
     expect_success(

@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use anyhow::bail;
 use crossbeam_channel::Receiver;
+use quayvox_audio::EchoCanceller;
 use quayvox_client_core::{ClientCore, ClientSettings, Controls};
 use quayvox_headset::TalkMode;
 use quayvox_node::process::register_shutdown_flag;
@@ -87,6 +88,9 @@ impl EngineLoop {
         settings.engine.has_gain_control = !options.no_gain_control;
         let (now, waker) = (context.clock.now(), context.waker.clone());
         let mut core = ClientCore::start(settings, now, move || waker.wake())?;
+        if options.echo_cancellation {
+            core.stack.engine.set_echo_filter(Box::<EchoCanceller>::default());
+        }
         if options.lone_worker.is_some() {
             core.stack.engine.set_lone_worker_interval(now, options.lone_worker);
         }

@@ -135,6 +135,10 @@ impl Emergencies {
             || self.iter_open().any(|alert| alert.id.user == sender.0)
     }
 
+    pub fn get_voice_timeout(&self) -> Option<LocalTime> {
+        self.voice_deadlines.values().copied().min()
+    }
+
     /// Returns whether `carries_voice` may have changed.
     pub fn expire_voice(&mut self, now: LocalTime) -> bool {
         self.voice_deadlines.extract_if(.., |_, deadline| *deadline <= now).count() > 0
@@ -204,7 +208,7 @@ impl Emergencies {
     }
 
     pub fn poll_timeout(&self) -> Option<LocalTime> {
-        self.voice_deadlines.values().copied().chain(self.next_offer_at).min()
+        self.next_offer_at
     }
 
     /// Passes each due offer to `broadcast_message`.

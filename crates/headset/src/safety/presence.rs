@@ -40,6 +40,12 @@ impl Presence {
             };
             self.names.retain(|user, _| is_member(user));
         }
+        let id = ChannelId(report.channel);
+        if id.is_alert() {
+            return;
+        } else if id.is_call() {
+            self.reports.retain(|(source, channel), _| *source != connection || !channel.is_call());
+        }
         let names = std::mem::take(&mut report.names).into_iter();
         self.names.extend(names.map(|(user, name)| (UserId(user), name.into())));
         self.reports.insert((connection, ChannelId(report.channel)), report);
@@ -70,7 +76,7 @@ impl Presence {
         self.current.retain(|channel, _| view.get_channel(*channel).is_some());
         let primary = connections.get_primary().map(|primary| primary.connection);
         let mut dropped = Vec::new();
-        for channel in &view.channels {
+        for channel in view.channels.iter().chain(&view.call) {
             let Some(report) = primary.and_then(|primary| self.reports.get(&(primary, channel.id)))
             else {
                 continue;

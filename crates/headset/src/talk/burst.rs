@@ -1,11 +1,12 @@
 //! The current burst: its route, and the frames that are sent on it.
 
-use quayvox_audio::{CodecMode, Payload};
+use quayvox_audio::{CodecMode, EchoFilter, Payload};
 use quayvox_protocol::datagram::FRAME_DURATION;
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{ChannelId, Route, View};
 
 use super::TalkContext;
+use super::emergency_microphone::CUE_DURATION;
 use super::microphone::{Microphone, PcmFrame};
 use super::radio_check::RadioCheck;
 use crate::{BurstEndReason, Event};
@@ -21,8 +22,8 @@ pub(super) enum Trigger {
 struct Burst {
     /// Fixed for the whole burst, except for its grant.
     route: Route,
-    /// When `route.grant` was last replaced. Earlier audio may predate a mute, and is not sent.
-    renewed_at: LocalTime,
+    /// Earlier audio is not sent: it may predate a mute, or the cue of an open microphone.
+    valid_from: LocalTime,
     trigger: Trigger,
 }
 
@@ -31,12 +32,19 @@ pub(super) struct BurstSender {
     /// Allocated at the first `capture`.
     microphone: Option<Box<Microphone>>,
     has_gain_control: bool,
+    pub echo_filter: Option<Box<dyn EchoFilter>>,
     pub radio_check: Option<RadioCheck>,
 }
 
 impl BurstSender {
     pub fn new(has_gain_control: bool) -> Self {
-        Self { burst: None, microphone: None, has_gain_control, radio_check: None }
+        Self {
+            burst: None,
+            microphone: None,
+            has_gain_control,
+            echo_filter: None,
+            radio_check: None,
+        }
     }
 
     pub fn get_route(&self) -> Option<Route> {
@@ -57,17 +65,21 @@ impl BurstSender {
 
     pub fn get_buffered_sample_count(&self) -> usize {
         self.microphone.as_ref().map_or(0, |microphone| microphone.get_sample_count())
+            + self.echo_filter.as_ref().map_or(0, |filter| filter.get_pending_sample_count())
     }
 
     pub fn discard_audio(&mut self) {
         self.microphone.iter_mut().for_each(|microphone| microphone.discard_audio());
+        self.echo_filter.iter_mut().for_each(|filter| filter.discard_input());
     }
 
     pub fn start_burst(&mut self, route: Route, trigger: Trigger, context: &mut TalkContext) {
         if trigger == Trigger::Button {
             self.microphone.iter_mut().for_each(|microphone| microphone.handle_press());
+            self.echo_filter.iter_mut().for_each(|filter| filter.discard_input());
         }
-        self.burst = Some(Burst { route, renewed_at: LocalTime::default(), trigger });
+        let valid_from = if trigger == Trigger::Emergency { context.input_at - CUE_DURATION } else { LocalTime::default() };
+        self.burst = Some(Burst { route, valid_from, trigger });
         context.outputs.emit_event(Event::BurstStarted { channel: route.channel });
     }
 
@@ -78,7 +90,7 @@ impl BurstSender {
         context: &mut TalkContext,
     ) {
         if let Some(burst) = &self.burst {
-            if frame.captured_at < burst.renewed_at {
+            if frame.captured_at < burst.valid_from {
                 // The encoder's lookahead would carry this audio into the next frame.
                 frame = PcmFrame::create_silence(frame.captured_at);
             }
@@ -96,7 +108,7 @@ impl BurstSender {
         context: &mut TalkContext,
     ) {
         let Some(burst) = &self.burst else { return };
-        if captured_at >= burst.renewed_at {
+        if captured_at >= burst.valid_from {
             let TalkContext { uplink, connections, outputs, .. } = context;
             let stamp = uplink.send_frame(burst.route, captured_at, payload, is_last, connections);
             outputs.counters.captured_frame_count += 1;
@@ -147,7 +159,7 @@ impl BurstSender {
             && route.grant > burst.route.grant
             && view.get_channel(route.channel).is_some_and(|channel| channel.safety_critical);
         if is_renewed {
-            (burst.route, burst.renewed_at) = (route, context.input_at);
+            (burst.route, burst.valid_from) = (route, context.input_at);
             self.discard_audio();
             context.uplink.send_end(context.connections);
         }

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use quayvox_audio::{Cue, FRAME_SAMPLE_COUNT, Payload, measure_peak};
+use quayvox_audio::{
+    Cue, EchoFilter, FRAME_SAMPLE_COUNT, Payload, convert_samples_to_duration, measure_peak,
+};
 use quayvox_protocol::datagram::{FRAME_DURATION, SpeechLevel, Stamp};
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{ChannelId, Route, View};
@@ -42,6 +44,8 @@ pub(crate) struct Transmitter {
     pause_deadline: Option<LocalTime>,
     /// When a view last changed the route of the next burst. Earlier audio was not meant for it.
     route_changed_at: LocalTime,
+    /// Reused for each block of the echo filter.
+    filtered_samples: Vec<f32>,
     pub input_level: f32,
 }
 
@@ -56,6 +60,7 @@ impl Transmitter {
             is_speech: false,
             pause_deadline: None,
             route_changed_at: LocalTime::default(),
+            filtered_samples: Vec::new(),
             input_level: 0.0,
         }
     }
@@ -83,10 +88,42 @@ impl Transmitter {
     }
 
     pub fn get_missing_sample_count(&self) -> usize {
-        FRAME_SAMPLE_COUNT - self.sender.get_buffered_sample_count()
+        FRAME_SAMPLE_COUNT.saturating_sub(self.sender.get_buffered_sample_count()).max(1)
+    }
+
+    pub fn set_echo_filter(&mut self, filter: Box<dyn EchoFilter>) {
+        self.sender.echo_filter = Some(filter);
+    }
+
+    pub fn get_filter_delay(&self) -> Duration {
+        self.sender.echo_filter.as_ref().map(|filter| filter.get_delay()).unwrap_or_default()
+    }
+
+    pub fn record_output(&mut self, samples: &[f32]) {
+        self.sender.echo_filter.iter_mut().for_each(|filter| filter.record_output(samples));
     }
 
     pub fn capture_samples(
+        &mut self,
+        end_time: LocalTime,
+        samples: &[f32],
+        context: &mut TalkContext,
+    ) {
+        let Some(filter) = &mut self.sender.echo_filter else {
+            return self.send_samples(end_time, samples, context);
+        };
+        let mut filtered = std::mem::take(&mut self.filtered_samples);
+        filtered.clear();
+        filter.filter_input(samples, &mut filtered);
+        let delay =
+            filter.get_delay() + convert_samples_to_duration(filter.get_pending_sample_count());
+        if !filtered.is_empty() {
+            self.send_samples(end_time - delay, &filtered, context);
+        }
+        self.filtered_samples = filtered;
+    }
+
+    fn send_samples(
         &mut self,
         end_time: LocalTime,
         mut samples: &[f32],
@@ -135,6 +172,12 @@ impl Transmitter {
 
     pub fn clear_selection(&mut self, outputs: &mut Outputs) {
         self.selection.clear_channel(outputs);
+    }
+
+    /// Returns the next bursts to the selected channel. Earlier audio was meant for the call.
+    pub fn abandon_call(&mut self, context: &mut TalkContext) {
+        self.route_changed_at = context.input_at;
+        self.set_diversion(None, context);
     }
 
     /// Gives the next bursts to a call or an alert, or returns them to the selected channel.
@@ -359,7 +402,7 @@ impl Transmitter {
         {
             self.sender.flush_burst(context);
         }
-        if is_next_changed || is_revoked {
+        if is_next_changed {
             self.route_changed_at = now;
         }
         if is_revoked && !self.sender.renew_grant(view, context)

@@ -82,7 +82,7 @@ fn without_a_majority_the_holder_survives_a_restart_and_another_badge_locks_the_
     assert_eq!(find_partners(&mut testbed), [DRIVER]);
     present_badge(&mut testbed, "bo", 3100);
     assert_eq!(testbed.clients[UNIT].find_cue_times(Cue::RequestRefused).len(), 1);
-    assert_eq!(testbed.clients[DRIVER].find_cue_times(Cue::MemberLeft).len(), 1);
+    assert_eq!(testbed.get_alarms(DRIVER), [Cue::MemberDropped]);
     for _ in 0..2 {
         assert_eq!(find_partners(&mut testbed), [0; 0]);
         restart_unit(&mut testbed);
@@ -107,6 +107,7 @@ fn a_sign_out_without_a_majority_survives_a_restart_and_applies_later() {
     testbed.advance_millis(100);
     restart_unit(&mut testbed);
     testbed.advance_millis(3000);
+for i in [DRIVER, UNIT] { for e in &testbed.clients[i].events { eprintln!("{i} {:.150}", format!("{e:?}")); } } //DEBUG
     assert!(testbed.clients[DRIVER].find_cue_times(Cue::MemberDropped).is_empty());
     assert_eq!(find_partners(&mut testbed), [0; 0]);
     testbed.is_control_up = true;

@@ -5,9 +5,11 @@
 mod support;
 
 mod alarms;
+mod conversations;
 mod delay;
 mod device_faults;
 mod devices;
+mod echo;
 mod exposure;
 mod fixtures;
 mod links;

@@ -1,0 +1,28 @@
+# Emergency voice
+
+## Problem
+
+An emergency was only a siren. Its voice must reach people who share no channel with the sender, with no control majority, and a listener
+must still never play a talker who is muted at the version that it has applied. A listener's view does not name those talkers.
+
+## The route
+
+| Option | Result |
+| --- | --- |
+| A channel that the control group creates | Needs a majority. Not built |
+| A special case in the gate and the fan-out, like the radio check's | The radio check stays on one relay. This would need its own destinations, presence, priority and repair. Not built |
+| **A channel that each relay derives from its alerts** | Kept. It is added to the forwarding snapshot, as stated rights are. No line of the forwarder or the gate changed |
+
+Relays send the channel's speakers with the revision at which they derived them, before each view. The headset adds it to its view only while it holds the
+alert, and only if that revision is not older than the view. So a lagging relay cannot undo a mute. The cost is that a listener whose two relays are both
+behind it hears only the siren. Sending the report at every revision was rejected: a shift change would cost each recipient 22 messages a second.
+
+In the engine test, with the dispatcher at another site and no control node, the first frame plays within 300 ms of the button. The cue takes 120 ms of that.
+
+## The microphone
+
+- The 10 s start when a relay confirms the alert, not at the press, so an outage does not use them up.
+- The first plan kept a press of the talk button on the emergency. But that route is not supervised, and a released headset does not play it, so
+  a signaller's "stop" could vanish. The later button wins, and the other resumes: the remaining seconds after a release, and a held button after the 10 s.
+- The siren is 5 dB louder than speech, and sounds for 0.9 s of every 3. Skipping its repetitions would hide an emergency whose sender cannot speak.
+  It is lowered by 18 dB, only during speech.

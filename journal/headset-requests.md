@@ -27,7 +27,8 @@ A change of holder with no unanswered sign-in comes from an operator, and unlock
 audio thread computes it. It keeps a badge out of plain sight, but someone with the state file can search a short number.
 
 A locked unit sends the departure records of a power-off, and starts a new stream when it is unlocked, because members ignore a departed stream. A unit
-that is signed out from elsewhere can send none, so reachability reports name each member's pooled unit. Without that, each change of unit is a member alarm.
+that is signed out from elsewhere can send none, so the relay marks its last record as a departure, as for a revoked headset. That check at first
+knew only personal headsets, so a pooled unit whose battery died counted as revoked, and its crew got a cue instead of the alarm.
 
 ## Idle calls
 

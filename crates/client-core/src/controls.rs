@@ -120,7 +120,9 @@ impl Controls {
         engine: &mut Headset,
         now: LocalTime,
     ) -> anyhow::Result<()> {
-        let Some(name) = self.pending_channel.as_ref().filter(|_| !engine.is_signed_out()) else { return Ok(()) };
+        let Some(name) = self.pending_channel.as_ref().filter(|_| !engine.is_signed_out()) else {
+            return Ok(());
+        };
         find_channel(engine, name)
             .and_then(|channel| self.select_channel(engine, now, channel))
             .context("cannot talk on --channel")

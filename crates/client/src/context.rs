@@ -5,11 +5,10 @@ use std::net::UdpSocket;
 use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender};
-use quayvox_headset::LinkIndex;
+use quayvox_headset::{AccessPoint, LinkIndex};
 use quayvox_node::{Clock, Waker};
 
 use crate::command::Command;
-use crate::network::radio::RadioState;
 use crate::notice::Notice;
 
 const INPUT_CAPACITY: usize = 16;
@@ -17,6 +16,12 @@ const INPUT_CAPACITY: usize = 16;
 const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
 /// If nothing reads the events, only this many of the newest are kept.
 const NOTICE_CAPACITY: usize = 1024;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct RadioState {
+    pub access_point: Option<AccessPoint>,
+    pub has_power_save: bool,
+}
 
 pub enum Input {
     /// The sender gets `Done`, `Status` or `Error`.

@@ -9,7 +9,7 @@ use quayvox_protocol::access::{
 };
 use quayvox_protocol::datagram::StreamId;
 use quayvox_protocol::time::LocalTime;
-use quayvox_routing::{ChannelId, UserId, View};
+use quayvox_routing::{ChannelId, UserId, UserKind, View};
 use rand::RngExt;
 
 use crate::requests::RequestResult;
@@ -41,7 +41,10 @@ impl Headset {
         }
         self.views.schedule_confirmation(self.listener.speech_ends_at, view.revision);
         self.confirm_view(now);
-        self.supervision.apply_view(now, &view);
+        // A locked device only repeats the departure of its last wearer.
+        if self.wearer.is_some() || view.user.kind == UserKind::Device {
+            self.supervision.apply_view(now, &view);
+        }
         self.update_link_alarm(now);
         self.update_presence_alarms(now);
     }
@@ -97,15 +100,9 @@ impl Headset {
         self.send_requests(now);
     }
 
-    /// A lock is reported once the request that would change the holder has failed.
     fn report_lock(&mut self, view: &View) {
         let is_locked = self.wearer.is_none() && self.lock.has_current_holder(view);
-        let has_failed = ![RequestKind::SignIn, RequestKind::SignOut]
-            .iter()
-            .any(|kind| self.requests.has_request(*kind));
-        let edit = |details: &mut DeviceDetails| {
-            details.is_locked = is_locked && (has_failed || details.is_locked)
-        };
+        let edit = |details: &mut DeviceDetails| details.is_locked = is_locked;
         if let Some(message) = self.device_reports.edit_details(edit) {
             self.connections.broadcast_message(message, &mut self.outputs);
         }

@@ -14,7 +14,7 @@ use wl_nl80211::{
 };
 
 use super::links::LinkSource;
-use crate::context::{Context, Input};
+use crate::context::{Context, Input, RadioState};
 use crate::notice::Notice;
 
 /// A network manager may turn power save on again at each association.
@@ -23,12 +23,6 @@ const POLL_INTERVAL: Duration = Duration::from_secs(2);
 const POWER_SAVE_ATTRIBUTE: u16 = 93;
 const POWER_SAVE_MESSAGE: &str = "Wi-Fi power save is on, and costs airtime; the client needs \
                                   CAP_NET_ADMIN to turn it off";
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct RadioState {
-    pub access_point: Option<AccessPoint>,
-    pub has_power_save: bool,
-}
 
 trait RadioControl {
     /// Returns the attributes of each reply. A request that fails has none.

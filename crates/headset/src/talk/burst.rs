@@ -78,7 +78,11 @@ impl BurstSender {
             self.microphone.iter_mut().for_each(|microphone| microphone.handle_press());
             self.echo_filter.iter_mut().for_each(|filter| filter.discard_input());
         }
-        let valid_from = if trigger == Trigger::Emergency { context.input_at - CUE_DURATION } else { LocalTime::default() };
+        let valid_from = if trigger == Trigger::Emergency {
+            context.input_at - CUE_DURATION
+        } else {
+            LocalTime::default()
+        };
         self.burst = Some(Burst { route, valid_from, trigger });
         context.outputs.emit_event(Event::BurstStarted { channel: route.channel });
     }

@@ -9,7 +9,7 @@ use crate::outputs::Outputs;
 
 const OPEN_DURATION: Duration = Duration::from_secs(10);
 /// The audible part of `Cue::MicrophoneOpened`.
-const CUE_DURATION: Duration = Duration::from_millis(120);
+pub(super) const CUE_DURATION: Duration = Duration::from_millis(120);
 /// A relay sends the route with the alert, unless it is behind this headset or of an older build.
 const ROUTE_TIMEOUT: Duration = Duration::from_secs(2);
 

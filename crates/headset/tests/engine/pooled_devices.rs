@@ -107,7 +107,6 @@ fn a_sign_out_without_a_majority_survives_a_restart_and_applies_later() {
     testbed.advance_millis(100);
     restart_unit(&mut testbed);
     testbed.advance_millis(3000);
-for i in [DRIVER, UNIT] { for e in &testbed.clients[i].events { eprintln!("{i} {:.150}", format!("{e:?}")); } } //DEBUG
     assert!(testbed.clients[DRIVER].find_cue_times(Cue::MemberDropped).is_empty());
     assert_eq!(find_partners(&mut testbed), [0; 0]);
     testbed.is_control_up = true;
@@ -201,4 +200,12 @@ fn a_unit_with_no_holder_sends_only_the_alert_and_a_new_holder_gets_no_voice_of_
     assert!(alerts.iter().any(|alert| alert.user_name == "unit"));
     assert_eq!(testbed.clients[UNIT].find_cue_times(Cue::AlertOnly).len(), 1);
     assert_eq!(testbed.clients[UNIT].iter_captured().count(), 0);
+}
+
+#[test]
+fn a_unit_that_dies_in_a_quiet_channel_alarms_its_crew() {
+    let mut testbed = start_testbed();
+    testbed.set_link_state(UNIT, LinkState::Down);
+    testbed.advance_millis(2000);
+    assert_eq!(testbed.get_alarms(DRIVER), [Cue::MemberDropped]);
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use quayvox_routing::{AlertChannelUpdate, HeadsetId, Snapshot, User, UserId, ViewUpdate};
+use quayvox_routing::{AlertChannelUpdate, HeadsetId, User, ViewUpdate};
 
 use super::{
     ACCESS_VERSION, Alert, DecodeMessageError, Instance, RequestReply, WireRevision,
@@ -132,10 +132,6 @@ pub struct Reachability {
     /// On a safety-critical channel, the relay's revision. A relay that lags lacks recent joiners.
     #[prost(message, optional, tag = "8")]
     pub revision: Option<WireRevision>,
-    /// On a safety-critical channel, `choose_pooled_headset_id` for each member's pooled device. It
-    /// tells a sign-out from a failure.
-    #[prost(btree_map = "uint32, uint32", tag = "9")]
-    pub pooled_headsets: BTreeMap<u32, u32>,
 }
 
 /// Returns the id that a pooled device's streams have, whose tag none of `holder`'s own headsets has.
@@ -146,15 +142,6 @@ pub fn choose_pooled_headset_id(headset: HeadsetId, holder: &User) -> HeadsetId 
 }
 
 impl Reachability {
-    pub fn collect_pooled_headsets(snapshot: &Snapshot, members: &[u32]) -> BTreeMap<u32, u32> {
-        let find_headset = |id: &u32| {
-            let holder = snapshot.users.get(&UserId(*id))?;
-            let headset = snapshot.users.get(&holder.device?)?.headsets.last()?;
-            Some((*id, choose_pooled_headset_id(*headset, holder).0))
-        };
-        members.iter().filter_map(find_headset).collect()
-    }
-
     pub fn iter_present_members(&self) -> impl Iterator<Item = u32> {
         self.online_members.iter().chain(&self.faulty_members).copied()
     }

@@ -179,8 +179,6 @@ impl Coordinator {
         let members =
             Vec::from_iter(supervised.flat_map(|channel| &channel.listeners).map(|id| id.0));
 
-        let pooled_headsets = Reachability::collect_pooled_headsets(snapshot, &members);
-
         let tracked = self.channels.tracked.entry(id).or_default();
         for (connection, sent) in &mut tracked.listeners {
             let session = &self.sessions.by_connection[connection];
@@ -194,7 +192,6 @@ impl Coordinator {
                 online_members: online_members.clone(),
                 faulty_members: faulty_members.clone(),
                 members: members.clone(),
-                pooled_headsets: pooled_headsets.clone(),
                 names: BTreeMap::new(),
                 revision: None,
             };

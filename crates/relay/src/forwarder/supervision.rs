@@ -23,6 +23,8 @@ const ENROLMENT_CHECK_AGE: Duration = Duration::from_millis(400);
 struct Entry {
     record: SupervisionRecord,
     received_at: LocalTime,
+    /// A relay that has not seen the headset's enrolment or sign-in must not report its end.
+    was_enrolled: bool,
     /// Where the record has been passed on.
     paths: Paths,
 }
@@ -52,8 +54,12 @@ fn get_headset_key(record: &SupervisionRecord) -> (UserId, u8) {
 
 fn is_enrolled(snapshot: &Snapshot, record: &SupervisionRecord) -> bool {
     let (user, tag) = get_headset_key(record);
-    let mut headsets = snapshot.users.get(&user).into_iter().flat_map(|user| &user.headsets);
-    headsets.any(|headset| StreamId::new(*headset, 0).get_device_tag() == tag)
+    let Some(user) = snapshot.users.get(&user) else { return false };
+    let device = user.device.and_then(|id| snapshot.users.get(&id));
+    let pooled = device.into_iter().flat_map(|device| &device.headsets);
+    let pooled = pooled.map(|id| quayvox_protocol::access::choose_pooled_headset_id(*id, user));
+    let mut headsets = user.headsets.iter().copied().chain(pooled);
+    headsets.any(|headset| StreamId::new(headset, 0).get_device_tag() == tag)
 }
 
 /// Returns whether the sender is a member, and, if it is a speaker, whether its frames would pass.
@@ -84,10 +90,13 @@ impl SupervisionTable {
             return Err(DropReason::NotRouted);
         }
         let entries = self.channels.entry(record.route.channel).or_default();
-        let (key, entry) =
-            (get_headset_key(record), Entry { record: *record, received_at: now, paths });
-        if let Some(stored) = entries.iter_mut().find(|other| get_headset_key(&other.record) == key)
-        {
+        let key = get_headset_key(record);
+        let stored = entries.iter_mut().find(|other| get_headset_key(&other.record) == key);
+        let was_enrolled = (stored.as_ref())
+            .is_some_and(|stored| stored.was_enrolled && stored.record.stream == record.stream)
+            || is_enrolled(snapshot, record);
+        let entry = Entry { record: *record, received_at: now, was_enrolled, paths };
+        if let Some(stored) = stored {
             let advance = record.timestamp_millis.wrapping_sub(stored.record.timestamp_millis);
             let is_new = advance as i32 > 0 || advance == 0 && !stored.paths.contains(paths);
             if stored.record.stream == record.stream && !is_new {
@@ -118,7 +127,11 @@ impl SupervisionTable {
         for entry in self.channels.get(&request.route.channel).into_iter().flatten() {
             let (mut reply, wait) = (entry.record, now - entry.received_at);
             let is_expected = request.echoes.find_echo(reply.stream).is_some();
-            if is_expected && wait > ENROLMENT_CHECK_AGE && !is_enrolled(snapshot, &reply) {
+            if is_expected
+                && wait > ENROLMENT_CHECK_AGE
+                && entry.was_enrolled
+                && !is_enrolled(snapshot, &reply)
+            {
                 reply.role = MemberRole::Departed;
             }
             if (wait < ECHO_TIMEOUT || is_expected && reply.role == MemberRole::Departed)

@@ -1,6 +1,6 @@
 //! The members of one safety-critical channel: who is supervised, who is lost, and who has left.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use quayvox_protocol::access::Reachability;
@@ -9,7 +9,7 @@ use quayvox_protocol::datagram::{
     SupervisionRecord,
 };
 use quayvox_protocol::time::LocalTime;
-use quayvox_routing::{ChannelSlice, HeadsetId, Revision, UserId};
+use quayvox_routing::{ChannelSlice, Revision, UserId};
 
 use super::MemberChange;
 use super::frame_window::SequenceSet;
@@ -68,8 +68,6 @@ pub(super) struct SupervisedChannel {
     reported_users: BTreeSet<UserId>,
     /// `reported_users` and the view's speakers; `None` before the first report.
     listed_users: Option<BTreeSet<UserId>>,
-    /// `Reachability::pooled_headsets` at `report_revision`.
-    pooled_headsets: BTreeMap<u32, u32>,
     used_at: LocalTime,
     is_over_limit: bool,
 }
@@ -182,21 +180,6 @@ impl SupervisedChannel {
         }
     }
 
-    fn apply_sign_outs(&mut self, now: LocalTime, report: &Reachability, own: OwnState) {
-        let previous = std::mem::replace(&mut self.pooled_headsets, report.pooled_headsets.clone());
-        let get_stream = |headset: &u32| StreamId::new(HeadsetId(*headset), 0);
-        for (user, stream) in
-            previous.iter().map(|(user, headset)| (user, Some(get_stream(headset))))
-        {
-            if report.pooled_headsets.get(user).map(get_stream) != stream
-                && let Some(index) = self.find_member(UserId(*user), stream)
-            {
-                self.add_departure(now, index, own);
-                self.members[index].role = MemberRole::Departed;
-            }
-        }
-    }
-
     /// Removes the members who have left the channel, and expects a record of each new user.
     pub fn apply_report(
         &mut self,
@@ -210,9 +193,6 @@ impl SupervisedChannel {
         let joined_at = channel.get_speak_right(own.user).map(|right| right.speak_since);
         let is_current = revision > self.report_revision
             && revision.map(|revision| revision.version) >= joined_at;
-        if revision > self.report_revision {
-            self.apply_sign_outs(now, report, own);
-        }
         if revision >= self.report_revision {
             self.report_revision = revision;
             self.reported_users.clear();

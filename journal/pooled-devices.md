@@ -38,6 +38,11 @@ A hash is valid only with its counter, so a rollback of every control disk canno
 The hash is an HMAC whose key is in the state. A key outside backups would be stronger, but the only such secret is the CA's key, which rotates, and the badges cannot be hashed again.
 A slow hash would have to run on the Raft thread, and buys little against 32 bits.
 
+## Cost
+
+With 9,000 users and 3,000 devices, 50 headset processes made 2,000 sign-ins in 90 s, with no speech, on one shared machine. In that one run, all applied, and the time from
+the badge to the new view was 8.8 ms (median), 11.8 ms (p99) and 36 ms (maximum). Each control node used 0.17 cores. So sign-ins are not batched, and each has its own version.
+
 ## Restore
 
 Restoring a backup's holders would give a worker the routes of whoever held the device last night. A restore keeps the running holders and badges, as it does headsets.

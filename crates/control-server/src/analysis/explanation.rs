@@ -63,6 +63,9 @@ pub fn explain_route(snapshot: &Snapshot, talker: &User, listener: &User) -> Rou
             _ if user.kind == UserKind::Device => {
                 format!("{name} is a pooled device with no holder.")
             }
+            _ if user.headsets.is_empty() && user.badge_serial > 0 => {
+                format!("{name} is not signed in on any device.")
+            }
             _ if user.headsets.is_empty() => format!("{name} has no enrolled headset."),
             _ => continue,
         });

@@ -51,3 +51,14 @@ An undo had the same fault: its `base_version` was the undone version, so one la
 the same two windows (`analysis/undo.rs`). The first version compared only the current snapshot with those around the undone
 change. The independent check then undid a `leave` that had been reverted and deliberately repeated. So if a named user has changed
 since, each later version is now replayed and compared.
+
+## Changes that commit while another is in flight
+
+Comparing present memberships misses an edit that was reverted, or a changed speak right, so the commit searches the audit records after its base version.
+
+| Version of the search | What it missed |
+| --- | --- |
+| Separate loops for channels and memberships | The second accepted whatever lay past 10,000 records or in trimmed history, and edits under a temporary name |
+| One loop, which refuses a base that it cannot reach | Two channels that swapped names: a join went to the other crew |
+| Also renames of each named channel, skipped if its `changed_at` is older | A change of a channel's site, which does not advance `changed_at`. An existing test caught it |
+| **That skip only for channels that the change merely names** | Nothing known |

@@ -26,6 +26,7 @@ import { store } from "../store.js";
  * @property {string | null} site
  * @property {boolean} enrolled
  * @property {string | null} holder
+ * @property {boolean} locked
  * @property {boolean} online
  * @property {string | null} last_seen
  * @property {string | null} last_site
@@ -103,7 +104,9 @@ export function createDevicePage(signal) {
     (device) => [
       device.label,
       device.site,
-      device.holder ?? createElement("span", "secondary", "No holder"),
+      device.holder
+        ? createRow(device.holder, device.locked && createBadge("Locked", "warning"))
+        : createElement("span", "secondary", "No holder"),
       createLastSeenCell(device),
       device.battery_percent !== null &&
         createBadge(

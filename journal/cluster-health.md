@@ -41,8 +41,11 @@ timeouts of 12 s now cover a closed TCP window, an unanswered HTTP/2 ping and a 
 | A stopped HTTP/2 client, no users | 12.4 s |
 | 300 unread HTTP/1.1 streams, no users | 72.8 s |
 
-In the last case the client's kernel accepts a minute of status messages, and HTTP/1.1 gives the server no sign that they are
-unread. Padding the snapshot to fill that buffer would close them sooner, but would break readers that limit a line's length.
+In the last case the client's kernel accepts a minute of status messages, and we first concluded that the server has no sign that
+they are unread. That was wrong: `TCP_INFO` has the window that the peer advertises. With 1,800 bytes a write, a reader's stayed at 88,064 bytes, and
+the other's fell by 1,024 with each write. An HTTP/1.1 stream whose window only falls for 12 s is now closed: 300 unread streams after 14.0 s,
+while ten that were read stayed open for the 54 s of the run. Only Linux clients were tried. Padding the snapshot to fill the buffer was
+rejected, because it would break readers that limit a line's length.
 
 ## Reports from the worst links
 

@@ -139,7 +139,8 @@ def test_page_stays_on_the_only_node_that_reaches_its_site(console, cluster, cre
         expect(console.connection).to_have_text("No majority")
 
 
-def test_unread_board_streams_are_closed(cluster):
+@pytest.mark.parametrize("has_default_buffer", [True, False])
+def test_unread_board_streams_are_closed(cluster, has_default_buffer):
     def count_streams():
         metrics = cluster.fetch_bytes("/metrics").decode()
         return int(re.search(r"^quayvox_control_board_streams (\d+)", metrics, re.MULTILINE)[1])
@@ -149,8 +150,8 @@ def test_unread_board_streams_are_closed(cluster):
     with ExitStack() as stack:
         for _ in range(20):
             connection = socket.socket()
-            # An idle board takes a minute to fill the default buffer, which the server cannot see.
-            connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1)
+            if not has_default_buffer:
+                connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1)
             connection.connect((host, int(port)))
             stream = cluster.tls_context.wrap_socket(connection, server_hostname=host)
             stack.enter_context(stream).sendall(f"{request}\r\n\r\n".encode())

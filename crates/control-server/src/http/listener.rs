@@ -1,6 +1,7 @@
 //! Accepts TLS connections, and serves HTTP/1.1 and HTTP/2 on them.
 
 use std::net::IpAddr;
+use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -104,6 +105,7 @@ async fn serve_connection(
     stream.set_nodelay(true)?;
     socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(STALL_TIMEOUT))?;
     let (address, accepted_at) = (stream.peer_addr()?.ip(), Instant::now());
+    let socket = stream.as_raw_fd();
     let stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??;
     let session = stream.get_ref().1;
     let certificate = session.peer_certificates().and_then(<[_]>::first);
@@ -128,5 +130,8 @@ async fn serve_connection(
     tokio::select! {
         result = watcher.watch(builder.serve_connection(TokioIo::new(stream), service)) => result,
         () = closer.wait_for_request() => Err("the client has stopped reading a stream".into()),
+        () = closer.wait_for_shrinking_window(socket), if !is_http2 => {
+            Err("the client's receive window only shrinks".into())
+        }
     }
 }

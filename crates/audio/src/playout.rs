@@ -29,8 +29,8 @@ pub struct DelayTarget {
     pub target: Duration,
     /// A frame that cannot play within this delay is dropped, unless `grace` covers the excess.
     pub limit: Duration,
-    /// A frame that misses `limit` by at most this plays without its overdue samples, which
-    /// concealment has replaced. The following frames then keep their schedule.
+    /// A frame that misses `limit` by at most this still plays. If it misses by over 3 ms, its
+    /// overdue samples are skipped, so that the following frames keep their schedule.
     pub grace: Duration,
 }
 
@@ -311,9 +311,7 @@ impl<T: Copy> Playout<T> {
         }
         let play_time = origin.add_samples(start) + self.pipeline_delay;
         let latest_start = self.convert_delay_to_offset(frame, self.get_limit(delay), origin);
-        let is_joined =
-            self.is_segment_end(start) && start <= latest_start + JOIN_TOLERANCE_SAMPLES;
-        let start = if is_joined {
+        let start = if start <= latest_start + JOIN_TOLERANCE_SAMPLES {
             start
         } else {
             latest_start.clamp(start - delay.get_grace_samples(), start)

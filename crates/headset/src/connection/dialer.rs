@@ -9,6 +9,7 @@ use quayvox_routing::{MIN_ACTIVE_RELAY_COUNT, NodeId, SiteId};
 use super::cell_sensor::MIN_PROBE_SILENCE;
 use super::handshake_pacer::Service;
 use super::path::PING_INTERVAL;
+use super::session::SUSPICION_TIMEOUT;
 use super::{Connections, RelaySession};
 use crate::outputs::Outputs;
 use crate::repair::{CongestionLevel, LineUse};
@@ -18,10 +19,9 @@ const SESSION_COUNT: usize = 2;
 const ATTEMPT_DELAY: Duration = Duration::from_millis(1500);
 /// Replaces `ATTEMPT_DELAY` once an attached headset has lost all of its relays.
 const URGENT_ATTEMPT_DELAY: Duration = Duration::from_millis(200);
-/// A relay that is silent for this long may have restarted, and needs a new handshake.
-const RECONNECT_DELAY: Duration = Duration::from_millis(700);
-/// Replaces `RECONNECT_DELAY` while no relay of the site is live.
-const URGENT_RECONNECT_DELAY: Duration = Duration::from_millis(300);
+/// A silent relay that has sent no reset is dialled again after this long. A collapsed cell recovers
+/// sooner, unless its headsets start handshakes.
+const RECONNECT_DELAY: Duration = Duration::from_millis(1500);
 /// While relays are tried one at a time, one turn in this many also tries another site.
 const REMOTE_TURN_PERIOD: usize = 3;
 /// After this long with no datagram from any relay, another site is tried. A supervised headset
@@ -213,13 +213,10 @@ impl Connections {
         {
             self.connect_other_site(now, outputs);
         }
-        let is_urgent = self.count_usable_sessions(now, self.sites.site) == 0;
-        let min_delay = if is_urgent { URGENT_RECONNECT_DELAY } else { RECONNECT_DELAY };
-        // On a slow link, one lost ping leaves a session unanswered for several round trips.
-        let reconnect_delay = min_delay.max(self.get_plan().round_trip.p50 * 6);
         for index in 0..self.sessions.len() {
-            let path = &self.sessions[index].path;
-            if path.get_unanswered_duration(now).min(now - path.datagram_at) > reconnect_delay {
+            let RelaySession { path, is_reset, .. } = &self.sessions[index];
+            let delay = if *is_reset { SUSPICION_TIMEOUT } else { RECONNECT_DELAY };
+            if path.get_unanswered_duration(now).min(now - path.datagram_at) > delay {
                 self.connect_relay(now, self.sessions[index].node, false, outputs);
             }
         }

@@ -209,7 +209,9 @@ impl Connections {
             topology: self.sites.topology.revision.into(),
         };
         self.pacer.record_progress(now, &mut self.rng);
-        let delay = self.choose_attach_delay(now);
+        // Attaching at another site takes longer than `REPLACEMENT_DELAY` by itself.
+        let delay = self.choose_attach_delay(now)
+            * (attempt.site == self.sites.serving_site || attempt.site == self.sites.site).into();
         let (attach_at, pending_attach) = (now + delay, Some(attach));
         let expires_at = attach_at + CONNECT_TIMEOUT;
         attempt.handshake = Some(Handshake {
@@ -294,6 +296,7 @@ impl Connections {
             link: Link::new(&handshake.keys, SessionAddress::from_bits(attached.session)),
             path: Path::default(),
             is_draining: false,
+            is_reset: false,
             is_isolated: false,
             defers_standby: false,
             expects_slow_pings: false,
@@ -329,6 +332,15 @@ impl Connections {
         }
         outputs.commands.push_back(TransportCommand::Close { connection });
         outputs.emit_event(Event::AttachRefused { relay, reason });
+    }
+
+    pub fn handle_reset(&mut self, now: LocalTime, source: SocketAddr) {
+        for session in self.sessions.iter_mut().filter(|session| session.address == source) {
+            if !std::mem::replace(&mut session.is_reset, true) {
+                session.path.request_ping(now);
+                self.next_timeout = now;
+            }
+        }
     }
 
     pub fn handle_drain(&mut self, now: LocalTime, connection: ConnectionId) {

@@ -56,6 +56,11 @@ impl LocalLink {
         PING_INTERVAL * if is_contended && !self.is_supervised { 2 } else { 1 }
     }
 
+    /// Returns how early a regular ping may leave to share a datagram.
+    pub(super) fn get_max_ping_advance(&self) -> Duration {
+        if self.is_supervised { FRAME_DURATION } else { PING_INTERVAL / 3 }
+    }
+
     /// Returns how long after its previous ping a path may ping with no charge to the budget.
     pub(super) fn get_free_ping_interval(&self, path: &Path) -> Duration {
         let plan = self.controller.get_plan();
@@ -125,9 +130,7 @@ impl LocalLink {
     /// Returns whether to answer the NACK that has just arrived. If it was queued, on a link that
     /// loses nothing otherwise, the cell is full and a repair would collide too.
     pub fn allows_uplink_repair(&self) -> bool {
-        let link = &self.estimator;
-        self.controller.get_plan().is_lossy
-            || link.get_latest_excess_delay() < link.get_unloaded_round_trip() * 3 / 2
+        self.controller.get_plan().is_lossy || !self.estimator.is_latest_delayed()
     }
 
     /// Returns whether the link showed congestion when it was last heard.
@@ -203,12 +206,15 @@ impl LocalLink {
             (true, true) => KEEP_ALIVE_MILLIS / 2,
         };
         let has_slow_pings = self.get_ping_interval() > PING_INTERVAL;
-        // The standby's NACK tells a talker with a single copy that its primary has failed.
-        let nack_count = plan
-            .policy
-            .nack_count
-            .max((!is_primary && plan.policy.has_single_copy || self.is_supervised).into());
-        RepairPolicy { keep_alive_millis, has_slow_pings, nack_count, ..plan.policy }
+        let mut policy = RepairPolicy { keep_alive_millis, has_slow_pings, ..plan.policy };
+        let replaces_primary = !is_primary && policy.has_single_copy;
+        policy.nack_count = policy.nack_count.max((replaces_primary || self.is_supervised).into());
+        if replaces_primary {
+            // After the primary's crash, this repair and the listener's must both fit.
+            let delay = plan.round_trip.p90.max(self.controller.max_transit / 4);
+            policy.nack_delay_micros = delay.as_micros() as u32;
+        }
+        policy
     }
 
     pub fn get_quality(&self) -> LinkQuality {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quayvox_protocol::datagram::{Delivery, FRAME_DURATION, Opened, Ping, Pong, Record};
+use quayvox_protocol::datagram::{Delivery, FRAME_DURATION, LinkIndex, Opened, Ping, Pong, Record};
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::Revision;
 use rand::RngExt;
@@ -28,7 +28,7 @@ impl Connections {
 
     pub fn record_datagram(&mut self, now: LocalTime, session_index: usize, opened: &Opened<'_>) {
         let session = &mut self.sessions[session_index];
-        session.path.datagram_at = now;
+        (session.path.datagram_at, session.is_reset) = (now, false);
         session.link.clock.crosses_line = session.site != self.sites.site;
         if session.path.is_synchronized()
             && let Some(delay) = session.link.clock.estimate_excess_delay(now, opened.sent_at)
@@ -169,8 +169,8 @@ impl Connections {
         let period = if self.standby.is_some() { 2 * half_interval } else { half_interval };
         let is_primary = self.primary == Some(self.sessions[session_index].node);
         let phase = self.ping_phase_micros + if is_primary { 0 } else { half_interval };
-        // `advance_regular_pings` may have sent the ping that is due before this time.
-        let earliest = now + FRAME_DURATION;
+        // The ping that is due before this time may have been sent early.
+        let earliest = now + self.link.get_max_ping_advance();
         earliest + Duration::from_micros(period - (earliest.as_micros() + phase) % period)
     }
 
@@ -194,8 +194,8 @@ impl Connections {
 
     /// Returns when to react to an event that all headsets of the cell see at once.
     fn draw_announcement_time(&mut self, now: LocalTime) -> LocalTime {
-        let is_clear = self.get_plan().level == CongestionLevel::Clear;
-        let max_delay = if is_clear { MAX_ANNOUNCEMENT_DELAY } else { 2 * PING_INTERVAL };
+        let has_airtime = self.get_plan().uplink_copy_count > 1;
+        let max_delay = if has_airtime { MAX_ANNOUNCEMENT_DELAY } else { 2 * PING_INTERVAL };
         now + self.rng.random_range(Duration::ZERO..max_delay)
     }
 
@@ -230,7 +230,12 @@ impl Connections {
         if self.get_plan().level == CongestionLevel::Clear
             && self.get_primary().is_some_and(is_unchecked)
         {
-            self.request_ping(now);
+            // All listeners of a crashed relay notice it together, and the standby serves them meanwhile.
+            let is_urgent = self.get_plan().uplink_copy_count > 1
+                || self.standby.is_none()
+                || self.backup.is_some();
+            let time = if is_urgent { now } else { self.draw_announcement_time(now) };
+            self.request_ping(time);
         }
     }
 
@@ -240,6 +245,19 @@ impl Connections {
             if path.is_synchronized() && path.next_ping_at <= now + FRAME_DURATION {
                 path.request_ping(now);
                 self.next_timeout = path.next_ping_at.min(self.next_timeout);
+            }
+        }
+    }
+
+    /// Proves the new address to the relay that has challenged it, and shows it to the others.
+    pub fn answer_challenge(&mut self, now: LocalTime, session_index: usize, link: LinkIndex) {
+        for index in 0..self.sessions.len() {
+            let is_active = link == self.get_active_link();
+            if let Some((_, path)) = self.find_path(index, link)
+                && (index == session_index
+                    || is_active && now - path.datagram_at > FRAME_DURATION && !path.is_silent(now))
+            {
+                path.enqueue_ping();
             }
         }
     }

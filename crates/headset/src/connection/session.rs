@@ -26,6 +26,8 @@ pub(crate) struct RelaySession {
     pub link: Link,
     pub path: Path,
     pub is_draining: bool,
+    /// The relay has answered with `SESSION_RESET`.
+    pub(super) is_reset: bool,
     pub(super) is_isolated: bool,
     pub(super) defers_standby: bool,
     /// `RepairPolicy::has_slow_pings` of the latest ping.

@@ -132,31 +132,29 @@ impl NackTracker {
             if frame.due_at > now {
                 return true;
             }
-            // After all rounds for one frame have failed, more than one for the next would too.
             let is_isolated = get_run_length(frame) <= 1;
             is_interrupted |= !is_isolated;
             let expires_at = frame.captured_at + schedule.last_age;
-            if now > expires_at || frame.nack_count >= schedule.round_count {
-                return false;
-            }
-            // The standby is first, so that a fault of the primary is repaired like a loss.
-            let is_dual = is_isolated && frame.nack_count >= schedule.first_dual_round;
-            for index in 1..=1 + u32::from(is_dual) {
-                send_nack(frame.sequence, Recipient::from_index(frame.nack_count + index));
-            }
-            frame.nack_count += 1;
-            frame.due_at = match self.expected {
-                // It shares the datagram of the next frame's NACK.
-                Some(expected) if !is_isolated => expected.due_at,
-                _ => now + schedule.interval,
-            };
-            if let Some(final_at) = schedule.final_age.map(|age| frame.captured_at + age)
-                && final_at >= now + schedule.interval
-                && (frame.due_at > final_at || frame.nack_count + 1 == schedule.round_count)
+            let final_at = frame.captured_at + schedule.final_age;
+            while (frame.due_at..=expires_at).contains(&now)
+                && frame.nack_count < schedule.nack_count
             {
-                frame.due_at = final_at;
+                // The standby is first, so that a fault of the primary is repaired like a loss.
+                frame.nack_count += 1;
+                send_nack(frame.sequence, Recipient::from_index(frame.nack_count));
+                let retry_at = match self.expected.filter(|_| !is_isolated) {
+                    // In an outage, NACKs in quick succession would all fail.
+                    Some(next) if final_at < now + schedule.interval * 2 / 3 => next.due_at,
+                    _ if frame.nack_count + 1 == schedule.nack_count => final_at,
+                    // It shares the datagram of the next frame's NACK.
+                    Some(next) => final_at.min(next.due_at),
+                    None => final_at.min(now + schedule.interval),
+                };
+                frame.due_at = retry_at.max(now + schedule.min_interval);
             }
-            frame.due_at <= expires_at
+            now < frame.due_at
+                && frame.due_at <= expires_at
+                && frame.nack_count < schedule.nack_count
         });
         is_interrupted
     }

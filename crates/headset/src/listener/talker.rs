@@ -113,7 +113,15 @@ impl Talker {
         let is_first_copy = matches!(outcome, InsertOutcome::Queued | InsertOutcome::Late);
         // A paused relay's backlog, which the standby has already delivered, is not jitter.
         if is_first_copy || age < self.delay.limit {
-            self.arrivals.record_copy(age, frame.delivery, frame.is_recovered, budget);
+            // A repair that has only overtaken a delayed original needs no further playout delay.
+            let needs_delay =
+                plan.is_lossy || age > FRAME_DURATION + plan.get_hold() + plan.round_trip.p50;
+            self.arrivals.record_copy(
+                age,
+                frame.delivery,
+                frame.is_recovered && needs_delay,
+                budget,
+            );
         }
         if !is_first_copy {
             return false;

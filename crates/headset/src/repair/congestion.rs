@@ -9,7 +9,7 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use serde::Serialize;
 
-use super::plan::{HIGH_LOSS, estimate_repairable_loss, is_fast};
+use super::plan::{HIGH_LOSS, estimate_collision_loss, estimate_repairable_loss, is_fast};
 
 /// How long a level outlasts its last sign, if it makes frames late, and if it does not.
 const SHORT_HOLD_TIME: Duration = Duration::from_millis(400);
@@ -19,7 +19,7 @@ const RECOVERY_TIME: Duration = Duration::from_secs(2);
 /// The uplink loss that shows a collapse if there is also a queue. With no sample, it takes twice this.
 const COLLAPSE_LOSS: f32 = 0.35;
 /// The same for the loss that pongs report, beyond that of the downlink.
-const COLLISION_LOSS: f32 = 0.15;
+pub(super) const COLLISION_LOSS: f32 = 0.15;
 /// The datagrams over which the reported loss is averaged.
 const REPORTED_LOSS_WINDOW: f32 = 20.0;
 /// The time in collapse after which it is `Recurrent`, and `Chronic`.
@@ -109,6 +109,8 @@ pub(super) struct CongestionDetector {
     /// The time with timely datagrams since the latest collapse, less the weighted time with delayed ones.
     clean_duration: Duration,
     delay_sampled_at: LocalTime,
+    /// The latest datagram whose delay the link's jitter does not explain.
+    delayed_at: LocalTime,
     /// The share of recent datagrams that were delayed by over `MAX_BATCH_DELAY`, and their number.
     delayed_share: f32,
     delay_sample_count: f32,
@@ -131,6 +133,7 @@ impl CongestionDetector {
             collapsed_duration: Duration::ZERO,
             clean_duration: Duration::ZERO,
             delay_sampled_at: LocalTime::default(),
+            delayed_at: LocalTime::default(),
             delayed_share: 0.0,
             delay_sample_count: 30.0,
             uplink_loss: 0.0,
@@ -163,7 +166,12 @@ impl CongestionDetector {
         let is_collapsed = link.is_latest_delayed() && excess_loss > COLLAPSE_LOSS
             || is_silent && excess_loss > 2.0 * COLLAPSE_LOSS;
         if increase > 0.0 && is_collapsed && is_fast(link) {
+            // A paused relay is silent too, so silence alone never makes a collapse recurrent.
+            let previous_duration = self.collapsed_duration;
             self.record_collapse(now);
+            if observation == (Observation::PingLost { is_link_silent: true }) {
+                self.collapsed_duration = self.collapsed_duration.min(previous_duration);
+            }
         }
     }
 
@@ -174,11 +182,17 @@ impl CongestionDetector {
                 (f32::from(is_delayed) - self.delayed_share) / self.delay_sample_count;
             self.delay_sample_count = (self.delay_sample_count + 1.0).min(500.0);
         }
+        if link.is_latest_delayed() {
+            self.delayed_at = now;
+        }
         self.update_recovery(now, link.get_latest_excess_delay());
         if link.get_queueing_delay() > FRAME_DURATION {
             self.record_collapse(now);
         } else if link.get_queueing_delay() > link.get_jitter_allowance()
-            || self.is_recurrent(now) && is_delayed && link.is_latest_delayed()
+            || self.is_recurrent(now)
+                && self.is_often_delayed()
+                && is_delayed
+                && link.is_latest_delayed()
         {
             self.record_contention(now, link);
         }
@@ -199,7 +213,6 @@ impl CongestionDetector {
         }
     }
 
-    /// A weak signal loses datagrams in both directions, but collisions mostly on the uplink.
     fn record_counts(&mut self, now: LocalTime, counts: [DatagramCounts; 2], link: &LinkEstimator) {
         for (loss, DatagramCounts { lost, expected }) in self.reported_losses.iter_mut().zip(counts)
         {
@@ -208,7 +221,9 @@ impl CongestionDetector {
             *loss += (sample - *loss) * weight / (REPORTED_LOSS_WINDOW + weight);
         }
         let [uplink_loss, downlink_loss] = self.reported_losses;
-        if counts[0].lost > 0 && uplink_loss > COLLISION_LOSS + 1.3 * downlink_loss {
+        if counts[0].lost > 0
+            && estimate_collision_loss(uplink_loss, downlink_loss) > COLLISION_LOSS
+        {
             if link.is_latest_delayed() {
                 self.record_collapse(now);
             }
@@ -232,9 +247,13 @@ impl CongestionDetector {
         let max_sign_interval = SHORT_HOLD_TIME * 2;
         let elapsed = now - std::mem::replace(&mut self.collapsed_at, now);
         let leak = if self.is_recurrent(now) { Duration::ZERO } else { elapsed / 10 };
+        // One flood or stall, however long, does not show that an idle cell's own load is too high.
+        let is_counted = self.is_often_delayed()
+            || self.level < CongestionLevel::Congested
+            || self.is_recurrent(now);
         self.collapsed_duration =
             self.collapsed_duration.min(CHRONIC_DURATION).saturating_sub(leak)
-                + elapsed.min(max_sign_interval);
+                + elapsed.min(max_sign_interval) * is_counted.into();
         self.clean_duration = Duration::ZERO;
         if elapsed > max_sign_interval {
             self.collapse_started_at = now;
@@ -250,15 +269,24 @@ impl CongestionDetector {
         now - self.collapsed_at < RECOVERY_TIME
     }
 
+    pub fn has_recent_delay(&self, now: LocalTime) -> bool {
+        now - self.delayed_at < RECOVERY_TIME
+    }
+
+    fn is_often_delayed(&self) -> bool {
+        self.delayed_share > BUSY_SHARE
+    }
+
     fn is_recurrent(&self, now: LocalTime) -> bool {
         self.collapsed_duration > RECURRENT_DURATION
             && now - self.sign_times[CongestionLevel::Contended as usize] <= LONG_HOLD_TIME * 2
     }
 
-    /// Returns whether the cell keeps collapsing, and batches of two frames meet the deadline. They
-    /// leave no time for redundancy, so a lossy link adopts them last.
+    /// Returns whether the cell keeps collapsing or colliding, and batches of two frames meet the
+    /// deadline. They leave no time for redundancy, so a lossy link adopts them last.
     fn needs_lasting_batches(&self, now: LocalTime, link: &LinkEstimator) -> bool {
-        self.is_recurrent(now)
+        let is_colliding = self.is_often_delayed() && link.outbound_loss.get_ratio() > HIGH_LOSS;
+        (self.is_recurrent(now) || is_colliding)
             && self.delayed_share < MAX_DELAYED_SHARE
             && is_fast(link)
             && (link.inbound_loss.get_ratio() < HIGH_LOSS
@@ -280,10 +308,15 @@ impl CongestionDetector {
             self.level = CongestionLevel::ALL[self.level as usize - 1];
         }
         // A standing queue makes a link seem slower, but unlike a weak signal it loses little.
+        let loss = if self.delayed_share > MAX_DELAYED_SHARE {
+            link.inbound_loss.get_ratio()
+        } else {
+            estimate_repairable_loss(link)
+        };
         let has_queued = now - self.sign_times[CongestionLevel::Contended as usize]
             < LONG_HOLD_TIME
-            && estimate_repairable_loss(link) < HIGH_LOSS;
-        let is_busy = self.delayed_share > BUSY_SHARE && (is_fast(link) || has_queued);
+            && loss < HIGH_LOSS;
+        let is_busy = self.is_often_delayed() && (is_fast(link) || has_queued);
         let history = if !self.is_recurrent(now) || !self.is_medium_shared(now, link) {
             CollapseHistory::Rare
         } else if self.collapsed_duration > CHRONIC_DURATION

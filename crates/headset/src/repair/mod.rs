@@ -48,6 +48,7 @@ pub(crate) struct RepairController {
 impl RepairController {
     pub fn new(config: RepairConfig, seed: u64) -> Self {
         let (link, max_transit) = (LinkEstimator::default(), Deadline::OnSite.get_max_transit());
+        let nack_phase = f32::from(seed as u8) / 256.0;
         Self {
             config,
             max_transit,
@@ -57,7 +58,7 @@ impl RepairController {
             budget: Budget::default(),
             level_durations: Default::default(),
             planned_at: None,
-            plan: RepairPlan::new(&config, &link, Congestion::default(), max_transit),
+            plan: RepairPlan::new(&config, &link, Congestion::default(), max_transit, nack_phase),
         }
     }
 
@@ -75,8 +76,8 @@ impl RepairController {
         match observation {
             _ if link.is_latest_delayed() => {}
             Observation::Delay => self.budget.record_timely_datagram(self.plan.request_capacity),
-            // Nothing answers a talker's repairs. With airtime for copies, the NACK funds them.
-            Observation::FrameLost if self.plan.uplink_copy_count > 1 => {
+            // Nothing answers a talker's repairs. Unless the cell is busy, the NACK funds them.
+            Observation::FrameLost if !self.plan.is_busy => {
                 self.budget.refill(self.plan.policy.nack_count.into());
             }
             _ => {}
@@ -105,7 +106,13 @@ impl RepairController {
         }
         let is_changed = congestion.level != self.plan.level;
         if is_changed || has_new_estimates {
-            self.plan = RepairPlan::new(&self.config, link, congestion, self.max_transit);
+            self.plan = RepairPlan::new(
+                &self.config,
+                link,
+                congestion,
+                self.max_transit,
+                self.plan.nack_phase,
+            );
             if self.line != LineUse::Unused {
                 self.plan.policy.frames_per_datagram = RepairPolicy::MAX_FRAMES_PER_DATAGRAM;
                 self.plan.is_line_full = self.line == LineUse::Full;
@@ -132,6 +139,11 @@ impl RepairController {
     /// Returns when `update_plan` may lower the level.
     pub fn poll_timeout(&self, now: LocalTime, link: &LinkEstimator) -> Option<LocalTime> {
         self.congestion.get_hold_end(now, link).filter(|time| *time > now)
+    }
+
+    /// On a fast link with no loss, a frame is overdue after a relay's crash, or else is queued.
+    pub fn allows_nack(&self, now: LocalTime) -> bool {
+        self.plan.is_lossy || !self.plan.is_fast || !self.congestion.has_recent_delay(now)
     }
 
     /// Returns whether the budget covers `request`, and if so charges it.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use quayvox_protocol::datagram::estimator::{LinkEstimator, Quantiles};
 use quayvox_protocol::datagram::{Deadline, FRAME_DURATION, RepairPolicy};
 
-use super::congestion::{CollapseHistory, Congestion, CongestionLevel};
+use super::congestion::{COLLISION_LOSS, CollapseHistory, Congestion, CongestionLevel};
 use crate::RepairConfig;
 
 /// The share of frames that one leg may leave unrepaired.
@@ -16,7 +16,7 @@ pub(super) const HIGH_LOSS: f32 = 0.01;
 /// The downlink loss that collisions cause, as a share of the uplink loss.
 const DOWNLINK_COLLISION_SHARE: f32 = 0.1;
 /// Any two streams share their datagrams if a frame may wait for over half a period.
-const FULL_HOLD: Duration = Duration::from_millis(12);
+const FULL_HOLD: Duration = Duration::from_millis(11);
 /// The same for four streams. It leaves no time for repair.
 const MAX_HOLD: Duration = Duration::from_millis(18);
 const MAX_NACK_COUNT: f32 = 4.0;
@@ -31,6 +31,8 @@ pub(crate) struct RepairPlan {
     pub is_lossy: bool,
     pub has_measured_loss: bool,
     pub is_fast: bool,
+    pub(super) is_busy: bool,
+    pub has_collisions: bool,
     /// The unanswered requests in a row that the link's loss explains.
     pub(super) request_capacity: f32,
     /// The datagrams that carry each uplink frame. They alternate between primary and standby.
@@ -42,6 +44,8 @@ pub(crate) struct RepairPlan {
     pub is_line_full: bool,
     /// The NACKs that a listener sends for one frame.
     pub(super) nack_count: u32,
+    /// In `0.0..1.0`, and different for each headset.
+    pub(super) nack_phase: f32,
     /// The relays' part.
     pub policy: RepairPolicy,
 }
@@ -50,15 +54,15 @@ pub(crate) struct RepairPlan {
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct NackSchedule {
     pub first_age: Duration,
+    /// Most answers arrive within this time.
     pub interval: Duration,
+    pub min_interval: Duration,
+    /// The latest age that leaves a round trip. The last NACK waits for it, because an outage is
+    /// then most likely to have ended, and no NACK waits longer.
+    pub final_age: Duration,
     /// The answer to a later NACK would probably miss the frame's play time.
     pub last_age: Duration,
-    /// The age of the final round on a link with airtime for copies. An outage is most likely to
-    /// have ended at the latest time that leaves a round trip.
-    pub final_age: Option<Duration>,
-    pub round_count: u32,
-    /// From this round on, a NACK goes to both relays.
-    pub first_dual_round: u32,
+    pub nack_count: u32,
 }
 
 /// Returns how many NACKs reduce `loss` to `RESIDUAL_LOSS`. A NACK or its answer can be lost.
@@ -70,6 +74,18 @@ fn count_nacks(loss: f32) -> u32 {
 /// Returns whether the NACKs of both legs, or a redundant frame, fit the on-site deadline.
 pub(super) fn is_fast(link: &LinkEstimator) -> bool {
     link.get_unloaded_round_trip() < Deadline::OnSite.get_max_transit() / 16
+}
+
+/// A weak signal loses datagrams in both directions, but collisions mostly on the uplink.
+pub(super) fn estimate_collision_loss(uplink_loss: f32, downlink_loss: f32) -> f32 {
+    uplink_loss - 1.3 * downlink_loss
+}
+
+/// Returns whether collisions last, as between talkers who cannot sense each other.
+fn has_collisions(link: &LinkEstimator) -> bool {
+    let loss =
+        estimate_collision_loss(link.outbound_loss.get_ratio(), link.inbound_loss.get_ratio());
+    link.outbound_loss.get_sample_count() > 2.0 / HIGH_LOSS && loss > COLLISION_LOSS * 0.4
 }
 
 /// Returns the loss that repair can reduce.
@@ -99,6 +115,7 @@ impl RepairPlan {
         link: &LinkEstimator,
         congestion: Congestion,
         max_transit: Duration,
+        nack_phase: f32,
     ) -> Self {
         let Congestion { level, history, is_busy } = congestion;
         let measured = link.get_round_trip().unwrap_or_default();
@@ -118,7 +135,9 @@ impl RepairPlan {
         let has_redundancy = config.redundancy
             && history < CollapseHistory::Chronic
             && (!is_collapsed || loss > HIGH_LOSS);
-        let has_copies = is_lossy && !is_fast && is_clear && is_stable;
+        let has_collisions = has_collisions(link);
+        let has_airtime = is_lossy && !is_fast && is_clear && is_stable;
+        let has_copies = has_airtime && !has_collisions;
         let has_second_copy = has_copies && config.dual_uplink;
         let has_start_copies = has_copies && config.start_copies;
         let has_double_copies = has_copies && config.slow_link_copies && is_slow(link, max_transit);
@@ -130,14 +149,17 @@ impl RepairPlan {
             (1, 0)
         } else {
             // On a fast link a redundant frame is in time, which is worth two downlink NACKs.
-            (count_nacks(loss), count_nacks(loss).saturating_sub(2 * u32::from(is_fast)))
+            (
+                count_nacks(loss),
+                count_nacks(loss).saturating_sub(2 * u32::from(is_fast && is_lossy)),
+            )
         };
         let nack_count = if config.downlink_nacks { nack_count } else { 0 };
         // With no loss, a frame that is late at the relay is probably queued.
         let uplink_nack_delay = if is_lossy { p90 * 4 / 5 } else { p90 * 3 / 2 };
 
         let hold = if is_clear && !is_busy {
-            max_transit.saturating_sub(p90 + p50 * nack_count * 3 / 4).min(FULL_HOLD)
+            max_transit.saturating_sub(p90 + p50 * nack_count * 3 / 5).min(FULL_HOLD)
         } else if is_fast && !is_lossy {
             (max_transit * 3 / 4).min(MAX_HOLD)
         } else {
@@ -148,8 +170,11 @@ impl RepairPlan {
             round_trip,
             is_lossy: is_lossy && is_stable,
             is_fast,
+            is_busy,
+            has_collisions,
             has_measured_loss: link.inbound_loss.get_ratio() >= LOW_LOSS,
-            request_capacity: ((3 + nack_count) * if has_copies { 4 } else { 1 }) as f32,
+            request_capacity: (if has_airtime { (2 + nack_count) * 4 } else { 3 + nack_count })
+                as f32,
             uplink_copy_count: 1 << (u8::from(has_second_copy) + u8::from(has_double_copies)),
             start_copy_count: 1
                 << (u8::from(has_second_copy) + u8::from(has_start_copies || has_double_copies)),
@@ -157,8 +182,10 @@ impl RepairPlan {
             has_uplink_redundancy: has_redundancy
                 && (is_lossy || link.outbound_loss.get_ratio() >= LOW_LOSS && !is_busy),
             nack_count,
+            nack_phase,
             policy: RepairPolicy {
-                has_redundancy: has_redundancy && is_lossy,
+                // Behind the access point's queue, a redundant frame is late, and a NACK is not.
+                has_redundancy: has_redundancy && is_lossy && !(is_busy && nack_count > 0),
                 is_mirror: config.dual_downlink && is_clear || has_double_copies,
                 has_simultaneous_copies: has_second_copy,
                 has_single_copy: !has_second_copy,
@@ -183,26 +210,24 @@ impl RepairPlan {
     /// by `max_age`. A late frame is more often queued than lost, so they start as late as possible.
     pub fn schedule_nacks(&self, overdue_age: Duration, max_age: Duration) -> NackSchedule {
         let Quantiles { p50, p90, .. } = self.round_trip;
-        let lead = p90 + p50 * self.nack_count.saturating_sub(1).min(2);
-        // One period after it is overdue, a redundant copy would have arrived too.
-        let first_age =
-            max_age.saturating_sub(lead).clamp(overdue_age, overdue_age + FRAME_DURATION + p90);
-        let interval = if first_age + lead < max_age { p90 } else { p50 };
-        let last_age = max_age.saturating_sub(p50 * 2 / 3);
-        let fitting_count =
-            1 + last_age.saturating_sub(first_age).div_duration_f32(interval) as u32;
+        let (interval, has_copies) = ((p90 * 4 / 5).min(p50 * 4 / 3), self.uplink_copy_count > 1);
+        // All listeners miss a single copy that its talker's uplink lost, and their NACKs must not collide.
+        let (offset, min_interval) = if has_copies {
+            Default::default()
+        } else {
+            (MIN_ROUND_TRIP.mul_f32(self.nack_phase) * 2 / 3, p50)
+        };
+        let final_age = max_age.saturating_sub(p90 + offset);
+        let first_age = final_age.saturating_sub(interval * (self.nack_count > 1).into());
         NackSchedule {
-            first_age,
+            // One period after it is overdue, a redundant copy would have arrived too.
+            first_age: first_age.clamp(overdue_age, overdue_age + FRAME_DURATION + p90),
             interval,
-            last_age,
-            final_age: (self.uplink_copy_count > 1).then(|| max_age.saturating_sub(p90)),
-            round_count: self.nack_count,
-            // All listeners miss a frame that its talker's uplink lost, and their NACKs collide.
-            first_dual_round: if self.is_fast {
-                self.nack_count
-            } else {
-                (2 * fitting_count).saturating_sub(self.nack_count + 1)
-            },
+            min_interval,
+            final_age,
+            last_age: max_age.saturating_sub(p50 * 2 / 3),
+            // At `final_age`, some answers are late, which one more NACK makes up for.
+            nack_count: self.nack_count + u32::from(has_copies && self.nack_count > 1),
         }
     }
 }
@@ -229,6 +254,7 @@ mod tests {
             &link,
             congestion,
             Deadline::OnSite.get_max_transit(),
+            0.0,
         )
     }
 

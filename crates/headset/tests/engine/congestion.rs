@@ -15,7 +15,7 @@ fn delay_link(testbed: &mut Testbed, delay_ms: f64, duration_millis: u64) {
     testbed.advance_millis(duration_millis);
 }
 
-/// Returns after a queue on the listener's link, and then a pause of its site's only relay.
+/// Returns after two queues on the listener's link, and then a pause of its site's only relay.
 fn start_congested(talker_index: Option<usize>) -> Testbed {
     let mut testbed = Testbed::start_with_relays(2, 1);
     testbed.is_partitioned = true;
@@ -23,6 +23,8 @@ fn start_congested(talker_index: Option<usize>) -> Testbed {
     if let Some(index) = talker_index {
         testbed.press_talk(index);
     }
+    delay_link(&mut testbed, 100.0, 2000);
+    delay_link(&mut testbed, CLEAN_DELAY_MS, 2000);
     delay_link(&mut testbed, 100.0, 4000);
     testbed.paused_relay = Some(0);
     delay_link(&mut testbed, CLEAN_DELAY_MS, 3000);
@@ -55,5 +57,39 @@ fn frequent_delays_prolong_congestion() {
         delay_link(&mut testbed, 8.0, 70);
         delay_link(&mut testbed, CLEAN_DELAY_MS, 220);
         assert_eq!(get_level(&testbed), CongestionLevel::Congested);
+    }
+}
+
+#[test]
+fn congestion_ends_within_2_s_of_a_single_queue() {
+    let mut testbed = Testbed::start(2);
+    delay_link(&mut testbed, CLEAN_DELAY_MS, 20_000);
+    testbed.press_talk(TALKER);
+    testbed.advance_millis(10_000);
+    delay_link(&mut testbed, 100.0, 4000);
+    delay_link(&mut testbed, CLEAN_DELAY_MS, 2000);
+    assert!(get_level(&testbed) < CongestionLevel::Congested);
+}
+
+#[test]
+fn a_relays_pauses_leave_no_congestion() {
+    for talker_index in [None, Some(TALKER), Some(LISTENER)] {
+        let mut testbed = Testbed::start_with_relays(2, 1);
+        testbed.is_partitioned = true;
+        delay_link(&mut testbed, CLEAN_DELAY_MS, 20_000);
+        testbed.press_talk(TALKER);
+        delay_link(&mut testbed, 8.0, 200);
+        delay_link(&mut testbed, CLEAN_DELAY_MS, 100);
+        testbed.finish_burst(0);
+        assert_eq!(get_level(&testbed), CongestionLevel::Contended);
+        talker_index.into_iter().for_each(|index| testbed.press_talk(index));
+        for pause_millis in [1400, 3000, 1400, 6000] {
+            testbed.paused_relay = Some(0);
+            testbed.advance_millis(pause_millis);
+            testbed.paused_relay = None;
+            testbed.advance_millis(2000);
+            let level = get_level(&testbed);
+            assert!(level < CongestionLevel::Congested, "{pause_millis} ms, {talker_index:?}");
+        }
     }
 }

@@ -32,9 +32,7 @@ fn a_dead_relay_is_replaced_before_the_next_one_fails() {
         testbed.kill_relay(testbed.get_primary_index(LISTENER));
     }
     testbed.finish_burst(2000);
-    // A clean link has one uplink copy, so each crash costs the frames until its detection.
-    let missed_count = testbed.count_missed_frames(ON_SITE_DEADLINE);
-    assert!(missed_count <= 3 * 2, "missed {missed_count} frames");
+    assert_eq!(testbed.count_missed_frames(ON_SITE_DEADLINE), 0);
 }
 
 /// Returns a site of 1,050 headsets and three relays, 700 ms after the crash of relay 0.
@@ -278,5 +276,28 @@ fn a_starting_headset_finds_the_only_running_relay_at_another_site() {
         testbed.restart_client(0);
         testbed.advance_millis(6000);
         assert_eq!(testbed.get_primary_index(0), running_index);
+    }
+}
+
+#[test]
+fn a_crash_at_any_phase_loses_no_frame_on_a_lossless_link() {
+    for (delay_ms, relay_index) in [(0.1, 0), (0.1, 1), (2.0, 0), (2.0, 1)] {
+        for offset_millis in (0..20).step_by(4) {
+            let mut testbed = Testbed::start(2);
+            testbed
+                .clients
+                .iter_mut()
+                .for_each(|client| client.profile = create_clean_link(delay_ms));
+            testbed.press_talk(TALKER);
+            // By then, the talker sends a single copy.
+            testbed.advance_millis(15_000 + offset_millis);
+            testbed.kill_relay(relay_index);
+            testbed.finish_burst(2000);
+            let missed_count = testbed.count_missed_frames(ON_SITE_DEADLINE);
+            assert_eq!(
+                missed_count, 0,
+                "{delay_ms} ms, relay {relay_index}, at {offset_millis} ms"
+            );
+        }
     }
 }

@@ -101,7 +101,7 @@ fn a_queue_at_a_lone_relay_adds_no_copies() {
     testbed.advance_millis(3000);
     testbed.datagram_count = 0;
     testbed.advance_millis(4000);
-    assert!(testbed.datagram_count < 550, "{} datagrams for 200 frames", testbed.datagram_count);
+    assert!(testbed.datagram_count < 500, "{} datagrams for 200 frames", testbed.datagram_count);
 }
 
 #[test]

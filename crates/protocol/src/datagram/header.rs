@@ -10,6 +10,11 @@ const SECOND_LINK_FLAG: u8 = 0x20;
 pub(super) const HEADER_SIZE: usize = 12;
 const COUNTER_SIZE: usize = 6;
 
+/// A restarted relay's answer to a session that it lacks: a bare header with an unassigned index.
+/// It is not authenticated, so it only lets a headset dial sooner a relay that is silent anyway.
+pub const SESSION_RESET: [u8; HEADER_SIZE] =
+    [DATAGRAM_VERSION, 0, 0x7f, 0xff, 0xff, 0xfd, 0, 0, 0, 0, 0, 0];
+
 /// Distinguishes voice from QUIC, whose first byte always has bit 0x40 or 0x80 set.
 #[inline]
 pub fn is_voice_datagram(datagram: &[u8]) -> bool {

@@ -140,11 +140,13 @@ impl Forwarder {
             );
         }
         let record = Pending::Nack(expected.id);
-        // A single copy that a healthy primary lacks was lost on the radio, and that relay repairs it.
         let is_responsible = listener.is_primary
             || !session.policy.has_single_copy
             || listener.partner.is_none_or(|partner| self.partners.check_failure(now, partner));
-        if is_responsible && !listener.pending.contains(&record) {
+        // The primary's crash takes longer to detect than a frame can wait. With loss or contention,
+        // the radio is the far more likely cause, and the primary repairs that.
+        let suspects_crash = !session.policy.has_slow_pings && session.policy.nack_count == 1;
+        if (is_responsible || suspects_crash) && !listener.pending.contains(&record) {
             let class = TrafficClass::Signalling;
             self.counters.count_error(self.scheduler.push_record(
                 now,
@@ -157,9 +159,9 @@ impl Forwarder {
             self.counters.count_error(self.backups.request_frame(index, expected.id));
         }
         expected.nack_count += 1;
-        // After all NACKs for one frame have failed, more than one for the next would too.
+        // In an outage most NACKs fail, so only a link with airtime for copies gets several.
         if expected.nack_count >= session.policy.nack_count.min(MAX_NACK_COUNT)
-            || expected.follows_outage()
+            || expected.follows_outage() && !session.policy.has_simultaneous_copies
         {
             expected.id.sequence = expected.id.sequence.wrapping_add(1);
             expected.due_at += FRAME_DURATION;

@@ -77,12 +77,17 @@ fn assert_address_needs_proof(link: LinkIndex) {
     let id = fixture.cluster.send_frames(0, 1)[0].get_id();
     let token = fixture.expect_challenge(CELLULAR_PORT, Record::Nack(id));
     fixture.expect_challenge(CELLULAR_PORT, create_proof(token ^ 1));
-    assert_eq!(fixture.exchange_record(CELLULAR_PORT, create_proof(token)), []);
+    // The active link's NACK is answered after the proof.
+    let expected = (link == LinkIndex::First).then_some((CELLULAR_PORT, Reply::Frame(id.sequence)));
+    assert_eq!(fixture.exchange_record(CELLULAR_PORT, create_proof(token)), expected.as_slice());
 
     let other_token = fixture.expect_challenge(OTHER_PORT, create_proof(token));
+    let mut replies = fixture.exchange_record(OTHER_PORT, Record::Nack(id));
+    replies.retain(|(port, _)| *port == OTHER_PORT);
+    assert_eq!(replies, [(OTHER_PORT, Reply::Challenge(other_token))]);
     assert_eq!(
-        fixture.exchange_record(OTHER_PORT, Record::Nack(id)),
-        [(OTHER_PORT, Reply::Challenge(other_token)), (CELLULAR_PORT, Reply::Frame(id.sequence))]
+        fixture.exchange_record(CELLULAR_PORT, Record::Nack(id)),
+        [(CELLULAR_PORT, Reply::Frame(id.sequence))]
     );
     fixture.exchange_record(OTHER_PORT, create_proof(other_token));
     assert_eq!(

@@ -74,22 +74,20 @@ enum LoggedAction {
     EndCall(u32),
 }
 
-impl State {
-    /// Returns the request to submit, without its time. What this state would reject fails here, so
-    /// that it does not enter the log.
-    pub fn build_headset_request(
+impl HeadsetRequest {
+    pub(super) fn build_request(
         &self,
+        state: &State,
         evidence: &Evidence,
-        request: &HeadsetRequest,
     ) -> Result<Request, Rejection> {
-        let command = HeadsetCommand::new(self, request);
-        let sender = command.require_sender(&self.snapshot)?;
+        let command = HeadsetCommand::new(state, self);
+        let sender = command.require_sender(&state.snapshot)?;
         let actor = format!("{ACTOR_PREFIX}{}", sender.name);
-        let key = format!("{:x}-{:x}", request.headset.0, request.nonce);
-        if !self.has_key(&actor, &key) {
-            command.derive_operation(&self.snapshot, &self.badges)?;
-            if matches!(request.action, HeadsetAction::StartCall { .. }) {
-                self.require_upgraded_relays(evidence)?;
+        let key = format!("{:x}-{:x}", self.headset.0, self.nonce);
+        if !state.has_key(&actor, &key) {
+            command.derive_operation(&state.snapshot, &state.badges)?;
+            if matches!(self.action, HeadsetAction::StartCall { .. }) {
+                state.require_upgraded_relays(evidence)?;
             }
         }
         Ok(Request { actor, ..Request::new(key, Command::Headset(command)) })

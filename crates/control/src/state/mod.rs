@@ -40,7 +40,7 @@ use std::sync::Arc;
 use imbl::OrdSet;
 use quayvox_routing::{NodeId, Operation, Revision, Role, Snapshot, Version};
 
-use crate::{Evidence, Rejection, RejectionCause};
+use crate::{Evidence, Rejection, RejectionCause, Request};
 
 pub use administration_log::AdministrationLog;
 pub use alert_log::{AlertLog, AlertRecord, AlertRecords};
@@ -90,6 +90,16 @@ impl State {
     pub fn find_token(&self, text: &str, time_ms: i64) -> Option<&Arc<Token>> {
         let token = self.principals.tokens.get(&hash_token(text))?;
         token.expires_at_ms.is_none_or(|expiry| time_ms < expiry).then_some(token)
+    }
+
+    /// Returns the request to submit, without its time. What this state would reject fails here, so
+    /// that it does not enter the log.
+    pub fn build_headset_request(
+        &self,
+        evidence: &Evidence,
+        request: &HeadsetRequest,
+    ) -> Result<Request, Rejection> {
+        request.build_request(self, evidence)
     }
 
     /// Returns the enrolled headset of a sign-in session.

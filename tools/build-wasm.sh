@@ -41,6 +41,8 @@ compile_module() (
 
 tools/install-packages.sh clang llvm wasi-libc
 compile_module
+# The generator is part of the console crate, whose build would look for the module.
+unset QUAYVOX_VOICE_MODULE
 cargo run --locked --package quayvox-console --features bindings-generator --example generate_bindings \
     --config profile.dev.opt-level=0 --config profile.dev.debug=false --target-dir "$wasm_directory/generator" \
     -- "$wasm_directory/build/$target/release/quayvox_browser.wasm" "$wasm_directory/generated"

@@ -20,7 +20,7 @@ use crate::worker::{Round, Worker};
 const MAX_WAIT: Duration = Duration::from_secs(10);
 const SCHEDULER_SLICE: Duration = Duration::from_micros(500);
 /// What arrives during a longer round is handled right after it, and does not wait for a tick.
-const MAX_SINGLE_ROUND_DURATION: Duration = Duration::from_micros(125);
+const MAX_SINGLE_ROUND_DURATION: Duration = Duration::from_micros(400);
 
 /// Starts one thread for each of `workers`, pinned to its entry in `cpus`, if any. The threads run
 /// until the process exits.

@@ -10,19 +10,18 @@ use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use quayvox_node::Clock;
+use quayvox_node::udp::{Arrival, MultiAddressSocket};
 use quayvox_protocol::machine::{MAX_DATAGRAM_SIZE, Transmit};
 use quayvox_protocol::time::LocalTime;
 use rustc_hash::FxHashMap;
 
-use crate::client_socket::ClientSocket;
 use crate::cpus::Cpus;
 use crate::delivery::{Deliveries, Payload};
-use crate::network::get_client_ip;
+use crate::network::{get_client_index, get_client_ip};
 use crate::workload::{Burst, Class, RunPlan, Workload};
 
 /// Clients poll and never block on a socket, so no server pays for waking them.
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
-const RECEIVE_BATCH_SIZE: usize = 64;
 const READY_TIMEOUT: Duration = Duration::from_secs(45);
 
 /// By client index.
@@ -151,6 +150,8 @@ struct Client {
     channel_index: usize,
     participant: Box<dyn Participant>,
     burst: Option<Burst>,
+    /// The time of its latest input, capture or timer.
+    time: LocalTime,
     /// This client's entry in `Shard::timers`, which is never after its real deadline.
     wake_time: Option<LocalTime>,
     is_ready: bool,
@@ -163,7 +164,7 @@ struct Shard {
     clients: Vec<Client>,
     /// Indices into `clients`, by client index.
     slots: FxHashMap<usize, usize>,
-    socket: ClientSocket,
+    socket: MultiAddressSocket,
     timers: BTreeSet<(LocalTime, usize)>,
     /// The time of each talker's next frame, with its slot.
     frame_times: BTreeSet<(LocalTime, usize)>,
@@ -187,7 +188,7 @@ impl Shard {
             unready_count,
             clients: Vec::new(),
             slots: FxHashMap::default(),
-            socket: ClientSocket::bind()?,
+            socket: MultiAddressSocket::bind()?,
             timers: BTreeSet::new(),
             frame_times: BTreeSet::new(),
             received_until: clock.now(),
@@ -200,8 +201,16 @@ impl Shard {
     fn add_client(&mut self, index: usize, participant: Box<dyn Participant>) {
         self.slots.insert(index, self.clients.len());
         let channel_index = self.workload.find_channel_index(index);
-        let (burst, wake_time, is_ready) = Default::default();
-        self.clients.push(Client { index, channel_index, participant, burst, wake_time, is_ready });
+        let (burst, time, wake_time, is_ready) = Default::default();
+        self.clients.push(Client {
+            index,
+            channel_index,
+            participant,
+            burst,
+            time,
+            wake_time,
+            is_ready,
+        });
     }
 
     fn run(mut self, commands: &mpsc::Receiver<Command>) -> anyhow::Result<()> {
@@ -215,9 +224,11 @@ impl Shard {
                 Err(mpsc::TryRecvError::Empty) => {}
                 Err(mpsc::TryRecvError::Disconnected) => return Ok(()),
             }
-            let mut datagram_count = 0;
-            while datagram_count < RECEIVE_BATCH_SIZE && self.receive_datagram()? {
-                datagram_count += 1;
+            let (read_time, arrivals) = (self.clock.now(), self.socket.receive_batch()?);
+            let is_drained = arrivals.len() < MultiAddressSocket::BATCH_SIZE;
+            arrivals.into_iter().for_each(|arrival| self.handle_arrival(arrival));
+            if is_drained {
+                self.received_until = self.received_until.max(read_time);
             }
             self.capture_frames();
             while let Some(&(time, slot)) = self.timers.first()
@@ -225,9 +236,9 @@ impl Shard {
             {
                 self.timers.pop_first();
                 self.clients[slot].wake_time = None;
-                self.advance_client(slot);
+                self.advance_client(slot, self.received_until);
             }
-            if datagram_count < RECEIVE_BATCH_SIZE {
+            if is_drained {
                 let next_timer =
                     self.timers.first().into_iter().chain(self.frame_times.first()).min();
                 let timeout = next_timer.map_or(POLL_INTERVAL, |timer| timer.0 - self.clock.now());
@@ -272,44 +283,45 @@ impl Shard {
                     burst.period.is_empty(),
                 );
                 self.frame_times.extend(burst.peek_frame_time().map(|time| (time, slot)));
-                self.advance_client(slot);
+                self.advance_client(slot, time);
             }
         }
     }
 
-    /// Returns false if the socket is empty.
-    fn receive_datagram(&mut self) -> anyhow::Result<bool> {
-        let now = self.clock.now();
-        let Some(arrival) = self.socket.receive_datagram(&mut self.buffer)? else {
-            self.received_until = now;
-            return Ok(false);
-        };
-        let Some(&slot) = self.slots.get(&arrival.client_index) else {
+    fn handle_arrival(&mut self, mut arrival: Arrival) {
+        let Some(&slot) = self.slots.get(&get_client_index(arrival.destination)) else {
             self.deliveries.wrong_count += 1;
-            return Ok(true);
+            return;
         };
-        self.received_until = now - arrival.time.elapsed().unwrap_or_default();
+        let (age, now) = (arrival.time.elapsed().unwrap_or_default(), self.clock.now());
+        self.received_until = now - age;
         let client = &mut self.clients[slot];
         let listener = (client.index, &self.workload.channels[client.channel_index]);
         self.deliveries.datagram_count += u64::from(self.window.contains(&now));
-        let datagram = &mut self.buffer[..arrival.length];
-        client.participant.handle_datagram(now, arrival.source, datagram, &mut |payload| {
-            self.deliveries.record_payload(&self.window, listener, arrival.time, payload);
-        });
-        self.advance_client(slot);
-        Ok(true)
+        // A headset would take this thread's backlog for a congested access point.
+        client.time = client.time.max(self.received_until);
+        client.participant.handle_datagram(
+            client.time,
+            arrival.source,
+            &mut arrival.payload,
+            &mut |payload| {
+                self.deliveries.record_payload(&self.window, listener, arrival.time, payload);
+            },
+        );
+        self.advance_client(slot, self.received_until);
     }
 
     /// Runs the client's due timers, sends its datagrams, and schedules its next call.
-    fn advance_client(&mut self, slot: usize) {
-        let Client { index, participant, wake_time, is_ready, .. } = &mut self.clients[slot];
-        let now = self.clock.now();
+    fn advance_client(&mut self, slot: usize, event_time: LocalTime) {
+        let Client { index, participant, time, wake_time, is_ready, .. } = &mut self.clients[slot];
+        let now = event_time.max(*time);
+        *time = now;
         if participant.poll_timeout().is_some_and(|deadline| deadline <= self.received_until) {
             participant.handle_timeout(now);
         }
         while let Some(transmit) = participant.poll_transmit(now, &mut self.buffer) {
             self.socket.send_datagram(
-                *index,
+                get_client_ip(*index),
                 transmit.destination,
                 &self.buffer[..transmit.length],
             );

@@ -2,7 +2,6 @@
 //! each delivery. docs/benchmarks.md describes the method.
 
 mod client_pool;
-mod client_socket;
 mod cpus;
 mod delivery;
 pub mod experiments;

@@ -1,22 +1,22 @@
 //! Non-blocking UDP sockets, marked DSCP EF, with batched system calls.
 
 mod address;
+mod multi_address;
 mod receive;
 mod reply_address;
 mod send;
-mod source;
 
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
 use std::num::NonZeroU32;
 
+pub use multi_address::{Arrival, MultiAddressSocket};
 use nix::sys::socket::{setsockopt, sockopt};
 pub use receive::ReceiveBatch;
 pub use reply_address::enable_reply_addresses;
 use rustix::net::sockopt::{Ipv4PathMtuDiscovery, set_ip_mtu_discover};
 pub use send::SendBatch;
 use socket2::{Domain, Socket, Type};
-pub use source::send_from_address;
 
 /// The IP traffic class of DSCP EF (46).
 pub const VOICE_TRAFFIC_CLASS: u8 = 46 << 2;

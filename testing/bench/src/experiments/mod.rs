@@ -41,6 +41,9 @@ pub struct Options {
     /// CPUs for the servers; clients get the others [default: 8 for saturation, else 4]
     #[arg(long)]
     server_cpus: Option<usize>,
+    /// The relay's workers in `saturation` [default: one for each CPU]
+    #[arg(long)]
+    workers: Option<usize>,
     /// Talkers for `cost`, or at the first level of `saturation` [default: the workload's]
     #[arg(long)]
     talkers: Option<usize>,

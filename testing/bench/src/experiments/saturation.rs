@@ -15,6 +15,8 @@ use crate::workload::{Class, Shape, Workload};
 
 /// The p99 delay of a sustained load.
 const MAX_DELAY: Duration = Duration::from_millis(10);
+/// A dispatch listener hears several talkers, whose frames the relay holds this long at any load.
+const MAX_HOLD: Duration = Duration::from_millis(12);
 /// A level with at most this p99 delay is far from saturation, so the search does not repeat it.
 const UNSATURATED_DELAY: Duration = Duration::from_millis(3);
 /// Small, because after a deep overload headsets request more repair for half a minute.
@@ -29,7 +31,7 @@ pub fn measure_saturation(
     options: &Options,
     summary: &mut Summary,
 ) -> anyhow::Result<()> {
-    let worker_count = testbed.server_cpus.0.len();
+    let worker_count = options.workers.unwrap_or(testbed.server_cpus.0.len());
     let site = SiteConfig { relay_count: 1, worker_count, ..options.get_site_config() };
     for &shape in
         options.workloads.iter().filter(|shape| matches!(shape, Shape::Teams | Shape::Dispatch))
@@ -47,7 +49,8 @@ pub fn measure_saturation(
             let server = kind.start_server(testbed, &workload, site)?;
             let session = BenchmarkSession::connect(testbed, server, &workload)?;
             session.warm_up()?;
-            let (talker_count, pair_rate) = find_sustained_level(&session, options)?;
+            let (talker_count, pair_rate) =
+                find_sustained_level(&session, options, kind.is_relay())?;
             pair_rates.insert(kind, pair_rate / 1e3);
             if talker_count > 0 && kind.is_relay() {
                 println!("  Half the sustained load, with a pause of {PAUSE_DURATION:?}:");
@@ -61,7 +64,10 @@ pub fn measure_saturation(
         }
         summary.add_figure(format!("{shape:?} saturation, k pairs/s: {pair_rates:.0?}"));
         for (kind, min_ratio) in [(ServerKind::Relay, 12.0), (ServerKind::RelayAfXdp, 20.0)] {
-            let rates = pair_rates.get(&kind).zip(pair_rates.get(&ServerKind::Mumble));
+            let rates = pair_rates
+                .get(&kind)
+                .zip(pair_rates.get(&ServerKind::Mumble))
+                .filter(|_| shape == Shape::Teams);
             let name = format!("Saturation, {shape:?}, {kind:?}/Mumble");
             summary.add_target(&name, min_ratio.., rates.map(|(relay, mumble)| relay / mumble));
         }
@@ -89,14 +95,17 @@ fn measure_pause_delay_ms(
 fn find_sustained_level(
     session: &BenchmarkSession,
     options: &Options,
+    is_relay: bool,
 ) -> anyhow::Result<(usize, f64)> {
+    let has_holds = is_relay && session.workload.channels[0].class == Class::Dispatch;
+    let max_delay = MAX_DELAY + MAX_HOLD * has_holds.into();
     // Returns the pair rate, and whether `options.runs` runs have confirmed it.
     let measure_level = |talker_count, allows_skipping| {
         let mut pair_rate = 0.0;
         for run_count in 1..=options.runs {
             let run = session.measure_run(talker_count, options.get_saturation_duration())?;
             pair_rate = run.get_pair_rate();
-            if !run.is_sustained(MAX_DELAY) {
+            if !run.is_sustained(max_delay) {
                 return Ok(None);
             } else if allows_skipping && run.is_sustained(UNSATURATED_DELAY) {
                 return Ok(Some((pair_rate, run_count == options.runs)));

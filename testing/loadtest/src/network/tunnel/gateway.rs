@@ -6,10 +6,10 @@ use std::sync::Arc;
 
 use quayvox_harness::TimerQueue;
 use quayvox_harness::history::TimerStats;
+use quayvox_node::udp::{Arrival, MultiAddressSocket};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::TunnelLayout;
-use super::loopback::LoopbackSocket;
 use super::packet::{SocketId, TunnelDatagram};
 use super::socket::TunnelSocket;
 use crate::clock::HarnessClock;
@@ -21,7 +21,7 @@ pub struct Gateway {
     addresses: Arc<AddressTable>,
     worker_ips: FxHashSet<IpAddr>,
     socket: TunnelSocket,
-    loopback: LoopbackSocket,
+    loopback: MultiAddressSocket,
     /// Datagrams that wait for the rest of their link delay, each with its tunnel peer.
     uplinks: TimerQueue<(SocketAddr, TunnelDatagram)>,
     /// The tunnel peer and the headset socket of each address from `FIRST_HEADSET_IP` on.
@@ -39,7 +39,7 @@ impl Gateway {
             addresses,
             worker_ips: layout.addresses.iter().flatten().map(SocketAddr::ip).collect(),
             socket: TunnelSocket::bind(address)?,
-            loopback: LoopbackSocket::bind()?,
+            loopback: MultiAddressSocket::bind()?,
             uplinks: TimerQueue::new(),
             headsets: Vec::new(),
             headset_ips: FxHashMap::default(),
@@ -60,19 +60,27 @@ impl Gateway {
             timers.record_timer(deadline, clock.get_time());
             self.send_uplink(peer, &datagram);
         }
-        let now = clock.get_time();
-        self.loopback.receive_datagrams(clock, |relay_time, source, destination, payload| {
-            let index = destination.to_bits().wrapping_sub(FIRST_HEADSET_IP) as usize;
-            if let Some(node_index) = self.addresses.find_index(source)
-                && let Some(&(peer, socket)) = self.headsets.get(index)
-            {
-                let datagram =
-                    TunnelDatagram { socket, node_index, relay_time, payload: payload.into() };
-                self.socket.queue_datagram(now, peer, &datagram);
-            }
-        })?;
-        self.socket.send_due_packets(now);
+        let mut is_drained = false;
+        while !is_drained {
+            let arrivals = self.loopback.receive_batch()?;
+            is_drained = arrivals.len() < MultiAddressSocket::BATCH_SIZE;
+            arrivals.iter().for_each(|arrival| self.queue_downlink(clock, arrival));
+        }
+        self.socket.send_due_packets(clock.get_time());
         Ok(())
+    }
+
+    fn queue_downlink(&mut self, clock: &HarnessClock, arrival: &Arrival) {
+        let index = arrival.destination.to_bits().wrapping_sub(FIRST_HEADSET_IP) as usize;
+        if let Some(node_index) = self.addresses.find_index(arrival.source)
+            && let Some(&(peer, socket)) = self.headsets.get(index)
+        {
+            // In this order, a preemption between the two reads only makes `relay_time` later.
+            let (age, now) = (arrival.time.elapsed().unwrap_or_default(), clock.get_time());
+            let payload = arrival.payload[..].into();
+            let datagram = TunnelDatagram { socket, node_index, relay_time: now - age, payload };
+            self.socket.queue_datagram(now, peer, &datagram);
+        }
     }
 
     fn send_uplink(&mut self, peer: SocketAddr, datagram: &TunnelDatagram) {

@@ -6,7 +6,6 @@
 //! the two. See `journal/load-generator.md`.
 
 mod gateway;
-mod loopback;
 mod packet;
 mod socket;
 #[cfg(test)]

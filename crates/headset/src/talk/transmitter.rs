@@ -182,15 +182,16 @@ impl Transmitter {
 
     /// Gives the next bursts to a call or an alert, or returns them to the selected channel.
     pub fn set_diversion(&mut self, diversion: Option<Diversion>, context: &mut TalkContext) {
-        let starts_call = self.get_diversion() == Some(Diversion::Pending)
-            && diversion.is_some_and(Diversion::is_call);
         if !self.selection.set_diversion(diversion, context.outputs) {
             return;
         }
-        if starts_call && self.press.is_some() && !self.is_talking() {
+        if diversion.is_none() || self.sender.get_trigger() == Some(Trigger::Emergency) {
+            return self.follow_selection(context);
+        }
+        // The user's next words are for the other party, even if a burst is running.
+        self.sender.flush_burst(context);
+        if self.press.is_some() {
             let _warned = self.start_button_burst(context);
-        } else {
-            self.follow_selection(context);
         }
     }
 

@@ -129,3 +129,16 @@ fn a_call_to_a_busy_or_unknown_user_is_refused_with_the_reason() {
         assert_eq!(testbed.find_listeners(DRIVER), [CALLEE]);
     }
 }
+
+#[test]
+fn an_answer_moves_a_running_burst_to_the_call() {
+    let mut testbed = start_testbed();
+    testbed.clients[CALLER].engine.call_user(testbed.now, "user-1").unwrap();
+    testbed.press_talk(CALLEE);
+    testbed.advance_millis(300);
+    testbed.clients[CALLEE].engine.answer_call(testbed.now).unwrap();
+    testbed.advance_millis(100);
+    testbed.clear_events();
+    testbed.advance_millis(200);
+    assert_eq!([CALLER, DRIVER].map(|index| testbed.clients[index].iter_played().count()), [10, 0]);
+}

@@ -29,6 +29,10 @@ impl SequenceSet {
         *self = Self { newest, mask: self.get_mask(newest) | other.get_mask(newest) };
     }
 
+    fn has_sequence_after(self, sequence: u32) -> bool {
+        self.mask != 0 && get_sequence_distance(self.newest, sequence) > 0
+    }
+
     pub fn get_newest(self) -> u32 {
         self.newest
     }
@@ -50,6 +54,8 @@ pub(super) struct FrameWindow {
     reported_sequence: Option<u32>,
     /// The newest record was sent during a burst, or reported its end.
     is_speech_reported: bool,
+    /// The newest record was sent during a burst, and reported no new frame.
+    is_burst_stalled: bool,
     withdrawn_until: Option<LocalTime>,
 }
 
@@ -61,8 +67,7 @@ impl FrameWindow {
     /// Returns whether a frame that was sent after `record` has been played.
     pub fn has_played_after(&self, record: &SupervisionRecord) -> bool {
         self.played.mask != 0
-            && (record.sent_mask == 0
-                || get_sequence_distance(self.played.newest, record.last_sequence) > 0)
+            && (record.sent_mask == 0 || self.played.has_sequence_after(record.last_sequence))
     }
 
     /// The frames up to the next record will not count as missed.
@@ -76,6 +81,7 @@ impl FrameWindow {
         if self.withdrawn_until.take_if(|until| *until <= now).is_some() {
             self.sent = SequenceSet::default();
         }
+        self.is_burst_stalled = record.is_talking && self.reported_sequence == Some(last_sequence);
         let previous = self.reported_sequence.replace(last_sequence).unwrap_or(last_sequence);
         let new_count = last_sequence.wrapping_sub(previous).min(u64::BITS);
         self.is_speech_reported = new_count > 0 || record.is_talking;
@@ -88,7 +94,11 @@ impl FrameWindow {
 
     /// Returns whether the newest record was sent in silence, or just after speech that was played.
     pub fn is_record_confirmed(&self) -> bool {
-        let played = self.played.get_mask(self.reported_sequence.unwrap_or_default());
+        let sequence = self.reported_sequence.unwrap_or_default();
+        if self.is_burst_stalled {
+            return self.played.has_sequence_after(sequence);
+        }
+        let played = self.played.get_mask(sequence);
         !self.is_speech_reported || played.trailing_zeros() < CONFIRMING_FRAME_COUNT
     }
 

@@ -39,7 +39,31 @@ The four changes of the second row were not measured separately.
   without the shared header that pairs allow, which would save 11% of a frame.
 
 At 0.5 Mbit/s one stream is 7% of the line, and a brief queue still makes priority speech late: three of twelve small runs are below 99%, and the worst has 91% of its safety-critical speech on time.
-In that run, one sender saw only 55 ms of a 100 ms queue, and reduced its rate for over 3 s. Its base transit probably includes a queue.
+In that run, one sender saw only 55 ms of a 100 ms queue, and reduced its rate for over 3 s. We blamed its base transit. A trace showed instead that it ignored
+a slowly growing queue after two unconfirmed reductions; on a full line, growth now always reduces.
+
+## Header compression
+
+At 0.6 Mbit/s the estimator was not the limit: a packet trace showed the line 90-95% busy. A frame's header took 30 bytes, and Raft's
+heartbeats and the relays' reports 80 to 100 kbit/s. A limited trunk now encodes a frame relative to an earlier one that the peer has
+acknowledged, in about 13 bytes. Unacknowledged contexts would save one round trip per burst, but one lost datagram would then cost every
+later frame.
+
+| Seeds 1 to 4 | Between sites, on time | Safety-critical |
+| --- | --- | --- |
+| Whole headers | 49.9, 49.2, 46.4, 50.7% | at least 99.94% |
+| Compressed | 52.8, 52.5, 51.4, 55.0% | at least 99.86% |
+
+We had calculated 57%, from a payload of 60 bytes and no control traffic.
+
+With the load nearer the capacity, shed bursts resumed more often, and were cut again. In 12 small runs at 0.5 Mbit/s:
+
+| Variant | Between sites | Partly played bursts per run |
+| --- | --- | --- |
+| Resume once all fit in 90% of the share | 56.8% | 24 |
+| **In 80%** | 55.9% | 18 |
+| A sender takes 50% of the spare capacity, not 75% | 53.3% | 15 |
+| Admit up to 93% of the share | 51.9% | 15 |
 
 ## A site with no relay
 
@@ -64,7 +88,32 @@ In that run, one sender saw only 55 ms of a 100 ms queue, and reduced its rate f
 We expected the listeners' streams to be the problem. It was the handshakes: behind a full queue each flight was sent three times, none finished in 3 s, and all began again.
 Redundancy looked safe, but four safety-critical talkers then filled the line by themselves. Three such frames in a datagram gained 0.1 points, and cost that group 0.4.
 
-At 1.5 Mbit/s, safety-critical crews attach after 0.8 to 1.5 s, and the last ordinary headset after 15 s. With no cap, the longest silence is about 0.9 s.
+### The first second
+
+Two-thirds of the safety-critical loss was in the first 3 s. The trace showed why: a small probe finds no queue until the handshakes of
+others arrive, so 15 to 37 ordinary headsets dialled within one feedback delay. Both queues then stood at 100 ms, and frames expired even
+between attached crews. Longest silence of a safety-critical route, in short runs:
+
+| Change | Runs within 1 s | Worst | The same for any route, with no cap |
+| --- | --- | --- | --- |
+| Before | 2 of 8 | 1,740 ms | 11 of 12 |
+| Rejected: ordinary headsets count their wait from the first unanswered ping (with the next row's first change) | 1 of 8 | 3,240 ms | 4 of 12 |
+| A line is limited once two sessions' round trips differ by 40 ms | 6 of 12 | 1,760 ms | |
+| And a clear small probe is confirmed by one of 1,200 bytes | 9 of 12 | 1,280 ms | 10 of 12 |
+| Rejected: only the large probe | 1 of 12 | 2,320 ms | 9 of 12 |
+| And one late reply fails a round; no 60 ms wait before attaching at another site; no second handshake once attached | 18 of 24 | 1,260 ms | 19 of 24 |
+| And ordinary headsets wait at least 50 ms | 19 of 24 | 1,320 ms | 19 of 24 |
+| **And the search starts at the site's own timeout, not the sessions' 300 ms** | 22 of 24 | 1,200 ms | 21 of 24 |
+
+The first rejected change made the headsets more simultaneous. Forbidding a second handshake while one progresses also failed: it is what
+repairs a lost flight, whose retransmission takes three inflated round trips. Wi-Fi jitter then made `drain-crash` wait for a backoff (1,300 ms), so a timely reply after a late one now repeats the test: 23 of 24, and 18 of 24 with no cap.
+The late runs that we traced afterwards had lost a flight twice.
+
+## A line of 100 ms
+
+With a p99 of 133 ms, 92-93% of pairs are on time. That is close to the limit of two copies: with ideal Wi-Fi repair and a playout at 147 ms,
+Monte Carlo gives 78.7, 95.0, 98.9 and 99.8% for one to four copies. We did not add copies. They gain only because the model draws each packet's
+delay independently; on a real line that jitter is a queue, which all copies share and lengthen.
 
 ## Detours
 

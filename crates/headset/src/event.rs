@@ -19,6 +19,8 @@ pub enum Event {
     /// The headset first learned that a member of a safety-critical channel is online. Like the
     /// frame events, it needs `HeadsetConfig::reports_frames`.
     MemberContacted {
+        /// Of the member's headset; `None` if only a presence report names the user.
+        device_tag: Option<u8>,
         channel: ChannelId,
         user: UserId,
     },

@@ -50,6 +50,7 @@ fn a_full_line_keeps_important_speech_and_sheds_whole_bursts_with_a_cue() {
     }
     assert!(report.on_time_percent.on_site.unwrap() >= 99.9);
     assert_eq!(report.false_alarm_count, 0);
+    assert!(report.shed_bursts.count >= 10 && report.shed_bursts.uncued_count == 0);
 
     let mut listener_counts = BTreeMap::new();
     for run in history.headsets.iter().flat_map(|headset| &headset.plays) {
@@ -114,6 +115,7 @@ const FALLBACK: &str = include_str!("../../../scenarios/wan-fallback.toml");
 fn a_site_without_relays_keeps_its_safety_critical_speech_on_a_slow_line() {
     let (_, report) = run_scenario(FALLBACK, &["warm_up_s=3"]);
     assert!(find_group(&report, "lift").played_percent.unwrap() >= 97.0);
+    assert!(find_group(&report, "lift").silence_ms.unwrap().max <= 1000.0);
     assert!(find_group(&report, "team").played_percent.unwrap() >= 60.0);
 }
 
@@ -145,6 +147,10 @@ fn speech_and_supervision_take_a_detour_around_a_cut_line_and_a_split_site() {
     for relays in ["cluster.relays_per_site=2", "cluster.relays_per_site=3"] {
         let (history, report) = run_detour(&[relays, "channel_groups.team.safety_critical=true"]);
         assert!(report.played_percent.unwrap() >= 99.0 && report.silence_ms.unwrap().max <= 1000.0);
+        assert!(
+            report.emergency_ms.unwrap().max <= 1000.0
+                && report.changes.mute_ms.unwrap().max <= 1000.0
+        );
         let alarmed = history.headsets.iter().filter(|headset| {
             headset
                 .alarms
@@ -170,6 +176,8 @@ fn transfers_over_a_slow_line_end_and_disturb_no_speech() {
     assert!(report.on_time_percent.all.unwrap() >= 99.5);
     // The last mute needs the recovered node's vote.
     assert_eq!((report.changes.refused, report.changes.timed_out), (0, 0));
+    assert_eq!(report.election_count, 1, "only the leader's crash causes an election");
+    assert!(report.node_recovery_ms.unwrap().max <= 8000.0);
     let ack_ms = report.changes.ack_ms.unwrap();
     assert!(ack_ms.p50 <= 300.0 && ack_ms.max <= 5000.0, "{ack_ms:?}");
 }

@@ -1,11 +1,15 @@
 //! Defers a handshake with another site while the line to it has a queue. When a site loses its
 //! relays, all of its headsets dial at once, and on a slow line none would finish.
+//!
+//! Many headsets find the same empty queue. Each therefore confirms it with one probe of a handshake's
+//! size, and only those that fit the line proceed. See `journal/line-capacity.md`.
 
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
 
 use quayvox_protocol::datagram::LineProbe;
+use quayvox_protocol::machine::Transmit;
 use quayvox_protocol::time::LocalTime;
 use rand::RngExt;
 use rand::rngs::SmallRng;
@@ -18,6 +22,8 @@ const BASELINE_INTERVALS: [Duration; 2] = [Duration::from_secs(120), Duration::f
 const MAX_BASELINE_DOUBLING_COUNT: u32 = 8;
 /// The first round starts in this range of time after the site's last datagram.
 const FIRST_ROUND_DELAY: Range<Duration> = Duration::from_millis(400)..Duration::from_millis(500);
+/// Safety-critical crews, which do not probe, lead by at least this.
+const MIN_FIRST_ROUND_DELAY: Duration = Duration::from_millis(50);
 const PROBE_INTERVAL: Duration = Duration::from_millis(20);
 const PROBES_PER_ROUND: u32 = 3;
 /// A round trip this far above the line's own shows a queue.
@@ -42,6 +48,8 @@ pub(crate) struct LineSensor {
     sent_count: u32,
     clear_at: LocalTime,
     has_late_reply: bool,
+    /// The previous round found no queue, and this one starts with a padded probe.
+    is_load_test: bool,
     pending_destination: Option<SocketAddr>,
 }
 
@@ -80,13 +88,25 @@ impl LineSensor {
     ) -> bool {
         let Some(max_round_trip) = self.get_max_round_trip() else { return true };
         self.round_at.take_if(|time| now - *time > SEARCH_TIMEOUT);
-        let round_at = *self.round_at.get_or_insert_with(|| {
+        let mut round_at = *self.round_at.get_or_insert_with(|| {
             (self.round_count, self.sent_count, self.has_late_reply) = (0, 0, false);
-            now + rng.random_range(FIRST_ROUND_DELAY).saturating_sub(link_silence)
+            self.is_load_test = false;
+            now + rng
+                .random_range(FIRST_ROUND_DELAY)
+                .saturating_sub(link_silence)
+                .max(MIN_FIRST_ROUND_DELAY)
         });
-        if now - self.clear_at < RESULT_LIFETIME || self.round_count >= MAX_ROUND_COUNT {
+        let is_clear = now - std::mem::take(&mut self.clear_at) < RESULT_LIFETIME;
+        // A late reply before a timely one may be jitter, or a queue that has just drained.
+        if is_clear && self.is_load_test && !self.has_late_reply
+            || self.round_count >= MAX_ROUND_COUNT
+        {
             self.round_at = None;
             return true;
+        } else if is_clear {
+            self.round_count += u32::from(self.is_load_test);
+            (self.is_load_test, self.sent_count, self.has_late_reply, round_at) =
+                (true, 0, false, now);
         }
         if self.sent_count < PROBES_PER_ROUND {
             if now >= round_at + PROBE_INTERVAL * self.sent_count {
@@ -104,7 +124,8 @@ impl LineSensor {
                 PROBE_INTERVAL
             };
             self.round_at = Some(now + rng.random_range(backoff / 4..backoff));
-            (self.round_count, self.sent_count) = (self.round_count + 1, 0);
+            (self.round_count, self.sent_count, self.is_load_test) =
+                (self.round_count + 1, 0, false);
         }
         false
     }
@@ -112,11 +133,11 @@ impl LineSensor {
     pub fn handle_reply(&mut self, now: LocalTime, reply: LineProbe) {
         let round_trip =
             Duration::from_micros((now.as_micros() as u32).wrapping_sub(reply.token).into());
-        if self.round_at.is_some() {
-            if Some(round_trip) <= self.get_max_round_trip() {
-                self.clear_at = now;
-            } else {
+        if let Some(round_at) = self.round_at {
+            if Some(round_trip) > self.get_max_round_trip() {
                 self.has_late_reply = true;
+            } else if now - round_trip + Duration::from_millis(1) >= round_at {
+                self.clear_at = now;
             }
         } else if round_trip < SEARCH_TIMEOUT && std::mem::take(&mut self.unanswered_count) > 0 {
             self.baselines = [Some(round_trip), self.baselines[0]];
@@ -128,8 +149,10 @@ impl LineSensor {
         Some(self.round_at? + PROBE_INTERVAL * self.sent_count).filter(|time| *time > now)
     }
 
-    pub fn take_probe(&mut self, now: LocalTime) -> Option<(SocketAddr, LineProbe)> {
-        let token = now.as_micros() as u32 & !CELL_TOKEN_BIT;
-        Some((self.pending_destination.take()?, LineProbe { is_reply: false, token }))
+    pub fn write_probe(&mut self, now: LocalTime, buffer: &mut [u8]) -> Option<Transmit> {
+        let destination = self.pending_destination.take()?;
+        let probe = LineProbe { is_reply: false, token: now.as_micros() as u32 & !CELL_TOKEN_BIT };
+        let is_padded = self.is_searching() && self.is_load_test && self.sent_count == 1;
+        Some(Transmit { destination, length: probe.write_datagram(buffer, is_padded) })
     }
 }

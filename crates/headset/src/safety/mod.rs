@@ -152,10 +152,10 @@ impl Headset {
         let (alarms, outputs) = (&mut self.alarms, &mut self.outputs);
         let needs_ping =
             self.supervision.update_members(now, local, |channel, user, change| match change {
-                MemberChange::Contacted if self.config.reports_frames => {
-                    outputs.emit_event(Event::MemberContacted { channel, user })
+                MemberChange::Contacted(device_tag) if self.config.reports_frames => {
+                    outputs.emit_event(Event::MemberContacted { channel, user, device_tag })
                 }
-                MemberChange::Contacted => {}
+                MemberChange::Contacted(_) => {}
                 MemberChange::Lost => {
                     outputs.emit_event(Event::MemberDropped { channel, user });
                     outputs.receipts.record_alarm(now, Cue::MemberDropped, true, Some(user));

@@ -7,6 +7,8 @@ use super::{Header, LinkIndex, SessionAddress};
 /// Session indices that no relay and no headset assigns.
 const REQUEST_INDEX: u32 = 0x7fff_ffff;
 const REPLY_INDEX: u32 = 0x7fff_fffe;
+/// That of a handshake's first datagram.
+const PADDED_SIZE: usize = 1200;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LineProbe {
@@ -18,10 +20,19 @@ impl LineProbe {
     /// Returns `None` for any other datagram.
     #[inline]
     pub fn parse(datagram: &[u8]) -> Option<Self> {
-        let Header { session, counter, .. } =
-            (datagram.len() == HEADER_SIZE).then(|| Header::parse(datagram))?.ok()?;
+        let Header { session, counter, .. } = matches!(datagram.len(), HEADER_SIZE | PADDED_SIZE)
+            .then(|| Header::parse(datagram))?
+            .ok()?;
         let probe = Self { is_reply: session.index == REPLY_INDEX, token: counter as u32 };
         (probe.is_reply || session.index == REQUEST_INDEX).then_some(probe)
+    }
+
+    /// Returns the datagram's length.
+    pub fn write_datagram(self, buffer: &mut [u8], is_padded: bool) -> usize {
+        let length = if is_padded { PADDED_SIZE } else { HEADER_SIZE };
+        buffer[..HEADER_SIZE].copy_from_slice(&self.encode());
+        buffer[HEADER_SIZE..length].fill(0);
+        length
     }
 
     pub fn encode(self) -> [u8; HEADER_SIZE] {

@@ -8,7 +8,7 @@ use quayvox_routing::{Revision, UserId};
 use rustc_hash::FxHashMap;
 
 use crate::history::{
-    CaptureRun, DeviceKind, FrameStamp, HeadsetRecord, PlayRun, TalkEvent, ViewRecord,
+    CaptureRun, Contact, DeviceKind, FrameStamp, HeadsetRecord, PlayRun, TalkEvent, ViewRecord,
 };
 use crate::time::{DriftingClock, FRAME, HarnessTime, Interval};
 
@@ -73,8 +73,8 @@ impl Recorder {
                 self.record.link_alarms.push(now);
             }
             Event::Cue(Cue::NotHeard) => self.record.not_heard_cues.push(now),
-            Event::MemberContacted { channel, user } => {
-                self.record.contacts.push((now, channel, user))
+            Event::MemberContacted { channel, user, device_tag } => {
+                self.record.contacts.push(Contact { time: now, channel, user, device_tag })
             }
             Event::Cue(Cue::LinkRestored) => self.is_link_alarm_active = false,
             _ => {}

@@ -38,9 +38,8 @@ pub struct HeadsetRecord {
     pub not_heard_cues: Vec<HarnessTime>,
     #[serde(default)]
     pub alarms: Vec<AlarmRecord>,
-    /// Each `Event::MemberContacted`.
     #[serde(default)]
-    pub contacts: Vec<(HarnessTime, ChannelId, UserId)>,
+    pub contacts: Vec<Contact>,
     #[serde(default)]
     pub emergencies: super::EmergencyRecord,
     pub tone_windows: Vec<ToneWindow>,
@@ -62,6 +61,15 @@ pub enum AlarmKind {
         channel: ChannelId,
         user: UserId,
     },
+}
+
+/// An `Event::MemberContacted`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Contact {
+    pub time: HarnessTime,
+    pub channel: ChannelId,
+    pub user: UserId,
+    pub device_tag: Option<u8>,
 }
 
 /// From an alarm's first cue until it stops repeating.

@@ -16,8 +16,8 @@ use serde::{Deserialize, Serialize};
 pub use emergencies::{AlertEvent, EmergencyRecord};
 pub use files::{FORMAT_VERSION, HistoryError};
 pub use headset::{
-    AlarmKind, AlarmRecord, BurstRecord, CaptureRun, DeviceFailure, DeviceKind, FrameStamp,
-    HeadsetRecord, PlayRun, Tone, ToneWindow, ViewRecord,
+    AlarmKind, AlarmRecord, BurstRecord, CaptureRun, Contact, DeviceFailure, DeviceKind,
+    FrameStamp, HeadsetRecord, PlayRun, Tone, ToneWindow, ViewRecord,
 };
 pub use merge::LoadRecord;
 pub use talk::TalkEvent;

@@ -189,6 +189,8 @@ pub struct ShedBurstReport {
     pub count: usize,
     /// Those whose talker got no cue.
     pub uncued_count: usize,
+    /// Further bursts, of which another site played 5 to 95%.
+    pub partial_count: usize,
 }
 
 /// The comparison of decoded output with the record of played frames.

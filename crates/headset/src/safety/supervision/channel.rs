@@ -292,7 +292,10 @@ impl SupervisedChannel {
             if !is_tentative(now, member)
                 && !std::mem::replace(&mut member.is_contact_reported, true)
             {
-                report_change(member.user, MemberChange::Contacted);
+                report_change(
+                    member.user,
+                    MemberChange::Contacted(member.stream.map(StreamId::get_device_tag)),
+                );
             }
             if !(own.supervises_member(member) && member.has_failed(now)) {
                 member.alarm = AlarmState::Inactive;
@@ -414,7 +417,7 @@ mod tests {
             channel.update_alarms(start, own, |_, change| changes.push(change));
             channel.apply_report(start + delay, &report, &slice, own);
             channel.update_alarms(start + ECHO_TIMEOUT, own, |_, change| changes.push(change));
-            assert!(changes == [MemberChange::Contacted, expected], "{report:?}");
+            assert!(changes == [MemberChange::Contacted(None), expected], "{report:?}");
         }
     }
 }

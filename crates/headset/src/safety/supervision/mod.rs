@@ -33,7 +33,7 @@ const POWER_OFF_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum MemberChange {
-    Contacted,
+    Contacted(Option<u8>),
     Lost,
     /// A planned departure that needs no alarm.
     Left,

@@ -109,6 +109,14 @@ impl CapacityEstimator {
         self.episode.is_some()
     }
 
+    /// Ends the second copies of a clear line, at the first sign of a queue.
+    pub fn limit_line(&mut self, now: LocalTime) {
+        if self.level == LineLevel::Clear {
+            (self.level, self.next_probe_at) = (LineLevel::Limited, now + COPY_PROBE_INTERVAL);
+            self.observer.restart_observation(now);
+        }
+    }
+
     pub fn stop_shedding(&mut self, now: LocalTime) {
         (self.level, self.probe, self.full_at) = (LineLevel::Limited, None, now);
         self.next_probe_at = now + COPY_PROBE_INTERVAL;
@@ -151,8 +159,7 @@ impl CapacityEstimator {
             self.next_probe_at = now + COPY_PROBE_INTERVAL;
             self.observer.restart_observation(now);
         } else if self.level == LineLevel::Clear {
-            (self.level, self.next_probe_at) = (LineLevel::Limited, now + COPY_PROBE_INTERVAL);
-            self.observer.restart_observation(now);
+            self.limit_line(now);
         } else {
             return self.handle_congestion(now, observation, is_lossy);
         }
@@ -284,7 +291,9 @@ impl CapacityEstimator {
         let is_suspected = (self.level == LineLevel::Full
             || is_growing && now - episode.started_at > YIELD_DELAY && !is_tolerated
             || is_expected)
-            && episode.unconfirmed_count < MAX_UNCONFIRMED_COUNT;
+            && episode.unconfirmed_count < MAX_UNCONFIRMED_COUNT
+            // A longer route does not keep growing.
+            || self.level == LineLevel::Full && is_growing;
         let is_long = latest.queueing_delay
             > latest.allowance + SHEDDING_MARGIN / (1 + u32::from(is_expected));
         let start = self.observer.started_at.max(latest.sent_at - MAX_RATE_WINDOW);

@@ -30,13 +30,15 @@ const ADMISSION_SHARE: f32 = 1.0;
 const MAX_SHARE: f32 = 1.15;
 const DRAIN_SHARE: f32 = 0.85;
 /// Shed bursts resume only with this margin, so that they are not cut again.
-const RESUMPTION_SHARE: f32 = 0.9;
+const RESUMPTION_SHARE: f32 = 0.8;
 const LOAD_INTERVAL: Duration = Duration::from_millis(100);
 /// A line with no speech for this long counts as clear again.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 const HEADSET_TIMEOUT: Duration = Duration::from_secs(1);
 /// The line's own round trip is the least of its headsets' within this time.
 const ROUND_TRIP_WINDOW: Duration = Duration::from_secs(30);
+/// If the best round trips of two sessions differ by more, one of them started behind a queue.
+const QUEUED_ROUND_TRIP_EXCESS: Duration = Duration::from_millis(40);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) struct LineId {
@@ -162,10 +164,18 @@ impl Line {
     pub fn record_headset_sample(&mut self, now: LocalTime, sample: Sample, round_trip: Duration) {
         self.headset_sampled_at = now;
         let valid_from = self.get_rebase_time().max(now - ROUND_TRIP_WINDOW);
+        if self
+            .least_round_trip
+            .is_some_and(|(least, _)| least > round_trip + QUEUED_ROUND_TRIP_EXCESS)
+        {
+            self.estimator.limit_line(now);
+        }
         self.least_round_trip.take_if(|(least, time)| round_trip <= *least || *time < valid_from);
         let (least, _) = *self.least_round_trip.get_or_insert((round_trip, now));
         if round_trip <= least + FRAME_DURATION / 2 {
             self.record_sample(now, sample);
+        } else if round_trip > least + QUEUED_ROUND_TRIP_EXCESS {
+            self.estimator.limit_line(now);
         }
     }
 

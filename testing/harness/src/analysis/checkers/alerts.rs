@@ -88,11 +88,17 @@ pub fn check_alerts(history: &History, violations: &mut Violations) {
 }
 
 /// Returns whether `headset` sounds its link alarm after `time` because no node can vouch for its
-/// rights: there is no majority, each relay has rebooted, and the headset or a relay lost its routes.
+/// rights: there is no majority, each relay has rebooted or restarted behind a revision that it had
+/// applied, and the headset or a relay lost its routes.
 pub(super) fn is_unserved(history: &History, headset: &HeadsetRecord, time: HarnessTime) -> bool {
     let loses_routes = |event: &Event| matches!(event.action, EventAction::KillRelay { disk, .. } if !matches!(disk, DiskMode::Intact | DiskMode::Rebooted));
+    let has_old_disk = |node_index| {
+        let applied = history.relay_revisions.iter().filter(|entry| entry.node_index == node_index);
+        history.rebooted_nodes.contains(&node_index)
+            || !applied.map(|entry| entry.revision).is_sorted()
+    };
     history.final_state.is_none()
-        && iter_remaining_relays(history).all(|index| history.rebooted_nodes.contains(&index))
+        && iter_remaining_relays(history).all(has_old_disk)
         && headset
             .alarms
             .iter()

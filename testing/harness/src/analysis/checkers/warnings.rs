@@ -9,6 +9,7 @@ use crate::analysis::model::Right;
 use crate::analysis::route::{RECOVERY_WINDOW, Route};
 use crate::analysis::statistics::Violations;
 use crate::history::{AlarmKind, DeviceKind, FaultTarget};
+use crate::population::HEADSET_IDS;
 use crate::report::ViolationKind::Unwarned;
 use crate::scenario::NodeRole;
 use crate::time::{FRAME, HarnessTime, Interval};
@@ -105,11 +106,14 @@ fn find_contact_wait(
         return None;
     }
     let left_at = spans.iter().map(|span| span.interval.end).filter(|end| *end <= start).max();
-    let mut contacts = route.talker.record.contacts.iter().filter(|contact| {
-        Some(contact.0) >= left_at && (contact.1, contact.2) == (channel, route.listener.spec.id)
+    let listener = route.listener.record;
+    let device_tag = HEADSET_IDS[usize::from(listener.is_second)].0 as u8;
+    let has_one_headset = index.iter_user_headsets(listener.user).count() == 1;
+    let contact = route.talker.record.contacts.iter().find(|contact| {
+        Some(contact.time) >= left_at
+            && (contact.channel, contact.user) == (channel, listener.user)
+            && (has_one_headset || contact.device_tag == Some(device_tag))
     });
-    // Each headset of the user has its own contact.
-    let contact = contacts.nth(index.iter_user_headsets(route.listener.spec.id).count() - 1);
     let nodes = &index.history.population.nodes;
     let mut play_times = route.played.iter().map(|frame| frame.played_at);
     let faults = index.history.events.iter().flat_map(|event| &event.faults).filter(|fault| {
@@ -121,7 +125,7 @@ fn find_contact_wait(
         .into_iter()
         .find(|part| part.end - part.start >= CUT_DEADLINE);
     let ends = [
-        contact.map(|contact| contact.0),
+        contact.map(|contact| contact.time),
         play_times.find(|time| *time > start + CUT_DEADLINE),
         fault_free.map(|part| part.start + CUT_DEADLINE),
     ];

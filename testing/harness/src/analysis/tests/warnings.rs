@@ -88,9 +88,12 @@ fn a_network_event_is_a_cause_only_if_it_is_severe_and_leaves_no_other_path() {
 
 #[test]
 fn a_talker_need_not_be_warned_of_a_joiner_before_their_first_contact() {
-    for (played_frames, has_contact, expected) in
-        [(50..55, false, 1), (50..55, true, 2), (50..200, false, 2)]
-    {
+    for (played_frames, has_contact, fault_end, expected) in [
+        (50..55, false, 500, 1),
+        (50..55, false, 100, 2),
+        (50..55, true, 500, 2),
+        (50..200, false, 500, 2),
+    ] {
         let mut history = build_lift_history([]);
         for (frame_index, version, from, to) in
             [(10, 3, CHANNEL, OTHER_CHANNEL), (30, 4, OTHER_CHANNEL, CHANNEL)]
@@ -104,7 +107,13 @@ fn a_talker_need_not_be_warned_of_a_joiner_before_their_first_contact() {
             history.apply_view(LOCAL_LISTENER, frame_index + 1, version).channels = vec![to];
         }
         history.play_frames(LOCAL_LISTENER, played_frames);
-        let contact = has_contact.then_some((get_time(31), CHANNEL, LOCAL_LISTENER));
+        history.add_fault(55..fault_end, FaultTarget::Site { site: 0 });
+        let contact = has_contact.then_some(Contact {
+            time: get_time(31),
+            channel: CHANNEL,
+            user: LOCAL_LISTENER,
+            device_tag: None,
+        });
         history.get_headset(TALKER).contacts.extend(contact);
         assert_eq!(count_unwarned(&history), expected);
     }

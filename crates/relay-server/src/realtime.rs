@@ -16,6 +16,9 @@ const REALTIME_PERIOD: Duration = Duration::from_millis(20);
 /// A thread that used more than `MAX_REALTIME_SHARE` of a period has ordinary priority this long.
 const ORDINARY_PERIOD: Duration = Duration::from_millis(5);
 const MAX_REALTIME_SHARE: f64 = 0.8;
+/// Replaces `REALTIME_PERIOD` while all threads are below `MAX_IDLE_SHARE`, as on a spare.
+const IDLE_PERIOD: Duration = Duration::from_millis(100);
+const MAX_IDLE_SHARE: f64 = 0.01;
 
 /// Returns whether the service manager has granted real-time priority, as the package's unit does.
 pub(crate) fn is_realtime_granted() -> bool {
@@ -41,16 +44,20 @@ fn supervise_threads(threads: &[JoinHandle<()>]) -> io::Result<std::convert::Inf
     let mut cpu_times =
         Vec::from_iter(threads.iter().map(|thread| (thread.as_pthread_t(), Duration::ZERO)));
     let mut demoted = Vec::from_iter(cpu_times.iter().map(|(thread, _)| *thread));
+    let mut is_idle = false;
     loop {
         demoted.drain(..).try_for_each(|thread| set_priority(thread, Some(WORKER_PRIORITY)))?;
         let started_at = Instant::now();
         for (thread, cpu_time) in &mut cpu_times {
             *cpu_time = read_cpu_time(*thread)?;
         }
-        std::thread::sleep(REALTIME_PERIOD);
-        let max_cpu_time = started_at.elapsed().mul_f64(MAX_REALTIME_SHARE);
+        std::thread::sleep(if is_idle { IDLE_PERIOD } else { REALTIME_PERIOD });
+        let elapsed = started_at.elapsed();
+        is_idle = true;
         for &(thread, cpu_time) in &cpu_times {
-            if read_cpu_time(thread)? - cpu_time > max_cpu_time {
+            let share = (read_cpu_time(thread)? - cpu_time).div_duration_f64(elapsed);
+            is_idle &= share < MAX_IDLE_SHARE;
+            if share > MAX_REALTIME_SHARE {
                 set_priority(thread, None)?;
                 demoted.push(thread);
             }

@@ -84,9 +84,9 @@ impl MachineLoad {
         let own_weight = self.headset_weight + self.proxy_weight;
         let count_cores =
             |weight: f64| core_count as f64 * weight / (own_weight + self.server_weight);
-        // A burst of handshakes after a relay crash needs cores that the warm-up does not show.
+        // Routing changes, and the handshakes after a relay crash, need cores that the warm-up does not show.
         let min_server_core_count = (1 + self.shared_relay_thread_count.min(core_count / 2))
-            .max(self.server_count.min(core_count / 3));
+            .max(self.server_count.min(core_count.div_ceil(3)));
         let own_core_count = (count_cores(own_weight).round() as usize)
             .min(core_count - min_server_core_count)
             .max(1);
@@ -184,6 +184,13 @@ mod tests {
         load.apply_measurement([9, 1, 6].map(Duration::from_secs), Duration::from_secs(1));
         let plan = load.divide_cores(&cpus, 32, None);
         assert_eq!((plan.headset_cpus.len(), plan.server_cpus.len()), (20, 12));
+    }
+
+    #[test]
+    fn three_relays_keep_a_core_each_after_a_quiet_warm_up() {
+        let mut load = MachineLoad { server_count: 3, ..PEAK };
+        load.apply_measurement([25, 2, 6].map(Duration::from_secs), Duration::from_secs(10));
+        assert_eq!(load.divide_cores(&CPUS, 8, None).server_cpus.len(), 3);
     }
 
     #[test]

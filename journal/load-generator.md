@@ -151,3 +151,21 @@ idle machine, and runs on several machines, have not been measured with it.
 
 Among hundreds of servers the proxy had starved and queued 430 MB. It now gets its cores before the servers start, and drops
 datagrams past 32 MiB or 500 ms for each thread.
+
+## What the warm-up missed
+
+On an idle machine of 32 vCPUs it chose 13 threads for `peak`, and three runs were valid at 99.996% or more. We found no machine on which 13 fail, so that case is untested.
+
+In `ten-times` on 8 vCPUs it gave headsets up to six cores, and three relays two. The moves start after the warm-up, and coordinators then delayed workers: the worst site was
+60% on time, in a valid run. Servers now keep three of eight cores, and it was 99.0%; that build also had a new NACK schedule.
+
+## Time in the tunnel
+
+The tunnel's 2 ms each way added to the link's 2 ms, so headsets of a split site saw a slow link and doubled their copies. Each datagram now carries its time at the relay, on the
+harness's clock, and takes the longer of the two delays. Delay is measured on that clock too, so its error shortens no figure. The largest site of `ten-times` fell from 2.83 to 2.40
+datagrams per pair, with no gain in on-time share. A tunnel that is over 5 ms late now counts as late timers; before, it was charged to the product.
+
+## What the benchmark shares
+
+Both use `HeadsetStack`, the cluster launcher and one socket type with many addresses. Their loops stay apart: the benchmark drives Mumble's clients through the same code as
+ours, and a link model, mixer and history for each headset would limit it to about a third of its pair rate.

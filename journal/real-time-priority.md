@@ -29,3 +29,5 @@ The receiver of a standard channel spins while a sender is preempted in the midd
 spin until demoted. The workers' input queue is therefore a mutex that they only try.
 
 Under a flood of invalid datagrams, a worker on one CPU of a busy host had `SCHED_FIFO` in 82% of the samples, and got 94% of that CPU. We did not repeat the study's runs with the bound.
+
+While all workers are under 1% busy, as on a spare, the supervisor samples every 100 ms. A worker that then gets stuck is first demoted after up to 120 ms. The gain was not measured.

@@ -112,3 +112,49 @@ had 0.9%, and supervision, talker limits and estimators were not among the first
 
 Beside Mumble, on teams (`cbc5276`; our time limit cut the series short): 11.8 and 11.1 µs on sockets, 9.2 with `af_xdp`, 21.9 for Mumble's process and 4.5 to 4.7 for the bare loop.
 That is no gain. A crew's listener has one stream, so holds merge nothing: 1.12 datagrams leave per pair.
+
+## Where the time goes, and the roofline
+
+`perf` of all relays at `peak` (`cf8bc68`), scaled to 12 µs per pair:
+
+| Work | Share | Per pair |
+| --- | --- | --- |
+| `sendmmsg`, up to the device | 31% | 1.05 datagrams: 0.72 first copies, 0.16 repairs, 0.05 pongs, 0.04 to relays, and NACKs and start copies |
+| Loopback delivery, which is charged to the sender | 27% | The same |
+| Sleeping and waking | 11% | 0.07 wake-ups |
+| `recvmmsg` | 5% | 0.5 datagrams |
+| User space; no function has over 1.5% | 26% | The coordinator has 5% of all rows, and 0.008 wake-ups |
+
+The split by kind is from simulated counters. With 5% loss, repair takes all on-site slack, so two local streams cannot share datagrams. The floor is then
+about 0.87 sent datagrams: 5.7 µs, or 6.3 with reception. That is half of `0f748c5` with no wake-up and no instruction of ours, so 0.6 is out of reach here.
+On teams, 1.12 datagrams and reception are already 1.25 times the bare loop.
+
+## Ticks
+
+An empty wake-up costs 28 to 41 µs on these machines, with any scheduling policy or slice. We attribute much of it to reprogramming the timer interrupt, which exits to the
+hypervisor. With two alternating timers, the one being armed is never the earliest: 17 to 34 µs, or 16 to 30 in phase with the kernel's tick (medians 33, 25 and 21).
+That phase made `/proc/stat` show 4 µs per pair for relays that used 10, so the intervals avoid it.
+
+Half of `peak` (two sites) on four unselected machines of 8 vCPUs, eight runs each in random order, development profile:
+
+| Variant | CPU, µs: mean (range) | Wi-Fi datagrams | On time, median % |
+| --- | --- | --- | --- |
+| Sleep 600 µs after each round (before) | 14.3 (11.4-16.4) | 1.598 | 99.995 |
+| Ticks of 1 ms | 13.7 (12.2-16.2) | 1.621 | 99.994 |
+| The same, mesh batches of 1.5 ms instead of 4 | 14.1 (12.4-15.8) | 1.614 | 99.994 |
+| Sleep 1,950 µs | 13.2 (11.8-15.3) | 1.672 | 99.987 |
+| Ticks of 2 ms; one run was invalid | 13.0 (11.5-14.3) | 1.667 | 99.989 |
+| The same, a mesh batch at each tick | 13.5 (11.8-14.8) | 1.647 | 99.988 |
+| The same, a second read after each round | 13.0 (11.9-15.5) | 1.649 | 99.990 |
+| The same, a separate socket for sending | 13.4 (12.4-14.5) | 1.675 | 99.988 |
+| Ticks of 4 ms | 13.3 (11.5-15.3) | 1.827 | 99.974 |
+
+Longer ticks cause repairs that spend what they save. So lossy links keep their delay, with ticks of 770 µs, and only links with slack get 2 ms.
+A second read follows only a round of over 400 µs. Huge pages for 12 of a relay's 18 MB of heap gained nothing (12.4-16.0 against 12.3-15.0).
+
+The gain is small. `peak` on 32 vCPUs cost 11.0, 11.4 and 12.0 µs at `16ea918`, alternating with 12.7, 13.0 and 12.7 for `0f748c5`: 0.90, as before.
+Teams cost 8.5 and 8.9 µs in process, against 9.2 to 9.8 before on other machines, and their p99 delay rose from 1.6 to 4 ms.
+Half of `peak-clean` cost 10.5 against 10.7, with 0.3 ms more delay and 99.997% on time against 99.998%; its links start as lossy, so long ticks were rare.
+
+Not adopted: long ticks on any lightly loaded relay. By estimate they save a fifth of `thousand-nodes`, but every small site would pay with airtime and late frames.
+Connected sockets and io_uring were not tried again: a study had 4.3 µs per datagram for both, against 4.0.

@@ -63,3 +63,15 @@ quiet host lost nothing, and priority p99 at twice team saturation became 100 an
 Teams on `socket` sustained 443,000, 554,000 and 499,000 pairs per second before the changes of
 [relay-batching.md](relay-batching.md), and 495,000 three times with the first of them, with one run per level. Fewer wake-ups
 do not help there: all eight CPUs are busy, about 30% of that outside the relay's process.
+
+## Saturation with holds
+
+At `16ea918`, eight workers sustained 570,000 team pairs a second on sockets, and 707,000 with `af_xdp`; one series each. The second is not a limit of CPU: past 4,200
+talkers a crew has two, the relay holds their frames on purpose, and p99 passes 10 ms. At 1,414,000 it still delivered everything. For the same reason dispatch seemed to
+saturate at 200,000, so twice that was no overload; its limit now allows for the hold.
+
+Two loops appeared:
+
+- The benchmark's headsets read their thread's backlog as a congested cell, and requested batches for a minute. They now get each datagram's arrival time.
+- With 12,500 or more headsets on a relay whose workers fill all its CPUs, the coordinator falls behind their statistics. Each then probes every 200 ms, and the socket
+  drops up to 100,000 datagrams a second until the load falls. Speech was still delivered. This is not fixed; leave such a relay one CPU more than it has workers.

@@ -140,3 +140,8 @@ Not built:
 Neither would reach 1.3 times `peak`. That allows the mean relay about 23% of a core, and forwarders alone use 21% to 24%,
 over half of it in the kernel's send path. A relay there serves about half the pairs of one at `peak`, and sends 2,500 to
 8,000 datagrams a second to other servers.
+
+## The content hash
+
+A leaf of the hash covers 16 entries, so a move encoded 48 users and channels from cold memory. Leaves now keep their bytes, and the hashes are the same.
+In profiles of `ten-times`, the coordinator's user space fell from 22% to 17% of a relay, and the encoders left the leading symbols. The machines differed.

@@ -100,3 +100,21 @@ overloaded workers, cost 36.1 µs. More sites are split now, and the largest sit
 and 21 on six, so the new placement probably spends what the limit saved. We did not separate the two.
 
 The growth run with 100 relays was first tried on four workers. It overloaded them (invalid, 48% on time), and was repeated on ten.
+
+## With spares and the repair controller
+
+`ten-times`, shortened to 35 s with the same rate of moves and both crashes. One run each, on unselected machines of 8 vCPUs, without real-time priority.
+The last three rows share their machines, and the last two are development builds.
+
+| Build | Sites, workers | Validity | Worst group; site, % | Gap p99 at the crash, ms | Wi-Fi datagrams | µs per pair |
+| --- | --- | --- | --- | --- | --- | --- |
+| `cf8bc68` | As specified, 52 | Valid | 97.6; 90.7 | 4,880 | 2.23 | 38.6 |
+| `0f748c5` | Even, 45 | Valid | 99.95; 99.69 | 20 | 1.93 | 30.7 |
+| Before `9012f5a` | Even, 45 | Valid | 95.8; 60.2 | 20 | 1.64 | 33.3 |
+| After it, with [three cores for servers](load-generator.md#what-the-warm-up-missed) | Even, 45 | Invalid: 1.6% late, on split sites | 99.87; 98.99 | 20 | 1.53 | 31.7 |
+
+So CPU per pair has not fallen. A relay sends 3,300 datagrams a second to other servers, because the moves spread crews over sites, and spends a quarter of its
+time on applying, verifying and storing them. Headsets also left slow relays 1,070 times, where the release failed over 296 times; we did not find whether that helps.
+
+The largest site as specified does not fit these machines. By itself, on six workers, it was 93% on time before the tunnel's change and 90% after; on three, 85%;
+and 54% and 76% with one core less each. All five runs were invalid, with delays of over 200 ms in the load test.

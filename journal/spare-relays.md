@@ -66,3 +66,20 @@ relay costs its own sessions instead of a scan of all. QUIC, and the evidence fo
 ## What still grows
 
 Each active relay holds every user's presence, and refreshes its channels when a trunk changes. With spares that is 120 relays instead of 1,000.
+
+## What an idle spare costs
+
+On 52 machines, `thousand-nodes` took 30.6 relay cores, 13.5 of them on spares. Each got every update from both distributors, synced four times a second, and
+reported each sync to five control nodes. It now subscribes to one distributor, which after four updates in a row sends one a second. A topology change, a spare that
+comes into use, and an overdue request do not wait. "In effect" counts a spare only by its stored revision, so during a long series of changes it may take 1 s more for an offline user.
+
+One run each, on unselected machines of 8 vCPUs; all were valid:
+
+| Build | Machines | Relay cores | Median relay, % of a core | On time, % | `effect_ms` p99 |
+| --- | --- | --- | --- | --- | --- |
+| `cf8bc68`, all 1,000 active | 52 | 72.1 | 6.8 | 99.978 | 57 |
+| `cf8bc68` | The same | 30.6 | 1.55 | 99.995 | 34 |
+| `0f748c5` | 45 others | 55.9 | 5.2 | 99.879 | |
+| With batches, development profile | The same | 23.2 | 0.75 | 99.994 | 31 |
+
+That is 0.42 of the release, where the target is 0.25. The 120 active relays now take 16 cores: each serves 42 headsets, and wakes 1,300 times a second.

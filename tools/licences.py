@@ -39,9 +39,12 @@ def run_cargo(*arguments: str) -> str:
 
 
 def list_linked_packages() -> list[Package]:
-    tree = run_cargo("tree", "--package=quayvox", "--edges=normal", "--prefix=none")
+    command, wasm_target = ["tree", "--edges=normal", "--prefix=none"], "wasm32-unknown-unknown"
+    tree = run_cargo(*command, "--package=quayvox")
+    tree += run_cargo(*command, "--package=quayvox-browser", f"--target={wasm_target}")
+    platforms = [f"--filter-platform={target}" for target in ["host-tuple", wasm_target]]
     linked = set(re.findall(r"^(\S+) v(\S+)", tree, re.MULTILINE))
-    metadata = run_cargo("metadata", "--format-version=1", "--filter-platform=host-tuple")
+    metadata = run_cargo("metadata", "--format-version=1", *platforms)
     return [
         package
         for package in json.loads(metadata)["packages"]

@@ -26,8 +26,8 @@ from voice_testbed import (
 )
 
 BROWSER, NATIVE, OTHER_NATIVE = STATIONS = range(3)
-# By station. No cue has these frequencies.
-FREQUENCIES = [1130, 1490, 1870]
+# By station. They are above every cue.
+FREQUENCIES = [2200, 2400, 3000]
 HEARD_RMS = 0.005
 SILENT_RMS = 0.0005
 

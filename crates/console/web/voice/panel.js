@@ -12,7 +12,7 @@ import {
   subscribeToVoice,
   voice,
 } from "./client.js";
-import { requestSelection } from "./selection.js";
+import { isSelectionPending, requestSelection } from "./selection.js";
 import { getSettings, loadSettings, updateSettings } from "./settings.js";
 import { attachTalkButton, listenForTalkControls, startBinding, talkControl } from "./talk_control.js";
 
@@ -52,7 +52,9 @@ function createTalkButton(signal) {
       ? "Connecting"
       : status.muted
         ? "You are muted"
-        : !channel && "No talk channel";
+        : isSelectionPending() && !status.is_talking
+          ? "Changing target"
+          : !channel && "No talk channel";
     const isTalking = !obstacle && !!status?.is_talking;
     setText(action, obstacle || (isTalking ? "Talking" : "Hold to talk"));
     setText(key, obstacle ? "" : getTalkControlName());

@@ -1,6 +1,7 @@
 // Gives the talk button to a channel as soon as the headset has its speak right.
 
-import { sendCommand, subscribeToVoice, voice } from "./client.js";
+import { showToast } from "../dom.js";
+import { publishVoiceUpdate, sendCommand, subscribeToVoice, voice } from "./client.js";
 
 /** A speak right that arrives later than this no longer takes the talk button. */
 const SELECTION_TIMEOUT_MS = 5000;
@@ -13,7 +14,7 @@ let pendingSelection;
 /** @type {(command: string, isTarget: ChannelFilter) => void} */
 export const requestSelection = (command, isTarget) => {
   pendingSelection = { command, isTarget, expiresAt: performance.now() + SELECTION_TIMEOUT_MS };
-  applyPendingSelection();
+  publishVoiceUpdate();
 };
 
 export const cancelSelection = () => (pendingSelection = undefined);
@@ -22,7 +23,11 @@ export const cancelSelection = () => (pendingSelection = undefined);
 export const isSelectionPending = () => performance.now() <= (pendingSelection?.expiresAt ?? -Infinity);
 
 function applyPendingSelection() {
-  if (!pendingSelection || !isSelectionPending()) return;
+  if (!pendingSelection) return;
+  if (!isSelectionPending()) {
+    cancelSelection();
+    return showToast("Your talk button did not change. Check its target, and try again.");
+  }
   if (!voice.client?.status?.channels.find(pendingSelection.isTarget)?.can_speak) return;
   sendCommand(pendingSelection.command);
   cancelSelection();

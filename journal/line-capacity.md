@@ -41,6 +41,7 @@ The four changes of the second row were not measured separately.
 At 0.5 Mbit/s one stream is 7% of the line, and a brief queue still makes priority speech late: three of twelve small runs are below 99%, and the worst has 91% of its safety-critical speech on time.
 In that run, one sender saw only 55 ms of a 100 ms queue, and reduced its rate for over 3 s. We blamed its base transit. A trace showed instead that it ignored
 a slowly growing queue after two unconfirmed reductions; on a full line, growth now always reduces.
+That does not suffice: the small run's first seed still misses 99%.
 
 ## Header compression
 
@@ -104,6 +105,8 @@ between attached crews. Longest silence of a safety-critical route, in short run
 | And one late reply fails a round; no 60 ms wait before attaching at another site; no second handshake once attached | 18 of 24 | 1,260 ms | 19 of 24 |
 | And ordinary headsets wait at least 50 ms | 19 of 24 | 1,320 ms | 19 of 24 |
 | **And the search starts at the site's own timeout, not the sessions' 300 ms** | 22 of 24 | 1,200 ms | 21 of 24 |
+
+Two of these changes are measured but not yet in the dialer: no second handshake once attached, and the last row's earlier start.
 
 The first rejected change made the headsets more simultaneous. Forbidding a second handshake while one progresses also failed: it is what
 repairs a lost flight, whose retransmission takes three inflated round trips. Wi-Fi jitter then made `drain-crash` wait for a backoff (1,300 ms), so a timely reply after a late one now repeats the test: 23 of 24, and 18 of 24 with no cap.

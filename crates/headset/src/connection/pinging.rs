@@ -8,6 +8,7 @@ use quayvox_routing::Revision;
 use rand::RngExt;
 
 use super::path::{Comparison, PING_INTERVAL, PROBE_INTERVAL};
+use super::session::SUSPICION_TIMEOUT;
 use super::{Connections, RelaySession};
 use crate::repair::{CongestionLevel, LineUse, Observation, Request};
 
@@ -241,8 +242,14 @@ impl Connections {
 
     /// Sends the pings that are due before the next frame now, to share a datagram or a wake-up.
     pub fn advance_regular_pings(&mut self, now: LocalTime) {
+        let has_airtime = self.get_plan().uplink_copy_count > 1;
         for RelaySession { path, .. } in &mut self.sessions {
-            if path.is_synchronized() && path.next_ping_at <= now + FRAME_DURATION {
+            // Only its pings show a talker that the site's last relay has failed.
+            let is_urgent = has_airtime
+                && path.is_last_of_site
+                && !path.outbox.is_empty()
+                && now - path.last_ping_at >= SUSPICION_TIMEOUT;
+            if path.is_synchronized() && (is_urgent || path.next_ping_at <= now + FRAME_DURATION) {
                 path.request_ping(now);
                 self.next_timeout = path.next_ping_at.min(self.next_timeout);
             }

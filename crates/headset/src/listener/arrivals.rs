@@ -23,7 +23,7 @@ const MIN_STEP_RUN_LENGTH: u32 = 4;
 /// It also does once this many of the latest `LATENESS_WINDOW` frames were late: too many to conceal.
 const EXTENSION_LATE_COUNT: u32 = 20;
 const LATENESS_WINDOW: u32 = 100;
-/// The delay returns to the deadline after this many timely arrivals in a row.
+/// The delay returns to the deadline after at most this many timely arrivals in a row.
 const RESTORATION_COUNT: u32 = 25;
 
 /// The constraints on the delay from capture until the sample leaves the mixer.
@@ -108,14 +108,20 @@ impl ArrivalEstimator {
             .max(self.peak_age.saturating_sub(FRAME_DURATION / 100));
         let count_late =
             |frame_count: u32| (self.late_bitmap & ((1 << frame_count) - 1)).count_ones();
+        let late_count = count_late(LATENESS_WINDOW);
+        // A short episode, such as a host's stall, must not keep speech late for much longer than itself.
+        let restoration_count = if self.is_extended && self.remaining_batched_frames == 0 {
+            late_count.min(RESTORATION_COUNT)
+        } else {
+            RESTORATION_COUNT
+        };
         if is_late {
-            let late_count = count_late(LATENESS_WINDOW);
             // Jitter makes short runs too, but then most late frames lie outside the run.
             let is_step = self.late_run_length >= MIN_STEP_RUN_LENGTH.max(late_count * 2 / 3);
             self.is_extended |= is_step
                 || late_count >= EXTENSION_LATE_COUNT
                 || self.remaining_batched_frames > 0 && count_late(RESTORATION_COUNT) >= 2;
-        } else if self.late_bitmap.trailing_zeros() >= RESTORATION_COUNT {
+        } else if self.late_bitmap.trailing_zeros() >= restoration_count {
             (self.is_extended, self.peak_age) = (false, age);
         }
     }
@@ -181,7 +187,10 @@ impl ArrivalEstimator {
         } else {
             spread * 2
         };
-        let target = held_age.max(median_age + tail) + repair_duration + budget.lead_time;
+        // With no loss, `repair_duration` covers the downlink, part of whose jitter is already in `tail`.
+        let tail_margin = if is_lossy { repair_duration } else { repair_duration / 2 };
+        let target =
+            (held_age + repair_duration).max(median_age + tail + tail_margin) + budget.lead_time;
         // The clock error grows with the path's jitter, so spare time widens the margin for it.
         let clock_margin = spread.min(max_age.saturating_sub(nacks.first_age + FRAME_DURATION));
         (DelayTarget { target: target.min(limit - clock_margin), limit, grace }, nacks)
@@ -275,6 +284,19 @@ mod tests {
         assert!(!stream.arrivals.is_extended);
         stream.record_arrivals([46; 8]);
         assert!(stream.arrivals.is_extended);
+    }
+
+    #[test]
+    fn the_delay_returns_as_quickly_as_a_short_episode_passes() {
+        for (late_count, timely_count) in [(6, 6), (100, 25)] {
+            let mut stream = Stream::default();
+            stream.record_arrivals([24; 100]);
+            stream.record_arrivals(vec![50; late_count]);
+            stream.record_arrivals(vec![40; timely_count - 1]);
+            assert!(stream.arrivals.is_extended);
+            stream.record_arrivals([40]);
+            assert!(!stream.arrivals.is_extended);
+        }
     }
 
     #[test]

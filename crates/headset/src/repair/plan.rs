@@ -210,7 +210,10 @@ impl RepairPlan {
     /// by `max_age`. A late frame is more often queued than lost, so they start as late as possible.
     pub fn schedule_nacks(&self, overdue_age: Duration, max_age: Duration) -> NackSchedule {
         let Quantiles { p50, p90, .. } = self.round_trip;
-        let (interval, has_copies) = ((p90 * 4 / 5).min(p50 * 4 / 3), self.uplink_copy_count > 1);
+        let has_copies = self.uplink_copy_count > 1;
+        // A link with doubled copies has no time to wait for a slow answer.
+        let interval =
+            if self.uplink_copy_count > 2 { p50 } else { (p90 * 4 / 5).min(p50 * 4 / 3) };
         // All listeners miss a single copy that its talker's uplink lost, and their NACKs must not collide.
         let (offset, min_interval) = if has_copies {
             Default::default()
@@ -226,8 +229,8 @@ impl RepairPlan {
             min_interval,
             final_age,
             last_age: max_age.saturating_sub(p50 * 2 / 3),
-            // At `final_age`, some answers are late, which one more NACK makes up for.
-            nack_count: self.nack_count + u32::from(has_copies && self.nack_count > 1),
+            // At `final_age`, some answers are late, which two more NACKs make up for.
+            nack_count: self.nack_count + 2 * u32::from(has_copies && self.nack_count > 1),
         }
     }
 }

@@ -88,6 +88,8 @@ We first assumed that an overloaded cell keeps showing delays over 3 ms. With ba
 
 ## Limits
 
+[Later corrections](repair-corrections.md) removed most of these.
+
 - On the reference link, datagrams and on-time share trade against each other. With 0.3 ms more delay on each leg, a first NACK at 0.75, 1.1 and
   1.5 times the arrival spread gives 99.994, 99.991 and 99.984 for 1.54, 1.48 and 1.43 datagrams per pair. We use 1.0, and 0.75 on a slow
   link (5 ms, p99 40: 99.3, against 98.9). Most NACKs are for frames that were only late.

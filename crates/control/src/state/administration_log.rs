@@ -1,8 +1,10 @@
 //! The record of what has no routing operations: accounts, tokens, schedules and restores.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use imbl::Vector;
+use prost::Message;
 
 use crate::{AdministrationRecord, RECOVERY_ACTOR, Request};
 
@@ -19,6 +21,14 @@ impl AdministrationLog {
     /// Oldest first.
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Arc<AdministrationRecord>> {
         self.0.iter()
+    }
+
+    /// Appends the records of `running` that this log, which is a backup's, lacks.
+    pub(super) fn merge_records(&mut self, running: &Self) {
+        let known = BTreeSet::from_iter(self.iter().map(|record| record.encode_to_vec()));
+        let added = running.iter().filter(|record| !known.contains(&record.encode_to_vec()));
+        self.0.extend(added.cloned());
+        self.0 = self.0.skip(self.0.len().saturating_sub(MAX_RECORD_COUNT));
     }
 
     /// A recovery request with no key is the state machine's own, which has no clock.

@@ -36,6 +36,9 @@ impl State {
         restored.results = self.results.clone();
         restored.alerts =
             restored.alerts.iter_records().chain(self.alerts.iter_records()).collect();
+        if request.has_format_3_rules() {
+            restored.administration_log.merge_records(&self.administration_log);
+        }
         restored.removed_nodes = self.removed_nodes.clone();
         // A restore must not revive a revoked or used token, or repeat a schedule that has run.
         restored.principals.tokens = self.principals.tokens.clone();

@@ -183,6 +183,17 @@ fn restore_starts_a_lineage_and_keeps_the_running_nodes() {
     assert_eq!(State::decode(&state.encode()), Ok(state));
 }
 
+#[test]
+fn a_restore_keeps_each_administration_record_once() {
+    let mut state = State::new(&Snapshot::default(), "token");
+    apply_command(&mut state, Command::LogAdministration("first export".into())).unwrap();
+    let restore = Restore { backup: state.encode().into(), ..Default::default() };
+    apply_command(&mut state, Command::LogAdministration("second export".into())).unwrap();
+    apply_command(&mut state, Command::Restore(restore)).unwrap();
+    let summaries = state.administration_log.iter().map(|record| &record.summary);
+    assert!(summaries.filter(|text| text.contains("export")).eq(["first export", "second export"]));
+}
+
 fn draw_change(rng: &mut SmallRng) -> Change {
     let operations = (0..rng.random_range(1..4)).map(|_| {
         let [user, from, to] = [(); 3].map(|()| format!("name{}", rng.random_range(0..3)));

@@ -17,6 +17,9 @@ form always resolves, and undo and the audit log's name history use it. The undo
 
 Both people need a number. Otherwise the plain name would have to mean the one without, which is a guess.
 
+At first a name won over an equal number, so `mute 77` could silently hit the wrong person, and `user remove 1001` a device. Choosing by operation does not help, because removal
+and revocation take both. Such a name, label or number is now refused.
+
 ## Rosters
 
 A spreadsheet drops leading zeros and may add digit groups or `.00`, so numbers are compared without them. Therefore `007` and `7` cannot be two people.

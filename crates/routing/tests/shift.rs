@@ -180,3 +180,15 @@ fn a_browser_user_has_routes_only_within_its_sites() {
     port.apply(set_site("A", "east"));
     assert_eq!(port.build_view("desk").channels.len(), 0);
 }
+
+#[test]
+fn no_text_is_one_users_name_and_another_users_number() {
+    let mut port = Port::new();
+    port.apply(add_numbered("Jan", "7"));
+    port.apply(add_numbered("9", "9"));
+    port.apply(AddDevice { label: "008".into(), site: None });
+    let device = AddDevice { label: "7".into(), site: None }.into();
+    for operation in [Operation::add_user("07"), device, add_numbered("Bo", "8").into()] {
+        assert!(port.get_error(operation).contains("cannot be both"));
+    }
+}

@@ -142,8 +142,9 @@ impl InverseBuilder<'_> {
                 let is_renamed = (&*name, &old.number) != (new.get_plain_name(), &new.number);
                 let has_number = is_renamed && (old.number.is_some() || new.number.is_some());
                 let mut user = new.build_reference();
-                let namesakes = self.before.collect_namesakes(new.get_plain_name());
-                if has_number || (is_renamed && namesakes.iter().any(|other| other.id != id)) {
+                let mut owners = self.before.collect_namesakes(new.get_plain_name());
+                owners.extend(self.before.find_user_by_number(new.get_plain_name()));
+                if has_number || (is_renamed && owners.iter().any(|other| other.id != id)) {
                     let name = self.build_temporary_name(id.0);
                     let user = std::mem::replace(&mut user, name.clone());
                     let (name, number) = (Some(name), has_number.then(String::new));

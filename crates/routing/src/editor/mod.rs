@@ -73,6 +73,10 @@ pub enum OperationError {
         "user {0:?} already exists; people can share a name only if each has an employee number"
     )]
     SharedName(String),
+    #[error(
+        "{name:?} cannot be both a name or label, and the employee number of {user:?}; give the name or label a prefix"
+    )]
+    NameIsNumber { name: String, user: String },
     #[error("the name {0:?} is at the limit of {MAX_NAMESAKE_COUNT} people")]
     TooManyNamesakes(String),
     #[error("{name:?} is ambiguous: {count} people have that name; use one of {candidates}")]

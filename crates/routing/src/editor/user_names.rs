@@ -28,6 +28,7 @@ impl Snapshot {
         let plain_name = normalize_name(EntityKind::User, plain_name)?;
         let number =
             number.filter(|number| !number.is_empty()).map(normalize_number).transpose()?;
+        self.check_name_and_number(&plain_name, number.as_deref())?;
         let namesakes = self.collect_namesakes(&plain_name);
         let namesake = namesakes.first().map(|user| Arc::clone(user));
         if namesakes.len() >= MAX_NAMESAKE_COUNT {
@@ -59,6 +60,25 @@ impl Snapshot {
             }
             _ => Err(OperationError::SharedName(plain_name.to_string())),
         }
+    }
+
+    /// Commands take a name, a label or a number, so no text may be one user's name and another's number.
+    fn check_name_and_number(&self, plain_name: &str, number: Option<&str>) -> EditResult {
+        if let Some(owner) = self.find_user_by_number(plain_name) {
+            let (name, user) = (plain_name.into(), owner.name.to_string());
+            return Err(OperationError::NameIsNumber { name, user });
+        }
+        let Some(mut spelling) = number.map(fold_number) else { return Ok(()) };
+        for _ in 0..=MAX_NUMBER_LENGTH {
+            if !self.collect_namesakes(&spelling).is_empty() {
+                return Err(OperationError::NameIsNumber {
+                    name: spelling,
+                    user: plain_name.into(),
+                });
+            }
+            spelling.insert(0, '0');
+        }
+        Ok(())
     }
 
     fn set_name_sharing(&mut self, user: &User, shares_name: bool) -> EditResult {

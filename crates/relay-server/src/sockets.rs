@@ -83,7 +83,7 @@ mod tests {
             client.send_to(payload, group.quic.local_addr().unwrap()).unwrap();
             socket.set_nonblocking(false).unwrap();
             socket.set_read_timeout(Some(Duration::from_secs(10))).unwrap();
-            let mut buffer = [0; 8];
+            let mut buffer = [0; 16];
             let length = socket.recv(&mut buffer).unwrap();
             assert_eq!(&buffer[..length], payload);
         }

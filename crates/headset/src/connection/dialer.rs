@@ -15,6 +15,8 @@ use crate::outputs::Outputs;
 use crate::repair::{CongestionLevel, LineUse};
 
 const SESSION_COUNT: usize = 2;
+/// How long a new session at another site may take to become live.
+const FIRST_ANSWER_TIMEOUT: Duration = Duration::from_millis(700);
 /// After this long with no result, the next relay is tried in parallel.
 const ATTEMPT_DELAY: Duration = Duration::from_millis(1500);
 /// Replaces `ATTEMPT_DELAY` once an attached headset has lost all of its relays.
@@ -118,7 +120,8 @@ impl Connections {
         }
 
         let usable_count = self.count_usable_sessions(now, self.sites.site);
-        let is_complete = usable_count >= self.sites.ranked_relays.len().clamp(1, SESSION_COUNT);
+        let is_complete = usable_count >= self.sites.ranked_relays.len().clamp(1, SESSION_COUNT)
+            && (self.link.is_congested() || !self.is_site_silent(now));
         if !is_complete {
             if !self.defers_standby_replacement(now) {
                 self.replace_missing_relays(now, outputs);
@@ -223,7 +226,7 @@ impl Connections {
     }
 
     /// An idle headset's first ping after a failure is late, so it does not wait for the whole timeout.
-    fn is_site_silent(&self, now: LocalTime) -> bool {
+    pub(super) fn is_site_silent(&self, now: LocalTime) -> bool {
         let is_unanswered =
             |session: &RelaySession| session.path.get_unanswered_duration(now) >= SITE_SILENCE / 3;
         self.get_primary().is_some()
@@ -339,6 +342,11 @@ impl Connections {
             return false;
         }
         if is_fallback {
+            // A further handshake would only delay a session that is about to become live.
+            let is_new = |session: &RelaySession| now - session.attached_at < FIRST_ANSWER_TIMEOUT;
+            if self.sessions.iter().any(|session| session.site == relay.site && is_new(session)) {
+                return false;
+            }
             // After a drain or another relay's failure, silence is unlikely to be a Wi-Fi outage.
             let is_site_failing = (self.sessions.iter())
                 .any(|session| session.is_draining || session.path.is_last_of_site);

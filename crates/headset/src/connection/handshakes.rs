@@ -169,7 +169,8 @@ impl Connections {
             };
             let is_site_needed = attempt.is_discovery
                 || attempt.site == self.sites.site
-                || self.count_usable_sessions(now, self.sites.site) == 0;
+                || self.count_usable_sessions(now, self.sites.site) == 0
+                || self.is_site_silent(now);
             let is_needed = is_site_needed
                 && self.find_session(attempt.node).is_none_or(|session| {
                     session.path.is_silent(now) && session.path.datagram_at < attempt.started_at

@@ -4,7 +4,7 @@ TEST_PACKAGES := libnss3-tools nftables prometheus \
 	openssl python3-dev python3-venv shellcheck tmux dbus-daemon pipewire-pulse wireplumber
 QUAYVOX := target/release/quayvox
 PYTHON := .venv/bin/python
-ACCEPTANCE_TARGETS := $(addprefix acceptance-,scenarios faults wifi audio console browser sweeps years)
+ACCEPTANCE_TARGETS := $(addprefix acceptance-,scenarios faults wifi audio console browser recording sweeps years)
 
 .PHONY: $(ACCEPTANCE_TARGETS) build voice-module c-library aarch64 demo test lint acceptance bench package build-packages test-packages
 .NOTPARALLEL:
@@ -85,6 +85,9 @@ acceptance-console:
 acceptance-browser: .venv/acceptance.installed
 	@tools/install-packages.sh xvfb
 	QUAYVOX=$(QUAYVOX) $(PYTHON) tools/voice_benchmark.py
+
+acceptance-recording:
+	QUAYVOX=$(QUAYVOX) $(PYTHON) tools/recording_benchmark.py
 
 acceptance-years:
 	QUAYVOX=$(QUAYVOX) $(PYTHON) tools/operate_for_years.py

@@ -25,12 +25,17 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "A control node does not reach {{ $labels.subject }}. Check its process and its network."
+      - alert: QuayvoxRecorderDisk
+        expr: max by (kind, subject, severity) (quayvox_problem{kind=~"recorder_disk_.*"})
+        for: 0m
+        annotations:
+          summary: "{{ $labels.subject }} lacks space ({{ $labels.kind }}). Free some, or lower recorder.retention_days."
       # Each kind that has no rule of its own, with the metric's severity.
       - alert: QuayvoxProblem
         expr: |
           max by (kind, subject, severity) (quayvox_problem{
             kind!~"site_unreachable|headsets_unreachable|sites_disconnected|trunk_down|no_redundancy",
-            kind!~"line_.*|node_unreachable|node_recovering|disk_failing|late_speech"})
+            kind!~"line_.*|node_unreachable|node_recovering|disk_failing|late_speech|recorder_disk_.*"})
         for: 1m
         annotations:
           summary: "{{ $labels.subject }} has the problem {{ $labels.kind }}. Run `quayvox ctl status`."

@@ -25,6 +25,19 @@ tests:
       - { eval_time: 2m, alertname: QuayvoxProblem, exp_alerts: [] }
       - { eval_time: 3m, alertname: QuayvoxSpeechInterrupted, exp_alerts: [] }
 
+  - name: a recorder's full disk is critical at once
+    interval: 15s
+    input_series:
+      - series: quayvox_problem{instance="a",kind="recorder_disk_full",severity="critical",subject="rec-1"}
+        values: 1x8
+    alert_rule_test:
+      - eval_time: 15s
+        alertname: QuayvoxRecorderDisk
+        exp_alerts:
+          - exp_labels: { severity: critical, kind: recorder_disk_full, subject: rec-1 }
+            exp_annotations: { summary: "rec-1 lacks space (recorder_disk_full). Free some, or lower recorder.retention_days." }
+      - { eval_time: 2m, alertname: QuayvoxProblem, exp_alerts: [] }
+
   - name: a full line alerts once, with its own rule
     interval: 15s
     input_series:

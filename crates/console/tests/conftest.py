@@ -45,7 +45,8 @@ def is_cluster_healthy(cluster: Cluster) -> bool:
 
 @pytest.fixture(scope="session")
 def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
-    with run_cluster(tmp_path_factory.mktemp("console") / "cluster", "--sites=2") as cluster:
+    directory = tmp_path_factory.mktemp("console") / "cluster"
+    with run_cluster(directory, "--sites=2", "--recorders=1") as cluster:
         yield cluster
 
 

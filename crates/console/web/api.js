@@ -13,7 +13,12 @@ export class ApiError extends Error {
   }
 }
 
-export const session = { name: "", role: "viewer", sites: /** @type {string[]} */ ([]) };
+export const session = {
+  name: "",
+  role: "viewer",
+  sites: /** @type {string[]} */ ([]),
+  can_play_recordings: false,
+};
 
 /** The control node whose board stream the page follows. */
 export const server = { origin: location.origin };

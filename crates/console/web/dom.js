@@ -128,6 +128,9 @@ export const formatShortTime = (time) =>
 export const createTime = (time, isLowerBound) =>
   createElement("time", { dateTime: time }, isLowerBound && "Unknown, after ", formatTime(time));
 
+/** @type {(time: string | number) => number} */
+export const getUtcOffsetS = (time) => -60 * new Date(time).getTimezoneOffset();
+
 export const TIME_ZONE = Intl.DateTimeFormat().resolvedOptions().timeZone;
 
 /** @type {(count: number, noun: string) => string} */

@@ -1,11 +1,31 @@
 // Forms and modal dialogs.
 
 import { createButton, createElement, createRow, formatCount, formatError } from "./dom.js";
+import { foldCase } from "./store.js";
 
 /** @typedef {import("./dom.js").Child} Child */
 /** @typedef {(values: Record<string, string>, data: FormData) => unknown} SubmitHandler */
 
 export const MAX_NAME_COUNT = 16;
+const MAX_SUGGESTION_COUNT = 10;
+
+/**
+ * A required field that suggests the names of users or channels.
+ * @type {(label: string, name: string, listEntities: () => Iterable<import("./store.js").Entity>) => HTMLElement}
+ */
+export const createNameField = (label, name, listEntities) => {
+  const suggestions = createElement("datalist", { id: `${name}-suggestions` });
+  const input = createElement("input", { name, required: true, autocomplete: "off" });
+  input.setAttribute("list", suggestions.id);
+  input.oninput = () => {
+    const text = foldCase(input.value);
+    const matches = [...listEntities()].filter((entity) => entity.searchText.includes(text));
+    suggestions.replaceChildren(
+      ...matches.slice(0, MAX_SUGGESTION_COUNT).map((entity) => new Option("", entity.name)),
+    );
+  };
+  return createElement("label", {}, label, input, suggestions);
+};
 
 /**
  * An error of `handleSubmit` is shown in the form, which keeps its values.

@@ -22,6 +22,7 @@ import { createAuditPage } from "./pages/audit.js";
 import { createBoardPage } from "./pages/board.js";
 import { createClusterPage } from "./pages/cluster.js";
 import { createDevicePage } from "./pages/devices.js";
+import { createIncidentPage } from "./pages/incidents.js";
 import { createRosterPage } from "./pages/rosters.js";
 import { Poller } from "./poller.js";
 import { schedulePoller } from "./schedules.js";
@@ -36,6 +37,7 @@ const PAGES = {
   Rosters: createRosterPage,
   Devices: createDevicePage,
   Audit: createAuditPage,
+  Incidents: createIncidentPage,
   Cluster: createClusterPage,
   Access: createAccessPage,
 };
@@ -145,6 +147,7 @@ async function startSession(token) {
   }
   /** @param {typeof session} principal */
   function applyRights(principal) {
+    session.can_play_recordings = principal.can_play_recordings;
     if (principal.role === session.role && String(principal.sites) === String(session.sites)) return;
     Object.assign(session, principal);
     rebuildFrame(`Your rights were changed to: ${session.role}, ${session.sites.join(", ") || "all sites"}.`);

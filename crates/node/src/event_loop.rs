@@ -6,9 +6,7 @@ use std::os::fd::AsFd;
 use std::time::Duration;
 
 use quayvox_protocol::machine::{DatagramEndpoint, MessageEndpoint, Persistent, Timed};
-use quayvox_protocol::storage::{WriteBatch, WriteError};
 use quayvox_protocol::time::LocalTime;
-use quayvox_protocol::transport::{TransportCommand, TransportEvent};
 
 use crate::disk::DiskWriter;
 use crate::udp::{ReceiveBatch, SendBatch};
@@ -42,7 +40,7 @@ impl EventLoop {
         Ok(Self { writer: Some(DiskWriter::spawn(disk, event_loop.get_waker())?), ..event_loop })
     }
 
-    /// For [`Self::run_once_without_disk`].
+    /// For a `Diskless` machine.
     pub fn without_disk(
         clock: Clock,
         socket: UdpSocket,
@@ -108,18 +106,6 @@ impl EventLoop {
         self.flush_output(machine).map(drop)
     }
 
-    /// Like [`Self::run_once`], for a machine that stores nothing in a [`Disk`].
-    pub fn run_once_without_disk<M>(
-        &mut self,
-        machine: &mut M,
-        max_wait: Duration,
-    ) -> io::Result<()>
-    where
-        M: MessageEndpoint + Timed,
-    {
-        self.run_once(&mut Diskless(machine), max_wait)
-    }
-
     /// Notifies each peer that its connection is closed, and closes the disk.
     pub fn shut_down(mut self) {
         self.transport.close_all(self.clock.now());
@@ -169,34 +155,4 @@ impl EventLoop {
             ))
         });
     }
-}
-
-struct Diskless<'a, M>(&'a mut M);
-
-impl<M: MessageEndpoint> MessageEndpoint for Diskless<'_, M> {
-    fn handle_transport(&mut self, now: LocalTime, event: TransportEvent) {
-        self.0.handle_transport(now, event);
-    }
-
-    fn poll_transport(&mut self) -> Option<TransportCommand> {
-        self.0.poll_transport()
-    }
-}
-
-impl<M: Timed> Timed for Diskless<'_, M> {
-    fn handle_timeout(&mut self, now: LocalTime) {
-        self.0.handle_timeout(now);
-    }
-
-    fn poll_timeout(&self) -> Option<LocalTime> {
-        self.0.poll_timeout()
-    }
-}
-
-impl<M> Persistent for Diskless<'_, M> {
-    fn poll_write(&mut self) -> Option<WriteBatch> {
-        None
-    }
-
-    fn handle_write_result(&mut self, _: LocalTime, _: Result<(), WriteError>) {}
 }

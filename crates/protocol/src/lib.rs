@@ -3,6 +3,7 @@
 pub mod access;
 pub mod confinement;
 pub mod datagram;
+pub mod diskless;
 pub mod distribution;
 pub mod machine;
 pub mod recording;

@@ -10,6 +10,7 @@ use quayvox_node::monitoring::spawn_monitoring_server;
 use quayvox_node::process::{abort_on_panic, register_shutdown_flag};
 use quayvox_node::udp::bind_server_socket;
 use quayvox_node::{Clock, Credentials, EventLoop, NodeConfig, QuicTransport, Renewal};
+use quayvox_protocol::diskless::Diskless;
 use quayvox_protocol::transport::Identity;
 use quayvox_routing::Node;
 
@@ -49,8 +50,8 @@ pub fn run_recorder(config: &NodeConfig) -> anyhow::Result<()> {
     let transport = QuicTransport::new(&credentials.tls, clock.now())?;
     let mut event_loop = EventLoop::without_disk(clock, socket, transport)?;
     let wall_time_ms = jiff::Timestamp::now().as_millisecond();
-    let mut recorder =
-        Recorder::new(node.id, credentials.topology.clone(), clock.now(), wall_time_ms);
+    let mut machine =
+        Diskless(Recorder::new(node.id, credentials.topology.clone(), clock.now(), wall_time_ms));
     let mut renewal = Renewal::spawn(
         config.credentials.clone(),
         credentials,
@@ -73,6 +74,7 @@ pub fn run_recorder(config: &NodeConfig) -> anyhow::Result<()> {
     })?;
     tracing::info!(name = &*node.name, address = %node.address, "recorder started");
     while !shutdown_flag.load(Ordering::Relaxed) {
+        let Diskless(recorder) = &mut machine;
         results.try_iter().for_each(|result| recorder.handle_job_result(result));
         while let Some(job) = recorder.poll_job() {
             job_sender.send(job).ok().context("the store's thread has ended")?;
@@ -82,7 +84,7 @@ pub fn run_recorder(config: &NodeConfig) -> anyhow::Result<()> {
         report.health = recorder.get_health(clock.now());
         report.transport = event_loop.get_transport().get_statistics();
         drop(report);
-        event_loop.run_once_without_disk(&mut recorder, MAX_WAIT)?;
+        event_loop.run_once(&mut machine, MAX_WAIT)?;
     }
     event_loop.shut_down();
     Ok(())

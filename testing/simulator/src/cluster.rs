@@ -80,14 +80,17 @@ impl Cluster {
             let network = Network::new(wired, wireless, cluster.endpoints.clone());
             let api_client =
                 ApiClient::new(cluster.get_api_client_id(site), scenario.cluster.control_nodes);
-            let (controls, relays, headsets) = Default::default();
-            cluster.sites.push(Site { network, controls, relays, headsets, api_client });
+            let (controls, relays, recorders, headsets) = Default::default();
+            cluster.sites.push(Site { network, controls, relays, recorders, headsets, api_client });
         }
         for (host, node) in (0..).map(HostId).zip(&population.nodes) {
             let (site, topology) = (&mut cluster.sites[node.site], snapshot.topology.clone());
             if node.role == Role::Control {
                 cluster.slots.push(Slot::Control(site.controls.len()));
                 site.controls.push(Server::new(host, scenario, topology, Some(&genesis)));
+            } else if node.role == Role::Recorder {
+                cluster.slots.push(Slot::Recorder(site.recorders.len()));
+                site.recorders.push(Server::new(host, scenario, topology, None));
             } else {
                 cluster.slots.push(Slot::Relay(site.relays.len()));
                 site.relays.push(Server::new(host, scenario, topology, None));
@@ -198,7 +201,7 @@ impl ClusterStatus for Cluster {
             Slot::Relay(index) => site.relays[index]
                 .get_process()
                 .is_some_and(|(program, _)| program.0.get_status().is_current),
-            Slot::Headset(_) | Slot::ApiClient => false,
+            Slot::Recorder(_) | Slot::Headset(_) | Slot::ApiClient => false,
         }
     }
 

@@ -84,6 +84,8 @@ impl Simulation {
         history.closed_alerts =
             leader.map(|(_, leader)| leader.collect_closed_alerts()).unwrap_or_default();
         (history.resources.wireless, history.extra) = (self.usage.wireless, self.usage.figures);
+        let recorders = self.cluster.sites.iter_mut().flat_map(|site| &mut site.recorders);
+        history.recording = crate::server::collect_recording(recorders, self.cluster.now);
         for site in self.cluster.sites {
             history
                 .effects

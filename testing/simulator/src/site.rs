@@ -6,7 +6,7 @@ use quayvox_harness::history::Traffic;
 use crate::api_client::ApiClient;
 use crate::headset_host::HeadsetHost;
 use crate::network::Network;
-use crate::server::{ControlProgram, RelayProgram, Server};
+use crate::server::{ControlProgram, RecorderProgram, RelayProgram, Server};
 
 /// More events than this at one instant mean that a state machine's timer does not advance.
 const MAX_SIMULTANEOUS_EVENT_COUNT: usize = 5_000_000;
@@ -16,6 +16,7 @@ const MAX_SIMULTANEOUS_EVENT_COUNT: usize = 5_000_000;
 pub enum Slot {
     Control(usize),
     Relay(usize),
+    Recorder(usize),
     Headset(usize),
     ApiClient,
 }
@@ -24,6 +25,7 @@ pub struct Site {
     pub network: Network,
     pub controls: Vec<Server<ControlProgram>>,
     pub relays: Vec<Server<RelayProgram>>,
+    pub recorders: Vec<Server<RecorderProgram>>,
     pub headsets: Vec<HeadsetHost>,
     pub api_client: ApiClient,
 }
@@ -43,6 +45,7 @@ impl Site {
             match slot {
                 Slot::Control(index) => self.controls[index].handle_event(now, event, network),
                 Slot::Relay(index) => self.relays[index].handle_event(now, event, network),
+                Slot::Recorder(index) => self.recorders[index].handle_event(now, event, network),
                 Slot::Headset(index) => self.headsets[index].handle_event(now, event, network),
                 Slot::ApiClient => self.api_client.handle_event(now, event, network),
             }

@@ -13,15 +13,15 @@ import {
   createTime,
   formatCount,
   formatTime,
+  getUtcOffsetS,
   TIME_ZONE,
 } from "../dom.js";
-import { createForm, createLineList, createNameList, showDialog } from "../forms.js";
+import { createForm, createLineList, createNameField, createNameList, showDialog } from "../forms.js";
 import { LiveTable } from "../live_list.js";
 import { releaseLayout } from "../pointer.js";
 import { Poller } from "../poller.js";
-import { canChangeEntity, foldCase, store } from "../store.js";
+import { canChangeEntity, store } from "../store.js";
 
-const MAX_SUGGESTION_COUNT = 10;
 /** @type {Record<string, number>} */
 const PERIODS_DAYS = { "Last 24 hours": 1, "Last 30 days": 30, "Last year": 365 };
 const HEADINGS = ["Version", "Time", "By", "Change", ""];
@@ -109,19 +109,7 @@ export function createAuditPage(signal) {
 }
 
 /** @type {(label: string, name: string) => HTMLElement} */
-const createUserField = (label, name) => {
-  const suggestions = createElement("datalist", { id: `${name}-suggestions` });
-  const input = createElement("input", { name, required: true, autocomplete: "off" });
-  input.setAttribute("list", suggestions.id);
-  input.oninput = () => {
-    const text = foldCase(input.value);
-    const users = [...store.users.values()].filter((user) => user.searchText.includes(text));
-    suggestions.replaceChildren(
-      ...users.slice(0, MAX_SUGGESTION_COUNT).map((user) => new Option("", user.name)),
-    );
-  };
-  return createElement("label", {}, label, input, suggestions);
-};
+const createUserField = (label, name) => createNameField(label, name, () => store.users.values());
 
 function createExplanationPanel() {
   const result = createElement("div", "stack");
@@ -132,7 +120,7 @@ function createExplanationPanel() {
   ];
   const form = createForm(fields, "Explain", async ({ talker, listener, at }) => {
     result.replaceChildren();
-    const query = { talker, listener, at: toTimestamp(at) };
+    const query = { talker, listener, at: toTimestamp(at), utc_offset_s: at && getUtcOffsetS(at) };
     /** @type {{version: number, routed: boolean, reasons: string[], changes: AuditRecord[]}} */
     const { version, routed, reasons, changes } = await getJson("/v1/explain", query);
     const heading = `${talker} to ${listener}, at ${formatTime(at || Date.now())} (version ${version})`;

@@ -197,6 +197,7 @@ export function createClusterPage(signal) {
         Headsets: "headset_count",
         "Datagrams/s": "sent_datagrams_per_s",
       }),
+      createNodeTable("recorder", "Recorder", {}),
     );
   }
   subscribeTo("status", renderStatus, signal);

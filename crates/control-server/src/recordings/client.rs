@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use futures_util::future::join_all;
 use quayvox_node::udp::bind_server_socket;
 use quayvox_node::{Clock, Credentials, EventLoop, QuicTransport, Waker};
+use quayvox_protocol::diskless::Diskless;
 use quayvox_protocol::recording::{
     Evidence, FRAME_MS, PRESENCE_CHECKPOINT_INTERVAL_MS, Query, QueryResult, Span,
 };
@@ -127,9 +128,10 @@ impl ClientThread {
     }
 
     fn serve_queries(mut self, control: &ControlHandle) -> anyhow::Result<Infallible> {
-        let mut connections = RecorderConnections::default();
+        let mut machine = Diskless(RecorderConnections::default());
         let (mut checked_at, mut modified_at) = (Instant::now(), None);
         loop {
+            let Diskless(connections) = &mut machine;
             for (recorder, query, reply) in self.submissions.try_iter() {
                 connections.send_query(recorder, query, reply);
             }
@@ -148,7 +150,7 @@ impl ClientThread {
             connections.request_statuses(self.clock.now(), state.get_topology(), time_ms);
             state.recorders.store(connections.collect_reports().into());
             drop(state);
-            self.event_loop.run_once_without_disk(&mut connections, CREDENTIALS_INTERVAL)?;
+            self.event_loop.run_once(&mut machine, CREDENTIALS_INTERVAL)?;
         }
     }
 }

@@ -2,6 +2,8 @@
 //! `journal/receipts.md`.
 
 mod outbox;
+#[cfg(test)]
+mod tests;
 
 use std::collections::VecDeque;
 use std::sync::Arc;

@@ -87,7 +87,7 @@ impl NackTimers {
 
 impl Forwarder {
     /// Requests the missing frames that directly precede `stamp`, whose frame is `age` old. Only
-    /// listeners at other sites can still play them.
+    /// recorders, and listeners at other sites, can still use them.
     pub(super) fn request_outage_frames(
         &mut self,
         now: LocalTime,
@@ -96,15 +96,13 @@ impl Forwarder {
         age: Duration,
     ) {
         let channel = self.table.channels.get(&stamp.route.channel);
-        if channel.is_none_or(|channel| channel.destinations.remote_sites.is_empty())
-            || !self.scheduler.permits_repair(now, &self.table.listeners[index as usize])
-        {
-            return;
-        }
-        for id in self.cache.iter_missing_predecessors(
-            *stamp,
-            Deadline::CrossSite.get_max_transit().saturating_sub(age),
-        ) {
+        let is_remote =
+            channel.is_some_and(|channel| !channel.destinations.remote_sites.is_empty());
+        let max_age = (self.tap.get_repair_age(&stamp.route, &self.snapshot))
+            .or(is_remote.then(|| Deadline::CrossSite.get_max_transit()))
+            .filter(|_| self.scheduler.permits_repair(now, &self.table.listeners[index as usize]));
+        let Some(max_age) = max_age else { return };
+        for id in self.cache.iter_missing_predecessors(*stamp, max_age.saturating_sub(age)) {
             let listener = (index, &mut self.table.listeners[index as usize]);
             let result = self.scheduler.push_record(
                 now,

@@ -4,6 +4,7 @@ mod emergencies;
 mod files;
 mod headset;
 mod merge;
+mod recording;
 mod talk;
 
 use std::ops::AddAssign;
@@ -20,6 +21,7 @@ pub use headset::{
     FrameStamp, HeadsetRecord, PlayRun, Tone, ToneWindow, ViewRecord,
 };
 pub use merge::LoadRecord;
+pub use recording::{RecordingRecord, StoredBurst};
 pub use talk::TalkEvent;
 
 pub use crate::network::Traffic;
@@ -59,6 +61,9 @@ pub struct History {
     /// The ids of the emergencies whose acknowledgement the audit log has, at the same read.
     #[serde(default)]
     pub closed_alerts: Vec<String>,
+    /// What the recorders hold at the end. Only the simulator reads them.
+    #[serde(default)]
+    pub recording: Option<RecordingRecord>,
     pub resources: Resources,
     /// The lateness of the executor's own timers, such as those of delayed packets.
     pub timers: TimerStats,
@@ -87,6 +92,7 @@ impl History {
             effects: Vec::new(),
             final_state: None,
             closed_alerts: Vec::new(),
+            recording: None,
             resources: Resources::default(),
             timers: TimerStats::default(),
             errors: Vec::new(),

@@ -24,7 +24,7 @@ pub const HEADSET_IDS: [HeadsetId; 2] = [HeadsetId(1), HeadsetId(2)];
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Population {
     pub site_names: Vec<String>,
-    /// Control nodes, then the relays of each site.
+    /// Control nodes, then the relays of each site, then the recorders.
     pub nodes: Vec<NodeSpec>,
     /// 0 lets the product choose.
     #[serde(default)]
@@ -72,6 +72,8 @@ pub struct ChannelSpec {
     pub safety_critical: bool,
     #[serde(default)]
     pub priority: bool,
+    #[serde(default)]
+    pub recorded: bool,
     pub members: Vec<Member>,
 }
 
@@ -193,6 +195,7 @@ impl Population {
                 talker_share,
                 safety_critical: group.safety_critical,
                 priority: group.priority,
+                recorded: group.recorded,
                 members,
             });
         }
@@ -259,5 +262,10 @@ fn build_nodes(scenario: &Scenario) -> Vec<NodeSpec> {
             site,
         })
     });
-    control_nodes.chain(relays).collect()
+    let recorders = (0..cluster.sites * cluster.recorders_per_site).map(|index| NodeSpec {
+        name: format!("recorder-{index}"),
+        role: NodeRole::Recorder,
+        site: index % cluster.sites,
+    });
+    control_nodes.chain(relays).chain(recorders).collect()
 }

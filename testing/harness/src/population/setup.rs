@@ -45,7 +45,15 @@ impl Population {
             let (name, site) = (channel.name.clone(), channel.site.map(get_site_name));
             let (priority, safety_critical) = (channel.priority, channel.safety_critical);
             operations.push(
-                AddChannel { name, site, priority, safety_critical, ..Default::default() }.into(),
+                AddChannel {
+                    name,
+                    site,
+                    priority,
+                    safety_critical,
+                    recorded: channel.recorded,
+                    ..Default::default()
+                }
+                .into(),
             );
             operations.extend(channel.members.iter().map(|member| {
                 let user = &self.users[member.user_index];

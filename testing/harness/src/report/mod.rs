@@ -138,6 +138,8 @@ pub enum ViolationKind {
     Unwarned,
     /// Speech went, or the talk channel changed, to a channel that the talker did not mean.
     WrongChannel,
+    /// A recording has an unmarked hole or unrecorded audio, or a receipt counts too much.
+    Recording,
     /// Something still failed in the liveness phase.
     Liveness,
     /// An emergency was lost, ended with no acknowledgement, outlived one, or is not on record.

@@ -14,6 +14,8 @@ use crate::random::{SeededRng, create_rng};
 const DAMAGED_MAJORITY_PERIOD: u64 = 8;
 /// One seed in this many has slow servers.
 const CPU_BUDGET_PERIOD: u64 = 5;
+/// One in this many seeds has recorders, and three quarters of those have recorded channels.
+const RECORDER_PERIOD: u64 = 7;
 
 const MAX_BATCH_SIZE: usize = 6500;
 
@@ -53,6 +55,7 @@ pub fn generate_small_scenario(seed: u64) -> Scenario {
         max_overlap: 2,
         safety_critical: false,
         priority: false,
+        recorded: seed.is_multiple_of(RECORDER_PERIOD) && !seed.is_multiple_of(4),
         spurt_median_s: 0.8,
         spurt_p99_s: 4.0,
     };
@@ -100,6 +103,8 @@ pub fn generate_small_scenario(seed: u64) -> Scenario {
             sites: rng.random_range(1..=3),
             relays_per_site: choose_one(rng, [1, 2, 2, 3]),
             active_relays_per_site: 0,
+            recorders_per_site: usize::from(seed.is_multiple_of(RECORDER_PERIOD))
+                * (1 + seed as usize % 2),
             cpu_percent: if seed.is_multiple_of(CPU_BUDGET_PERIOD) { 20.0 } else { 0.0 },
             control_nodes: choose_one(rng, [3, 3, 5]),
         },

@@ -66,6 +66,8 @@ pub struct ClusterConfig {
     #[serde(default)]
     pub active_relays_per_site: u32,
     pub control_nodes: usize,
+    #[serde(default)]
+    pub recorders_per_site: usize,
     /// In the simulator, each server's CPU as a share of one core; 0 is unlimited.
     #[serde(default)]
     pub cpu_percent: f64,
@@ -122,6 +124,8 @@ pub struct ChannelGroup {
     pub safety_critical: bool,
     #[serde(default)]
     pub priority: bool,
+    #[serde(default)]
+    pub recorded: bool,
     pub spurt_median_s: f64,
     pub spurt_p99_s: f64,
 }

@@ -106,6 +106,7 @@ impl Scenario {
         }
         root.check_range("cluster.sites", self.cluster.sites, 1..=200)?;
         root.check_range("cluster.relays_per_site", self.cluster.relays_per_site, 1..=1000)?;
+        root.check_range("cluster.recorders_per_site", self.cluster.recorders_per_site, 0..=10)?;
         if self.cluster.cpu_percent != 0.0 {
             root.check_range("cluster.cpu_percent", self.cluster.cpu_percent, 0.1..=6400.0)?;
         }
@@ -297,8 +298,12 @@ impl Scenario {
         match role {
             Some(NodeRole::Control) => self.cluster.control_nodes,
             Some(NodeRole::Relay) => relay_count,
-            Some(NodeRole::Recorder) => 0,
-            None => relay_count + self.cluster.control_nodes,
+            Some(NodeRole::Recorder) => self.cluster.sites * self.cluster.recorders_per_site,
+            None => {
+                relay_count
+                    + self.cluster.control_nodes
+                    + self.count_nodes(Some(NodeRole::Recorder))
+            }
         }
     }
 }

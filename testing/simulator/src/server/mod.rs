@@ -3,6 +3,7 @@
 mod control;
 mod cpu;
 mod effects;
+mod recorder;
 mod relay;
 
 use std::sync::Arc;
@@ -21,6 +22,7 @@ use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::Identity;
 use quayvox_routing::{NodeId, Topology};
 use rand::RngExt;
+pub use recorder::{RecorderProgram, collect_recording};
 pub use relay::RelayProgram;
 
 use crate::disk::Disk;
@@ -65,6 +67,8 @@ pub struct Environment {
     has_cpu_budget: bool,
     pub revisions: Vec<RelayRevision>,
     pub effects: Vec<EffectRecord>,
+    /// A recorder's store.
+    evidence: quayvox_protocol::recording::Evidence,
 }
 
 pub struct Server<P> {
@@ -104,6 +108,7 @@ impl<P: Program> Server<P> {
                 has_cpu_budget: scenario.cluster.cpu_percent > 0.0,
                 revisions: Vec::new(),
                 effects: Vec::new(),
+                evidence: Default::default(),
             },
             disk: Disk::new(create_rng(seed, "disk", host.0 as u64), genesis),
             sent: Traffic::default(),

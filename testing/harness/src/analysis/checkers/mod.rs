@@ -6,6 +6,7 @@ pub mod durability;
 pub mod effect;
 pub mod liveness;
 pub mod playout;
+pub mod recording;
 pub mod routing;
 pub mod talk_channel;
 pub mod versions;

@@ -1,0 +1,156 @@
+// What was said and heard on one channel: playback, receipts, holes, route changes and alarms.
+
+import { appendQuery, getJson, saveFile, sendRequest, session } from "../api.js";
+import {
+  createBadge,
+  createButton,
+  createElement,
+  createField,
+  createPanel,
+  createRow,
+  createTable,
+  formatCount,
+  formatTime,
+  getUtcOffsetS,
+} from "../dom.js";
+import { createForm, createLineList, createNameField } from "../forms.js";
+import { createOverview, EVENT_KINDS, formatSecond } from "../incidents/overview.js";
+import { RecordingPlayer } from "../incidents/player.js";
+import { store } from "../store.js";
+
+/** @typedef {{user: string, played_frame_count: number | null, inaudible_frame_count: number, text: string}} Receipt */
+/** @typedef {{frame_count: number, has_audio: boolean, listeners: Receipt[]}} Burst */
+/** @typedef {{kind: string, time: string, until: string | null, user: string | null, text: string, burst?: Burst}} TimelineEvent */
+/** @typedef {{channel: string, from: string, until: string, events: TimelineEvent[], warnings: string[], damaged: boolean}} Timeline */
+
+const DEFAULT_DURATION_MS = 600_000;
+/** A listener who played less of a burst is highlighted. */
+const MIN_PLAYED_SHARE = 0.95;
+/** The receipts of more listeners are shown on request. */
+const MAX_INLINE_RECEIPT_COUNT = 4;
+
+/** @param {Burst} burst */
+function createReceipts({ frame_count, listeners }) {
+  /** @type {(receipt: Receipt) => boolean} */
+  const hasMissed = (receipt) =>
+    (receipt.played_frame_count ?? 0) - receipt.inaudible_frame_count < MIN_PLAYED_SHARE * frame_count;
+  /** @type {(receipt: Receipt) => string} */
+  const formatReceipt = ({ user, text }) => `${user}'s headset ${text}.`;
+  if (listeners.length <= MAX_INLINE_RECEIPT_COUNT)
+    return listeners.map((receipt) =>
+      createElement("p", hasMissed(receipt) ? "missed" : "secondary", formatReceipt(receipt)),
+    );
+  const [missed, others] = [true, false].map((value) =>
+    listeners.filter((receipt) => hasMissed(receipt) === value),
+  );
+  const summary = `${others.length} of ${formatCount(listeners.length, "listener")} confirmed ${100 * MIN_PLAYED_SHARE}% or more`;
+  const details = createElement(
+    "details",
+    {},
+    createElement("summary", missed.length ? "missed" : "secondary", summary),
+  );
+  const showLines = () => details.append(createLineList([...missed, ...others].map(formatReceipt)));
+  details.addEventListener("toggle", showLines, { once: true });
+  return [details];
+}
+
+/**
+ * @param {Timeline} timeline
+ * @param {{channel: string, from: string, utc_offset_s: number}} query
+ * @param {AbortSignal} signal
+ */
+function createTimelinePanel(timeline, query, signal) {
+  const { channel, from, until, events, warnings, damaged } = timeline;
+  const canPlay = session.can_play_recordings;
+  const position = createElement("span", { className: "secondary", role: "timer" });
+  const stopButton = Object.assign(
+    createButton("Stop", () => player.stopPlayback()),
+    { disabled: true },
+  );
+  const player = new RecordingPlayer((timeMs) => {
+    overview.showPosition(timeMs);
+    stopButton.disabled = timeMs === null;
+    position.textContent = timeMs === null ? "" : `Playing ${formatSecond(timeMs)}`;
+  });
+  signal.addEventListener("abort", () => player.stopPlayback());
+  /** @type {(start: string, end: string) => Promise<void>} */
+  const playInterval = (start, end) => player.playInterval(query.channel, Date.parse(start), Date.parse(end));
+  /** @type {(label: string, extension: string) => HTMLElement} */
+  const createExportButton = (label, extension) =>
+    createButton(label, async () => {
+      const response = await sendRequest(appendQuery(`/v1/recording.${extension}`, { ...query, until }), {
+        signal,
+      });
+      saveFile(
+        await response.blob(),
+        `${channel} ${new Date(from).toLocaleString("sv").replaceAll(":", "")}.${extension}`,
+      );
+    });
+
+  const rows = events.map(({ kind, time, until: end, user, text, burst }) => [
+    createElement("time", { dateTime: time }, formatSecond(time)),
+    createBadge(...(EVENT_KINDS[kind] ?? [kind, ""])),
+    user,
+    createElement("div", {}, createElement("p", {}, text), ...(burst ? createReceipts(burst) : [])),
+    canPlay &&
+      burst?.has_audio &&
+      createRow(
+        createButton("Play", () => playInterval(time, end ?? until), "link"),
+        createButton("Play from here", () => playInterval(time, until), "link"),
+      ),
+  ]);
+  const table = createTable(
+    ["Time", "Kind", "User", "Event", ""],
+    rows,
+    "Nothing happened in this interval.",
+  );
+  const overview = createOverview(timeline, (event) => {
+    const row = table.querySelectorAll("tbody tr")[events.indexOf(event)];
+    table.querySelector(".current")?.classList.remove("current");
+    row.classList.add("current");
+    row.scrollIntoView({ block: "nearest" });
+  });
+  const hasAudio = events.some(({ burst }) => burst?.has_audio);
+  const controls = canPlay
+    ? createRow(
+        hasAudio && createButton("Play all", () => playInterval(from, until), "primary"),
+        hasAudio && stopButton,
+        hasAudio && createExportButton("Export audio", "wav"),
+        createExportButton("Export incident", "zip"),
+        createElement("span", "secondary", "Each playback and export is audited."),
+        position,
+      )
+    : createElement("p", "secondary", "Playback and export need a right that an admin can grant.");
+  return createPanel(
+    `${channel}, ${formatTime(from)} to ${formatSecond(until)}`,
+    ...warnings.map((warning) => createElement("p", `banner ${damaged ? "danger" : "warning"}`, warning)),
+    controls,
+    overview.element,
+    table,
+  );
+}
+
+/** @param {AbortSignal} signal */
+export function createIncidentPage(signal) {
+  const result = createElement("div", "timeline");
+  let controller = new AbortController();
+  const fields = [
+    createNameField("Channel", "channel", () => store.channels.values()),
+    createField("From (default: 10 minutes before)", "from", { type: "datetime-local", step: "1" }),
+    createField("Until (default: now)", "until", { type: "datetime-local", step: "1" }),
+  ];
+  const form = createForm(fields, "Show", async (values) => {
+    controller.abort();
+    controller = new AbortController();
+    result.replaceChildren();
+    const untilMs = values.until ? Date.parse(values.until) : Date.now();
+    const fromMs = values.from ? Date.parse(values.from) : untilMs - DEFAULT_DURATION_MS;
+    const [from, until] = [fromMs, untilMs].map((time) => new Date(time).toISOString());
+    const query = { channel: values.channel.trim(), from, utc_offset_s: getUtcOffsetS(fromMs) };
+    const timeline = await getJson("/v1/timeline", { ...query, until });
+    result.replaceChildren(
+      createTimelinePanel(timeline, query, AbortSignal.any([signal, controller.signal])),
+    );
+  });
+  return [createPanel("Incident timeline", form), result];
+}

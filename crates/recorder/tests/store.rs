@@ -1,0 +1,154 @@
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use quayvox_node::Credentials;
+use quayvox_node::pki::{CertificateAuthority, Subject};
+use quayvox_protocol::recording::*;
+use quayvox_protocol::transport::Identity;
+use quayvox_recorder::store::{SegmentKeys, Store};
+use quayvox_routing::{NodeId, SiteId};
+
+/// The start of an hour.
+const START_MS: i64 = 1_800_000_000_000;
+const DAY_MS: i64 = 86_400_000;
+
+fn issue_credentials(authority: &CertificateAuthority, identity: Identity) -> Credentials {
+    let tls = authority.issue_credentials(&Subject::new(identity)).unwrap();
+    Credentials::new("node", SiteId(0), Default::default(), tls)
+}
+
+fn open_store(directory: &Path, credentials: &Credentials) -> anyhow::Result<Store> {
+    Store::open(directory, SegmentKeys::from_credentials(credentials)?, &Default::default())
+}
+
+fn create_store() -> (tempfile::TempDir, CertificateAuthority, Credentials, Store) {
+    let (directory, authority) =
+        (tempfile::tempdir().unwrap(), CertificateAuthority::generate().unwrap());
+    let credentials = issue_credentials(&authority, Identity::Recorder(NodeId(1)));
+    let store = open_store(directory.path(), &credentials).unwrap();
+    (directory, authority, credentials, store)
+}
+
+/// Writes one frame of channel 1, and the coverage that vouches for it.
+fn write_frame(store: &mut Store, time_ms: i64, written_at_ms: i64) {
+    let source = Source { channel: 1, ..Source::default() };
+    let span = Span { source, frame_count: 1, time_ms, ..Span::default() };
+    let evidence = Evidence {
+        runs: vec![FrameRun { span, sizes: vec![3], payloads: b"QVR".into() }],
+        coverage: vec![Coverage {
+            incarnation: time_ms as u64,
+            until_ms: time_ms,
+            ..Coverage::default()
+        }],
+        ..Evidence::default()
+    };
+    assert_eq!(store.write_evidence(evidence, written_at_ms).write_error, None);
+}
+
+/// Returns each frame's time after `START_MS`, and whether damage was reported.
+fn query_frames(store: &Store) -> (Vec<i64>, bool) {
+    let query = Query {
+        from_ms: START_MS,
+        until_ms: START_MS + 600_000,
+        channels: vec![1],
+        includes_payloads: true,
+        ..Query::default()
+    };
+    let QueryResult { evidence, damage, .. } = store.run_query(&query);
+    assert!(evidence.runs.iter().all(|run| run.payloads == b"QVR"));
+    assert_eq!(evidence.runs.len(), evidence.coverage.len());
+    let mut times = Vec::from_iter(evidence.runs.iter().map(|run| run.span.time_ms - START_MS));
+    times.sort_unstable();
+    (times, !damage.is_empty())
+}
+
+fn list_segments(directory: &Path) -> Vec<PathBuf> {
+    let list_paths =
+        |path| fs::read_dir(path).into_iter().flatten().map(|entry| entry.unwrap().path());
+    let mut paths = Vec::from_iter(list_paths(directory.into()).flat_map(list_paths));
+    paths.sort();
+    paths
+}
+
+#[test]
+fn any_altered_byte_costs_only_its_block_and_is_reported() {
+    let (directory, _, _, mut store) = create_store();
+    for offset_ms in [0, 1, 60_000] {
+        write_frame(&mut store, START_MS + offset_ms, START_MS);
+    }
+    let path = &list_segments(directory.path())[0];
+    let intact = fs::read(path).unwrap();
+    assert_eq!(query_frames(&store), (vec![0, 1, 60_000], false));
+    for index in 0..intact.len() {
+        let mut altered = intact.clone();
+        altered[index] ^= 1 << (index % 8);
+        fs::write(path, altered).unwrap();
+        let (times, has_damage) = query_frames(&store);
+        assert!(has_damage && times.len() == 2, "flip at {index}: {times:?}");
+        fs::write(path, &intact[..index]).unwrap();
+        assert!(query_frames(&store).1, "truncation at {index}");
+    }
+}
+
+#[test]
+fn a_deleted_or_renamed_file_is_reported_across_a_restart() {
+    let (directory, _, credentials, mut store) = create_store();
+    write_frame(&mut store, START_MS, START_MS);
+    let mut store = open_store(directory.path(), &credentials).unwrap();
+    write_frame(&mut store, START_MS + 60_000, START_MS);
+    let path = &list_segments(directory.path())[0];
+    let renamed = path.with_file_name("05-0.qvr");
+    fs::rename(path, &renamed).unwrap();
+    assert_eq!(store.verify_segments(drop).unwrap().len(), 2);
+    fs::remove_file(renamed).unwrap();
+    assert_eq!(query_frames(&store), (vec![60_000], true));
+}
+
+#[test]
+fn a_write_that_a_crash_interrupted_is_no_damage() {
+    let (directory, _, credentials, mut store) = create_store();
+    write_frame(&mut store, START_MS, START_MS);
+    let path = &list_segments(directory.path())[0];
+    let confirmed_size = fs::read(path).unwrap().len();
+    write_frame(&mut store, START_MS + 1, START_MS);
+    let whole = fs::read(path).unwrap();
+    for size in confirmed_size..whole.len() {
+        fs::write(path, &whole[..size]).unwrap();
+        assert_eq!(query_frames(&store), (vec![0], false), "size {size}");
+    }
+    let mut store = open_store(directory.path(), &credentials).unwrap();
+    write_frame(&mut store, START_MS + 1, START_MS);
+    assert_eq!(query_frames(&store), (vec![0, 1], false));
+}
+
+#[test]
+fn only_recorders_of_the_cluster_can_write_its_files() {
+    let (directory, authority, _, mut store) = create_store();
+    write_frame(&mut store, START_MS, START_MS);
+    let open_as =
+        |authority, identity| open_store(directory.path(), &issue_credentials(authority, identity));
+    let successor = open_as(&authority, Identity::Recorder(NodeId(2))).unwrap();
+    assert_eq!(query_frames(&successor), (vec![0], false));
+
+    write_frame(
+        &mut open_as(&authority, Identity::Relay(NodeId(3))).unwrap(),
+        START_MS + 1,
+        START_MS,
+    );
+    assert_eq!(query_frames(&successor), (vec![0], true));
+    let other_authority = CertificateAuthority::generate().unwrap();
+    let error = open_as(&other_authority, Identity::Recorder(NodeId(1))).err().unwrap();
+    assert!(error.to_string().contains("belongs to cluster"));
+}
+
+#[test]
+fn a_late_record_is_found_by_its_time_and_expires_after_30_days() {
+    let (_directory, _, _, mut store) = create_store();
+    write_frame(&mut store, START_MS, START_MS + 29 * DAY_MS);
+    for (day_count, expected) in [(30, vec![0]), (31, vec![])] {
+        write_frame(&mut store, START_MS + day_count * DAY_MS, START_MS + day_count * DAY_MS);
+        store.remove_expired_hour().unwrap();
+        assert_eq!(query_frames(&store), (expected, false));
+    }
+    assert_eq!(store.verify_segments(drop).unwrap(), []);
+}

@@ -46,12 +46,13 @@ def format_values(values: list[float], digit_count: int) -> str:
     return ", ".join(f"{value:.{digit_count}f}" for value in values)
 
 
-def compare_peak(directory: Path, seeds: list[int]) -> list[Row]:
+def compare_peak(directory: Path, seeds: list[int], shared_options: list[str]) -> list[Row]:
     """Runs each seed without recorders, and then with two at each site."""
     plain, recorded = [], []
     for seed in seeds:
-        plain.append(run_peak(directory / f"plain.{seed}.json", f"--seed={seed}"))
-        options = [f"--seed={seed}", "--set=cluster.recorders_per_site=2", *RECORDED]
+        options = [f"--seed={seed}", *shared_options]
+        plain.append(run_peak(directory / f"plain.{seed}.json", *options))
+        options += ["--set=cluster.recorders_per_site=2", *RECORDED]
         recorded.append(run_peak(directory / f"recorded.{seed}.json", *options))
     valid_count = sum(report["valid"] for report in plain + recorded)
     shares = [[report["on_time_percent"] for report in reports] for reports in (plain, recorded)]
@@ -173,11 +174,12 @@ def main() -> int:
     parser.add_argument("--only", choices=["peak", "store"])
     parser.add_argument("--seeds", type=int, nargs="+", default=[1, 2, 3])
     parser.add_argument("--output-directory", type=Path, default=REPOSITORY / "output/recording")
+    parser.add_argument("options", nargs="*", help="for the load tests of `peak`, after --")
     arguments = parser.parse_args()
     arguments.output_directory.mkdir(parents=True, exist_ok=True)
     rows = []
     if arguments.only != "store":
-        rows += compare_peak(arguments.output_directory, arguments.seeds)
+        rows += compare_peak(arguments.output_directory, arguments.seeds, arguments.options)
     if arguments.only != "peak":
         with tempfile.TemporaryDirectory(dir=arguments.output_directory) as directory:
             rows += measure_store(Path(directory))

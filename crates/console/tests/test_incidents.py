@@ -80,7 +80,6 @@ def test_timeline_shows_receipts_plays_and_exports(console, cluster, crew, burst
     bursts.first.get_by_role("button", name="Play from here").click()
     assert wait_until(lambda: page.evaluate("peaks"))[0] > 0.05
     expect(timeline.get_by_role("timer")).to_contain_text("Playing")
-    page.screenshot(path="/tmp/recorder-page.png")
     timeline.get_by_role("button", name="Stop").click()
     expect(timeline.get_by_role("timer")).to_be_hidden()
 
@@ -93,7 +92,9 @@ def test_timeline_shows_receipts_plays_and_exports(console, cluster, crew, burst
             with wave.open(archive.open(name)) as file:
                 assert file.getparams()[:3] == (1, 2, 48_000)
                 assert max(array("h", file.readframes(file.getnframes()))) > 1500
-        rows = csv.DictReader(io.StringIO(archive.read("timeline.csv").decode("utf-8-sig")), delimiter=";")
+        rows = csv.DictReader(
+            io.StringIO(archive.read("timeline.csv").decode("utf-8-sig")), delimiter=";"
+        )
         assert {"burst", "receipt", "route_change", "link_down"} <= {row["kind"] for row in rows}
         assert json.loads(archive.read("timeline.json"))["channel"] == crew.channel
     log = cluster.run_ctl("audit", "--administration", f"--search={crew.channel}")
@@ -115,7 +116,7 @@ def test_playback_is_offered_only_with_the_right(open_console, cluster, crew):
     expect(timeline).to_contain_text("Playback and export need a right")
     expect(timeline).to_contain_text("The channel was not recorded.")
     show_timeline(console, "No such channel")
-    expect(console.find_region("Incident timeline")).to_contain_text("did not exist")
+    expect(console.find_region("Incident timeline")).to_contain_text("has no channel")
 
     cluster.run_ctl("recording", "grant", f"token:{name}")
     console.page.reload()

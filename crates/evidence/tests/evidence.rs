@@ -8,6 +8,7 @@ fn create_coverage(relay: u32, interval: Interval, presence: &[(i64, bool)]) -> 
     let create_record = |&(since_ms, is_reachable): &_| PresenceRecord {
         user: 1,
         headset: 1,
+        is_signed_out: false,
         is_reachable,
         since_ms,
     };

@@ -18,7 +18,7 @@ pub fn write_mix(output: &mut impl Write, incident: &Incident) -> io::Result<()>
     write_wav(output, &Vec::from_iter(&bursts), &incident.interval, &markers)
 }
 
-/// Writes `timeline.json`, `timeline.csv`, `mix.wav`, and each burst alone in `bursts/`.
+/// Writes `timeline.json`, `timeline.csv` and, if there is audio, `mix.wav` and each burst alone in `bursts/`.
 pub fn write_archive(output: &mut impl Write, incident: &Incident) -> io::Result<()> {
     let bursts = incident.collect_bursts();
     let timeline = incident.build_timeline(&bursts, false);
@@ -29,8 +29,10 @@ pub fn write_archive(output: &mut impl Write, incident: &Incident) -> io::Result
     archive.write_all(&serde_json::to_vec_pretty(&timeline)?)?;
     archive.start_file("timeline.csv", options)?;
     write_csv(&mut archive, &timeline, incident.utc_offset)?;
-    archive.start_file("mix.wav", options)?;
-    write_wav(&mut archive, &Vec::from_iter(&bursts), &incident.interval, &markers)?;
+    if bursts.iter().any(|burst| burst.has_audio) {
+        archive.start_file("mix.wav", options)?;
+        write_wav(&mut archive, &Vec::from_iter(&bursts), &incident.interval, &markers)?;
+    }
     for (number, burst) in (1..).zip(bursts.iter().filter(|burst| burst.has_audio)) {
         let Some(interval) = intersect_intervals(&burst.get_interval(), &incident.interval) else {
             continue;

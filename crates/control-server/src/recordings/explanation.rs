@@ -20,13 +20,14 @@ const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
 pub async fn explain_receipts(
     (recorders, topology): (&RecorderClient, &Topology),
     snapshot: &Snapshot,
-    [talker, listener]: [&User; 2],
+    users: [&User; 2],
     time_ms: i64,
     utc_offset: Offset,
 ) -> HttpResult<Vec<String>> {
     if topology.iter_nodes(Role::Recorder).next().is_none() {
         return Ok(vec!["There is no receipt, because the cluster has no recorder.".into()]);
     }
+    let [talker, listener] = users.map(|user| &*snapshot.users[&snapshot.get_acting_user(user.id)]);
     let alert_channels = [talker.id, listener.id].map(ChannelId::from_alert_sender);
     let query = Query {
         from_ms: time_ms - WINDOW_S * 1000,
@@ -46,7 +47,9 @@ pub async fn explain_receipts(
     let mut bursts = assemble_bursts(&answers.evidence);
     bursts.retain(|burst| {
         let route = get_route(burst);
-        (route.talker, route.lineage) == (talker.id, snapshot.revision.lineage)
+        // Until the first change after a restore, `snapshot` is the backup's.
+        route.talker == talker.id
+            && route.lineage >= snapshot.revision.lineage
             && talker.id != listener.id
             && get_distance_ms(burst) <= WINDOW_S * 1000
             && (route.channel.is_alert()

@@ -1,6 +1,6 @@
 //! Says in words what a listener played of a burst.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use jiff::tz::Offset;
 use quayvox_api::types::ListenerReceipt;
@@ -27,11 +27,20 @@ pub struct Narrator {
     utc_offset: Offset,
     /// By user id.
     pub outages: BTreeMap<u32, Vec<Interval>>,
+    /// The user id and time of each sign-out.
+    sign_outs: BTreeSet<(u32, i64)>,
 }
 
 impl Narrator {
     pub fn new(evidence: &Evidence, from_ms: i64, utc_offset: Offset) -> Self {
-        Self { utc_offset, outages: find_link_outages(evidence, from_ms) }
+        let records = evidence.coverage.iter().flat_map(|coverage| &coverage.presence);
+        let sign_outs = records.filter(|record| record.is_signed_out);
+        let sign_outs = sign_outs.map(|record| (record.user, record.since_ms)).collect();
+        Self { utc_offset, outages: find_link_outages(evidence, from_ms), sign_outs }
+    }
+
+    pub fn is_sign_out(&self, user: u32, outage: &Interval) -> bool {
+        self.sign_outs.contains(&(user, outage.start))
     }
 
     pub fn format_time(&self, time_ms: i64) -> String {
@@ -51,7 +60,9 @@ impl Narrator {
         let mut outages = self.outages.get(&user.0).into_iter().flatten();
         let outage = outages.find(|outage| intersect_intervals(outage, interval).is_some());
         outage.map_or(String::new(), |outage| {
-            format!("; its link was down {}", self.format_interval(outage))
+            let is_sign_out = self.is_sign_out(user.0, outage);
+            let state = if is_sign_out { "its user was signed out" } else { "its link was down" };
+            format!("; {state} {}", self.format_interval(outage))
         })
     }
 
@@ -69,7 +80,9 @@ impl Narrator {
             text += &format!(", {late_count} of them late");
         }
         if inaudible_count > 0 {
-            text += &format!(", {inaudible_count} of them with no earpiece or at volume 0");
+            text += &format!(
+                ", {inaudible_count} of them at volume 0 or while its earpiece was failing"
+            );
         }
         if played_count < burst.frame_count {
             text += &self.describe_outage(user, &burst.get_interval());

@@ -39,11 +39,10 @@ impl RouteHistory {
         let mut earlier =
             state.audit.iter_selected(|segment| segment.min_time_ms <= interval.start);
         let last_earlier = earlier.rfind(|record| record.time_ms <= interval.start);
-        let first = last_earlier.clone().or_else(|| state.audit.iter().next());
-        let rebuild = |record: &AuditRecord| {
-            state.snapshot_cache.rebuild_snapshot(state, record.get_revision())
-        };
-        let mut snapshot = first.as_deref().and_then(rebuild).unwrap_or(state.snapshot.clone());
+        let first_revision = (last_earlier.as_ref().map(|record| record.get_revision()))
+            .or_else(|| Some(state.audit.iter().next()?.delta.get_base_revision()));
+        let rebuild = |revision| state.snapshot_cache.rebuild_snapshot(state, revision);
+        let mut snapshot = first_revision.and_then(rebuild).unwrap_or(state.snapshot.clone());
 
         let name = NameResolver::new(&state.snapshot).resolve_name(EntityKind::Channel, name);
         let current = state.snapshot.find_channel(&name);
@@ -63,9 +62,8 @@ impl RouteHistory {
         let records = state.audit.iter_from(base).filter(|record| record.get_revision() > base);
         for record in records.take_while(|record| record.time_ms < interval.end) {
             let applied = snapshot.apply_delta(&record.delta).ok().map(|applied| applied.snapshot);
-            let next = applied.or_else(|| rebuild(&record));
-            is_incomplete |= next.is_none() || record.is_recovered();
-            snapshot = next.unwrap_or(snapshot);
+            is_incomplete |= applied.is_none() || record.is_recovered();
+            snapshot = applied.or_else(|| rebuild(record.get_revision())).unwrap_or(snapshot);
             let (channel, previous) =
                 (find_channel(&snapshot), epochs.last_mut().expect("not empty"));
             let mut patched = channel.iter().flat_map(|channel| &channel.patches);
@@ -86,6 +84,14 @@ impl RouteHistory {
                 });
             }
         }
+        // A restore discards the records after its backup, and has no record of its own.
+        let mut later = state.audit.iter_from(snapshot.revision);
+        is_incomplete |= match later.find(|record| record.get_revision() > snapshot.revision) {
+            Some(next) => {
+                next.is_recovered() || next.delta.get_base_revision() != snapshot.revision
+            }
+            None => state.snapshot.revision != snapshot.revision,
+        };
         Self { epochs, is_incomplete }
     }
 

@@ -6,7 +6,7 @@ use jiff::tz::Offset;
 use quayvox_api::types::{BurstDetails, Timeline, TimelineEvent, TimelineEventKind as Kind};
 use quayvox_evidence::*;
 use quayvox_protocol::recording::{AlarmRecord, EvidenceLevel, FRAME_MS, Query};
-use quayvox_routing::{ChannelId, EntityKind, Role, UserId, fold_name};
+use quayvox_routing::{ChannelId, EntityKind, Role, Route, UserId, fold_name};
 
 use super::Answers;
 use super::narrator::{Narrator, get_route};
@@ -69,24 +69,42 @@ impl Incident {
     /// Returns the bursts in the interval that reached the channel, in the order of their start.
     pub fn collect_bursts(&self) -> Vec<Burst<'_>> {
         let mut bursts = assemble_bursts(&self.answers.evidence);
-        bursts.retain(|burst| self.find_burst_epoch(burst).is_some());
+        bursts
+            .retain(|burst| self.iter_reached_epochs(burst, burst.get_interval()).next().is_some());
+        for burst in &mut bursts {
+            // A burst outlasts the removal of its patch.
+            let (route, start_ms) = (get_route(burst), burst.start_ms);
+            for (index, payload) in &mut burst.payloads {
+                let epoch = self.history.find_epoch(start_ms + i64::from(*index) * FRAME_MS);
+                if !self.reaches_channel(&route, epoch) {
+                    *payload = &[];
+                }
+            }
+        }
         bursts
     }
 
-    /// Returns the first epoch in which `burst` reached the channel.
-    fn find_burst_epoch(&self, burst: &Burst) -> Option<&Epoch> {
-        let (route, interval) = (get_route(burst), burst.get_interval());
-        let epochs = &self.history.epochs;
+    fn reaches_channel(&self, route: &Route, epoch: &Epoch) -> bool {
+        let Some(channel) = &epoch.channel else { return false };
+        let origin = epoch.snapshot.channels.get(&route.channel).into_iter();
+        let mut reached = origin.flat_map(|origin| origin.iter_reached_channels(route));
+        let sender = route.channel.get_alert_sender();
+        // A restore keeps the ids of its backup.
+        (route.lineage == epoch.snapshot.revision.lineage || self.history.is_incomplete)
+            && (reached.any(|id| id == channel.id)
+                || sender.is_some_and(|sender| channel.listeners.contains(&sender)))
+    }
+
+    /// Yields the epochs that overlap `interval`, and in which `burst` reached the channel.
+    fn iter_reached_epochs(
+        &self,
+        burst: &Burst,
+        interval: Interval,
+    ) -> impl Iterator<Item = &Epoch> {
+        let (route, epochs) = (get_route(burst), &self.history.epochs);
         let later = &epochs[epochs.partition_point(|epoch| epoch.interval.end <= interval.start)..];
-        later.iter().take_while(|epoch| epoch.interval.start < interval.end).find(|epoch| {
-            let Some(channel) = &epoch.channel else { return false };
-            let origin = epoch.snapshot.channels.get(&route.channel).into_iter();
-            let mut reached = origin.flat_map(|origin| origin.iter_reached_channels(&route));
-            let sender = route.channel.get_alert_sender();
-            route.lineage == epoch.snapshot.revision.lineage
-                && (reached.any(|id| id == channel.id)
-                    || sender.is_some_and(|sender| channel.listeners.contains(&sender)))
-        })
+        (later.iter().take_while(move |epoch| epoch.interval.start < interval.end))
+            .filter(move |epoch| self.reaches_channel(&route, epoch))
     }
 
     pub fn get_user_name(&self, user: u32, time_ms: i64) -> String {
@@ -115,7 +133,7 @@ impl Incident {
             format!("The recorders hold different audio for the burst at {time}.")
         }));
         if self.history.is_incomplete {
-            warnings.push("The audit log lacks changes of this interval, or their times.".into());
+            warnings.push("The audit log may lack changes of this interval, so silence may be unrecorded speech.".into());
         }
         let channel = self.history.iter_channels().last();
         Timeline {
@@ -138,6 +156,9 @@ impl Incident {
         let mut relay_gaps = BTreeMap::<_, Vec<Interval>>::new();
         for Epoch { interval, snapshot, channel, .. } in &self.history.epochs {
             let level = channel.as_ref().map(|channel| EvidenceLevel::from_channel(channel));
+            // A lost change may have turned recording on.
+            let level = level
+                .map(|level| if self.history.is_incomplete { EvidenceLevel::Audio } else { level });
             if level != Some(EvidenceLevel::Audio) && !interval.is_empty() {
                 let text = "The channel was not recorded.".into();
                 holes.entry(text).or_default().push(interval.clone());
@@ -196,6 +217,12 @@ impl Incident {
         let describe_hole = |(interval, text): (Interval, String)| {
             let outage = narrator.describe_outage(UserId(burst.source.talker), &interval);
             let interval = intersect_intervals(&interval, &self.interval)?;
+            // Other epochs are holes as a whole.
+            let epochs = self.iter_reached_epochs(burst, interval.clone());
+            (epochs.flat_map(|epoch| &epoch.channel)).find(|channel| {
+                self.history.is_incomplete
+                    || EvidenceLevel::from_channel(channel) > EvidenceLevel::Nothing
+            })?;
             Some(create_event(
                 Kind::Hole,
                 interval,
@@ -207,11 +234,13 @@ impl Incident {
     }
 
     fn describe_burst(&self, burst: &Burst, narrator: &Narrator) -> Option<TimelineEvent> {
-        let (route, epoch) = (get_route(burst), self.find_burst_epoch(burst)?);
+        let epochs = Vec::from_iter(self.iter_reached_epochs(burst, burst.get_interval()));
+        let (route, epoch) = (get_route(burst), *epochs.first()?);
         let get_name = |user: UserId| self.get_user_name(user.0, epoch.interval.start);
         let mut listeners =
             BTreeSet::from_iter(burst.collect_reporting_users().into_iter().map(UserId));
-        listeners.extend(&epoch.channel.as_ref()?.listeners);
+        let channels = epochs.iter().flat_map(|epoch| &epoch.channel);
+        listeners.extend(channels.flat_map(|channel| &channel.listeners));
         listeners.remove(&route.talker);
         let listeners = listeners
             .into_iter()
@@ -296,9 +325,12 @@ impl Incident {
         }
         for (user, outages) in &narrator.outages {
             for outage in outages {
-                let text =
-                    format!("The headset's link was down {}.", narrator.format_interval(outage));
-                add_event(Kind::LinkDown, outage.clone(), *user, text);
+                let (kind, state) = match narrator.is_sign_out(*user, outage) {
+                    true => (Kind::RouteChange, "Was signed out"),
+                    false => (Kind::LinkDown, "The headset's link was down"),
+                };
+                let text = format!("{state} {}.", narrator.format_interval(outage));
+                add_event(kind, outage.clone(), *user, text);
             }
         }
         let since = Some(to_timestamp(self.interval.start));

@@ -24,6 +24,7 @@ const MAX_DURATION_HOURS: i64 = 2;
 /// Speech is at the recorders this long after its capture.
 const ARRIVAL_DELAY_MS: i64 = 900;
 const QUERY_TIMEOUT: Duration = Duration::from_secs(30);
+const WAV_CONTENT_TYPE: &str = "audio/wav";
 const CHUNK_SIZE: usize = 256 << 10;
 /// Bounds the memory and the CPU time that recordings take from a control node.
 static REQUEST_SLOTS: Semaphore = Semaphore::const_new(4);
@@ -53,7 +54,7 @@ async fn get_timeline(caller: Caller, Query(query): Query<TimelineQuery>) -> Htt
 #[utoipa::path(get, path = "/v1/recording.wav", params(TimelineQuery),
     responses((status = OK, content_type = "audio/wav", body = String)))]
 async fn export_audio(caller: Caller, Query(query): Query<TimelineQuery>) -> HttpResult<Response> {
-    export_file(&caller, &query, "audio/wav", write_mix).await
+    export_file(&caller, &query, WAV_CONTENT_TYPE, write_mix).await
 }
 
 /// Export a channel's timeline, its mix and each burst
@@ -119,7 +120,7 @@ async fn fetch_incident(
     if history.iter_channels().next().is_none() {
         return Err(HttpError::new(
             ErrorCode::NotFound,
-            format!("channel {:?} did not exist in that interval", query.channel),
+            format!("the audit log has no channel {:?} in that interval", query.channel),
         ));
     }
     let limit = caller.get_site_limit();
@@ -133,13 +134,6 @@ async fn fetch_incident(
     let topology = &state.snapshot.topology;
     if topology.iter_nodes(Role::Recorder).next().is_none() {
         let message = "the cluster has no recorder; add one with `ctl node add --role recorder`";
-        return Err(HttpError::invalid(message));
-    }
-    if includes_audio
-        && !history.is_incomplete
-        && !history.iter_channels().any(|channel| channel.recorded)
-    {
-        let message = format!("channel {:?} was not recorded in that interval", query.channel);
         return Err(HttpError::invalid(message));
     }
     let delay_ms = (interval.end + ARRIVAL_DELAY_MS - get_time_ms()).clamp(0, ARRIVAL_DELAY_MS);
@@ -172,6 +166,13 @@ async fn export_file(
     }
     let slot = REQUEST_SLOTS.acquire().await;
     let incident = fetch_incident(caller, query, true).await?;
+    let history = &incident.history;
+    let may_have_audio =
+        history.is_incomplete || history.iter_channels().any(|channel| channel.recorded);
+    if content_type == WAV_CONTENT_TYPE && !may_have_audio {
+        let message = format!("channel {:?} was not recorded in that interval", query.channel);
+        return Err(HttpError::invalid(message));
+    }
     let verb = if query.playback { "play" } else { "export" };
     let name = incident.history.iter_channels().last().map_or("", |channel| &channel.name);
     let [from, until] = [incident.interval.start, incident.interval.end].map(to_timestamp);

@@ -21,8 +21,8 @@ use quayvox_routing::{UserId, View};
 use self::outbox::Outbox;
 use crate::stored_state::StateStore;
 
-/// A burst with no frame for this long is counted as ended.
-const BURST_TIMEOUT_MS: i64 = 1000;
+/// A receipt is final this long after its last frame. A client detects a lost earpiece sooner.
+const BURST_TIMEOUT_MS: i64 = 1400;
 /// Receipts leave in a datagram of their own only after this long without speech.
 const QUIET_DELAY: Duration = Duration::from_millis(BURST_TIMEOUT_MS as u64 + 100);
 /// Spreads the receipts of a large channel's listeners.
@@ -103,6 +103,12 @@ impl ReceiptLog {
     ) {
         if cue == Cue::EarpieceLost {
             self.is_earpiece_lost = is_active;
+            let failed_after_ms = ClockOffset::default().convert_time(now) - BURST_TIMEOUT_MS;
+            for receipt in self.receipts.iter_mut().filter(|_| is_active) {
+                let count = (receipt.span.get_end_ms() - failed_after_ms).max(0) / FRAME_MS;
+                receipt.inaudible_count =
+                    (receipt.inaudible_count + count as u32).min(receipt.played_count);
+            }
         }
         let alarm = AlarmRecord {
             time_ms: ClockOffset::default().convert_time(now),
@@ -195,7 +201,7 @@ impl ReceiptLog {
         let Some(ClockOffset(offset_ms)) = self.clock_offset else { return };
         let ended_before_ms = ClockOffset::default().convert_time(now) - BURST_TIMEOUT_MS;
         self.receipts.retain(|receipt| {
-            let has_ended = receipt.span.is_last || receipt.span.get_end_ms() <= ended_before_ms;
+            let has_ended = receipt.span.get_end_ms() <= ended_before_ms;
             if has_ended {
                 let span = Span {
                     time_ms: receipt.span.time_ms.saturating_add(offset_ms),

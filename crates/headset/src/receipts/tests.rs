@@ -92,11 +92,15 @@ fn during_speech_receipts_leave_only_with_statistics() {
     for second in 1..=23 {
         fixture.play_burst();
         let batches = fixture.take_batches();
-        let expected = if second % 10 == 0 { (1, 500) } else { (0, 0) };
+        let expected = match second {
+            10 => (1, 400),
+            20 => (1, 500),
+            _ => (0, 0),
+        };
         assert_eq!((batches.len(), count_played(&batches)), expected, "second {second}");
     }
     fixture.advance_frames(100);
-    assert_eq!(count_played(&fixture.take_batches()), 150);
+    assert_eq!(count_played(&fixture.take_batches()), 250);
 }
 
 #[test]
@@ -130,8 +134,9 @@ fn receipts_wait_in_the_store_while_suspended_and_repeat_until_confirmed() {
 }
 
 #[test]
-fn frames_are_inaudible_while_the_earpiece_is_lost() {
+fn frames_are_inaudible_from_shortly_before_the_earpiece_is_reported_lost() {
     let mut fixture = Fixture::new();
+    (0..2).for_each(|_| fixture.play_burst());
     fixture.receive_status(Vec::new(), false);
     for is_lost in [true, false] {
         fixture.log.record_alarm(fixture.now, Cue::EarpieceLost, is_lost, None);
@@ -139,6 +144,6 @@ fn frames_are_inaudible_while_the_earpiece_is_lost() {
     }
     fixture.advance_frames(100);
     let [batch] = &fixture.take_batches()[..] else { panic!("expected one batch") };
-    assert!(batch.receipts.iter().map(|receipt| receipt.inaudible_count).eq([50, 0]));
+    assert!(batch.receipts.iter().map(|receipt| receipt.inaudible_count).eq([20, 50, 50, 0]));
     assert_eq!(batch.alarms[1].time_ms - batch.alarms[0].time_ms, 1000);
 }

@@ -55,6 +55,9 @@ pub struct PresenceRecord {
     pub is_reachable: bool,
     #[prost(int64, tag = 4)]
     pub since_ms: i64,
+    /// The pooled device is still attached, but no longer as `user`.
+    #[prost(bool, tag = 5)]
+    pub is_signed_out: bool,
 }
 
 /// States that all frames which a relay accepted in an interval are stored. Holes follow from its

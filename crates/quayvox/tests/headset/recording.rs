@@ -395,3 +395,52 @@ fn a_recorder_joins_and_leaves_a_running_cluster() {
     assert_refusal(run_export(&cluster, "crew", &interval), 1, "no recorder");
     send_burst(&mut talker, || listener.wait_for_tone(400, 1.0));
 }
+
+#[test]
+fn an_export_ends_with_its_patch_and_survives_a_restore_of_older_routes() {
+    let (cluster, []) = start_recorded_crew(1, []);
+    run_ctl(&cluster, "channel add yard");
+    let mut talker = HeadsetProcess::start_with_tone(&cluster.add_member("anna", "yard"), 400, "");
+    let backup = cluster.get_path("backup");
+    run_ctl(&cluster, &format!("backup --output {}", backup.display()));
+    run_ctl(&cluster, "channel update yard --recorded true");
+    run_ctl(&cluster, "patch add crew yard --wait");
+    let (mut removed_ms, pause) = (0, std::time::Duration::from_secs(1));
+    let interval = send_burst(&mut talker, || {
+        std::thread::sleep(pause);
+        run_ctl(&cluster, "patch remove crew");
+        removed_ms = get_unix_ms();
+        std::thread::sleep(pause);
+    });
+    let samples = export_crew(&cluster, "recorder-0", &interval).1;
+    let (patched, unpatched) = samples.split_at((removed_ms + 50 - interval.start) as usize * 48);
+    assert!(count_tone_frames(patched, 400) > 10 && is_silent(unpatched));
+
+    run_ctl(&cluster, &format!("restore {} --confirm", backup.display()));
+    expect_success(run_export(&cluster, "yard", &interval));
+    let restored = read_wav(cluster.get_path("mix.wav"));
+    assert!(count_tone_frames(&restored[patched.len()..], 400) > 10);
+}
+
+#[test]
+fn a_pooled_device_reports_for_its_holder_and_a_sign_out_is_no_link_outage() {
+    let (cluster, [anna]) = start_recorded_crew(1, ["anna"]);
+    let unit = cluster.get_path("unit.json");
+    let credentials = format!("device credentials unit --output {}", unit.display());
+    for line in ["user add ben --badge 12345678", "join ben crew", "device add unit", &credentials]
+    {
+        run_ctl(&cluster, line);
+    }
+    let mut listener = HeadsetProcess::start(&unit, "none", "--no-cues");
+    let mut talker = HeadsetProcess::start_with_tone(&anna, 400, "");
+    listener.send_command("sign-in 12345678");
+    listener.wait_for_event(json!({"event": "signed_in"}));
+    let heard = send_burst(&mut talker, || listener.wait_for_tone(400, 1.0));
+    listener.send_command("sign-out");
+    wait_until("the sign-out has applied", || {
+        run_ctl(&cluster, "user show ben")["online"] == false
+    });
+    let missed = send_burst(&mut talker, || drop(listener.record_audio(1000)));
+    wait_for_explanation(&cluster, "anna unit", heard.start + 300, "ben's headset played");
+    wait_for_explanation(&cluster, "anna ben", missed.end - 500, "was signed out from");
+}

@@ -145,7 +145,9 @@ impl Store {
         let has_user = |user: &u32| query.users.binary_search(user).is_ok();
         let segments = self.collect_segments(minutes.start() / 60..=minutes.end() / 60, &mut scan);
         for (minute, name) in segments.iter().filter(|(minute, _)| minutes.contains(minute)) {
-            let file = File::open(self.directory.join(name));
+            // Read-ahead would fetch the sections of all other channels.
+            let file = File::open(self.directory.join(name))
+                .inspect(|file| _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::Random));
             scan.read_segment((*minute, name), file, is_selected, |mut section| {
                 section.alarms.retain(|alarm| has_user(&alarm.user));
                 for coverage in &mut section.coverage {

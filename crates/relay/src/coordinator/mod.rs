@@ -176,8 +176,9 @@ impl Coordinator {
         self.update_readiness(now);
         self.repeat_unapplied_views(now);
         if let Some(snapshot) = &self.snapshot {
-            let sessions = (self.sessions.by_connection.values())
-                .map(|session| (session.user, session.headset, session.state.is_reachable));
+            let sessions = self.sessions.by_connection.iter().map(|(connection, session)| {
+                (*connection, session.user, session.headset, session.state.is_reachable)
+            });
             self.recorders.run_maintenance(now, &snapshot.topology, sessions);
         }
         self.alerts.run_maintenance(now, self.snapshot.as_ref().map(|snapshot| snapshot.revision));

@@ -15,7 +15,7 @@ use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::{ConnectionId, Identity, TransportCommand, TransportEvent};
 use quayvox_routing::{HeadsetId, NodeId, Snapshot, Topology, UserId, UserKind};
 
-use super::presence_log::PresenceLog;
+use super::presence_log::{PresenceLog, SessionPresence};
 use super::recorder_link::RecorderLink;
 use crate::rate_limit::RateLimiter;
 use crate::worker::StoredFrame;
@@ -132,12 +132,12 @@ impl RecorderFeed {
         self.senders.remove(&connection);
     }
 
-    /// Seals and sends one batch. `sessions` yields whether each attached headset is reachable.
+    /// Seals and sends one batch.
     pub fn run_maintenance(
         &mut self,
         now: LocalTime,
         topology: &Topology,
-        sessions: impl Iterator<Item = (UserId, HeadsetId, bool)>,
+        sessions: impl Iterator<Item = SessionPresence>,
     ) {
         let recorders = topology.select_recorders(self.relay);
         let is_replaced = |id: &NodeId, _: &mut _| recorders.iter().all(|node| node.id != *id);
@@ -232,11 +232,7 @@ impl RecorderFeed {
         }
     }
 
-    fn seal_batch(
-        &mut self,
-        now: LocalTime,
-        sessions: impl Iterator<Item = (UserId, HeadsetId, bool)>,
-    ) {
+    fn seal_batch(&mut self, now: LocalTime, sessions: impl Iterator<Item = SessionPresence>) {
         let interval = [std::mem::replace(&mut self.sealed_at, now), now];
         let [from_ms, until_ms] = interval.map(|time| ClockOffset::default().convert_time(time));
         self.sealed_count += 1;

@@ -23,6 +23,6 @@ pub struct StoredBurst {
     pub has_audio: bool,
     /// The indexes of the frames that are marked as missing.
     pub gaps: Vec<std::ops::Range<u32>>,
-    /// Each listener's count of played frames.
+    /// Each listener's count of audible frames.
     pub receipts: Vec<(UserId, u32)>,
 }

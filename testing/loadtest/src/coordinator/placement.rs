@@ -134,6 +134,9 @@ impl Placement {
                 Part::Shares { site, indexes } => share_workers[site][indexes].fill(worker),
             }
         }
+        for (node_index, node) in iter_nodes(Role::Recorder) {
+            node_workers[node_index] = share_workers[node.site][0];
+        }
         let mut relay_indexes = vec![0; loads.len()];
         for (node_index, node) in iter_nodes(Role::Relay) {
             let (workers, index) = (&share_workers[node.site], &mut relay_indexes[node.site]);

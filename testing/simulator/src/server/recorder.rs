@@ -86,7 +86,10 @@ pub fn collect_recording<'a>(
 fn describe_burst(burst: &Burst) -> StoredBurst {
     let mut listeners = burst.collect_reporting_users();
     listeners.remove(&burst.source.talker);
-    let get_receipt = |user| Some((UserId(user), burst.count_played(user)?.played_count));
+    let get_receipt = |user| {
+        let counts = burst.count_played(user)?;
+        Some((UserId(user), counts.played_count - counts.inaudible_count))
+    };
     StoredBurst {
         talker: UserId(burst.source.talker),
         stream: burst.source.stream,

@@ -3,12 +3,16 @@
 
 use std::collections::BTreeMap;
 
+use quayvox_routing::UserId;
+
 use crate::analysis::statistics::Violations;
-use crate::history::{History, StoredBurst};
+use crate::history::{DeviceKind, History, StoredBurst};
 use crate::report::ViolationKind::Recording;
 
 /// The greatest age of a played frame, plus the error of a relay's clock.
 const MAX_PLAY_DELAY_US: u64 = 500_000;
+/// A client may take this long to notice a failed earpiece.
+const MAX_DETECTION_US: u64 = 1_200_000;
 
 pub fn check_recording(history: &History, violations: &mut Violations) {
     let Some(recording) = &history.recording else { return };
@@ -52,11 +56,19 @@ pub fn check_recording(history: &History, violations: &mut Violations) {
         }
         for &(user, claimed_count) in &burst.receipts {
             let played_count = played_counts.get(&(index, user)).copied().unwrap_or(0);
-            if claimed_count > played_count {
+            if claimed_count > played_count && !has_undetectable_failure(history, user) {
                 violations.record_violation(Recording, || {
                     format!("user {user} played only {played_count} frames of {burst:?}")
                 });
             }
         }
     }
+}
+
+/// Returns whether an earpiece of `user` failed too briefly for its client to know.
+fn has_undetectable_failure(history: &History, user: UserId) -> bool {
+    let headsets = history.headsets.iter().filter(|headset| headset.user == user);
+    let mut failures =
+        headsets.flat_map(|headset| headset.iter_device_failures(DeviceKind::Earpiece));
+    failures.any(|failure| failure.end.0 - failure.start.0 <= MAX_DETECTION_US)
 }

@@ -55,7 +55,9 @@ def compare_peak(directory: Path, seeds: list[int], shared_options: list[str]) -
         options += ["--set=cluster.recorders_per_site=2", *RECORDED]
         recorded.append(run_peak(directory / f"recorded.{seed}.json", *options))
     valid_count = sum(report["valid"] for report in plain + recorded)
-    shares = [[report["on_time_percent"] for report in reports] for reports in (plain, recorded)]
+    shares = [
+        [report["on_time_percent"]["all"] for report in reports] for reports in (plain, recorded)
+    ]
     relay_cpu = [
         [sum(collect_server_figures(report, "relay", "cpu_percent")) for report in reports]
         for reports in (plain, recorded)

@@ -81,7 +81,10 @@ fn wait_for_explanation(cluster: &DevCluster, users: &str, unix_ms: i64, expecte
     wait_for_value(&format!("the nearest burst's explanation has {expected:?}"), || {
         let explanation =
             run_ctl(cluster, &format!("explain {users} --at {}", format_time(unix_ms)));
-        Some(explanation["reasons"][1].to_string()).filter(|reason| reason.contains(expected))
+        let mut reasons = explanation["reasons"].as_array()?.iter().map(Value::to_string);
+        reasons
+            .find(|reason| reason.contains("receipt") || reason.contains("played"))
+            .filter(|reason| reason.contains(expected))
     })
 }
 

@@ -139,7 +139,7 @@ impl Server {
             revision: Revision,
         }
         drop(self.process);
-        if self.spec.role == Role::Control {
+        if self.spec.role != Role::Relay {
             return Ok(Vec::new());
         }
         let (node_index, path) = (self.spec.node_index, self.directory.path.join(REVISION_LOG));

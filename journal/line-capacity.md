@@ -106,7 +106,6 @@ between attached crews. Longest silence of a safety-critical route, in short run
 | And ordinary headsets wait at least 50 ms | 19 of 24 | 1,320 ms | 19 of 24 |
 | **And the search starts at the site's own timeout, not the sessions' 300 ms** | 22 of 24 | 1,200 ms | 21 of 24 |
 
-Two of these changes are measured but not yet in the dialer: no second handshake once attached, and the last row's earlier start.
 
 The first rejected change made the headsets more simultaneous. Forbidding a second handshake while one progresses also failed: it is what
 repairs a lost flight, whose retransmission takes three inflated round trips. Wi-Fi jitter then made `drain-crash` wait for a backoff (1,300 ms), so a timely reply after a late one now repeats the test: 23 of 24, and 18 of 24 with no cap.

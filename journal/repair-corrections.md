@@ -51,7 +51,8 @@ asks after one round trip, and remembers a listener's NACK that comes before the
 | 2 ms link (p99 8) | 70 | 16 |
 
 Those NACKs, and the pings that follow, collapsed a cell of 72 in 7 of 20 seeds. So a listener sends none within 2 s of a delayed datagram,
-its pings are spread, and attachments after a restart are 140 ms apart instead of 100. Then 0 of 32 seeds failed. In a lossy or contended
+and its pings are spread. Then 1 of 32 seeds failed. Attachments 140 ms apart after a restart, instead of 100, gave none, but left headsets
+without a standby for 10 s, and `dispatch-failover` had gaps of 300 ms. In a lossy or contended
 cell, a crash still costs about two frames.
 
 ## Frames without their start

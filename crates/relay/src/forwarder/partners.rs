@@ -9,8 +9,8 @@ const MONITOR_RENEWAL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// After a relay's return, sessions get their turn to attach this far apart, by index. One cell
 /// can carry that rate of attachments beside its speech.
-const RETURN_INTERVAL: Duration = Duration::from_millis(140);
-/// The turns repeat after about one cell's sessions, so that all end within 11 s.
+const RETURN_INTERVAL: Duration = Duration::from_millis(100);
+/// The turns repeat after about one cell's sessions, so that all end within 8 s.
 const RETURN_TURN_COUNT: u32 = 73;
 
 #[derive(Clone, Copy)]

@@ -122,3 +122,19 @@ delay independently; on a real line that jitter is a queue, which all copies sha
 Forwarding sealed datagrams keeps the trunk up, so frames, repair, supervision and failure detection needed no second path of their own. `wan-detour`
 then played 99.75%, with 460 ms of silence. Presence and a restarted relay's keys need a connection, so the carrier also offers a tunnel. Tunnelling QUIC's packets
 would have covered control nodes too, but belongs to the shells, where the simulator could not test it.
+
+## A standing queue taken for a longer route
+
+With two senders on 0.5 Mbit/s, one took a standing queue of 32 ms for a longer route, twice, and went on sending while the other was at its minimum.
+The table counts the seeds, of 1 to 32, in which important speech was under 99% on time, in the scenario of the full-line test.
+
+| Change | Seeds |
+| --- | --- |
+| None | 16 |
+| Up to 10 unconfirmed reductions, our first guess | 15 |
+| No rebase without loss | 16 |
+| A queue within 5 s of a rebase needs no confirmation | 13 |
+| Nor does one after a probe that found little spare capacity, alone | 14 |
+| **Both** | **12** |
+
+The test's one seed now passes, which proves little: the worst seed is still 38% on time, and the cause of the other failures is not known.

@@ -56,6 +56,8 @@ const COPY_PROBE_INTERVAL: Duration = Duration::from_secs(5);
 const BLIND_ACCELERATION: f32 = 0.8;
 /// Second copies, whole headers and smaller datagrams multiply the load by about this.
 const CLEAR_LOAD_FACTOR: f32 = 4.1;
+/// Speech varies by about this factor, so a line with less spare capacity will soon be full.
+const PEAK_LOAD_FACTOR: f32 = 1.5;
 /// About two streams. No line is assumed to be slower.
 const MIN_CAPACITY: f32 = 12_000.0;
 
@@ -97,7 +99,7 @@ pub(super) struct CapacityEstimator {
     episode: Option<Episode>,
     probe: Option<Probe>,
     next_probe_at: LocalTime,
-    /// When shedding last stopped.
+    /// When shedding last stopped, or a probe found little spare capacity.
     full_at: LocalTime,
     /// The latest queue that only headsets showed, and the latest blind increase.
     queued_at: LocalTime,
@@ -155,6 +157,9 @@ impl CapacityEstimator {
             if let Some(rate) = self.compute_carried_rate(observation) {
                 self.capacity =
                     compute_share(rate * (1.0 - observation.excess_loss.unwrap_or(0.0)), load);
+            }
+            if self.capacity < load.offered * PEAK_LOAD_FACTOR {
+                self.full_at = now;
             }
             self.next_probe_at = now + COPY_PROBE_INTERVAL;
             self.observer.restart_observation(now);
@@ -260,8 +265,9 @@ impl CapacityEstimator {
         let duration = latest.sent_at - reference.sent_at;
         let growth = latest.queueing_delay.as_secs_f32() - reference.queueing_delay.as_secs_f32();
         // On a line that is known to be full, the first reduction needs no confirmation.
+        // A further delay soon after a rebase shows that the rebase hid a standing queue.
         let is_expected = (self.level == LineLevel::Full
-            || now - self.full_at < COPY_PROBE_INTERVAL)
+            || now - self.full_at.max(self.rebased_at) < COPY_PROBE_INTERVAL)
             && episode.reduction_count + episode.unconfirmed_count == 0;
         let awaits_loss = latest.has_loss_reports && latest.excess_loss.is_none() && !is_expected;
         let is_growing = growth > latest.allowance.as_secs_f32();

@@ -69,7 +69,12 @@ fn the_crash_of_a_relay_loses_no_played_frame_and_leaves_no_hole() {
 
 #[test]
 fn each_receipt_equals_the_count_of_played_frames() {
-    let history = run_scenario(&["network.wifi.loss_percent=15"]);
+    assert!(check_receipts(15) + check_receipts(30) > 3);
+}
+
+/// Returns how many of the checked receipts are for a partly played burst.
+fn check_receipts(loss_percent: u32) -> usize {
+    let history = run_scenario(&[&format!("network.wifi.loss_percent={loss_percent}")]);
     let mut partial_count = 0;
     let bursts = &history.recording.as_ref().unwrap().bursts;
     // The receipts of later bursts are still on their headsets.
@@ -88,7 +93,7 @@ fn each_receipt_equals_the_count_of_played_frames() {
             partial_count += usize::from((1..burst.frame_count).contains(&played_count));
         }
     }
-    assert!(partial_count > 3);
+    partial_count
 }
 
 #[test]

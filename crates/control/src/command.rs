@@ -68,10 +68,19 @@ pub struct Availability {
     pub unavailable_voters: Vec<u32>,
 }
 
+/// The `rules_version` of the entries that this build writes.
+const RULES_VERSION: u32 = 3;
+
 impl Request {
     /// Returns a request with no actor, time or site limit.
     pub fn new(key: impl Into<String>, command: impl Into<Command>) -> Self {
-        Self { key: key.into(), command: Some(command.into()), rules_version: 2, ..Self::default() }
+        let command = Some(command.into());
+        Self { key: key.into(), command, rules_version: RULES_VERSION, ..Self::default() }
+    }
+
+    /// Whether the entry was written after release 0.2.0. Each caller states its rule.
+    pub fn has_version_3_rules(&self) -> bool {
+        self.rules_version >= 3
     }
 
     pub(crate) fn has_format_3_rules(&self) -> bool {

@@ -69,7 +69,7 @@ pub struct Availability {
 }
 
 /// The `rules_version` of the entries that this build writes.
-const RULES_VERSION: u32 = 3;
+pub(crate) const RULES_VERSION: u32 = 3;
 
 impl Request {
     /// Returns a request with no actor, time or site limit.

@@ -13,6 +13,7 @@ use super::inverse::build_inverse;
 use super::keys::KeyResult;
 use super::revocations::build_recovery_update;
 use super::validation::{reject_as_invalid, reject_as_missing};
+use crate::command::RULES_VERSION;
 use crate::*;
 
 pub(crate) type CommandResult = Result<Revision, Rejection>;
@@ -20,7 +21,7 @@ type EditResult = Result<(), Rejection>;
 
 impl State {
     pub(crate) fn new(snapshot: &Snapshot, admin_token: &str) -> Self {
-        let mut state = Self::default();
+        let mut state = Self { rules_version: RULES_VERSION, ..Self::default() };
         state.replace_snapshot(snapshot.clone());
         let token = Token {
             hash: hash_token(admin_token),
@@ -33,6 +34,9 @@ impl State {
     }
 
     pub fn apply_request(&mut self, request: &Request) -> CommandResult {
+        if request.has_version_3_rules() {
+            self.rules_version = self.rules_version.max(request.rules_version);
+        }
         self.find_result(request).unwrap_or_else(|| {
             let result = self.run_atomically(|state| state.execute_command(request));
             let result = result.map(|()| self.snapshot.revision);
@@ -196,8 +200,15 @@ impl State {
             self.schedules.clear_held_back(id);
         }
         let recovery = build_recovery_update(self, request, is_revocation);
-        let applied = prepare_change(self, request, command, recovery)?;
-        let badges = self.badges.apply_change(&applied, command.badges.as_deref())?;
+        let mut applied = prepare_change(self, request, command, recovery.clone())?;
+        if request.has_version_3_rules() {
+            applied = self.enrolments.replace_units(&self.snapshot, applied, recovery)?;
+        }
+        let badges = self.badges.apply_change(
+            &applied,
+            command.badges.as_deref(),
+            request.has_version_3_rules(),
+        )?;
         if request.has_format_3_rules() {
             self.usage
                 .admit_change(&self.snapshot, &applied)

@@ -88,15 +88,17 @@ impl Badges {
         self.has_badge(user).then_some(user)
     }
 
-    /// Returns the badges after `applied`.
+    /// Returns the badges after `applied`. With `keeps_removed_users`, a removed user's record stays
+    /// for a restore that revives the user; it signs nobody in, and its badge can be assigned again.
     pub(super) fn apply_change(
         &self,
         applied: &Applied,
         assigned: Option<&BadgeHashes>,
+        keeps_removed_users: bool,
     ) -> Result<Self, Rejection> {
         let (mut badges, snapshot) = (self.clone(), &applied.snapshot);
         let removed = applied.affected.users.iter().filter(|id| !snapshot.users.contains_key(*id));
-        removed.for_each(|id| badges.remove_record(*id));
+        removed.filter(|_| !keeps_removed_users).for_each(|id| badges.remove_record(*id));
         let Some(BadgeHashes { key, hashes }) = assigned else { return Ok(badges) };
         if !self.key.is_empty() && self.key != key {
             let message = "the key of the badge hashes has just changed; try again";
@@ -150,14 +152,34 @@ impl Badges {
         }
     }
 
+    /// Takes the record of the removed `user` from `backup`, if it was the last one and is unassigned.
+    pub(super) fn recover_record(&mut self, backup: &Self, user: &User) {
+        if self.key == backup.key
+            && backup.has_badge(user)
+            && !self.owners.contains_key(&backup.records[&user.id].hash)
+        {
+            self.insert_record(backup.records[&user.id].clone());
+        }
+    }
+
+    /// Copies the records of users whom `restored` lacks, for a later restore that revives them.
+    pub(super) fn keep_absent_users(&mut self, running: &Self, restored: &Snapshot) {
+        for (id, record) in &running.records {
+            if self.key == running.key && !restored.users.contains_key(id) {
+                self.insert_record(record.clone());
+            }
+        }
+    }
+
     fn insert_record(&mut self, record: BadgeRecord) {
+        self.remove_record(UserId(record.user));
         if let Some(previous) = self.owners.insert(record.hash.clone(), UserId(record.user)) {
             self.records.remove(&previous);
         }
         self.records.insert(UserId(record.user), record);
     }
 
-    fn remove_record(&mut self, user: UserId) {
+    pub(super) fn remove_record(&mut self, user: UserId) {
         if let Some(record) = self.records.remove(&user) {
             self.owners.remove(&record.hash);
         }

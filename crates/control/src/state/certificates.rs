@@ -83,6 +83,10 @@ impl Certificates {
         self.records.get(&DeviceId::from(identity)).map(Arc::as_ref)
     }
 
+    pub(super) fn remove_node_records(&mut self) {
+        retain_records(&mut self.records, |record| record.device.user.is_some());
+    }
+
     pub(super) fn merge_records(&mut self, update: &CertificateRecords, snapshot: &Snapshot) {
         let previous_count = self.records.len();
         for mut record in update.records.iter().cloned() {

@@ -79,6 +79,10 @@ struct StateRecord {
     badges: Option<StoredBadges>,
     #[prost(message, repeated, tag = 81)]
     voices: Vec<VoiceRecord>,
+    #[prost(btree_map = "string, int64", tag = 90)]
+    displaced_schedules: BTreeMap<String, i64>,
+    #[prost(uint32, tag = 91)]
+    rules_version: u32,
 }
 
 /// One more protobuf field of a backup's `StateRecord`, from format 3 on.
@@ -147,6 +151,8 @@ impl State {
             badges: self.badges.to_stored(),
             voices: self.voices.iter_records().cloned().collect(),
             schedules: clone_records(self.schedules.records.values()),
+            displaced_schedules: self.displaced_schedules.clone().into_iter().collect(),
+            rules_version: self.rules_version,
             audit_tail: clone_records(&self.audit.tail),
             audit_segments: Vec::new(),
             keys: (&self.results).into(),
@@ -201,6 +207,8 @@ impl State {
             schedules: Schedules {
                 records: index_records(record.schedules, |schedule| schedule.id.clone()),
             },
+            displaced_schedules: record.displaced_schedules.into_iter().collect(),
+            rules_version: record.rules_version,
             audit: AuditLog::new(segments, record.audit_tail),
             results: record.keys.into(),
             usage: Default::default(),

@@ -1,10 +1,12 @@
 //! Enrolment tokens, and the origin of each headset.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use imbl::OrdMap;
-use quayvox_routing::{Applied, HeadsetId, NodeId, Snapshot, UserId, UserKind};
+use quayvox_routing::operation::{RevokeHeadset, SignOut};
+use quayvox_routing::{Applied, HeadsetId, NodeId, RecoveryUpdate, Snapshot, UserId, UserKind};
 
 use super::changes::{SiteLimit, reject_browser_enrolment};
 use super::revocations::retain_records;
@@ -127,6 +129,46 @@ impl Enrolments {
 
     pub(super) fn mark_redeemed(&mut self, hash: &Bytes) {
         Arc::make_mut(&mut self.tokens[hash]).is_redeemed = true;
+    }
+
+    /// A pooled device is one unit, because each of its headsets acts as its holder. If `applied`
+    /// enrols one, the same version revokes the earlier unit and the spare tokens, and signs out the
+    /// earlier unit's holder.
+    pub(super) fn replace_units(
+        &mut self,
+        before: &Snapshot,
+        applied: Applied,
+        recovery: RecoveryUpdate,
+    ) -> Result<Applied, Rejection> {
+        let (mut operations, mut enrolled_ids) = (Vec::new(), BTreeSet::new());
+        let users = applied.affected.users.iter().filter_map(|id| applied.snapshot.users.get(id));
+        for device in users.filter(|user| user.kind == UserKind::Device) {
+            if let Some((newest, earlier)) = device.headsets.split_last()
+                && !before.is_enrolled(device.id, *newest)
+            {
+                enrolled_ids.insert(Some(device.id.0));
+                let label = device.name.to_string();
+                let revocations =
+                    earlier.iter().map(|id| RevokeHeadset { user: label.clone(), headset: id.0 });
+                operations.extend(revocations.map(Into::into));
+                if device.holder.is_some() && !earlier.is_empty() {
+                    operations.push(SignOut { device: label }.into());
+                }
+            }
+        }
+        if !enrolled_ids.is_empty() {
+            for token in self.tokens.clone().values() {
+                if !token.is_redeemed && enrolled_ids.contains(&token.user) {
+                    self.tokens.remove(&token.hash);
+                }
+            }
+        }
+        if operations.is_empty() {
+            return Ok(applied);
+        }
+        let mut change = applied.delta.decode_change().map_err(reject_as_invalid)?;
+        change.operations.append(&mut operations);
+        before.apply_requested_change(&change, Some(recovery), true).map_err(reject_as_invalid)
     }
 
     /// Records the headsets that `applied` adds to `before`. Fails if one was revoked earlier.

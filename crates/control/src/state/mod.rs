@@ -2,6 +2,7 @@
 
 mod administration_log;
 mod alert_log;
+mod ancestry;
 mod apply;
 mod audit_log;
 mod audit_segment;
@@ -21,6 +22,8 @@ mod principals;
 mod recording_right;
 mod records;
 mod restore;
+#[cfg(test)]
+mod restore_tests;
 mod revocations;
 #[cfg(test)]
 mod rights_tests;
@@ -37,7 +40,7 @@ mod voices;
 
 use std::sync::Arc;
 
-use imbl::OrdSet;
+use imbl::{OrdMap, OrdSet};
 use quayvox_routing::{NodeId, Operation, Revision, Role, Snapshot, Version};
 
 use crate::{Evidence, Rejection, RejectionCause, Request};
@@ -72,6 +75,10 @@ pub struct State {
     pub badges: Badges,
     voices: voices::Voices,
     pub schedules: Schedules,
+    /// The due time, by id, of each pending schedule that a restore removed and nobody cancelled.
+    displaced_schedules: OrdMap<String, i64>,
+    /// The greatest `Request::rules_version` that every control node is known to implement.
+    pub(crate) rules_version: u32,
     pub audit: AuditLog,
     pub alerts: AlertLog,
     pub administration_log: AdministrationLog,

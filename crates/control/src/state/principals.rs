@@ -34,7 +34,7 @@ impl Principals {
         self.accounts.get(&fold_name(name))
     }
 
-    fn find_named_token(&self, name: &str) -> Option<&Arc<Token>> {
+    pub(super) fn find_named_token(&self, name: &str) -> Option<&Arc<Token>> {
         let name = fold_name(name);
         self.tokens.values().find(|token| fold_name(&token.name) == name)
     }
@@ -136,8 +136,13 @@ impl Principals {
     ) -> Result<String, Rejection> {
         let mut account = Account::clone(self.require_account(&update.target)?);
         let was_viewer = account.role() == AccessRole::Viewer;
+        let was_admin = account.role() == AccessRole::Admin;
         account.role = update.role.unwrap_or(account.role);
         let is_dispatcher = account.role() == AccessRole::Dispatcher;
+        // The right was granted for the dispatcher's sites, and no other role has a site limit.
+        if !is_dispatcher && !account.sites.is_empty() && request.has_version_3_rules() {
+            account.can_play_recordings = false;
+        }
         match &update.sites {
             Some(sites) if !is_dispatcher && !sites.ids.is_empty() => {
                 let role = format!("{:?}", account.role()).to_lowercase();
@@ -149,6 +154,11 @@ impl Principals {
             None if is_dispatcher && was_viewer => {
                 return Err(reject_as_invalid(
                     "sites must be set when a viewer becomes a dispatcher; ctl takes --site or --all-sites",
+                ));
+            }
+            None if is_dispatcher && was_admin && request.has_version_3_rules() => {
+                return Err(reject_as_invalid(
+                    "sites must be set when an admin becomes a dispatcher; ctl takes --site or --all-sites",
                 ));
             }
             None if is_dispatcher => {}

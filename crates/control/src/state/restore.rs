@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use quayvox_protocol::distribution::Update;
-use quayvox_routing::{Lineage, Revision, Snapshot};
+use quayvox_routing::{Lineage, Revision, SiteId, Snapshot, UserId, Version};
 
 use super::revocations::{adopt_revocations, build_recovery_update, retain_records};
 use super::validation::reject_as_invalid;
@@ -23,15 +23,52 @@ impl State {
             .ok_or_else(|| reject_as_invalid("the lineage is at its maximum"))?;
         let lineage = Lineage(next.max(restore.min_lineage));
         let summary = format!("restore {} as lineage {lineage}", restored.snapshot.revision);
-        let mut snapshot = self.snapshot.restore_routes(&restored.snapshot, lineage);
+        let is_ancestor = request.has_version_3_rules() && self.descends_from(&restored);
+        let is_own_backup = is_ancestor && self.shares_credential(&restored);
+        let mut running = self.clone();
+        if is_ancestor {
+            running.align_users(&restored, restore.restores_removed_users);
+        }
+        let keeps_backup_credentials = restore.restores_removed_users && !is_ancestor;
+        let mut snapshot = running.snapshot.restore_routes(&restored.snapshot, lineage);
         if request.rules_version > 0 {
-            self.keep_running_headsets(&mut snapshot, restore.restores_removed_users);
+            running.keep_running_headsets(&mut snapshot, keeps_backup_credentials);
         }
         restored.badges.keep_running_badges(
             &mut snapshot,
-            (&self.badges, &self.snapshot),
-            restore.restores_removed_users,
+            (&running.badges, &running.snapshot),
+            keeps_backup_credentials,
         );
+        restored.enrolments.tokens.clear();
+        if request.has_version_3_rules() {
+            running.continue_versions(&mut snapshot);
+            restored.map_site_limits(&snapshot);
+            restored.certificates.remove_node_records();
+            restored.enrolments.tokens = self.enrolments.tokens.clone();
+            retain_records(&mut restored.enrolments.tokens, |token| {
+                token.user.map(UserId).is_none_or(|id| {
+                    let user =
+                        snapshot.users.get(&id).filter(|_| self.snapshot.users.contains_key(&id));
+                    user.is_some_and(|user| running.snapshot.find_same_user(user).is_some())
+                })
+            });
+        }
+        if is_ancestor {
+            restored.badges.keep_absent_users(&self.badges, &snapshot);
+            // These users return with no badge, so no record of any backup may match their serial.
+            for id in restored
+                .snapshot
+                .users
+                .keys()
+                .filter(|id| !running.snapshot.users.contains_key(*id))
+            {
+                Arc::make_mut(&mut snapshot.users[id]).badge_serial =
+                    snapshot.revision.version.0 as u32;
+            }
+            // Recordings are found through the audit log, so the undone changes stay in it.
+            restored.audit = self.audit.clone();
+        }
+        restored.rules_version = self.rules_version;
         restored.voices = self.voices.clone();
         restored.results = self.results.clone();
         restored.alerts =
@@ -44,7 +81,6 @@ impl State {
         restored.principals.tokens = self.principals.tokens.clone();
         restored.sessions.records.extend(self.sessions.records.clone());
         restored.sessions.cutoffs.extend(self.sessions.cutoffs.clone());
-        restored.enrolments.tokens.clear();
         restored.certificates.records.extend(self.certificates.records.clone());
         restored.enrolments.headsets.extend(self.enrolments.headsets.clone());
         restored.enrolments.revocation_count =
@@ -53,15 +89,16 @@ impl State {
             restored.principals.accounts = self.principals.accounts.clone();
         }
         // A cluster with no users is a new one, in which nobody has cancelled or removed anything.
-        let is_new_cluster =
-            self.snapshot.users.len() == self.snapshot.iter_browser_users().count();
+        let is_new_cluster = !is_own_backup
+            && self.snapshot.users.len() == self.snapshot.iter_browser_users().count();
         if request.has_format_3_rules() && !is_new_cluster {
             restored.principals = self.principals.clone();
         }
         retain_records(&mut restored.schedules.records, |schedule| {
             let is_due = schedule.result.is_none() && schedule.due_at_ms <= request.time_ms;
-            let is_cancelled =
-                !is_new_cluster && !self.schedules.records.contains_key(&schedule.id);
+            let is_cancelled = !is_new_cluster
+                && !self.schedules.records.contains_key(&schedule.id)
+                && !self.displaced_schedules.contains_key(&schedule.id);
             !(is_due || (is_cancelled && request.rules_version > 0))
         });
         for (id, running) in self.schedules.records.iter().filter(|_| request.has_format_3_rules())
@@ -70,7 +107,18 @@ impl State {
                 *schedule = running.clone();
             }
         }
+        if request.has_version_3_rules() {
+            let pending = self.schedules.iter_due(i64::MAX);
+            restored.displaced_schedules = pending
+                .map(|schedule| (schedule.id.clone(), schedule.due_at_ms))
+                .chain(self.displaced_schedules.clone())
+                .filter(|(id, due_at_ms)| {
+                    *due_at_ms > request.time_ms && !restored.schedules.records.contains_key(id)
+                })
+                .collect();
+        }
         restored.snapshot.revision = snapshot.revision;
+        restored.snapshot.recovery = self.snapshot.recovery.clone();
         snapshot.recovery = self.snapshot.recovery.clone();
         snapshot.recovery.replaced_revisions.insert(snapshot.revision, self.snapshot.revision);
         snapshot.recovery.apply_update(Some(&build_recovery_update(&restored, request, true)));
@@ -78,6 +126,66 @@ impl State {
         restored.administration_log.append_record(request, summary);
         *self = restored;
         Ok(())
+    }
+
+    /// Prepares a copy of the running state for a merge with `ancestor`: each user gets the name and
+    /// number that it has there, by which the merge identifies users.
+    fn align_users(&mut self, ancestor: &Self, restores_removed_users: bool) {
+        if restores_removed_users {
+            for (id, mut user) in self.collect_removed_users(&ancestor.snapshot) {
+                self.badges.recover_record(&ancestor.badges, &user);
+                let revived = Arc::make_mut(&mut user);
+                (revived.holder, revived.device) = (None, None);
+                revived.holding_changed_at = self.snapshot.revision.version;
+                self.snapshot.users.insert(id, user);
+            }
+        }
+        for user in ancestor.snapshot.users.values() {
+            match self.snapshot.users.get_mut(&user.id).map(Arc::make_mut) {
+                Some(own) => {
+                    (own.name, own.number, own.shares_name) =
+                        (user.name.clone(), user.number.clone(), user.shares_name);
+                }
+                None => self.badges.remove_record(user.id),
+            }
+        }
+    }
+
+    /// Gives `restored` a version after both histories. A holding keeps its version unless the
+    /// restore ends it, because a headset takes any other version for a sign-in or a sign-out.
+    fn continue_versions(&self, restored: &mut Snapshot) {
+        let version = Version(restored.revision.version.max(self.snapshot.revision.version).0 + 1);
+        restored.revision.version = version;
+        Arc::make_mut(&mut restored.topology).revision = restored.revision;
+        for (id, user) in restored.users.clone() {
+            let running = self.snapshot.find_same_user(&user);
+            let unchanged =
+                running.filter(|own| (own.holder, own.device) == (user.holder, user.device));
+            let user = Arc::make_mut(&mut restored.users[&id]);
+            user.holding_changed_at = unchanged.map_or(version, |own| own.holding_changed_at);
+            if user.holding_changed_at > user.changed_at {
+                user.edited_at = Some(user.get_edit_version());
+                user.changed_at = user.holding_changed_at;
+            }
+        }
+    }
+
+    /// Replaces the site ids of this backup's accounts and schedules with those of `target`.
+    fn map_site_limits(&mut self, target: &Snapshot) {
+        let map_sites = |ids: &mut [u32]| {
+            for id in ids {
+                let site = self.snapshot.topology.sites.get(&SiteId(*id));
+                let site = site.and_then(|site| target.topology.find_site(&site.name));
+                // A removed site keeps an unused id, because an empty list means all sites.
+                *id = site.map_or(u32::MAX, |site| site.id.0);
+            }
+        };
+        for name in self.principals.accounts.clone().keys() {
+            map_sites(&mut Arc::make_mut(&mut self.principals.accounts[name]).sites);
+        }
+        for id in self.schedules.records.clone().keys() {
+            map_sites(&mut Arc::make_mut(&mut self.schedules.records[id]).sites);
+        }
     }
 
     /// Leaves in `restored` only headsets that are enrolled now. A user's removal revokes them too.

@@ -3,16 +3,17 @@
 //! Each revocation takes a version, whose delta lists the digests of the credentials that remain.
 //! A state that adopts a newer list from a relay drops every credential that the list omits. A
 //! pending schedule counts as a credential, because it acts for its author. The end of a session
-//! lists nothing: its version's request digest identifies the session.
+//! lists nothing: its version's request digest identifies the session. The list also has the
+//! rights of each account and token that was ever edited, which replace those of an older record.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use imbl::OrdMap;
 use prost::Message;
 use quayvox_protocol::access::WireRevision;
-use quayvox_routing::{RecoveryUpdate, Snapshot, UserId};
+use quayvox_routing::{RecoveryUpdate, Snapshot, UserId, fold_name};
 
 use super::digests::{digest_bytes, digest_request};
 use crate::*;
@@ -21,6 +22,8 @@ use crate::*;
 const SESSION_END_BITS: u64 = 0xffff;
 /// The request digest of a version that ends all sessions of an account.
 const ALL_SESSIONS_DIGEST: u64 = u64::MAX;
+/// No password matches it.
+pub(super) const DISABLED_PASSWORD_HASH: &str = "disabled";
 
 #[derive(Message)]
 struct CredentialList {
@@ -34,6 +37,83 @@ struct CredentialList {
     revoked_sessions: Vec<SignInSession>,
     #[prost(uint64, tag = 4)]
     enrolment_revocation_count: u64,
+    /// By the digest of an account's folded name, or of a token's hash.
+    #[prost(btree_map = "fixed64, message", tag = 5)]
+    edited_rights: BTreeMap<u64, EditedRights>,
+}
+
+/// A token has only `can_play_recordings`.
+#[derive(Clone, PartialEq, Message)]
+struct EditedRights {
+    #[prost(bool, tag = 1)]
+    can_play_recordings: bool,
+    #[prost(int32, tag = 2)]
+    role: i32,
+    #[prost(uint32, repeated, tag = 3)]
+    sites: Vec<u32>,
+    #[prost(uint64, tag = 4)]
+    version: u64,
+    #[prost(fixed64, tag = 5)]
+    password_digest: u64,
+}
+
+fn digest_account_name(name: &str) -> u64 {
+    digest_bytes(fold_name(name).as_bytes())
+}
+
+/// Returns the rights of the records that `request` edits, or that the previous list has as edited.
+fn collect_edited_rights(state: &State, request: &Request) -> BTreeMap<u64, EditedRights> {
+    let Principals { accounts, tokens } = &state.principals;
+    let edited = match request.command.as_ref().filter(|_| request.has_version_3_rules()) {
+        Some(Command::PutAccount(account)) => Some(digest_account_name(&account.name)),
+        Some(Command::UpdateAccount(update)) => Some(digest_account_name(&update.target.name)),
+        Some(Command::SetRecordingRight(RecordingRight { actor, .. })) => {
+            let name = actor.strip_prefix(TOKEN_ACTOR_PREFIX);
+            let token = name.and_then(|name| state.principals.find_named_token(name));
+            Some(token.map_or(digest_account_name(actor), |token| digest_bytes(&token.hash)))
+        }
+        _ => None,
+    };
+    let previous = decode_list(&state.snapshot).edited_rights;
+    let accounts = accounts.values().map(|account| {
+        let rights = EditedRights {
+            can_play_recordings: account.can_play_recordings,
+            role: account.role,
+            sites: account.sites.clone(),
+            version: account.version,
+            password_digest: digest_bytes(account.password_hash.as_bytes()),
+        };
+        (digest_account_name(&account.name), rights)
+    });
+    let tokens = tokens.values().map(|token| {
+        let can_play_recordings = token.can_play_recordings;
+        (digest_bytes(&token.hash), EditedRights { can_play_recordings, ..Default::default() })
+    });
+    let records = accounts.chain(tokens);
+    records.filter(|(key, _)| edited == Some(*key) || previous.contains_key(key)).collect()
+}
+
+/// Returns the names of the accounts that are disabled because their newer password is lost.
+fn adopt_rights(principals: &mut Principals, edited: &BTreeMap<u64, EditedRights>) -> Vec<String> {
+    for hash in principals.tokens.clone().keys() {
+        if let Some(rights) = edited.get(&digest_bytes(hash)) {
+            Arc::make_mut(&mut principals.tokens[hash]).can_play_recordings =
+                rights.can_play_recordings;
+        }
+    }
+    let mut disabled_names = Vec::new();
+    for name in principals.accounts.clone().keys() {
+        let Some(rights) = edited.get(&digest_account_name(name)) else { continue };
+        let account = Arc::make_mut(&mut principals.accounts[name]);
+        (account.role, account.sites) = (rights.role, rights.sites.clone());
+        (account.can_play_recordings, account.version) =
+            (rights.can_play_recordings, rights.version);
+        if digest_bytes(account.password_hash.as_bytes()) != rights.password_digest {
+            account.password_hash = DISABLED_PASSWORD_HASH.into();
+            disabled_names.push(account.name.clone());
+        }
+    }
+    disabled_names
 }
 
 trait Revocable {
@@ -119,6 +199,7 @@ fn encode_list(state: &State, request: &Request) -> Bytes {
         digests: digests.collect(),
         revoked_sessions: revoked.map(|session| SignInSession::clone(session)).collect(),
         enrolment_revocation_count: state.enrolments.revocation_count,
+        edited_rights: collect_edited_rights(state, request),
     };
     list.encode_to_vec().into()
 }
@@ -166,8 +247,17 @@ pub(super) fn adopt_revocations(state: &mut State, base: &Snapshot) {
     let is_valid = |record: &dyn Revocable| {
         record.compute_digest().is_none_or(|digest| digests.contains(&digest))
     };
-    retain_records(&mut principals.accounts, |record| is_valid(record));
+    retain_records(&mut principals.accounts, |record| {
+        is_valid(record) || list.edited_rights.contains_key(&digest_account_name(&record.name))
+    });
     retain_records(&mut principals.tokens, |record| is_valid(record));
     retain_records(&mut schedules.records, |record| is_valid(record));
     retain_records(&mut enrolments.tokens, |record| is_valid(record));
+    for name in adopt_rights(principals, &list.edited_rights) {
+        let summary =
+            format!("disable account {name:?}, whose newer password is lost; set a new one");
+        state.administration_log.append_record(&state.build_recovery_request(), summary);
+    }
+    // A lost version may have restored one of these, and another may have cancelled it.
+    state.displaced_schedules.clear();
 }

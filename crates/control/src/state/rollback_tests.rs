@@ -4,6 +4,7 @@ use quayvox_protocol::distribution::Update;
 use quayvox_routing::operation::*;
 use quayvox_routing::{HeadsetId, Snapshot};
 
+use super::revocations::DISABLED_PASSWORD_HASH;
 use super::tests::{apply_command, build_command, create_state};
 use crate::*;
 
@@ -61,10 +62,11 @@ fn each_kind_of_revocation_survives_a_rollback() {
     };
     let count_credentials = |state: &State| {
         let unredeemed = state.enrolments.tokens.values().filter(|token| !token.is_redeemed);
+        let accounts = state.principals.accounts.values();
         let pending_count = state.schedules.iter_due(i64::MAX).count();
         [
             state.principals.tokens.len(),
-            state.principals.accounts.len(),
+            accounts.filter(|account| account.password_hash != DISABLED_PASSWORD_HASH).count(),
             pending_count,
             unredeemed.count(),
         ]
@@ -96,6 +98,7 @@ fn each_kind_of_revocation_survives_a_rollback() {
         apply_command(&mut new, command.clone()).unwrap();
         for state in adopt_state(&old, &new) {
             assert_eq!(count_credentials(&state), expected_counts, "{command:?}");
+            assert!(state.principals.accounts.keys().eq(new.principals.accounts.keys()));
         }
     }
 }

@@ -5,14 +5,14 @@ use quayvox_routing::*;
 
 use crate::*;
 
-struct Port {
-    state: State,
+pub(super) struct Port {
+    pub state: State,
     time_ms: i64,
 }
 
 impl Port {
     /// Anna, "Gang N" and "unit 1" are at site 0; Bo, "Gang S" and "unit 2" at site 1.
-    fn new() -> Self {
+    pub fn new() -> Self {
         let mut operations = Vec::new();
         for names in [["north", "Anna", "Gang N", "unit 1"], ["south", "Bo", "Gang S", "unit 2"]] {
             let [site, user, channel, label] = names.map(String::from);
@@ -33,16 +33,16 @@ impl Port {
         port
     }
 
-    fn apply_request(&mut self, request: Request) -> Result<Revision, Rejection> {
+    pub fn apply_request(&mut self, request: Request) -> Result<Revision, Rejection> {
         self.time_ms += 1000;
         self.state.apply_request(&Request { time_ms: self.time_ms, ..request })
     }
 
-    fn apply_command(&mut self, command: impl Into<Command>) -> Result<Revision, Rejection> {
+    pub fn apply_command(&mut self, command: impl Into<Command>) -> Result<Revision, Rejection> {
         self.apply_request(Request::new(self.time_ms.to_string(), command))
     }
 
-    fn set_badge(&mut self, user: &str, badge: &str) -> Result<Revision, Rejection> {
+    pub fn set_badge(&mut self, user: &str, badge: &str) -> Result<Revision, Rejection> {
         let hashes = self.state.badges.hash_assignments(b"key", [badge].into_iter())?;
         let change = Change::from_iter([ChangeBadge { user: user.into() }]);
         self.apply_command(ChangeCommand {
@@ -51,7 +51,7 @@ impl Port {
         })
     }
 
-    fn get_user(&self, name: &str) -> &User {
+    pub fn get_user(&self, name: &str) -> &User {
         self.state.snapshot.find_user(name).unwrap()
     }
 
@@ -83,12 +83,16 @@ impl Port {
         self.deliver_request(&request).map(drop)
     }
 
-    fn sign_in(&mut self, device: &str, badge: &str) -> Result<(), RejectionCause> {
+    pub fn sign_in(&mut self, device: &str, badge: &str) -> Result<(), RejectionCause> {
         self.send_action(device, HeadsetAction::SignIn { badge: badge.into() })
     }
 
     /// Applies `command` in `session` of the account "desk".
-    fn apply_as_desk(&mut self, session: &str, command: Command) -> Result<Revision, Rejection> {
+    pub fn apply_as_desk(
+        &mut self,
+        session: &str,
+        command: Command,
+    ) -> Result<Revision, Rejection> {
         let account = Account::clone(self.state.find_account("desk").unwrap());
         self.apply_request(Request {
             actor: "desk".into(),
@@ -101,7 +105,7 @@ impl Port {
     }
 }
 
-fn put_desk(role: AccessRole, sites: &[u32], password_hash: &str) -> Command {
+pub(super) fn put_desk(role: AccessRole, sites: &[u32], password_hash: &str) -> Command {
     let (name, password_hash) = ("desk".into(), password_hash.into());
     let (role, sites) = (role.into(), sites.into());
     Command::PutAccount(Account { name, role, sites, password_hash, ..Account::default() })

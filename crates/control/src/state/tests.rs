@@ -177,7 +177,7 @@ fn restore_starts_a_lineage_and_keeps_the_running_nodes() {
     let truncated = Restore { backup: backup.slice(..backup.len() - 1), ..Default::default() };
     assert_eq!(apply_command(&mut state, Command::Restore(truncated)), Err(Invalid));
     apply_command(&mut state, Command::Restore(Restore { backup, ..Default::default() })).unwrap();
-    assert_eq!(state.snapshot.revision, Revision::new(2, 2));
+    assert_eq!(state.snapshot.revision, Revision::new(2, 4));
     assert!(!state.snapshot.find_user("bo").unwrap().muted);
     assert_eq!(state.snapshot.topology.nodes.len(), 2);
     assert_eq!(State::decode(&state.encode()), Ok(state));

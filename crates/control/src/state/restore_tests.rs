@@ -1,0 +1,232 @@
+//! What a restore, a rollback, an enrolment or a change of role keeps, and what it must not widen.
+
+use bytes::Bytes;
+use quayvox_routing::operation::*;
+use quayvox_routing::*;
+
+use super::rollback_tests::adopt_state;
+use super::shift_tests::{Port, put_desk};
+use crate::*;
+
+impl Port {
+    fn take_backup(&self) -> Bytes {
+        self.state.encode().into()
+    }
+
+    fn restore_backup(&mut self, backup: &Bytes, restores_removed_users: bool) {
+        let restore = Restore { backup: backup.clone(), min_lineage: 0, restores_removed_users };
+        self.apply_command(Command::Restore(restore)).unwrap();
+        assert_eq!(State::decode(&self.state.encode()).unwrap(), self.state);
+    }
+
+    fn apply_operation(&mut self, operation: impl Into<Operation>) {
+        self.apply_command(&Change::from(operation.into())).unwrap();
+    }
+
+    fn set_recording_right(&mut self, actor: &str, is_granted: bool) {
+        let right = RecordingRight { actor: actor.into(), is_granted };
+        self.apply_command(Command::SetRecordingRight(right)).unwrap();
+    }
+
+    fn change_role(&mut self, role: AccessRole) -> Result<Revision, Rejection> {
+        self.apply_command(Command::UpdateAccount(AccountUpdate {
+            target: AccountTarget { name: "desk".into(), base_version: None },
+            role: Some(role.into()),
+            ..Default::default()
+        }))
+    }
+}
+
+fn build_schedule(id: &str) -> Command {
+    Command::Schedule(ScheduledChange { id: id.into(), due_at_ms: i64::MAX, ..Default::default() })
+}
+
+#[test]
+fn a_restore_changes_the_version_of_a_holding_only_if_it_ends_the_holding() {
+    let mut port = Port::new();
+    port.sign_in("unit 1", "badge-of-anna").unwrap();
+    port.apply_operation(Operation::add_channel("Yard"));
+    let backup = port.take_backup();
+    let get_version = |port: &Port, device| {
+        let view = port.state.snapshot.build_view(port.get_user(device).id).unwrap();
+        assert!(view.user.holding_changed_at <= view.revision.version);
+        assert!(view.revision <= port.state.snapshot.revision);
+        view.user.holding_changed_at
+    };
+    port.sign_in("unit 2", "badge-of-bo").unwrap();
+    let expected = ["unit 1", "unit 2"].map(|device| get_version(&port, device));
+    port.restore_backup(&backup, false);
+    assert_eq!(["unit 1", "unit 2"].map(|device| get_version(&port, device)), expected);
+
+    port.apply_operation(Operation::add_user("Carl"));
+    port.apply_operation(SignIn { device: "unit 2".into(), user: "Carl".into() });
+    let ended_version = get_version(&port, "unit 2");
+    port.restore_backup(&backup, false);
+    assert!(get_version(&port, "unit 2") > ended_version);
+    port.sign_in("unit 2", "badge-of-bo").unwrap();
+}
+
+#[test]
+fn a_restore_keeps_the_headset_badge_and_device_of_a_renamed_user() {
+    let mut port = Port::new();
+    let backup = port.take_backup();
+    port.set_badge("Anna", "new").unwrap();
+    port.apply_operation(AddHeadset { user: "Anna".into(), headset: 2 });
+    port.sign_in("unit 1", "new").unwrap();
+    for (user, name) in [("Anna", "Anna Berg"), ("unit 1", "unit 9")] {
+        let (user, name) = (user.into(), Some(name.into()));
+        port.apply_operation(UpdateUser { user, name, ..Default::default() });
+    }
+    port.restore_backup(&backup, false);
+    assert_eq!(port.get_user("Anna").headsets, [HeadsetId(1), HeadsetId(2)]);
+    assert_eq!(port.get_user("unit 1").holder, Some(port.get_user("Anna").id));
+    port.sign_in("unit 2", "new").unwrap();
+}
+
+#[test]
+fn a_revived_user_has_the_headsets_and_badge_of_the_time_of_removal() {
+    for restores_removed_users in [false, true] {
+        let mut port = Port::new();
+        let backup = port.take_backup();
+        port.set_badge("Anna", "new").unwrap();
+        port.apply_operation(AddHeadset { user: "Anna".into(), headset: 2 });
+        let revocation = Operation::from(RevokeHeadset { user: "Anna".into(), headset: 1 });
+        let removals = ["Anna", "Bo"].map(|user| RemoveUser { user: user.into() }.into());
+        port.apply_command(&Change::from_iter([revocation].into_iter().chain(removals))).unwrap();
+        port.restore_backup(&backup, restores_removed_users);
+        let expected = Vec::from_iter(restores_removed_users.then_some(HeadsetId(2)));
+        assert_eq!(port.get_user("Anna").headsets, expected);
+        assert_eq!(port.sign_in("unit 1", "badge-of-anna"), Err(RejectionCause::UnknownBadge));
+        for badge in ["new", "badge-of-bo"] {
+            assert_eq!(port.sign_in("unit 1", badge).is_ok(), restores_removed_users);
+        }
+    }
+}
+
+#[test]
+fn a_newer_backup_undoes_a_restore_but_no_cancellation() {
+    let mut port = Port::new();
+    let older_backup = port.take_backup();
+    port.apply_command(build_schedule("cancelled")).unwrap();
+    port.apply_command(build_schedule("pending")).unwrap();
+    port.apply_operation(Operation::add_user("Carl"));
+    port.apply_operation(AddHeadset { user: "Carl".into(), headset: 1 });
+    port.set_badge("Carl", "lost").unwrap();
+    let newer_backup = port.take_backup();
+    port.apply_command(Command::CancelScheduled("cancelled".into())).unwrap();
+    port.apply_operation(RevokeHeadset { user: "Carl".into(), headset: 1 });
+    port.set_badge("Carl", "new").unwrap();
+    port.restore_backup(&older_backup, false);
+    port.restore_backup(&older_backup, false);
+    assert!(port.state.schedules.records.is_empty());
+    port.restore_backup(&newer_backup, true);
+    assert!(port.state.schedules.records.keys().eq(["pending"]));
+    assert_eq!(port.get_user("Carl").headsets, []);
+    assert_eq!(["lost", "new"].map(|badge| port.sign_in("unit 1", badge).is_ok()), [false, true]);
+    port.apply_command(Command::CancelScheduled("pending".into())).unwrap();
+    port.restore_backup(&newer_backup, false);
+    assert!(port.state.schedules.records.is_empty());
+}
+
+#[test]
+fn a_restore_into_a_new_cluster_matches_site_limits_by_name_and_takes_no_node_key() {
+    let mut port = Port::new();
+    port.apply_command(put_desk(AccessRole::Dispatcher, &[0], "hash")).unwrap();
+    port.apply_as_desk("1", build_schedule("night")).unwrap();
+    let device = quayvox_protocol::transport::Identity::Relay(NodeId(1)).into();
+    let records = vec![CertificateRecord { device, ..Default::default() }];
+    let records = CertificateRecords { records, is_enrolment: true };
+    port.apply_command(Command::RecordCertificates(records)).unwrap();
+    let backup = port.take_backup();
+    let sites = Change::from_iter(["south", "north"].map(Operation::add_site));
+    port.state =
+        State::new(&Snapshot::new(Lineage(1)).apply_change(&sites).unwrap().snapshot, "other");
+    port.restore_backup(&backup, false);
+    assert_eq!(port.state.find_account("desk").unwrap().sites, [1]);
+    assert_eq!(port.state.schedules.records["night"].sites, [1]);
+    assert!(port.state.certificates.records.is_empty());
+}
+
+#[test]
+fn a_rollback_keeps_the_edits_of_accounts_and_tokens() {
+    let mut port = Port::new();
+    let token = Token { hash: hash_token("text"), name: "auditor".into(), ..Default::default() };
+    port.apply_command(Command::AddToken(token)).unwrap();
+    port.set_recording_right("token:auditor", true);
+    port.apply_command(put_desk(AccessRole::Dispatcher, &[], "hash")).unwrap();
+    let old = port.state.clone();
+    port.set_recording_right("token:Auditor", false);
+    port.apply_command(put_desk(AccessRole::Dispatcher, &[0], "")).unwrap();
+    port.restore_backup(&old.encode().into(), false);
+    let update = quayvox_protocol::distribution::Update {
+        snapshot: Some(port.state.snapshot.encode().into()),
+        ..Default::default()
+    };
+    let mut adopted = old;
+    adopted.adopt_update(&update);
+    assert!(!adopted.find_token("text", 0).unwrap().can_play_recordings);
+    assert_eq!(adopted.principals, port.state.principals);
+
+    let old = port.state.clone();
+    port.apply_command(put_desk(AccessRole::Dispatcher, &[1], "new hash")).unwrap();
+    for state in adopt_state(&old, &port.state) {
+        let account = state.find_account("desk").unwrap();
+        assert!(account.sites == [1] && account.password_hash != "hash");
+        assert!(state.administration_log.iter().any(|record| {
+            record.actor == RECOVERY_ACTOR && record.summary.contains("account \"desk\"")
+        }));
+    }
+}
+
+#[test]
+fn the_end_of_a_site_limit_ends_the_recording_right() {
+    for (sites, expected) in [(&[0][..], false), (&[], true)] {
+        let mut port = Port::new();
+        port.apply_command(put_desk(AccessRole::Dispatcher, sites, "hash")).unwrap();
+        port.set_recording_right("desk", true);
+        port.change_role(AccessRole::Viewer).unwrap();
+        assert_eq!(port.state.find_account("desk").unwrap().can_play_recordings, expected);
+    }
+}
+
+#[test]
+fn an_admin_becomes_a_dispatcher_only_with_stated_sites() {
+    let mut port = Port::new();
+    port.apply_command(put_desk(AccessRole::Dispatcher, &[0], "hash")).unwrap();
+    port.change_role(AccessRole::Admin).unwrap();
+    let error = port.change_role(AccessRole::Dispatcher).unwrap_err();
+    assert!(error.message.contains("--all-sites"), "{error:?}");
+}
+
+#[test]
+fn a_pooled_device_has_one_unit_which_starts_with_no_holder() {
+    let mut port = Port::new();
+    port.sign_in("unit 1", "badge-of-anna").unwrap();
+    for text in ["used", "spare"] {
+        let (hash, user) = (hash_token(text), Some(port.get_user("unit 1").id.0));
+        let token = EnrolmentToken { hash, user, expires_at_ms: i64::MAX, ..Default::default() };
+        port.apply_command(Command::AddEnrolmentToken(token)).unwrap();
+    }
+    let build_redemption = |text, headset| {
+        Command::RedeemEnrolmentToken(Redemption { hash: hash_token(text), headset })
+    };
+    let get_unit =
+        |port: &Port| (port.get_user("unit 1").headsets.clone(), port.get_user("unit 1").holder);
+    port.apply_command(build_redemption("used", 2)).unwrap();
+    assert_eq!(get_unit(&port), (vec![HeadsetId(2)], None));
+    port.apply_operation(SignIn { device: "unit 1".into(), user: "Anna".into() });
+    let error = port.apply_command(build_redemption("spare", 3)).unwrap_err();
+    assert_eq!(error.kind(), RejectionKind::Forbidden);
+    port.apply_operation(AddHeadset { user: "unit 1".into(), headset: 4 });
+    assert_eq!(get_unit(&port), (vec![HeadsetId(4)], None));
+}
+
+#[test]
+fn a_restore_entry_of_rules_version_2_keeps_the_backups_version() {
+    let mut port = Port::new();
+    let (backup, version) = (port.take_backup(), port.state.snapshot.revision.version);
+    port.sign_in("unit 1", "badge-of-anna").unwrap();
+    let request = Request::new("key", Command::Restore(Restore { backup, ..Default::default() }));
+    let revision = port.apply_request(Request { rules_version: 2, ..request }).unwrap();
+    assert_eq!([revision.version, port.get_user("Anna").holding_changed_at], [version; 2]);
+}

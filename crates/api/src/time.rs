@@ -1,8 +1,9 @@
 //! Times as people type them.
 
 use jiff::civil::DateTime;
+use jiff::fmt::temporal::Pieces;
 use jiff::tz::{AmbiguousOffset, Offset, TimeZone};
-use jiff::{SignedDuration, Timestamp};
+use jiff::{SignedDuration, Timestamp, Zoned};
 use serde::Deserialize;
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -11,23 +12,32 @@ pub enum ParseTimeError {
     Syntax(String),
     #[error("time zone must be an IANA name such as Europe/Copenhagen, got {0:?}")]
     UnknownZone(String),
+    #[error("the UTC offset in {0:?} is not that of its zone at that time; remove one of them")]
+    ConflictingOffset(String),
     #[error("{0} does not exist, because clocks go forward for daylight saving; pick another time")]
     Skipped(DateTime),
     #[error("{0} occurs twice, because clocks go back; write {0}{1} or {0}{2}")]
     Repeated(DateTime, Offset, Offset),
 }
 
-/// Parses a time with a UTC offset, or a local time in `time_zone` (default: the system's).
+/// Parses a time with a UTC offset, or a local time in the zone that follows it in brackets, or
+/// else in `time_zone` (default: the system's).
 pub fn parse_time(text: &str, time_zone: Option<&str>) -> Result<Timestamp, ParseTimeError> {
     let zone = match time_zone {
         Some(name) => parse_time_zone(name)?,
         None => TimeZone::system(),
     };
     let text = text.trim();
+    let to_syntax_error = |_| ParseTimeError::Syntax(text.into());
+    let annotated_zone = Pieces::parse(text).map_err(to_syntax_error)?.to_time_zone();
+    let annotated_zone = annotated_zone.map_err(|_| ParseTimeError::UnknownZone(text.into()))?;
     if let Ok(timestamp) = text.parse() {
+        if annotated_zone.is_some() && text.parse::<Zoned>().is_err() {
+            return Err(ParseTimeError::ConflictingOffset(text.into()));
+        }
         return Ok(timestamp);
     }
-    let to_syntax_error = |_| ParseTimeError::Syntax(text.into());
+    let zone = annotated_zone.unwrap_or(zone);
     let local_time: DateTime = text.parse().map_err(to_syntax_error)?;
     match zone.to_ambiguous_timestamp(local_time).offset() {
         AmbiguousOffset::Unambiguous { offset } => {
@@ -45,12 +55,14 @@ pub fn parse_time_zone(name: &str) -> Result<TimeZone, ParseTimeError> {
 }
 
 /// Returns the last instant of the day, hour, minute or second that `text` names.
-pub fn parse_end_time(text: &str) -> Result<Timestamp, ParseTimeError> {
-    let start = parse_time(text, None)?;
-    let Some((_, time)) = text.trim().split_once(['T', 't', ' ']) else {
-        return parse_end_time(&format!("{} 23:59", text.trim()));
+pub fn parse_end_time(text: &str, time_zone: Option<&str>) -> Result<Timestamp, ParseTimeError> {
+    let start = parse_time(text, time_zone)?;
+    let text = text.trim();
+    let (date_time, annotation) = text.split_at(text.find('[').unwrap_or(text.len()));
+    let Some((_, time)) = date_time.split_once(['T', 't', ' ']) else {
+        return parse_end_time(&format!("{date_time} 23:59{annotation}"), time_zone);
     };
-    let time = time.split(['+', '-', '[']).next().unwrap_or_default();
+    let time = time.split(['+', '-']).next().unwrap_or_default();
     let precision_s = match time.matches(char::is_numeric).count() {
         2 => 3600,
         4 => 60,
@@ -64,7 +76,7 @@ pub(crate) fn deserialize_end_time<'de, D: serde::Deserializer<'de>>(
     deserializer: D,
 ) -> Result<Option<Timestamp>, D::Error> {
     let text = Option::<String>::deserialize(deserializer)?;
-    text.map(|text| parse_end_time(&text).map_err(serde::de::Error::custom)).transpose()
+    text.map(|text| parse_end_time(&text, None).map_err(serde::de::Error::custom)).transpose()
 }
 
 #[cfg(test)]
@@ -87,9 +99,25 @@ mod tests {
             ("2027-01-08 16:11+01:00", "2027-01-08T15:11:59.999999999Z"),
             ("2027-01-08T16:11:08Z", "2027-01-08T16:11:08.999999999Z"),
             ("2027-01-08T16:11:08.5Z", "2027-01-08T16:11:08.5Z"),
+            ("2027-01-08[Asia/Tokyo]", "2027-01-08T14:59:59.999999999Z"),
             ("2027-01-08", "2027-01-08 23:59:59.999999999"),
         ] {
-            assert_eq!(parse_end_time(text).unwrap(), parse_time(expected, None).unwrap());
+            assert_eq!(parse_end_time(text, None).unwrap(), parse_time(expected, None).unwrap());
+        }
+    }
+
+    #[test]
+    fn uses_the_zone_in_brackets() {
+        assert_eq!(
+            parse_danish_time("2028-06-01T06:00[Asia/Tokyo]").unwrap(),
+            "2028-05-31T21:00:00Z"
+        );
+        assert_eq!(
+            parse_danish_time("2028-06-01T06:00Z[Asia/Tokyo]").unwrap(),
+            "2028-06-01T06:00:00Z"
+        );
+        for text in ["2028-06-01T06:00[Europe/Nowhere]", "2028-06-01T06:00+01:00[Asia/Tokyo]"] {
+            parse_danish_time(text).unwrap_err();
         }
     }
 

@@ -21,11 +21,11 @@ pub enum AuditCommand {
         #[arg(long)]
         search: Option<String>,
         /// The earliest time; local unless it has a UTC offset
-        #[arg(long, value_name = "TIME", value_parser = parse_local_time)]
-        since: Option<Timestamp>,
+        #[arg(long, value_name = "TIME", value_parser = check_time_syntax)]
+        since: Option<String>,
         /// The latest day, minute or second
-        #[arg(long, value_name = "TIME", value_parser = parse_end_time)]
-        until: Option<Timestamp>,
+        #[arg(long, value_name = "TIME", value_parser = check_time_syntax)]
+        until: Option<String>,
         /// Only greater versions
         #[arg(long, value_name = "VERSION")]
         after: Option<u64>,
@@ -38,7 +38,7 @@ pub enum AuditCommand {
         /// Write every matching operation to this CSV file, with commas and UTC
         #[arg(long, value_name = "FILE")]
         output: Option<PathBuf>,
-        /// Write the file as the console does, for a spreadsheet: semicolons, and times in this IANA zone
+        /// Write the file as the console does, for a spreadsheet: semicolons, and times in this IANA zone, which also applies to --since and --until
         #[arg(long, value_name = "ZONE", requires = "output")]
         time_zone: Option<String>,
         /// Show changes to accounts, tokens and schedules instead of routing changes
@@ -60,6 +60,10 @@ pub(super) fn parse_local_time(text: &str) -> Result<Timestamp, ParseTimeError> 
     parse_time(text, None)
 }
 
+fn check_time_syntax(text: &str) -> Result<String, ParseTimeError> {
+    parse_time(text, Some("UTC")).map(|_| text.into())
+}
+
 pub async fn run_command(command: AuditCommand, context: &Context) -> anyhow::Result<()> {
     match command {
         AuditCommand::Audit {
@@ -76,8 +80,8 @@ pub async fn run_command(command: AuditCommand, context: &Context) -> anyhow::Re
             let query = AuditQuery {
                 after: after.map(Version),
                 before: before.map(Version),
-                since,
-                until,
+                since: since.map(|text| parse_time(&text, time_zone.as_deref())).transpose()?,
+                until: until.map(|text| parse_end_time(&text, time_zone.as_deref())).transpose()?,
                 search,
                 limit,
                 newest_first: true,

@@ -8,9 +8,12 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures_util::StreamExt;
 use quayvox_api::types::ErrorCode;
+use quayvox_control::Refusal;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use super::body_budget::BodyReservation;
+use super::json_limits::check_json_limits;
 use super::{HttpError, HttpResult};
 
 /// The limit for a request that carries no valid token.
@@ -39,16 +42,29 @@ impl<S: Sync> FromRequest<S> for Body {
 
 impl Body {
     pub async fn read_with_limit(request: Request, limit: usize) -> HttpResult<Self> {
+        // A backup, which only an admin sends, can exceed the whole budget.
+        let reservation = request.extensions().get::<BodyReservation>().cloned();
+        let reservation = reservation.filter(|_| limit <= MAX_BODY_SIZE);
         let mut chunks = request.into_body().into_data_stream();
         let read_body = async {
-            let mut body = Vec::new();
+            // A refused body is still read, so that its sender gets the response.
+            let (mut body, mut size) = (Some(Vec::new()), 0);
             while let Some(chunk) = chunks.next().await {
-                body.extend_from_slice(&chunk.map_err(HttpError::invalid)?);
-                if body.len() > limit {
+                let chunk = chunk.map_err(HttpError::invalid)?;
+                size += chunk.len();
+                if size > limit {
                     let message = format!("request body must be at most {limit} bytes; split it");
                     return Err(HttpError::new(ErrorCode::TooLarge, message));
                 }
+                if let Some(reservation) =
+                    reservation.as_ref().filter(|_| size > MAX_INLINE_PARSE_SIZE)
+                {
+                    body.take_if(|_| !reservation.reserve_bytes(chunk.len()));
+                }
+                body.iter_mut().for_each(|body| body.extend_from_slice(&chunk));
             }
+            let body =
+                body.ok_or_else(|| HttpError::new(ErrorCode::Refused, Refusal::Overloaded))?;
             Ok(Self(body.into()))
         };
         tokio::time::timeout(BODY_TIMEOUT, read_body).await.map_err(|_| {
@@ -68,7 +84,8 @@ impl<S: Sync, T: DeserializeOwned> FromRequest<S> for Json<T> {
         let parse_body = || axum::Json::from_bytes(&body);
         let result = match body.len() {
             ..=MAX_INLINE_PARSE_SIZE => parse_body(),
-            _ => tokio::task::block_in_place(parse_body),
+            _ => tokio::task::block_in_place(|| check_json_limits(&body).map(|()| parse_body()))
+                .map_err(|error| HttpError::invalid(format!("invalid JSON body: {error}")))?,
         };
         result.map(|json| Self(json.0)).map_err(|error| HttpError::invalid(error.body_text()))
     }

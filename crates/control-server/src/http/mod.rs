@@ -1,16 +1,19 @@
 //! HTTPS plumbing that all endpoints share.
 
+mod body_budget;
 mod caller;
 #[cfg(test)]
 mod confinement_tests;
 mod error;
 mod extract;
+mod json_limits;
 mod listener;
 mod session;
 mod sign_in_limiter;
 mod stall;
 mod tls;
 
+pub use body_budget::{BodyBudget, attach_reservation};
 pub use caller::{Admin, Caller, Dispatcher, authenticate_token, get_bearer_token, record_session};
 pub use error::{HttpError, HttpResult};
 pub use extract::{Body, Json, Path, Query};

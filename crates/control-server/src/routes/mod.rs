@@ -34,6 +34,7 @@ use utoipa::openapi::{Content, Ref, RefOr, ResponseBuilder};
 
 use self::prelude::*;
 use crate::analysis::to_timestamp;
+use crate::http::{BodyBudget, attach_reservation};
 
 /// What each module of endpoints needs.
 mod prelude {
@@ -83,6 +84,7 @@ pub(crate) fn build_router(server: Arc<crate::Server>) -> Router {
         .route("/openapi.json", get(axum::Json(Arc::new(document))))
         .fallback(serve_console)
         .method_not_allowed_fallback(reject_unknown_endpoint)
+        .layer(axum::middleware::from_fn_with_state(BodyBudget::default(), attach_reservation))
         .layer(axum::middleware::map_response(add_default_headers))
         .layer(axum::middleware::from_fn(allow_other_origins))
         .with_state(server)

@@ -46,7 +46,7 @@ pub use ids::*;
 pub use names::{EntityKind, MAX_NAME_LENGTH, fold_name, normalize_name};
 pub use numbers::{MAX_NUMBER_LENGTH, fold_number, fold_reference, normalize_number, qualify_name};
 pub use operation::{Change, Operation, PublicOperation};
-pub use operation_names::NameUse;
+pub use operation_names::{NameKey, NameUse};
 pub use records::DecodeError;
 pub use recovery::{RecoveryData, RecoveryUpdate};
 pub use rotation::RotationPhase;

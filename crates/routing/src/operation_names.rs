@@ -1,7 +1,7 @@
 //! The names within an operation.
 
 use crate::EntityKind::{self, Channel, Node, Site, User};
-use crate::Operation;
+use crate::{Operation, fold_name, fold_number, normalize_spacing};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum NameUse {
@@ -9,6 +9,21 @@ pub enum NameUse {
     Reference,
     /// The name that an addition or a rename assigns.
     Assignment,
+}
+
+/// Equal for all spellings of a name or number, and for the qualified names of namesakes.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct NameKey(u8, String);
+
+impl NameKey {
+    pub fn new(kind: EntityKind, name: &str) -> Self {
+        let name = normalize_spacing(name);
+        let folded_name = match kind {
+            User => fold_number(name.split(" (").next().unwrap_or_default()),
+            _ => fold_name(&name),
+        };
+        Self(kind as u8, folded_name)
+    }
 }
 
 /// `$borrow` is `&` or `&mut`.
@@ -125,11 +140,20 @@ impl Operation {
         }
     }
 
+    /// Returns the names and numbers that may denote another entity, or none, after the operation.
+    /// A number that it frees is represented by the name of its user.
+    pub fn list_changed_names(&self) -> Vec<NameKey> {
+        let (kind, old_name, new_name) = self.get_name_change().unwrap_or((User, None, None));
+        let number = self.get_assigned_number();
+        let names = [old_name.or(number.and(self.get_user_name())), new_name, number];
+        names.into_iter().flatten().map(|name| NameKey::new(kind, name)).collect()
+    }
+
     /// Returns whether the operation holds a name of `kind` that folds to `folded_name`.
     pub fn has_name(&self, kind: EntityKind, folded_name: &str) -> bool {
         let mut has_name = false;
         self.visit_names(|other_kind, _, name| {
-            has_name |= other_kind == kind && crate::fold_name(name) == folded_name;
+            has_name |= other_kind == kind && fold_name(name) == folded_name;
         });
         has_name
     }

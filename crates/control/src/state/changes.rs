@@ -3,17 +3,42 @@
 use std::collections::BTreeSet;
 
 use quayvox_routing::{
-    Applied, ApplyChangeError, Change, EntityKind, NameUse, Operation, RecoveryUpdate, SiteId,
-    Snapshot, User, UserKind, describe_operation, fold_name,
+    Applied, ApplyChangeError, Change, Channel, EntityKind, NameUse, Operation, RecoveryUpdate,
+    SiteId, Snapshot, User, UserKind, Version, describe_operation, fold_name,
 };
 
-use super::merge::{check_channel_edits, check_membership_edits, merge_change};
+use super::merge::rebase_change;
 use super::node_rules::check_nodes;
 use super::validation::reject_as_invalid;
 use crate::*;
 
 /// In characters.
 const MAX_DESCRIPTION_LENGTH: usize = 500;
+
+impl State {
+    /// Fails unless the current routes descend from those of `base_version`.
+    pub fn check_base_version(&self, base_version: Version) -> Result<(), Rejection> {
+        let current = self.snapshot.revision.version;
+        if base_version > current {
+            return Err(RejectionKind::Conflict.with_message(format!(
+                "base_version is {base_version}, but the current version is {current}; review the current routes first"
+            )));
+        }
+        self.check_lineage(base_version)
+    }
+
+    /// Fails if `version` precedes the first version of the current lineage.
+    pub fn check_lineage(&self, version: Version) -> Result<(), Rejection> {
+        match self.snapshot.recovery.replaced_revisions.get_max() {
+            Some((first, _)) if version < first.version => {
+                Err(RejectionKind::Conflict.with_message(format!(
+                    "version {version} is from before a restore or a forced recovery; review the current routes first"
+                )))
+            }
+            _ => Ok(()),
+        }
+    }
+}
 
 /// Returns the next version, without installing it.
 pub(super) fn prepare_change(
@@ -30,14 +55,12 @@ pub(super) fn prepare_change(
             format!("expected_version is {expected}, but the current version is {current}");
         return Err(RejectionKind::Conflict.with_message(message));
     }
+    // Below rules version 3, any `base_version` is taken as one of the current lineage.
+    if let Some(base) = command.base_version.filter(|_| request.has_version_3_rules()) {
+        state.check_base_version(Version(base))?;
+    }
     if let Some(base) = command.base_version.filter(|base| *base < current) {
-        change = merge_change(state, change, base, command.conflict_rule())?;
-        if request.has_format_3_rules() {
-            check_channel_edits(state, &change, base)?;
-            if command.conflict_rule() == crate::ConflictRule::SameMembership {
-                check_membership_edits(state, &change, base)?;
-            }
-        }
+        change = rebase_change(state, request, change, base, command.conflict_rule())?;
     }
     if change.operations.is_empty() && command.revoked_user.is_some() {
         return Ok(before.apply_empty_change(recovery));
@@ -162,7 +185,12 @@ fn check_sites(
         return Err(RejectionKind::Forbidden.with_message(message));
     }
     let (limit, sides) = (SiteLimit::from(request), [before, &applied.snapshot]);
-    let names = change.operations.iter().filter_map(Operation::get_user_name);
+    // From rules version 3, neither a new user's namesake nor a `Speaker` copy needs a right.
+    let exempts_copies = request.has_version_3_rules();
+    let operations = change.operations.iter();
+    let names = operations
+        .filter(|operation| !(exempts_copies && matches!(operation, Operation::AddUser(_))))
+        .filter_map(Operation::get_user_name);
     let named = BTreeSet::from_iter(names.filter_map(|name| Some(before.find_user(name)?.id)));
     for id in &applied.affected.users {
         let [old, new] = sides.map(|side| side.users.get(id));
@@ -186,8 +214,23 @@ fn check_sites(
             }
         }
     }
+    let mut named_channels = BTreeSet::new();
+    for operation in &change.operations {
+        operation.visit_names(|kind, _, name| {
+            if kind == EntityKind::Channel {
+                named_channels.extend(before.find_channel(name).map(|channel| channel.id));
+            }
+        });
+    }
     for id in applied.affected.channels.iter().filter(|id| !id.is_call()) {
         let channels = sides.map(|side| side.channels.get(id));
+        if let [Some(old), Some(new)] = channels
+            && exempts_copies
+            && !named_channels.contains(id)
+            && has_same_settings_and_members(old, new)
+        {
+            continue;
+        }
         let [old, new] = channels.map(|channel| Some(channel?.collect_settings()));
         // A permitted user may join and leave a channel that has no site.
         for channel in channels.into_iter().flatten() {
@@ -197,4 +240,84 @@ fn check_sites(
         }
     }
     Ok(())
+}
+
+fn has_same_settings_and_members(old: &Channel, new: &Channel) -> bool {
+    let [old_settings, new_settings] = [old, new].map(Channel::collect_settings);
+    old_settings == new_settings
+        && old.listeners == new.listeners
+        && old.speakers.keys().eq(new.speakers.keys())
+}
+
+#[cfg(test)]
+mod tests {
+    use quayvox_routing::Lineage;
+    use quayvox_routing::operation::{AddChannel, AddUser, RemoveUser, UpdateUser};
+
+    use super::*;
+
+    fn add_person(name: &str, number: &str, site: &str) -> Operation {
+        let (number, site) = (Some(number.into()), Some(site.into()));
+        AddUser { name: name.into(), number, site, dispatcher: false }.into()
+    }
+
+    /// Anna of North, and Jens of South, speak in South's channel Tower, at version 1.
+    fn create_state() -> State {
+        let tower =
+            AddChannel { name: "Tower".into(), site: Some("South".into()), ..Default::default() };
+        let mut operations = Vec::from(["North", "South"].map(Operation::add_site));
+        operations.push(tower.into());
+        for (name, number, site) in [("Anna", "1", "North"), ("Jens", "2", "South")] {
+            let join = Operation::join_channel(name, "Tower", false);
+            operations.extend([add_person(name, number, site), join]);
+        }
+        let applied = Snapshot::new(Lineage(1)).apply_change(&Change { operations }).unwrap();
+        State::new(&applied.snapshot, "token")
+    }
+
+    #[test]
+    fn site_limit_ignores_side_effects_on_namesakes_and_speaker_entries() {
+        let rename =
+            UpdateUser { user: "Anna".into(), name: Some("Ann".into()), ..Default::default() };
+        for (operation, is_allowed) in [
+            (Operation::mute_user("Anna"), true),
+            (rename.into(), true),
+            (add_person("Jens", "3", "North"), true),
+            (add_person("Jens", "3", "South"), false),
+            (Operation::mute_user("Jens"), false),
+            (Operation::join_channel("Anna", "Tower", true), false),
+            (Operation::leave_channel("Anna", "Tower"), false),
+            (RemoveUser { user: "Anna".into() }.into(), false),
+        ] {
+            let results = [2, 3].map(|rules_version| {
+                let mut state = create_state();
+                let sites = vec![state.snapshot.topology.find_site("North").unwrap().id.0];
+                let request = Request::new("key", &Change::from(operation.clone()));
+                state.apply_request(&Request { sites, rules_version, ..request }).is_ok()
+            });
+            assert_eq!(results, [false, is_allowed], "{operation:?}");
+        }
+    }
+
+    #[test]
+    fn roster_that_sets_a_site_or_speak_right_conflicts_only_with_the_same_edit() {
+        let update =
+            UpdateUser { user: "Anna".into(), site: Some("South".into()), ..Default::default() };
+        for rule in [ConflictRule::SameMembership, ConflictRule::SkipSuperseded] {
+            for operation in [update.clone().into(), Operation::join_channel("Anna", "Tower", true)]
+            {
+                let results = [Operation::mute_user("Anna"), operation.clone()].map(|concurrent| {
+                    let mut state = create_state();
+                    state.apply_request(&Request::new("first", &Change::from(concurrent))).unwrap();
+                    let command = ChangeCommand {
+                        base_version: Some(1),
+                        conflict_rule: rule.into(),
+                        ..ChangeCommand::new(&operation.clone().into())
+                    };
+                    state.apply_request(&Request::new("second", command)).is_ok()
+                });
+                assert_eq!(results, [true, false], "{operation:?}");
+            }
+        }
+    }
 }

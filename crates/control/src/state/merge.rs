@@ -3,6 +3,8 @@
 //! A roster names thousands of users, so under a stream of moves one of them has always changed
 //! by the time that it commits.
 
+mod later_edits;
+
 use std::collections::BTreeMap;
 
 use quayvox_routing::operation::{Join, Leave, Move};
@@ -10,17 +12,50 @@ use quayvox_routing::{
     Change, EntityKind, Operation, Snapshot, User, Version, fold_name, summarize_operations,
 };
 
-use crate::{AuditRecord, ConflictRule, Rejection, RejectionKind, State};
+use self::later_edits::LaterEdits;
+use crate::{AuditRecord, Command, ConflictRule, Rejection, RejectionKind, Request, State};
 
 /// The number of recent changes that are searched for a conflict.
 const MAX_SEARCHED_RECORD_COUNT: usize = 10_000;
 
-/// Returns the operations of `change` that `rule` lets apply to `state`.
-pub(super) fn merge_change(
+/// Returns the operations of `change` that apply to `state`, which is newer than `base_version`.
+pub(super) fn rebase_change(
+    state: &State,
+    request: &Request,
+    change: Change,
+    base_version: u64,
+    rule: ConflictRule,
+) -> Result<Change, Rejection> {
+    // From rules version 3, conflicts are decided by what the later changes edited.
+    let compares_edits = request.has_version_3_rules() && rule != ConflictRule::AnyChange;
+    let edits = compares_edits.then(|| LaterEdits::collect(state, base_version)).transpose()?;
+    // Nobody reviews a schedule's conflict, and its retry would overwrite the same edits.
+    if let (Some(edits), Some(Command::RunScheduled(_))) = (&edits, &request.command) {
+        edits.check_names(&change)?;
+        edits.check_safety(&change)?;
+        return merge_change(state, change, base_version, rule, |_| false);
+    }
+    let may_overlap =
+        |operation: &Operation| edits.as_ref().is_none_or(|edits| edits.may_overlap(operation));
+    let change = merge_change(state, change, base_version, rule, may_overlap)?;
+    if request.has_format_3_rules() {
+        check_channel_edits(state, &change, base_version)?;
+        if rule == ConflictRule::SameMembership {
+            check_membership_edits(state, &change, base_version)?;
+        }
+    }
+    edits.iter().try_for_each(|edits| edits.check_names(&change))?;
+    Ok(change)
+}
+
+/// Returns the operations of `change` that `rule` lets apply to `state`. `may_overlap` decides
+/// each [`Overlap::Possible`].
+fn merge_change(
     state: &State,
     mut change: Change,
     base_version: u64,
     rule: ConflictRule,
+    may_overlap: impl Fn(&Operation) -> bool,
 ) -> Result<Change, Rejection> {
     let snapshot = &state.snapshot;
     let (mut conflicting_user, mut skipped_user) = (None, None);
@@ -34,6 +69,7 @@ pub(super) fn merge_change(
                 skipped_user = Some(user);
                 return false;
             }
+            (_, Overlap::Possible) if !may_overlap(operation) => {}
             (ConflictRule::AnyChange, _) | (_, Overlap::Superseded | Overlap::Possible) => {
                 conflicting_user.get_or_insert(user);
             }
@@ -56,7 +92,7 @@ pub(super) fn merge_change(
 
 /// Fails if a membership that `change` names was edited after `base_version`. `merge_change` reads only
 /// who is a member now, so it misses a change of the speak right, and a membership that was restored.
-pub(super) fn check_membership_edits(
+fn check_membership_edits(
     state: &State,
     change: &Change,
     base_version: u64,
@@ -104,11 +140,7 @@ enum ChannelUse {
 }
 
 /// Fails if a channel that `change` names has a conflicting change after `base_version`.
-pub(super) fn check_channel_edits(
-    state: &State,
-    change: &Change,
-    base_version: u64,
-) -> Result<(), Rejection> {
+fn check_channel_edits(state: &State, change: &Change, base_version: u64) -> Result<(), Rejection> {
     let mut edits = BTreeMap::<String, (Entity, ChannelUse)>::new();
     for operation in &change.operations {
         let usage = match operation {
@@ -151,7 +183,7 @@ type Entity<'a> = (EntityKind, &'a str);
 fn search_recent_changes<'a>(
     state: &State,
     base_version: u64,
-    find_conflict: impl Fn(&Operation) -> Option<Entity<'a>>,
+    mut find_conflict: impl FnMut(&Operation) -> Option<Entity<'a>>,
 ) -> Result<(), Rejection> {
     let mut records = state.audit.iter().rev().take(MAX_SEARCHED_RECORD_COUNT);
     for version in (base_version + 1..=state.snapshot.revision.version.0).rev().map(Version) {
@@ -162,7 +194,7 @@ fn search_recent_changes<'a>(
                 "version {base_version} is too old to check for conflicts; review the current routes first"
             ))
         })?;
-        if let Some(entity) = change.operations.iter().find_map(&find_conflict) {
+        if let Some(entity) = change.operations.iter().find_map(&mut find_conflict) {
             return Err(describe_conflict(entity, version, record.as_deref()));
         }
     }
@@ -231,7 +263,7 @@ mod tests {
 
     use super::*;
 
-    use crate::{ChangeCommand, Request};
+    use crate::ChangeCommand;
 
     const CONFLICT: Option<RejectionKind> = Some(RejectionKind::Conflict);
 
@@ -340,7 +372,8 @@ mod tests {
             let snapshot = base.apply_change(&concurrent.into()).unwrap().snapshot;
             let state = State { snapshot, ..State::default() };
             let counts = [AnyChange, SameMembership, SkipSuperseded].map(|rule| {
-                let merged = merge_change(&state, roster.clone(), base.revision.version.0, rule);
+                let merged =
+                    merge_change(&state, roster.clone(), base.revision.version.0, rule, |_| true);
                 merged.ok().map(|change| change.operations.len())
             });
             assert_eq!(counts, expected_counts);

@@ -147,6 +147,9 @@ pub struct ScheduledChange {
     /// Opaque to the state machine: the ids that the names in `payload` had at its submission.
     #[prost(bytes = "bytes", tag = 10)]
     pub name_ids: Bytes,
+    /// Orders schedules with equal `due_at_ms`. The state assigns it; 0 below rules version 3.
+    #[prost(uint64, tag = 11)]
+    pub sequence_number: u64,
 }
 
 #[derive(Clone, PartialEq, Message)]

@@ -20,6 +20,11 @@ pub struct Schedules {
 }
 
 impl ScheduledChange {
+    /// Schedules run in the order of their times, and then of their creation.
+    pub fn get_sort_key(&self) -> (i64, u64) {
+        (self.due_at_ms, self.sequence_number)
+    }
+
     /// A suspended change does not run until someone with the rights keeps it.
     pub fn is_suspended(&self, principals: &Principals) -> bool {
         let role = if self.needs_admin { AccessRole::Admin } else { AccessRole::Dispatcher };
@@ -54,7 +59,11 @@ impl Schedules {
         let size = schedules.map(|schedule| schedule.payload.len() + schedule.name_ids.len()).sum();
         check_limit("bytes of scheduled changes", size, MAX_TOTAL_SIZE)?;
         let (actor, sites) = (request.actor.clone(), request.sites.clone());
-        let record = ScheduledChange { actor, sites, result: None, ..schedule.clone() };
+        let mut record = ScheduledChange { actor, sites, result: None, ..schedule.clone() };
+        if request.has_version_3_rules() {
+            let last_number = self.records.values().map(|other| other.sequence_number).max();
+            record.sequence_number = last_number.unwrap_or_default() + 1;
+        }
         self.records.insert(schedule.id.clone(), Arc::new(record));
         Ok(format!("schedule {:?}", schedule.description))
     }

@@ -1,11 +1,15 @@
 //! What a schedule stores, and how its names follow renames and removals until it runs.
 
-use std::collections::BTreeMap;
+use std::collections::HashSet;
 
 use quayvox_control::ScheduledChange;
 use quayvox_roster::{PlanOptions, Roster};
 use quayvox_routing::*;
 use serde::{Deserialize, Serialize};
+
+use crate::analysis::name_ids::{NameIds, Reference, UNCREATED_ID, require_entity_name};
+use crate::analysis::name_translator::NameTranslator;
+use crate::state::NodeState;
 
 /// A schedule's payload. It is stored as JSON, so variants may be added, but not changed.
 #[derive(Serialize, Deserialize)]
@@ -17,40 +21,60 @@ pub enum ScheduledWork {
 
 impl ScheduledWork {
     /// Fills the fields of a schedule that depend on its contents.
-    pub fn into_schedule(self, snapshot: &Snapshot) -> ScheduledChange {
-        let (payload, resolver) = (encode_json(&self), NameResolver::new(snapshot));
-        let (ids, needs_admin) = match self {
-            Self::Operations(operations) => (
-                NameIds::from_operations(snapshot, &operations),
-                operations.iter().any(Operation::needs_admin),
-            ),
-            Self::Roster(mut roster, _) => {
-                let mut ids = NameIds::default();
-                roster.update_names(|kind, name| {
-                    ids.bind_name(snapshot, &resolver, kind, name);
-                    Ok(())
-                });
-                (ids, false)
+    pub fn into_schedule(self, state: &NodeState, due_at_ms: i64) -> ScheduledChange {
+        let references = self.list_references();
+        let mut ids = NameIds::new(&state.snapshot, &references);
+        let replaced_names = collect_replaced_names(state, due_at_ms);
+        for reference in references.iter().filter(|reference| reference.number.is_none()) {
+            if replaced_names.contains(&(reference.kind, fold_name(reference.name))) {
+                ids.set_id(*reference, Some(UNCREATED_ID));
             }
+        }
+        let needs_admin = match &self {
+            Self::Operations(operations) => operations.iter().any(Operation::needs_admin),
+            Self::Roster(..) => false,
         };
-        ScheduledChange { payload, name_ids: encode_json(&ids), needs_admin, ..Default::default() }
+        let (payload, name_ids) = (encode_json(&self), encode_json(&ids));
+        ScheduledChange { due_at_ms, payload, name_ids, needs_admin, ..Default::default() }
     }
 
-    /// Returns the work of a pending `schedule` with the names of `snapshot`, and one line for each
+    /// Returns the work of a pending `schedule` with the current names, and one line for each
     /// row or operation that it omits because its user or channel was removed.
     pub fn load(
         schedule: &ScheduledChange,
-        snapshot: &Snapshot,
+        state: &NodeState,
     ) -> serde_json::Result<(Self, Vec<String>)> {
-        let mut work = serde_json::from_slice(&schedule.payload)?;
-        let ids: NameIds = serde_json::from_slice(&schedule.name_ids).unwrap_or_default();
+        let mut work: Self = serde_json::from_slice(&schedule.payload)?;
+        let mut ids: NameIds = serde_json::from_slice(&schedule.name_ids).unwrap_or_default();
+        let (references, snapshot) = (work.list_references(), &state.snapshot);
+        let mut new_channels = references.clone();
+        new_channels.retain(|reference| {
+            matches!((&work, reference.kind), (Self::Roster(..), EntityKind::Channel))
+                && ids.get_id(*reference).is_none()
+        });
+        ids.bind_later_names(state, &references);
+        // A roster that was to create a channel still does, though one of that name has come and gone.
+        for reference in new_channels {
+            let id = ids.get_id(reference);
+            ids.set_id(reference, id.filter(|id| snapshot.channels.contains_key(&ChannelId(*id))));
+        }
         let skipped = match &mut work {
-            Self::Operations(operations) => ids.update_operations(snapshot, operations),
-            Self::Roster(roster, _) => {
-                roster.update_names(|kind, name| ids.update_name(snapshot, kind, name))
-            }
+            Self::Operations(operations) => update_operations(ids, snapshot, operations),
+            Self::Roster(roster, _) => roster.update_names(|kind, name, number| {
+                update_listed_name(&ids, snapshot, kind, name, number)
+            }),
         };
         Ok((work, skipped))
+    }
+
+    fn list_references(&self) -> Vec<Reference<'_>> {
+        match self {
+            Self::Operations(operations) => Reference::collect_from(operations),
+            Self::Roster(roster, _) => {
+                let names = roster.iter_names();
+                names.map(|(kind, name, number)| Reference { kind, name, number }).collect()
+            }
+        }
     }
 
     pub fn describe_contents(&self) -> Vec<String> {
@@ -61,98 +85,80 @@ impl ScheduledWork {
     }
 }
 
-/// The ids that folded names had at one version. A name that denoted nothing then has none.
-#[derive(Default, Serialize, Deserialize)]
-pub struct NameIds {
-    users: BTreeMap<String, UserId>,
-    channels: BTreeMap<String, ChannelId>,
+/// Returns the folded names that a batch due by `due_at_ms` frees, and then gives to a new entity.
+fn collect_replaced_names(state: &NodeState, due_at_ms: i64) -> HashSet<(EntityKind, String)> {
+    let mut replaced_names = HashSet::new();
+    for schedule in state.schedules.iter_due(due_at_ms) {
+        let Ok(ScheduledWork::Operations(operations)) = serde_json::from_slice(&schedule.payload)
+        else {
+            continue;
+        };
+        let mut freed_names = HashSet::new();
+        for (kind, old_name, new_name) in operations.iter().filter_map(Operation::get_name_change) {
+            match [old_name, new_name].map(|name| Some((kind, fold_name(name?)))) {
+                [None, Some(added)] if freed_names.contains(&added) => {
+                    replaced_names.insert(added);
+                }
+                [freed, _] => freed_names.extend(freed),
+            }
+        }
+    }
+    replaced_names
 }
 
-impl NameIds {
-    pub fn from_operations(snapshot: &Snapshot, operations: &[Operation]) -> Self {
-        let (mut ids, resolver) = (Self::default(), NameResolver::new(snapshot));
-        for operation in operations {
-            operation.visit_names(|kind, _, name| ids.bind_name(snapshot, &resolver, kind, name));
+/// Gives a roster's cells the current name and number of the entity that they were bound to.
+fn update_listed_name(
+    ids: &NameIds,
+    snapshot: &Snapshot,
+    kind: EntityKind,
+    name: &mut String,
+    number: &mut Option<String>,
+) -> Result<(), String> {
+    let Some(listed_number) = number.clone() else {
+        if let Some(id) = ids.get_id(Reference::new(kind, name)) {
+            *name = require_entity_name(snapshot, kind, id, name)?.into();
         }
-        ids
-    }
-
-    /// Drops the ids that `snapshot` has not assigned yet, which a concurrent change could take.
-    pub fn retain_existing(&mut self, snapshot: &Snapshot) {
-        self.users.retain(|_, id| snapshot.users.contains_key(id));
-        self.channels.retain(|_, id| snapshot.channels.contains_key(id));
-    }
-
-    fn bind_name(
-        &mut self,
-        snapshot: &Snapshot,
-        resolver: &NameResolver,
-        kind: EntityKind,
-        name: &str,
-    ) {
-        let (key, name) = (fold_name(name), resolver.resolve_reference(kind, name));
-        match kind {
-            EntityKind::User => {
-                self.users.extend(snapshot.find_user(&name).map(|user| (key, user.id)))
+        return Ok(());
+    };
+    let owner = snapshot.find_user_by_number(&listed_number);
+    let id = match ids.revision {
+        Some(_) => ids.get_id(Reference { kind, name, number: Some(&listed_number) }),
+        // The name alone was bound, so a user with another number may be a namesake.
+        None => ids.get_id(Reference::new(kind, name)).filter(|id| {
+            let user = snapshot.users.get(&UserId(*id));
+            user.is_none_or(|user| user.number.is_none() || owner == Some(user))
+        }),
+    };
+    let Some(id) = id else {
+        return match owner.filter(|_| ids.revision.is_some()) {
+            Some(owner) if NameKey::new(kind, &owner.name) != NameKey::new(kind, name) => {
+                Err(format!("number {listed_number:?} now belongs to {:?}", owner.name))
             }
-            EntityKind::Channel => {
-                self.channels.extend(snapshot.find_channel(&name).map(|channel| (key, channel.id)))
-            }
-            EntityKind::Site | EntityKind::Node => {}
-        }
-    }
-
-    /// A new user with a removed user's name is another person, but a new channel replaces the old.
-    fn update_name(
-        &self,
-        snapshot: &Snapshot,
-        kind: EntityKind,
-        name: &mut String,
-    ) -> Result<(), String> {
-        let key = fold_name(name);
-        let current_name = match (kind, self.users.get(&key), self.channels.get(&key)) {
-            (EntityKind::User, Some(id), _) => snapshot.users.get(id).map(|user| &user.name),
-            (EntityKind::Channel, _, Some(id)) => snapshot
-                .channels
-                .get(id)
-                .or_else(|| snapshot.find_channel(name))
-                .map(|channel| &channel.name),
-            _ => return Ok(()),
+            _ => Ok(()),
         };
-        *name = current_name.ok_or_else(|| format!("{kind} {name:?} was removed"))?.to_string();
-        Ok(())
-    }
+    };
+    require_entity_name(snapshot, kind, id, if name.is_empty() { &listed_number } else { name })?;
+    let user = &snapshot.users[&UserId(id)];
+    *name = user.get_plain_name().into();
+    *number = user.number.as_deref().map(String::from).or(owner.is_none().then_some(listed_number));
+    Ok(())
+}
 
-    /// Returns one line for each operation that it removes.
-    fn update_operations(
-        mut self,
-        snapshot: &Snapshot,
-        operations: &mut Vec<Operation>,
-    ) -> Vec<String> {
-        let (mut skipped, resolver) = (Vec::new(), NameResolver::new(snapshot));
-        operations.retain_mut(|operation| {
-            let mut result = Ok(());
-            operation.visit_names_mut(|kind, name_use, name| match (name_use, kind) {
-                _ if result.is_err() => {}
-                (NameUse::Reference, _) => result = self.update_name(snapshot, kind, name),
-                // Later operations mean the entity that gets the name here.
-                (NameUse::Assignment, EntityKind::User) => {
-                    self.users.remove(&fold_name(name));
-                }
-                (NameUse::Assignment, EntityKind::Channel) => {
-                    self.channels.remove(&fold_name(name));
-                }
-                (NameUse::Assignment, _) => {}
-            });
-            resolver.resolve_operation(operation);
-            result
-                .map_err(|cause| {
-                    skipped.push(format!("{}: {cause}", describe_operation(operation)))
-                })
-                .is_ok()
-        });
-        skipped
-    }
+/// Returns one line for each operation that it removes.
+fn update_operations(
+    ids: NameIds,
+    snapshot: &Snapshot,
+    operations: &mut Vec<Operation>,
+) -> Vec<String> {
+    let (mut skipped, mut translator) = (Vec::new(), NameTranslator::new(ids, snapshot));
+    operations.retain_mut(|operation| {
+        let cause = translator.translate_operation(operation).err();
+        skipped.extend(
+            cause.iter().map(|cause| format!("{}: {cause}", describe_operation(operation))),
+        );
+        cause.is_none()
+    });
+    skipped
 }
 
 /// The details of a run, which a finished schedule stores as JSON.
@@ -160,6 +166,9 @@ impl NameIds {
 pub struct RunReport {
     pub skipped: Vec<String>,
     pub held_back_ids: NameIds,
+    /// The indexes of the held-back listen-only joins that add a member, in ascending order.
+    #[serde(default)]
+    pub new_listener_indexes: Vec<usize>,
 }
 
 impl RunReport {
@@ -167,38 +176,59 @@ impl RunReport {
         let result = schedule.result.as_ref();
         result.and_then(|result| serde_json::from_slice(&result.report).ok()).unwrap_or_default()
     }
+
+    /// `before` and `after` are the routes around the operations that are not in `held_back`.
+    pub fn record_held_back(
+        &mut self,
+        held_back: &[Operation],
+        before: &Snapshot,
+        mut after: Snapshot,
+    ) {
+        self.held_back_ids = NameIds::from_operations(&after, held_back);
+        self.held_back_ids.retain_existing(before);
+        for (index, operation) in held_back.iter().enumerate() {
+            self.new_listener_indexes.extend(adds_listener(&after, operation).then_some(index));
+            if let Ok(applied) = after.apply_change(&operation.clone().into()) {
+                after = applied.snapshot;
+            }
+        }
+    }
+}
+
+fn adds_listener(snapshot: &Snapshot, operation: &Operation) -> bool {
+    let Operation::Join(join) = operation else { return false };
+    let membership = snapshot.find_user(&join.user).zip(snapshot.find_channel(&join.channel));
+    join.listen_only
+        && membership.is_some_and(|(user, channel)| !user.channels.contains(&channel.id))
 }
 
 pub fn encode_json(value: &impl Serialize) -> bytes::Bytes {
     serde_json::to_vec(value).expect("stored types serialize to JSON").into()
 }
 
-/// Returns the operations that `schedule` held back, and that still alter `snapshot`.
+/// Returns the operations that `schedule` held back, and that still alter the routes.
 pub fn list_outstanding_operations(
     schedule: &ScheduledChange,
-    snapshot: &Snapshot,
+    state: &NodeState,
 ) -> Vec<Operation> {
     let held_back = schedule.result.as_ref().and_then(|result| result.held_back.as_ref());
-    let Some(Ok(Change { mut operations })) = held_back.map(|bytes| Change::decode(bytes)) else {
+    let Some(Ok(Change { operations })) = held_back.map(|bytes| Change::decode(bytes)) else {
         return Vec::new();
     };
-    RunReport::load(schedule).held_back_ids.update_operations(snapshot, &mut operations);
-    // A held-back listen-only join ends a speak right, and must not bring back a user who has left.
-    operations.retain(|operation| match operation {
-        Operation::Join(join) if join.listen_only => {
-            let membership =
-                snapshot.find_user(&join.user).zip(snapshot.find_channel(&join.channel));
-            membership.is_none_or(|(user, channel)| user.channels.contains(&channel.id))
-        }
-        _ => true,
-    });
-    let mut snapshot = snapshot.clone();
-    operations.retain(|operation| match snapshot.apply_change(&operation.clone().into()) {
-        Ok(applied) => {
+    let RunReport { mut held_back_ids, new_listener_indexes, .. } = RunReport::load(schedule);
+    held_back_ids.bind_later_names(state, &Reference::collect_from(&operations));
+    let mut translator = NameTranslator::new(held_back_ids, &state.snapshot);
+    let (mut snapshot, mut outstanding) = (state.snapshot.clone(), Vec::new());
+    for (index, mut operation) in operations.into_iter().enumerate() {
+        // A listen-only join that was to end a speak right must not bring back a user who has left.
+        if translator.translate_operation(&mut operation).is_ok()
+            && (new_listener_indexes.binary_search(&index).is_ok()
+                || !adds_listener(&snapshot, &operation))
+            && let Ok(applied) = snapshot.apply_change(&operation.clone().into())
+        {
             snapshot = applied.snapshot;
-            applied.affected != Affected::default()
+            outstanding.extend((applied.affected != Affected::default()).then_some(operation));
         }
-        Err(_) => false,
-    });
-    operations
+    }
+    outstanding
 }

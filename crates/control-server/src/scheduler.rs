@@ -7,13 +7,14 @@ use std::time::Duration;
 use quayvox_api::types::ErrorCode;
 use quayvox_control::{
     ChangeCommand, Command, ConflictRule, Request, ScheduledChange, ScheduledRun, SiteLimit,
+    describe_change_error,
 };
 use quayvox_protocol::distribution::STATUS_TIMEOUT;
 use quayvox_routing::{Change, Role};
 
 use crate::Server;
 use crate::analysis::safety::SafetyRisks;
-use crate::scheduled_work::{NameIds, RunReport, ScheduledWork, encode_json};
+use crate::scheduled_work::{RunReport, ScheduledWork, encode_json};
 use crate::state::NodeState;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -29,8 +30,11 @@ pub async fn run_due_schedules(server: Arc<Server>) {
             .all(|relay| state.evidence.is_reachable(relay.id))
     });
     let _ = tokio::time::timeout(STATUS_TIMEOUT, reports).await;
+    let mut has_just_run = false;
     loop {
-        tokio::time::sleep(POLL_INTERVAL).await;
+        if !std::mem::take(&mut has_just_run) {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
         let state = server.control.get_state();
         if !state.status.is_leader() || find_next_due(&server, &state).is_none() {
             continue;
@@ -54,13 +58,16 @@ pub async fn run_due_schedules(server: Arc<Server>) {
                 }
                 result => result,
             };
+        has_just_run = result.is_ok();
         match result {
             Ok(revision) => tracing::info!(id, %revision, "ran a scheduled change"),
             Err(error) if error.0.code == ErrorCode::Refused => {
                 tracing::warn!(id, error = error.0.message, "a scheduled change is delayed");
                 tokio::time::sleep(RETRY_DELAY_AFTER_REFUSAL).await;
             }
-            Err(error) => tracing::debug!(id, error = error.0.message, "will retry"),
+            Err(error) => {
+                tracing::warn!(id, error = error.0.message, "will retry a scheduled change")
+            }
         }
     }
 }
@@ -68,14 +75,14 @@ pub async fn run_due_schedules(server: Arc<Server>) {
 fn find_next_due<'a>(server: &Server, state: &'a NodeState) -> Option<&'a Arc<ScheduledChange>> {
     let due = state.schedules.iter_due(server.control.get_time().as_millisecond());
     due.filter(|schedule| !schedule.is_suspended(&state.principals))
-        .min_by_key(|schedule| schedule.due_at_ms)
+        .min_by_key(|schedule| schedule.get_sort_key())
 }
 
 fn prepare_run(state: &NodeState, schedule: &ScheduledChange) -> anyhow::Result<ScheduledRun> {
     let snapshot = &state.snapshot;
-    let (work, mut skipped) = ScheduledWork::load(schedule, snapshot)?;
+    let (work, mut skipped) = ScheduledWork::load(schedule, state)?;
     let (operations, conflict_rule) = match work {
-        ScheduledWork::Operations(operations) => (operations, ConflictRule::AnyChange),
+        ScheduledWork::Operations(operations) => (operations, ConflictRule::SameMembership),
         ScheduledWork::Roster(roster, options) => {
             let limit = SiteLimit { actor: &schedule.actor, sites: &schedule.sites };
             let (plan, omitted_rows) = roster.plan_valid_rows(snapshot, options, |operation| {
@@ -95,11 +102,17 @@ fn prepare_run(state: &NodeState, schedule: &ScheduledChange) -> anyhow::Result<
     let change = Change { operations };
     let mut report = RunReport { skipped, ..RunReport::default() };
     let mut run = ScheduledRun { id: schedule.id.clone(), ..ScheduledRun::default() };
+    // An invalid change was not checked for risks, so it must not apply if it becomes valid.
+    let after = match snapshot.apply_change(&change) {
+        Ok(applied) => applied.snapshot,
+        Err(_) if change.operations.is_empty() => snapshot.clone(),
+        Err(error) => {
+            let error = Some(describe_change_error(&change, error));
+            return Ok(ScheduledRun { error, report: encode_json(&report), ..run });
+        }
+    };
     if !held_back.is_empty() {
-        let after = snapshot.apply_change(&change).map(|applied| applied.snapshot);
-        report.held_back_ids =
-            NameIds::from_operations(after.as_ref().unwrap_or(snapshot), &held_back);
-        report.held_back_ids.retain_existing(snapshot);
+        report.record_held_back(&held_back, snapshot, after);
         run.held_back = Some(Change { operations: held_back }.encode().into());
     }
     run.change = (!change.operations.is_empty()).then(|| ChangeCommand {
@@ -109,3 +122,6 @@ fn prepare_run(state: &NodeState, schedule: &ScheduledChange) -> anyhow::Result<
     });
     Ok(ScheduledRun { report: encode_json(&report), ..run })
 }
+
+#[cfg(test)]
+mod tests;

@@ -61,15 +61,38 @@ impl Header {
     pub fn find(rows: &[Row]) -> Option<Self> {
         let rows = rows.iter().take(MAX_HEADER_ROW_COUNT).enumerate();
         rows.map(|(row_index, row)| Self::from_row(row_index, row))
-            .filter(|header| {
-                header.count_columns(Column::Name) > 0
-                    || (header.count_columns(Column::Number) > 0
-                        && header
-                            .columns
-                            .values()
-                            .any(|kind| matches!(kind, Column::Channel { .. })))
-            })
+            .filter(Self::identifies_users)
             .min_by_key(|header| Reverse(header.count_known_columns()))
+    }
+
+    fn identifies_users(&self) -> bool {
+        self.count_columns(Column::Name) > 0
+            || (self.count_columns(Column::Number) > 0
+                && self.columns.values().any(|kind| matches!(kind, Column::Channel { .. })))
+    }
+
+    /// Returns whether `row` alone would be the header of a roster.
+    pub fn is_complete(row: &Row) -> bool {
+        let header = Self::from_row(0, row);
+        let sets_routes = |kind: &Column| match kind {
+            Column::Channel { .. } => true,
+            Column::Site => header.count_columns(Column::Ignored) == 0,
+            _ => false,
+        };
+        header.identifies_users() && header.columns.values().any(sets_routes)
+    }
+
+    /// Returns whether the `rows` above this header hold another table, and not only titles.
+    pub fn follows_table(&self, rows: &[Row]) -> bool {
+        let is_tabular =
+            |row: &Row| row.cells.iter().filter(|cell| !cell.is_continuation).count() > 1;
+        let mut cells = rows[self.row_index].cells.iter();
+        let name = cells.find(|cell| self.columns.get(&cell.column) == Some(&Column::Name));
+        rows[..self.row_index].windows(2).any(|pair| {
+            let repeats_name =
+                pair[0].cells.iter().any(|cell| Some(&cell.text) == name.map(|name| &name.text));
+            Self::is_complete(&pair[0]) || (repeats_name && pair.iter().all(is_tabular))
+        })
     }
 
     pub fn count_columns(&self, kind: Column) -> usize {

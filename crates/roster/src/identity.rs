@@ -12,6 +12,38 @@ pub enum Identity<'a> {
     Invalid(String),
 }
 
+/// Returns the existing person that a row with `name` and `number` denotes.
+pub fn find_listed_user<'a>(
+    name: &str,
+    number: &str,
+    snapshot: &'a Snapshot,
+    resolver: &NameResolver,
+) -> Option<&'a User> {
+    let entry = Entry { name: name.into(), number: Some(number.into()), ..Entry::default() };
+    match Identity::from_entry(&entry, snapshot, resolver) {
+        Identity::Existing(user) => Some(user),
+        Identity::Unknown(_) | Identity::Invalid(_) => None,
+    }
+}
+
+/// Returns whether one of the two names has each word or initial of the other, in any order or
+/// Danish spelling.
+pub fn resembles_name(listed_name: &str, user: &User) -> bool {
+    let names =
+        [listed_name, user.get_plain_name(), &user.build_reference()].map(transliterate_name);
+    let [listed, plain, qualified] = names.each_ref().map(|name| {
+        let words = name.split(|character: char| !character.is_alphanumeric());
+        Vec::from_iter(words.filter(|word| !word.is_empty()))
+    });
+    let is_match = |word: &str, other: &str| {
+        word == other
+            || (word.len() == 1 && word.contains(char::is_alphabetic) && other.starts_with(word))
+    };
+    [(&listed, &qualified), (&plain, &listed)].iter().any(|(words, others)| {
+        words.iter().all(|word| others.iter().any(|other| is_match(word, other)))
+    })
+}
+
 impl<'a> Identity<'a> {
     pub fn from_entry(entry: &Entry, snapshot: &'a Snapshot, resolver: &NameResolver) -> Self {
         let name = resolver.resolve_reference(EntityKind::User, &entry.name);

@@ -3,7 +3,9 @@
 //! [`Roster::parse`] reads a file, [`Roster::plan_change`] compares it with a snapshot, and
 //! [`export_roster`] writes a snapshot in the same layout.
 
+mod cell_range;
 mod columns;
+mod conditional_format;
 mod conflicts;
 mod export;
 mod identity;
@@ -15,8 +17,10 @@ mod sheet_layout;
 mod suggestion;
 mod table;
 mod workbook;
+mod workbook_limits;
 
 pub use export::{ExportError, ExportFormat, export_roster};
+pub use identity::find_listed_user;
 pub use parse::{ParseRosterError, Roster};
 pub use plan::{Plan, PlanOptions};
 pub use preview::{InvalidRoster, Membership, RosterPreview, RowIssue, UserChange};

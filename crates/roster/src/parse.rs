@@ -104,6 +104,9 @@ impl Roster {
             return Err(ParseRosterError::UnclosedQuote(row));
         }
         let header = Header::find(&rows).ok_or(ParseRosterError::NoHeader)?;
+        if header.follows_table(&rows) {
+            return Err(ParseRosterError::SecondHeader(rows[header.row_index].number));
+        }
         let mut rows = rows.into_iter().skip(header.row_index);
         let header_row = rows.next().ok_or(ParseRosterError::NoHeader)?;
         for (kind, column) in
@@ -157,18 +160,28 @@ impl Roster {
         Self { entries: entries.cloned().collect(), ignored_columns, hidden_columns, ..*self }
     }
 
-    /// Calls `update_name` on each user's and channel's name. Removes the rows for which it fails,
-    /// and returns one line for each.
+    /// Returns each user's name with the row's number, and each channel's name.
+    pub fn iter_names(&self) -> impl Iterator<Item = (EntityKind, &str, Option<&str>)> {
+        self.entries.iter().flat_map(|Entry { name, number, memberships, .. }| {
+            let channels = memberships.iter().map(|membership| &*membership.channel);
+            std::iter::once((EntityKind::User, &**name, number.as_deref()))
+                .chain(channels.map(|name| (EntityKind::Channel, name, None)))
+        })
+    }
+
+    /// Calls `update_name` on each item of [`Self::iter_names`]. Removes the rows for which it
+    /// fails, and returns one line for each.
     pub fn update_names(
         &mut self,
-        mut update_name: impl FnMut(EntityKind, &mut String) -> Result<(), String>,
+        update_name: impl Fn(EntityKind, &mut String, &mut Option<String>) -> Result<(), String>,
     ) -> Vec<String> {
         let mut removed_rows = Vec::new();
-        self.entries.retain_mut(|Entry { row, name, memberships, .. }| {
+        self.entries.retain_mut(|Entry { row, name, number, memberships, .. }| {
             let mut channels = memberships.iter_mut().map(|membership| &mut membership.channel);
-            let result = update_name(EntityKind::User, name).and_then(|()| {
-                channels.try_for_each(|name| update_name(EntityKind::Channel, name))
+            let result = update_name(EntityKind::User, name, number).and_then(|()| {
+                channels.try_for_each(|name| update_name(EntityKind::Channel, name, &mut None))
             });
+            let name = number.as_ref().filter(|_| name.is_empty()).unwrap_or(name);
             result
                 .map_err(|cause| removed_rows.push(format!("row {row} ({name}): {cause}")))
                 .is_ok()
@@ -203,18 +216,25 @@ fn select_sheet(bytes: &[u8], sheet: Option<&str>) -> Result<Table, ParseRosterE
 
 /// Uses the delimiter that reveals the most known columns.
 fn split_text(text: &str) -> Result<Table, ParseRosterError> {
-    let scores = DELIMITERS.into_iter().filter_map(|delimiter| {
-        let header = Header::find(&read_csv(text, delimiter, MAX_HEADER_ROW_COUNT).ok()?.rows)?;
-        Some((delimiter, header.count_known_columns()))
-    });
+    let mut scores = Vec::new();
+    for delimiter in DELIMITERS {
+        let header = Header::find(&read_csv(text, delimiter, MAX_HEADER_ROW_COUNT)?.rows);
+        scores.extend(header.map(|header| (delimiter, header.count_known_columns())));
+    }
     let (delimiter, _) =
-        scores.max_by_key(|(_, score)| *score).ok_or(ParseRosterError::NoHeader)?;
+        scores.into_iter().max_by_key(|(_, score)| *score).ok_or(ParseRosterError::NoHeader)?;
     read_csv(text, delimiter, usize::MAX)
 }
 
-/// Returns whether two cells of `row`, one of them the name's or number's, are among `header_texts`.
+/// Returns whether two cells of `row`, one of them the name's or number's, are among `header_texts`,
+/// or whether it is a header with no digit.
 /// [`Column::from_header`] alone would also match the user `User 1` in the channel `Channel 2`.
 fn is_header_row(row: &Row, header_texts: &HashSet<&str>) -> bool {
+    if !row.cells.iter().any(|cell| cell.text.contains(char::is_numeric))
+        && Header::is_complete(row)
+    {
+        return true;
+    }
     let mut cells = row.cells.iter().filter(|cell| header_texts.contains(&*cell.text));
     cells.clone().count() > 1
         && cells

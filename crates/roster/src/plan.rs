@@ -9,7 +9,7 @@ use quayvox_routing::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::identity::Identity;
+use crate::identity::{Identity, resembles_name};
 use crate::parse::Entry;
 use crate::suggestion::NameIndex;
 use crate::{InvalidRoster, Membership, Roster, RosterPreview, RowIssue, UserChange};
@@ -206,6 +206,9 @@ impl Planner<'_> {
             row,
             user: name?,
             is_new: user.is_none(),
+            mismatched_name: user
+                .filter(|user| entry.number.is_some() && !resembles_name(&entry.name, user))
+                .map(|_| entry.name.clone()),
             number,
             site: site.filter(|_| site != home_site).map(|site| site.name.to_string()),
             before,

@@ -41,6 +41,10 @@ pub struct UserChange {
     /// The employee number that the row assigns.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub number: Option<String>,
+    /// The row's name, if it does not resemble that of the owner of the row's number. The roster
+    /// then needs `confirmed`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub mismatched_name: Option<String>,
     /// The new home site, if it changes.
     pub site: Option<String>,
     pub before: Vec<Membership>,
@@ -61,6 +65,14 @@ pub struct RowIssue {
 pub struct InvalidRoster {
     issue_count: usize,
     issues: Vec<RowIssue>,
+}
+
+impl UserChange {
+    pub fn describe_name_mismatch(&self) -> Option<String> {
+        let Self { row, user, mismatched_name, .. } = self;
+        let name = mismatched_name.as_ref()?;
+        Some(format!("row {row} has the name {name:?}, but the number of {user:?}"))
+    }
 }
 
 impl RosterPreview {

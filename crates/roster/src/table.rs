@@ -10,6 +10,8 @@ use crate::{MAX_ROW_COUNT, ParseRosterError};
 /// In bytes after the first that is not ASCII. Detection is far slower than parsing.
 const ENCODING_SAMPLE_SIZE: usize = 256 << 10;
 const MAX_CELL_COUNT: usize = 4_000_000;
+/// In bytes, of all cells together. Shared strings and merged ranges repeat a text at no cost in a file.
+const MAX_TEXT_SIZE: usize = 64 << 20;
 /// Longer than any name. A workbook can repeat one long string in every cell, so the rest is cut.
 pub const MAX_CELL_LENGTH: usize = 200;
 /// A spreadsheet evaluates a CSV cell that starts with one of these.
@@ -26,8 +28,14 @@ pub enum CellDefect {
     Uncalculated,
     #[error("has a date or number format that is not read; enter the name as text")]
     AmbiguousFormat,
+    #[error("is a date or a time; format the cell as text, and enter it again")]
+    Date,
     #[error("is struck through; clear the cell, or remove the strikethrough")]
     Strikethrough,
+    #[error(
+        "has a conditional format that may strike it through; remove that rule, or give it a formula such as $C2=\"Syg\""
+    )]
+    ConditionalStrikethrough,
     #[error("is merged across columns of different kinds; unmerge it, or remove the row")]
     MergedAcrossKinds,
 }
@@ -115,22 +123,22 @@ pub fn check_limit(count: usize, limit: usize, unit: &'static str) -> Result<(),
 pub struct TableBuilder {
     rows: Vec<Row>,
     cell_count: usize,
+    text_size: usize,
 }
 
 impl TableBuilder {
-    pub fn add_cell(&mut self, row_number: usize, cell: Cell) -> Result<(), ParseRosterError> {
-        self.count_cells(1)?;
-        self.push_cell(row_number, cell)
-    }
-
-    pub fn count_cells(&mut self, count: usize) -> Result<(), ParseRosterError> {
+    /// Charges `count` cells with `text` to the limits.
+    pub fn count_cells(&mut self, count: usize, text: &str) -> Result<(), ParseRosterError> {
         self.cell_count += count;
-        check_limit(self.cell_count, MAX_CELL_COUNT, "cells")
+        self.text_size += count * text.len();
+        check_limit(self.cell_count, MAX_CELL_COUNT, "cells")?;
+        check_limit(self.text_size, MAX_TEXT_SIZE, "bytes of text")
     }
 
-    /// Appends a cell that is already counted.
-    pub fn push_cell(&mut self, number: usize, cell: Cell) -> Result<(), ParseRosterError> {
+    /// Ignores an empty cell.
+    pub fn add_cell(&mut self, number: usize, cell: Cell) -> Result<(), ParseRosterError> {
         if !normalize_spacing(&cell.text).is_empty() {
+            self.count_cells(1, &cell.text)?;
             match self.rows.last_mut().filter(|row| row.number == number) {
                 Some(row) => row.cells.push(cell),
                 None => self.rows.push(Row { number, cells: vec![cell] }),

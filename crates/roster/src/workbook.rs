@@ -5,17 +5,20 @@ use std::io::{self, Cursor, Read};
 
 use calamine::{DataRef, Dimensions, Reader, SheetType, SheetVisible, Style, Xlsx, XlsxError};
 
-use crate::ParseRosterError;
+use crate::conditional_format::StrikethroughRules;
 use crate::number_format::{format_number, format_text};
 use crate::sheet_layout::{
-    Archive, SheetLayout, find_struck_strings, has_calculated_results, read_sheet_paths,
+    Archive, SheetLayout, find_struck_elements, has_calculated_results, read_sheet_paths,
 };
 use crate::table::{
-    Cell, CellDefect, MAX_CELL_LENGTH, Table, TableBuilder, check_limit, clip_text,
+    Cell, CellDefect, MAX_CELL_LENGTH, Row, Table, TableBuilder, check_limit, clip_text,
 };
+use crate::workbook_limits::check_workbook_limits;
+use crate::{MAX_ROW_COUNT, ParseRosterError};
 
 const MAX_UNCOMPRESSED_SIZE: usize = 128 << 20;
 const MAX_SHEET_COUNT: usize = 100;
+const MAX_MERGED_CELL_COUNT: usize = 1_000_000;
 
 /// Returns the name and the contents of each visible worksheet.
 pub fn read_workbook(bytes: &[u8]) -> Result<Vec<(String, Table)>, ParseRosterError> {
@@ -28,6 +31,7 @@ pub fn read_workbook(bytes: &[u8]) -> Result<Vec<(String, Table)>, ParseRosterEr
     }
     let size = measure_uncompressed_size(&mut archive).map_err(XlsxError::Zip)?;
     check_limit(size, MAX_UNCOMPRESSED_SIZE, "bytes when uncompressed")?;
+    check_workbook_limits(&mut archive)?;
     let mut workbook = Xlsx::new(Cursor::new(bytes))?;
     let mut sheets = workbook.sheets_metadata().to_vec();
     sheets.retain(|sheet| {
@@ -35,24 +39,25 @@ pub fn read_workbook(bytes: &[u8]) -> Result<Vec<(String, Table)>, ParseRosterEr
     });
     check_limit(sheets.len(), MAX_SHEET_COUNT, "sheets")?;
     let has_results = has_calculated_results(&mut archive)?;
-    let struck_strings = find_struck_strings(&mut archive)?;
+    let struck_strings = find_struck_elements(&mut archive, "xl/sharedStrings.xml", "si")?;
+    let struck_formats = find_struck_elements(&mut archive, "xl/styles.xml", "dxf")?;
     let paths = read_sheet_paths(&mut archive)?;
     let (mut builder, mut tables) = (TableBuilder::default(), Vec::new());
     for sheet in sheets {
         let path = paths.get(&sheet.name);
         let path = path.ok_or_else(|| XlsxError::WorksheetNotFound(sheet.name.clone()))?;
         let layout = SheetLayout::read(&mut archive, path, has_results, &struck_strings)?;
-        let merged_ranges = workbook.merge_cells_by_sheet_name(&sheet.name)?;
+        let mut rules = StrikethroughRules::read(&mut archive, path, &struck_formats)?;
         // A dense range would allocate every cell between two distant ones.
         let mut reader = workbook.worksheet_cells_reader(&sheet.name)?;
         let mut cell_index = 0;
         while let Some((stored, style_index)) = reader.next_cell_with_style_id()? {
             let (row_index, column) = stored.get_position();
+            let is_calculated = !layout.uncalculated_cells.contains(&cell_index);
+            rules.record_value((row_index, column), stored.get_value(), is_calculated);
             let (text, defect) = match stored.get_value() {
                 DataRef::Error(error) => (error.to_string(), Some(CellDefect::FormulaError)),
-                _ if layout.uncalculated_cells.contains(&cell_index) => {
-                    ("=".into(), Some(CellDefect::Uncalculated))
-                }
+                _ if !is_calculated => ("=".into(), Some(CellDefect::Uncalculated)),
                 DataRef::Int(0) | DataRef::Float(0.0) if layout.hides_zeros => {
                     (String::new(), None)
                 }
@@ -63,9 +68,10 @@ pub fn read_workbook(bytes: &[u8]) -> Result<Vec<(String, Table)>, ParseRosterEr
             builder.add_cell(row_index as usize + 1, Cell::new(column as usize, &text, defect))?;
             cell_index += 1;
         }
-        fill_merged_ranges(&mut builder, &merged_ranges)?;
-        let (rows, hidden_rows) = (builder.take_rows(), layout.hidden_rows);
-        let mut table = Table { rows, hidden_rows, ..Table::default() };
+        let mut rows = sort_cells(builder.take_rows());
+        rules.mark_cells(&mut rows)?;
+        let rows = fill_merged_ranges(&mut builder, rows, &layout.merged_ranges)?;
+        let mut table = Table { rows, hidden_rows: layout.hidden_rows, ..Table::default() };
         table.remove_hidden_columns(&layout.hidden_columns);
         tables.push((sheet.name, table));
     }
@@ -92,41 +98,59 @@ fn format_cell(value: &DataRef, style: Option<&Style>) -> (String, Option<CellDe
         other => Err(calamine::Data::from(other.clone()).to_string()),
     };
     let font = style.and_then(|style| style.font.as_ref());
-    match shown {
-        Ok(text) => {
-            (text, font.is_some_and(|font| font.strikethrough).then_some(CellDefect::Strikethrough))
+    let defect = match value {
+        _ if font.is_some_and(|font| font.strikethrough) => Some(CellDefect::Strikethrough),
+        DataRef::DateTime(_) | DataRef::DateTimeIso(_) => Some(CellDefect::Date),
+        _ => shown.is_err().then_some(CellDefect::AmbiguousFormat),
+    };
+    (shown.unwrap_or_else(|stored| stored), defect)
+}
+
+/// A file may list its cells in any order.
+fn sort_cells(mut rows: Vec<Row>) -> Vec<Row> {
+    rows.sort_by_key(|row| row.number);
+    rows.dedup_by(|next, row| {
+        let is_same_row = next.number == row.number;
+        if is_same_row {
+            row.cells.append(&mut next.cells);
         }
-        Err(stored) => (stored, Some(CellDefect::AmbiguousFormat)),
-    }
+        is_same_row
+    });
+    rows.iter_mut().for_each(|row| row.cells.sort_by_key(|cell| cell.column));
+    rows
 }
 
 /// Gives each cell of a merged range the value that the range shows: that of its first cell.
 fn fill_merged_ranges(
     builder: &mut TableBuilder,
+    rows: Vec<Row>,
     ranges: &[Dimensions],
-) -> Result<(), ParseRosterError> {
-    if ranges.is_empty() {
-        return Ok(());
-    }
-    let mut cells = BTreeMap::new();
-    for row in builder.take_rows() {
-        cells.extend(row.cells.into_iter().map(|cell| ((row.number, cell.column), cell)));
-    }
+) -> Result<Vec<Row>, ParseRosterError> {
+    let mut rows = BTreeMap::from_iter(rows.into_iter().map(|row| (row.number, row.cells)));
+    let mut merged_cell_count = 0;
     for Dimensions { start, end } in ranges {
         let [start, end] = [start, end].map(|(row, column)| (*row as usize + 1, *column as usize));
-        let shown = cells.get(&start).cloned();
+        let shown = rows.get(&start.0).and_then(|cells| {
+            Some(cells[cells.binary_search_by_key(&start.1, |cell| cell.column).ok()?].clone())
+        });
+        let width = if shown.is_some() { end.1 + 1 - start.1 } else { 1 };
+        let cell_count = (end.0 + 1 - start.0) * width;
+        merged_cell_count += cell_count;
+        check_limit(merged_cell_count, MAX_MERGED_CELL_COUNT, "merged cells")?;
+        builder.count_cells(cell_count, shown.as_ref().map_or("", |cell| &cell.text))?;
         for row_number in start.0..=end.0 {
-            builder.count_cells((end.1 + 1).saturating_sub(start.1).max(1))?;
-            for column in start.1..=end.1 {
-                let is_continuation = column > start.1;
-                match shown.clone().map(|cell| Cell { column, is_continuation, ..cell }) {
-                    Some(cell) => cells.insert((row_number, column), cell),
-                    None => cells.remove(&(row_number, column)),
-                };
-            }
+            let cells = rows.entry(row_number).or_default();
+            let [first_index, end_index] = [start.1, end.1 + 1]
+                .map(|column| cells.partition_point(|cell| cell.column < column));
+            let copies = (start.1..=end.1).map_while(|column| {
+                Some(Cell { column, is_continuation: column > start.1, ..shown.clone()? })
+            });
+            cells.splice(first_index..end_index, copies);
         }
     }
-    cells.into_iter().try_for_each(|((row_number, _), cell)| builder.push_cell(row_number, cell))
+    rows.retain(|_, cells| !cells.is_empty());
+    check_limit(rows.len(), MAX_ROW_COUNT, "rows")?;
+    Ok(rows.into_iter().map(|(number, cells)| Row { number, cells }).collect())
 }
 
 /// Stops just past the limit. The sizes that an archive declares may be false.

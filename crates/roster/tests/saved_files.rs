@@ -4,7 +4,9 @@ use std::io::{Cursor, Write};
 
 use quayvox_roster::*;
 use quayvox_routing::{Change, Lineage, MAX_OPERATION_COUNT, Operation, Snapshot};
-use rust_xlsxwriter::{ExcelDateTime, Format, Formula, Workbook, Worksheet, XlsxError};
+use rust_xlsxwriter::{
+    ConditionalFormatFormula, ExcelDateTime, Format, Formula, Workbook, Worksheet, XlsxError,
+};
 
 const USERS: [&str; 4] = ["Søren Ågård", "René Holm", "Anna Bæk", "Per Lund"];
 const CREATE_ALL: PlanOptions = PlanOptions { create_users: true, create_channels: true };
@@ -47,6 +49,10 @@ fn create_workbook(
 }
 
 fn hide_zeros(workbook: &[u8]) -> Vec<u8> {
+    replace_xml(workbook, "<sheetView ", r#"<sheetView showZeros="0" "#)
+}
+
+fn replace_xml(workbook: &[u8], old_text: &str, new_text: &str) -> Vec<u8> {
     let mut archive = zip::ZipArchive::new(Cursor::new(workbook)).unwrap();
     let mut writer = zip::ZipWriter::new(Cursor::new(Vec::new()));
     for index in 0..archive.len() {
@@ -54,9 +60,7 @@ fn hide_zeros(workbook: &[u8]) -> Vec<u8> {
         let options = zip::write::SimpleFileOptions::default();
         writer.start_file_from_path(entry.enclosed_name().unwrap(), options).unwrap();
         let xml = std::io::read_to_string(entry).unwrap();
-        writer
-            .write_all(xml.replace("<sheetView ", r#"<sheetView showZeros="0" "#).as_bytes())
-            .unwrap();
+        writer.write_all(xml.replace(old_text, new_text).as_bytes()).unwrap();
     }
     writer.finish().unwrap().into_inner()
 }
@@ -180,4 +184,100 @@ fn planning_stops_at_the_operation_limit() {
     let preview = plan_file(&create_port(), file.as_bytes()).preview;
     assert_eq!((preview.issue_count, preview.issues[0].row), (1, MAX_OPERATION_COUNT / 20 + 1));
     assert!(preview.issues[0].message.contains("limit of 500000"));
+}
+
+#[track_caller]
+fn assert_refused(file: &[u8], expected_text: &str) {
+    let message = Roster::parse(file, None).map(drop).expect_err(expected_text).to_string();
+    assert!(message.contains(expected_text), "expected {expected_text:?} in {message:?}");
+}
+
+fn append_to_sheet(workbook: &[u8], xml: &str) -> Vec<u8> {
+    replace_xml(workbook, "</sheetData>", &format!("</sheetData>{xml}"))
+}
+
+#[test]
+fn a_second_table_is_refused_in_either_order_and_titles_are_not() {
+    for first_table in
+        ["Navn;Kanal\nBo;7", "Lønnr.;Kanal\n12;7", "Name;Site\nBo", "Navn;Sjak\nBo;7"]
+    {
+        let file = format!("{first_table}\nNavn;Kanal;Lytter\nPer Lund;7;07");
+        assert_refused(file.as_bytes(), "row 3 is a second header");
+    }
+    assert_refused(b"Navn;Kanal\nBo;7\nName;Listen\nPer Lund;7", "row 3 is a second header");
+    for title in ["Navn\nMette", "Navn:;Mette\nDato:;12.3.", "Navn;Kanal"] {
+        let file = format!("{title}\nNavn;Kanal;Lytter\n{};7", USERS[0]);
+        assert_eq!(apply_file(file.as_bytes())[0], "7");
+    }
+}
+
+#[test]
+fn a_date_is_not_an_employee_number() {
+    let date = ExcelDateTime::from_ymd(2027, 3, 12).unwrap();
+    let format = Format::new().set_num_format("dd-mm");
+    let file = create_workbook(|sheet| {
+        sheet.write(0, 3, "Lønnr.")?.write_with_format(1, 3, &date, &format)
+    });
+    assert_refused(&file, "cell D2");
+}
+
+#[test]
+fn a_cell_that_a_rule_may_strike_through_is_refused() {
+    let create_file = |formula: &str, status: &str, format: Format| {
+        create_workbook(|sheet| {
+            let rule = ConditionalFormatFormula::new().set_rule(formula).set_format(format);
+            sheet.write(0, 3, "Status")?.write(1, 1, "7")?;
+            sheet.write_row(2, 0, [USERS[1], "7", "", status])?;
+            sheet.add_conditional_format(1, 0, 99, 1, &rule)
+        })
+    };
+    let struck = Format::new().set_font_strikethrough();
+    for (formula, status, expected_text) in [
+        (r#"$D2="Syg""#, "SYG", "A3 (\"René Holm\") is struck through"),
+        (r#"$D2<>"""#, " ", "A3 (\"René Holm\") is struck through"),
+        (r#"C2="Syg""#, "Syg", "B3 (\"7\") is struck through"),
+        (r#"$D$3="Syg""#, "Syg", "A2 (\"Søren Ågård\") is struck through"),
+        (r#"LEN($D2)>0"#, "", "A2 (\"Søren Ågård\") has a conditional format"),
+    ] {
+        assert_refused(&create_file(formula, status, struck.clone()), expected_text);
+    }
+    assert_eq!(apply_file(&create_file(r#"$D2="Syg""#, "Rask", struck))[1], "7");
+    let bold = create_file(r#"LEN($D2)>0"#, "Syg", Format::new().set_bold());
+    assert_eq!(apply_file(&bold)[1], "7");
+    let extension = r#"<extLst><ext><x14:conditionalFormatting><x14:cfRule type="expression">
+        <xm:f>Status!$A2="Syg"</xm:f><x14:dxf><font><strike/></font></x14:dxf></x14:cfRule>
+        <xm:sqref>B3</xm:sqref></x14:conditionalFormatting></ext></extLst>"#;
+    assert_refused(&append_to_sheet(&bold, extension), "B3 (\"7\") has a conditional format");
+}
+
+#[test]
+fn drop_down_lists_merged_rows_and_empty_rows_are_accepted() {
+    let workbook = create_workbook(|sheet| sheet.write(1, 1, "7"));
+    let drop_down =
+        "<extLst><ext><x14:formula1><xm:f>Lister!A1:A2</xm:f></x14:formula1></ext></extLst>";
+    for file in [
+        append_to_sheet(&workbook, drop_down),
+        append_to_sheet(&workbook, r#"<mergeCells><mergeCell ref="3:3"/></mergeCells>"#),
+        format!("Navn;Kanal;;\n{};7;;\n{}", USERS[0], ";;;\n".repeat(1_048_574)).into(),
+    ] {
+        assert_eq!(apply_file(&file)[0], "7");
+    }
+}
+
+#[test]
+fn a_style_table_that_multiplies_a_long_font_name_is_refused() {
+    let workbook = create_workbook(|sheet| sheet.write(1, 1, "7"));
+    let styles = format!("{}</cellXfs>", r#"<xf fontId="0"/>"#.repeat(1000));
+    let workbook = replace_xml(&workbook, "</cellXfs>", &styles);
+    let name = format!(r#"<name val="{}"#, "A".repeat(100_000));
+    assert_refused(&replace_xml(&workbook, r#"<name val=""#, &name), "at most");
+}
+
+#[test]
+fn a_merged_range_that_multiplies_a_cell_is_refused() {
+    for (text, range) in [("N".into(), "D2:W190000"), ("N".repeat(190), "D2:W30000")] {
+        let workbook = create_workbook(|sheet| sheet.write(0, 3, "Note")?.write(1, 3, text));
+        let xml = format!(r#"<mergeCells><mergeCell ref="{range}"/></mergeCells>"#);
+        assert_refused(&append_to_sheet(&workbook, &xml), "at most");
+    }
 }

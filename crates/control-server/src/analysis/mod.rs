@@ -4,7 +4,10 @@ pub mod audit_filter;
 pub mod audit_format;
 pub mod effect;
 pub mod explanation;
+mod held_back;
 pub mod name_history;
+pub mod name_ids;
+pub mod name_translator;
 pub mod safety;
 pub mod undo;
 

@@ -4,9 +4,10 @@
 use std::collections::BTreeSet;
 
 use quayvox_routing::{
-    Change, Channel, ChannelId, HeadsetId, Operation, SiteId, Snapshot, User, UserId, fold_name,
+    Change, Channel, ChannelId, HeadsetId, Operation, SiteId, Snapshot, User, UserId,
 };
 
+use super::held_back::HeldBackOperations;
 use crate::state::NodeState;
 
 const MAX_DESCRIBED_LOSS_COUNT: usize = 50;
@@ -88,40 +89,30 @@ impl<'a> SafetyRisks<'a> {
             }
         };
         let (mut snapshot, mut accepted) = (self.state.snapshot.clone(), Vec::new());
-        let mut held_back: Vec<Operation> = Vec::new();
+        let mut held_back = HeldBackOperations::default();
         for operation in operations {
             let after = snapshot.apply_change(&operation.clone().into()).ok();
-            let after = after.map(|applied| applied.snapshot);
+            let is_independent = !held_back.blocks_operation(&snapshot, &operation);
+            let after = after.filter(|_| is_independent).map(|applied| applied.snapshot);
             match after
                 .filter(|after| !collect_losses(self.state, &snapshot, after).iter().any(is_risk))
             {
                 Some(after) => {
+                    if !operation.list_changed_names().is_empty() {
+                        held_back.follow_renames(&snapshot, &after);
+                    }
                     snapshot = after;
-                    follow_rename(&operation, &mut held_back);
                     accepted.push(operation);
                 }
-                None => held_back.push(operation),
+                None => held_back.push_operation(&snapshot, operation),
             }
         }
-        (accepted, held_back)
+        (accepted, held_back.operations)
     }
 }
 
-pub fn has_safety_critical_channel(snapshot: &Snapshot) -> bool {
+fn has_safety_critical_channel(snapshot: &Snapshot) -> bool {
     snapshot.channels.values().any(|channel| channel.safety_critical)
-}
-
-fn follow_rename(rename: &Operation, operations: &mut [Operation]) {
-    let Some((renamed_kind, Some(old_name), Some(new_name))) = rename.get_name_change() else {
-        return;
-    };
-    for operation in operations {
-        operation.visit_names_mut(|kind, _, name| {
-            if kind == renamed_kind && fold_name(name) == fold_name(old_name) {
-                *name = new_name.into();
-            }
-        });
-    }
 }
 
 /// Considers the channels that are safety-critical and in use in `state`.

@@ -1,9 +1,36 @@
-//! Finds later changes that an undo would overwrite.
+//! Adapts an undo to later renames, and finds later changes that it would overwrite.
+
+use std::collections::BTreeSet;
 
 use quayvox_control::AuditRecord;
-use quayvox_routing::{Affected, Applied, ChannelId, Operation, Snapshot, User, UserId};
+use quayvox_routing::{Affected, Applied, ChannelId, NameKey, Operation, Snapshot, User, UserId};
 
+use super::name_ids::{NameIds, Reference, list_name_changes};
+use super::name_translator::NameTranslator;
 use crate::state::NodeState;
+
+/// Gives `inverse`, the operations that revert `record`, the current names of their entities.
+pub fn translate_inverse(
+    state: &NodeState,
+    record: &AuditRecord,
+    inverse: &mut [Operation],
+) -> Result<(), String> {
+    let references = Reference::collect_from(inverse).into_iter();
+    let names = BTreeSet::from_iter(
+        references.map(|Reference { kind, name, .. }| NameKey::new(kind, name)),
+    );
+    let revision = record.get_revision();
+    let unrelated_records = (state.audit.iter_from(revision).skip(1)).take_while(|later| {
+        !list_name_changes(later).iter().flatten().any(|key| names.contains(key))
+    });
+    if revision.version.0 + unrelated_records.count() as u64 == state.snapshot.revision.version.0 {
+        return Ok(());
+    }
+    let snapshot = state.snapshot_cache.rebuild_snapshot(state, revision);
+    let ids = NameIds::from_operations(&snapshot.ok_or("a name may have changed")?, inverse);
+    let mut translator = NameTranslator::new(ids, &state.snapshot);
+    inverse.iter_mut().try_for_each(|operation| translator.translate_operation(operation))
+}
 
 /// Describes the first user or channel on which `inverse`, the operations that revert `record`,
 /// would overwrite a later change.
@@ -106,9 +133,8 @@ impl UndoneChange {
                 || channels.any(|channel| differs_from_after(later, channel));
         };
         let mut channels = before.channels.iter().chain(&after.channels);
-        // A later change may rely on a mute, and the undo's operations rely on the name.
+        // A later change may rely on a mute.
         (before.muted != after.muted && user.get_edit_version() > after.get_edit_version())
-            || after.build_reference() != user.build_reference()
             || (get_settings(before) != get_settings(after) && has_new_settings)
             || channels.any(|channel| {
                 differs_from_after(&self.before, channel) && differs_from_after(later, channel)

@@ -13,8 +13,8 @@ use tokio::task::block_in_place;
 use super::directory::require_user;
 use super::prelude::*;
 use crate::analysis::effect::{build_effect, create_tracker};
-use crate::analysis::safety::{SafetyRisks, has_safety_critical_channel};
-use crate::analysis::undo::find_undo_conflict;
+use crate::analysis::safety::SafetyRisks;
+use crate::analysis::undo::{find_undo_conflict, translate_inverse};
 
 const MAX_WAIT_MS: u64 = 30_000;
 /// A larger change is prepared without blocking other requests.
@@ -52,9 +52,9 @@ pub async fn submit_change(
         caller.wait_for_upgraded_relays().await;
     }
     caller.authorize_operations(&operations)?;
-    // The check needs current routes, and must know whether an earlier attempt has applied.
-    let is_checked = !confirmed && has_safety_critical_channel(&caller.get_state().snapshot);
-    let state = caller.read_state_allowing_stale(!is_checked).await?;
+    // Names and risks depend on the current routes. Only a committed key's result does not.
+    let is_retry = caller.get_state().has_key(&caller.actor, &key);
+    let state = caller.read_state_allowing_stale(is_retry).await?;
     let is_large = operations.len() > MAX_INLINE_OPERATION_COUNT;
     let build_command = || {
         let mut change = Change { operations };
@@ -64,10 +64,16 @@ pub async fn submit_change(
         follow_renames(&mut change.operations, badges.len(), &state.snapshot);
         match state.get_key_result(&caller.actor, &key) {
             Some(Ok(revision)) => authorize_retry(caller, &state, revision.version)?,
-            None if is_checked => {
-                require_no_risk(&SafetyRisks::from_operations(&state, &change.operations))?
+            Some(Err(_)) => {}
+            None => {
+                base_version
+                    .iter()
+                    .try_for_each(|version| state.check_base_version(*version))
+                    .map_err(reject_as_conflict)?;
+                if !confirmed {
+                    require_no_risk(&SafetyRisks::from_operations(&state, &change.operations))?;
+                }
             }
-            _ => {}
         }
         let change = change.encode();
         let hashes = (!badges.is_empty()).then(|| {
@@ -186,11 +192,15 @@ fn derive_inverse(state: &NodeState, version: Version) -> HttpResult<Vec<Operati
             "version {version} cannot be undone: it altered nothing, was a sign-in or a call, or made a permanent change to a site, node, headset or badge"
         ))
     })?;
-    let operations = Change::decode(inverse).map_err(HttpError::invalid)?.operations;
-    if let Some(entity) = block_in_place(|| find_undo_conflict(state, &record, &operations)) {
-        let message =
-            format!("{entity} was changed after version {version}; review that change first");
-        return Err(HttpError::new(ErrorCode::Conflict, message));
+    let mut operations = Change::decode(inverse).map_err(HttpError::invalid)?.operations;
+    let conflict = block_in_place(|| {
+        translate_inverse(state, &record, &mut operations)
+            .err()
+            .or_else(|| Some(find_undo_conflict(state, &record, &operations)? + " was changed"))
+    });
+    if let Some(conflict) = conflict {
+        let message = format!("{conflict} after version {version}; review that change first");
+        return Err(reject_as_conflict(message));
     }
     Ok(operations)
 }
@@ -234,7 +244,14 @@ fn derive_revocations(state: &State, user: &User) -> HttpResult<Vec<Operation>> 
         .collect())
 }
 
+pub fn reject_as_conflict(message: impl ToString) -> HttpError {
+    HttpError::new(ErrorCode::Conflict, message)
+}
+
 fn reject_unknown_version(state: &State, version: Version) -> HttpError {
+    if let Err(rejection) = state.check_lineage(version) {
+        return reject_as_conflict(rejection);
+    }
     let current = state.snapshot.revision.version;
     let message =
         format!("version {version} is not in the audit log; the current one is {current}");

@@ -14,10 +14,11 @@ use quayvox_roster::{
 };
 use quayvox_routing::{Operation, Revision, Version};
 use serde::Deserialize;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::task::block_in_place;
 use utoipa::IntoParams;
 
-use super::changes::{authorize_retry, submit_change};
+use super::changes::{authorize_retry, reject_as_conflict, submit_change};
 use super::prelude::*;
 use super::schedules::add_schedule;
 use crate::analysis::safety::SafetyRisks;
@@ -26,6 +27,11 @@ use crate::previews::PreviewSnapshots;
 use crate::scheduled_work::ScheduledWork;
 
 const MAX_LISTED_CONFLICT_COUNT: usize = 10;
+/// A roster with more names keeps its [`PARSER`] permit until its request ends.
+const MAX_CONCURRENT_NAME_COUNT: usize = 50_000;
+
+/// A small workbook can expand to hundreds of megabytes, so one is parsed at a time.
+static PARSER: Semaphore = Semaphore::const_new(1);
 
 pub fn build_router() -> ApiRouter {
     ApiRouter::new()
@@ -52,7 +58,8 @@ struct RosterQuery {
     base_version: Option<u64>,
     /// For `apply`: leaves out the conflicting rows, instead of failing.
     skip_conflicts: bool,
-    /// For `apply`: allows taking users out of safety-critical channels that are in use.
+    /// For `apply`: allows taking users out of safety-critical channels that are in use. For `apply`
+    /// and `schedule`: allows rows with a `mismatched_name`.
     confirmed: bool,
     /// For `schedule`: a time with a UTC offset, or a local time such as `2027-03-28 06:00`.
     at: Option<String>,
@@ -67,11 +74,29 @@ impl RosterQuery {
         PlanOptions { create_users: self.create_users, create_channels: self.create_channels }
     }
 
-    fn parse_roster(&self, file: &[u8]) -> HttpResult<Roster> {
-        block_in_place(|| Roster::parse(file, self.sheet.as_deref())).map_err(|error| match error {
+    async fn parse_roster(
+        &self,
+        file: &[u8],
+    ) -> HttpResult<(Roster, Option<SemaphorePermit<'static>>)> {
+        let permit = PARSER.acquire().await.expect("the semaphore is never closed");
+        let result = block_in_place(|| Roster::parse(file, self.sheet.as_deref()));
+        let roster = result.map_err(|error| match error {
             ParseRosterError::TooLarge { .. } => HttpError::new(ErrorCode::TooLarge, error),
             _ => HttpError::invalid(error),
-        })
+        })?;
+        let is_large = roster.iter_names().nth(MAX_CONCURRENT_NAME_COUNT).is_some();
+        Ok((roster, is_large.then_some(permit)))
+    }
+
+    fn require_matching_names(&self, preview: &RosterPreview) -> HttpResult<()> {
+        let mut mismatches = preview.changes.iter().filter_map(UserChange::describe_name_mismatch);
+        let mut listed = Vec::from_iter(mismatches.by_ref().take(MAX_LISTED_CONFLICT_COUNT));
+        if listed.is_empty() || self.confirmed {
+            return Ok(());
+        }
+        let omitted_count = mismatches.count();
+        listed.extend((omitted_count > 0).then(|| format!("and {omitted_count} more")));
+        Err(HttpError::new(ErrorCode::ConfirmationRequired, listed.join("; ")))
     }
 
     fn plan_change(&self, caller: &Caller, roster: &Roster, state: &NodeState) -> Plan {
@@ -100,6 +125,7 @@ impl RosterQuery {
         previews: &PreviewSnapshots,
     ) -> HttpResult<Vec<UserChange>> {
         let Some(version) = self.base_version.map(Version) else { return Ok(Vec::new()) };
+        state.check_base_version(version).map_err(reject_as_conflict)?;
         let revision = Revision { version, ..state.snapshot.revision };
         let base = previews
             .find_snapshot(state, version)
@@ -134,7 +160,7 @@ async fn preview_roster(
     Query(query): Query<RosterQuery>,
     Body(file): Body,
 ) -> HttpResult<Response> {
-    let roster = query.parse_roster(&file)?;
+    let (roster, _permit) = query.parse_roster(&file).await?;
     let state = caller.read_state().await?;
     block_in_place(|| caller.server.previews.record_snapshot(&state.snapshot));
     let mut plan = query.plan_change(&caller, &roster, &state);
@@ -165,7 +191,7 @@ async fn apply_roster(
     if query.at.is_some() {
         return Err(HttpError::invalid("at is a parameter of /v1/rosters/schedule"));
     }
-    let roster = query.parse_roster(&file)?;
+    let (roster, _permit) = query.parse_roster(&file).await?;
     // A retry can derive other operations than the first attempt, so the file identifies it.
     let digest = ring::digest::digest(&ring::digest::SHA256, &file);
     let key = query.key.clone().unwrap_or_else(generate_key);
@@ -195,6 +221,7 @@ async fn apply_roster(
     let conflicts = block_in_place(|| {
         query.remove_conflicts(&mut plan, &roster, &state, &caller.server.previews)
     })?;
+    query.require_matching_names(&plan.preview)?;
     let mut skipped_users: BTreeSet<_> = conflicts.into_iter().map(|change| change.user).collect();
     let operations = plan.into_operations().map_err(HttpError::invalid)?;
     if operations.is_empty() {
@@ -243,11 +270,12 @@ async fn schedule_roster(
 ) -> JsonResult<Schedule> {
     let at = query.at.as_deref().ok_or_else(|| HttpError::invalid("at is required"))?;
     let at = parse_time(at, query.time_zone.as_deref()).map_err(HttpError::invalid)?;
-    let roster = query.parse_roster(&file)?;
+    let (roster, _permit) = query.parse_roster(&file).await?;
     let (state, key) = (caller.read_state().await?, query.key.clone().unwrap_or_else(generate_key));
     let preview = query.plan_change(&caller, &roster, &state).preview;
     if !state.has_key(&caller.actor, &key) {
         preview.check_issues().map_err(HttpError::invalid)?;
+        query.require_matching_names(&preview)?;
     }
     let prefix = query.file_name.as_ref().map(|name| format!("{name}: ")).unwrap_or_default();
     let mut description = format!("{prefix}roster of {} users", preview.row_count);
@@ -255,7 +283,7 @@ async fn schedule_roster(
         description += &format!(", {} of them in hidden rows", preview.hidden_row_count);
     }
     let work = ScheduledWork::Roster(roster, query.get_options());
-    add_schedule(&caller, &key, at, description, work).await.map(Json)
+    add_schedule(&caller, &state, &key, at, description, work).await.map(Json)
 }
 
 #[derive(Default, Deserialize, IntoParams)]

@@ -52,7 +52,7 @@ async fn get_schedule(
         let mut schedule = describe_schedule(&state, stored);
         let work = if stored.result.is_none() {
             let (work, skipped) =
-                ScheduledWork::load(stored, &state.snapshot).map_err(HttpError::invalid)?;
+                ScheduledWork::load(stored, &state).map_err(HttpError::invalid)?;
             schedule.skipped = skipped;
             work
         } else {
@@ -92,13 +92,15 @@ async fn post_schedule(
     let summarize =
         || summarize_operations(&operations).chars().take(MAX_DESCRIPTION_LENGTH).collect();
     let description = description.unwrap_or_else(summarize);
-    add_schedule(&caller, &key, at, description, ScheduledWork::Operations(operations))
+    add_schedule(&caller, &state, &key, at, description, ScheduledWork::Operations(operations))
         .await
         .map(Json)
 }
 
+/// `state` is the linearizable read that `work` was validated against.
 pub async fn add_schedule(
     caller: &Dispatcher,
+    state: &NodeState,
     key: &str,
     at: Timestamp,
     description: String,
@@ -111,21 +113,31 @@ pub async fn add_schedule(
         );
         return Err(HttpError::invalid(message));
     }
-    let state = caller.read_state().await?;
     if at <= caller.server.control.get_time() && !state.has_key(&caller.actor, key) {
         return Err(HttpError::invalid(format!("at must be in the future, got {at}")));
     }
     let id = HEXLOWER.encode(&caller.derive_bytes::<5>("schedule id", key));
     let schedule = ScheduledChange {
         id: id.clone(),
-        due_at_ms: at.as_millisecond(),
         description,
-        ..block_in_place(|| work.into_schedule(&state.snapshot))
+        ..block_in_place(|| work.into_schedule(state, at.as_millisecond()))
     };
     caller.submit_command(key, Command::Schedule(schedule)).await?;
     let state = caller.get_state();
-    let stored = state.schedules.records.get(&id).ok_or_else(|| HttpError::reused_key(key))?;
-    Ok(describe_schedule(&state, stored))
+    // The key's fingerprint omits the time, as stored fingerprints do.
+    let message = match state.schedules.records.get(&id) {
+        Some(stored) if stored.due_at_ms == at.as_millisecond() => {
+            return Ok(block_in_place(|| describe_schedule(&state, stored)));
+        }
+        Some(stored) => format!(
+            "key {key:?} belongs to a different request, whose time is {}; use a new key",
+            to_timestamp(stored.due_at_ms)
+        ),
+        None => format!(
+            "key {key:?} created scheduled change {id}, which has since been cancelled, or has run and been removed from the list"
+        ),
+    };
+    Err(HttpError(ApiError { code: ErrorCode::Conflict, message, committed: true }))
 }
 
 /// Cancel a scheduled change; returns the remaining ones
@@ -173,7 +185,7 @@ async fn confirm_schedule(
     let (state, mut operations) = (caller.read_state().await?, Vec::new());
     if !state.has_key(&caller.actor, &key) {
         let schedule = require_schedule(&state, &id)?;
-        operations = block_in_place(|| list_outstanding_operations(schedule, &state.snapshot));
+        operations = block_in_place(|| list_outstanding_operations(schedule, &state));
         if operations.is_empty() {
             let message =
                 format!("scheduled change {:?} has no held-back moves", schedule.description);
@@ -207,16 +219,15 @@ fn require_schedule<'a>(state: &'a NodeState, id: &str) -> HttpResult<&'a Schedu
 }
 
 fn describe_schedules(state: &NodeState) -> Json<Vec<Schedule>> {
-    let schedules =
-        state.schedules.records.values().map(|schedule| describe_schedule(state, schedule));
-    let mut schedules: Vec<_> = block_in_place(|| schedules.collect());
-    schedules.sort_by_key(|schedule| schedule.at);
-    Json(schedules)
+    let mut schedules = Vec::from_iter(state.schedules.records.values());
+    schedules.sort_by_key(|schedule| schedule.get_sort_key());
+    let descriptions = schedules.into_iter().map(|schedule| describe_schedule(state, schedule));
+    Json(block_in_place(|| descriptions.collect()))
 }
 
 fn describe_schedule(state: &NodeState, schedule: &ScheduledChange) -> Schedule {
     let result = schedule.result.as_ref();
-    let held_back = list_outstanding_operations(schedule, &state.snapshot);
+    let held_back = list_outstanding_operations(schedule, state);
     Schedule {
         id: schedule.id.clone(),
         at: to_timestamp(schedule.due_at_ms),

@@ -128,3 +128,84 @@ fn audit_bounds_include_their_minute_and_the_export_has_local_times() {
     let row_format = format!("%F %T;1;{};token:admin;join Bo to Kaj;UTC%:z", record["version"]);
     assert_eq!(csv.lines().nth(1).unwrap(), time.strftime(&row_format).to_string());
 }
+
+#[test]
+fn undo_follows_renames_and_conflicts_with_a_removal() {
+    let cluster = start_crew();
+    let get_undo = |line| format!("undo {}", cluster.run_line(line)["version"]);
+    let undo = get_undo("leave Søren Kaj");
+    cluster.run_lines(&["channel update Kaj --name Skib", "channel update Kran --name Kaj", &undo]);
+    assert_eq!(cluster.run_line("user show Søren")["channels"], json!(["Skib"]));
+
+    let undo = get_undo("leave Bo Skib");
+    cluster.run_lines(&["user update Bo --name Bent --number 7", "user add Bo", &undo]);
+    assert_eq!(cluster.run_line("user show Bent")["channels"], json!(["Skib"]));
+
+    let undo = get_undo("leave Åse Skib");
+    cluster.run_lines(&["channel remove Skib", "channel update Kaj --name Skib"]);
+    cluster.expect_failure(&undo, 1, "was removed");
+}
+
+#[test]
+fn versions_from_before_a_restore_or_above_the_current_one_are_conflicts() {
+    let cluster = start_crew();
+    cluster.run_lines(&["backup --output port.backup", "mute Åse"]);
+    let old_version = &cluster.run_line("mute Bo")["version"];
+    cluster.expect_failure("unmute Bo --base-version 1000", 1, "the current version is");
+    cluster.run_line("restore port.backup --confirm");
+    let new_version = &cluster.run_line("user show Bo")["version"];
+    for channel in ["A", "B", "C"] {
+        let line = format!("unmute Bo --base-version {old_version}");
+        cluster.expect_failure(&line, 1, "before a restore");
+        cluster.expect_failure(&format!("undo {old_version}"), 1, "before a restore");
+        cluster.run_line(&format!("channel add {channel}"));
+    }
+    cluster.run_line(&format!("mute Bo --base-version {new_version}"));
+}
+
+#[test]
+fn every_control_node_resolves_a_number_that_was_just_acknowledged() {
+    let cluster = DevCluster::start(&["--relays-per-site=1"]);
+    cluster.wait_until_healthy();
+    let config = quayvox_api::ClientConfig { timeout: TIMEOUT, ..cluster.file.to_client_config() };
+    let clients = Vec::from_iter(config.addresses.iter().map(|address| {
+        let config = quayvox_api::ClientConfig { addresses: vec![*address], ..config.clone() };
+        quayvox_api::Client::new(config).unwrap()
+    }));
+    let post_change = async |index: usize, operations: Vec<Value>| {
+        let body = json!({"key": quayvox_api::generate_key(), "operations": operations});
+        let request = quayvox_api::Request::post_json("/v1/changes", &body);
+        clients[index % clients.len()].fetch_json::<Value>(request).await.unwrap();
+    };
+    block_on(async {
+        for index in 1..=30 {
+            // The nodes finish applying a large change at different times.
+            let additions = (index * 1000..index * 1000 + 500).map(|number| {
+                json!({"op": "add_user", "name": format!("Lasher {number}"), "number": number.to_string()})
+            });
+            post_change(index, additions.collect()).await;
+            let mute = json!({"op": "mute", "user": (index * 1000).to_string()});
+            post_change(index + 1, vec![mute]).await;
+        }
+    });
+}
+
+#[test]
+fn roster_row_whose_number_belongs_to_a_person_of_another_name_needs_confirmation() {
+    let cluster = start_crew();
+    cluster.run_lines(&["user update Bo --number 7", "user update Søren --number 8"]);
+    let roster = "Navn;Lønnr.;Kanal\nCarl Holm;7;Kran\nLund, Soeren;8;Kran";
+    std::fs::write(cluster.get_path("night.csv"), roster).unwrap();
+    for line in ["roster apply night.csv", "roster apply night.csv --at 2099-01-01T06:00Z"] {
+        cluster.expect_failure(
+            line,
+            1,
+            r#"row 2 has the name "Carl Holm", but the number of "Bo"; pass --confirm"#,
+        );
+    }
+    let changes = &cluster.run_line("roster preview night.csv")["changes"];
+    assert_eq!(collect_field(changes, "mismatched_name"), [json!("Carl Holm"), Value::Null]);
+    cluster.run_line("roster apply night.csv --at 2099-01-01T06:00Z --confirm");
+    cluster.run_line("roster apply night.csv --confirm");
+    assert_eq!(cluster.run_line("user show Bo")["channels"], json!(["Kran"]));
+}

@@ -192,3 +192,65 @@ fn each_command_has_help_with_an_example() {
         paths.extend(names.map(|name| [&path[..], &[name.to_owned()]].concat()));
     }
 }
+
+#[test]
+fn schedules_with_one_time_run_in_the_order_of_their_creation() {
+    let cluster = start_cluster();
+    let at = Timestamp::now() + Duration::from_secs(10);
+    let names = ["Kaj", "A", "B", "C", "D", "E", "F", "G", "H"];
+    let ids = Vec::from_iter(names.windows(2).map(|names| {
+        let rename = json!({"op": "update_channel", "channel": names[0], "name": names[1]});
+        let schedule =
+            cluster.post_json("/v1/schedules", json!({"at": at, "operations": [rename]}));
+        schedule.unwrap()["id"].clone()
+    }));
+    let schedules = cluster.wait_for_result("schedule list", |schedules| {
+        !collect_field(schedules, "state").contains(&json!("pending"))
+    });
+    assert_eq!(cluster.run_line("user show Søren")["channels"], json!(["H"]));
+    assert_eq!(collect_field(&schedules, "id"), ids);
+}
+
+#[test]
+fn repeated_schedule_key_reports_another_time_or_a_cancellation() {
+    let cluster = start_cluster();
+    cluster.write_batch("night.json", json!([{"op": "mute", "user": "Søren"}]));
+    let [first, second] = ["06", "22"]
+        .map(|hour| format!("schedule add night.json --key night --at 2099-07-01T{hour}:00Z"));
+    let schedule = cluster.run_line(&first);
+    cluster.expect_failure(&second, 1, "different request");
+    assert_eq!(cluster.run_line(&first), schedule);
+    cluster.run_line(&format!("schedule cancel {}", get_text(&schedule["id"])));
+    cluster.expect_failure(&first, 1, "cancelled");
+}
+
+#[test]
+fn oversized_json_structures_are_refused_before_they_are_parsed_or_replicated() {
+    let cluster = start_cluster();
+    let mute = r#"{"op":"mute","user":"A"}"#;
+    for operations in [
+        vec![mute; quayvox_routing::MAX_OPERATION_COUNT + 1].join(","),
+        format!(r#"{{"op":"mute","user":"A","note":[{}0]}}"#, "0,".repeat(100_000)),
+    ] {
+        let body = format!(r#"{{"operations":[{operations}]}}"#).into();
+        let request = quayvox_api::Request::post_bytes("/v1/changes", "application/json", body);
+        match block_on(cluster.create_client().send_request(request)).unwrap_err() {
+            quayvox_api::RequestError::Invalid(error) => {
+                assert!(!error.committed && error.message.contains("at most"), "{error:?}")
+            }
+            error => panic!("{error}"),
+        }
+    }
+}
+
+#[test]
+fn times_mean_the_zone_that_is_named() {
+    let cluster = start_cluster();
+    let start = (Timestamp::now() - Duration::from_secs(600)).in_tz("Asia/Kathmandu").unwrap();
+    let [since, until] =
+        [start.clone(), &start + Duration::from_secs(1200)].map(|time| time.datetime());
+    cluster.run_line(&format!(
+        "audit --since {since} --until {until} --time-zone Asia/Kathmandu --output audit.csv"
+    ));
+    assert!(std::fs::read_to_string(cluster.get_path("audit.csv")).unwrap().contains("Søren"));
+}

@@ -120,7 +120,12 @@ pub async fn run_command(command: RosterCommand, context: &Context) -> anyhow::R
         RosterCommand::Apply { roster, at: Some(at), time_zone, .. } => {
             let at = quayvox_api::parse_time(&at, time_zone.as_deref())?;
             let file_name = roster.file.file_name().map(|name| name.to_string_lossy());
-            let query = json!({"key": context.key, "at": at, "file_name": file_name});
+            let query = json!({
+                "key": context.key,
+                "at": at,
+                "file_name": file_name,
+                "confirmed": context.options.confirm,
+            });
             let request = roster.build_request("schedule", query)?;
             let format_text =
                 |schedule: &Schedule| format_schedules(std::slice::from_ref(schedule));
@@ -149,6 +154,9 @@ fn format_preview(preview: &RosterPreview) -> String {
     }
     if preview.hidden_row_count > 0 {
         text += &format!("\n{}", describe_hidden_rows(preview.hidden_row_count));
+    }
+    for mismatch in preview.changes.iter().filter_map(|change| change.describe_name_mismatch()) {
+        text += &format!("\n{mismatch}; it needs --confirm");
     }
     if preview.changes.is_empty() {
         return text;

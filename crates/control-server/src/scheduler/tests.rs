@@ -1,0 +1,307 @@
+use quayvox_control::Rejection;
+use quayvox_roster::{PlanOptions, Roster};
+use quayvox_routing::operation::*;
+use quayvox_routing::{Lineage, Revision, Snapshot};
+
+use super::*;
+use crate::scheduled_work::list_outstanding_operations;
+
+fn add_person(name: &str, number: &str) -> Operation {
+    AddUser { name: name.into(), number: Some(number.into()), ..Default::default() }.into()
+}
+
+fn rename_user(user: &str, name: &str) -> Operation {
+    UpdateUser { user: user.into(), name: Some(name.into()), ..Default::default() }.into()
+}
+
+fn set_number(user: &str, number: &str) -> Operation {
+    UpdateUser { user: user.into(), number: Some(number.into()), ..Default::default() }.into()
+}
+
+fn remove_user(user: &str) -> Operation {
+    RemoveUser { user: user.into() }.into()
+}
+
+fn rename_channel(channel: &str, name: &str) -> Operation {
+    UpdateChannel { channel: channel.into(), name: Some(name.into()), ..Default::default() }.into()
+}
+
+fn remove_channel(channel: &str) -> Operation {
+    RemoveChannel { channel: channel.into() }.into()
+}
+
+fn join_channel(user: &str, channel: &str) -> Operation {
+    Operation::join_channel(user, channel, false)
+}
+
+/// Anna (1) and Bo (2) are in Lift, which is safety-critical, and in use because no relay reports.
+/// Cy (3) is in Yard. Gate is empty.
+fn create_state() -> NodeState {
+    let (name, address) = ("relay".into(), "192.0.2.1:7400".into());
+    let relay = AddNode { name, site: "North".into(), address, ..Default::default() };
+    let lift = AddChannel { name: "Lift".into(), safety_critical: true, ..Default::default() };
+    let mut operations = vec![Operation::add_site("North"), relay.into(), lift.into()];
+    operations.extend(["Yard", "Gate"].map(Operation::add_channel));
+    for (user, number, channel) in [("Anna", "1", "Lift"), ("Bo", "2", "Lift"), ("Cy", "3", "Yard")]
+    {
+        let headset = AddHeadset { user: user.into(), headset: 1 };
+        operations.extend([add_person(user, number), join_channel(user, channel), headset.into()]);
+    }
+    let snapshot = Snapshot::new(Lineage(1)).apply_change(&Change { operations }).unwrap().snapshot;
+    let mut state = NodeState::default();
+    state.snapshot_cache.record_snapshot(std::time::Instant::now(), &snapshot);
+    state.replicated.snapshot = snapshot;
+    state
+}
+
+impl NodeState {
+    fn apply_command(&mut self, command: impl Into<Command>) -> Result<Revision, Rejection> {
+        let request = Request::new(quayvox_api::generate_key(), command);
+        self.replicated.apply_request(&Request { actor: "token:admin".into(), ..request })
+    }
+
+    /// Gives each operation its own version.
+    fn apply_operations(&mut self, operations: &[Operation]) {
+        for operation in operations {
+            self.apply_command(&Change::from(operation.clone())).unwrap();
+        }
+    }
+
+    fn schedule_work(&mut self, id: &str, work: ScheduledWork) {
+        let schedule = ScheduledChange { id: id.into(), ..work.into_schedule(self, 0) };
+        self.apply_command(Command::Schedule(schedule)).unwrap();
+    }
+
+    fn schedule_batch(&mut self, id: &str, operations: &[Operation]) {
+        self.schedule_work(id, ScheduledWork::Operations(operations.into()));
+    }
+
+    fn schedule_roster(&mut self, id: &str, rows: &str) {
+        let file = format!("Name;Number;Channel;Listen;Site\n{rows}");
+        let options = PlanOptions { create_users: true, create_channels: true };
+        let roster = Roster::parse(file.as_bytes(), None).unwrap();
+        self.schedule_work(id, ScheduledWork::Roster(roster, options));
+    }
+
+    /// `concurrent` commits between the run's preparation and its commit.
+    fn attempt_run(&mut self, id: &str, concurrent: &[Operation]) -> Result<Revision, Rejection> {
+        let run = prepare_run(self, &self.schedules.records[id]).unwrap();
+        self.apply_operations(concurrent);
+        self.apply_command(Command::RunScheduled(run))
+    }
+
+    /// Returns the number of skipped rows or operations.
+    #[track_caller]
+    fn complete_run(&mut self, id: &str) -> usize {
+        self.attempt_run(id, &[]).unwrap();
+        let schedule = &self.schedules.records[id];
+        assert_eq!(schedule.result.as_ref().unwrap().error, None);
+        RunReport::load(schedule).skipped.len()
+    }
+
+    fn confirm_run(&mut self, id: &str) {
+        let operations = list_outstanding_operations(&self.schedules.records[id], self);
+        self.apply_operations(&operations);
+    }
+
+    /// A member who only listens is in brackets.
+    fn describe_members(&self, channel: &str) -> String {
+        let Some(channel) = self.snapshot.find_channel(channel) else { return "absent".into() };
+        let members = channel.listeners.iter().map(|id| {
+            let name = self.snapshot.users[id].build_reference();
+            if channel.speakers.contains_key(id) { name } else { format!("[{name}]") }
+        });
+        Vec::from_iter(members).join(", ")
+    }
+}
+
+#[test]
+fn batch_follows_a_user_that_an_earlier_schedule_creates() {
+    for reference in ["Di", "4"] {
+        for (edits, expected_members, expected_skipped_count) in [
+            (vec![rename_user("Di", "Eva"), add_person("Di", "5")], "Cy (3), Eva (4)", 0),
+            (vec![add_person("Di", "5")], "Cy (3), Di (4)", 0),
+            (vec![set_number("Di", "5"), set_number("Bo", "4")], "Cy (3), Di (5)", 0),
+            (vec![remove_user("Di"), add_person("Di", "4")], "Cy (3)", 1),
+        ] {
+            let mut state = create_state();
+            state.schedule_batch("first", &[add_person("Di", "4")]);
+            state.schedule_batch(
+                "second",
+                &[reference, "Cy"].map(|user| join_channel(user, "Gate")),
+            );
+            state.complete_run("first");
+            state.apply_operations(&edits);
+            assert_eq!(state.complete_run("second"), expected_skipped_count);
+            assert_eq!(state.describe_members("Gate"), expected_members);
+        }
+    }
+}
+
+#[test]
+fn batch_keeps_a_number_unambiguous_after_it_adds_a_namesake() {
+    let mut state = create_state();
+    state.schedule_batch("night", &[add_person("Cy", "4"), join_channel("3", "Gate")]);
+    state.complete_run("night");
+    assert_eq!(state.describe_members("Gate"), "Cy (3)");
+}
+
+#[test]
+fn batch_skips_a_removed_channel_whose_name_has_passed_to_another() {
+    let mut state = create_state();
+    state.schedule_batch("night", &[join_channel("Cy", "Gate")]);
+    state.apply_operations(&[remove_channel("Gate"), rename_channel("Lift", "Gate")]);
+    assert_eq!(state.complete_run("night"), 1);
+    assert_eq!(state.describe_members("Gate"), "Anna (1), Bo (2)");
+}
+
+#[test]
+fn batch_means_the_channel_with_which_an_earlier_schedule_replaces_one() {
+    for (channel, expected_members) in [("Gate", "Cy (3)"), ("Lift", "Anna (1), Bo (2)")] {
+        let mut state = create_state();
+        state.schedule_batch("first", &[remove_channel(channel), Operation::add_channel(channel)]);
+        state.schedule_batch("second", &[join_channel("Cy", channel)]);
+        state.complete_run("first");
+        state.complete_run("second");
+        assert_eq!(state.describe_members(channel), expected_members);
+    }
+}
+
+#[test]
+fn roster_row_keeps_its_person() {
+    for (row, edits, expected_members) in [
+        ("Cy;3;Gate", vec![set_number("Cy", "9")], "Cy (9)"),
+        (";3;Gate", vec![remove_user("Cy"), add_person("Di", "3")], ""),
+        (";3;Gate", vec![set_number("Cy", ""), add_person("Di", "3")], "Cy"),
+        ("Cy;4;Gate", vec![rename_user("Cy", "Di")], "Cy (4)"),
+        ("Cy;4;Gate", vec![add_person("Cy", "4")], "Cy (4)"),
+        ("Cy;4;Gate", vec![add_person("Cy", "4"), remove_user("Cy (4)")], ""),
+        ("Di;4;Gate", vec![add_person("Eva", "4")], ""),
+    ] {
+        let mut state = create_state();
+        state.schedule_roster("night", row);
+        state.apply_operations(&edits);
+        assert_eq!(state.complete_run("night"), usize::from(expected_members.is_empty()), "{row}");
+        assert_eq!(state.describe_members("Gate"), expected_members, "{row}");
+    }
+}
+
+#[test]
+fn roster_does_not_create_a_removed_namesake_again() {
+    let mut state = create_state();
+    state.apply_operations(&[add_person("Cy", "4")]);
+    state.schedule_roster("night", "Cy;3;Gate\nCy;4;Gate");
+    state.apply_operations(&[remove_user("Cy (4)")]);
+    assert_eq!(state.complete_run("night"), 1);
+    assert_eq!(state.describe_members("Gate"), "Cy (3)");
+}
+
+#[test]
+fn schedules_of_the_previous_release_run() {
+    let batch = r#"{"operations":[{"op":"join","user":"Cy","channel":"Gate"}]}"#;
+    let roster = r#"{"roster":[{"entries":[{"row":2,"name":"Cy","number":"3","site":null,
+        "memberships":[{"channel":"Gate","listen_only":false}]}],"sets_talk_channels":true,
+        "sets_listen_channels":false,"ignored_columns":[],"hidden_columns":[],"hidden_row_count":0},
+        {"create_users":true,"create_channels":false}]}"#;
+    for payload in [batch, roster] {
+        for (edit, expected_members) in
+            [(rename_user("Cy", "Di"), "Di (3)"), (remove_user("Cy"), "")]
+        {
+            let mut state = create_state();
+            let name_ids = r#"{"users":{"cy":3},"channels":{"gate":3}}"#.into();
+            let (id, payload) = ("night".into(), payload.into());
+            let schedule = ScheduledChange { id, payload, name_ids, ..Default::default() };
+            state.apply_command(Command::Schedule(schedule)).unwrap();
+            state.apply_operations(&[edit, rename_channel("Gate", "Port")]);
+            state.complete_run("night");
+            assert_eq!(state.describe_members("Port"), expected_members);
+        }
+    }
+}
+
+#[test]
+fn held_back_operations_keep_the_crew_and_then_give_the_result_of_the_batch() {
+    let add_listener = |user, channel| Operation::join_channel(user, channel, true);
+    let retirement = UpdateChannel {
+        channel: "Lift".into(),
+        name: Some("Old".into()),
+        safety_critical: Some(false),
+        ..Default::default()
+    };
+    let departure = || Operation::move_user("Anna", "Lift", "Yard");
+    for batch in [
+        vec![remove_channel("Lift"), Operation::add_channel("Lift"), join_channel("Cy", "Lift")],
+        vec![retirement.into(), Operation::add_channel("Lift"), add_listener("Cy", "Lift")],
+        vec![remove_user("Bo"), add_person("Bo", "9"), join_channel("Bo", "Gate")],
+        vec![departure(), add_listener("Anna", "Yard")],
+        vec![departure(), remove_channel("Yard")],
+        vec![departure(), add_person("Anna", "9")],
+        vec![departure(), rename_channel("Yard", "Old"), rename_channel("Gate", "Yard")],
+    ] {
+        let (mut state, mut expected) = (create_state(), create_state());
+        expected.apply_operations(&batch);
+        state.schedule_batch("night", &batch);
+        state.complete_run("night");
+        assert_eq!(state.describe_members("Lift"), "Anna (1), Bo (2)", "{batch:?}");
+        state.confirm_run("night");
+        for channel in ["Lift", "Yard", "Gate", "Old"] {
+            let members = state.describe_members(channel);
+            assert_eq!(members, expected.describe_members(channel), "{channel} after {batch:?}");
+        }
+    }
+}
+
+#[test]
+fn confirmation_joins_nobody_to_a_channel_that_took_the_name_of_a_held_back_one() {
+    let mut state = create_state();
+    let batch =
+        [remove_channel("Lift"), Operation::add_channel("Lift"), join_channel("Anna", "Lift")];
+    state.schedule_batch("night", &batch);
+    state.complete_run("night");
+    state.apply_operations(&[remove_channel("Lift"), rename_channel("Yard", "Lift")]);
+    state.confirm_run("night");
+    assert_eq!(state.describe_members("Lift"), "Cy (3)");
+}
+
+#[test]
+fn run_commits_despite_concurrent_changes_to_its_users_and_channels() {
+    let concurrent = [Operation::mute_user("Cy"), Operation::join_channel("Cy", "Gate", true)];
+    for batch in [
+        Operation::move_user("Cy", "Yard", "Gate"),
+        Operation::unmute_user("Cy"),
+        remove_channel("Gate"),
+    ] {
+        let mut state = create_state();
+        state.schedule_batch("night", &[batch]);
+        state.attempt_run("night", &concurrent).unwrap();
+    }
+    for row in ["Cy;3;Yard;;North", "Cy;3;;Yard", "Cy;3;Gate"] {
+        let mut state = create_state();
+        state.schedule_roster("night", row);
+        state.attempt_run("night", &concurrent).unwrap();
+    }
+}
+
+#[test]
+fn run_is_prepared_again_after_a_concurrent_change_to_its_names() {
+    for (concurrent, channel, expected_members) in [
+        (vec![rename_user("Cy", "Di")], "Gate", "Di (3)"),
+        (vec![rename_channel("Gate", "Port")], "Port", "Cy (3)"),
+        (vec![remove_channel("Gate"), Operation::add_channel("Gate")], "Gate", ""),
+    ] {
+        let mut state = create_state();
+        state.schedule_batch("night", &[join_channel("Cy", "Gate")]);
+        state.attempt_run("night", &concurrent).unwrap_err();
+        state.complete_run("night");
+        assert_eq!(state.describe_members(channel), expected_members);
+    }
+}
+
+#[test]
+fn run_is_prepared_again_if_it_would_silence_a_user_who_has_just_joined_a_lift() {
+    let mut state = create_state();
+    state.schedule_batch("night", &[Operation::mute_user("Cy")]);
+    state.attempt_run("night", &[join_channel("Cy", "Lift")]).unwrap_err();
+    state.complete_run("night");
+    assert!(!state.snapshot.find_user("Cy").unwrap().muted);
+}

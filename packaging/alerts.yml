@@ -58,7 +58,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has not caught up. Its /readyz says what it waits for."
       - alert: QuayvoxDiskFailing
-        expr: quayvox_control_disk_failing == 1 or quayvox_relay_disk_failing == 1
+        expr: quayvox_control_disk_failing == 1 or quayvox_relay_disk_failing == 1 or quayvox_recorder_disk_failing == 1
         for: 0m
         labels: { severity: critical }
         annotations:

@@ -38,6 +38,18 @@ tests:
             exp_annotations: { summary: "rec-1 lacks space (recorder_disk_full). Free some, or lower recorder.retention_days." }
       - { eval_time: 2m, alertname: QuayvoxProblem, exp_alerts: [] }
 
+  - name: a recorder that cannot write is critical at once
+    interval: 15s
+    input_series:
+      - series: quayvox_recorder_disk_failing{instance="rec-1"}
+        values: 1x8
+    alert_rule_test:
+      - eval_time: 15s
+        alertname: QuayvoxDiskFailing
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: rec-1 }
+            exp_annotations: { summary: "rec-1 cannot write to its data_dir. Free space or replace the disk." }
+
   - name: a full line alerts once, with its own rule
     interval: 15s
     input_series:

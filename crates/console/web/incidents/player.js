@@ -1,9 +1,11 @@
 // Plays a channel's recording. The control node decodes it, and audits each request.
 
-import { appendQuery, sendRequest } from "../api.js";
+import { ApiError, appendQuery, sendRequest } from "../api.js";
 
 /** Bounds the memory of the decoded audio. */
 const PART_DURATION_MS = 300_000;
+/** The errors for a part in which the channel did not exist, or was not recorded. */
+const EMPTY_PART_CODES = ["not_found", "invalid"];
 
 export class RecordingPlayer {
   #controller = new AbortController();
@@ -30,6 +32,7 @@ export class RecordingPlayer {
     const { signal } = this.#controller;
     const context = new AudioContext();
     signal.addEventListener("abort", () => context.close());
+    let hasPlayed = false;
     try {
       for (let startMs = fromMs; startMs < untilMs; startMs += PART_DURATION_MS) {
         this.showPosition(startMs);
@@ -37,9 +40,14 @@ export class RecordingPlayer {
           new Date(time).toISOString(),
         );
         const path = appendQuery("/v1/recording.wav", { channel, from, until, playback: true });
-        const buffer = await context.decodeAudioData(
-          await (await sendRequest(path, { signal })).arrayBuffer(),
-        );
+        const isSkippable = hasPlayed || startMs + PART_DURATION_MS < untilMs;
+        const response = await sendRequest(path, { signal }).catch((error) => {
+          if (!(isSkippable && error instanceof ApiError && EMPTY_PART_CODES.includes(error.code)))
+            throw error;
+        });
+        if (!response) continue;
+        hasPlayed = true;
+        const buffer = await context.decodeAudioData(await response.arrayBuffer());
         signal.throwIfAborted();
         await this.#playBuffer(context, buffer, startMs, signal);
         signal.throwIfAborted();

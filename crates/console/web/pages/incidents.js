@@ -110,10 +110,12 @@ function createTimelinePanel(timeline, query, signal) {
     row.classList.add("current");
     row.scrollIntoView({ block: "nearest" });
   });
-  const hasAudio = events.some(({ burst }) => burst?.has_audio);
+  const firstAudio = events.find(({ burst }) => burst?.has_audio);
+  const hasAudio = firstAudio !== undefined;
+  const audioStart = firstAudio && Date.parse(firstAudio.time) > Date.parse(from) ? firstAudio.time : from;
   const controls = canPlay
     ? createRow(
-        hasAudio && createButton("Play all", () => playInterval(from, until), "primary"),
+        hasAudio && createButton("Play all", () => playInterval(audioStart, until), "primary"),
         hasAudio && stopButton,
         hasAudio && createExportButton("Export audio", "wav"),
         createExportButton("Export incident", "zip"),

@@ -101,7 +101,8 @@ pub async fn run_command(
         }
         NodeCommand::Replace { name, address, api_address } => {
             let context = &context?;
-            let (_, node) = describe_successor(&name, address, api_address, context).await?;
+            let (old, node) = describe_successor(&name, address, api_address, context).await?;
+            warn_about_recordings(&old);
             add_node(&node, Some(RemoveNode { node: name }.into()), context).await
         }
         NodeCommand::Update { name, address, api_address } => {
@@ -195,6 +196,15 @@ async fn add_node(
     )
 }
 
+fn warn_about_recordings(node: &NodeStatus) {
+    if node.role == Role::Recorder {
+        eprintln!(
+            "warning: no recorder copies the recordings of {:?}; move its data_dir to its successor",
+            node.name
+        );
+    }
+}
+
 fn build_drain(name: &str, draining: bool) -> Operation {
     UpdateNode { node: name.into(), draining: Some(draining), ..UpdateNode::default() }.into()
 }
@@ -223,8 +233,10 @@ async fn drain_node(name: &str, context: &Context) -> anyhow::Result<()> {
 
 async fn remove_node(name: String, context: &Context) -> anyhow::Result<()> {
     // An unknown name is left to the server, which recognizes a repeated key.
-    let listener_count =
-        get_node_status(&name, context).await.map_or(0, |node| get_listener_count(&node));
+    let listener_count = get_node_status(&name, context)
+        .await
+        .inspect(warn_about_recordings)
+        .map_or(0, |node| get_listener_count(&node));
     ensure!(
         listener_count == 0 || context.options.confirm,
         "relay {name:?} is the primary of {listener_count} headsets; drain it first, or pass --confirm"

@@ -12,6 +12,8 @@ const SAMPLE_LIFETIME: Duration = Duration::from_secs(3);
 const LOCAL_TOLERANCE_MS: u64 = 2000;
 /// A smaller difference may be the delay of a heartbeat.
 const MIN_REPORTED_SKEW_MS: u64 = 10_000;
+/// The local clock is sampled far more often, unless the process is paused.
+const PAUSE_THRESHOLD: Duration = Duration::from_secs(1);
 
 /// A Unix time that advances with the monotonic clock.
 #[derive(Clone, Copy)]
@@ -33,11 +35,35 @@ pub struct ClusterClock {
     estimate: Option<ClockSample>,
     /// Several clocks have contributed to an estimate.
     is_confirmed: bool,
+    /// A majority of the voters' clocks has bounded the estimate on each side.
+    has_majority: bool,
+    resumed_at: Option<Instant>,
 }
 
 impl ClusterClock {
     pub fn record_sample(&mut self, now: Instant, node: NodeId, time_ms: i64) {
         self.samples.insert(node, ClockSample { taken_at: now, time_ms });
+    }
+
+    /// Ignores a heartbeat that may have waited in the socket while this process was paused.
+    pub fn record_peer_sample(
+        &mut self,
+        now: Instant,
+        local_node: NodeId,
+        node: NodeId,
+        time_ms: i64,
+    ) {
+        if !self.detect_pause(now, local_node) {
+            self.record_sample(now, node, time_ms);
+        }
+    }
+
+    /// Returns whether a pause has just ended. Call it before each sample of `local_node`.
+    pub fn detect_pause(&mut self, now: Instant, local_node: NodeId) -> bool {
+        if self.samples.get(&local_node).is_some_and(|last| now - last.taken_at > PAUSE_THRESHOLD) {
+            self.resumed_at = Some(now);
+        }
+        self.resumed_at.is_some_and(|time| now - time < PAUSE_THRESHOLD)
     }
 
     /// `local_node` must have a sample at `now`. `min_time_ms` is the time of the last change.
@@ -60,9 +86,12 @@ impl ClusterClock {
         let median = match self.get_time_ms(now).filter(|_| self.is_confirmed) {
             Some(previous) if times.len() == 1 && voter_count > 1 => previous,
             Some(previous) if previous.abs_diff(upper) < previous.abs_diff(lower) => upper,
-            None if lower < min_time_ms => upper,
+            None if lower < min_time_ms - MIN_REPORTED_SKEW_MS as i64 => upper,
             _ => lower,
         };
+        self.has_majority &= self
+            .get_time_ms(now)
+            .is_some_and(|previous| previous.abs_diff(median) <= LOCAL_TOLERANCE_MS);
         let local = self.samples[&local_node];
         if local.time_ms.abs_diff(median) <= LOCAL_TOLERANCE_MS {
             self.estimate = Some(local);
@@ -70,6 +99,24 @@ impl ClusterClock {
             self.estimate = Some(ClockSample { taken_at: now, time_ms: median });
         }
         self.is_confirmed |= times.len() > 1;
+    }
+
+    /// Compares the estimate with the clocks of `voters`.
+    pub fn confirm_estimate(&mut self, now: Instant, voters: &[NodeId]) {
+        let Some(time_ms) = self.get_time_ms(now) else { return };
+        let samples = voters.iter().filter_map(|node| self.samples.get(node));
+        let skews = samples.map(|sample| sample.project_time_ms(now).saturating_sub(time_ms));
+        self.has_majority |= [1, -1].into_iter().all(|sign| {
+            let bounds = skews
+                .clone()
+                .filter(|skew_ms| skew_ms.saturating_mul(sign) <= LOCAL_TOLERANCE_MS as i64);
+            bounds.count() > voters.len() / 2
+        });
+    }
+
+    /// Returns `None` while one wrong clock could decide the time.
+    pub fn get_majority_time(&self) -> Option<Timestamp> {
+        self.has_majority.then(|| self.get_time())
     }
 
     pub fn get_time(&self) -> Timestamp {
@@ -123,6 +170,34 @@ mod tests {
             for steps in histories {
                 assert_eq!(compute_error_ms(3, steps), 0, "{steps:?}");
             }
+        }
+    }
+
+    #[test]
+    fn only_a_majority_of_the_voters_confirms_a_time() {
+        let has_majority = |voter_count: u32, errors: &[i64]| {
+            let (mut clock, now) = (ClusterClock::default(), Instant::now());
+            (0..).zip(errors).for_each(|(id, error)| {
+                clock.record_sample(now, NodeId(id), (9 + error) * HOUR_MS)
+            });
+            clock.update_estimate(now, NodeId(0), voter_count as usize, 0);
+            clock.confirm_estimate(now, &Vec::from_iter((0..voter_count).map(NodeId)));
+            clock.get_majority_time().is_some()
+        };
+        assert!(has_majority(1, &[0]) && has_majority(3, &[0, 0]) && has_majority(3, &[3, 0, -3]));
+        assert!(!has_majority(0, &[3]) && !has_majority(3, &[3]) && !has_majority(3, &[-3, 0]));
+        assert!(!has_majority(5, &[3, 3]));
+    }
+
+    #[test]
+    fn heartbeats_that_waited_during_a_pause_do_not_move_the_time() {
+        let (mut clock, start, local) = (ClusterClock::default(), Instant::now(), NodeId(0));
+        for elapsed_ms in [0, 15_000, 15_010] {
+            let now = start + Duration::from_millis(elapsed_ms as u64);
+            (1..3).for_each(|id| clock.record_peer_sample(now, local, NodeId(id), HOUR_MS));
+            clock.record_sample(now, local, HOUR_MS + elapsed_ms);
+            clock.update_estimate(now, local, 3, 0);
+            assert_eq!(clock.get_time_ms(now), Some(HOUR_MS + elapsed_ms));
         }
     }
 

@@ -150,8 +150,10 @@ impl Driver {
         let (now, time_ms) = (Instant::now(), Timestamp::now().as_millisecond());
         let NodeState { clock, status, replicated, .. } = &mut self.state;
         let min_time_ms = replicated.audit.last().map_or(0, |record| record.time_ms);
+        clock.detect_pause(now, status.node);
         clock.record_sample(now, status.node, time_ms);
         clock.update_estimate(now, status.node, status.voters.len(), min_time_ms);
+        clock.confirm_estimate(now, &status.voters);
         self.control.set_wall_clock(time_ms);
     }
 
@@ -171,9 +173,12 @@ impl Driver {
                     soft.handle_message(Instant::now(), Timestamp::now(), relay, message)
                 });
             }
-            Event::PeerClock { node, time_ms } => {
-                self.state.clock.record_sample(Instant::now(), node, time_ms)
-            }
+            Event::PeerClock { node, time_ms } => self.state.clock.record_peer_sample(
+                Instant::now(),
+                self.state.status.node,
+                node,
+                time_ms,
+            ),
             Event::DuplicateRelay { relay, address } => {
                 self.soft_state.submit_edit(move |soft| {
                     soft.duplicate_relays.insert(relay, (address, Instant::now()));

@@ -11,13 +11,15 @@ use quayvox_control::{MAX_REQUEST_SIZE, Outcome, Refusal, RejectionKind, Request
 use quayvox_node::Waker;
 use quayvox_protocol::access::AlertId;
 use quayvox_routing::Revision;
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::{OnceCell, Semaphore, oneshot};
 
 use crate::audit_archive::{ArchiveProgress, ArchiveStatus, OVERDUE_MESSAGE};
 use crate::http::{HttpError, HttpResult};
 use crate::state::NodeState;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// Each reachable peer's heartbeat arrives within this time.
+const CLOCK_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_ANONYMOUS_READ_COUNT: usize = 256;
 
 pub enum Input {
@@ -43,6 +45,7 @@ pub struct ControlHandle {
     waker: Waker,
     state: Arc<ArcSwap<NodeState>>,
     anonymous_reads: Semaphore,
+    clock_wait: OnceCell<()>,
     pub outcome_counts: OutcomeCounts,
     pub archive_progress: ArchiveProgress,
 }
@@ -54,6 +57,7 @@ impl ControlHandle {
             waker,
             state,
             anonymous_reads: Semaphore::new(MAX_ANONYMOUS_READ_COUNT),
+            clock_wait: OnceCell::new(),
             archive_progress: ArchiveProgress::default(),
             outcome_counts: OutcomeCounts::default(),
         }
@@ -78,6 +82,14 @@ impl ControlHandle {
     /// Returns a state that includes each change acknowledged before this call.
     pub async fn read_state(&self) -> HttpResult<Arc<NodeState>> {
         convert_outcome(self.request_outcome(Input::Read).await)?;
+        // A node that has just started may not have heard all clocks yet.
+        self.clock_wait
+            .get_or_init(async || {
+                let confirmation =
+                    self.wait_until(|state| state.clock.get_majority_time().is_some());
+                let _ = tokio::time::timeout(CLOCK_TIMEOUT, confirmation).await;
+            })
+            .await;
         Ok(self.get_state())
     }
 
@@ -105,6 +117,12 @@ impl ControlHandle {
         if !is_allowed {
             self.outcome_counts.refused.fetch_add(1, Ordering::Relaxed);
             return Err(HttpError::new(ErrorCode::Refused, OVERDUE_MESSAGE));
+        }
+        if self.get_state().clock.get_majority_time().is_none() {
+            // This node's clock alone must not date a request that then waits for a leader.
+            self.read_state().await.inspect_err(|_| {
+                self.outcome_counts.refused.fetch_add(1, Ordering::Relaxed);
+            })?;
         }
         let request = Box::new(Request { time_ms: self.get_time().as_millisecond(), ..request });
         let outcome = self.request_outcome(|reply| Input::Submit(request, reply)).await;

@@ -9,6 +9,9 @@ use crate::Interval;
 
 /// Past its 255th frame, a span belongs to a burst if its time agrees with its sequence this well.
 const MAX_TIME_ERROR_MS: u64 = 1000;
+/// A run that is this much later than its sequence implies follows a pause of its talker. It exceeds
+/// the difference between two relays' times for one frame.
+const MIN_PAUSE_MS: i64 = 300;
 
 /// Whatever a relay, the talker or any listener knows of one burst.
 pub struct Burst<'a> {
@@ -19,6 +22,11 @@ pub struct Burst<'a> {
     /// Payloads are stored, even if the query has omitted them.
     pub has_audio: bool,
     has_last_frame: bool,
+    /// `burst_index` of the frame at index 0: 0, or its saturated value if earlier frames are unknown.
+    first_burst_index: u32,
+    /// The index of the first frame after each pause, and the sum of all pauses up to it.
+    delays: Vec<(u32, i64)>,
+    digests: BTreeMap<u32, u32>,
     /// The payload of each stored frame, by index. It is empty if the channel was not recorded.
     pub payloads: BTreeMap<u32, &'a [u8]>,
     /// Two recorders hold different payloads for one frame.
@@ -27,7 +35,7 @@ pub struct Burst<'a> {
     receipts: BTreeMap<(u32, u32, u32), &'a Receipt>,
 }
 
-/// The sum of one headset's receipts for a burst.
+/// The sum of one user's receipts for a burst.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct PlayedCount {
     pub played_count: u32,
@@ -66,13 +74,17 @@ pub fn assemble_bursts(evidence: &Evidence) -> Vec<Burst<'_>> {
 
 impl<'a> Burst<'a> {
     fn from_span(span: &Span) -> Self {
+        let index = span.burst_index % Span::MAX_BURST_INDEX;
         Self {
             source: span.source,
-            start_ms: span.time_ms - i64::from(span.burst_index) * FRAME_MS,
+            start_ms: span.time_ms - i64::from(index) * FRAME_MS,
             frame_count: 0,
-            first_sequence: span.first_sequence.wrapping_sub(span.burst_index),
+            first_sequence: span.first_sequence.wrapping_sub(index),
             has_audio: false,
             has_last_frame: false,
+            first_burst_index: span.burst_index - index,
+            delays: Vec::new(),
+            digests: BTreeMap::new(),
             payloads: BTreeMap::new(),
             has_conflict: false,
             receipts: BTreeMap::new(),
@@ -87,8 +99,9 @@ impl<'a> Burst<'a> {
         let index = self.get_index(span);
         index < self.frame_count
             || !self.has_last_frame
-                && span.burst_index == index.min(Span::MAX_BURST_INDEX)
-                && (index <= self.frame_count.max(Span::MAX_BURST_INDEX)
+                && span.burst_index
+                    == index.saturating_add(self.first_burst_index).min(Span::MAX_BURST_INDEX)
+                && (index <= self.frame_count.max(Span::MAX_BURST_INDEX - self.first_burst_index)
                     || span.time_ms.abs_diff(self.get_time_ms(index)) < MAX_TIME_ERROR_MS)
     }
 
@@ -101,6 +114,11 @@ impl<'a> Burst<'a> {
                 self.receipts.insert((receipt.user, receipt.headset, first_index), receipt);
             }
             Record::Run(run) => {
+                self.record_time(first_index, span.time_ms);
+                let digests = (first_index..).zip(&run.digests).zip(&run.sizes);
+                for ((index, digest), _) in digests.filter(|(_, size)| **size > 0) {
+                    self.has_conflict |= self.digests.entry(index).or_insert(*digest) != digest;
+                }
                 self.has_audio |= run.sizes.iter().any(|size| *size > 0);
                 for (index, (_, payload)) in (first_index..).zip(run.iter_frames()) {
                     let stored = self.payloads.entry(index).or_default();
@@ -113,8 +131,40 @@ impl<'a> Burst<'a> {
         }
     }
 
+    /// Only runs date a burst that has any, because a receipt's time comes from another clock.
+    fn record_time(&mut self, index: u32, time_ms: i64) {
+        let start_ms = time_ms - i64::from(index) * FRAME_MS;
+        if self.payloads.is_empty() {
+            self.start_ms = start_ms;
+        }
+        let delay_ms = start_ms - self.start_ms;
+        // A pause that a later run contradicts was one misdated run.
+        while self.delays.pop_if(|last| last.1 - delay_ms >= MIN_PAUSE_MS).is_some() {}
+        if time_ms - self.get_time_ms(index) >= MIN_PAUSE_MS && index > 0 {
+            self.delays.push((index, delay_ms));
+        }
+    }
+
     pub fn get_time_ms(&self, index: u32) -> i64 {
-        self.start_ms + i64::from(index) * FRAME_MS
+        let earlier = &self.delays[..self.delays.partition_point(|delay| delay.0 <= index)];
+        self.start_ms + i64::from(index) * FRAME_MS + earlier.last().map_or(0, |delay| delay.1)
+    }
+
+    /// Yields the intervals within the burst in which the talker's headset captured nothing.
+    pub fn iter_pauses(&self) -> impl Iterator<Item = Interval> {
+        self.delays
+            .iter()
+            .map(|&(index, _)| self.get_time_ms(index - 1) + FRAME_MS..self.get_time_ms(index))
+    }
+
+    /// Returns false if an unknown number of frames, at least 255, precedes index 0.
+    pub fn has_known_start(&self) -> bool {
+        self.first_burst_index == 0
+    }
+
+    /// Returns whether only estimates of restarted headsets date the burst.
+    pub fn is_time_estimated(&self) -> bool {
+        self.payloads.is_empty() && self.receipts.values().any(|receipt| receipt.is_time_estimated)
     }
 
     pub fn get_interval(&self) -> Interval {
@@ -147,15 +197,28 @@ impl<'a> Burst<'a> {
         self.receipts.range((user, 0, 0)..=(user, u32::MAX, u32::MAX)).map(|(_, receipt)| *receipt)
     }
 
-    /// Returns the counts of that headset of `user` on which the most frames were audible.
+    /// Sums the receipts of all headsets of `user`. A frame that two may have played counts once.
     pub fn count_played(&self, user: u32) -> Option<PlayedCount> {
-        let mut headsets = BTreeMap::<_, PlayedCount>::new();
-        for receipt in self.iter_receipts(user) {
-            let sum = headsets.entry(receipt.headset).or_default();
-            sum.played_count += receipt.played_count;
-            sum.late_count += receipt.late_count;
-            sum.inaudible_count += receipt.inaudible_count;
+        let mut receipts = Vec::from_iter(self.iter_receipts(user));
+        let headsets = receipts.chunk_by(|left, right| left.headset == right.headset);
+        let get_audible_count = |sum: &PlayedCount| sum.played_count - sum.inaudible_count;
+        let best =
+            headsets.map(|receipts| self.sum_receipts(receipts)).max_by_key(get_audible_count)?;
+        receipts.sort_by_key(|receipt| self.get_index(&receipt.span));
+        Some(std::cmp::max_by_key(self.sum_receipts(&receipts), best, get_audible_count))
+    }
+
+    /// `receipts` are in the order of their first frame.
+    fn sum_receipts(&self, receipts: &[&Receipt]) -> PlayedCount {
+        let (mut sum, mut end_index) = (PlayedCount::default(), 0u32);
+        for receipt in receipts {
+            let index = self.get_index(&receipt.span);
+            let added_count = receipt.played_count.saturating_sub(end_index.saturating_sub(index));
+            sum.played_count += added_count;
+            sum.late_count += receipt.late_count.min(added_count);
+            sum.inaudible_count += receipt.inaudible_count.min(added_count);
+            end_index = end_index.max(index + receipt.span.frame_count);
         }
-        headsets.into_values().max_by_key(|sum| sum.played_count - sum.inaudible_count)
+        sum
     }
 }

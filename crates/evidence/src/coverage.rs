@@ -1,5 +1,6 @@
 //! The intervals in which whole bursts may be missing.
 
+use quayvox_protocol::access::WireRevision;
 use quayvox_protocol::recording::Coverage;
 
 use crate::{Interval, intersect_intervals, merge_intervals};
@@ -36,4 +37,20 @@ pub fn find_site_holes(
         earlier_end = earlier_end.max(gap.end);
         overlap
     }))
+}
+
+/// Yields each revision that the relay had applied, with an interval that is late by up to one batch.
+pub fn iter_applied_revisions(
+    coverage: &Coverage,
+) -> impl Iterator<Item = (WireRevision, Interval)> {
+    let changes = coverage.revisions.iter().skip(1).map(|record| record.since_ms);
+    let bounds = [coverage.from_ms]
+        .into_iter()
+        .chain(changes.clone())
+        .zip(changes.chain([coverage.until_ms]));
+    coverage
+        .revisions
+        .iter()
+        .zip(bounds)
+        .map(|(record, (start, end))| (record.revision, start..end))
 }

@@ -20,3 +20,13 @@ pub fn merge_intervals(intervals: impl IntoIterator<Item = Interval>) -> Vec<Int
     });
     intervals
 }
+
+/// Returns the parts of `interval` outside `removed`, which is a result of [`merge_intervals`].
+pub fn subtract_intervals(interval: &Interval, removed: &[Interval]) -> Vec<Interval> {
+    let starts = [i64::MIN].into_iter().chain(removed.iter().map(|removed| removed.end));
+    let ends = removed.iter().map(|removed| removed.start).chain([i64::MAX]);
+    starts
+        .zip(ends)
+        .filter_map(|(start, end)| intersect_intervals(&(start..end), interval))
+        .collect()
+}

@@ -10,7 +10,7 @@ mod presence;
 mod wav;
 
 pub use burst::{Burst, PlayedCount, assemble_bursts};
-pub use coverage::{find_site_holes, find_uncovered};
-pub use intervals::{Interval, intersect_intervals, merge_intervals};
-pub use presence::find_link_outages;
+pub use coverage::{find_site_holes, find_uncovered, iter_applied_revisions};
+pub use intervals::{Interval, intersect_intervals, merge_intervals, subtract_intervals};
+pub use presence::{collect_heard_users, find_link_outages, find_presence_holes};
 pub use wav::{HAS_DECODER, Marker, write_wav};

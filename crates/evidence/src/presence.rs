@@ -2,34 +2,72 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use quayvox_protocol::recording::{Evidence, PresenceRecord};
+use quayvox_protocol::recording::{
+    Coverage, Evidence, PRESENCE_CHECKPOINT_INTERVAL_MS, PresenceRecord,
+};
 
-use crate::{Interval, merge_intervals};
+use crate::{Interval, find_site_holes, intersect_intervals, merge_intervals, subtract_intervals};
+
+/// Returns each record with the interval in which it held.
+fn collect_presence(coverage: &Coverage) -> Vec<(PresenceRecord, Interval)> {
+    let mut records = coverage.presence.clone();
+    let get_headset = |record: &PresenceRecord| (record.user, record.headset);
+    records.sort_by_key(|record| (get_headset(record), record.since_ms, !record.is_reachable));
+    let headsets = records.chunk_by(|left, right| get_headset(left) == get_headset(right));
+    Vec::from_iter(headsets.flat_map(|records| {
+        let ends = records[1..].iter().map(|next| next.since_ms).chain([coverage.until_ms]);
+        records.iter().zip(ends).map(|(record, end)| (*record, record.since_ms..end))
+    }))
+}
+
+/// Returns the users of whom the relay heard a headset at any time in `interval`.
+pub fn collect_heard_users(coverage: &Coverage, interval: &Interval) -> BTreeSet<u32> {
+    let heard = collect_presence(coverage).into_iter().filter(|(record, held)| {
+        record.is_reachable && intersect_intervals(held, interval).is_some()
+    });
+    heard.map(|(record, _)| record.user).collect()
+}
+
+/// Returns the parts of `interval` in which some site may have heard a headset with no record of it.
+/// `sites` has the relays of each site.
+pub fn find_presence_holes(
+    coverage: &[Coverage],
+    sites: impl Iterator<Item = Vec<u32>>,
+    interval: &Interval,
+) -> Vec<Interval> {
+    // A relay's headsets are all known from its start, or from a checkpoint on.
+    let known =
+        coverage.iter().map(|&Coverage { relay, first_number, from_ms, until_ms, .. }| {
+            let from_ms =
+                from_ms + if first_number > 1 { PRESENCE_CHECKPOINT_INTERVAL_MS } else { 0 };
+            Coverage { relay, from_ms, until_ms, ..Coverage::default() }
+        });
+    let known = Vec::from_iter(known.filter(|known| known.from_ms < known.until_ms));
+    merge_intervals(sites.flat_map(|relays| find_site_holes(&known, &relays, interval)))
+}
 
 /// Returns, for each user, the intervals that end after `from_ms` in which no relay heard any of the
-/// user's headsets, or in which a headset's link alarm sounded. Missing records are no outage.
-pub fn find_link_outages(evidence: &Evidence, from_ms: i64) -> BTreeMap<u32, Vec<Interval>> {
+/// user's headsets, or in which a headset's link alarm sounded. Missing records are no outage:
+/// `holes` is the result of [`find_presence_holes`].
+pub fn find_link_outages(
+    evidence: &Evidence,
+    from_ms: i64,
+    holes: &[Interval],
+) -> BTreeMap<u32, Vec<Interval>> {
     // When a relay heard the user, and the times at which one stated that it no longer did.
     let mut users = BTreeMap::<u32, (Vec<Interval>, BTreeSet<i64>)>::new();
-    for coverage in &evidence.coverage {
-        let mut records = coverage.presence.clone();
-        let get_headset = |record: &PresenceRecord| (record.user, record.headset);
-        records.sort_by_key(|record| (get_headset(record), record.since_ms, !record.is_reachable));
-        for records in records.chunk_by(|left, right| get_headset(left) == get_headset(right)) {
-            let (heard, losses) = users.entry(records[0].user).or_default();
-            let ends = records[1..].iter().map(|next| next.since_ms).chain([coverage.until_ms]);
-            for (&PresenceRecord { is_reachable, since_ms, .. }, end) in records.iter().zip(ends) {
-                heard.push(since_ms..if is_reachable { end } else { since_ms });
-                losses.extend((!is_reachable).then_some(since_ms));
-            }
-        }
+    for (record, held) in evidence.coverage.iter().flat_map(collect_presence) {
+        let (heard, losses) = users.entry(record.user).or_default();
+        losses.extend((!record.is_reachable).then_some(held.start));
+        heard.push(if record.is_reachable { held } else { held.start..held.start });
     }
     let mut outages = BTreeMap::<u32, Vec<Interval>>::new();
     for (user, (heard, losses)) in users {
         let heard = merge_intervals(heard);
         let ends = heard[1..].iter().map(|next| next.start).chain([i64::MAX]);
         let gaps = heard.iter().zip(ends).map(|(heard, end)| heard.end..end);
-        outages.insert(user, gaps.filter(|gap| losses.contains(&gap.start)).collect());
+        let gaps = gaps.filter(|gap| losses.contains(&gap.start));
+        outages.insert(user, gaps.flat_map(|gap| subtract_intervals(&gap, holes)).collect());
     }
     let mut alarms = Vec::from_iter(evidence.alarms.iter().filter(|alarm| alarm.cue == "LinkLost"));
     alarms.sort_by_key(|alarm| (alarm.user, alarm.headset, alarm.time_ms));

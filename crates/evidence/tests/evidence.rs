@@ -69,7 +69,7 @@ fn partial_copies_in_any_order_give_the_original_bursts_and_their_gaps() {
 }
 
 #[test]
-fn receipts_are_summed_once_for_one_headset_and_different_payloads_conflict() {
+fn each_played_frame_counts_once_across_headsets_and_different_payloads_conflict() {
     let span = Span { frame_count: 150, is_last: true, ..Span::default() };
     let create_receipt = |headset, index, played_count| {
         let span = Span { frame_count: played_count, ..span.get_frame(index) };
@@ -78,7 +78,12 @@ fn receipts_are_summed_once_for_one_headset_and_different_payloads_conflict() {
     let receipts = [(1, 0, 40), (1, 100, 48), (1, 100, 48), (2, 0, 60)];
     let evidence = Evidence {
         runs: [1, 2]
-            .map(|byte| FrameRun { span, sizes: vec![1; 150], payloads: vec![byte; 150] })
+            .map(|byte| FrameRun {
+                span,
+                sizes: vec![1; 150],
+                payloads: vec![byte; 150],
+                ..FrameRun::default()
+            })
             .into(),
         receipts: receipts
             .map(|(headset, index, count)| create_receipt(headset, index, count))
@@ -86,8 +91,57 @@ fn receipts_are_summed_once_for_one_headset_and_different_payloads_conflict() {
         ..Evidence::default()
     };
     let [burst] = &assemble_bursts(&evidence)[..] else { panic!("expected one burst") };
-    assert_eq!(burst.count_played(2).unwrap().played_count, 88);
+    assert_eq!(burst.count_played(2).unwrap().played_count, 108);
     assert!(burst.count_played(3).is_none() && burst.has_conflict);
+}
+
+#[test]
+fn frames_after_a_pause_of_the_talker_keep_their_times() {
+    let span = Span { frame_count: 400, is_last: true, time_ms: 10_000, ..Span::default() };
+    for (pause_index, pause_ms) in [(100, 4000), (300, 400)] {
+        let get_time_ms =
+            |index| span.get_frame(index).time_ms + pause_ms * i64::from(index >= pause_index);
+        let mut runs = RunBuilder::default();
+        (0..400).for_each(|index| {
+            runs.push_frame(Span { time_ms: get_time_ms(index), ..span.get_frame(index) }, &[1])
+        });
+        let receipts = vec![Receipt { span, user: 2, played_count: 400, ..Receipt::default() }];
+        let evidence = Evidence { runs: runs.take_runs(), receipts, ..Evidence::default() };
+        let [burst] = &assemble_bursts(&evidence)[..] else { panic!("expected one burst") };
+        assert!((0..400).all(|index| burst.get_time_ms(index) == get_time_ms(index)));
+        assert!(burst.iter_pauses().map(|pause| pause.end - pause.start).eq([pause_ms]));
+        assert_eq!(burst.count_played(2).unwrap().played_count, burst.frame_count);
+    }
+}
+
+#[test]
+fn a_saturated_index_adds_no_frames_and_different_digests_conflict() {
+    let span = Span {
+        frame_count: 2,
+        burst_index: Span::MAX_BURST_INDEX,
+        time_ms: 60_000,
+        ..Span::default()
+    };
+    let runs = [1, 2].map(|digest| FrameRun {
+        span,
+        sizes: vec![1; 2],
+        digests: vec![1, digest],
+        ..FrameRun::default()
+    });
+    let evidence = Evidence { runs: runs.into(), ..Evidence::default() };
+    let [burst] = &assemble_bursts(&evidence)[..] else { panic!("expected one burst") };
+    assert_eq!((burst.frame_count, burst.has_known_start(), burst.has_conflict), (2, false, true));
+}
+
+#[test]
+fn a_link_is_not_down_while_the_records_of_another_site_are_missing() {
+    let coverage = vec![
+        create_coverage(1, 0..9000, &[(0, true), (300, false)]),
+        create_coverage(2, 0..2400, &[]),
+    ];
+    let holes = find_presence_holes(&coverage, [vec![1], vec![2]].into_iter(), &(0..i64::MAX));
+    let outages = find_link_outages(&Evidence { coverage, ..Evidence::default() }, 0, &holes);
+    assert!(outages[&1].iter().map(|outage| (outage.start, outage.end)).eq([(300, 2000)]));
 }
 
 #[test]
@@ -108,7 +162,7 @@ fn a_hole_needs_two_uncovered_relays_or_the_only_one() {
 #[test]
 fn a_link_is_down_only_while_a_relay_says_so_and_none_hears_it() {
     let find_outages = |coverage: Vec<Coverage>| {
-        let outages = find_link_outages(&Evidence { coverage, ..Evidence::default() }, 100);
+        let outages = find_link_outages(&Evidence { coverage, ..Evidence::default() }, 100, &[]);
         Vec::from_iter(outages[&1].iter().map(|outage| (outage.start, outage.end)))
     };
     let interrupted = create_coverage(1, 100..900, &[(0, true), (300, false), (600, true)]);

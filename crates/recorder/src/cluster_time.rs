@@ -6,7 +6,6 @@ use quayvox_protocol::recording::ClockOffset;
 use quayvox_protocol::time::LocalTime;
 
 const SAMPLE_COUNT: usize = 15;
-const MIN_SAMPLE_COUNT: usize = 3;
 /// A smaller difference may be the delay of the samples.
 const TOLERANCE_MS: u64 = 200;
 
@@ -25,19 +24,21 @@ impl ClusterTime {
         self.offset.convert_time(now)
     }
 
-    /// Returns whether control nodes have stated the time.
+    /// Returns whether a majority of the control nodes has confirmed the time.
     pub fn is_confirmed(&self) -> bool {
-        self.samples.len() >= MIN_SAMPLE_COUNT
+        !self.samples.is_empty()
     }
 
-    pub fn record_sample(&mut self, now: LocalTime, time_ms: i64) {
+    /// See [`ClockOffset::from_round_trip`].
+    pub fn record_sample(&mut self, sent_at: LocalTime, now: LocalTime, time_ms: i64) {
+        let Some((sample, _)) = ClockOffset::from_round_trip(sent_at, now, time_ms) else { return };
         if self.samples.len() == SAMPLE_COUNT {
             self.samples.pop_front();
         }
-        self.samples.push_back(ClockOffset::from_sample(now, time_ms).0);
+        self.samples.push_back(sample.0);
         let mut samples = Vec::from(self.samples.clone());
         let median = *samples.select_nth_unstable(self.samples.len() / 2).1;
-        if self.is_confirmed() && median.abs_diff(self.offset.0) > TOLERANCE_MS {
+        if median.abs_diff(self.offset.0) > TOLERANCE_MS {
             self.offset = ClockOffset(median);
         }
     }

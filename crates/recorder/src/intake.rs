@@ -41,6 +41,7 @@ impl Intake {
             coverage.relay = relay.0;
             let presence_times = coverage.presence.iter_mut().map(|record| &mut record.since_ms);
             presence_times
+                .chain(coverage.revisions.iter_mut().map(|record| &mut record.since_ms))
                 .chain([&mut coverage.from_ms, &mut coverage.until_ms])
                 .for_each(convert_time);
         }

@@ -123,7 +123,13 @@ impl Recorder {
             free_bytes,
             has_found_damage: self.has_found_damage,
             silent_relays: silent.map(|(relay, _)| relay.0).collect(),
+            sent_at_micros: now.as_micros(),
         }
+    }
+
+    /// States that the cluster's time was `time_ms` at some instant from `sent_at` to `now`.
+    pub fn confirm_time(&mut self, sent_at: LocalTime, now: LocalTime, time_ms: i64) {
+        self.time.record_sample(sent_at, now, time_ms);
     }
 
     pub fn poll_job(&mut self) -> Option<Job> {
@@ -176,7 +182,11 @@ impl Recorder {
         match (peer.identity, ToRecorder::decode(message)) {
             (Identity::Relay(relay), Ok(ToRecorder::ClockRequest(requested_at_micros))) => {
                 self.relay_deadlines.entry(relay).and_modify(|time| *time = now + RELAY_TIMEOUT);
-                let reply = ClockReply { requested_at_micros, time_ms: self.time.get_time_ms(now) };
+                let reply = ClockReply {
+                    requested_at_micros,
+                    time_ms: self.time.get_time_ms(now),
+                    is_unconfirmed: !self.time.is_confirmed(),
+                };
                 self.send_message(connection, FromRecorder::ClockReply(reply));
             }
             (Identity::Relay(relay), Ok(ToRecorder::Batch(batch))) => {
@@ -213,7 +223,9 @@ impl Recorder {
         connection: ConnectionId,
         request: StatusRequest,
     ) {
-        self.time.record_sample(now, request.time_ms);
+        if let Some(sent_at) = request.echoed_micros.map(LocalTime::from_micros) {
+            self.confirm_time(sent_at, now, request.time_ms);
+        }
         if let Some(topology) = request.topology.and_then(|bytes| Topology::decode(&bytes).ok())
             && topology.revision > self.topology.revision
         {

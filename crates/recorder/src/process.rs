@@ -102,7 +102,10 @@ fn run_jobs(
             Job::Query(connection, query) => {
                 JobResult::Answered(connection, store.run_query(&query))
             }
-            Job::Write { evidence, time_ms, removes_expired } => {
+            Job::Write { mut evidence, time_ms, removes_expired } => {
+                if removes_expired {
+                    store.drop_misdated_reports(&mut evidence, time_ms);
+                }
                 frame_count += evidence.runs.iter().map(|run| run.sizes.len() as u64).sum::<u64>();
                 receipt_count += evidence.receipts.len() as u64;
                 let health = store.write_evidence(evidence, time_ms);

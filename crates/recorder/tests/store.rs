@@ -34,7 +34,12 @@ fn write_frame(store: &mut Store, time_ms: i64, written_at_ms: i64) {
     let source = Source { channel: 1, ..Source::default() };
     let span = Span { source, frame_count: 1, time_ms, ..Span::default() };
     let evidence = Evidence {
-        runs: vec![FrameRun { span, sizes: vec![3], payloads: b"QVR".into() }],
+        runs: vec![FrameRun {
+            span,
+            sizes: vec![3],
+            payloads: b"QVR".into(),
+            ..FrameRun::default()
+        }],
         coverage: vec![Coverage {
             incarnation: time_ms as u64,
             until_ms: time_ms,
@@ -151,4 +156,70 @@ fn a_late_record_is_found_by_its_time_and_expires_after_30_days() {
         assert_eq!(query_frames(&store), (expected, false));
     }
     assert_eq!(store.verify_segments(drop).unwrap(), []);
+}
+
+#[test]
+fn a_frame_is_stored_whatever_the_clock_of_the_recorder_says() {
+    let (_directory, _, _, mut store) = create_store();
+    write_frame(&mut store, START_MS, START_MS - 3650 * DAY_MS);
+    write_frame(&mut store, START_MS + 1, START_MS + 40 * DAY_MS);
+    assert_eq!(query_frames(&store), (vec![0, 1], false));
+}
+
+#[test]
+fn an_hour_that_expired_under_a_shorter_retention_is_no_damage() {
+    let (directory, _, _, mut store) = create_store();
+    [START_MS - 1, START_MS]
+        .into_iter()
+        .for_each(|time_ms| write_frame(&mut store, time_ms, START_MS));
+    fs::remove_dir_all(list_segments(directory.path())[0].parent().unwrap()).unwrap();
+    let query = Query { from_ms: START_MS - 1, until_ms: START_MS, ..Query::default() };
+    assert_eq!(store.run_query(&query).damage, []);
+}
+
+#[test]
+fn writes_and_deletions_during_a_verification_are_no_damage() {
+    let (directory, _, credentials, mut store) = create_store();
+    for time_ms in [START_MS - 120_000, START_MS - 60_000, START_MS] {
+        write_frame(&mut store, time_ms, START_MS);
+    }
+    let mut is_first = true;
+    let damage = open_store(directory.path(), &credentials).unwrap().verify_segments(|_| {
+        if std::mem::take(&mut is_first) {
+            write_frame(&mut store, START_MS + 60_000, START_MS);
+            write_frame(&mut store, START_MS + 1, START_MS + 30 * DAY_MS);
+            store.remove_expired_hour().unwrap();
+        }
+    });
+    assert_eq!(damage.unwrap(), []);
+}
+
+#[test]
+fn the_files_of_replaced_recorders_verify_after_each_rotation_of_the_ca() {
+    let (directory, first_authority, _, mut store) = create_store();
+    write_frame(&mut store, START_MS, START_MS);
+    let second_authority = first_authority.generate_successor(&[]).unwrap();
+    let third_authority = second_authority.generate_successor(&[]).unwrap();
+    let authorities = [&first_authority, &second_authority, &third_authority];
+    for (index, pair) in (1..).zip(authorities.windows(2)) {
+        let identity = Identity::Recorder(NodeId(index as u32 + 1));
+        let mut credentials = issue_credentials(pair[0], identity);
+        write_frame(
+            &mut open_store(directory.path(), &credentials).unwrap(),
+            START_MS + index,
+            START_MS,
+        );
+        credentials.replace_tls(issue_credentials(pair[1], identity).tls);
+        store = open_store(directory.path(), &credentials).unwrap();
+        write_frame(&mut store, START_MS + DAY_MS, START_MS);
+        assert_eq!(query_frames(&store), (Vec::from_iter(0..=index), false));
+    }
+    // A retired CA certifies no further key.
+    let forged = issue_credentials(&first_authority, Identity::Recorder(NodeId(9)));
+    write_frame(&mut open_store(directory.path(), &forged).unwrap(), START_MS + 9, START_MS);
+    let successor = issue_credentials(&third_authority, Identity::Recorder(NodeId(4)));
+    assert_eq!(
+        query_frames(&open_store(directory.path(), &successor).unwrap()),
+        (vec![0, 1, 2], true)
+    );
 }

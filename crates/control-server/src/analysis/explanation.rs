@@ -49,6 +49,12 @@ pub fn explain_route(snapshot: &Snapshot, talker: &User, listener: &User) -> Rou
     } else if shared_channels.is_empty() {
         let [talker, listener] = [talker, listener].map(|user| describe_channels(snapshot, user));
         reasons.push(format!("They share no channel: {talker}; {listener}."));
+    } else if shared_channels.iter().all(|channel| channel.get_speak_right(talker.id).is_none()) {
+        let [talker, listener] = [talker, listener].map(|user| describe_channels(snapshot, user));
+        reasons.push(format!("They share no other channel: {talker}; {listener}."));
+    }
+    if talker.call.is_some() && talker.call != listener.call {
+        reasons.push(format!("{talker_name} is in a call, which {listener_name} does not hear."));
     }
     if talker.muted {
         reasons.push(format!("{talker_name} is muted."));

@@ -14,7 +14,7 @@ use crate::analysis::to_timestamp;
 /// Writes the channel's mix, with a marker for each hole.
 pub fn write_mix(output: &mut impl Write, incident: &Incident) -> io::Result<()> {
     let bursts = incident.collect_bursts();
-    let markers = collect_markers(&incident.build_timeline(&bursts, true));
+    let markers = collect_markers(&incident.build_timeline(&bursts, true), &bursts);
     write_wav(output, &Vec::from_iter(&bursts), &incident.interval, &markers)
 }
 
@@ -22,7 +22,7 @@ pub fn write_mix(output: &mut impl Write, incident: &Incident) -> io::Result<()>
 pub fn write_archive(output: &mut impl Write, incident: &Incident) -> io::Result<()> {
     let bursts = incident.collect_bursts();
     let timeline = incident.build_timeline(&bursts, false);
-    let markers = collect_markers(&timeline);
+    let markers = collect_markers(&timeline, &bursts);
     let options = SimpleFileOptions::default().compression_level(Some(1));
     let mut archive = zip::ZipWriter::new_stream(output);
     archive.start_file("timeline.json", options)?;
@@ -62,7 +62,7 @@ fn write_csv(mut output: impl Write, timeline: &Timeline, utc_offset: Offset) ->
         let (time, until) =
             (format_time(event.time), event.until.map(format_time).unwrap_or_default());
         let mut write_row = |kind: &str, user: &str, text: &str| {
-            writer.write_record([&time, &until, kind, &escape_formula(user), text])
+            writer.write_record([&time, &until, kind, &escape_formula(user), &escape_formula(text)])
         };
         write_row(&event.kind.to_string(), event.user.as_deref().unwrap_or_default(), &event.text)?;
         for listener in event.burst.iter().flat_map(|burst| &burst.listeners) {

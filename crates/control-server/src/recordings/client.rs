@@ -7,6 +7,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
+use quayvox_evidence::{Burst, assemble_bursts, intersect_intervals};
 use quayvox_node::udp::bind_server_socket;
 use quayvox_node::{Clock, Credentials, EventLoop, QuicTransport, Waker};
 use quayvox_protocol::diskless::Diskless;
@@ -15,6 +16,7 @@ use quayvox_protocol::recording::{
 };
 use quayvox_routing::{Node, NodeId, Role, Topology};
 use tokio::sync::oneshot;
+use tokio::task::block_in_place;
 
 use super::connections::RecorderConnections;
 use crate::Server;
@@ -25,6 +27,9 @@ use crate::http::{HttpError, HttpResult};
 const CREDENTIALS_INTERVAL: Duration = Duration::from_secs(1);
 /// A record is found by its start, and lasts up to this long.
 const MAX_SPAN_MS: i64 = Span::MAX_FRAME_COUNT as i64 * FRAME_MS;
+
+/// A long burst is followed through further queries of these lengths, on each side.
+const EXTENSION_MINUTES: [i64; 4] = [2, 4, 8, 16];
 
 type Submission = (NodeId, Query, oneshot::Sender<QueryResult>);
 
@@ -66,8 +71,61 @@ impl RecorderClient {
         mut query: Query,
         timeout: Duration,
     ) -> HttpResult<Answers> {
+        let interval = query.from_ms..query.until_ms;
         query.from_ms -= PRESENCE_CHECKPOINT_INTERVAL_MS.max(MAX_SPAN_MS) + 1000;
         query.until_ms += MAX_SPAN_MS;
+        let mut answers = self.ask_recorders(topology, &query, timeout).await?;
+        let mut read = query.from_ms..query.until_ms;
+        for length_ms in EXTENSION_MINUTES.map(|minutes| minutes * 60_000) {
+            let mut bursts = block_in_place(|| assemble_bursts(&answers.evidence));
+            bursts.retain(|burst| intersect_intervals(&burst.get_interval(), &interval).is_some());
+            let began_earlier = |burst: &&Burst| {
+                !burst.has_known_start() && burst.start_ms < read.start + MAX_SPAN_MS
+                    || burst.start_ms < read.start
+            };
+            let ends_later = |burst: &&Burst| burst.get_interval().end > read.end - 1000;
+            let get_channel = |burst: &Burst| burst.source.channel;
+            let extensions = [
+                (
+                    read.start - length_ms..read.start,
+                    Vec::from_iter(bursts.iter().filter(began_earlier).map(get_channel)),
+                ),
+                (
+                    read.end..read.end + length_ms,
+                    Vec::from_iter(bursts.iter().filter(ends_later).map(get_channel)),
+                ),
+            ];
+            if extensions.iter().all(|(_, channels)| channels.is_empty()) {
+                break;
+            }
+            for (added, channels) in
+                extensions.into_iter().filter(|(_, channels)| !channels.is_empty())
+            {
+                let query = Query {
+                    from_ms: added.start,
+                    until_ms: added.end,
+                    channels,
+                    ..Query::default()
+                };
+                let Answers { evidence, mut warnings, has_damage, .. } =
+                    self.ask_recorders(topology, &query, timeout).await?;
+                answers.evidence.runs.extend(evidence.runs);
+                answers.evidence.receipts.extend(evidence.receipts);
+                warnings.retain(|warning| !answers.warnings.contains(warning));
+                answers.warnings.extend(warnings);
+                answers.has_damage |= has_damage;
+                read = read.start.min(added.start)..read.end.max(added.end);
+            }
+        }
+        Ok(answers)
+    }
+
+    async fn ask_recorders(
+        &self,
+        topology: &Topology,
+        query: &Query,
+        timeout: Duration,
+    ) -> HttpResult<Answers> {
         let ask_recorder = async |recorder: &Node| {
             let (sender, receiver) = oneshot::channel();
             // If the thread has ended, `receiver` reports it.
@@ -146,8 +204,8 @@ impl ClientThread {
                     modified_at = modified;
                 }
             }
-            let (state, time_ms) = (control.get_state(), control.get_time().as_millisecond());
-            connections.request_statuses(self.clock.now(), state.get_topology(), time_ms);
+            let state = control.get_state();
+            connections.request_statuses(self.clock.now(), state.get_topology(), &state.clock);
             state.recorders.store(connections.collect_reports().into());
             drop(state);
             self.event_loop.run_once(&mut machine, CREDENTIALS_INTERVAL)?;

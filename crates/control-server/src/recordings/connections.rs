@@ -12,6 +12,8 @@ use quayvox_protocol::transport::{ConnectionId, Identity, TransportCommand, Tran
 use quayvox_routing::{NodeId, Role, Topology};
 use tokio::sync::oneshot;
 
+use crate::cluster_clock::ClusterClock;
+
 const STATUS_INTERVAL: Duration = Duration::from_millis(500);
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(2500);
 
@@ -24,6 +26,7 @@ struct OpenLink {
     connection: ConnectionId,
     heard_at: LocalTime,
     health: Option<RecorderHealth>,
+    health_received_at: LocalTime,
     /// By query id. Dropping a sender fails its query.
     replies: BTreeMap<u64, oneshot::Sender<QueryResult>>,
 }
@@ -61,7 +64,7 @@ impl RecorderConnections {
     }
 
     /// If it is due, dials each recorder of `topology`, or sends it the time and any newer topology.
-    pub fn request_statuses(&mut self, now: LocalTime, topology: &Topology, time_ms: i64) {
+    pub fn request_statuses(&mut self, now: LocalTime, topology: &Topology, clock: &ClusterClock) {
         if !std::mem::take(&mut self.is_status_due) {
             return;
         }
@@ -77,12 +80,21 @@ impl RecorderConnections {
                 self.commands.push_back(TransportCommand::Connect { peer, address });
                 Link::Dialling
             });
-            if let &mut Link::Open(OpenLink { connection, ref health, .. }) = link {
+            if let &mut Link::Open(OpenLink {
+                connection, ref health, health_received_at, ..
+            }) = link
+            {
                 let is_behind =
                     |health: &&RecorderHealth| topology.revision > health.topology.into();
                 let topology = health.as_ref().filter(is_behind).map(|_| topology.encode().into());
+                let echoed_micros = clock.get_majority_time().and(health.as_ref()).map(|health| {
+                    (LocalTime::from_micros(health.sent_at_micros) + (now - health_received_at))
+                        .as_micros()
+                });
+                let time_ms = clock.get_time().as_millisecond();
                 let message =
-                    ToRecorder::StatusRequest(StatusRequest { time_ms, topology }).into_bytes();
+                    ToRecorder::StatusRequest(StatusRequest { time_ms, topology, echoed_micros })
+                        .into_bytes();
                 self.commands.push_back(TransportCommand::Send { connection, message });
             }
         }
@@ -105,8 +117,13 @@ impl MessageEndpoint for RecorderConnections {
                 is_initiator: true,
                 ..
             } => {
-                let link =
-                    OpenLink { connection, heard_at: now, health: None, replies: BTreeMap::new() };
+                let link = OpenLink {
+                    connection,
+                    heard_at: now,
+                    health: None,
+                    health_received_at: now,
+                    replies: BTreeMap::new(),
+                };
                 self.links.insert(node, Link::Open(link));
             }
             TransportEvent::Connected { connection, .. } => {
@@ -124,7 +141,9 @@ impl MessageEndpoint for RecorderConnections {
                 let Some((_, link)) = self.find_link(connection) else { return };
                 link.heard_at = now;
                 match FromRecorder::decode(&message) {
-                    Ok(FromRecorder::Health(health)) => link.health = Some(health),
+                    Ok(FromRecorder::Health(health)) => {
+                        (link.health, link.health_received_at) = (Some(health), now)
+                    }
                     Ok(FromRecorder::QueryResult(result)) => {
                         if let Some(reply) = link.replies.remove(&result.id) {
                             // The client may have disconnected.

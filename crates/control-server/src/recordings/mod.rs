@@ -7,6 +7,9 @@ pub mod explanation;
 pub mod health;
 pub mod narrator;
 pub mod route_history;
+mod route_window;
+#[cfg(test)]
+mod tests;
 pub mod timeline;
 
 pub use client::{Answers, RecorderClient};

@@ -4,12 +4,26 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use jiff::tz::Offset;
 use quayvox_api::types::ListenerReceipt;
-use quayvox_evidence::{Burst, Interval, PlayedCount, find_link_outages, intersect_intervals};
+use quayvox_evidence::{
+    Burst, Interval, PlayedCount, find_link_outages, find_presence_holes, intersect_intervals,
+};
 use quayvox_protocol::recording::{Evidence, Source};
-use quayvox_routing::{ChannelId, Lineage, Route, UserId, Version};
+use quayvox_routing::{ChannelId, Lineage, Role, Route, Topology, UserId, Version};
 
 use crate::analysis::to_timestamp;
 use crate::http::{HttpError, HttpResult};
+
+/// The newest records of two relays are at most this far apart.
+const ARRIVAL_SPREAD_MS: i64 = 2000;
+
+/// Returns the ids of each site's relays, by the site's name.
+pub fn collect_site_relays(topology: &Topology) -> BTreeMap<&str, Vec<u32>> {
+    let mut sites = BTreeMap::<_, Vec<_>>::new();
+    for relay in topology.iter_nodes(Role::Relay) {
+        sites.entry(&*topology.sites[&relay.site].name).or_default().push(relay.id.0);
+    }
+    sites
+}
 
 pub fn parse_utc_offset(seconds: i32) -> HttpResult<Offset> {
     Offset::from_seconds(seconds).map_err(|_| {
@@ -27,16 +41,32 @@ pub struct Narrator {
     utc_offset: Offset,
     /// By user id.
     pub outages: BTreeMap<u32, Vec<Interval>>,
+    /// The intervals in which a headset may have used a site whose records are missing.
+    pub presence_holes: Vec<Interval>,
     /// The user id and time of each sign-out.
     sign_outs: BTreeSet<(u32, i64)>,
 }
 
 impl Narrator {
-    pub fn new(evidence: &Evidence, from_ms: i64, utc_offset: Offset) -> Self {
+    pub fn new(
+        evidence: &Evidence,
+        topology: &Topology,
+        interval: &Interval,
+        utc_offset: Offset,
+    ) -> Self {
+        let newest_ms = evidence.coverage.iter().map(|coverage| coverage.until_ms).max();
+        let sites = collect_site_relays(topology).into_values();
+        let presence_holes =
+            find_presence_holes(&evidence.coverage, sites, &(interval.start..i64::MAX));
+        // An outage that lasts as long as the records has no known end.
+        let end_ms =
+            newest_ms.map_or(interval.end, |time_ms| interval.end.min(time_ms - ARRIVAL_SPREAD_MS));
+        let holes = &presence_holes[..presence_holes.partition_point(|hole| hole.start < end_ms)];
+        let outages = find_link_outages(evidence, interval.start, holes);
         let records = evidence.coverage.iter().flat_map(|coverage| &coverage.presence);
         let sign_outs = records.filter(|record| record.is_signed_out);
         let sign_outs = sign_outs.map(|record| (record.user, record.since_ms)).collect();
-        Self { utc_offset, outages: find_link_outages(evidence, from_ms), sign_outs }
+        Self { utc_offset, outages, presence_holes, sign_outs }
     }
 
     pub fn is_sign_out(&self, user: u32, outage: &Interval) -> bool {
@@ -71,6 +101,10 @@ impl Narrator {
         let PlayedCount { played_count, late_count, inaudible_count } = counts.unwrap_or_default();
         let bound = if burst.has_known_end() { "" } else { "at least " };
         let mut text = match counts {
+            // Receipts that were not read may cover some of its frames.
+            Some(_) if !burst.has_known_start() => {
+                format!("played at least {played_count} frames of a burst that began before {time}")
+            }
             Some(_) => {
                 format!("played {played_count} of {bound}{} frames at {time}", burst.frame_count)
             }

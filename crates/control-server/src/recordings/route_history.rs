@@ -1,13 +1,76 @@
 //! The routes of one channel over an interval, from the audit log.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use quayvox_control::AuditRecord;
-use quayvox_evidence::Interval;
-use quayvox_routing::{Channel, EntityKind, NameResolver, Snapshot, UserId};
+use quayvox_evidence::{
+    Interval, collect_heard_users, intersect_intervals, iter_applied_revisions,
+};
+use quayvox_protocol::recording::Coverage;
+use quayvox_routing::{Channel, EntityKind, NameResolver, NodeId, Revision, Snapshot, UserId};
 
 use crate::state::NodeState;
+
+/// A relay that is in contact states a revision within this time after its request.
+pub const MAX_APPLY_DELAY_MS: i64 = 500;
+
+/// A change or a restore.
+pub struct Transition {
+    /// The time of its request.
+    pub time_ms: i64,
+    base: Revision,
+    pub revision: Revision,
+    /// `None` for a restore.
+    pub record: Option<Arc<AuditRecord>>,
+}
+
+impl Transition {
+    /// Returns whether `revision` is known to have held until this transition.
+    fn follows_revision(&self, revision: Revision) -> bool {
+        self.base == revision && !self.record.as_ref().is_some_and(|record| record.is_recovered())
+    }
+
+    pub fn apply_to_snapshot(&self, state: &NodeState, before: &Snapshot) -> Option<Snapshot> {
+        let applied =
+            self.record.as_ref().and_then(|record| before.apply_delta(&record.delta).ok());
+        applied
+            .map(|applied| applied.snapshot)
+            .or_else(|| state.snapshot_cache.rebuild_snapshot(state, self.revision))
+    }
+}
+
+pub fn iter_transitions(state: &NodeState, after: Revision) -> impl Iterator<Item = Transition> {
+    let mut records =
+        state.audit.iter_from(after).filter(move |record| record.get_revision() > after).peekable();
+    let mut restores = state.iter_restores().filter(move |restore| restore.0 > after).peekable();
+    std::iter::from_fn(move || {
+        let next = records.peek().map(|record| record.get_revision());
+        if let Some((revision, time_ms)) =
+            restores.next_if(|restore| next.is_none_or(|next| restore.0 < next))
+        {
+            let base = state.snapshot.recovery.replaced_revisions[&revision];
+            return Some(Transition { time_ms, base, revision, record: None });
+        }
+        let record = records.next()?;
+        let (base, revision) = (record.delta.get_base_revision(), record.get_revision());
+        Some(Transition { time_ms: record.time_ms, base, revision, record: Some(record) })
+    })
+}
+
+/// Returns the last revision that is known to have been requested by `time_ms`.
+pub fn find_dated_revision(state: &NodeState, time_ms: i64) -> Option<Revision> {
+    let mut earlier = state.audit.iter_selected(|segment| segment.min_time_ms <= time_ms);
+    let record = earlier.rfind(|record| record.time_ms <= time_ms && !record.is_recovered());
+    let restores = state.iter_restores().filter(|restore| restore.1 <= time_ms);
+    restores.map(|restore| restore.0).chain(record.map(|record| record.get_revision())).max()
+}
+
+/// Returns whether a recovery or a restore has lost the time at which `revision` ended.
+pub fn has_undated_end(state: &NodeState, revision: Revision) -> bool {
+    let next = iter_transitions(state, revision).next();
+    next.map_or(state.snapshot.revision != revision, |next| !next.follows_revision(revision))
+}
 
 /// An interval in which the channel, its patch and the topology did not change.
 pub struct Epoch {
@@ -20,14 +83,28 @@ pub struct Epoch {
 }
 
 impl Epoch {
+    pub fn is_recorded(&self) -> bool {
+        self.channel.as_ref().is_some_and(|channel| channel.recorded)
+    }
+
     pub fn collect_audience(&self) -> BTreeSet<UserId> {
         self.channel.iter().flat_map(|channel| self.snapshot.iter_audience(channel)).collect()
     }
 }
 
+/// Routes that a relay used while the audit log names others: it was cut off, or the change was
+/// committed late.
+pub struct RelayEpoch {
+    pub relay: NodeId,
+    /// The ids of the users that the relay heard.
+    pub talkers: BTreeSet<u32>,
+    pub epoch: Epoch,
+}
+
 pub struct RouteHistory {
     /// At least one, in order, with no gap.
     pub epochs: Vec<Epoch>,
+    pub relay_epochs: Vec<RelayEpoch>,
     /// The audit log no longer has all changes of the interval.
     pub is_incomplete: bool,
 }
@@ -36,11 +113,10 @@ impl RouteHistory {
     /// Follows each channel that had `name` in the interval through any renaming; if none had it, the
     /// channel that has it now.
     pub fn from_audit_log(state: &NodeState, name: &str, interval: &Interval) -> Self {
-        let mut earlier =
-            state.audit.iter_selected(|segment| segment.min_time_ms <= interval.start);
-        let last_earlier = earlier.rfind(|record| record.time_ms <= interval.start);
-        let first_revision = (last_earlier.as_ref().map(|record| record.get_revision()))
-            .or_else(|| Some(state.audit.iter().next()?.delta.get_base_revision()));
+        // Recovered changes that may precede the interval become empty epochs at its start.
+        let last_earlier = find_dated_revision(state, interval.start);
+        let first_revision =
+            last_earlier.or_else(|| Some(state.audit.iter().next()?.delta.get_base_revision()));
         let rebuild = |revision| state.snapshot_cache.rebuild_snapshot(state, revision);
         let mut snapshot = first_revision.and_then(rebuild).unwrap_or(state.snapshot.clone());
 
@@ -59,11 +135,12 @@ impl RouteHistory {
         let first =
             Epoch { interval: interval.clone(), snapshot: snapshot.clone(), channel, record: None };
         let (base, mut epochs) = (snapshot.revision, vec![first]);
-        let records = state.audit.iter_from(base).filter(|record| record.get_revision() > base);
-        for record in records.take_while(|record| record.time_ms < interval.end) {
-            let applied = snapshot.apply_delta(&record.delta).ok().map(|applied| applied.snapshot);
-            is_incomplete |= applied.is_none() || record.is_recovered();
-            snapshot = applied.or_else(|| rebuild(record.get_revision())).unwrap_or(snapshot);
+        for transition in
+            iter_transitions(state, base).take_while(|next| next.time_ms < interval.end)
+        {
+            let is_dated = transition.follows_revision(snapshot.revision);
+            is_incomplete |= !is_dated;
+            snapshot = transition.apply_to_snapshot(state, &snapshot).unwrap_or(snapshot);
             let (channel, previous) =
                 (find_channel(&snapshot), epochs.last_mut().expect("not empty"));
             let mut patched = channel.iter().flat_map(|channel| &channel.patches);
@@ -74,25 +151,95 @@ impl RouteHistory {
                         != previous.snapshot.channels.get(&link.channel)
                 })
             {
-                previous.interval.end = record.time_ms.max(previous.interval.start);
+                previous.interval.end = transition.time_ms.max(previous.interval.start);
                 let interval = previous.interval.end..interval.end;
                 epochs.push(Epoch {
                     interval,
                     snapshot: snapshot.clone(),
                     channel,
-                    record: Some(record),
+                    record: transition.record.filter(|record| !record.is_recovered()),
                 });
             }
         }
-        // A restore discards the records after its backup, and has no record of its own.
-        let mut later = state.audit.iter_from(snapshot.revision);
-        is_incomplete |= match later.find(|record| record.get_revision() > snapshot.revision) {
-            Some(next) => {
-                next.is_recovered() || next.delta.get_base_revision() != snapshot.revision
+        is_incomplete |= has_undated_end(state, snapshot.revision);
+        if is_incomplete
+            && epochs.iter().all(|epoch| epoch.channel.is_none() || epoch.interval.is_empty())
+        {
+            // The channel may have been removed later, or added by a lost change.
+            let next = iter_transitions(state, snapshot.revision).next();
+            let earlier = epochs.iter().rfind(|epoch| epoch.channel.is_some());
+            let other = earlier
+                .map(|epoch| epoch.snapshot.clone())
+                .or_else(|| rebuild(next.map_or(state.snapshot.revision, |next| next.base)));
+            if let Some(snapshot) = other {
+                let (interval, channel) = (interval.clone(), find_channel(&snapshot));
+                epochs = vec![Epoch { interval, snapshot, channel, record: None }];
             }
-            None => state.snapshot.revision != snapshot.revision,
+        }
+        Self { epochs, relay_epochs: Vec::new(), is_incomplete }
+    }
+
+    /// Finds the intervals in which a relay recorded or patched the channel otherwise than `epochs` say.
+    pub fn update_relay_epochs(&mut self, state: &NodeState, coverage: &[Coverage]) {
+        self.relay_epochs.clear();
+        let Some(last_id) = self.iter_channels().last().map(|channel| channel.id) else { return };
+        let get_settings = |snapshot: &Snapshot, id| {
+            let channel = snapshot.channels.get(&id)?;
+            Some((snapshot.revision.lineage, channel.recorded, channel.patches.clone()))
         };
-        Self { epochs, is_incomplete }
+        let mut snapshots = BTreeMap::new();
+        for coverage in coverage {
+            for (revision, applied) in iter_applied_revisions(coverage) {
+                let revision = Revision::from(revision);
+                let index =
+                    self.epochs.partition_point(|epoch| epoch.snapshot.revision <= revision);
+                let later = &self.epochs[index..];
+                let Some(next) = later.first().filter(|next| applied.end > next.interval.start)
+                else {
+                    continue;
+                };
+                let earlier = self.epochs[..index].last();
+                let replaced_at_ms = match earlier {
+                    Some(_) => next.interval.start,
+                    None => iter_transitions(state, revision).next().map_or(0, |next| next.time_ms),
+                };
+                if applied.end <= replaced_at_ms + MAX_APPLY_DELAY_MS {
+                    continue;
+                }
+                let rebuild = || state.snapshot_cache.rebuild_snapshot(state, revision);
+                let Some(snapshot) = earlier
+                    .map(|epoch| &epoch.snapshot)
+                    .or_else(|| snapshots.entry(revision).or_insert_with(rebuild).as_ref())
+                else {
+                    continue;
+                };
+                for logged in later {
+                    let id = logged.channel.as_ref().map_or(last_id, |channel| channel.id);
+                    if let Some(interval) = intersect_intervals(&logged.interval, &applied)
+                        && let Some(channel) = snapshot.channels.get(&id).cloned()
+                        && get_settings(snapshot, id) != get_settings(&logged.snapshot, id)
+                    {
+                        let epoch = Epoch {
+                            interval,
+                            snapshot: snapshot.clone(),
+                            channel: Some(channel),
+                            record: None,
+                        };
+                        let talkers = collect_heard_users(coverage, &epoch.interval);
+                        self.relay_epochs.push(RelayEpoch {
+                            relay: NodeId(coverage.relay),
+                            talkers,
+                            epoch,
+                        });
+                    }
+                }
+            }
+        }
+    }
+
+    /// Yields the relays' epochs, and then those of the audit log.
+    pub fn iter_epochs(&self) -> impl Iterator<Item = &Epoch> {
+        self.relay_epochs.iter().map(|used| &used.epoch).chain(&self.epochs)
     }
 
     /// Returns the first or last epoch for a time outside the interval.
@@ -102,6 +249,6 @@ impl RouteHistory {
     }
 
     pub fn iter_channels(&self) -> impl Iterator<Item = &Arc<Channel>> {
-        self.epochs.iter().flat_map(|epoch| &epoch.channel)
+        self.iter_epochs().flat_map(|epoch| &epoch.channel)
     }
 }

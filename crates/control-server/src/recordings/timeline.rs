@@ -5,22 +5,23 @@ use std::collections::{BTreeMap, BTreeSet};
 use jiff::tz::Offset;
 use quayvox_api::types::{BurstDetails, Timeline, TimelineEvent, TimelineEventKind as Kind};
 use quayvox_evidence::*;
-use quayvox_protocol::recording::{AlarmRecord, EvidenceLevel, FRAME_MS, Query};
+use quayvox_protocol::recording::{AlarmRecord, EvidenceLevel, FRAME_MS, Query, Span};
 use quayvox_routing::{ChannelId, EntityKind, Role, Route, UserId, fold_name};
 
 use super::Answers;
-use super::narrator::{Narrator, get_route};
-use super::route_history::{Epoch, RouteHistory};
+use super::narrator::{Narrator, collect_site_relays, get_route};
+use super::route_history::{Epoch, RelayEpoch, RouteHistory};
 use crate::analysis::audit_format::describe_record;
 use crate::analysis::to_timestamp;
 use crate::state::NodeState;
 
 /// Gaps of one burst that are closer than this many frames are one hole.
 const HOLE_DISTANCE: i64 = 25;
+const ESTIMATE_NOTE: &str = " The time is a restarted headset's estimate.";
 
 /// Selects the channel, those that were patched to it, and the emergencies of their members.
 pub fn build_query(history: &RouteHistory, interval: &Interval) -> Query {
-    let users = BTreeSet::from_iter(history.epochs.iter().flat_map(Epoch::collect_audience));
+    let users = BTreeSet::from_iter(history.iter_epochs().flat_map(Epoch::collect_audience));
     let mut channels =
         BTreeSet::from_iter(users.iter().map(|id| ChannelId::from_alert_sender(*id)));
     for channel in history.iter_channels() {
@@ -55,14 +56,18 @@ fn create_event(
     TimelineEvent { kind, time: to_timestamp(interval.start), until, user, text, burst: None }
 }
 
-/// Returns a marker for each hole of `timeline`.
-pub fn collect_markers(timeline: &Timeline) -> Vec<Marker> {
+/// Returns a marker for each hole of `timeline`, and for each burst whose copies differ.
+pub fn collect_markers(timeline: &Timeline, bursts: &[Burst]) -> Vec<Marker> {
     let holes = timeline.events.iter().filter(|event| event.kind == Kind::Hole);
     let create_marker = |hole: &TimelineEvent| Marker {
         interval: hole.time.as_millisecond()..hole.until.unwrap_or(timeline.until).as_millisecond(),
         label: format!("Hole: {}", hole.text),
     };
-    holes.map(create_marker).collect()
+    let conflicts = bursts.iter().filter(|burst| burst.has_conflict).map(|burst| Marker {
+        interval: burst.get_interval(),
+        label: "The recorders hold different audio.".into(),
+    });
+    holes.map(create_marker).chain(conflicts).collect()
 }
 
 impl Incident {
@@ -72,14 +77,25 @@ impl Incident {
         bursts
             .retain(|burst| self.iter_reached_epochs(burst, burst.get_interval()).next().is_some());
         for burst in &mut bursts {
-            // A burst outlasts the removal of its patch.
-            let (route, start_ms) = (get_route(burst), burst.start_ms);
-            for (index, payload) in &mut burst.payloads {
-                let epoch = self.history.find_epoch(start_ms + i64::from(*index) * FRAME_MS);
-                if !self.reaches_channel(&route, epoch) {
+            // A burst outlasts the removal of its patch, and may be stored for another channel alone.
+            let epochs = self.iter_reached_epochs(burst, burst.get_interval());
+            let recorded = epochs.filter(|epoch| self.history.is_incomplete || epoch.is_recorded());
+            let recorded = merge_intervals(recorded.map(|epoch| {
+                match epoch.interval.start == self.interval.start {
+                    // The decoder needs the frames before the first that is exported.
+                    true => i64::MIN..epoch.interval.end,
+                    false => epoch.interval.clone(),
+                }
+            }));
+            let mut payloads = std::mem::take(&mut burst.payloads);
+            for (index, payload) in &mut payloads {
+                let time_ms = burst.get_time_ms(*index);
+                if !recorded.iter().any(|interval| interval.contains(&time_ms)) {
                     *payload = &[];
                 }
             }
+            burst.payloads = payloads;
+            burst.has_audio &= !recorded.is_empty();
         }
         bursts
     }
@@ -103,8 +119,18 @@ impl Incident {
     ) -> impl Iterator<Item = &Epoch> {
         let (route, epochs) = (get_route(burst), &self.history.epochs);
         let later = &epochs[epochs.partition_point(|epoch| epoch.interval.end <= interval.start)..];
-        (later.iter().take_while(move |epoch| epoch.interval.start < interval.end))
-            .filter(move |epoch| self.reaches_channel(&route, epoch))
+        let used = self
+            .history
+            .relay_epochs
+            .iter()
+            .filter(move |used| used.talkers.contains(&route.talker.0));
+        let end_ms = interval.end;
+        (later.iter().take_while(move |epoch| epoch.interval.start < end_ms))
+            .chain(used.map(|used| &used.epoch))
+            .filter(move |epoch| {
+                intersect_intervals(&epoch.interval, &interval).is_some()
+                    && self.reaches_channel(&route, epoch)
+            })
     }
 
     pub fn get_user_name(&self, user: u32, time_ms: i64) -> String {
@@ -116,7 +142,9 @@ impl Incident {
 
     /// `bursts` is the result of [`Self::collect_bursts`].
     pub fn build_timeline(&self, bursts: &[Burst], has_only_holes: bool) -> Timeline {
-        let narrator = Narrator::new(&self.answers.evidence, self.interval.start, self.utc_offset);
+        let topology = &self.history.find_epoch(self.interval.start).snapshot.topology;
+        let narrator =
+            Narrator::new(&self.answers.evidence, topology, &self.interval, self.utc_offset);
         let mut warnings = self.answers.warnings.clone();
         let mut events = self.describe_missing_intervals(&narrator, &mut warnings);
         events
@@ -154,6 +182,30 @@ impl Incident {
     ) -> Vec<TimelineEvent> {
         let mut holes = BTreeMap::<String, Vec<Interval>>::new();
         let mut relay_gaps = BTreeMap::<_, Vec<Interval>>::new();
+        let mut partly_recorded = Vec::new();
+        for RelayEpoch { relay, talkers, epoch } in &self.history.relay_epochs {
+            let topology = &epoch.snapshot.topology;
+            let Some(site) =
+                topology.nodes.get(relay).map(|relay| &topology.sites[&relay.site].name)
+            else {
+                continue;
+            };
+            let text = match (
+                self.history.find_epoch(epoch.interval.start).is_recorded(),
+                epoch.is_recorded(),
+            ) {
+                (true, false) => format!(
+                    "The recording lacks speech from {site}, where recording was not on yet."
+                ),
+                (false, true) if !talkers.is_empty() && !self.history.is_incomplete => {
+                    partly_recorded.push(epoch.interval.clone());
+                    "The channel was recorded only where relays still had earlier routes.".into()
+                }
+                _ => continue,
+            };
+            holes.entry(text).or_default().push(epoch.interval.clone());
+        }
+        let partly_recorded = merge_intervals(partly_recorded);
         for Epoch { interval, snapshot, channel, .. } in &self.history.epochs {
             let level = channel.as_ref().map(|channel| EvidenceLevel::from_channel(channel));
             // A lost change may have turned recording on.
@@ -161,21 +213,19 @@ impl Incident {
                 .map(|level| if self.history.is_incomplete { EvidenceLevel::Audio } else { level });
             if level != Some(EvidenceLevel::Audio) && !interval.is_empty() {
                 let text = "The channel was not recorded.".into();
-                holes.entry(text).or_default().push(interval.clone());
+                holes
+                    .entry(text)
+                    .or_default()
+                    .extend(subtract_intervals(interval, &partly_recorded));
             }
             if level <= Some(EvidenceLevel::Nothing) {
                 continue;
             }
-            let mut sites = BTreeMap::<_, Vec<_>>::new();
             for relay in snapshot.topology.iter_nodes(Role::Relay) {
                 let gaps = find_uncovered(&self.answers.evidence.coverage, relay.id.0, interval);
                 relay_gaps.entry(&relay.name).or_default().extend(gaps);
-                sites
-                    .entry(&snapshot.topology.sites[&relay.site].name)
-                    .or_default()
-                    .push(relay.id.0);
             }
-            for (site, relays) in sites {
+            for (site, relays) in collect_site_relays(&snapshot.topology) {
                 let text = format!("The recording lacks any speech from {site}.");
                 let intervals = find_site_holes(&self.answers.evidence.coverage, &relays, interval);
                 holes.entry(text).or_default().extend(intervals);
@@ -214,6 +264,13 @@ impl Incident {
             let text = format!("The recording lacks the end of a burst of {talker}'s headset");
             (end_ms..end_ms + FRAME_MS, text)
         });
+        let head = (!burst.has_known_start()).then(|| {
+            let text = format!("The recording lacks the start of a burst of {talker}'s headset");
+            (burst.start_ms - i64::from(Span::MAX_BURST_INDEX) * FRAME_MS..burst.start_ms, text)
+        });
+        let pauses = burst
+            .iter_pauses()
+            .map(|pause| (pause, format!("{talker}'s headset captured nothing during a burst")));
         let describe_hole = |(interval, text): (Interval, String)| {
             let outage = narrator.describe_outage(UserId(burst.source.talker), &interval);
             let interval = intersect_intervals(&interval, &self.interval)?;
@@ -230,7 +287,7 @@ impl Incident {
                 format!("{text}{outage}."),
             ))
         };
-        holes.chain(tail).filter_map(describe_hole).collect()
+        holes.chain(head).chain(pauses).chain(tail).filter_map(describe_hole).collect()
     }
 
     fn describe_burst(&self, burst: &Burst, narrator: &Narrator) -> Option<TimelineEvent> {
@@ -253,8 +310,9 @@ impl Incident {
                 }
                 _ => String::new(),
             };
-        let duration_s = f64::from(burst.frame_count) * FRAME_MS as f64 / 1000.0;
-        let text = format!("Talked for {duration_s:.1} s{origin}.");
+        let duration_s = (burst.get_interval().end - burst.start_ms) as f64 / 1000.0;
+        let note = if burst.is_time_estimated() { ESTIMATE_NOTE } else { "" };
+        let text = format!("Talked for {duration_s:.1} s{origin}.{note}");
         let details = BurstDetails {
             frame_count: burst.frame_count,
             stored_frame_count: burst.payloads.len() as u32,
@@ -363,6 +421,7 @@ impl Incident {
         if alarm.subject != 0 {
             text += &format!(" for {}", self.get_user_name(alarm.subject, alarm.time_ms));
         }
-        text + if alarm.is_active { " sounded." } else { " ended." }
+        text += if alarm.is_active { " sounded." } else { " ended." };
+        text + if alarm.is_time_estimated { ESTIMATE_NOTE } else { "" }
     }
 }

@@ -2,15 +2,17 @@
 
 use jiff::Timestamp;
 use quayvox_api::types::{ExplainQuery, Explanation};
-use quayvox_routing::{Operation, Snapshot, User};
+use quayvox_routing::{Operation, Snapshot, User, UserId};
 use tokio::task::block_in_place;
 
 use super::prelude::*;
 use crate::analysis::audit_filter::AuditFilter;
+use crate::analysis::audit_format::describe_record;
 use crate::analysis::explanation::{RouteExplanation, explain_route};
 use crate::analysis::name_history::find_user_history;
-use crate::recordings::explanation::explain_receipts;
+use crate::recordings::explanation::PairEvidence;
 use crate::recordings::narrator::parse_utc_offset;
+use crate::recordings::route_history::{find_dated_revision, has_undated_end, iter_transitions};
 
 const LISTED_CHANGE_COUNT: usize = 5;
 
@@ -31,25 +33,34 @@ async fn get_explanation(
         Some(time) => find_snapshot_at(&state, time, caller.server.control.get_time()),
         None => Ok(state.snapshot.clone()),
     })?;
-    let (mut explanation, users) =
-        block_in_place(|| build_explanation(&caller.server, &state, &snapshot, &query))?;
+    let explain_snapshot = |snapshot: &Snapshot| {
+        block_in_place(|| build_explanation(&caller.server, &state, snapshot, &query))
+    };
+    let (mut explanation, users) = explain_snapshot(&snapshot)?;
     if let (Some(time), [Some(talker), Some(listener)]) = (query.at, users) {
-        let recorders = (&caller.server.recorders, state.get_topology());
-        let time_ms = time.as_millisecond();
-        let sentences =
-            explain_receipts(recorders, &snapshot, [talker, listener], time_ms, utc_offset);
-        explanation.reasons.extend(sentences.await?);
+        let evidence = PairEvidence::fetch_records(
+            &caller.server.recorders,
+            &state,
+            &snapshot,
+            [talker, listener],
+            time.as_millisecond(),
+        )
+        .await?;
+        if evidence.snapshot.revision != snapshot.revision {
+            explanation = explain_snapshot(&evidence.snapshot)?.0;
+        }
+        explanation.reasons.extend(block_in_place(|| evidence.explain_receipts(utc_offset)));
     }
     Ok(Json(explanation))
 }
 
 /// Also returns the talker and the listener, if `snapshot` has them.
-fn build_explanation<'a>(
+fn build_explanation(
     server: &crate::Server,
     state: &NodeState,
-    snapshot: &'a Snapshot,
+    snapshot: &Snapshot,
     query: &ExplainQuery,
-) -> HttpResult<(Explanation, [Option<&'a User>; 2])> {
+) -> HttpResult<(Explanation, [Option<UserId>; 2])> {
     let version = snapshot.revision.version;
     let histories = server.name_changes.collect_histories(&state.audit);
     let find_history = |name: &str| {
@@ -89,10 +100,28 @@ fn build_explanation<'a>(
         );
     }
     let filter = AuditFilter::from_histories(&subjects);
-    let records =
-        state.audit.iter_selected(|segment| segment.get_base_revision() < snapshot.revision);
-    let records = records.rev().filter(|record| record.get_revision() <= snapshot.revision);
-    let changes = records.filter_map(|record| filter.describe_matches(state, &record, usize::MAX));
+    // The audit log shows whole seconds, so the list includes the rest of the second of `at`.
+    let second_end_ms = query.at.map_or(i64::MIN, |time| (time.as_second() + 1) * 1000);
+    let later =
+        iter_transitions(state, snapshot.revision).take_while(|next| next.time_ms < second_end_ms);
+    let last_revision = later.last().map_or(snapshot.revision, |last| last.revision);
+    let records = state.audit.iter_selected(|segment| segment.get_base_revision() < last_revision);
+    let records = records.rev().filter(|record| record.get_revision() <= last_revision);
+    let is_own_channel = |name: &String| {
+        snapshot.find_channel(name).is_some_and(|channel| {
+            users.iter().flatten().any(|user| user.channels.contains(&channel.id))
+        })
+    };
+    let changes = records.filter_map(|record| {
+        filter.describe_matches(state, &record, usize::MAX).or_else(|| {
+            let patches = describe_record(&record, usize::MAX, |operation| match operation {
+                Operation::AddPatch(patch) => patch.channels.iter().any(is_own_channel),
+                Operation::RemovePatch(patch) => is_own_channel(&patch.channel),
+                _ => false,
+            });
+            patches.filter(|described| described.operation_count > 0)
+        })
+    });
     let changes: Vec<_> = changes.take(LISTED_CHANGE_COUNT).collect();
     for change in changes.iter().filter(|_| channels.is_empty()) {
         reasons.extend(change.operations.iter().filter_map(|operation| {
@@ -104,12 +133,9 @@ fn build_explanation<'a>(
             ))
         }));
     }
-    let mut later_records = state.audit.iter_from(snapshot.revision);
-    let is_undated = later_records.next().is_some_and(|record| record.is_recovered())
-        || later_records
-            .next()
-            .map_or(state.snapshot.revision, |next| next.delta.get_base_revision())
-            != snapshot.revision;
+    let own_record = state.audit.iter_from(snapshot.revision).next();
+    let is_undated = own_record.is_some_and(|record| record.is_recovered())
+        || has_undated_end(state, snapshot.revision);
     match query.at {
         Some(_) if is_undated => {
             reasons.push("A recovery or a restore lost the times of nearby changes, so another version may have held then.".into());
@@ -121,16 +147,19 @@ fn build_explanation<'a>(
     }
     let explanation =
         Explanation { version, routed: !channels.is_empty(), channels, reasons, changes };
-    Ok((explanation, users.map(|user| user.map(AsRef::as_ref))))
+    Ok((explanation, users.map(|user| user.map(|user| user.id))))
 }
 
 fn find_snapshot_at(state: &NodeState, time: Timestamp, now: Timestamp) -> HttpResult<Snapshot> {
     if time > now + std::time::Duration::from_mins(1) {
         return Err(HttpError::invalid(format!("at must not be in the future, got {time}")));
     }
-    let record = state.audit.iter().rev().find(|record| record.time_ms <= time.as_millisecond());
-    record
-        .and_then(|record| state.snapshot_cache.rebuild_snapshot(state, record.get_revision()))
+    let time_ms = time.as_millisecond();
+    let dated = find_dated_revision(state, time_ms);
+    let recovered = iter_transitions(state, dated.unwrap_or_default())
+        .take_while(|next| next.time_ms <= time_ms);
+    (recovered.last().map(|last| last.revision).or(dated))
+        .and_then(|revision| state.snapshot_cache.rebuild_snapshot(state, revision))
         .ok_or_else(|| {
             HttpError::invalid(format!("the audit log has no change at or before {time}"))
         })

@@ -28,6 +28,10 @@ const WAV_CONTENT_TYPE: &str = "audio/wav";
 const CHUNK_SIZE: usize = 256 << 10;
 /// Bounds the memory and the CPU time that recordings take from a control node.
 static REQUEST_SLOTS: Semaphore = Semaphore::const_new(4);
+/// A download keeps its slot for as long as its client reads, so timelines have their own.
+static EXPORT_SLOTS: Semaphore = Semaphore::const_new(MAX_EXPORT_COUNT);
+const MAX_EXPORT_COUNT: usize = 4;
+const EXPORT_SLOT_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub fn build_router() -> ApiRouter {
     ApiRouter::new()
@@ -114,7 +118,7 @@ async fn fetch_incident(
     let (interval, utc_offset) =
         (parse_interval(query, get_time_ms())?, parse_utc_offset(query.utc_offset_s)?);
     let state = caller.read_state().await?;
-    let history =
+    let mut history =
         block_in_place(|| RouteHistory::from_audit_log(&state, &query.channel, &interval));
     let current = state.snapshot.find_channel(&query.channel);
     if history.iter_channels().next().is_none() {
@@ -138,10 +142,20 @@ async fn fetch_incident(
     }
     let delay_ms = (interval.end + ARRIVAL_DELAY_MS - get_time_ms()).clamp(0, ARRIVAL_DELAY_MS);
     tokio::time::sleep(Duration::from_millis(delay_ms as u64)).await;
-    let mut selection = build_query(&history, &interval);
-    selection.includes_payloads = includes_audio;
-    let answers =
-        caller.server.recorders.collect_answers(topology, selection, QUERY_TIMEOUT).await?;
+    let fetch_answers = async |history: &mut RouteHistory| {
+        let mut selection = build_query(history, &interval);
+        selection.includes_payloads = includes_audio;
+        let answers =
+            caller.server.recorders.collect_answers(topology, selection, QUERY_TIMEOUT).await?;
+        block_in_place(|| history.update_relay_epochs(&state, &answers.evidence.coverage));
+        HttpResult::Ok(answers)
+    };
+    let logged_selection = build_query(&history, &interval);
+    let mut answers = fetch_answers(&mut history).await?;
+    // The earlier routes of a relay can have other members and patches.
+    if build_query(&history, &interval) != logged_selection {
+        answers = fetch_answers(&mut history).await?;
+    }
     if answers.answer_count == 0 {
         let message = format!("no recorder answers. {}", answers.warnings.join(" "));
         return Err(HttpError::new(ErrorCode::Refused, message));
@@ -164,7 +178,10 @@ async fn export_file(
     if !quayvox_evidence::HAS_DECODER {
         return Err(HttpError::invalid("this control node was built without the feature `sound`"));
     }
-    let slot = REQUEST_SLOTS.acquire().await;
+    let slot = tokio::time::timeout(EXPORT_SLOT_TIMEOUT, EXPORT_SLOTS.acquire()).await.map_err(|_| {
+let message = format!("this control node is already sending {MAX_EXPORT_COUNT} recordings; try again later");
+HttpError::new(ErrorCode::Refused, message)
+})?;
     let incident = fetch_incident(caller, query, true).await?;
     let history = &incident.history;
     let may_have_audio =

@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use imbl::Vector;
 use prost::Message;
+use quayvox_routing::Revision;
 
-use crate::{AdministrationRecord, RECOVERY_ACTOR, Request};
+use crate::{AdministrationRecord, RECOVERY_ACTOR, Request, State};
 
 const MAX_RECORD_COUNT: usize = 50_000;
 
@@ -42,5 +43,21 @@ impl AdministrationLog {
         if self.0.len() > MAX_RECORD_COUNT {
             self.0.pop_front();
         }
+    }
+}
+
+impl State {
+    /// Yields the revision and time of each restore that the audit log continues from, oldest first.
+    pub fn iter_restores(&self) -> impl Iterator<Item = (Revision, i64)> {
+        let replaced = &self.snapshot.recovery.replaced_revisions;
+        self.audit.bases.keys().filter(|revision| replaced.contains_key(*revision)).filter_map(
+            |revision| {
+                let suffix = format!(" as lineage {}", revision.lineage);
+                let record = self.administration_log.iter().rfind(|record| {
+                    record.summary.starts_with("restore ") && record.summary.ends_with(&suffix)
+                })?;
+                Some((*revision, record.time_ms))
+            },
+        )
     }
 }

@@ -1,6 +1,7 @@
 //! What the headset played and sent, and its alarms, until a recorder has stored them. See
 //! `journal/receipts.md`.
 
+mod dating;
 mod outbox;
 #[cfg(test)]
 mod tests;
@@ -18,6 +19,7 @@ use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::{ConnectionId, TransportCommand};
 use quayvox_routing::{UserId, View};
 
+use self::dating::{ReceiptClock, shift_times};
 use self::outbox::Outbox;
 use crate::stored_state::StateStore;
 
@@ -29,7 +31,7 @@ const QUIET_DELAY: Duration = Duration::from_millis(BURST_TIMEOUT_MS as u64 + 10
 const MAX_JITTER_MS: u32 = 500;
 const MIN_SEND_INTERVAL: Duration = Duration::from_secs(5);
 /// The records of each kind that wait for the cluster's time, which never comes without recorders.
-const MAX_UNDATED_COUNT: usize = 64;
+const MAX_UNDATED_COUNT: usize = 2500;
 
 /// How a frame reached the ear.
 #[derive(Clone, Copy, Default)]
@@ -43,8 +45,9 @@ pub(crate) struct FrameOutcome {
 pub(crate) struct ReceiptLog {
     user: UserId,
     view: Option<Arc<View>>,
-    /// `None` until a relay with a recorder has sent the time.
-    clock_offset: Option<ClockOffset>,
+    clock: ReceiptClock,
+    /// One from each earlier process that never knew the cluster's time.
+    undated_batches: VecDeque<ReceiptBatch>,
     is_suspended: bool,
     is_earpiece_lost: bool,
     receipts: VecDeque<Receipt>,
@@ -60,7 +63,20 @@ impl ReceiptLog {
     pub fn new(user: UserId, seed: u64, stored: &[ReceiptBatch]) -> Self {
         let random_bits = (seed.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as u32;
         let jitter = Duration::from_millis((random_bits % MAX_JITTER_MS).into());
-        Self { user, outbox: Outbox::new(random_bits, stored), jitter, ..Self::default() }
+        let (undated, dated): (Vec<_>, Vec<_>) =
+            stored.iter().cloned().partition(|batch| batch.is_undated);
+        Self {
+            user,
+            outbox: Outbox::new(random_bits, &dated),
+            undated_batches: undated.into(),
+            jitter,
+            ..Self::default()
+        }
+    }
+
+    pub fn set_wall_clock(&mut self, now: LocalTime, time_ms: i64) {
+        (self.clock.started_at, self.clock.wall_offset) =
+            (Some(now), ClockOffset::from_sample(now, time_ms));
     }
 
     pub fn apply_view(&mut self, view: &Arc<View>) {
@@ -83,7 +99,7 @@ impl ReceiptLog {
         });
         let index = extended.unwrap_or_else(|| {
             let receipt = Receipt { span, user, ..Receipt::default() };
-            push_record(&mut self.receipts, receipt, self.clock_offset);
+            push_record(&mut self.receipts, receipt, self.clock.offset);
             self.receipts.len() - 1
         });
         let receipt = &mut self.receipts[index];
@@ -117,6 +133,7 @@ impl ReceiptLog {
             cue: format!("{cue:?}"),
             is_active,
             subject: subject.unwrap_or_default().0,
+            is_time_estimated: false,
         };
         // The cause of an alarm names its subject at the same instant at which the alarm starts.
         let is_same = |last: &&mut AlarmRecord| {
@@ -125,7 +142,7 @@ impl ReceiptLog {
         };
         match self.alarms.back_mut().filter(is_same) {
             Some(last) => last.subject = last.subject.max(alarm.subject),
-            None => push_record(&mut self.alarms, alarm, self.clock_offset),
+            None => push_record(&mut self.alarms, alarm, self.clock.offset),
         }
         if !std::mem::replace(&mut self.is_flush_pending, true) {
             self.quiet_at = self.quiet_at.max(now + self.jitter);
@@ -138,7 +155,11 @@ impl ReceiptLog {
         status: &ReceiptStatus,
         store: &mut StateStore,
     ) {
-        self.clock_offset = Some(ClockOffset::from_sample(now, status.time_ms));
+        self.clock.record_sample(now, status.time_ms);
+        for mut batch in self.undated_batches.drain(..) {
+            self.clock.date_batch(now, &mut batch);
+            self.outbox.add_records(batch);
+        }
         self.is_suspended = status.is_suspended;
         self.outbox.remove_stored(&status.stored_ids, store);
         self.is_flush_pending |= self.outbox.has_unsent_batch();
@@ -146,7 +167,7 @@ impl ReceiptLog {
     }
 
     pub fn poll_timeout(&self) -> Option<LocalTime> {
-        (self.is_flush_pending && self.clock_offset.is_some()).then_some(self.quiet_at)
+        (self.is_flush_pending && self.clock.offset.is_some()).then_some(self.quiet_at)
     }
 
     /// `primary` is `None` while the link is down or congested. Receipts are then stored instead.
@@ -181,7 +202,7 @@ impl ReceiptLog {
         store: &mut StateStore,
         commands: &mut VecDeque<TransportCommand>,
     ) {
-        if self.clock_offset.is_some() && !self.is_suspended {
+        if self.clock.offset.is_some() && !self.is_suspended {
             self.seal_records(now);
             if self.outbox.has_overdue_batch(now) {
                 self.outbox.store_batches(store);
@@ -194,11 +215,27 @@ impl ReceiptLog {
     pub fn store_records(&mut self, now: LocalTime, store: &mut StateStore) {
         self.seal_records(now + QUIET_DELAY);
         self.outbox.store_batches(store);
+        let mut batches = self.undated_batches.clone();
+        if self.clock.offset.is_none() && !(self.receipts.is_empty() && self.alarms.is_empty()) {
+            let (receipts, alarms) = (self.receipts.clone().into(), self.alarms.clone().into());
+            let mut batch = ReceiptBatch { id: 0, receipts, alarms, is_undated: true };
+            shift_times(&mut batch, self.clock.wall_offset.0);
+            batches.push_back(batch);
+        }
+        let mut free_counts = [MAX_UNDATED_COUNT; 2];
+        for batch in batches.iter_mut().rev() {
+            keep_newest(&mut batch.receipts, &mut free_counts[0]);
+            keep_newest(&mut batch.alarms, &mut free_counts[1]);
+        }
+        batches.retain(|batch| !(batch.receipts.is_empty() && batch.alarms.is_empty()));
+        if !batches.is_empty() {
+            store.edit_record(|record| record.receipts.extend(batches));
+        }
     }
 
     /// Moves the alarms, and the receipts of bursts that have ended at `now`, to the outbox.
     fn seal_records(&mut self, now: LocalTime) {
-        let Some(ClockOffset(offset_ms)) = self.clock_offset else { return };
+        let Some(ClockOffset(offset_ms)) = self.clock.offset else { return };
         let ended_before_ms = ClockOffset::default().convert_time(now) - BURST_TIMEOUT_MS;
         self.receipts.retain(|receipt| {
             let has_ended = receipt.span.get_end_ms() <= ended_before_ms;
@@ -217,6 +254,19 @@ impl ReceiptLog {
         }
         self.is_flush_pending = !self.receipts.is_empty();
     }
+}
+
+impl crate::Headset {
+    /// States the host's Unix time, at the start. It need not be right: it measures the time since
+    /// receipts that the previous process stored before it knew the cluster's time.
+    pub fn set_wall_clock(&mut self, now: LocalTime, time_ms: i64) {
+        self.outputs.receipts.set_wall_clock(now, time_ms);
+    }
+}
+
+fn keep_newest<T>(records: &mut Vec<T>, free_count: &mut usize) {
+    records.drain(..records.len().saturating_sub(*free_count));
+    *free_count -= records.len();
 }
 
 fn push_record<T>(records: &mut VecDeque<T>, record: T, clock_offset: Option<ClockOffset>) {

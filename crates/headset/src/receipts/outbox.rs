@@ -89,10 +89,12 @@ impl Outbox {
         let failed: VecDeque<_>;
         (failed, self.batches) =
             self.batches.drain(..).partition(|(_, sent)| sent.is_some_and(&has_failed));
-        for (ReceiptBatch { receipts, alarms, .. }, _) in failed {
-            receipts.into_iter().for_each(|receipt| self.get_open_batch().receipts.push(receipt));
-            alarms.into_iter().for_each(|alarm| self.get_open_batch().alarms.push(alarm));
-        }
+        failed.into_iter().for_each(|(batch, _)| self.add_records(batch));
+    }
+
+    pub fn add_records(&mut self, ReceiptBatch { receipts, alarms, .. }: ReceiptBatch) {
+        receipts.into_iter().for_each(|receipt| self.get_open_batch().receipts.push(receipt));
+        alarms.into_iter().for_each(|alarm| self.get_open_batch().alarms.push(alarm));
     }
 
     pub fn remove_stored(&mut self, ids: &[u32], store: &mut StateStore) {

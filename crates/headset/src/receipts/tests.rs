@@ -5,6 +5,7 @@ use quayvox_routing::{ChannelId, ChannelSlice, Route};
 use super::*;
 
 const PRIMARY: ConnectionId = ConnectionId(1);
+const CLUSTER_TIME_MS: i64 = 1_800_000_000_000;
 
 struct Fixture {
     log: ReceiptLog,
@@ -26,8 +27,17 @@ impl Fixture {
         Self { log, store, commands, now: LocalTime::MIN_START, sequence: u32::MAX - 70 }
     }
 
+    /// Returns the batches that the power-off stored.
+    fn restart_log(&mut self) -> Vec<ReceiptBatch> {
+        self.log.store_records(self.now, &mut self.store);
+        let stored = std::mem::take(&mut self.store).get_record().receipts.clone();
+        self.log =
+            ReceiptLog { view: self.log.view.take(), ..ReceiptLog::new(UserId(0), 1, &stored) };
+        stored
+    }
+
     fn receive_status(&mut self, stored_ids: Vec<u32>, is_suspended: bool) {
-        let status = ReceiptStatus { time_ms: 1_800_000_000_000, stored_ids, is_suspended };
+        let status = ReceiptStatus { time_ms: CLUSTER_TIME_MS, stored_ids, is_suspended };
         self.log.handle_status(self.now, &status, &mut self.store);
     }
 
@@ -104,13 +114,50 @@ fn during_speech_receipts_leave_only_with_statistics() {
 }
 
 #[test]
-fn nothing_is_sent_or_stored_without_recorders() {
+fn without_recorders_nothing_is_sent_and_a_bounded_state_is_stored_only_at_power_off() {
     let mut fixture = Fixture::new();
-    (0..2 * MAX_UNDATED_COUNT).for_each(|_| fixture.play_burst());
-    fixture.advance_frames(1000);
-    fixture.log.store_records(fixture.now, &mut fixture.store);
-    assert!(fixture.commands.is_empty() && fixture.store.get_record().receipts.is_empty());
-    assert_eq!(fixture.log.receipts.len(), MAX_UNDATED_COUNT);
+    for _ in 0..2 {
+        (0..2 * MAX_UNDATED_COUNT).for_each(|_| fixture.play_burst());
+        fixture.advance_frames(1000);
+        assert!(fixture.commands.is_empty() && fixture.store.get_record().receipts.is_empty());
+        assert_eq!(fixture.log.receipts.len(), MAX_UNDATED_COUNT);
+        assert_eq!(count_played(&fixture.restart_log()) as usize, 50 * MAX_UNDATED_COUNT);
+    }
+}
+
+#[test]
+fn undated_receipts_survive_restarts_and_are_dated_by_the_elapsed_time() {
+    // The wall clock is far behind, and then continues, is reset, or is set.
+    for (wall_time_ms, expected_age_ms) in
+        [(1_600_000, 600_000), (0, 79_000), (CLUSTER_TIME_MS, 79_000)]
+    {
+        let mut fixture = Fixture::new();
+        fixture.log.set_wall_clock(fixture.now, 1_000_000);
+        (0..80).for_each(|_| fixture.play_burst());
+        fixture.restart_log();
+        fixture.restart_log();
+        fixture.log.set_wall_clock(fixture.now, wall_time_ms);
+        fixture.receive_status(Vec::new(), false);
+        fixture.advance_frames(500);
+        let batches = fixture.take_batches();
+        assert_eq!(count_played(&batches), 80 * 50);
+        let first = batches[0].receipts[0];
+        assert_eq!(
+            (CLUSTER_TIME_MS - first.span.time_ms, first.is_time_estimated),
+            (expected_age_ms, true)
+        );
+    }
+}
+
+#[test]
+fn a_status_that_waited_in_a_queue_misdates_no_receipt() {
+    let mut fixture = Fixture::new();
+    fixture.receive_status(Vec::new(), false);
+    fixture.advance_frames(750);
+    fixture.receive_status(Vec::new(), false);
+    fixture.play_burst();
+    fixture.advance_frames(150);
+    assert_eq!(fixture.take_batches()[0].receipts[0].span.time_ms, CLUSTER_TIME_MS + 15_000);
 }
 
 #[test]

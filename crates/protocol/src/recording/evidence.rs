@@ -1,6 +1,7 @@
 //! The records that a recorder stores.
 
 use super::{FrameRun, Span};
+use crate::access::WireRevision;
 
 /// A headset's own count for one burst, or for a part of one. If `user` is the talker, it counts
 /// the frames that were sent.
@@ -22,6 +23,9 @@ pub struct Receipt {
     /// The part of `played_count` during which the earpiece was lost, or the volume was 0.
     #[prost(uint32, tag = 6)]
     pub inaudible_count: u32,
+    /// The headset restarted before it knew the cluster's time.
+    #[prost(bool, tag = 7)]
+    pub is_time_estimated: bool,
 }
 
 /// The start or end of an alarm on a headset.
@@ -42,6 +46,9 @@ pub struct AlarmRecord {
     /// The member who dropped out, or who raised the emergency; 0 for other alarms.
     #[prost(uint32, tag = 6)]
     pub subject: u32,
+    /// See [`Receipt::is_time_estimated`].
+    #[prost(bool, tag = 7)]
+    pub is_time_estimated: bool,
 }
 
 /// Whether a relay hears a headset.
@@ -58,6 +65,15 @@ pub struct PresenceRecord {
     /// The pooled device is still attached, but no longer as `user`.
     #[prost(bool, tag = 5)]
     pub is_signed_out: bool,
+}
+
+/// The routes that a relay had applied at the end of a batch.
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub struct RevisionRecord {
+    #[prost(message, required, tag = 1)]
+    pub revision: WireRevision,
+    #[prost(int64, tag = 2)]
+    pub since_ms: i64,
 }
 
 /// States that all frames which a relay accepted in an interval are stored. Holes follow from its
@@ -82,6 +98,9 @@ pub struct Coverage {
     /// The changes in the interval, and any checkpoints.
     #[prost(message, repeated, tag = 6)]
     pub presence: Vec<PresenceRecord>,
+    /// The first record of each revision, in the order of time. Earlier releases state none.
+    #[prost(message, repeated, tag = 8)]
+    pub revisions: Vec<RevisionRecord>,
 }
 
 /// Concatenated encodings decode as the union of their records.
@@ -115,6 +134,13 @@ impl Evidence {
                 merged.last_number = merged.last_number.max(next.last_number);
                 merged.until_ms = merged.until_ms.max(next.until_ms);
                 merged.presence.append(&mut next.presence);
+                for record in &next.revisions {
+                    if merged.revisions.last().is_none_or(|last| {
+                        last.revision != record.revision && last.since_ms < record.since_ms
+                    }) {
+                        merged.revisions.push(*record);
+                    }
+                }
             }
             is_adjacent
         });
@@ -130,6 +156,9 @@ pub struct ReceiptBatch {
     pub receipts: Vec<Receipt>,
     #[prost(message, repeated, tag = 3)]
     pub alarms: Vec<AlarmRecord>,
+    /// Only in a headset's stored state: the times are those of its own wall clock.
+    #[prost(bool, tag = 4)]
+    pub is_undated: bool,
 }
 
 /// From a relay that has a recorder, in the datagram of `Attached` and of each `ProbeReply`. A

@@ -78,6 +78,9 @@ pub struct ClockReply {
     pub requested_at_micros: u64,
     #[prost(int64, tag = 2)]
     pub time_ms: i64,
+    /// `time_ms` is only the clock of the recorder's host.
+    #[prost(bool, tag = 3)]
+    pub is_unconfirmed: bool,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
@@ -100,6 +103,10 @@ pub struct StatusRequest {
     /// `Topology::encode`, if it is newer than `RecorderHealth::topology`.
     #[prost(bytes = "bytes", optional, tag = 2)]
     pub topology: Option<Bytes>,
+    /// The last `RecorderHealth::sent_at_micros`, plus the time since its arrival, so that the
+    /// recorder knows the round trip. `None` unless a majority of control nodes confirms `time_ms`.
+    #[prost(uint64, optional, tag = 3)]
+    pub echoed_micros: Option<u64>,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
@@ -123,6 +130,9 @@ pub struct RecorderHealth {
     /// The relays that should send to this recorder, and have not for 15 s.
     #[prost(uint32, repeated, tag = 7)]
     pub silent_relays: Vec<u32>,
+    /// On the recorder's monotonic clock.
+    #[prost(uint64, tag = 8)]
+    pub sent_at_micros: u64,
 }
 
 /// Selects the records of an interval.

@@ -5,8 +5,11 @@ mod evidence;
 mod message;
 mod span;
 
+use std::time::Duration;
+
 pub use evidence::{
     AlarmRecord, Coverage, Evidence, PresenceRecord, Receipt, ReceiptBatch, ReceiptStatus,
+    RevisionRecord,
 };
 pub use message::{
     Batch, ClockReply, Damage, FromRecorder, Query, QueryResult, RecorderHealth, StatusRequest,
@@ -55,6 +58,20 @@ impl EvidenceLevel {
 pub struct ClockOffset(pub i64);
 
 impl ClockOffset {
+    const MAX_ROUND_TRIP: Duration = Duration::from_secs(1);
+
+    /// `time_ms` was the cluster's time between `sent_at` and `now`. Also returns the greatest error.
+    /// Returns `None` for a message that has waited, in a queue or for a paused process.
+    pub fn from_round_trip(
+        sent_at: LocalTime,
+        now: LocalTime,
+        time_ms: i64,
+    ) -> Option<(Self, Duration)> {
+        let error = (now - sent_at) / 2;
+        (now - sent_at < Self::MAX_ROUND_TRIP)
+            .then(|| (Self::from_sample(now - error, time_ms), error))
+    }
+
     /// `time_ms` is the cluster's time at `now`.
     pub fn from_sample(now: LocalTime, time_ms: i64) -> Self {
         Self(time_ms.saturating_sub(Self(0).convert_time(now)))

@@ -114,6 +114,9 @@ pub struct FrameRun {
     /// The concatenated payloads. A query can omit them.
     #[prost(bytes = "vec", tag = 3)]
     pub payloads: Vec<u8>,
+    /// Only in the result of a query that omits the payloads: the start of each one's SHA-256 hash.
+    #[prost(fixed32, repeated, tag = 4)]
+    pub digests: Vec<u32>,
 }
 
 impl FrameRun {
@@ -136,10 +139,17 @@ pub struct RunBuilder {
 }
 
 impl RunBuilder {
+    /// A frame whose time differs more from that of its index starts a new run.
+    const MAX_TIME_ERROR_MS: u64 = 100;
+
     pub fn push_frame(&mut self, span: Span, payload: &[u8]) {
         let key = (span.source.talker, span.source.stream);
         let index = self.open_indices.entry(key).or_insert(self.runs.len());
-        if !self.runs.get_mut(*index).is_some_and(|run| run.span.try_extend(&span, 0)) {
+        let run = self
+            .runs
+            .get_mut(*index)
+            .filter(|run| run.span.get_end_ms().abs_diff(span.time_ms) <= Self::MAX_TIME_ERROR_MS);
+        if !run.is_some_and(|run| run.span.try_extend(&span, 0)) {
             *index = self.runs.len();
             self.runs.push(FrameRun { span, ..FrameRun::default() });
         }

@@ -1,13 +1,18 @@
 //! Recordings and receipts, through faults. Audio is judged from the exported samples.
 
+mod clocks;
+mod history;
+
 use std::ops::Range;
 use std::path::PathBuf;
 use std::process::Output;
 
 use quayvox_api::jiff::Timestamp;
 use quayvox_api::types::{BurstDetails, Timeline, TimelineEventKind};
+use quayvox_api::{Client, ClientConfig, Request, StreamExt};
 use quayvox_node::NodeConfig;
 use serde_json::Value;
+use tokio::runtime::Runtime;
 
 use crate::fixtures::*;
 
@@ -99,6 +104,48 @@ fn send_burst(talker: &mut HeadsetProcess, during_burst: impl FnOnce()) -> Range
     talker.wait_for_event(json!({"event": "burst_ended"}));
     talker.record_audio(300);
     start_ms..get_unix_ms()
+}
+
+fn wait_for_stored_audio(cluster: &DevCluster, channel: &str, interval: &Range<i64>) {
+    wait_until("the burst is stored", || {
+        let events = fetch_timeline(cluster, channel, interval).events;
+        events.iter().flat_map(|event| &event.burst).any(|burst| burst.stored_frame_count > 25)
+    });
+}
+
+/// Sends a burst of 400 Hz, and returns an interval around it once it is stored.
+fn record_tone(cluster: &DevCluster, channel: &str, credentials: &std::path::Path) -> Range<i64> {
+    let mut talker = HeadsetProcess::start_with_tone(credentials, 400, "");
+    let interval =
+        send_burst(&mut talker, || std::thread::sleep(std::time::Duration::from_secs(2)));
+    wait_for_stored_audio(cluster, channel, &interval);
+    interval
+}
+
+/// Asks only `node` to mute Anna, whether or not it is ready, until it has or `timeout` ends.
+fn spawn_mute(
+    cluster: &DevCluster,
+    node: &str,
+    timeout: std::time::Duration,
+) -> std::thread::JoinHandle<()> {
+    let client = create_node_client(cluster, node).with_timeout(timeout);
+    let body = json!({"key": "mute-anna", "confirmed": true, "operations": [{"op": "mute", "user": "anna"}]});
+    std::thread::spawn(move || {
+        let (request, start) =
+            (Request::post_json("/v1/changes", &body), std::time::Instant::now());
+        Runtime::new().unwrap().block_on(async {
+            while start.elapsed() < timeout && client.broadcast_request(&request).await[0].is_err()
+            {
+                tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+            }
+        })
+    })
+}
+
+fn create_node_client(cluster: &DevCluster, node: &str) -> Client {
+    let (addresses, token) =
+        (vec![cluster.get_node(node).api_address.unwrap()], cluster.file.token.clone());
+    Client::new(ClientConfig::new(addresses, cluster.file.ca_certificate.clone(), token)).unwrap()
 }
 
 fn count_tone_frames(samples: &[f32], frequency: usize) -> usize {
@@ -394,7 +441,9 @@ fn a_recorder_joins_and_leaves_a_running_cluster() {
     let credentials = std::fs::read_to_string(cluster.add_member("carl", "crew")).unwrap();
     assert!(credentials.contains("\"relay\"") && !credentials.contains("\"recorder\""));
 
-    run_ctl(&cluster, "node remove new");
+    let removal = cluster.run_ctl(&["node", "remove", "new"]);
+    assert!(String::from_utf8_lossy(&removal.stderr).contains("move its data_dir"));
+    expect_success(removal);
     assert_refusal(run_export(&cluster, "crew", &interval), 1, "no recorder");
     send_burst(&mut talker, || listener.wait_for_tone(400, 1.0));
 }
@@ -446,4 +495,41 @@ fn a_pooled_device_reports_for_its_holder_and_a_sign_out_is_no_link_outage() {
     let missed = send_burst(&mut talker, || drop(listener.record_audio(1000)));
     wait_for_explanation(&cluster, "anna unit", heard.start + 300, "ben's headset played");
     wait_for_explanation(&cluster, "anna ben", missed.end - 500, "was signed out from");
+}
+
+#[test]
+fn slow_downloads_block_no_timeline() {
+    let (cluster, []) = start_recorded_crew(1, []);
+    let (client, until) =
+        (create_node_client(&cluster, "control-0").with_timeout(TIMEOUT), Timestamp::now());
+    let from = until - std::time::Duration::from_hours(1);
+    let query = quayvox_api::types::TimelineQuery {
+        channel: "crew".into(),
+        from,
+        until,
+        ..Default::default()
+    };
+    let [export, timeline] =
+        ["/v1/recording.wav", "/v1/timeline"].map(|path| Request::get(path).with_query(&query));
+    Runtime::new().unwrap().block_on(async {
+        client.send_request(Request::get("/v1/timeline").with_query(&query)).await.unwrap();
+        let mut downloads = Vec::new();
+        for _ in 0..4 {
+            // Streams of one client share its connection's flow control.
+            let client = create_node_client(&cluster, "control-0").with_timeout(TIMEOUT);
+            downloads.push(Box::pin(client.open_stream(&export).await.unwrap()));
+        }
+        let read_slowly = async {
+            loop {
+                for download in &mut downloads {
+                    download.next().await.unwrap();
+                }
+                tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+            }
+        };
+        tokio::select! {
+            result = client.send_request(timeline) => drop(result.unwrap()),
+            () = read_slowly => {}
+        }
+    });
 }

@@ -125,6 +125,12 @@ impl<'a, R: Read + Seek> BlockReader<'a, R> {
         Ok(Self { input, size, offset: 0, name, keys, other_key: None })
     }
 
+    /// Returns the key of the recorder that wrote the file, unless that is unknown or this one.
+    pub fn read_other_key(mut self) -> Option<Vec<u8>> {
+        let _ = self.parse_block();
+        self.other_key
+    }
+
     /// Returns `None` at the end of the file. After an error, it continues at the next block.
     pub fn read_block(&mut self) -> Option<Result<Block, ReadBlockError>> {
         if self.offset >= self.size {

@@ -1,5 +1,6 @@
 //! The keys that make an edit to a segment file detectable.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use quayvox_node::pki::{AuthoritySubject, PkiError};
@@ -17,6 +18,10 @@ pub struct SegmentKeys {
     pub(super) cluster: ClusterId,
     signer: DeviceSigner,
     pub(crate) keyring: Arc<ClusterKeyring>,
+    /// Trusts the CAs of the process's start, until the store has noticed a rotation.
+    pub(super) initial_keyring: Option<ClusterKeyring>,
+    /// The public keys of replaced recorders, verified while their CA was trusted.
+    pub(super) predecessor_keys: BTreeSet<Vec<u8>>,
 }
 
 impl SegmentKeys {
@@ -25,6 +30,8 @@ impl SegmentKeys {
             cluster: AuthoritySubject::from_pem(&credentials.tls.ca_certificate)?.cluster,
             signer: DeviceSigner::from_credentials(credentials)?,
             keyring: ClusterKeyring::from_credentials(&credentials.tls)?.into(),
+            initial_keyring: Some(ClusterKeyring::from_credentials(&credentials.tls)?),
+            predecessor_keys: BTreeSet::new(),
         })
     }
 
@@ -56,10 +63,12 @@ impl SegmentKeys {
 
     pub(super) fn is_other_recorder(&self, key: &CertifiedKey) -> bool {
         let message = [KEY_PREFIX, &key.public_key].concat();
+        let is_certified = |keyring: &ClusterKeyring| {
+            matches!(keyring.find_signer(&message, &key.signature), Some(Signer::Recorder(_)))
+        };
         key.public_key != self.signer.get_public_key()
-            && matches!(
-                self.keyring.find_signer(&message, &key.signature),
-                Some(Signer::Recorder(_))
-            )
+            && (self.predecessor_keys.contains(&key.public_key)
+                || is_certified(&self.keyring)
+                || self.initial_keyring.as_ref().is_some_and(is_certified))
     }
 }

@@ -63,7 +63,7 @@ pub(super) fn create_segment_name(minute: i64) -> String {
     format!("{}/{:02}-{:016x}.qvr", format_hour(minute / 60), minute % 60, rand::random::<u64>())
 }
 
-fn list_names(directory: &Path) -> io::Result<Vec<String>> {
+pub(super) fn list_names(directory: &Path) -> io::Result<Vec<String>> {
     let entries = match fs::read_dir(directory) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
         entries => entries?,

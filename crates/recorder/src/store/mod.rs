@@ -3,6 +3,7 @@
 mod block;
 mod keys;
 mod layout;
+mod predecessors;
 mod scan;
 
 use std::collections::BTreeMap;
@@ -21,6 +22,7 @@ pub use scan::Scan;
 
 use self::block::{BlockId, Header, Section, compute_digest, encode_header};
 use self::layout::*;
+use self::predecessors::{collect_predecessors, store_predecessors};
 use crate::StoreHealth;
 
 const DEFAULT_RETENTION_DAYS: u32 = 30;
@@ -49,18 +51,21 @@ pub struct Store {
     written_sizes: BTreeMap<i64, u64>,
     /// No directory precedes this hour.
     oldest_hour: i64,
+    /// The CA that had issued the certificate when the predecessors' keys were last stored.
+    listed_authority_id: Option<u64>,
 }
 
 impl Store {
     /// Fails if `directory` belongs to another cluster. It alters no stored file.
     pub fn open(
         directory: &Path,
-        keys: SegmentKeys,
+        mut keys: SegmentKeys,
         config: &RecorderSection,
     ) -> anyhow::Result<Self> {
         let retention_days = config.retention_days.unwrap_or(DEFAULT_RETENTION_DAYS);
         anyhow::ensure!(retention_days > 0, "recorder.retention_days must be at least 1, got 0");
         claim_directory(directory, keys.cluster)?;
+        collect_predecessors(directory, &mut keys)?;
         let mut scan = Scan::new(&keys);
         if let Some(&hour) = list_hours(directory)?.last()
             && let Some((minute, name)) = list_segments(directory, hour)?.last()
@@ -83,6 +88,7 @@ impl Store {
             open_segments: BTreeMap::new(),
             written_sizes: BTreeMap::new(),
             oldest_hour: i64::MIN,
+            listed_authority_id: None,
         })
     }
 
@@ -96,7 +102,7 @@ impl Store {
                 format!("free space is below recorder.min_free_mb, at {free_bytes} bytes");
             Err(io::Error::new(ErrorKind::StorageFull, message))
         } else {
-            self.write_blocks()
+            self.write_blocks().and_then(|()| self.update_predecessors())
         };
         let is_recent = |minute: &i64| (time_ms / MINUTE_MS - minute).abs() <= OPEN_MINUTES;
         self.open_segments.retain(|minute, _| is_recent(minute));
@@ -112,6 +118,29 @@ impl Store {
                 < bytes_per_minute * WARNING_MINUTES,
             free_bytes,
         }
+    }
+
+    /// Stores the keys of replaced recorders after a start, and during each rotation of the CA.
+    fn update_predecessors(&mut self) -> io::Result<()> {
+        let authority_id = Some(self.keys.certify_key().signature.authority_id);
+        if self.listed_authority_id != authority_id {
+            if self.listed_authority_id.is_some() {
+                // Files may have been moved here since the start.
+                collect_predecessors(&self.directory, &mut self.keys)?;
+                self.keys.initial_keyring = None;
+            }
+            store_predecessors(&self.directory, &self.keys)?;
+            self.listed_authority_id = authority_id;
+        }
+        Ok(())
+    }
+
+    /// Drops headsets' records that have expired, or that only a faulty clock can date. `time_ms` must
+    /// be confirmed.
+    pub fn drop_misdated_reports(&self, evidence: &mut Evidence, time_ms: i64) {
+        let valid_times = time_ms - self.retention_ms..time_ms + DAY_MS;
+        evidence.receipts.retain(|receipt| valid_times.contains(&receipt.span.time_ms));
+        evidence.alarms.retain(|alarm| valid_times.contains(&alarm.time_ms));
     }
 
     fn get_first_retained_hour(&self) -> i64 {
@@ -155,6 +184,13 @@ impl Store {
                     coverage.presence.shrink_to_fit();
                 }
                 for run in section.runs.iter_mut().filter(|_| !query.includes_payloads) {
+                    if !run.payloads.is_empty() {
+                        let digests = run.iter_frames().map(|(_, payload)| compute_digest(payload));
+                        run.digests = digests
+                            .flat_map(|digest| digest.first_chunk().copied())
+                            .map(u32::from_be_bytes)
+                            .collect();
+                    }
                     run.payloads = Vec::new();
                 }
                 size += section.encoded_len();
@@ -165,9 +201,10 @@ impl Store {
                 return QueryResult { id: query.id, is_too_large: true, ..QueryResult::default() };
             }
         }
-        let first_retained = self.get_first_retained_hour() * 60;
-        let damage =
-            scan.collect_damage(|minute| minute >= first_retained && minutes.contains(&minute));
+        // Earlier hours have expired, perhaps under another retention.
+        let oldest_hour = list_hours(&self.directory).unwrap_or_default().first().copied();
+        let damage = scan
+            .collect_damage(|minute| Some(minute / 60) >= oldest_hour && minutes.contains(&minute));
         QueryResult { id: query.id, evidence, damage, ..QueryResult::default() }
     }
 
@@ -178,7 +215,20 @@ impl Store {
             let file = File::open(self.directory.join(&name));
             scan.read_segment((minute, &name), file, |_| true, &mut visit);
         }
-        Ok(scan.collect_damage(|minute| Some(&(minute / 60)) >= hours.first()))
+        // A running recorder has since deleted expired hours, and written blocks that the scan has missed.
+        let hours = list_hours(&self.directory)?;
+        for minute in scan.collect_incomplete_minutes() {
+            for (_, name) in list_segments(&self.directory, minute / 60)?
+                .iter()
+                .filter(|segment| segment.0 == minute)
+            {
+                scan.add_block_ids((minute, name), File::open(self.directory.join(name)));
+            }
+        }
+        let mut damage = scan.collect_damage(|minute| Some(&(minute / 60)) >= hours.first());
+        let oldest_name = hours.first().copied().map(format_hour).unwrap_or_default();
+        damage.retain(|damage| damage.file >= oldest_name);
+        Ok(damage)
     }
 
     fn collect_segments(
@@ -193,13 +243,9 @@ impl Store {
         hours.flat_map(list_hour).flatten().collect()
     }
 
-    /// Drops records that have expired, or that only a faulty clock can date.
     fn queue_evidence(&mut self, evidence: Evidence) {
-        let valid_times = (self.time_ms - self.retention_ms).max(0)..self.time_ms + DAY_MS;
         let mut sections = BTreeMap::<_, Evidence>::new();
-        let get_key = |time_ms, channel| {
-            valid_times.contains(&time_ms).then_some((time_ms / MINUTE_MS, channel))
-        };
+        let get_key = |time_ms: i64, channel| (time_ms.max(0) / MINUTE_MS, channel);
         for run in evidence.runs {
             let key = get_key(run.span.time_ms, Some(run.span.source.channel));
             sections.entry(key).or_default().runs.push(run);
@@ -214,12 +260,9 @@ impl Store {
         for coverage in evidence.coverage {
             sections.entry(get_key(coverage.until_ms, None)).or_default().coverage.push(coverage);
         }
-        for (key, section) in sections {
-            if let Some((minute, channel)) = key {
-                section.encode_raw(
-                    self.unwritten.entry(minute).or_default().entry(channel).or_default(),
-                );
-            }
+        for ((minute, channel), section) in sections {
+            section
+                .encode_raw(self.unwritten.entry(minute).or_default().entry(channel).or_default());
         }
     }
 

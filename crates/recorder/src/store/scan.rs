@@ -66,6 +66,23 @@ impl<'a> Scan<'a> {
         }
     }
 
+    /// Returns the minutes of the predecessors that were not read.
+    pub(super) fn collect_incomplete_minutes(&self) -> BTreeSet<i64> {
+        let missing = self.predecessors.iter().filter(|(id, _)| !self.seen_blocks.contains(id));
+        missing.map(|(id, _)| id.minute).collect()
+    }
+
+    /// Counts the file's validly signed blocks as present, and requires no predecessor of them.
+    pub(super) fn add_block_ids(
+        &mut self,
+        (minute, name): (i64, &str),
+        input: std::io::Result<impl Read + Seek>,
+    ) {
+        let mut scan = Self::new(self.keys);
+        scan.read_segment((minute, name), input, |_| false, drop);
+        self.seen_blocks.extend(scan.seen_blocks);
+    }
+
     /// `is_scanned` tells whether all files of a minute were read.
     pub fn collect_damage(mut self, is_scanned: impl Fn(i64) -> bool) -> Vec<Damage> {
         for (id, name) in std::mem::take(&mut self.predecessors) {

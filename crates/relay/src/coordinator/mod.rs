@@ -122,6 +122,11 @@ impl Coordinator {
         self.outbox.poll_worker_command()
     }
 
+    /// `time_ms` is the host's Unix time. It can corroborate the clock of a recorder that is cut off.
+    pub fn set_wall_clock(&mut self, now: LocalTime, time_ms: i64) {
+        self.recorders.set_wall_clock(now, time_ms);
+    }
+
     pub fn handle_worker_event(&mut self, now: LocalTime, event: WorkerEvent) {
         match event.0 {
             Observation::Traffic { worker_index, traffic } => {
@@ -179,7 +184,7 @@ impl Coordinator {
             let sessions = self.sessions.by_connection.iter().map(|(connection, session)| {
                 (*connection, session.user, session.headset, session.state.is_reachable)
             });
-            self.recorders.run_maintenance(now, &snapshot.topology, sessions);
+            self.recorders.run_maintenance(now, snapshot, sessions);
         }
         self.alerts.run_maintenance(now, self.snapshot.as_ref().map(|snapshot| snapshot.revision));
         self.send_pending_alerts(now);

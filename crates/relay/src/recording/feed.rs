@@ -1,20 +1,20 @@
 //! Numbers a relay's evidence in batches, and keeps each until its recorders have stored it.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
 
 use bytes::Bytes;
 use prost::Message;
 use quayvox_protocol::access::RelayMessage;
 use quayvox_protocol::datagram::Delivery;
 use quayvox_protocol::recording::{
-    Batch, ClockOffset, ClockReply, Coverage, Evidence, EvidenceLevel, FromRecorder, ReceiptBatch,
-    ReceiptStatus, RunBuilder, Span, ToRecorder,
+    Batch, ClockOffset, Coverage, Evidence, EvidenceLevel, FromRecorder, ReceiptBatch,
+    ReceiptStatus, RevisionRecord, RunBuilder, Span, ToRecorder,
 };
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::{ConnectionId, Identity, TransportCommand, TransportEvent};
-use quayvox_routing::{HeadsetId, NodeId, Snapshot, Topology, UserId, UserKind};
+use quayvox_routing::{HeadsetId, NodeId, Revision, Snapshot, UserId, UserKind};
 
+use super::feed_clock::FeedClock;
 use super::presence_log::{PresenceLog, SessionPresence};
 use super::recorder_link::RecorderLink;
 use crate::rate_limit::RateLimiter;
@@ -26,8 +26,6 @@ const MAX_BACKLOG_SIZE: u64 = 32 << 20;
 const MAX_BACKLOG_LENGTH: usize = 14_400;
 /// The bytes that a recorder may have received and not stored. It bounds the memory of both ends.
 const WINDOW_SIZE: u64 = 2 << 20;
-/// A smaller difference would only move frames in time.
-const CLOCK_TOLERANCE: Duration = Duration::from_millis(100);
 /// A recorder that is this many batches behind, or 15 s, gets no more receipts.
 const MAX_LAG: u64 = 60;
 const MAX_STORED_ID_COUNT: usize = 32;
@@ -53,7 +51,7 @@ pub(crate) struct RecorderFeed {
     relay: NodeId,
     incarnation: u64,
     links: BTreeMap<NodeId, RecorderLink>,
-    clock_offset: Option<ClockOffset>,
+    clock: FeedClock,
     presence: PresenceLog,
     senders: BTreeMap<ConnectionId, ReceiptSender>,
     /// The contents of the next batch.
@@ -70,6 +68,10 @@ pub(crate) struct RecorderFeed {
 impl RecorderFeed {
     pub fn new(relay: NodeId, incarnation: u64, now: LocalTime) -> Self {
         Self { relay, incarnation, sealed_at: now, ..Self::default() }
+    }
+
+    pub fn set_wall_clock(&mut self, now: LocalTime, time_ms: i64) {
+        self.clock.host_offsets.insert(self.relay, ClockOffset::from_sample(now, time_ms));
     }
 
     pub fn poll_transport(&mut self) -> Option<TransportCommand> {
@@ -111,9 +113,9 @@ impl RecorderFeed {
         self.receipt_ids.push((connection, batch.id));
     }
 
-    /// Sends a headset nothing in a cluster without recorders, and until one has answered.
+    /// Sends a headset nothing in a cluster without recorders, and until the time is known.
     pub fn send_status(&mut self, now: LocalTime, connection: ConnectionId) {
-        let Some(clock_offset) = self.clock_offset else { return };
+        let Some(clock_offset) = self.clock.offset else { return };
         let sender = self.senders.get_mut(&connection);
         let status = RelayMessage::ReceiptStatus(ReceiptStatus {
             time_ms: clock_offset.convert_time(now),
@@ -136,7 +138,7 @@ impl RecorderFeed {
     pub fn run_maintenance(
         &mut self,
         now: LocalTime,
-        topology: &Topology,
+        Snapshot { topology, revision, .. }: &Snapshot,
         sessions: impl Iterator<Item = SessionPresence>,
     ) {
         let recorders = topology.select_recorders(self.relay);
@@ -147,7 +149,9 @@ impl RecorderFeed {
         }
         if recorders.is_empty() {
             let (commands, sealed_count) = (std::mem::take(&mut self.commands), self.sealed_count);
+            let host_offsets = std::mem::take(&mut self.clock.host_offsets);
             *self = Self { commands, sealed_count, ..Self::new(self.relay, self.incarnation, now) };
+            self.clock.host_offsets = host_offsets;
             return;
         }
         let site = topology.nodes.get(&self.relay).map(|relay| relay.site);
@@ -156,7 +160,7 @@ impl RecorderFeed {
             link.is_remote = Some(recorder.site) != site;
             link.maintain_connection(now, recorder, &mut self.commands);
         }
-        self.seal_batch(now, sessions);
+        self.seal_batch(now, *revision, sessions);
         self.send_batches();
     }
 
@@ -193,12 +197,10 @@ impl RecorderFeed {
     }
 
     fn handle_message(&mut self, now: LocalTime, node: NodeId, message: &[u8]) {
-        // Two recorders may differ on the time while no control node reaches them.
-        let is_time_source = self.links.range(..node).all(|(_, link)| link.connection.is_none());
         let link = self.links.entry(node).or_default();
         link.heard_at = now;
         match FromRecorder::decode(message) {
-            Ok(FromRecorder::ClockReply(reply)) if is_time_source => self.adjust_clock(now, reply),
+            Ok(FromRecorder::ClockReply(reply)) => self.clock.handle_reply(now, node, reply),
             Ok(FromRecorder::Stored(number)) => {
                 link.stored_number = number.clamp(link.stored_number, link.sent_number);
                 let number = link.stored_number;
@@ -207,18 +209,6 @@ impl RecorderFeed {
             _ => {}
         }
         self.send_batches();
-    }
-
-    fn adjust_clock(&mut self, now: LocalTime, reply: ClockReply) {
-        let error = (now - LocalTime::from_micros(reply.requested_at_micros)) / 2;
-        let sample = ClockOffset::from_sample(now - error, reply.time_ms);
-        let tolerance_ms = (error + CLOCK_TOLERANCE).as_millis() as u64;
-        // A reply that waited for a paused process would misdate the whole backlog.
-        if error < CLOCK_TOLERANCE * 5
-            && self.clock_offset.is_none_or(|offset| offset.0.abs_diff(sample.0) > tolerance_ms)
-        {
-            self.clock_offset = Some(sample);
-        }
     }
 
     fn confirm_receipts(&mut self, stored_number: u64) {
@@ -232,7 +222,12 @@ impl RecorderFeed {
         }
     }
 
-    fn seal_batch(&mut self, now: LocalTime, sessions: impl Iterator<Item = SessionPresence>) {
+    fn seal_batch(
+        &mut self,
+        now: LocalTime,
+        revision: Revision,
+        sessions: impl Iterator<Item = SessionPresence>,
+    ) {
         let interval = [std::mem::replace(&mut self.sealed_at, now), now];
         let [from_ms, until_ms] = interval.map(|time| ClockOffset::default().convert_time(time));
         self.sealed_count += 1;
@@ -244,6 +239,7 @@ impl RecorderFeed {
             from_ms,
             until_ms,
             presence: self.presence.collect_records(until_ms, sessions),
+            revisions: vec![RevisionRecord { revision: revision.into(), since_ms: until_ms }],
         }];
         let runs = self.runs.take_runs();
         let evidence = Evidence { runs, coverage, ..std::mem::take(&mut self.evidence) };
@@ -267,7 +263,7 @@ impl RecorderFeed {
     }
 
     fn send_batches(&mut self) {
-        let Some(clock_offset) = self.clock_offset else { return };
+        let Some(clock_offset) = self.clock.offset else { return };
         for link in self.links.values_mut() {
             let Some(connection) = link.connection else { continue };
             let [unstored_index, unsent_index] = [link.stored_number, link.sent_number]

@@ -2,6 +2,7 @@
 //! recorders together with presence and the headsets' receipts. See `journal/recording.md`.
 
 mod feed;
+mod feed_clock;
 mod presence_log;
 mod recorder_link;
 mod tap;

@@ -45,8 +45,8 @@ impl Program for RecorderProgram {
     ) -> bool {
         let recorder = &mut self.machine.0;
         if !std::mem::replace(&mut self.has_wall_clock, true) {
-            let (topology, local_time) = (environment.topology.clone(), shell.clock.to_local(now));
-            *recorder = Recorder::new(environment.node, topology, local_time, now.0 as i64 / 1000);
+            let local_time = shell.clock.to_local(now);
+            recorder.confirm_time(local_time, local_time, now.0 as i64 / 1000);
         }
         while let Some(Job::Write { evidence, .. }) = recorder.poll_job() {
             environment.evidence.append_records(evidence);

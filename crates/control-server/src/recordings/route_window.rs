@@ -1,0 +1,125 @@
+//! The routes between two users around one instant.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use jiff::Timestamp;
+use quayvox_evidence::{Interval, collect_heard_users, iter_applied_revisions};
+use quayvox_protocol::recording::{Coverage, Query};
+use quayvox_routing::{Channel, ChannelId, NodeId, Revision, Snapshot, UserId};
+
+use super::route_history::{MAX_APPLY_DELAY_MS, Transition, find_dated_revision, iter_transitions};
+use crate::analysis::explanation::explain_route;
+use crate::analysis::to_timestamp;
+use crate::state::NodeState;
+
+pub const WINDOW_S: i64 = 30;
+
+pub struct RouteWindow {
+    pub interval: Interval,
+    /// Each channel and call that the talker was in.
+    pub channels: BTreeMap<ChannelId, std::sync::Arc<Channel>>,
+    /// The channels that the listener heard at some time.
+    pub heard_channels: BTreeSet<ChannelId>,
+    /// Each change of the route, with the names of the channels that carried it before and after.
+    pub changes: Vec<(Transition, [Vec<String>; 2])>,
+    /// The channels that the listener heard, from each time on.
+    hearing: Vec<(i64, Vec<ChannelId>)>,
+}
+
+impl RouteWindow {
+    /// `users` are the talker and the listener. `snapshot` is that of `time_ms`.
+    pub fn from_audit_log(
+        state: &NodeState,
+        snapshot: &Snapshot,
+        users: [UserId; 2],
+        time_ms: i64,
+    ) -> Self {
+        let interval = time_ms - WINDOW_S * 1000..time_ms + WINDOW_S * 1000;
+        let first = find_dated_revision(state, interval.start)
+            .or_else(|| Some(state.audit.iter().next()?.delta.get_base_revision()));
+        let first = first.map_or(snapshot.revision, |first| first.min(snapshot.revision));
+        let mut snapshot =
+            state.snapshot_cache.rebuild_snapshot(state, first).unwrap_or(snapshot.clone());
+        let (channels, heard_channels, changes, hearing) = Default::default();
+        let mut window =
+            Self { interval: interval.clone(), channels, heard_channels, changes, hearing };
+        let mut routed = window.add_snapshot(&snapshot, users, i64::MIN);
+        for transition in iter_transitions(state, snapshot.revision)
+            .take_while(|next| next.time_ms < interval.end)
+        {
+            snapshot = transition.apply_to_snapshot(state, &snapshot).unwrap_or(snapshot);
+            let before = std::mem::replace(
+                &mut routed,
+                window.add_snapshot(&snapshot, users, transition.time_ms),
+            );
+            if let Some((before, after)) =
+                before.zip(routed.clone()).filter(|(before, after)| before != after)
+            {
+                window.changes.push((transition, [before, after]));
+            }
+        }
+        window
+    }
+
+    /// Returns the names of the channels that carry the route, if both users exist.
+    fn add_snapshot(
+        &mut self,
+        snapshot: &Snapshot,
+        users: [UserId; 2],
+        time_ms: i64,
+    ) -> Option<Vec<String>> {
+        let [talker, listener] = users.map(|id| snapshot.users.get(&id));
+        let memberships = talker.into_iter().flat_map(|talker| talker.iter_memberships());
+        self.channels.extend(memberships.map(|id| (id, snapshot.channels[&id].clone())));
+        let heard = listener.map(|user| snapshot.collect_heard_channels(user)).unwrap_or_default();
+        self.heard_channels.extend(&heard);
+        self.hearing.push((time_ms, heard));
+        Some(explain_route(snapshot, talker?, listener?).channels)
+    }
+
+    /// Returns whether the listener heard `channel` at any time in `interval`.
+    pub fn hears_channel(&self, channel: ChannelId, interval: &Interval) -> bool {
+        let first_index = self.hearing.iter().rposition(|(time_ms, _)| *time_ms <= interval.start);
+        let hearing = self.hearing[first_index.unwrap_or(0)..].iter();
+        hearing
+            .take_while(|(time_ms, _)| *time_ms < interval.end)
+            .any(|(_, heard)| heard.contains(&channel))
+    }
+
+    /// Selects the talker's channels, and each emergency that may have been open.
+    pub fn build_query(&self, state: &NodeState, users: [UserId; 2]) -> Query {
+        let [from, until]: [Timestamp; 2] =
+            [self.interval.start, self.interval.end].map(to_timestamp);
+        let alerts = crate::routes::alerts::collect_alerts(state, Some(from));
+        let senders = alerts.iter().filter(|alert| alert.raised_at < until).map(|alert| alert.user);
+        let channels = senders
+            .chain(users)
+            .map(ChannelId::from_alert_sender)
+            .chain(self.channels.keys().copied());
+        Query {
+            from_ms: self.interval.start,
+            until_ms: self.interval.end,
+            channels: channels.map(|id| id.0).collect(),
+            users: BTreeSet::from(users).iter().map(|id| id.0).collect(),
+            ..Query::default()
+        }
+    }
+}
+
+/// A revision that a relay used at an instant, apart from the usual delay of a change.
+pub struct UsedRevision {
+    pub relay: NodeId,
+    pub revision: Revision,
+    /// The relay heard one of the queried users.
+    pub has_user: bool,
+}
+
+pub fn collect_used_revisions(coverage: &[Coverage], time_ms: i64) -> Vec<UsedRevision> {
+    let find_revision = |coverage: &Coverage| {
+        let (revision, _) = iter_applied_revisions(coverage)
+            .find(|(_, applied)| applied.contains(&(time_ms + MAX_APPLY_DELAY_MS)))?;
+        let has_user = !collect_heard_users(coverage, &(time_ms..time_ms + 1)).is_empty();
+        Some(UsedRevision { relay: NodeId(coverage.relay), revision: revision.into(), has_user })
+    };
+    coverage.iter().filter_map(find_revision).collect()
+}

@@ -1,0 +1,94 @@
+//! Timelines of intervals in which a relay's routes differ from the audit log's.
+
+use quayvox_api::types::TimelineEventKind;
+use quayvox_control::{ChangeCommand, Command, Request};
+use quayvox_protocol::recording::*;
+use quayvox_routing::operation::AddNode;
+use quayvox_routing::{Change, Operation, Revision};
+use serde_json::{Value, json};
+
+use super::Answers;
+use super::route_history::RouteHistory;
+use super::timeline::Incident;
+use crate::state::NodeState;
+
+fn apply_operations(state: &mut NodeState, time_ms: i64, operations: Value) {
+    let change = Change { operations: serde_json::from_value(operations).unwrap() };
+    let request =
+        Request::new(format!("key-{time_ms}"), Command::Change(ChangeCommand::new(&change)));
+    state.replicated.apply_request(&Request { time_ms, ..request }).unwrap();
+    state.snapshot_cache.record_snapshot(std::time::Instant::now(), &state.replicated.snapshot);
+}
+
+/// Anna sends one frame in Yard, which is patched with Crane, to a relay that has missed `operation`.
+/// Returns whether Crane's export has that frame, and the text of its holes.
+fn export_while_cut_off(is_recorded: bool, operation: Value) -> (bool, String) {
+    let mut state = NodeState::default();
+    let (name, site, address) = ("relay".into(), "South".into(), "192.0.2.1:7400".into());
+    let operations = vec![
+        Operation::add_site("South"),
+        AddNode { name, site, address, ..AddNode::default() }.into(),
+    ];
+    state.replicated.snapshot =
+        state.snapshot.apply_change(&Change { operations }).unwrap().snapshot;
+    apply_operations(
+        &mut state,
+        1000,
+        json!([
+            {"op": "add_channel", "name": "Crane", "recorded": is_recorded},
+            {"op": "add_channel", "name": "Yard"},
+            {"op": "add_user", "name": "Anna"},
+            {"op": "join", "user": "Anna", "channel": "Yard"},
+            {"op": "add_patch", "channels": ["Crane", "Yard"]},
+        ]),
+    );
+    let applied = state.snapshot.clone();
+    apply_operations(&mut state, 2000, json!([operation]));
+    let Revision { lineage, version } = applied.revision;
+    let (talker, channel) =
+        (applied.find_user("Anna").unwrap().id.0, applied.find_channel("Yard").unwrap().id.0);
+    let source = Source { talker, stream: 1, channel, lineage: lineage.0, grant: version.0 };
+    let mut runs = RunBuilder::default();
+    if is_recorded {
+        runs.push_frame(
+            Span { source, frame_count: 1, is_last: true, time_ms: 11_000, ..Span::default() },
+            &[1],
+        );
+    }
+    let coverage = vec![Coverage {
+        relay: applied.topology.nodes.keys().next().unwrap().0,
+        until_ms: 20_000,
+        presence: vec![PresenceRecord { user: talker, is_reachable: true, ..Default::default() }],
+        revisions: vec![RevisionRecord { revision: applied.revision.into(), since_ms: 1000 }],
+        ..Coverage::default()
+    }];
+    let interval = 10_000..12_000;
+    let mut history = RouteHistory::from_audit_log(&state, "Crane", &interval);
+    history.update_relay_epochs(&state, &coverage);
+    let evidence = Evidence { runs: runs.take_runs(), coverage, ..Evidence::default() };
+    let (answers, utc_offset) = (Answers { evidence, ..Answers::default() }, jiff::tz::Offset::UTC);
+    let incident = Incident { state: state.into(), history, answers, interval, utc_offset };
+    let bursts = incident.collect_bursts();
+    let events = incident.build_timeline(&bursts, false).events.into_iter();
+    let holes = events.filter(|event| event.kind == TimelineEventKind::Hole);
+    (bursts.iter().any(|burst| burst.payloads[&0] == [1]), holes.map(|hole| hole.text).collect())
+}
+
+#[test]
+fn a_relay_that_has_not_begun_recording_leaves_a_hole() {
+    let operation = json!({"op": "update_channel", "channel": "Crane", "recorded": true});
+    let (_, holes) = export_while_cut_off(false, operation);
+    assert_eq!(holes, "The recording lacks speech from South, where recording was not on yet.");
+}
+
+#[test]
+fn speech_that_a_relay_stored_under_earlier_routes_is_exported() {
+    for operation in
+        [json!({"op": "remove_patch", "channel": "Crane"}), json!({"op": "add_user", "name": "Bo"})]
+    {
+        assert_eq!(export_while_cut_off(true, operation), (true, String::new()));
+    }
+    let operation = json!({"op": "update_channel", "channel": "Crane", "recorded": false});
+    let hole = "The channel was recorded only where relays still had earlier routes.";
+    assert_eq!(export_while_cut_off(true, operation), (true, hole.into()));
+}

@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use quayvox_control::{ChangeCommand, Command, Request};
+use quayvox_control::{ChangeCommand, Command, Evidence, Request};
 use quayvox_routing::operation::EndCall;
-use quayvox_routing::{Change, ChannelId, Snapshot, UserId};
+use quayvox_routing::{Change, ChannelId, Role, Snapshot, UserId};
 
 use crate::Server;
 
@@ -15,11 +15,13 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Longer than the time after which a headset ends an idle call itself.
 const CALL_IDLE_TIMEOUT: Duration = Duration::from_secs(90);
+/// Replaces `CALL_IDLE_TIMEOUT` while a party may be on a relay that this node does not hear.
+const UNOBSERVED_CALL_TIMEOUT: Duration = Duration::from_secs(12 * 3600);
 const ACTOR: &str = "timeout";
 
-/// When each call last carried speech, or was first seen.
+/// When each call last carried speech, or was first seen; and when it last may have carried any.
 #[derive(Default)]
-struct CallActivity(BTreeMap<ChannelId, Instant>);
+struct CallActivity(BTreeMap<ChannelId, (Instant, Instant)>);
 
 impl CallActivity {
     /// Returns the change that ends the idle calls, if there are any.
@@ -28,13 +30,19 @@ impl CallActivity {
         now: Instant,
         snapshot: &Snapshot,
         is_talking: impl Fn(UserId, ChannelId) -> bool,
+        is_unobserved: impl Fn(UserId) -> bool,
     ) -> Option<ChangeCommand> {
         let (previous, mut change) = (std::mem::take(&mut self.0), Change::default());
         for (channel, call) in snapshot.iter_calls() {
             let is_idle = !channel.listeners.iter().any(|user| is_talking(*user, channel.id));
-            let active_at = previous.get(&channel.id).copied().filter(|_| is_idle).unwrap_or(now);
-            self.0.insert(channel.id, active_at);
-            if now - active_at >= CALL_IDLE_TIMEOUT {
+            let (active_at, mut silent_since) =
+                previous.get(&channel.id).copied().filter(|_| is_idle).unwrap_or((now, now));
+            if channel.listeners.iter().any(|user| is_unobserved(*user)) {
+                silent_since = now;
+            }
+            self.0.insert(channel.id, (active_at, silent_since));
+            if now - silent_since >= CALL_IDLE_TIMEOUT || now - active_at >= UNOBSERVED_CALL_TIMEOUT
+            {
                 let user = snapshot.users[&call.caller].name.to_string();
                 change.operations.push(EndCall { user }.into());
             }
@@ -45,14 +53,36 @@ impl CallActivity {
     }
 }
 
+/// Returns whether a headset of `user` may talk through a relay whose reports do not arrive.
+fn is_user_unobserved(snapshot: &Snapshot, evidence: &Evidence, user: UserId) -> bool {
+    let subjects = [Some(user), snapshot.users[&user].device].into_iter().flatten();
+    let contacts = subjects.flat_map(|subject| {
+        let headsets = snapshot.users[&subject].headsets.iter();
+        headsets.filter_map(move |headset| evidence.find_last_contact(subject, *headset))
+    });
+    let is_unreachable = |relay| !evidence.is_reachable(relay);
+    match contacts.max_by_key(|contact| contact.time) {
+        None => snapshot.topology.iter_nodes(Role::Relay).any(|relay| is_unreachable(relay.id)),
+        Some(contact) => {
+            is_unreachable(contact.relay)
+                || !evidence.collect_unreachable_sites(&snapshot.topology).is_empty()
+        }
+    }
+}
+
 pub async fn expire_routes(server: Arc<Server>) {
     let mut activity = CallActivity::default();
     loop {
         tokio::time::sleep(POLL_INTERVAL).await;
         let state = server.control.get_state();
-        let calls = activity.poll_idle_calls(Instant::now(), &state.snapshot, |user, channel| {
-            state.soft.iter_sessions(user).any(|session| session.talk_channel == Some(channel))
-        });
+        let calls = activity.poll_idle_calls(
+            Instant::now(),
+            &state.snapshot,
+            |user, channel| {
+                state.soft.iter_sessions(user).any(|session| session.talk_channel == Some(channel))
+            },
+            |user| is_user_unobserved(&state.snapshot, &state.evidence, user),
+        );
         if !state.status.is_leader() {
             continue;
         }
@@ -76,16 +106,35 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn a_call_ends_once_neither_party_has_talked_for_the_timeout() {
+    fn create_snapshot_with_call() -> Snapshot {
         let call = StartCall { caller: "a".into(), callee: "b".into() }.into();
         let change = Change::from_iter([Operation::add_user("a"), Operation::add_user("b"), call]);
-        let snapshot = Snapshot::default().apply_change(&change).unwrap().snapshot;
+        Snapshot::default().apply_change(&change).unwrap().snapshot
+    }
+
+    #[test]
+    fn the_time_in_which_a_party_is_unobserved_is_not_silence() {
+        let snapshot = create_snapshot_with_call();
+        for (outage_s, times_s) in [(200, [0, 200, 289, 290]), (u64::MAX, [0, 200, 43_199, 43_200])]
+        {
+            let (mut activity, start) = (CallActivity::default(), Instant::now());
+            let is_ended = times_s.map(|time_s| {
+                let is_unobserved = |user| time_s <= outage_s && user == UserId(2);
+                let now = start + Duration::from_secs(time_s);
+                activity.poll_idle_calls(now, &snapshot, |_, _| false, is_unobserved).is_some()
+            });
+            assert_eq!(is_ended, [false, false, false, true]);
+        }
+    }
+
+    #[test]
+    fn a_call_ends_once_neither_party_has_talked_for_the_timeout() {
+        let snapshot = create_snapshot_with_call();
         let (mut activity, start) = (CallActivity::default(), Instant::now());
         let is_ended = [0, 89, 178, 179].map(|time_s| {
             let is_talking = |user, _| time_s == 89 && user == UserId(2);
             let now = start + Duration::from_secs(time_s);
-            activity.poll_idle_calls(now, &snapshot, is_talking).is_some()
+            activity.poll_idle_calls(now, &snapshot, is_talking, |_| false).is_some()
         });
         assert_eq!(is_ended, [false, false, false, true]);
     }

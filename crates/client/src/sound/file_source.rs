@@ -57,14 +57,13 @@ impl FileSource {
 impl Source for FileSource {
     fn read_blocks(&mut self, now: LocalTime, capture: &mut dyn FnMut(CapturedBlock)) {
         while let Some(tick) = self.ticker.poll_tick(now) {
+            let Tick::Due(time) = tick else { continue };
             let block = self
                 .is_ready
                 .then(|| self.blocks.try_recv().ok())
                 .flatten()
                 .unwrap_or(SILENT_BLOCK);
-            if let Tick::Due(time) = tick {
-                capture(CapturedBlock::new(time, Duration::ZERO, &block));
-            }
+            capture(CapturedBlock::new(time, Duration::ZERO, &block));
         }
     }
 
@@ -124,4 +123,19 @@ fn send_blocks(
             pending.drain(..BLOCK_LENGTH);
         }
     }
+}
+
+#[test]
+fn a_pause_drops_no_block() {
+    let (sender, blocks) = crossbeam_channel::unbounded();
+    let block_count = convert_millis_to_blocks(1000);
+    (0..block_count).for_each(|_| sender.send([1.0; BLOCK_LENGTH]).unwrap());
+    let (mut source, mut captured_count) = (FileSource::new(blocks), 0);
+    source.mark_ready();
+    for millis in (0..100).chain(1600..3000) {
+        source.read_blocks(LocalTime::MIN_START + Duration::from_millis(millis), &mut |block| {
+            captured_count += usize::from(block.samples[0] == 1.0)
+        });
+    }
+    assert_eq!(captured_count, block_count);
 }

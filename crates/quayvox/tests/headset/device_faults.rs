@@ -88,6 +88,7 @@ fn a_server_without_a_sound_card_is_a_fault_until_a_card_appears() {
 
     server.add_device("card");
     server.run_pactl("load-module module-sine sink=card");
+    server.add_default_source("boom", "card");
     signaller.wait_for_event(json!({"event": "device_restored", "device": "pulse:card"}));
     wait_for_no_alarm([&mut signaller, &mut driver]);
 }
@@ -152,4 +153,14 @@ fn an_output_pipe_that_takes_a_quarter_of_the_speech_alarms_the_talker() {
     let mut signaller = HeadsetProcess::start_with_tone(&sam, 400, "--talk open");
     wait_for_alarm(&mut signaller, "member_dropped");
     assert!(driver.0.try_wait().unwrap().is_none());
+}
+
+#[test]
+fn the_default_microphone_is_never_the_monitor_of_an_output() {
+    let (cluster, _driver, sam) = start_lift();
+    let server = SoundServer::start(&cluster);
+    let mut signaller = server.start_headset(&sam, "default", "--period-ms 20");
+    signaller.wait_for_event(json!({"event": "device_lost", "device": "default"}));
+    server.add_default_source("boom", "microphone");
+    signaller.wait_for_event(json!({"event": "device_restored", "device": "pulse:boom"}));
 }

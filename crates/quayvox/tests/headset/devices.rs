@@ -61,7 +61,7 @@ fn an_unplugged_default_device_is_reported_and_not_replaced_by_another() {
     run_ctl(&cluster, "channel add yard");
     let server = SoundServer::start(&cluster);
     server.run_pactl("set-default-sink earpiece");
-    server.run_pactl("set-default-source earpiece.monitor");
+    server.add_default_source("boom", "earpiece");
     let _talker = HeadsetProcess::start_with_tone(&anna, 400, "--talk open");
     let mut player = server.start_headset(&ben, "none", "--output default --period-ms 20");
     let mut capturer = server.start_headset(
@@ -72,13 +72,16 @@ fn an_unplugged_default_device_is_reported_and_not_replaced_by_another() {
     let listener = HeadsetProcess::start(&cluster.add_member("dora", "yard"), "none", "--no-cues");
     listener.wait_for_tone(400, 1.0);
 
+    server.run_pactl("unload-module module-remap-source");
     server.run_pactl("unload-module 0");
+    server.add_default_source("other", "microphone");
     player.wait_for_event(json!({"event": "device_lost", "device": "pulse:earpiece"}));
     capturer.wait_for_cue("microphone_lost");
     capturer.wait_for_cue("microphone_lost");
     assert_eq!(player.get_status()["is_earpiece_lost"], true);
 
     server.add_device("earpiece");
+    server.add_default_source("boom", "earpiece");
     for headset in [&mut player, &mut capturer] {
         headset.wait_for_event(json!({"event": "device_restored"}));
     }

@@ -15,6 +15,7 @@ use crate::sound::device::{DeviceSummary, Direction};
 pub const NAME_PREFIX: &str = "pulse:";
 /// The sink that a server creates while it has no sound card. Its monitor's name starts the same.
 const PLACEHOLDER_NAME: &str = "auto_null";
+const DEFAULT_SOURCE_NAME: &str = "@DEFAULT_SOURCE@";
 
 #[derive(Debug, thiserror::Error)]
 #[error("the sound server has no sound card")]
@@ -44,7 +45,7 @@ pub fn list_devices() -> anyhow::Result<Vec<DeviceSummary>> {
 /// Returns the server's name for the device `name`.
 fn get_server_name(name: &str, direction: Direction) -> String {
     let (variable, default_name) = match direction {
-        Direction::Input => ("PULSE_SOURCE", "@DEFAULT_SOURCE@"),
+        Direction::Input => ("PULSE_SOURCE", DEFAULT_SOURCE_NAME),
         Direction::Output => ("PULSE_SINK", "@DEFAULT_SINK@"),
     };
     let get_override = || std::env::var(variable).ok().filter(|name| !name.is_empty());
@@ -54,7 +55,8 @@ fn get_server_name(name: &str, direction: Direction) -> String {
         .unwrap_or(default_name.into())
 }
 
-/// Fails with `NoSoundCard` if `name` is a default device, and the server has only its placeholder.
+/// Fails with `NoSoundCard` if `name` is a default device, and the server has only its placeholder,
+/// or offers a monitor as its default source. That would send the user's other channels to the crew.
 fn find_device(
     session: &mut ServerSession,
     name: &str,
@@ -62,11 +64,13 @@ fn find_device(
 ) -> anyhow::Result<ServerDevice> {
     let is_placeholder =
         |device: &ServerDevice| device.name.as_bytes().starts_with(PLACEHOLDER_NAME.as_bytes());
-    let result = session.find_device(CString::new(get_server_name(name, direction))?, direction);
+    let server_name = get_server_name(name, direction);
+    let is_default_source = server_name == DEFAULT_SOURCE_NAME;
+    let result = session.find_device(CString::new(server_name)?, direction);
     // PipeWire has no default source while it has only the placeholder.
     let lacks_card = !name.starts_with(NAME_PREFIX)
         && match &result {
-            Ok(device) => is_placeholder(device),
+            Ok(device) => is_placeholder(device) || (is_default_source && device.is_monitor),
             Err(_) => {
                 session.find_device(CString::new(PLACEHOLDER_NAME)?, Direction::Output).is_ok()
             }

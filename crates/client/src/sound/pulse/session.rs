@@ -22,6 +22,8 @@ pub struct ServerDevice {
     pub channel_map: ChannelMap,
     /// 0 if the device is muted.
     pub gain: f32,
+    /// The source carries what a sink plays.
+    pub is_monitor: bool,
 }
 
 pub struct ServerSession {
@@ -59,19 +61,27 @@ impl ServerSession {
         direction: Direction,
     ) -> anyhow::Result<ServerDevice> {
         let (index, name) = (None, Some(name));
-        let (index, name, channel_map, gain) = match direction {
+        let (index, name, channel_map, gain, is_monitor) = match direction {
             Direction::Input => {
                 let command = Command::GetSourceInfo(protocol::GetSourceInfo { index, name });
                 let info: protocol::SourceInfo = self.send_request(&command)?;
-                (info.index, info.name, info.channel_map, compute_gain(info.muted, &info.cvolume))
+                let gain = compute_gain(info.muted, &info.cvolume);
+                (
+                    info.index,
+                    info.name,
+                    info.channel_map,
+                    gain,
+                    info.monitor_of_sink_index.is_some(),
+                )
             }
             Direction::Output => {
                 let command = Command::GetSinkInfo(protocol::GetSinkInfo { index, name });
                 let info: protocol::SinkInfo = self.send_request(&command)?;
-                (info.index, info.name, info.channel_map, compute_gain(info.muted, &info.cvolume))
+                let gain = compute_gain(info.muted, &info.cvolume);
+                (info.index, info.name, info.channel_map, gain, false)
             }
         };
-        Ok(ServerDevice { index, name, channel_map, gain })
+        Ok(ServerDevice { index, name, channel_map, gain, is_monitor })
     }
 
     /// Returns the index of the device of the stream `index`, and the stream's own gain.

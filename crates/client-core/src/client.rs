@@ -104,15 +104,18 @@ impl ClientCore {
         wake_shell: impl Fn() + Send + 'static,
     ) -> anyhow::Result<Self> {
         let ClientSettings { credentials, mut engine, talk_mode, channel, .. } = settings;
-        engine.talk_mode = if channel.is_some() { TalkMode::Off } else { talk_mode.into() };
+        engine.talk_mode = talk_mode.into();
         let has_files = settings.credentials_path.is_some();
         let (state_file, state) =
             has_files.then(|| StateFile::open(settings.state_path, wake_shell)).unzip();
         let state = state.unwrap_or(settings.host_state);
-        let engine = Headset::with_state(engine, Some(state), rand::random(), now);
+        let mut engine = Headset::with_state(engine, Some(state), rand::random(), now);
+        if channel.is_some() {
+            engine.suspend_selection();
+        }
         Ok(Self {
             stack: HeadsetStack::new(engine, &credentials.tls, now)?,
-            controls: Controls::new(&credentials, talk_mode, channel),
+            controls: Controls::new(&credentials, channel),
             renewal: (settings.credentials_path)
                 .map(|path| Renewal::spawn(path, credentials, None, settings.control_api))
                 .transpose()?,
@@ -148,19 +151,17 @@ impl ClientCore {
         }
     }
 
-    pub fn is_writing_state(&self) -> bool {
-        self.state_file.as_ref().is_some_and(|file| file.is_writing)
-    }
-
     /// Passes each new notice to `publish_notice`. Call it after each input.
     pub fn drain_notices(&mut self, now: LocalTime, mut publish_notice: impl FnMut(Notice)) {
         if let Some(file) = &mut self.state_file {
             file.notices.drain(..).for_each(&mut publish_notice);
         }
         let (engine, mut has_new_view) = (&mut self.stack.engine, false);
+        let mut has_new_wearer = self.ready_deadline.is_none();
         while let Some(event) = engine.poll_event() {
             has_new_view |= matches!(event, Event::ViewApplied(_) | Event::HolderChanged { .. });
-            let is_overridden = matches!(event, Event::TalkChannelChanged { .. })
+            has_new_wearer |= matches!(event, Event::HolderChanged { .. });
+            let is_overridden = matches!(event, Event::TalkChannelChanged { channel: None })
                 && self.controls.pending_channel.is_some();
             if !is_overridden
                 && let Some(notice) = self.controls.directory.convert_event(event, engine)
@@ -170,7 +171,7 @@ impl ClientCore {
         }
         if has_new_view {
             self.ready_deadline.get_or_insert(now + STANDBY_TIMEOUT);
-            if let Err(error) = self.controls.select_pending_channel(engine, now) {
+            if let Err(error) = self.controls.select_pending_channel(engine, has_new_wearer) {
                 publish_notice(Notice::from_error(error));
             }
             return self.drain_notices(now, publish_notice);

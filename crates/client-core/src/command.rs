@@ -32,6 +32,17 @@ impl From<TalkOption> for TalkMode {
     }
 }
 
+impl From<TalkMode> for TalkOption {
+    fn from(mode: TalkMode) -> Self {
+        match mode {
+            TalkMode::PushToTalk => Self::Ptt,
+            TalkMode::VoiceActivation => Self::Vox,
+            TalkMode::OpenMicrophone => Self::Open,
+            TalkMode::Off => Self::Off,
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Command {
     PressTalk,
@@ -45,9 +56,10 @@ pub enum Command {
     ChangeVolume(i32),
     RaiseEmergency,
     AcknowledgeAlarms,
-    /// Acknowledges the named user's emergency alert, or else the first alert of another user.
+    /// Acknowledges the named user's emergency alert, or else the answered one, or else the first
+    /// alert of another user.
     AcknowledgeEmergency(Option<String>),
-    /// Gives the talk button to the named user's emergency, or else to the newest one.
+    /// Gives the talk button to the named user's emergency, or else to the newest open one.
     AnswerEmergency(Option<String>),
     /// Calls the user with this name or employee number.
     Call(String),
@@ -74,7 +86,22 @@ impl Command {
     /// Returns whether the command's reply must wait until a restart would keep its effect.
     pub fn needs_storage(&self) -> bool {
         use Command::*;
-        matches!(self, SelectChannel(_) | SelectNextChannel | SignIn(_) | SignOut | HangUp)
+        matches!(
+            self,
+            SelectChannel(_)
+                | SelectNextChannel
+                | SignIn(_)
+                | SignOut
+                | HangUp
+                | Call(_)
+                | Answer
+                | AnswerEmergency(_)
+                | RaiseEmergency
+                | ReportFall
+                | AcknowledgeAlarms
+                | AcknowledgeEmergency(_)
+                | SetLoneWorkerInterval(_)
+        )
     }
 
     /// Returns whether the command changes where captured audio goes.

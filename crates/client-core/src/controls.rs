@@ -1,14 +1,17 @@
 //! Executes the user's commands on the engine.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 
 use anyhow::{Context as _, ensure};
 use quayvox_headset::{Headset, Status, TalkError, Volume};
 use quayvox_protocol::time::LocalTime;
-use quayvox_routing::{ChannelId, ChannelSlice, UserId, View, fold_name};
+use quayvox_routing::{
+    ChannelId, ChannelSlice, UserId, View, fold_name, fold_number, fold_reference, qualify_name,
+};
 use quayvox_transport::Credentials;
 
-use crate::command::{Command, TalkOption};
+use crate::command::Command;
 use crate::notice::{
     ChannelStatus, ClientStatus, DeviceStatus, Directory, Notice, TalkerFigures, convert_to_millis,
     is_recorded,
@@ -17,22 +20,19 @@ use crate::notice::{
 /// The user's settings that the engine does not hold.
 pub struct Controls {
     pub(crate) directory: Directory,
-    pub talk_mode: TalkOption,
-    /// `ClientSettings::channel` until it is selected. Nothing is sent meanwhile, so that no speech
-    /// goes to another channel.
+    /// The sender of the emergency that the user answered last.
+    answered_sender: Option<UserId>,
+    /// `ClientSettings::channel` until it is selected. No other channel is selected
+    /// meanwhile, so that no speech goes there.
     pub(crate) pending_channel: Option<String>,
     user_name: Arc<str>,
 }
 
 impl Controls {
-    pub(crate) fn new(
-        credentials: &Credentials,
-        talk_mode: TalkOption,
-        channel: Option<String>,
-    ) -> Self {
+    pub(crate) fn new(credentials: &Credentials, channel: Option<String>) -> Self {
         Self {
             directory: Directory::new(credentials.topology.clone()),
-            talk_mode,
+            answered_sender: None,
             pending_channel: channel,
             user_name: credentials.name.as_str().into(),
         }
@@ -68,15 +68,10 @@ impl Controls {
             },
             Command::ReleaseTalk => engine.release_talk(now),
             Command::SelectChannel(name) => {
-                self.select_channel(engine, now, find_channel(engine, &name)?)?
+                self.select_channel(engine, find_channel(engine, &name)?)?
             }
             Command::SelectNextChannel => self.select_next_channel(engine, now)?,
-            Command::SetTalkMode(mode) => {
-                self.talk_mode = mode;
-                if self.pending_channel.is_none() {
-                    engine.set_talk_mode(now, mode.into());
-                }
-            }
+            Command::SetTalkMode(mode) => engine.set_talk_mode(now, mode.into()),
             Command::SetVolume(name, percent) => {
                 let channel = name.map(|name| find_heard_channel(engine, &name)).transpose()?;
                 engine.set_volume(channel, percent);
@@ -115,36 +110,32 @@ impl Controls {
         Ok(Notice::Done)
     }
 
+    /// With `has_new_wearer`, a failure also sounds a cue.
     pub(crate) fn select_pending_channel(
         &mut self,
         engine: &mut Headset,
-        now: LocalTime,
+        has_new_wearer: bool,
     ) -> anyhow::Result<()> {
         let Some(name) = self.pending_channel.as_ref().filter(|_| !engine.is_signed_out()) else {
             return Ok(());
         };
-        find_channel(engine, name)
-            .and_then(|channel| self.select_channel(engine, now, channel))
-            .context("cannot talk on --channel")
+        let channel = find_channel(engine, name).context("cannot talk on --channel");
+        if channel.is_ok() || has_new_wearer {
+            engine.resume_selection(channel.as_ref().ok().copied())?;
+        }
+        channel.map(|_| self.pending_channel = None)
     }
 
     fn select_next_channel(&mut self, engine: &mut Headset, now: LocalTime) -> anyhow::Result<()> {
         let current = engine.get_status(now).talk_channel;
         let channels = iter_selectable_channels(get_view(engine)?).map(|channel| channel.id);
         let next = channels.min_by_key(|channel| (Some(*channel) <= current, *channel));
-        self.select_channel(engine, now, next.context("the user has no speak right")?)
+        self.select_channel(engine, next.context("the user has no speak right")?)
     }
 
-    fn select_channel(
-        &mut self,
-        engine: &mut Headset,
-        now: LocalTime,
-        channel: ChannelId,
-    ) -> anyhow::Result<()> {
+    fn select_channel(&mut self, engine: &mut Headset, channel: ChannelId) -> anyhow::Result<()> {
         engine.select_channel(channel)?;
-        if self.pending_channel.take().is_some() {
-            engine.set_talk_mode(now, self.talk_mode.into());
-        }
+        self.pending_channel = None;
         Ok(())
     }
 
@@ -157,16 +148,24 @@ impl Controls {
         let user = &get_view(engine)?.user;
         ensure!(user.dispatcher, "only a dispatcher can acknowledge an emergency");
         let alerts = engine.get_status(now).alerts;
-        let alert = alerts.iter().find(|alert| match user_name {
-            Some(name) => fold_name(name) == fold_name(&alert.user_name),
-            None => alert.id.user != user.id.0,
-        });
-        engine.acknowledge_alert(now, alert.context("no such emergency is open")?.id);
+        let find_alert = |sender: UserId| alerts.iter().find(|alert| alert.id.user == sender.0);
+        let alert = match (user_name, engine.get_answered_sender()) {
+            (Some(name), _) => alerts
+                .iter()
+                .find(|alert| self.matches_sender(name, UserId(alert.id.user), &alert.user_name)),
+            (None, Some(sender)) => Some(find_alert(sender).context(
+                "the answered emergency is already acknowledged; answer or name another one",
+            )?),
+            (None, None) => (self.answered_sender.and_then(find_alert))
+                .or_else(|| alerts.iter().find(|alert| alert.id.user != user.id.0)),
+        };
+        let id = alert.context("no such emergency is open")?.id;
+        engine.acknowledge_alert(now, id);
         Ok(())
     }
 
     fn answer_emergency(
-        &self,
+        &mut self,
         engine: &mut Headset,
         now: LocalTime,
         user_name: Option<&str>,
@@ -175,14 +174,30 @@ impl Controls {
             get_view(engine)?.iter_talk_channels().filter_map(|slice| slice.id.get_alert_sender());
         let is_named = |sender: &UserId| {
             user_name.is_none_or(|name| {
-                fold_name(name) == fold_name(&self.directory.get_user_name(*sender))
+                self.matches_sender(name, *sender, &self.directory.get_user_name(*sender))
             })
         };
-        let sender = senders
-            .filter(is_named)
-            .max_by_key(|sender| Some(*sender) == self.directory.last_alert_sender);
+        let alerts = engine.get_status(now).alerts;
+        let sender = senders.filter(is_named).max_by_key(|sender| {
+            let open = alerts.iter().find(|alert| alert.id.user == sender.0);
+            let is_last = Some(*sender) == self.directory.last_alert_sender;
+            (open.is_some(), is_last, open.map(|alert| Reverse(alert.age_ms)))
+        });
         let sender = sender.context("there is no such emergency that this user may answer")?;
-        engine.answer_emergency(now, sender).context("cannot answer")
+        engine.answer_emergency(now, sender).context("cannot answer")?;
+        self.answered_sender = Some(sender);
+        Ok(())
+    }
+
+    /// `reference` is a name, an employee number, or both as in `Anna (4711)`.
+    fn matches_sender(&self, reference: &str, sender: UserId, name: &str) -> bool {
+        let is_name = |name: &str| fold_reference(reference) == fold_reference(name);
+        let number = self.directory.sender_numbers.get(&sender).and_then(Option::as_deref);
+        is_name(name)
+            || number.is_some_and(|number| {
+                fold_number(reference) == fold_number(number)
+                    || is_name(&qualify_name(name, number))
+            })
     }
 
     fn get_status(&self, engine: &Headset, now: LocalTime, devices: DeviceStatus) -> ClientStatus {
@@ -210,7 +225,7 @@ impl Controls {
             lost_link: status.lost_link,
             version: status.applied.map(|revision| revision.version.0),
             muted: view.is_some_and(|view| view.user.muted),
-            talk_mode: self.talk_mode,
+            talk_mode: engine.get_talk_mode().into(),
             is_talking: status.is_talking,
             volume_percent: engine.get_volume().get_percent(None),
             input_level: status.input_level,

@@ -136,7 +136,8 @@ impl HostedClient {
     pub fn poll_datagram(&mut self) -> Option<OutgoingDatagram> {
         let (now, core) = (self.now, &mut self.core);
         let faults = self.monitor.add_stalls(now, self.reported_faults);
-        self.monitor.update_faults(now, faults, core.controls.talk_mode, &mut core.stack.engine);
+        let talk_mode = core.stack.engine.get_talk_mode().into();
+        self.monitor.update_faults(now, faults, talk_mode, &mut core.stack.engine);
         if self.phase != Phase::Stopped {
             core.handle_timeout(now);
         }

@@ -97,6 +97,10 @@ pub enum Notice {
         request: RequestKind,
         reason: String,
     },
+    RequestUnconfirmed {
+        request: RequestKind,
+        reason: String,
+    },
     SignedIn {
         user: Name,
     },
@@ -254,13 +258,20 @@ pub(crate) fn is_recorded(view: &View, channel: &ChannelSlice) -> bool {
 pub struct Directory {
     pub topology: Arc<Topology>,
     pub last_alert_sender: Option<UserId>,
+    /// The employee numbers of the senders of alerts.
+    pub sender_numbers: std::collections::BTreeMap<UserId, Option<String>>,
     /// The current routes, then earlier ones, which name what has been removed since.
     views: [Option<Arc<View>>; 3],
 }
 
 impl Directory {
     pub fn new(topology: Arc<Topology>) -> Self {
-        Self { topology, last_alert_sender: None, views: Default::default() }
+        Self {
+            topology,
+            last_alert_sender: None,
+            sender_numbers: Default::default(),
+            views: Default::default(),
+        }
     }
 
     fn record_view(&mut self, view: Arc<View>) {
@@ -376,6 +387,9 @@ impl Directory {
             Event::RequestRefused { kind, reason } => {
                 Notice::RequestRefused { request: kind, reason }
             }
+            Event::RequestUnconfirmed { kind, reason } => {
+                Notice::RequestUnconfirmed { request: kind, reason }
+            }
             Event::HolderChanged { user: Some(user) } => {
                 Notice::SignedIn { user: self.get_user_name(user) }
             }
@@ -395,6 +409,7 @@ impl Directory {
                 }
                 None => {
                     self.last_alert_sender = Some(UserId(alert.id.user));
+                    self.sender_numbers.insert(UserId(alert.id.user), alert.user_number);
                     let site = self.get_site_name(SiteId(alert.site));
                     Notice::Emergency { user: alert.user_name, site }
                 }

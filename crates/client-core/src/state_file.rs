@@ -23,7 +23,7 @@ pub struct StateFile {
     results: Receiver<anyhow::Result<()>>,
     was_stored: bool,
     pub notices: Vec<Notice>,
-    pub is_writing: bool,
+    is_writing: bool,
 }
 
 impl StateFile {

@@ -8,6 +8,9 @@ use quayvox_routing::NodeId;
 
 use crate::{AlertLog, AlertRecord, AlertRecords, Command, Control, Request, RequestId};
 
+/// A greater change between the Unix time and the monotonic clock is a correction of the former.
+const CLOCK_STEP_THRESHOLD_MS: i64 = 2000;
+
 /// The alerts that a node knows in a later state than its log has. Cloned in constant time.
 #[derive(Clone, Default)]
 pub struct UnloggedAlerts {
@@ -37,6 +40,19 @@ impl UnloggedAlerts {
         records
     }
 
+    /// Moves the times that this node's clock gave before it stepped by `step_ms`.
+    fn shift_times(&mut self, log: &AlertLog, step_ms: i64) {
+        for records in [&mut self.offered, &mut self.unconfirmed] {
+            let shifted = std::mem::take(records).into_iter().filter_map(|(id, record)| {
+                let logged = log.get_record(id).map(|logged| logged.alert.get_progress());
+                let raised_at_ms = record.raised_at_ms + step_ms;
+                (logged < Some(record.alert.get_progress()))
+                    .then_some((id, AlertRecord { raised_at_ms, is_correction: false, ..record }))
+            });
+            *records = shifted.collect();
+        }
+    }
+
     fn iter_records(&self) -> impl Iterator<Item = &AlertRecord> {
         self.offered.values().chain(self.unconfirmed.values())
     }
@@ -53,6 +69,8 @@ pub struct AlertRecorder {
     needs_commit: bool,
     pending_request: Option<RequestId>,
     next_key: u64,
+    /// The Unix time minus the monotonic time, at the previous `synchronize`.
+    clock_offset_ms: Option<i64>,
 }
 
 impl AlertRecorder {
@@ -65,6 +83,7 @@ impl AlertRecorder {
             needs_commit: false,
             pending_request: None,
             next_key: seed,
+            clock_offset_ms: None,
         }
     }
 
@@ -97,6 +116,17 @@ impl AlertRecorder {
         let offered = AlertRecord::new(time_ms, offer.clone());
         let record = match self.unlogged.find_record(log, offer.id) {
             None => offered,
+            Some(known) if offer.corrects_times(&known.build_message(time_ms)) => {
+                let is_acknowledgement = known.alert.is_open() && !offer.is_open();
+                let mut record = known.correct_times(&offered);
+                if is_acknowledgement {
+                    record = record.add_acknowledgement(&offered);
+                } else if record == *known {
+                    return None;
+                }
+                (record.alert.is_logged, record.is_correction) = (false, true);
+                record
+            }
             Some(known) if known.alert.is_open() && !offer.is_open() => {
                 known.add_acknowledgement(&offered)
             }
@@ -133,6 +163,11 @@ impl AlertRecorder {
 
     pub fn synchronize(&mut self, control: &mut Control, now: LocalTime, time_ms: i64) {
         self.publish_log_changes(control, time_ms);
+        let offset_ms = time_ms - (now.as_micros() / 1000) as i64;
+        let step_ms = offset_ms - self.clock_offset_ms.replace(offset_ms).unwrap_or(offset_ms);
+        if step_ms.abs() > CLOCK_STEP_THRESHOLD_MS {
+            self.unlogged.shift_times(&self.known_log, step_ms);
+        }
         if self.unlogged.iter_records().next().is_none() {
             self.offer_timer = None;
             return;

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use quayvox_protocol::access::{
-    ForwardedReply, ForwardedRequest, RequestAction, RequestOutcome, RequestReply, Requester,
+    ForwardedReply, ForwardedRequest, RequestAction, RequestOutcome, RequestPhase, RequestReply,
+    Requester,
 };
 use quayvox_protocol::distribution::RelayToControl;
 use quayvox_protocol::time::LocalTime;
@@ -26,7 +27,7 @@ struct RequesterState {
     request_count: u32,
     wrong_badge_count: u32,
     last_nonce: Option<u64>,
-    /// The final reply to `last_nonce`.
+    /// The final reply to `last_nonce`, or to its preparation.
     last_reply: Option<RequestReply>,
     /// Further attempts are dropped meanwhile, so parallel guesses cannot pass the limit.
     is_pending: bool,
@@ -35,7 +36,9 @@ struct RequesterState {
 struct Attempt {
     relay: NodeId,
     request: HeadsetRequest,
-    /// A read barrier is pending, because this node's state rejected the request and may be old.
+    phase: RequestPhase,
+    /// A read barrier is pending: for a preparation, or because this node's state rejected the
+    /// request and may be old.
     is_reading: bool,
 }
 
@@ -62,19 +65,24 @@ impl HeadsetRequests {
             self.requesters.retain(|_, state| state.is_pending || now < state.window_ends_at);
         }
         let (requester, nonce) = (forwarded.requester, request.nonce);
-        let state = self.requesters.entry(requester).or_default();
+        let (state, phase) =
+            (self.requesters.entry(requester).or_default(), forwarded.request.phase());
         if state.is_pending {
             return;
-        } else if let Some(reply) = state.check_limits(now, &request) {
+        } else if let Some(reply) = state.check_limits(now, &request, phase) {
             return control.send_request_reply(
                 relay,
                 ForwardedReply { requester, reply: RequestReply { nonce, ..reply } },
             );
         }
         state.is_pending = true;
-        let submitted = submit_request(control, (now, time_ms), &request).ok();
+        let submitted = match phase {
+            RequestPhase::Prepare => None,
+            _ => submit_request(control, (now, time_ms), &request, phase).ok(),
+        };
         let id = submitted.unwrap_or_else(|| control.submit_read(now));
-        self.attempts.insert(id, Attempt { relay, request, is_reading: submitted.is_none() });
+        self.attempts
+            .insert(id, Attempt { relay, request, phase, is_reading: submitted.is_none() });
     }
 
     /// Returns whether `response` belongs to a headset's request.
@@ -86,8 +94,16 @@ impl HeadsetRequests {
     ) -> bool {
         let Some(attempt) = self.attempts.remove(&response.id) else { return false };
         let mut outcome = response.outcome.clone();
-        if attempt.is_reading && matches!(outcome, Outcome::Acknowledged(_)) {
-            match submit_request(control, times, &attempt.request) {
+        let is_preparation = attempt.phase == RequestPhase::Prepare;
+        if is_preparation && matches!(outcome, Outcome::Acknowledged(_)) {
+            let evidence = control.capture_evidence();
+            let state = control.get_state();
+            outcome = match state.build_headset_request(&evidence, &attempt.request) {
+                Ok(_) => Outcome::Acknowledged(state.snapshot.revision),
+                Err(rejection) => Outcome::Rejected(rejection),
+            };
+        } else if attempt.is_reading && matches!(outcome, Outcome::Acknowledged(_)) {
+            match submit_request(control, times, &attempt.request, attempt.phase) {
                 Ok(id) => {
                     self.attempts.insert(id, Attempt { is_reading: false, ..attempt });
                     return true;
@@ -97,7 +113,8 @@ impl HeadsetRequests {
         }
         let HeadsetRequest { user, headset, nonce, .. } = attempt.request;
         let requester = Requester { user: user.0, headset: headset.0 };
-        let reply = self.requesters.entry(requester).or_default().record_outcome(outcome);
+        let reply =
+            self.requesters.entry(requester).or_default().record_outcome(outcome, is_preparation);
         control.send_request_reply(
             attempt.relay,
             ForwardedReply { requester, reply: RequestReply { nonce, ..reply } },
@@ -108,7 +125,12 @@ impl HeadsetRequests {
 
 impl RequesterState {
     /// Returns the reply to a request that must not be submitted.
-    fn check_limits(&mut self, now: LocalTime, request: &HeadsetRequest) -> Option<RequestReply> {
+    fn check_limits(
+        &mut self,
+        now: LocalTime,
+        request: &HeadsetRequest,
+        phase: RequestPhase,
+    ) -> Option<RequestReply> {
         if self.window_ends_at <= now {
             (self.window_ends_at, self.request_count, self.wrong_badge_count) =
                 (now + RATE_WINDOW, 0, 0);
@@ -116,6 +138,7 @@ impl RequesterState {
         if self.last_nonce.replace(request.nonce) != Some(request.nonce) {
             (self.last_reply, self.request_count) = (None, self.request_count + 1);
         }
+        self.last_reply.take_if(|reply| reply.is_preparation && phase != RequestPhase::Prepare);
         let is_sign_in = matches!(request.action, HeadsetAction::SignIn { .. });
         let excess = if self.last_reply.is_some() {
             return self.last_reply.clone();
@@ -134,12 +157,13 @@ impl RequesterState {
         ))
     }
 
-    fn record_outcome(&mut self, outcome: Outcome) -> RequestReply {
-        let reply = match outcome {
-            Outcome::Acknowledged(revision) => RequestReply {
-                revision: revision.into(),
-                ..build_reply(RequestOutcome::Accepted, "")
-            },
+    fn record_outcome(&mut self, outcome: Outcome, is_preparation: bool) -> RequestReply {
+        let success =
+            if is_preparation { RequestOutcome::Prepared } else { RequestOutcome::Accepted };
+        let mut reply = match outcome {
+            Outcome::Acknowledged(revision) => {
+                RequestReply { revision: revision.into(), ..build_reply(success, "") }
+            }
             Outcome::Rejected(rejection) => {
                 self.wrong_badge_count +=
                     u32::from(rejection.cause() == RejectionCause::UnknownBadge);
@@ -150,7 +174,7 @@ impl RequesterState {
                 build_reply(RequestOutcome::Unavailable, "the commit has timed out")
             }
         };
-        self.is_pending = false;
+        (self.is_pending, reply.is_preparation) = (false, is_preparation);
         self.last_reply = (reply.outcome() != RequestOutcome::Unavailable).then(|| reply.clone());
         reply
     }
@@ -164,9 +188,14 @@ fn submit_request(
     control: &mut Control,
     (now, time_ms): (LocalTime, i64),
     request: &HeadsetRequest,
+    phase: RequestPhase,
 ) -> Result<RequestId, Rejection> {
     let evidence = control.capture_evidence();
-    let request = control.get_state().build_headset_request(&evidence, request)?;
+    let request = request.build_checked_request(
+        control.get_state(),
+        &evidence,
+        phase == RequestPhase::Commit,
+    )?;
     Ok(control.submit(now, Request { time_ms, ..request }))
 }
 
@@ -177,7 +206,10 @@ fn convert_request(forwarded: &ForwardedRequest, time_ms: i64) -> Option<Headset
         headset: HeadsetId(requester.headset),
         nonce: request.nonce,
         holding_version: Version(request.device_version),
-        base_version: Revision::from(*relay_revision).version,
+        base_version: match request.phase() {
+            RequestPhase::Commit => Version(request.prepared_version),
+            _ => Revision::from(*relay_revision).version,
+        },
         created_at_ms: time_ms - i64::from(request.age_ms),
         action: match request.action.clone()? {
             RequestAction::SignIn(badge) => HeadsetAction::SignIn { badge },

@@ -86,6 +86,28 @@ impl Headset {
         Ok(())
     }
 
+    /// Call it before the first view. No channel is then selected until `resume_selection` or
+    /// `select_channel`.
+    pub fn suspend_selection(&mut self) {
+        self.transmitter.suspend_selection();
+    }
+
+    /// Selects `channel` in place of the stored selection, without hanging up. With `None`, tells the
+    /// user that no channel is selected.
+    pub fn resume_selection(&mut self, channel: Option<ChannelId>) -> Result<(), TalkError> {
+        let view = self.views.applied.clone().ok_or(TalkError::NoView)?;
+        let Some(channel) = channel else {
+            self.outputs.play_cue(Cue::NoTalkChannel);
+            return Ok(());
+        };
+        let stored = self.store.get_record().talk_selection;
+        if stored.and_then(|stored| stored.find_channel(&view)).is_some_and(|id| id != channel) {
+            self.outputs.play_cue(Cue::Moved);
+        }
+        let (transmitter, mut context) = self.borrow_transmitter();
+        transmitter.select_channel(channel, &view, &mut context)
+    }
+
     /// Starts a burst with the next captured sample, and returns its channel.
     pub fn press_talk(&mut self, now: LocalTime) -> Result<ChannelId, TalkError> {
         self.record_activity(now);
@@ -97,6 +119,11 @@ impl Headset {
     pub fn release_talk(&mut self, now: LocalTime) {
         let (transmitter, mut context) = self.borrow_transmitter();
         transmitter.release_talk(now, &mut context);
+    }
+
+    /// A pooled device returns to `HeadsetConfig::talk_mode` when it loses its holder.
+    pub fn get_talk_mode(&self) -> TalkMode {
+        self.transmitter.get_mode()
     }
 
     pub fn set_talk_mode(&mut self, now: LocalTime, talk_mode: TalkMode) {
@@ -146,8 +173,13 @@ impl Headset {
         Ok(())
     }
 
+    /// Returns the sender of the emergency that has the talk button.
+    pub fn get_answered_sender(&self) -> Option<UserId> {
+        self.transmitter.get_diversion()?.get_channel()?.get_alert_sender()
+    }
+
     /// Calls the user with this name or employee number. From now on, bursts go only to the call.
-    /// `Event::CallChanged` or `Event::RequestRefused` follows.
+    /// `Event::CallChanged`, `Event::RequestRefused` or `Event::RequestUnconfirmed` follows.
     pub fn call_user(&mut self, now: LocalTime, user: &str) -> Result<(), RequestError> {
         let action = RequestAction::StartCall(validate_text(user)?);
         if self.is_signed_out() {
@@ -155,7 +187,6 @@ impl Headset {
         }
         self.divert_talk(Some(Diversion::Pending));
         self.end_call(now);
-        self.call.has_abandoned_request = false;
         self.call.restart_idle_timer(now);
         self.submit_request(now, action);
         Ok(())
@@ -181,20 +212,48 @@ impl Headset {
 
     fn end_call(&mut self, now: LocalTime) {
         self.requests.cancel_unsent(RequestKind::StartCall);
-        self.call.has_abandoned_request |= self.call.started_at.take().is_some();
-        if let Some(call) = self.call.get_status() {
-            self.leave_call(now, call.channel);
+        self.call.abandoned_at = self.call.started_at.take().or(self.call.abandoned_at);
+        let restored = self.call.restored_channel.take().filter(|channel| channel.is_call());
+        if let Some(channel) = self.call.get_status().map(|call| call.channel).or(restored) {
+            self.leave_call(now, channel);
         }
         self.update_routes(now);
     }
 
+    /// The user's other headset does not hear this one, so only the one in the call can judge an
+    /// answered call.
+    pub(crate) fn end_idle_call(&mut self, now: LocalTime) {
+        if self.transmitter.get_diversion().is_some_and(Diversion::is_call) {
+            self.hang_up(now);
+        } else if let Some(call) = self.call.get_status()
+            && call.state == CallState::Ringing
+        {
+            self.call.restart_idle_timer(now);
+            if self.is_link_up(now) {
+                self.submit_request(now, RequestAction::EndCall(call.channel.0));
+            }
+        }
+    }
+
+    /// Returns whether `sign_in` with `badge`, or `sign_out` for `None`, would lock the device.
+    pub fn would_lock(&self, badge: Option<&str>) -> bool {
+        self.has_holder() && !badge.is_some_and(|badge| self.lock.is_accepted_badge(badge))
+    }
+
+    fn has_holder(&self) -> bool {
+        self.wearer.is_some_and(|wearer| wearer != self.config.user)
+    }
+
     /// Signs in on a pooled device. Unless `badge` is its holder's, the device is locked at once, and
-    /// across restarts. `Event::HolderChanged` or `Event::RequestRefused` follows.
+    /// across restarts. `Event::HolderChanged`, `Event::RequestRefused` or
+    /// `Event::RequestUnconfirmed` follows.
     pub fn sign_in(&mut self, now: LocalTime, badge: &str) -> Result<(), RequestError> {
         let badge = validate_text(badge)?;
         self.require_pooled()?;
         self.lock.record_badge(&badge, self.rng.random());
-        self.record_activity(now);
+        if !self.lone_worker.get_record().is_warning {
+            self.record_activity(now);
+        }
         let holder = self.views.applied.as_ref().and_then(|view| self.lock.get_wearer(view));
         if self.wearer.is_some() && holder.is_some() {
             self.outputs.emit_event(Event::HolderChanged { user: holder });
@@ -247,7 +306,7 @@ impl Headset {
     /// Sets and stores the longest time without `press_talk` or `acknowledge_alarms`, after which the
     /// headset acts as for `report_fall`. `None` turns the timer off.
     pub fn set_lone_worker_interval(&mut self, now: LocalTime, interval_s: Option<u32>) {
-        self.lone_worker.set_interval(now, interval_s);
+        self.lone_worker.set_interval(now, interval_s, self.has_holder());
         self.update_lone_worker(now);
     }
 
@@ -257,7 +316,9 @@ impl Headset {
         self.update_lone_worker(now);
     }
 
-    fn record_activity(&mut self, now: LocalTime) {
+    /// Has the effect of a press on the fall warning and the lone-worker timer. A shell that queues
+    /// `press_talk` calls it at once.
+    pub fn record_activity(&mut self, now: LocalTime) {
         self.lone_worker.record_activity(now);
         self.update_lone_worker(now);
     }

@@ -32,6 +32,16 @@ pub(crate) struct LockRecord {
     /// The sign-ins that may have applied, or may yet apply, without a reply.
     #[prost(uint32, tag = 6)]
     unresolved_count: u32,
+    /// The holder has signed out, whichever other badges were read since.
+    #[prost(bool, tag = 7)]
+    has_signed_out: bool,
+}
+
+impl LockRecord {
+    /// Replaces a record that may lack a lock.
+    pub fn create_signed_out() -> Self {
+        Self { unresolved_count: 1, has_signed_out: true, ..Self::default() }
+    }
 }
 
 pub(crate) struct DeviceLock {
@@ -41,10 +51,8 @@ pub(crate) struct DeviceLock {
 }
 
 impl DeviceLock {
-    /// An `is_outdated` record may lack a lock, so the device then starts as signed out.
-    pub fn new(device: UserId, record: &LockRecord, is_outdated: bool) -> Self {
-        let signed_out = LockRecord { unresolved_count: 1, ..LockRecord::default() };
-        Self { device, record: if is_outdated { signed_out } else { record.clone() } }
+    pub fn new(device: UserId, record: &LockRecord) -> Self {
+        Self { device, record: record.clone() }
     }
 
     pub fn get_record(&self) -> &LockRecord {
@@ -64,9 +72,16 @@ impl DeviceLock {
         (is_match || !self.is_pooled(view)).then_some(view.user.id)
     }
 
+    /// Returns the user whom an emergency names: the holder, or after a sign-out the device.
+    pub fn get_alert_sender(&self, view: &View) -> UserId {
+        let is_held = self.has_current_holder(view) && !self.needs_sign_out(view);
+        if is_held { view.user.id } else { self.device }
+    }
+
     /// Returns whether `view` still has a holder who has signed out on this device.
     pub fn needs_sign_out(&self, view: &View) -> bool {
-        self.has_current_holder(view) && self.record.last_digest.is_empty()
+        self.has_current_holder(view)
+            && (self.record.last_digest.is_empty() || self.record.has_signed_out)
     }
 
     /// Returns whether `view` has a holder whom no accepted request has replaced.
@@ -95,6 +110,11 @@ impl DeviceLock {
     pub fn record_badge(&mut self, badge: &str, random_bits: u64) {
         self.record.salt.get_or_insert(random_bits);
         self.record.last_digest = self.compute_digest(badge);
+        self.record.has_signed_out &= self.record.last_digest != self.record.accepted_digest;
+    }
+
+    pub fn is_accepted_badge(&self, badge: &str) -> bool {
+        self.compute_digest(badge) == self.record.accepted_digest
     }
 
     pub fn record_sign_in_request(&mut self) {
@@ -103,6 +123,7 @@ impl DeviceLock {
 
     pub fn record_sign_out(&mut self) {
         self.record.last_digest.clear();
+        self.record.has_signed_out = true;
     }
 
     /// `is_signing_in` is whether a further sign-in is queued.
@@ -144,6 +165,7 @@ impl DeviceLock {
             record.accepted_version = 0;
         }
         record.applied_version = version.0;
+        record.has_signed_out = record.last_digest.is_empty();
         if !is_signing_in {
             // Each earlier request now conflicts.
             record.unresolved_count = 0;

@@ -103,8 +103,14 @@ pub enum Event {
     Alert(Alert),
     /// `None` if the call has ended, or this headset has left it.
     CallChanged(Option<CallStatus>),
-    /// A call or a sign-in has failed.
+    /// A call or a sign-in has failed, and never applies.
     RequestRefused {
+        kind: RequestKind,
+        reason: String,
+    },
+    /// The outcome of a call or a sign-in is unknown. The headset gives it up: it stays on its
+    /// channel, or locked.
+    RequestUnconfirmed {
         kind: RequestKind,
         reason: String,
     },

@@ -40,6 +40,6 @@ pub use quayvox_protocol::access::{AccessPoint, DeviceFaults, RequestKind};
 pub use quayvox_protocol::datagram::{LinkIndex, MAX_MIXED_TALKERS};
 pub use repair::CongestionLevel;
 pub use status::{Counters, LinkQuality, Status, TalkerStatus};
-pub use stored_state::{DecodeStateError, StoredState};
+pub use stored_state::{DecodeStateError, Generation, StoredState};
 pub use talk::TalkError;
 pub use volume::Volume;

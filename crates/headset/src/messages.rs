@@ -97,6 +97,7 @@ impl Headset {
                 self.instance.record_replacement(now, successor);
                 let mut ended = vec![connection];
                 if self.instance.is_replaced() {
+                    self.store.is_replaced = true;
                     ended.extend(connections.sessions.iter().map(|session| session.connection));
                     outputs.emit_event(Event::Replaced);
                 }
@@ -126,9 +127,13 @@ impl Headset {
                 outputs.receipts.handle_status(now, &status, &mut self.store)
             }
             RelayMessage::Reply(reply) => {
-                if let Some((action, result)) = self.requests.handle_reply(now, reply) {
+                if let Some(version) = self.requests.take_late_call(&reply) {
+                    self.call.abandoned_at = Some(version);
+                    self.update_routes(now);
+                } else if let Some((action, result)) = self.requests.handle_reply(now, reply) {
                     self.finish_request(now, action, result);
                 }
+                self.send_requests(now);
             }
             RelayMessage::ProbeReply(()) => {
                 self.link_monitor.record_probe_reply();

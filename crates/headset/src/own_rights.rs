@@ -27,7 +27,7 @@ pub(crate) struct OwnRights {
     unstored: Option<(Generation, Revision)>,
 }
 
-fn decode_view(store: &StateStore) -> Option<View> {
+pub(crate) fn decode_view(store: &StateStore) -> Option<View> {
     let update = ViewUpdate::decode(store.get_record().view.as_ref()?.view.clone()).ok()?;
     View::apply_update(None, &update).ok()
 }

@@ -10,7 +10,7 @@ use serde::Serialize;
 
 use crate::Event;
 use crate::outputs::Outputs;
-use crate::talk::STUCK_BUTTON_TIMEOUT;
+use crate::talk::{DiversionRecord, STUCK_BUTTON_TIMEOUT};
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 const RING_INTERVAL: Duration = Duration::from_secs(3);
@@ -37,25 +37,35 @@ pub struct CallStatus {
 #[derive(Default)]
 pub(crate) struct PrivateCall {
     status: Option<CallStatus>,
-    /// The version that started this headset's latest outgoing call.
+    /// The version that started this headset's latest outgoing call; 0 after a restart.
     pub started_at: Option<Version>,
-    /// A request for a call was cancelled or has timed out, and may still apply.
-    pub has_abandoned_request: bool,
+    /// The call or alert that had the talk button before the restart, until the first view.
+    pub restored_channel: Option<ChannelId>,
+    /// The version that started a call whose request was cancelled or had timed out.
+    pub abandoned_at: Option<Version>,
     burst_started_at: LocalTime,
     ring_at: Option<LocalTime>,
     idle_at: Option<LocalTime>,
 }
 
 impl PrivateCall {
+    pub fn new(diversion: Option<DiversionRecord>) -> Self {
+        Self {
+            started_at: diversion.map(|_| Version(0)),
+            restored_channel: diversion.and_then(|record| record.channel).map(ChannelId),
+            ..Self::default()
+        }
+    }
+
     pub fn get_status(&self) -> Option<CallStatus> {
         self.status
     }
 
     /// Returns the call of `view`, if it is the late result of an abandoned request.
     pub fn take_abandoned_call(&mut self, view: &View) -> Option<ChannelId> {
+        let version = self.abandoned_at.take_if(|version| *version <= view.revision.version)?;
         let slice = view.call.as_ref()?;
-        (slice.call?.caller == view.user.id && std::mem::take(&mut self.has_abandoned_request))
-            .then_some(slice.id)
+        (slice.speakers.values().any(|speaker| speaker.speak_since == version)).then_some(slice.id)
     }
 
     pub fn restart_idle_timer(&mut self, now: LocalTime) {

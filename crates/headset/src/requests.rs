@@ -1,16 +1,19 @@
 //! This headset's requests to the control group. They are sent one at a time, so they apply in order.
+//! A sign-in or a call is prepared before it is committed, so that a refusal is final.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use quayvox_protocol::access::{
-    HeadsetRequest, RequestAction, RequestKind, RequestOutcome, RequestReply,
+    HeadsetRequest, RequestAction, RequestKind, RequestOutcome, RequestPhase, RequestReply,
 };
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{Revision, Version};
 
 /// Long enough for an election.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
+/// The least time for the commit of a request that was prepared late.
+const MIN_COMMIT_TIMEOUT: Duration = Duration::from_secs(1);
 /// The interval doubles from this value. A repeat also exposes a lost packet to the transport.
 const MIN_REPEAT_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_REPEAT_INTERVAL: Duration = Duration::from_millis(400);
@@ -21,14 +24,19 @@ const NO_REPLY_REASON: &str = "no control node answered; existing routes keep ca
 pub(crate) enum RequestResult {
     Accepted(Version),
     Rejected(String),
-    /// The request may still apply.
+    /// No commit was requested, so only a node that predates `RequestPhase` can still apply it.
     TimedOut(String),
+    /// The request may have applied, or may still apply.
+    Unconfirmed(String),
 }
 
 struct PendingRequest {
     nonce: u64,
     action: RequestAction,
     created_at: LocalTime,
+    expires_at: LocalTime,
+    phase: RequestPhase,
+    prepared_version: Version,
     /// Fixed at the first attempt.
     device_version: Option<Version>,
     send_at: LocalTime,
@@ -40,16 +48,25 @@ struct PendingRequest {
 pub(crate) struct RequestQueue {
     queue: VecDeque<PendingRequest>,
     reconcile_at: Option<LocalTime>,
+    /// That of the latest call whose outcome is unknown.
+    unconfirmed_call_nonce: Option<u64>,
 }
 
 impl RequestQueue {
     /// Replaces an unsent request of the same kind, which bounds the queue.
     pub fn push_request(&mut self, now: LocalTime, nonce: u64, action: RequestAction) {
         self.cancel_unsent(action.get_kind());
+        let phase = match action.get_kind() {
+            RequestKind::SignIn | RequestKind::StartCall => RequestPhase::Prepare,
+            _ => RequestPhase::Single,
+        };
         self.queue.push_back(PendingRequest {
             nonce,
             action,
             created_at: now,
+            expires_at: now + REQUEST_TIMEOUT,
+            phase,
+            prepared_version: Version(0),
             device_version: None,
             send_at: now,
             interval: MIN_REPEAT_INTERVAL,
@@ -87,8 +104,17 @@ impl RequestQueue {
             nonce: pending.nonce,
             age_ms: (now - pending.created_at).as_millis() as u32,
             device_version: device_version.0,
+            phase: pending.phase.into(),
+            prepared_version: pending.prepared_version.0,
             action: Some(pending.action.clone()),
         })
+    }
+
+    /// Returns the version that started a call, if `reply` accepts it after its timeout.
+    pub fn take_late_call(&mut self, reply: &RequestReply) -> Option<Version> {
+        let is_accepted = reply.outcome() == RequestOutcome::Accepted;
+        self.unconfirmed_call_nonce.take_if(|nonce| is_accepted && *nonce == reply.nonce)?;
+        Some(Revision::from(reply.revision).version)
     }
 
     pub fn handle_reply(
@@ -98,6 +124,15 @@ impl RequestQueue {
     ) -> Option<(RequestAction, RequestResult)> {
         let pending = self.queue.front_mut().filter(|pending| pending.nonce == reply.nonce)?;
         let result = match reply.outcome() {
+            // It says nothing about the commit that is under way.
+            _ if reply.is_preparation && pending.phase != RequestPhase::Prepare => return None,
+            RequestOutcome::Prepared => {
+                pending.phase = RequestPhase::Commit;
+                pending.prepared_version = Revision::from(reply.revision).version;
+                pending.expires_at = pending.expires_at.max(now + MIN_COMMIT_TIMEOUT);
+                (pending.send_at, pending.interval) = (now, MIN_REPEAT_INTERVAL);
+                return None;
+            }
             RequestOutcome::Accepted => {
                 RequestResult::Accepted(Revision::from(reply.revision).version)
             }
@@ -112,16 +147,19 @@ impl RequestQueue {
     }
 
     pub fn take_expired(&mut self, now: LocalTime) -> Option<(RequestAction, RequestResult)> {
-        let pending =
-            self.queue.pop_front_if(|pending| pending.created_at + REQUEST_TIMEOUT <= now)?;
+        let pending = self.queue.pop_front_if(|pending| pending.expires_at <= now)?;
         self.reconcile_at = Some(now + RECONCILIATION_INTERVAL);
         let reason = pending.last_reason.unwrap_or_else(|| NO_REPLY_REASON.into());
-        Some((pending.action, RequestResult::TimedOut(reason)))
+        if pending.phase == RequestPhase::Prepare {
+            return Some((pending.action, RequestResult::TimedOut(reason)));
+        } else if pending.action.get_kind() == RequestKind::StartCall {
+            self.unconfirmed_call_nonce = Some(pending.nonce);
+        }
+        Some((pending.action, RequestResult::Unconfirmed(reason)))
     }
 
     pub fn poll_timeout(&self) -> Option<LocalTime> {
-        let get_timeout =
-            |pending: &PendingRequest| pending.send_at.min(pending.created_at + REQUEST_TIMEOUT);
+        let get_timeout = |pending: &PendingRequest| pending.send_at.min(pending.expires_at);
         self.queue.front().map(get_timeout).or(self.reconcile_at)
     }
 }

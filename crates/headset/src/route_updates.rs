@@ -12,6 +12,7 @@ use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{ChannelId, UserId, UserKind, View};
 use rand::RngExt;
 
+use crate::own_rights::decode_view;
 use crate::requests::RequestResult;
 use crate::routes::{remove_all_routes, remove_call};
 use crate::safety::Supervision;
@@ -26,9 +27,9 @@ impl Headset {
         let previous = self.views.applied.replace(view.clone());
         self.connections
             .set_supervised(now, view.channels.iter().any(|channel| channel.safety_critical));
-        self.emergencies.set_user(view.user.id);
+        self.emergencies.is_personal = !self.lock.is_pooled(&view);
         if self.lock.apply_view(&view, self.requests.has_request(RequestKind::SignIn)) {
-            self.clear_holder_state(now);
+            self.clear_holder_state(now, previous.as_deref(), &view);
         }
         let (was_talking, previous_wearer) = (self.is_talking(), self.wearer);
         self.apply_routes(now, &view, true);
@@ -53,7 +54,18 @@ impl Headset {
     pub(crate) fn update_routes(&mut self, now: LocalTime) {
         match self.views.applied.clone() {
             Some(view) => self.apply_routes(now, &view, false),
-            None => self.store_lock(),
+            None => {
+                self.store_lock();
+                self.update_alert_sender();
+            }
+        }
+    }
+
+    /// Before the first view, the stored one names the holder.
+    pub(crate) fn update_alert_sender(&mut self) {
+        let view = self.views.applied.clone().or_else(|| decode_view(&self.store).map(Arc::new));
+        if let Some(view) = view {
+            self.emergencies.set_user(self.lock.get_alert_sender(&view));
         }
     }
 
@@ -65,6 +77,7 @@ impl Headset {
 
     fn apply_routes(&mut self, now: LocalTime, view: &Arc<View>, is_new_view: bool) {
         self.store_lock();
+        self.update_alert_sender();
         if let Some(channel) = self.call.take_abandoned_call(view) {
             self.leave_call(now, channel);
         }
@@ -109,14 +122,34 @@ impl Headset {
     }
 
     /// A new holder gets neither the previous one's settings nor the alerts of another crew.
-    fn clear_holder_state(&mut self, now: LocalTime) {
+    fn clear_holder_state(&mut self, now: LocalTime, previous: Option<&View>, view: &View) {
         self.listener.volume = Volume::default();
         self.store
             .edit_record(|record| (record.talk_selection, record.volume) = Default::default());
         self.transmitter.clear_selection(&mut self.outputs);
-        self.emergencies.discard_received_alerts();
         self.supervision.take_restored_members();
+        if previous.is_some_and(|previous| previous.user.id == view.user.id) {
+            return;
+        }
+        self.update_alert_sender();
+        self.lone_worker.restore_device_interval(now);
+        self.store.edit_record(|record| record.lone_worker = self.lone_worker.get_record());
+        // A diversion from before the restart belongs to the previous holder.
+        let Some(previous) = previous else {
+            if self.call.started_at.take().is_some() {
+                self.call.restored_channel = None;
+                self.divert_talk(None);
+            }
+            return;
+        };
+        self.emergencies.discard_received_alerts();
         self.update_siren(now);
+        if previous.user.kind != UserKind::Device {
+            let talk_mode = self.config.talk_mode;
+            let (transmitter, mut context) = self.borrow_transmitter();
+            transmitter.close_emergency_microphone(now, &mut context);
+            transmitter.set_mode(now, talk_mode, &mut context);
+        }
     }
 
     fn announce_wearer(&mut self, now: LocalTime, view: &Arc<View>) {
@@ -136,6 +169,7 @@ impl Headset {
             self.supervision = Supervision::new(stream, self.supervision.take_restored_members());
             self.supervision.apply_view(now, view);
             self.update_presence_alarms(now);
+            self.alarms.clear_acknowledgements(now);
         }
     }
 
@@ -152,8 +186,13 @@ impl Headset {
             self.call.started_at.take_if(|version| *version <= routes.revision.version)
             && diversion == Some(Diversion::Pending)
         {
-            let slice = routes.call.as_ref().filter(|slice| {
-                slice.call.is_some_and(|call| call.caller == user) && slice.changed_at >= version
+            let restored = self.call.restored_channel.take();
+            let slice = routes.call.as_ref().filter(|slice| match restored {
+                Some(channel) => slice.id == channel,
+                None => {
+                    slice.call.is_some_and(|call| call.caller == user)
+                        && slice.changed_at >= version
+                }
             });
             diversion = slice.map(|slice| Diversion::Channel(slice.id));
             if diversion.is_none() {
@@ -210,23 +249,31 @@ impl Headset {
         let kind = action.get_kind();
         let is_latest = !self.requests.has_request(kind);
         let is_calling = is_latest && self.transmitter.get_diversion() == Some(Diversion::Pending);
-        let may_apply = !matches!(result, RequestResult::Rejected(_));
+        let is_unconfirmed = matches!(result, RequestResult::Unconfirmed(_));
         match (kind, result) {
             (RequestKind::StartCall, RequestResult::Accepted(version)) if is_calling => {
                 self.call.started_at = Some(version)
             }
             (RequestKind::SignIn, _) if self.wearer.is_some() => {}
-            (RequestKind::StartCall, _) if !is_calling => {
-                self.call.has_abandoned_request = is_latest && may_apply
+            (RequestKind::StartCall, RequestResult::Accepted(version)) => {
+                self.call.abandoned_at = Some(version)
             }
+            (RequestKind::StartCall, _) if !is_calling => {}
             (
                 RequestKind::StartCall | RequestKind::SignIn,
-                RequestResult::Rejected(reason) | RequestResult::TimedOut(reason),
+                RequestResult::Rejected(reason)
+                | RequestResult::TimedOut(reason)
+                | RequestResult::Unconfirmed(reason),
             ) => {
-                self.outputs.emit_event(Event::RequestRefused { kind, reason });
-                self.outputs.play_cue(Cue::RequestRefused);
-                if kind == RequestKind::StartCall {
-                    self.call.has_abandoned_request = may_apply;
+                let is_call = kind == RequestKind::StartCall;
+                if is_unconfirmed {
+                    self.outputs.emit_event(Event::RequestUnconfirmed { kind, reason });
+                    self.outputs.play_cue(if is_call { Cue::CallEnded } else { Cue::SignedOut });
+                } else {
+                    self.outputs.emit_event(Event::RequestRefused { kind, reason });
+                    self.outputs.play_cue(Cue::RequestRefused);
+                }
+                if is_call {
                     let (transmitter, mut context) = self.borrow_transmitter();
                     transmitter.abandon_call(&mut context);
                 }
@@ -246,7 +293,8 @@ impl Headset {
             self.probe_messages(now);
         }
         if let Some(alerts) = self.emergencies.poll_write(now) {
-            self.store.edit_record(|record| record.alerts = alerts);
+            let ended = self.emergencies.collect_ended_ids();
+            self.store.edit_record(|record| (record.alerts, record.ended_alerts) = (alerts, ended));
         }
     }
 

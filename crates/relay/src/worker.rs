@@ -74,6 +74,10 @@ pub(crate) enum Instruction {
         index: u32,
         user: UserId,
     },
+    SetSessionSite {
+        index: u32,
+        remote_site: Option<SiteId>,
+    },
     SetSessionChannels {
         index: u32,
         channels: ChannelList,

@@ -37,6 +37,14 @@ impl<Command> CommandQueue<Command> {
         self.0.back().map(|entry| &entry.command)
     }
 
+    pub fn iter_commands(&self) -> impl Iterator<Item = &Command> {
+        self.0.iter().map(|entry| &entry.command)
+    }
+
+    pub fn pop_command(&mut self) -> Option<Command> {
+        self.0.pop_front().map(|entry| entry.command)
+    }
+
     pub fn push_command(&mut self, now: LocalTime, mark: InputMark, command: Command) {
         let deadline = now + mark.delay + SOURCE_TIMEOUT;
         self.0.push_back(Entry { command, position: mark.position, deadline });

@@ -116,6 +116,7 @@ impl EngineLoop {
         {
             result = confinement.run_iteration(|| self.run_iteration()).unwrap_or(Ok(()));
         }
+        self.execute_queued_requests();
         // An exit with an error is not planned, so the crew must get its alarm.
         if result.is_ok() {
             self.core.start_power_off(self.context.clock.now());
@@ -131,7 +132,8 @@ impl EngineLoop {
         self.core.stack.transport.close_all(self.context.clock.now());
         self.send_datagrams();
         self.core.flush_writes(self.context.clock.now());
-        self.context.publish_notice(Notice::Stopped);
+        self.responder.send_replies(self.context.clock.now(), &self.core.stack.engine, true);
+        self.context.announce_stop();
         result
     }
 
@@ -147,10 +149,11 @@ impl EngineLoop {
             // Gives the engine the time, so that it drops the frames that have expired meanwhile.
             self.core.stack.handle_timeout(now);
         }
-        self.devices.render_audio(now, self.core.controls.talk_mode, &mut self.core.stack.engine);
+        let talk_mode = self.core.stack.engine.get_talk_mode().into();
+        self.devices.render_audio(now, talk_mode, &mut self.core.stack.engine);
         match input {
             Ok(Input::Command(command, reply)) => {
-                self.handle_request(Request { command, received_at: now, reply: Some(reply) });
+                self.handle_request(Request { command, received_at: now, reply });
             }
             Ok(Input::TalkButtons { are_lost }) => self.devices.are_talk_buttons_lost = are_lost,
             Ok(Input::LinkSocket(link, socket)) => {
@@ -168,7 +171,7 @@ impl EngineLoop {
         }
         self.core.handle_timeout(now);
         self.core.exchange_writes(now);
-        self.responder.send_replies(now, self.core.is_writing_state());
+        self.responder.send_replies(now, &self.core.stack.engine, false);
         self.send_datagrams();
         self.publish_events(now);
         if is_idle {
@@ -179,10 +182,27 @@ impl EngineLoop {
 
     /// Queues a talk command at its position in the audio, and executes any other at once.
     fn handle_request(&mut self, mut request: Request) {
+        // The lock cannot wait for the audio, and the queued commands are the present holder's.
+        let locks_device = match &request.command {
+            Command::SignIn(badge) => self.core.stack.engine.would_lock(Some(badge)),
+            Command::SignOut => self.core.stack.engine.would_lock(None),
+            _ => false,
+        };
+        if locks_device {
+            self.execute_queued_requests();
+        }
         let (now, engine) = (request.received_at, &mut self.core.stack.engine);
+        if request.command == Command::PressTalk {
+            engine.record_activity(now);
+        }
         self.is_stopping.fetch_or(request.command == Command::Quit, Ordering::Relaxed);
-        let follows_request = request.command == Command::GetStatus
-            && self.requests.get_last().is_some_and(|last| last.reply.is_some());
+        let follows_request = match request.command {
+            Command::GetStatus => self.requests.get_last().is_some_and(|last| last.reply.is_some()),
+            Command::AcknowledgeEmergency(_) => self.requests.iter_commands().any(|queued| {
+                matches!(queued.command, Command::Answer | Command::AnswerEmergency(_))
+            }),
+            _ => false,
+        };
         if !request.command.affects_talk() && !follows_request {
             return self.responder.execute_request(
                 &mut self.core.controls,
@@ -198,6 +218,14 @@ impl EngineLoop {
             let _ = reply.send(Controls::check_command(&request.command, engine));
         }
         self.requests.push_command(now, mark, request);
+    }
+
+    /// Executes the queued commands without the audio that precedes them.
+    fn execute_queued_requests(&mut self) {
+        let (engine, status) = (&mut self.core.stack.engine, self.devices.get_status());
+        while let Some(request) = self.requests.pop_command() {
+            self.responder.execute_request(&mut self.core.controls, engine, request, status);
+        }
     }
 
     fn capture_audio(&mut self, now: LocalTime) {

@@ -4,15 +4,17 @@ use std::time::Duration;
 
 use crossbeam_channel::Sender;
 use quayvox_client_core::Controls;
-use quayvox_headset::Headset;
+use quayvox_headset::{Generation, Headset};
 use quayvox_protocol::time::LocalTime;
 
 use crate::command::Command;
 use crate::context::Context;
 use crate::notice::{DeviceStatus, Notice};
 
-/// The longest that the reply to a selection waits for the state file.
-const STORAGE_REPLY_TIMEOUT: Duration = Duration::from_millis(250);
+/// The longest that a reply waits for the state file.
+const STORAGE_REPLY_TIMEOUT: Duration = Duration::from_secs(10);
+const STORAGE_ERROR: &str =
+    "the command is in effect but is not stored, so a restart would undo it";
 
 pub struct Request {
     pub command: Command,
@@ -23,7 +25,7 @@ pub struct Request {
 
 pub struct Responder {
     /// The replies to commands whose effect is not stored yet, each with its deadline.
-    unsent_replies: Vec<(LocalTime, Sender<Notice>)>,
+    unsent_replies: Vec<(LocalTime, Generation, Sender<Notice>)>,
     context: Context,
 }
 
@@ -43,19 +45,28 @@ impl Responder {
         let needs_storage = command.needs_storage();
         match (controls.execute_command(engine, received_at, command, devices), reply) {
             (Ok(_), Some(reply)) if needs_storage => {
-                self.unsent_replies.push((received_at + STORAGE_REPLY_TIMEOUT, reply));
+                let deadline = self.context.clock.now() + STORAGE_REPLY_TIMEOUT;
+                self.unsent_replies.push((deadline, engine.get_state_generation(), reply));
             }
             (result, Some(reply)) => _ = reply.send(result.unwrap_or_else(Notice::from_error)),
             (Err(error), None) => self.context.publish_notice(Notice::from_error(error)),
-            (Ok(_), None) => {}
+            (Ok(Notice::Done), None) => {}
+            (Ok(notice), None) => self.context.publish_notice(notice),
         }
     }
 
-    /// Confirms the commands whose effect a restart would keep.
-    pub fn send_replies(&mut self, now: LocalTime, is_writing_state: bool) {
-        let is_due = |(deadline, _): &mut (LocalTime, _)| !is_writing_state || *deadline <= now;
-        for (_, reply) in self.unsent_replies.extract_if(.., is_due) {
-            let _ = reply.send(Notice::Done);
-        }
+    /// Confirms the commands whose effect a restart would keep, and reports those whose write has
+    /// failed. With `is_final`, none waits any longer.
+    pub fn send_replies(&mut self, now: LocalTime, engine: &Headset, is_final: bool) {
+        self.unsent_replies.retain(|(deadline, generation, reply)| {
+            if engine.is_state_stored(*generation) {
+                let _ = reply.send(Notice::Done);
+            } else if is_final || *deadline <= now || !engine.is_state_writable() {
+                let _ = reply.send(Notice::from_error(anyhow::anyhow!(STORAGE_ERROR)));
+            } else {
+                return true;
+            }
+            false
+        });
     }
 }

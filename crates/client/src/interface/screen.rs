@@ -267,6 +267,7 @@ fn describe_notice(notice: &Notice) -> Option<String> {
         Notice::CallChanged(call) => describe_call(call),
         Notice::CallEnded => "The call has ended".into(),
         Notice::RequestRefused { reason, .. } => format!("Refused: {reason}"),
+        Notice::RequestUnconfirmed { reason, .. } => format!("Not confirmed; try again: {reason}"),
         Notice::SignedIn { user } => format!("Signed in as {user}"),
         Notice::RelayChanged { relay } => format!("Using {relay}"),
         Notice::RelayUnavailable { relay, reason } => format!("{relay}: {reason}"),

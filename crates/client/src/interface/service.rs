@@ -18,7 +18,7 @@ use crate::notice::Notice;
 
 const MAX_LINE_LENGTH: usize = 1024;
 const MAX_CONNECTION_COUNT: usize = 16;
-const MAX_PENDING_REPLY_COUNT: usize = 8;
+const MAX_PENDING_REPLY_COUNT: usize = 256;
 
 /// Waits for the reply to one command.
 type PendingReply = Box<dyn FnOnce() -> Notice + Send>;
@@ -51,11 +51,12 @@ fn serve_commands(
     context: &Context,
     mut send_reply: impl FnMut(Notice) -> io::Result<()> + Send,
 ) -> io::Result<()> {
-    let (sender, replies) = crossbeam_channel::bounded::<PendingReply>(MAX_PENDING_REPLY_COUNT);
+    let (sender, replies) =
+        crossbeam_channel::bounded::<(PendingReply, _)>(MAX_PENDING_REPLY_COUNT);
     let mut input = BufReader::new(input);
     let mut line = Vec::new();
     thread::scope(move |scope| {
-        scope.spawn(move || replies.into_iter().try_for_each(|wait| send_reply(wait())));
+        scope.spawn(move || replies.into_iter().try_for_each(|(wait, _guard)| send_reply(wait())));
         while input.by_ref().take(MAX_LINE_LENGTH as u64).read_until(b'\n', &mut line)? > 0 {
             let line = std::mem::take(&mut line);
             let command = if line.len() == MAX_LINE_LENGTH && !line.ends_with(b"\n") {
@@ -66,12 +67,13 @@ fn serve_commands(
             } else {
                 String::from_utf8_lossy(&line).parse().map_err(anyhow::Error::from)
             };
+            let guard = context.create_reply_guard();
             let reply: PendingReply = match command {
                 Ok(command) => Box::new(context.send_command(command)),
                 Err(error) => Box::new(|| Notice::from_error(error)),
             };
             // A caller that has stopped reading replies may still have sent a `release`.
-            let _ = sender.send(reply);
+            let _ = sender.send((reply, guard));
         }
         Ok(())
     })

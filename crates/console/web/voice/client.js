@@ -110,6 +110,8 @@ class WorkerClient {
         return;
       case "state_changed":
         return this.#worker.postMessage({ type: "state_stored", isStored: this.#storeState(message.state) });
+      case "request_unconfirmed":
+        return showToast(`The call was not confirmed; try again: ${message.reason}`);
       case "request_refused":
         return showToast(`The call failed: ${message.reason}`);
       case "error":

@@ -18,6 +18,9 @@ pub struct AlertRecord {
     pub alert: Alert,
     #[prost(int64, tag = 2)]
     pub raised_at_ms: i64,
+    /// Its times replace later ones in the log. Only a request has it, from rules version 3.
+    #[prost(bool, tag = 3)]
+    pub is_correction: bool,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -39,8 +42,14 @@ impl AlertRecord {
     }
 
     fn from_press_time(raised_at_ms: i64, alert: Alert) -> Self {
-        let alert = Alert { age_ms: 0, is_logged: false, raised_at_ms: None, ..alert };
-        Self { raised_at_ms, alert }
+        let alert = Alert {
+            age_ms: 0,
+            is_logged: false,
+            raised_at_ms: None,
+            is_age_measured: false,
+            ..alert
+        };
+        Self { raised_at_ms, alert, is_correction: false }
     }
 
     pub fn build_message(&self, time_ms: i64) -> Alert {
@@ -64,7 +73,17 @@ impl AlertRecord {
             is_logged: other.alert.is_logged,
             ..self.alert.clone()
         };
-        Self { alert, raised_at_ms: self.raised_at_ms }
+        Self { alert, ..*self }
+    }
+
+    /// Returns this record with each time that `other` has earlier.
+    pub(crate) fn correct_times(&self, other: &Self) -> Self {
+        let raised_at_ms = self.raised_at_ms.min(other.raised_at_ms);
+        let is_same = |record: &&Self| record.alert.acknowledged_by == self.alert.acknowledged_by;
+        let records = [self, other].into_iter().filter(is_same);
+        let time_ms = records.filter_map(Self::get_acknowledgement_time_ms).min();
+        let response_time_ms = time_ms.map_or(0, |time_ms| (time_ms - raised_at_ms) as u64);
+        Self { alert: Alert { response_time_ms, ..self.alert.clone() }, raised_at_ms, ..*self }
     }
 }
 
@@ -105,9 +124,34 @@ impl AlertLog {
         })
     }
 
+    /// The audit log is append-only, so each corrected time gets a further event.
+    fn apply_correction(&mut self, record: &AlertRecord) -> Vec<AlertEvent> {
+        let id = record.alert.id;
+        let known = self.records.get(&id).filter(|_| record.is_correction).cloned();
+        let Some(known) = known else { return Vec::new() };
+        let (corrected, mut events) = (known.correct_times(record), Vec::new());
+        if corrected.raised_at_ms < known.raised_at_ms {
+            let (actor, time_ms) = (known.alert.user_name.clone(), corrected.raised_at_ms);
+            let summary = format!("correct the time of the press of emergency {id}");
+            events.push(AlertEvent { actor, time_ms, summary });
+        }
+        if let Some(previous_ms) = known.get_acknowledgement_time_ms()
+            && let Some(time_ms) = corrected.get_acknowledgement_time_ms()
+            && time_ms < previous_ms
+        {
+            let actor = known.alert.acknowledged_by.clone().unwrap_or_default();
+            let summary = format!("correct the time of the acknowledgement of emergency {id}");
+            events.push(AlertEvent { actor, time_ms, summary });
+            self.closed_ids.remove(&(previous_ms, id));
+            self.closed_ids.insert((time_ms, id));
+        }
+        self.records.insert(id, Arc::new(corrected));
+        events
+    }
+
     /// Returns the time and the audit text of each event in `record` that is new.
     pub(crate) fn merge_record(&mut self, record: &AlertRecord) -> Vec<AlertEvent> {
-        let (id, mut events) = (record.alert.id, Vec::new());
+        let (id, mut events) = (record.alert.id, self.apply_correction(record));
         let mut merged = match self.get_record(id) {
             None => {
                 let (actor, time_ms) = (record.alert.user_name.clone(), record.raised_at_ms);
@@ -120,7 +164,7 @@ impl AlertLog {
             }
             Some(_) => return events,
         };
-        merged.alert.is_logged = true;
+        (merged.alert.is_logged, merged.is_correction) = (true, false);
         // Before the insertion, so that even the oldest acknowledgement appears in the log.
         if !merged.alert.is_open()
             && self.closed_ids.len() >= MAX_CLOSED_COUNT

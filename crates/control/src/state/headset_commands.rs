@@ -36,7 +36,7 @@ pub struct HeadsetRequest {
     pub nonce: u64,
     /// [`User::holding_changed_at`] in the headset's view, when its user made the request.
     pub holding_version: Version,
-    /// The relay's version when the request reached it.
+    /// The relay's version when the request reached it, or the version that prepared the request.
     pub base_version: Version,
     /// When the user made the request.
     pub created_at_ms: i64,
@@ -55,6 +55,10 @@ pub struct HeadsetCommand {
     /// A sign-in conflicts if its user has signed in or out after this version.
     #[prost(uint64, tag = 4)]
     base_version: u64,
+    /// The request conflicts if its headset's user or device has changed after this version. A rename
+    /// changes the scope of its key, so the key alone does not stop a late copy. From rules version 3.
+    #[prost(uint64, optional, tag = 5)]
+    prepared_version: Option<u64>,
     #[prost(oneof = "LoggedAction", tags = "10, 11, 12, 13, 14")]
     action: Option<LoggedAction>,
 }
@@ -80,12 +84,25 @@ impl HeadsetRequest {
         state: &State,
         evidence: &Evidence,
     ) -> Result<Request, Rejection> {
-        let command = HeadsetCommand::new(state, self);
+        self.build_checked_request(state, evidence, false)
+    }
+
+    /// With `is_prepared`, only the log rejects the operation, so that no other copy applies later.
+    pub(crate) fn build_checked_request(
+        &self,
+        state: &State,
+        evidence: &Evidence,
+        is_prepared: bool,
+    ) -> Result<Request, Rejection> {
+        let prepared_version = is_prepared.then_some(self.base_version.0);
+        let command = HeadsetCommand { prepared_version, ..HeadsetCommand::new(state, self) };
         let sender = command.require_sender(&state.snapshot)?;
         let actor = format!("{ACTOR_PREFIX}{}", sender.name);
         let key = format!("{:x}-{:x}", self.headset.0, self.nonce);
         if !state.has_key(&actor, &key) {
-            command.derive_operation(&state.snapshot, &state.badges)?;
+            if !is_prepared {
+                command.derive_operation(&state.snapshot, &state.badges)?;
+            }
             if matches!(self.action, HeadsetAction::StartCall { .. }) {
                 state.require_upgraded_relays(evidence)?;
             }
@@ -125,6 +142,7 @@ impl HeadsetCommand {
             holding_version: request.holding_version.0,
             // The headset's own view proves that the badge was read after that version.
             base_version: base_version.max(request.holding_version.0),
+            prepared_version: None,
             action: Some(action),
         }
     }
@@ -147,10 +165,18 @@ impl HeadsetCommand {
         let (device, user) = (sender.name.to_string(), acting.name.to_string());
         let is_pooled = sender.kind == UserKind::Device;
         let reject = |cause: Cause, message| Err(cause.with_message(message));
+        let has_changed =
+            |user: &User| self.prepared_version.is_some_and(|version| user.changed_at.0 > version);
         match &self.action {
             None => reject(Cause::Other, "the request has no known action"),
             Some(_) if is_pooled && sender.holding_changed_at.0 != self.holding_version => {
                 reject(Cause::Conflict, "the device's holder has changed since the request")
+            }
+            Some(LoggedAction::StartCall(_)) if has_changed(sender) || has_changed(acting) => {
+                reject(Cause::Conflict, "the caller has changed since the request; try again")
+            }
+            Some(_) if has_changed(sender) => {
+                reject(Cause::Conflict, "the device has changed since the request; try again")
             }
             Some(LoggedAction::SignIn(_) | LoggedAction::SignOut(())) if !is_pooled => {
                 reject(Cause::NotPooled, "the headset is not a pooled device")
@@ -204,4 +230,29 @@ fn convert_error(error: OperationError) -> Rejection {
         _ => Cause::UnknownUser,
     };
     cause.with_message(error)
+}
+
+#[test]
+fn a_prepared_call_conflicts_after_a_rename_of_its_caller() {
+    use quayvox_routing::operation::{AddHeadset, UpdateUser};
+    let enrolment = AddHeadset { user: "a".into(), headset: 1 }.into();
+    let change = Change::from_iter([Operation::add_user("a"), Operation::add_user("b"), enrolment]);
+    let before = Snapshot::default().apply_change(&change).unwrap().snapshot;
+    let rename = UpdateUser { user: "a".into(), name: Some("c".into()), ..Default::default() };
+    let after = before.apply_change(&Operation::from(rename).into()).unwrap().snapshot;
+    let request = HeadsetRequest {
+        user: UserId(1),
+        headset: HeadsetId(1),
+        nonce: 1,
+        holding_version: Version(0),
+        base_version: before.revision.version,
+        created_at_ms: 0,
+        action: HeadsetAction::StartCall { callee: "b".into() },
+    };
+    let causes = [before, after].map(|snapshot| {
+        let mut state = State::new(&snapshot, "token");
+        let request = request.build_checked_request(&state, &Evidence::default(), true).unwrap();
+        state.apply_request(&request).err().map(|rejection| rejection.cause())
+    });
+    assert_eq!(causes, [None, Some(Cause::Conflict)]);
 }

@@ -112,3 +112,33 @@ fn late_offers_of_old_acknowledgements_hide_no_recent_one() {
     assert_eq!(fixture.list_alerts(500_000), [(1_000_000, AlertProgress::Closed)]);
     assert_eq!(fixture.list_alerts(0).len(), 201);
 }
+
+#[test]
+fn only_a_measured_age_corrects_the_times_of_an_offer_that_waited_in_a_queue() {
+    let mut fixture = Fixture::start(Cluster::start(1, 1), 1);
+    let alert = Alert { age_ms: 5000, ..build_alert(1) }.into_acknowledged("dora");
+    fixture.offer_alert(alert.clone());
+    let times = [(26_000, false), (28_000, true)].map(|(age_ms, is_age_measured)| {
+        fixture.advance_ms(1000);
+        fixture.offer_alert(Alert { age_ms, is_age_measured, ..alert.clone() });
+        fixture.advance_ms(1000);
+        let record = fixture.cluster.get_node(1).get_state().alerts.get_record(alert.id).unwrap();
+        (record.raised_at_ms, record.get_acknowledgement_time_ms().unwrap())
+    });
+    assert_eq!(times, [(995_000, 1_000_000), (975_000, 980_000)]);
+    assert_eq!(fixture.advance_ms(20_000), []);
+}
+
+#[test]
+fn a_correction_of_the_clock_moves_an_unlogged_alert() {
+    let mut cluster = Cluster::start(3, 1);
+    let [_, follower, _] = cluster.get_roles();
+    let mut fixture = Fixture::start(cluster, follower);
+    fixture.cluster.isolated.insert(follower);
+    fixture.offer_alert(build_alert(1));
+    fixture.advance_ms(500);
+    fixture.time_ms += 600_000;
+    fixture.cluster.isolated.clear();
+    fixture.advance_ms(10_000);
+    assert_eq!(fixture.list_alerts(0), [(1_600_000, AlertProgress::OpenAndLogged)]);
+}

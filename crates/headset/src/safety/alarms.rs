@@ -49,6 +49,11 @@ impl Alarms {
         }
     }
 
+    /// Sounds each acknowledged alarm again.
+    pub fn clear_acknowledgements(&mut self, now: LocalTime) {
+        self.active.iter_mut().for_each(|(_, repeats_at)| _ = repeats_at.get_or_insert(now));
+    }
+
     pub fn iter_active(&self) -> impl Iterator<Item = Cue> {
         self.active.iter().map(|(cue, _)| *cue)
     }

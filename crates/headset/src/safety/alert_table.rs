@@ -19,6 +19,7 @@ const MAX_OFFER_INTERVAL: Duration = Duration::from_secs(10);
 /// A press that follows another sooner is deferred, and shares its id with any further ones.
 const MIN_PRESS_INTERVAL: Duration = Duration::from_secs(2);
 const ENDED_HISTORY_LENGTH: usize = 1024;
+const STORED_ENDED_COUNT: usize = 64;
 
 /// An alert that this user raised or acknowledged, until the audit log has closed it.
 #[derive(Clone, PartialEq, prost::Message)]
@@ -60,6 +61,8 @@ impl Entry {
 
 pub(crate) struct Emergencies {
     user: UserId,
+    /// `RaiseAlert`, which relays of version 0.1.0 need, names no user, so a pooled device omits it.
+    pub is_personal: bool,
     entries: BTreeMap<AlertId, Entry>,
     /// The own alert that has not been offered yet, so that no acknowledgement can precede a press.
     deferred_id: Option<AlertId>,
@@ -76,11 +79,13 @@ impl Emergencies {
     pub fn new(now: LocalTime, user: UserId, stored: &[StoredAlert]) -> Self {
         let entries = stored.iter().cloned().map(|StoredAlert { mut alert, is_acknowledging }| {
             // The time for which the headset was off is unknown.
+            alert.is_age_measured &= alert.age_ms >= STALE_ALERT_AGE_MS;
             alert.age_ms = alert.age_ms.max(STALE_ALERT_AGE_MS);
             (alert.id, Entry { is_acknowledging, is_own: true, ..Entry::new(now, alert, now) })
         });
         Self {
             user,
+            is_personal: false,
             entries: entries.collect(),
             deferred_id: None,
             next_press_at: now,
@@ -101,6 +106,16 @@ impl Emergencies {
         std::mem::take(&mut self.has_unstored_change).then(|| stored.collect())
     }
 
+    /// Returns the ids to store with the result of `poll_write`, because a relay may have missed
+    /// their acknowledgement.
+    pub fn collect_ended_ids(&self) -> Vec<AlertId> {
+        self.ended_ids.iter().copied().take(STORED_ENDED_COUNT).collect()
+    }
+
+    pub fn restore_ended_ids(&mut self, ids: &[AlertId]) {
+        self.ended_ids.extend(ids);
+    }
+
     /// Yields the alerts for which the siren sounds.
     pub fn iter_open(&self) -> impl Iterator<Item = &HeldAlert> {
         let entries = self.entries.values().filter(|entry| entry.is_confirmed);
@@ -115,10 +130,18 @@ impl Emergencies {
     }
 
     pub fn set_user(&mut self, user: UserId) {
-        self.user = user;
+        if std::mem::replace(&mut self.user, user) != user {
+            // The next press must not share the id of another user's.
+            self.deferred_id = None;
+        }
     }
 
     pub fn discard_received_alerts(&mut self) {
+        // The relay would record an unanswered acknowledgement in the next holder's name.
+        self.entries
+            .values_mut()
+            .for_each(|entry| entry.is_acknowledging &= !entry.alert.is_open());
+        self.has_unstored_change |= !self.entries.is_empty();
         let is_kept = |entry: &Entry| entry.is_stored(self.user);
         self.entries.retain(|_, entry| is_kept(entry));
         self.voice_deadlines.clear();
@@ -147,7 +170,7 @@ impl Emergencies {
     pub fn raise_alert(&mut self, now: LocalTime, nonce: u64, site: SiteId) {
         if self.deferred_id.is_none() {
             let id = AlertId { user: self.user.0, nonce };
-            let alert = Alert { id, site: site.0, ..Alert::default() };
+            let alert = Alert { id, site: site.0, is_age_measured: true, ..Alert::default() };
             let offer_at = if self.count_own_open() == 0 { now } else { self.next_press_at };
             self.entries.insert(id, Entry { is_own: true, ..Entry::new(now, alert, offer_at) });
             (self.deferred_id, self.next_offer_at) = (Some(id), Some(now));
@@ -186,7 +209,8 @@ impl Emergencies {
         let was_confirmed = std::mem::replace(&mut entry.is_confirmed, true);
         if was_open && !was_confirmed {
             // The relay has added the name and the site.
-            entry.alert = HeldAlert::new(now, alert.clone());
+            let own = std::mem::replace(&mut entry.alert, HeldAlert::new(now, alert.clone()));
+            entry.alert.merge_age(now, &own.build_message(now));
         }
         let has_changed = entry.alert.merge_alert(now, alert.clone()) || !was_confirmed;
         self.has_unstored_change |= has_changed && entry.is_stored(self.user);
@@ -202,6 +226,7 @@ impl Emergencies {
             self.entries.remove(&id);
             self.ended_ids.truncate(ENDED_HISTORY_LENGTH - 1);
             self.ended_ids.push_front(id);
+            self.has_unstored_change = true;
         }
         self.update_next_offer();
         was_open && !(is_open && was_confirmed)
@@ -233,7 +258,7 @@ impl Emergencies {
                 (self.deferred_id, self.next_press_at) = (None, now + MIN_PRESS_INTERVAL);
             }
             broadcast_message(HeadsetMessage::OfferAlert(entry.alert.build_message(now)));
-            if id.user == self.user.0 && entry.alert.is_open() {
+            if self.is_personal && id.user == self.user.0 && entry.alert.is_open() {
                 broadcast_message(HeadsetMessage::RaiseAlert(id.nonce));
             }
             if entry.is_acknowledging {

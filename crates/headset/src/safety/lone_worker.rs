@@ -14,6 +14,11 @@ pub(crate) struct LoneWorkerRecord {
     pub interval_s: Option<u32>,
     #[prost(bool, tag = 2)]
     pub is_warning: bool,
+    /// The holder of a pooled device has set `interval_s`, in place of `device_interval_s`.
+    #[prost(bool, tag = 3)]
+    is_set_by_holder: bool,
+    #[prost(uint32, optional, tag = 4)]
+    device_interval_s: Option<u32>,
 }
 
 pub(crate) struct LoneWorkerTimer {
@@ -31,14 +36,29 @@ impl LoneWorkerTimer {
         self.record
     }
 
-    pub fn set_interval(&mut self, now: LocalTime, interval_s: Option<u32>) {
-        if std::mem::replace(&mut self.record.interval_s, interval_s) != interval_s {
-            self.record_activity(now);
+    /// A running warning continues.
+    pub fn set_interval(&mut self, now: LocalTime, interval_s: Option<u32>, is_by_holder: bool) {
+        let record = &mut self.record;
+        if !std::mem::replace(&mut record.is_set_by_holder, is_by_holder) && is_by_holder {
+            record.device_interval_s = record.interval_s;
+        }
+        if std::mem::replace(&mut record.interval_s, interval_s) != interval_s && !record.is_warning
+        {
+            self.started_at = now;
         }
     }
 
-    pub fn record_activity(&mut self, now: LocalTime) {
-        (self.record.is_warning, self.started_at) = (false, now);
+    pub fn restore_device_interval(&mut self, now: LocalTime) {
+        if self.record.is_set_by_holder {
+            self.set_interval(now, self.record.device_interval_s, false);
+        }
+    }
+
+    /// A press that waited in a queue does not cancel a warning that started after its `time`.
+    pub fn record_activity(&mut self, time: LocalTime) {
+        if time >= self.started_at {
+            (self.record.is_warning, self.started_at) = (false, time);
+        }
     }
 
     /// A sensor that repeats its report does not postpone the emergency.

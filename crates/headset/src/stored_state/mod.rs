@@ -7,6 +7,7 @@ use std::time::Duration;
 use quayvox_protocol::time::LocalTime;
 
 use crate::HeadsetConfig;
+use crate::device_lock::LockRecord;
 pub(crate) use record::StateRecord;
 pub use record::{DecodeStateError, StoredState};
 
@@ -14,7 +15,7 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The number of edits to the record since the start.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Generation(u64);
+pub struct Generation(u64);
 
 /// Has at most one write outstanding. Edits during a write are coalesced into the next one.
 #[derive(Default)]
@@ -22,6 +23,8 @@ pub(crate) struct StateStore {
     record: StateRecord,
     /// The state at the start may have been older than the last edit before it.
     pub is_outdated: bool,
+    /// Another program with the same credentials now owns the storage, so nothing is written.
+    pub is_replaced: bool,
     /// False if the shell stores nothing. Each edit then counts as stored at once.
     has_storage: bool,
     edited: Generation,
@@ -38,6 +41,10 @@ impl StateStore {
         let (user, headset) = (config.user.0, config.headset.0);
         if (record.user, record.headset) != (user, headset) {
             record = StateRecord { user, headset, ..StateRecord::default() };
+        }
+        if is_outdated {
+            // Any write makes the storage valid again, so the record itself must show the loss.
+            (record.lock, record.is_selection_outdated) = (LockRecord::create_signed_out(), true);
         }
         Self { record, is_outdated, has_storage, ..Self::default() }
     }
@@ -58,8 +65,16 @@ impl StateStore {
         !self.has_storage || generation <= self.stored
     }
 
+    pub fn get_generation(&self) -> Generation {
+        self.edited
+    }
+
+    pub fn is_writable(&self) -> bool {
+        self.retry_at.is_none() && !self.is_replaced
+    }
+
     pub fn poll_write(&mut self) -> Option<Vec<u8>> {
-        if self.is_stored(self.edited) || self.writing.is_some() || self.retry_at.is_some() {
+        if self.is_stored(self.edited) || self.writing.is_some() || !self.is_writable() {
             return None;
         }
         self.writing = Some(self.edited);

@@ -6,7 +6,7 @@ use prost::Message;
 use crate::device_lock::LockRecord;
 use crate::own_rights::ViewRecord;
 use crate::safety::{LoneWorkerRecord, MemberRecord, StoredAlert};
-use crate::talk::SelectionRecord;
+use crate::talk::{DiversionRecord, SelectionRecord};
 use crate::volume::Volume;
 
 const FORMAT_VERSION: u8 = 3;
@@ -37,6 +37,14 @@ pub(crate) struct StateRecord {
     /// The channel of the last call that the user hung up.
     #[prost(uint32, optional, tag = 23)]
     pub left_call: Option<u32>,
+    #[prost(message, optional, tag = 24)]
+    pub diversion: Option<DiversionRecord>,
+    /// A start found an outdated state, and no view has replaced `talk_selection` since.
+    #[prost(bool, tag = 25)]
+    pub is_selection_outdated: bool,
+    /// The alerts whose acknowledgement this headset saw last; newest first.
+    #[prost(message, repeated, tag = 26)]
+    pub ended_alerts: Vec<quayvox_protocol::access::AlertId>,
 }
 
 impl StateRecord {

@@ -16,7 +16,7 @@ use crate::outputs::Outputs;
 use crate::private_call::PrivateCall;
 use crate::safety::{Alarms, Emergencies, NotHeardWarning, Presence, Supervision};
 use crate::stored_state::StateStore;
-pub(crate) use selection::{Diversion, SelectionRecord};
+pub(crate) use selection::{Diversion, DiversionRecord, SelectionRecord};
 pub(crate) use transmitter::{STUCK_BUTTON_TIMEOUT, Transmitter};
 pub(crate) use uplink::Uplink;
 

@@ -7,8 +7,8 @@ use crate::outputs::Outputs;
 use crate::stored_state::StateStore;
 use crate::{Event, TalkError};
 
-/// The speak right that the user selected. Views never change it, so the channel that it resolves
-/// to does not depend on which views the headset skipped.
+/// The speak right that the user selected. Views never change the right, so the channel that it
+/// resolves to does not depend on which views the headset skipped.
 #[derive(Clone, Copy, PartialEq, prost::Message)]
 pub(crate) struct SelectionRecord {
     #[prost(uint32, tag = 1)]
@@ -17,26 +17,32 @@ pub(crate) struct SelectionRecord {
     right_created_at: u64,
     #[prost(uint32, tag = 3)]
     right_channel: u32,
+    /// `channel` had no priority when the user last chose it or talked on it.
+    #[prost(bool, tag = 4)]
+    excludes_priority: bool,
 }
 
 impl SelectionRecord {
     /// Returns `None` if the user of `view` has no speak right on `channel`.
     fn new(view: &View, channel: ChannelId) -> Option<Self> {
-        let id = view.get_channel(channel)?.speakers.get(&view.user.id)?.right_id;
+        let slice = view.get_channel(channel)?;
+        let id = slice.speakers.get(&view.user.id)?.right_id;
         Some(Self {
             channel: channel.0,
             right_created_at: id.created_at.0,
             right_channel: id.channel.0,
+            excludes_priority: !slice.priority,
         })
     }
 
-    fn find_channel(&self, view: &View) -> Option<ChannelId> {
+    pub fn find_channel(&self, view: &View) -> Option<ChannelId> {
         let id = RightId {
             created_at: Version(self.right_created_at),
             channel: ChannelId(self.right_channel),
         };
+        let fallback = view.iter_talk_channels().find(|slice| slice.id.0 == self.channel);
         (view.iter_talk_channels().find(|slice| slice.speakers[&view.user.id].right_id == id))
-            .or_else(|| view.iter_talk_channels().find(|slice| slice.id.0 == self.channel))
+            .or(fallback.filter(|slice| !(slice.priority && self.excludes_priority)))
             .map(|slice| slice.id)
     }
 }
@@ -50,7 +56,27 @@ pub(crate) enum Diversion {
     Channel(ChannelId),
 }
 
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub(crate) struct DiversionRecord {
+    /// `None` for `Diversion::Pending`.
+    #[prost(uint32, optional, tag = 1)]
+    pub channel: Option<u32>,
+}
+
+impl From<Diversion> for DiversionRecord {
+    fn from(diversion: Diversion) -> Self {
+        Self { channel: diversion.get_channel().map(|channel| channel.0) }
+    }
+}
+
 impl Diversion {
+    pub fn get_channel(self) -> Option<ChannelId> {
+        match self {
+            Self::Pending => None,
+            Self::Channel(channel) => Some(channel),
+        }
+    }
+
     pub fn is_call(self) -> bool {
         !matches!(self, Self::Channel(channel) if channel.is_alert())
     }
@@ -61,16 +87,19 @@ pub(super) struct Selection {
     channel: Option<ChannelId>,
     diversion: Option<Diversion>,
     has_view: bool,
+    /// The stored selection is ignored until `select_channel`.
+    pub is_suspended: bool,
 }
 
 impl Selection {
+    /// With `was_diverted`, no burst starts until a view shows whether the call continues.
+    pub fn new(was_diverted: bool) -> Self {
+        Self { diversion: was_diverted.then_some(Diversion::Pending), ..Self::default() }
+    }
+
     /// Returns the channel of the last `Event::TalkChannelChanged`.
     pub fn get_channel(&self) -> Option<ChannelId> {
-        match self.diversion {
-            None => self.channel,
-            Some(Diversion::Pending) => None,
-            Some(Diversion::Channel(channel)) => Some(channel),
-        }
+        self.diversion.map_or(self.channel, Diversion::get_channel)
     }
 
     pub fn get_diversion(&self) -> Option<Diversion> {
@@ -104,11 +133,20 @@ impl Selection {
         let crew_channel = view.iter_talk_channels().find(|slice| !slice.priority);
         let default = crew_channel.and_then(|slice| SelectionRecord::new(view, slice.id));
         let right_count = view.iter_talk_channels().count();
-        if is_first_view && store.is_outdated && right_count > 1 {
+        let was_outdated = store.get_record().is_selection_outdated;
+        if was_outdated {
+            store.edit_record(|record| record.is_selection_outdated = false);
+        }
+        if is_first_view && (store.is_outdated || was_outdated) && right_count > 1 {
             // This record matches no right.
             store_selection(SelectionRecord::default(), store);
-        } else if let (None, Some(default)) = (store.get_record().talk_selection, default) {
+        } else if let (None, Some(default)) = (store.get_record().talk_selection, default)
+            && !self.is_suspended
+        {
             store_selection(default, store);
+        }
+        if self.is_suspended {
+            return;
         }
         let stored = store.get_record().talk_selection;
         let channel = match stored {
@@ -117,6 +155,13 @@ impl Selection {
             None => (view.iter_talk_channels().map(|slice| slice.id))
                 .find(|id| (is_first_view && right_count == 1) || self.channel == Some(*id)),
         };
+        // After a move, a new right on the former channel is no replacement for the selected one.
+        if let Some(current) = channel.and_then(|id| SelectionRecord::new(view, id))
+            && let Some(former) = stored.filter(|stored| stored.channel != current.channel)
+            && SelectionRecord::new(view, ChannelId(former.channel)).is_some()
+        {
+            store_selection(current, store);
+        }
         if channel == self.channel && !is_first_view {
             return;
         }
@@ -138,6 +183,7 @@ impl Selection {
         outputs: &mut Outputs,
     ) -> Result<bool, TalkError> {
         store_selection(SelectionRecord::new(view, channel).ok_or(TalkError::NoSpeakRight)?, store);
+        self.is_suspended = false;
         let is_changed = self.channel != Some(channel);
         self.announce_channel(Some(channel), outputs);
         Ok(is_changed)

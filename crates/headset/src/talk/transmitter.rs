@@ -38,6 +38,7 @@ pub(crate) struct Transmitter {
     sender: BurstSender,
     press: Option<Press>,
     emergency_microphone: EmergencyMicrophone,
+    emergency_raised_at: LocalTime,
     /// The voice detector's latest result.
     is_speech: bool,
     /// Voice activation waits for a pause until this time, after a move has cut the speech short.
@@ -50,13 +51,14 @@ pub(crate) struct Transmitter {
 }
 
 impl Transmitter {
-    pub fn new(config: &HeadsetConfig) -> Self {
+    pub fn new(config: &HeadsetConfig, was_diverted: bool) -> Self {
         Self {
             mode: config.talk_mode,
-            selection: Selection::default(),
+            selection: Selection::new(was_diverted),
             sender: BurstSender::new(config.has_gain_control),
             press: None,
             emergency_microphone: EmergencyMicrophone::Closed,
+            emergency_raised_at: LocalTime::default(),
             is_speech: false,
             pause_deadline: None,
             route_changed_at: LocalTime::default(),
@@ -81,6 +83,10 @@ impl Transmitter {
             Some(Trigger::Emergency) => self.selection.get_channel(),
             _ => self.get_channel(),
         }
+    }
+
+    pub fn get_mode(&self) -> TalkMode {
+        self.mode
     }
 
     pub fn get_diversion(&self) -> Option<Diversion> {
@@ -170,6 +176,17 @@ impl Transmitter {
         Ok(())
     }
 
+    pub fn suspend_selection(&mut self) {
+        self.selection.is_suspended = true;
+    }
+
+    pub fn close_emergency_microphone(&mut self, now: LocalTime, context: &mut TalkContext) {
+        self.emergency_microphone.advance_state(now, RouteState::Forbidden, context.outputs);
+        if self.sender.get_trigger() == Some(Trigger::Emergency) {
+            self.sender.flush_burst(context);
+        }
+    }
+
     pub fn clear_selection(&mut self, outputs: &mut Outputs) {
         self.selection.clear_channel(outputs);
     }
@@ -185,6 +202,7 @@ impl Transmitter {
         if !self.selection.set_diversion(diversion, context.outputs) {
             return;
         }
+        context.store.edit_record(|record| record.diversion = diversion.map(Into::into));
         if diversion.is_none() || self.sender.get_trigger() == Some(Trigger::Emergency) {
             return self.follow_selection(context);
         }
@@ -222,7 +240,8 @@ impl Transmitter {
             return Err(TalkError::ChannelChanged);
         }
         let timeout = now + STUCK_BUTTON_TIMEOUT;
-        self.press = Some(Press { timeout, is_warned: false, follows_emergency: true });
+        let follows_emergency = now >= self.emergency_raised_at;
+        self.press = Some(Press { timeout, is_warned: false, follows_emergency });
         let result = self.start_button_burst(context);
         self.update_emergency(now.max(context.input_at), context);
         result
@@ -239,7 +258,7 @@ impl Transmitter {
             self.sender.start_burst(route, Trigger::Button, context);
         }
         let result = result.map(|route| route.channel);
-        warn_talker(result, context);
+        self.warn_talker(result, context);
         result
     }
 
@@ -264,7 +283,7 @@ impl Transmitter {
         self.sender.radio_check = Some(RadioCheck::new(now));
         match self.find_route(Some(ChannelId::RADIO_CHECK), context) {
             Ok(route) => self.sender.start_burst(route, Trigger::RadioCheck, context),
-            Err(error) => warn_talker(Err(error), context),
+            Err(error) => self.warn_talker(Err(error), context),
         }
         self.update_emergency(now.max(context.input_at), context);
     }
@@ -274,6 +293,7 @@ impl Transmitter {
     }
 
     pub fn open_emergency_microphone(&mut self, now: LocalTime, context: &mut TalkContext) {
+        self.emergency_raised_at = now;
         self.press.iter_mut().for_each(|press| press.follows_emergency = false);
         if self.sender.get_trigger() == Some(Trigger::RadioCheck) {
             self.sender.flush_burst(context);
@@ -335,7 +355,8 @@ impl Transmitter {
             _ if frame.captured_at < self.route_changed_at => return false,
             _ if is_open || (is_speech && self.pause_deadline.is_none()) => {
                 let result = self.find_next_route(context);
-                if let Ok(route) = result {
+                if let (Ok(route), Some(view)) = (result, context.routes) {
+                    self.selection.confirm_channel(view, context.store);
                     self.sender.start_burst(route, Trigger::HandsFree, context);
                 }
                 if let Some(pre_roll) = self.sender.get_microphone().pre_roll.take() {
@@ -349,7 +370,7 @@ impl Transmitter {
             }
         };
         if is_onset {
-            warn_talker(result.map(|route| route.channel), context);
+            self.warn_talker(result.map(|route| route.channel), context);
         }
         !is_open && !is_speech
     }
@@ -476,19 +497,22 @@ impl Transmitter {
         }
         context.outputs.play_cue(Cue::StuckButton);
     }
-}
 
-/// Sounds a cue if the user has started to speak and will not be heard.
-fn warn_talker(result: Result<ChannelId, TalkError>, context: &mut TalkContext) {
-    context.outputs.play_cue(match result {
-        Err(TalkError::Disabled | TalkError::CallPending) => return,
-        Err(TalkError::Muted) => Cue::TalkingWhileMuted,
-        Err(TalkError::SignedOut) => Cue::SignedOut,
-        _ if context.alarms.is_link_lost() => Cue::LinkLost,
-        Err(TalkError::NoSpeakRight) if context.store.get_record().talk_selection.is_some() => {
-            Cue::NoTalkChannel
-        }
-        Ok(channel) if context.presence.has_listeners(channel) => return,
-        _ => Cue::NoListeners,
-    });
+    /// Sounds a cue if the user has started to speak and will not be heard.
+    fn warn_talker(&self, result: Result<ChannelId, TalkError>, context: &mut TalkContext) {
+        context.outputs.play_cue(match result {
+            Err(TalkError::Disabled | TalkError::CallPending) => return,
+            Err(TalkError::Muted) => Cue::TalkingWhileMuted,
+            Err(TalkError::SignedOut) => Cue::SignedOut,
+            _ if context.alarms.is_link_lost() => Cue::LinkLost,
+            Err(TalkError::NoSpeakRight)
+                if self.selection.is_suspended
+                    || context.store.get_record().talk_selection.is_some() =>
+            {
+                Cue::NoTalkChannel
+            }
+            Ok(channel) if context.presence.has_listeners(channel) => return,
+            _ => Cue::NoListeners,
+        });
+    }
 }

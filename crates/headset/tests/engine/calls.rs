@@ -2,6 +2,7 @@
 
 use quayvox_headset::{CallState, Cue, Event, TalkError};
 use quayvox_routing::Operation;
+use quayvox_routing::operation::UpdateUser;
 
 use crate::testbed::*;
 
@@ -104,13 +105,15 @@ fn without_a_majority_a_hang_up_applies_locally_and_durably_and_a_new_call_is_re
 fn a_call_that_starts_after_its_hang_up_or_timeout_is_ended() {
     for is_hung_up in [true, false] {
         let mut testbed = start_testbed();
-        testbed.clients[CALLER].receives_messages = false;
         testbed.clients[CALLER].engine.call_user(testbed.now, "user-1").unwrap();
         if is_hung_up {
             testbed.clients[CALLER].engine.hang_up(testbed.now);
         }
+        testbed.advance_until_commit();
+        testbed.clients[CALLER].receives_messages = false;
         testbed.advance_millis(if is_hung_up { 100 } else { 3500 });
         assert_eq!(count_calls(&testbed), 1);
+        assert_eq!(testbed.clients[CALLER].find_cue_times(Cue::RequestRefused), []);
         testbed.clients[CALLER].receives_messages = true;
         testbed.advance_millis(500);
         assert_eq!(count_calls(&testbed), 0);
@@ -141,4 +144,73 @@ fn an_answer_moves_a_running_burst_to_the_call() {
     testbed.clear_events();
     testbed.advance_millis(200);
     assert_eq!([CALLER, DRIVER].map(|index| testbed.clients[index].iter_played().count()), [10, 0]);
+}
+
+#[test]
+fn a_restarted_party_resumes_the_call_or_is_told_that_it_has_ended() {
+    for (party, partner, crew) in [(CALLER, CALLEE, 3), (CALLEE, CALLER, DRIVER)] {
+        let mut testbed = start_answered_call();
+        testbed.restart_client(party);
+        testbed.advance_millis(2000);
+        assert_eq!(testbed.find_listeners(party), [partner]);
+        testbed.set_link_state(party, LinkState::Down);
+        testbed.clients[partner].engine.hang_up(testbed.now);
+        testbed.advance_millis(500);
+        testbed.restart_client(party);
+        testbed.advance_millis(2000);
+        assert_eq!(testbed.clients[party].find_cue_times(Cue::CallEnded).len(), 1);
+        assert_eq!(testbed.find_listeners(party), [crew]);
+    }
+}
+
+#[test]
+fn an_unanswered_call_ends_when_idle_although_its_caller_is_off() {
+    let mut testbed = start_testbed();
+    testbed.clients[CALLER].engine.call_user(testbed.now, "user-1").unwrap();
+    testbed.advance_millis(200);
+    testbed.set_link_state(CALLER, LinkState::Down);
+    let call_counts = [29_000, 1500].map(|millis| {
+        testbed.advance_millis(millis);
+        count_calls(&testbed)
+    });
+    assert_eq!(call_counts, [1, 0]);
+}
+
+#[test]
+fn a_refused_call_does_not_end_a_later_call_from_another_headset() {
+    let mut testbed = start_testbed();
+    testbed.add_second_headset(CALLER);
+    testbed.is_control_up = false;
+    testbed.advance_millis(5000);
+    testbed.clients[CALLER].engine.call_user(testbed.now, "user-1").unwrap();
+    testbed.advance_millis(3100);
+    testbed.is_control_up = true;
+    testbed.advance_millis(5000);
+    testbed.clients[4].engine.call_user(testbed.now, "user-1").unwrap();
+    testbed.advance_millis(1000);
+    assert_eq!(count_calls(&testbed), 1);
+}
+
+#[test]
+fn a_late_copy_of_a_rejected_or_finished_call_starts_no_call() {
+    let call_counts = [true, false].map(|is_rejected| {
+        let mut testbed = start_testbed();
+        testbed.paused_relay = Some(1 - testbed.get_primary_index(CALLER));
+        for index in if is_rejected { vec![DRIVER, CALLER] } else { vec![CALLER] } {
+            testbed.clients[index].engine.call_user(testbed.now, "user-1").unwrap();
+            testbed.advance_millis(100);
+        }
+        testbed.clients[CALLEE].engine.hang_up(testbed.now);
+        let name = Some("anna".into());
+        testbed.apply_change([
+            UpdateUser { user: "user-0".into(), name, ..Default::default() }.into()
+        ]);
+        // A control node remembers the reply to each headset's last request.
+        testbed.clients[CALLER].engine.call_user(testbed.now, "nobody").unwrap();
+        testbed.advance_millis(100);
+        testbed.paused_relay = None;
+        testbed.advance_millis(500);
+        count_calls(&testbed)
+    });
+    assert_eq!(call_counts, [0, 0]);
 }

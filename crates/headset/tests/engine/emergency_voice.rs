@@ -165,3 +165,23 @@ fn an_unanswered_warning_raises_an_emergency_even_across_a_restart() {
     assert_eq!(testbed.get_alarms(DISPATCHER), [Cue::Emergency]);
     assert!(count_played(&testbed, DISPATCHER, ALERT) > 0);
 }
+
+#[test]
+fn a_visitors_emergency_has_the_discovered_site() {
+    let mut testbed = Testbed::start_with_relays(1, 1);
+    let site = quayvox_routing::SiteId(1);
+    testbed.restart_client(TALKER);
+    testbed.clients[TALKER].site = site;
+    testbed.advance_millis(10_000);
+    testbed.clients[TALKER].engine.raise_emergency(testbed.now);
+    testbed.advance_millis(500);
+    let status = testbed.clients[TALKER].engine.get_status(testbed.now);
+    assert_eq!((status.site, status.alerts[0].site), (site, site.0));
+    let (user, headset) = (quayvox_routing::UserId(1), quayvox_routing::HeadsetId(1));
+    testbed.kill_relay(0);
+    testbed.advance_millis(2000);
+    assert_eq!(
+        testbed.control.capture_evidence().find_last_contact(user, headset).unwrap().site,
+        site
+    );
+}

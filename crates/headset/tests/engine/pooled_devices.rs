@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quayvox_headset::{Cue, Event, RequestError};
+use quayvox_headset::{Cue, DeviceFaults, Event, RequestError, TalkMode};
 use quayvox_routing::Operation;
 use quayvox_routing::operation::{SignIn, SignOut, UpdateUser};
 
@@ -132,8 +132,12 @@ fn a_sign_out_or_a_change_of_unit_is_a_planned_departure() {
 #[test]
 fn a_delayed_sign_in_does_not_unlock_the_unit_for_a_later_badge() {
     let mut testbed = start_testbed();
+    present_badge(&mut testbed, "bo", 0);
+    testbed.advance_until_commit();
     testbed.clients[UNIT].receives_messages = false;
-    present_badge(&mut testbed, "bo", 3500);
+    testbed.advance_millis(3500);
+    let is_unconfirmed = |event: &Event| matches!(event, Event::RequestUnconfirmed { .. });
+    assert_eq!(testbed.clients[UNIT].count_events(is_unconfirmed), 1);
     present_badge(&mut testbed, "nobody", 3500);
     testbed.clients[UNIT].receives_messages = true;
     testbed.advance_millis(1000);
@@ -208,4 +212,200 @@ fn a_unit_that_dies_in_a_quiet_channel_alarms_its_crew() {
     testbed.set_link_state(UNIT, LinkState::Down);
     testbed.advance_millis(2000);
     assert_eq!(testbed.get_alarms(DRIVER), [Cue::MemberDropped]);
+}
+
+fn make_dispatcher(testbed: &mut Testbed, user: &str) {
+    let update = UpdateUser { user: user.into(), dispatcher: Some(true), ..Default::default() };
+    testbed.apply_change([update.into()]);
+}
+
+fn collect_alert_senders(testbed: &Testbed, index: usize) -> Vec<String> {
+    let alerts = testbed.clients[index].engine.get_status(testbed.now).alerts;
+    alerts.into_iter().map(|alert| alert.user_name).collect()
+}
+
+#[test]
+fn an_open_emergency_survives_a_repeated_sign_in() {
+    let mut testbed = start_testbed();
+    present_badge(&mut testbed, "nobody", 500);
+    testbed.clients[DRIVER].engine.raise_emergency(testbed.now);
+    testbed.advance_millis(500);
+    present_badge(&mut testbed, "anna", 2000);
+    assert_eq!(collect_alert_senders(&testbed, UNIT), ["user-1"]);
+}
+
+#[test]
+fn an_emergency_names_the_holder_until_a_sign_out_even_after_a_restart_out_of_coverage() {
+    for (is_signed_out, is_restarted) in [(true, false), (true, true), (false, true)] {
+        let mut testbed = start_testbed();
+        make_dispatcher(&mut testbed, "user-0");
+        testbed.is_control_up = false;
+        if is_signed_out {
+            testbed.clients[UNIT].engine.sign_out(testbed.now).unwrap();
+        }
+        present_badge(&mut testbed, "bo", 500);
+        if is_restarted {
+            testbed.restart_client(UNIT);
+        }
+        testbed.clients[UNIT].engine.raise_emergency(testbed.now);
+        testbed.advance_millis(2000);
+        let expected = if is_signed_out { "unit" } else { "anna" };
+        assert_eq!(collect_alert_senders(&testbed, LASHER), [expected]);
+        assert_eq!(collect_alert_senders(&testbed, DRIVER).is_empty(), is_signed_out);
+    }
+}
+
+#[test]
+fn an_acknowledged_emergency_does_not_return_under_the_next_holder() {
+    let mut testbed = start_testbed();
+    make_dispatcher(&mut testbed, "user-0");
+    testbed.clients[UNIT].engine.raise_emergency(testbed.now);
+    testbed.advance_millis(500);
+    testbed.set_link_state(UNIT, LinkState::Down);
+    let dispatcher = &mut testbed.clients[LASHER].engine;
+    dispatcher.acknowledge_alert(testbed.now, dispatcher.get_status(testbed.now).alerts[0].id);
+    testbed.apply_change([SignIn { device: "unit".into(), user: "bo".into() }.into()]);
+    testbed.advance_millis(2000);
+    testbed.set_link_state(UNIT, LinkState::Up);
+    testbed.advance_millis(3000);
+    assert_eq!(collect_alert_senders(&testbed, LASHER), [""; 0]);
+}
+
+#[test]
+fn the_next_holder_gets_the_talk_mode_and_the_lone_worker_interval_of_the_device() {
+    for (mode, interval_s) in [(TalkMode::Off, Some(600)), (TalkMode::OpenMicrophone, None)] {
+        let mut testbed = start_testbed();
+        testbed.restart_client(UNIT);
+        testbed.clients[UNIT].engine.set_lone_worker_interval(testbed.now, interval_s);
+        testbed.advance_millis(1500);
+        testbed.set_talk_mode(UNIT, mode);
+        testbed.clients[UNIT].engine.set_lone_worker_interval(testbed.now, Some(9000));
+        present_badge(&mut testbed, "bo", 1000);
+        let status = testbed.clients[UNIT].engine.get_status(testbed.now);
+        assert!(!status.is_talking);
+        assert_eq!(find_partners(&mut testbed), [LASHER]);
+        assert_eq!(status.lone_worker_interval_s, interval_s);
+    }
+}
+
+#[test]
+fn the_next_holder_hears_an_acknowledged_device_fault() {
+    let mut testbed = start_testbed();
+    let faults = DeviceFaults { is_microphone_lost: true, ..DeviceFaults::default() };
+    testbed.clients[UNIT].engine.set_device_faults(testbed.now, faults);
+    testbed.clients[UNIT].engine.acknowledge_alarms();
+    testbed.advance_millis(100);
+    testbed.clear_events();
+    present_badge(&mut testbed, "bo", 4000);
+    assert_eq!(testbed.clients[UNIT].find_cue_times(Cue::MicrophoneLost).len(), 2);
+}
+
+#[test]
+fn only_a_later_press_or_acknowledgement_cancels_a_fall_warning() {
+    let actions: [fn(&mut Testbed); 4] = [
+        |testbed| present_badge(testbed, "nobody", 0),
+        |testbed| testbed.clients[UNIT].engine.set_lone_worker_interval(testbed.now, Some(600)),
+        |testbed| _ = testbed.clients[UNIT].engine.press_talk(testbed.now - Duration::from_secs(6)),
+        |testbed| testbed.press_talk(UNIT),
+    ];
+    let alert_counts = actions.map(|run_action| {
+        let mut testbed = start_testbed();
+        testbed.clients[UNIT].engine.report_fall(testbed.now);
+        testbed.advance_millis(5000);
+        run_action(&mut testbed);
+        testbed.advance_millis(10_500);
+        collect_alert_senders(&testbed, DRIVER).len()
+    });
+    assert_eq!(alert_counts, [1, 1, 1, 0]);
+}
+
+#[test]
+fn a_refused_sign_in_never_applies() {
+    let faults: [fn(&mut Testbed, bool); 3] = [
+        |testbed, is_up| testbed.is_control_up = is_up,
+        |testbed, is_up| testbed.clients[UNIT].receives_messages = is_up,
+        |testbed, is_up| {
+            testbed.set_link_state(UNIT, if is_up { LinkState::Up } else { LinkState::Down })
+        },
+    ];
+    for set_path_state in faults {
+        let mut testbed = start_testbed();
+        set_path_state(&mut testbed, false);
+        present_badge(&mut testbed, "bo", 3100);
+        assert_eq!(testbed.clients[UNIT].find_cue_times(Cue::RequestRefused).len(), 1);
+        set_path_state(&mut testbed, true);
+        testbed.advance_millis(5000);
+        assert_eq!(get_holder_name(&testbed), Some("anna"));
+    }
+}
+
+#[test]
+fn a_sign_in_that_an_outage_interrupts_at_any_step_does_not_override_a_later_one() {
+    for outage_start_ms in (0..24).step_by(2) {
+        let mut testbed = start_testbed();
+        let other_unit = testbed.add_pooled_device("other unit");
+        present_badge(&mut testbed, "bo", outage_start_ms);
+        testbed.clients[UNIT].uplink = LinkState::Down;
+        testbed.advance_millis(4000);
+        let is_refused = !testbed.clients[UNIT].find_cue_times(Cue::RequestRefused).is_empty();
+        assert!(!is_refused || get_holder_name(&testbed) == Some("anna"));
+        testbed.clients[other_unit].engine.sign_in(testbed.now, "badge-of-bo").unwrap();
+        testbed.advance_millis(500);
+        testbed.clients[UNIT].uplink = LinkState::Up;
+        testbed.advance_millis(2000);
+        assert!(!testbed.clients[other_unit].engine.is_signed_out(), "{outage_start_ms} ms");
+    }
+}
+
+#[test]
+fn a_lost_lock_and_a_lost_selection_stay_lost_after_a_start_out_of_coverage() {
+    let mut testbed = start_testbed();
+    testbed.apply_change([Operation::join_channel("user-0", "crane", false)]);
+    for index in [UNIT, LASHER] {
+        testbed.clients[index].stored_state = Default::default();
+        testbed.clients[index].stored_state.mark_outdated();
+        testbed.restart_client(index);
+        testbed.set_link_state(index, LinkState::Down);
+        testbed.clients[index].engine.set_lone_worker_interval(testbed.now, Some(600));
+        testbed.advance_millis(100);
+        testbed.restart_client(index);
+        testbed.advance_millis(1500);
+    }
+    let channels = [UNIT, LASHER].map(|index| testbed.clients[index].engine.get_talk_channel());
+    assert_eq!(channels, [None; 2]);
+}
+
+#[test]
+fn an_emergency_that_waited_out_an_outage_has_the_age_of_its_press() {
+    let mut testbed = start_testbed();
+    testbed.set_link_state(UNIT, LinkState::Down);
+    testbed.clients[UNIT].engine.raise_emergency(testbed.now);
+    testbed.advance_millis(8000);
+    testbed.set_link_state(UNIT, LinkState::Up);
+    testbed.advance_millis(3000);
+    testbed.restart_client(DRIVER);
+    testbed.advance_millis(1000);
+    for index in [UNIT, DRIVER] {
+        let age_ms = testbed.clients[index].engine.get_status(testbed.now).alerts[0].age_ms;
+        assert!((11_900..=12_000).contains(&age_ms), "{age_ms}");
+    }
+}
+
+#[test]
+fn a_relay_that_missed_an_acknowledgement_starts_no_siren_after_a_restart() {
+    let mut testbed = start_testbed();
+    make_dispatcher(&mut testbed, "user-0");
+    testbed.clients[UNIT].engine.raise_emergency(testbed.now);
+    testbed.advance_millis(500);
+    testbed.lagging_relay = Some(2);
+    let dispatcher = &mut testbed.clients[LASHER].engine;
+    dispatcher.acknowledge_alert(testbed.now, dispatcher.get_status(testbed.now).alerts[0].id);
+    testbed.advance_millis(500);
+    [UNIT, LASHER].into_iter().for_each(|index| testbed.set_link_state(index, LinkState::Down));
+    [0, 1, 3].into_iter().for_each(|index| testbed.kill_relay(index));
+    testbed.clients[DRIVER].site = quayvox_routing::SiteId(1);
+    testbed.restart_client(DRIVER);
+    testbed.advance_millis(3000);
+    assert!(testbed.clients[DRIVER].engine.is_link_up(testbed.now));
+    assert_eq!(testbed.clients[DRIVER].find_cue_times(Cue::Emergency), []);
 }

@@ -2,12 +2,15 @@
 
 use std::time::Duration;
 
+use crate::datagram::MAX_CLOCK_DRIFT_PPM;
 use crate::time::LocalTime;
 
 /// A headset defers further presses, and a relay refuses them, until one is acknowledged.
 pub const MAX_OPEN_ALERTS_PER_USER: usize = 8;
 /// A relay asks the audit log about an unknown alert of this age, which may have been closed.
 pub const STALE_ALERT_AGE_MS: u64 = 2000;
+/// A smaller difference between two copies' ages is an ordinary delay, and is not corrected.
+const AGE_TOLERANCE_MS: u64 = 1000;
 /// An alert carries voice until this long after its acknowledgement.
 const VOICE_RETENTION: Duration = Duration::from_secs(60);
 
@@ -34,7 +37,7 @@ pub struct Alert {
     pub id: AlertId,
     #[prost(string, tag = "2")]
     pub user_name: String,
-    /// Where the headset was when a relay first received the alert.
+    /// Where the headset was at the press.
     #[prost(uint32, tag = "3")]
     pub site: u32,
     /// The name of the dispatcher who acknowledged it.
@@ -53,6 +56,15 @@ pub struct Alert {
     #[prost(int64, optional, tag = "20")]
     #[serde(skip)]
     pub raised_at_ms: Option<i64>,
+    /// The sender's employee number. A relay adds it for dispatchers only.
+    #[prost(string, optional, tag = "21")]
+    #[serde(skip)]
+    pub user_number: Option<String>,
+    /// `age_ms` comes from monotonic clocks alone. It omits time in queues, so it is a lower bound,
+    /// as is the time since the acknowledgement.
+    #[prost(bool, tag = "22")]
+    #[serde(skip)]
+    pub is_age_measured: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -76,6 +88,32 @@ impl Alert {
             (false, false) => AlertProgress::Acknowledged,
             (false, true) => AlertProgress::Closed,
         }
+    }
+
+    /// Returns whether this copy proves that `other` dates the press or the acknowledgement too late.
+    pub fn corrects_times(&self, other: &Self) -> bool {
+        let tolerance_ms = AGE_TOLERANCE_MS + self.age_ms / (1_000_000 / MAX_CLOCK_DRIFT_PPM);
+        let is_earlier = |own: u64, other: u64| own.saturating_sub(other) > tolerance_ms;
+        self.is_age_measured
+            && (is_earlier(self.age_ms, other.age_ms)
+                || !self.is_open()
+                    && self.acknowledged_by == other.acknowledged_by
+                    && is_earlier(
+                        self.get_acknowledgement_age_ms(),
+                        other.get_acknowledgement_age_ms(),
+                    ))
+    }
+
+    fn get_acknowledgement_age_ms(&self) -> u64 {
+        self.age_ms.saturating_sub(self.response_time_ms)
+    }
+
+    /// Moves the press, and keeps the time of the acknowledgement.
+    fn set_measured_age(&mut self, age_ms: u64) {
+        if !self.is_open() {
+            self.response_time_ms = age_ms.saturating_sub(self.get_acknowledgement_age_ms());
+        }
+        (self.age_ms, self.is_age_measured) = (age_ms, true);
     }
 
     pub fn into_acknowledged(self, dispatcher_name: &str) -> Self {
@@ -111,16 +149,39 @@ impl HeldAlert {
 
     /// Returns when the alert stops carrying voice; `None` while it is open.
     pub fn get_voice_deadline(&self) -> Option<LocalTime> {
-        let elapsed = Duration::from_millis(self.age_ms.saturating_sub(self.response_time_ms));
+        let elapsed = Duration::from_millis(self.get_acknowledgement_age_ms());
         (!self.is_open()).then(|| self.received_at + VOICE_RETENTION.saturating_sub(elapsed))
     }
 
+    /// Keeps the greatest measured age. Returns whether that corrects the held one.
+    pub fn merge_age(&mut self, now: LocalTime, other: &Alert) -> bool {
+        let mut held = self.build_message(now);
+        let is_better =
+            if held.is_age_measured { other.age_ms > held.age_ms } else { held.is_open() };
+        if !(other.is_age_measured && is_better) {
+            return false;
+        }
+        let is_corrected = other.corrects_times(&held);
+        held.set_measured_age(other.age_ms);
+        *self = Self::new(now, held);
+        is_corrected
+    }
+
     /// Returns whether `other` advanced the progress.
-    pub fn merge_alert(&mut self, now: LocalTime, other: Alert) -> bool {
+    pub fn merge_alert(&mut self, now: LocalTime, mut other: Alert) -> bool {
+        self.merge_age(now, &other);
         let has_advanced = other.get_progress() > self.get_progress();
         if has_advanced {
-            let age_ms = other.age_ms.max(self.build_message(now).age_ms);
-            *self = Self::new(now, Alert { age_ms, ..other });
+            let held = self.build_message(now);
+            if held.is_age_measured && held.acknowledged_by == other.acknowledged_by {
+                (other.age_ms, other.response_time_ms) = (held.age_ms, held.response_time_ms);
+                other.is_age_measured = true;
+            } else if held.is_age_measured && other.is_age_measured {
+                other.set_measured_age(held.age_ms);
+            } else {
+                (other.age_ms, other.is_age_measured) = (other.age_ms.max(held.age_ms), false);
+            }
+            *self = Self::new(now, other);
         }
         has_advanced
     }

@@ -130,6 +130,9 @@ pub struct DeviceDetails {
     /// neither hear nor speak on it.
     #[prost(bool, tag = "3")]
     pub is_locked: bool,
+    /// Replaces `Attach::site`, once the headset has found that it is at another site.
+    #[prost(uint32, optional, tag = "4")]
+    pub site: Option<u32>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, prost::Message)]

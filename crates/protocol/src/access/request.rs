@@ -52,6 +52,16 @@ impl std::fmt::Debug for RequestAction {
     }
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, prost::Enumeration)]
+pub enum RequestPhase {
+    /// Checked and committed at once.
+    Single = 0,
+    /// Only checked, after a read barrier. It changes nothing, however late it arrives.
+    Prepare = 1,
+    /// Follows `RequestOutcome::Prepared`. The log decides, so all copies get the same result.
+    Commit = 2,
+}
+
 /// The headset repeats it to both relays until a final reply. It applies at most once.
 #[derive(Clone, PartialEq, prost::Message)]
 pub struct HeadsetRequest {
@@ -64,6 +74,11 @@ pub struct HeadsetRequest {
     /// The last change of the device's holder that the headset knew of at the first attempt.
     #[prost(uint64, tag = "3")]
     pub device_version: u64,
+    #[prost(enumeration = "RequestPhase", tag = "4")]
+    pub phase: i32,
+    /// For `RequestPhase::Commit`, the version of the reply that prepared the request.
+    #[prost(uint64, tag = "5")]
+    pub prepared_version: u64,
     #[prost(oneof = "RequestAction", tags = "10, 11, 12, 13, 14")]
     pub action: Option<RequestAction>,
 }
@@ -85,6 +100,8 @@ pub enum RequestOutcome {
     Unavailable = 0,
     Accepted = 1,
     Rejected = 2,
+    /// Not final: a majority is reachable, and the request is valid at the reply's revision.
+    Prepared = 3,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
@@ -99,6 +116,9 @@ pub struct RequestReply {
     /// Empty if the request is accepted.
     #[prost(string, tag = "4")]
     pub reason: String,
+    /// It answers `RequestPhase::Prepare`.
+    #[prost(bool, tag = "5")]
+    pub is_preparation: bool,
 }
 
 /// The subject of a headset's certificate.

@@ -162,3 +162,46 @@ fn a_pooled_device_follows_its_badges_and_keeps_its_holder_and_lock_without_cont
         !state.windows(7).any(|bytes| [b"1234567", b"7654321"].iter().any(|badge| bytes == *badge))
     );
 }
+
+#[test]
+fn an_emergency_is_sent_at_once_and_confirmed_only_if_it_is_stored() {
+    let (cluster, [anna, ben]) = start_crew(1, ["anna", "ben"]);
+    let mut ben = HeadsetProcess::start(&ben, "none", "");
+    let options = format!("--state-file {}", cluster.get_path("missing/state").display());
+    let mut anna = HeadsetProcess::start(&anna, "none", &options);
+    anna.send_command("fall\nemergency");
+    anna.get_status();
+    assert_eq!(anna.count_events(json!({"event": "done"})), 0);
+    ben.wait_for_event(json!({"event": "emergency", "user": "anna"}));
+    ben.send_command("fall");
+    ben.wait_for_event(json!({"event": "done"}));
+}
+
+#[test]
+fn a_dispatcher_acknowledges_the_answered_emergency_and_answers_an_open_one() {
+    let (cluster, [anna, ben, dora]) = start_crew(1, ["anna", "ben", "dora"]);
+    run_ctl(&cluster, "user update dora --dispatcher true");
+    run_ctl(&cluster, "user update anna --number 4711");
+    let mut dora = HeadsetProcess::start(&dora, "none", "");
+    let _senders = [(anna, 2), (ben, 3)].map(|(credentials, channel_count)| {
+        let mut sender = HeadsetProcess::start(&credentials, "none", "");
+        sender.send_command("emergency");
+        wait_until("the dispatcher has the emergency's channel", || {
+            dora.get_status()["channels"].as_array().unwrap().len() == channel_count
+        });
+        sender
+    });
+    dora.send_command("answer\nacknowledge-emergency");
+    assert_eq!(dora.wait_for_event(json!({"event": "emergency_acknowledged"}))["user"], "ben");
+    dora.send_command("acknowledge-emergency");
+    dora.wait_for_event(json!({"event": "error"}));
+    for (command, expected) in
+        [("answer", "anna"), ("answer-emergency ben", "ben"), ("answer-emergency 4711", "anna")]
+    {
+        dora.send_command(command);
+        let selection = dora.wait_for_event(json!({"event": "channel_selected"}));
+        assert!(selection["channel"].as_str().unwrap().contains(expected), "{selection}");
+    }
+    dora.send_command("acknowledge-emergency 4711");
+    dora.wait_for_event(json!({"event": "emergency_acknowledged", "user": "anna"}));
+}

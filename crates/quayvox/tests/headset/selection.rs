@@ -93,3 +93,26 @@ fn three_taps_on_a_talk_button_select_a_channel_when_there_is_none() {
     button.send_key(true);
     yard_listener.wait_for_tone(400, 1.0);
 }
+
+#[test]
+fn a_channel_option_without_a_speak_right_selects_nothing_and_keeps_the_emergency_microphone() {
+    let (_cluster, [anna, ben]) = start_crew(1, ["anna", "ben"]);
+    let mut listener = HeadsetProcess::start(&ben, "none", "--no-cues");
+    let mut talker = HeadsetProcess::start_with_tone(&anna, 400, "--channel yard --talk open");
+    talker.wait_for_cue("no_talk_channel");
+    assert_eq!(talker.get_status()["channels"][0]["is_selected"], false);
+    assert_eq!(talker.count_events(json!({"event": "burst_started"})), 0);
+    talker.send_command("emergency");
+    listener.wait_for_event(json!({"event": "talker_started"}));
+}
+
+#[test]
+fn the_commands_before_quit_apply_and_are_answered() {
+    let (_cluster, anna, _listeners) = start_two_crews();
+    let mut talker = HeadsetProcess::start_with_tone(&anna, 400, "");
+    talker.child.0.stdin.as_mut().unwrap().write_all(b"channel yard\nquit\n").unwrap();
+    wait_until("the headset stops", || talker.count_events(json!({"event": "stopped"})) == 1);
+    assert_eq!(talker.count_events(json!({"event": "done"})), 2);
+    let mut talker = HeadsetProcess::start(&anna, "none", "");
+    assert_eq!(talker.wait_for_event(json!({"event": "channel_selected"}))["channel"], "yard");
+}

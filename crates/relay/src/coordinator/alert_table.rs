@@ -145,6 +145,16 @@ impl AlertTable {
         (is_offer_open && !entry.alert.is_open()).then(|| entry.alert.build_message(now))
     }
 
+    /// Offers the alert again if `offer` shows that the first copy had waited in a queue.
+    pub fn merge_age(&mut self, now: LocalTime, offer: &Alert) {
+        if let Some(entry) = self.entries.get_mut(&offer.id)
+            && entry.alert.merge_age(now, offer)
+        {
+            // `run_maintenance` sends it, so a queue of offers causes one correction.
+            entry.pending_offer = Some(OfferCause::Originated);
+        }
+    }
+
     fn insert_alert(&mut self, now: LocalTime, alert: Alert, sounds_at: Option<LocalTime>) {
         let entry = Entry {
             recipients: [UserId(alert.id.user)].into(),

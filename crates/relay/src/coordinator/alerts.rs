@@ -5,7 +5,7 @@ use quayvox_protocol::distribution::RelayToControl;
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::ConnectionId;
 use quayvox_protocol::trunk::TrunkMessage;
-use quayvox_routing::{MAX_NAME_LENGTH, NodeId, UserId};
+use quayvox_routing::{MAX_NAME_LENGTH, NodeId, SiteId, UserId};
 
 use super::Coordinator;
 use super::alert_table::OfferCause;
@@ -23,9 +23,14 @@ impl Coordinator {
     ) {
         let session = self.sessions.by_connection.get_mut(&connection);
         let Some((session, snapshot)) = session.zip(self.snapshot.as_ref()) else { return };
-        let (id, holder) = (offer.id, session.user);
+        // A device that has signed out locally raises its alerts without its holder.
+        let (id, subject) = (offer.id, session.subject);
+        let holder = if id.user == subject.0 { subject } else { session.user };
         let is_sender = id.user == holder.0;
         let is_dispatcher = snapshot.users.get(&holder).is_some_and(|user| user.dispatcher);
+        if is_sender {
+            self.alerts.merge_age(now, &offer);
+        }
         if self.alerts.get_alert(now, id).is_none()
             && (offer.is_open() || is_sender || is_dispatcher)
             && self.alerts.has_capacity(id.user)
@@ -33,10 +38,12 @@ impl Coordinator {
         {
             let truncate_name = |name: &str| name.chars().take(MAX_NAME_LENGTH).collect();
             let sender = snapshot.users.get(&UserId(id.user));
+            let has_site = snapshot.topology.sites.contains_key(&SiteId(offer.site));
             let alert = Alert {
                 user_name: truncate_name(sender.map_or(&offer.user_name, |user| &user.name)),
                 acknowledged_by: offer.acknowledged_by.as_deref().map(truncate_name),
-                site: if is_sender { session.site.0 } else { offer.site },
+                site: if has_site { offer.site } else { session.site.0 },
+                user_number: None,
                 is_logged: false,
                 raised_at_ms: None,
                 ..offer
@@ -44,9 +51,19 @@ impl Coordinator {
             self.alerts.merge_alert(now, alert, OfferCause::Originated);
         }
         if let Some(alert) = self.alerts.add_holder(now, id, holder, connection) {
-            self.send_to_headset(connection, RelayMessage::Alert(alert));
+            self.deliver_alert(connection, alert);
         }
         self.send_pending_alerts(now);
+    }
+
+    fn deliver_alert(&mut self, connection: ConnectionId, mut alert: Alert) {
+        let get_user = |id| self.snapshot.as_ref()?.users.get(&id);
+        let session = self.sessions.by_connection.get(&connection);
+        if session.and_then(|session| get_user(session.user)).is_some_and(|user| user.dispatcher) {
+            let sender = get_user(UserId(alert.id.user));
+            alert.user_number = sender.and_then(|user| user.number.as_deref()).map(Into::into);
+        }
+        self.send_to_headset(connection, RelayMessage::Alert(alert));
     }
 
     pub(super) fn acknowledge_alert_as(&mut self, now: LocalTime, user: UserId, id: AlertId) {
@@ -65,6 +82,12 @@ impl Coordinator {
 
     /// `peer` is `None` for a control node.
     pub(super) fn merge_node_alert(&mut self, now: LocalTime, peer: Option<NodeId>, alert: Alert) {
+        if peer.is_none()
+            && let Some(held) = self.alerts.get_alert(now, alert.id)
+            && held.corrects_times(&alert)
+        {
+            self.send_to_controls(RelayToControl::Alert(held));
+        }
         let answer = self.alerts.merge_alert(now, alert, OfferCause::Forwarded);
         match (answer, peer) {
             (Some(alert), Some(peer)) => self.send_to_peer(peer, TrunkMessage::Alert(alert)),
@@ -86,7 +109,7 @@ impl Coordinator {
         let output = self.alerts.poll_output(now, snapshot, users, get_connections);
         let output = output.unwrap_or_default();
         for (connection, alert) in output.deliveries {
-            self.send_to_headset(connection, RelayMessage::Alert(alert));
+            self.deliver_alert(connection, alert);
         }
         for (cause, alert) in output.offers {
             self.offer_alert(now, cause, alert);

@@ -50,6 +50,8 @@ pub(super) struct AttachedSession {
     pub device_details: Option<quayvox_protocol::access::DeviceDetails>,
     /// The headset's previous connection, until it is told which instance has replaced it.
     replaced_connection: Option<ConnectionId>,
+    /// The headset sends `OfferAlert`, so its `RaiseAlert` is a duplicate without the sender.
+    offers_alerts: bool,
     probe_limiter: RateLimiter<10, 20>,
     request_limiter: RateLimiter<20, 40>,
     /// Limits the new emergency alerts.
@@ -184,7 +186,8 @@ impl Coordinator {
         let applied = attach.applied.map(Revision::from);
         let snapshot = self.snapshot.clone().ok_or(RefusalReason::Unavailable)?;
         self.check_enrolment(user, headset, applied)?;
-        if !self.lifecycle.is_current() && applied.is_none() || self.replica.may_have_rolled_back()
+        if !self.replica.recovery.may_forward() && applied.is_none()
+            || self.replica.may_have_rolled_back()
         {
             return Err(RefusalReason::Unavailable);
         } else if self.lifecycle.is_draining() {
@@ -218,6 +221,7 @@ impl Coordinator {
             statistics: None,
             device_faults: DeviceFaults::default(),
             replaced_connection,
+            offers_alerts: false,
             probe_limiter: RateLimiter::default(),
             request_limiter: RateLimiter::default(),
             alert_limiter: RateLimiter::default(),
@@ -227,9 +231,7 @@ impl Coordinator {
         let setup = Box::new(SessionSetup {
             connection,
             user,
-            remote_site: Some(SiteId(attach.site)).filter(|site| {
-                Some(*site) != self.peers.own_site && snapshot.topology.sites.contains_key(site)
-            }),
+            remote_site: self.find_remote_site(SiteId(attach.site)),
             address: handshake.address,
             link,
             token_secret: self.incarnation ^ connection.0,
@@ -255,6 +257,22 @@ impl Coordinator {
         self.alerts.invalidate_deliveries();
         self.report_session(now, user, headset);
         Ok(())
+    }
+
+    fn find_remote_site(&self, site: SiteId) -> Option<SiteId> {
+        let sites = &self.snapshot.as_ref()?.topology.sites;
+        (Some(site) != self.peers.own_site && sites.contains_key(&site)).then_some(site)
+    }
+
+    fn set_session_site(&mut self, now: LocalTime, connection: ConnectionId, site: SiteId) {
+        let remote_site = self.find_remote_site(site);
+        let session = self.sessions.by_connection.get_mut(&connection);
+        let Some(session) = session.filter(|session| session.site != site) else { return };
+        (session.site, session.sent_topology) = (site, Revision::default());
+        let SessionAddress { worker, index } = session.address;
+        self.outbox
+            .instruct_worker(worker.into(), Instruction::SetSessionSite { index, remote_site });
+        self.synchronize_session(now, connection);
     }
 
     /// Returns `Unavailable` instead of `NotEnrolled` if the snapshot may predate the enrolment.
@@ -328,11 +346,14 @@ impl Coordinator {
             }
             // A fault must not be dropped. The headset reports it again when it reattaches.
             Ok(HeadsetMessage::DeviceFaults(_)) => self.close_connection(now, connection),
+            Ok(HeadsetMessage::RaiseAlert(_)) if session.offers_alerts => {}
             Ok(HeadsetMessage::RaiseAlert(nonce)) => {
-                let alert = Alert { id: AlertId { user: holder.0, nonce }, ..Alert::default() };
+                let id = AlertId { user: holder.0, nonce };
+                let alert = Alert { id, site: session.site.0, ..Alert::default() };
                 self.accept_offered_alert(now, connection, alert);
             }
             Ok(HeadsetMessage::OfferAlert(alert)) => {
+                session.offers_alerts = true;
                 self.accept_offered_alert(now, connection, alert)
             }
             Ok(HeadsetMessage::AcknowledgeAlert(id)) => self.acknowledge_alert_as(now, holder, id),
@@ -355,6 +376,9 @@ impl Coordinator {
             Ok(HeadsetMessage::Rights(signed)) => self.accept_rights(now, &signed, None),
             Ok(HeadsetMessage::DeviceDetails(details)) => {
                 session.device_details = Some(details);
+                if let Some(site) = details.site {
+                    self.set_session_site(now, connection, SiteId(site));
+                }
                 self.update_local_presence(now, holder);
                 self.report_session(now, user, headset);
             }
@@ -388,7 +412,9 @@ impl Coordinator {
         state.applied = state.applied.max(session.state.applied);
         let previous = std::mem::replace(&mut session.state, state);
         let (subject, headset, user) = (session.subject, session.headset, session.user);
-        if state.applied >= session.sent_view.as_ref().map(|view| view.revision) {
+        if state.applied.is_some()
+            && state.applied >= session.sent_view.as_ref().map(|view| view.revision)
+        {
             self.sessions.view_deadlines.remove(&connection);
         }
         if state.is_reachable != previous.is_reachable {

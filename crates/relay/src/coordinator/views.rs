@@ -38,7 +38,21 @@ impl Coordinator {
         // A view shows one revision exactly, without stated rights.
         let Some(snapshot) = self.replica.get_applied() else { return };
         let Some(session) = self.sessions.by_connection.get_mut(&connection) else { return };
+        let recovery = &self.replica.recovery;
+        if session.state.applied.is_none() && !recovery.is_current() && !recovery.accepts_minority()
+        {
+            // These routes are known to be old, so a starting headset exchanges only alerts.
+            self.sessions.view_deadlines.insert(connection, now + VIEW_TIMEOUT);
+            return;
+        }
         let Some(view) = snapshot.build_view(session.subject) else { return };
+        if session
+            .sent_view
+            .as_ref()
+            .is_some_and(|sent| sent.user.holding_changed_at != view.user.holding_changed_at)
+        {
+            self.alerts.invalidate_connection(connection);
+        }
         if let Some(message) = self.snapshot.as_ref().and_then(|routes| {
             let current = routes.collect_alert_channels(routes.users.get(&session.user)?);
             update_alert_channels(&mut session.sent_alert_channels, current, view.revision)

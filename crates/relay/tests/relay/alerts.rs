@@ -148,3 +148,29 @@ fn a_closed_alert_stays_closed_after_an_hour_and_a_restart_with_no_control_node(
     let states = exchange_message(&mut cluster, 0, HeadsetMessage::RaiseAlert(ALERT.nonce));
     assert_eq!(states, [Some(true), None]);
 }
+
+#[test]
+fn a_rebooted_relay_carries_a_starting_headsets_alert_and_its_voice_unless_a_lag_is_known() {
+    for is_lagging in [false, true] {
+        let mut cluster = Cluster::start(1, 1, &[("a", &[1][..]); 2]);
+        let disk = cluster.get_host(1).disk.clone();
+        if is_lagging {
+            cluster.commit_operation(Operation::mute_user("user0"));
+        }
+        cluster.get_host(1).disk = disk;
+        cluster.get_host(1).disk.is_current = false;
+        cluster.restart_relay(1);
+        cluster.attach_headset(1, 1);
+        cluster.run_for_ms(1700);
+        cluster.headsets[0].view = None;
+        cluster.attach_headset(0, 1);
+        cluster.run_for_ms(1500);
+        let states = exchange_message(&mut cluster, 0, HeadsetMessage::RaiseAlert(ALERT.nonce));
+        assert_eq!(states, [Some(false); 2]);
+        assert_eq!(cluster.headsets[0].view.is_none(), is_lagging);
+        if !is_lagging {
+            cluster.send_frames(0, 2);
+            assert_eq!(cluster.take_frame_counts(), [0, 2]);
+        }
+    }
+}

@@ -185,6 +185,16 @@ impl Testbed {
         }
     }
 
+    /// Returns once the next version is committed, before any client can learn of it.
+    pub fn advance_until_commit(&mut self) {
+        let revision = self.control.get_state().snapshot.revision;
+        let is_committed = (0..100).any(|_| {
+            self.advance_millis(1);
+            self.control.get_state().snapshot.revision > revision
+        });
+        assert!(is_committed);
+    }
+
     fn serve_headset_requests(&mut self) {
         let (control, times) = (&mut self.control, (self.now, self.now.as_micros() as i64 / 1000));
         while let Some(event) = control.poll_event() {

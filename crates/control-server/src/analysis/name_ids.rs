@@ -183,7 +183,7 @@ impl NameIds {
 }
 
 /// Returns [`Operation::list_changed_names`] for each operation of `record`.
-pub fn list_name_changes(record: &AuditRecord) -> Vec<Vec<NameKey>> {
+fn list_name_changes(record: &AuditRecord) -> Vec<Vec<NameKey>> {
     let operations = record.delta.decode_change().unwrap_or_default().operations;
     operations.iter().map(Operation::list_changed_names).collect()
 }

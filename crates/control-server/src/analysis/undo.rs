@@ -1,15 +1,19 @@
 //! Adapts an undo to later renames, and finds later changes that it would overwrite.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 
 use quayvox_control::AuditRecord;
-use quayvox_routing::{Affected, Applied, ChannelId, NameKey, Operation, Snapshot, User, UserId};
+use quayvox_routing::operation::{Join, Leave};
+use quayvox_routing::{
+    Affected, Applied, Channel, ChannelId, NameKey, Operation, SiteId, Snapshot, User, UserId,
+};
 
-use super::name_ids::{NameIds, Reference, list_name_changes};
+use super::name_ids::{NameIds, Reference};
 use super::name_translator::NameTranslator;
 use crate::state::NodeState;
 
 /// Gives `inverse`, the operations that revert `record`, the current names of their entities.
+/// It also stops them from overwriting later changes to other settings.
 pub fn translate_inverse(
     state: &NodeState,
     record: &AuditRecord,
@@ -20,16 +24,89 @@ pub fn translate_inverse(
         references.map(|Reference { kind, name, .. }| NameKey::new(kind, name)),
     );
     let revision = record.get_revision();
-    let unrelated_records = (state.audit.iter_from(revision).skip(1)).take_while(|later| {
-        !list_name_changes(later).iter().flatten().any(|key| names.contains(key))
-    });
+    let is_related = |operation: &Operation| {
+        let mut keys = operation.list_changed_names();
+        if let Operation::UpdateUser(_) | Operation::UpdateChannel(_) = operation {
+            operation.visit_names(|kind, _, name| keys.push(NameKey::new(kind, name)));
+        }
+        keys.iter().any(|key| names.contains(key))
+    };
+    let unrelated_records = iter_later_changes(state, record)
+        .take_while(|operations| !operations.iter().any(is_related));
     if revision.version.0 + unrelated_records.count() as u64 == state.snapshot.revision.version.0 {
         return Ok(());
     }
     let snapshot = state.snapshot_cache.rebuild_snapshot(state, revision);
-    let ids = NameIds::from_operations(&snapshot.ok_or("a name may have changed")?, inverse);
+    let snapshot = snapshot.ok_or("a name or setting may have changed")?;
+    omit_unchanged_settings(&snapshot, inverse);
+    let ids = NameIds::from_operations(&snapshot, inverse);
     let mut translator = NameTranslator::new(ids, &state.snapshot);
     inverse.iter_mut().try_for_each(|operation| translator.translate_operation(operation))
+}
+
+fn iter_later_changes(
+    state: &NodeState,
+    record: &AuditRecord,
+) -> impl Iterator<Item = Vec<Operation>> {
+    let records = state.audit.iter_from(record.get_revision()).skip(1);
+    records.map(|later| later.delta.decode_change().unwrap_or_default().operations)
+}
+
+/// A stored update restates all settings. This removes those that have the same value in `after`.
+fn omit_unchanged_settings(after: &Snapshot, inverse: &mut [Operation]) {
+    let get_site_name = |id: Option<SiteId>| id.map_or("", |id| &after.topology.sites[&id].name);
+    // By the temporary name that an earlier operation has assigned.
+    let (mut users, mut channels) = (HashMap::new(), HashMap::new());
+    for operation in inverse {
+        match operation {
+            Operation::UpdateUser(update) => {
+                let user = after.find_user(&update.user);
+                if user.is_some_and(|user| update.name.as_deref() == Some(user.get_plain_name())) {
+                    update.name = None;
+                }
+                let Some(user) = user.or(users.remove(&update.user)) else { continue };
+                users.extend(update.name.clone().map(|name| (name, user)));
+                update.site.take_if(|site| site == get_site_name(user.site));
+                update.dispatcher.take_if(|value| *value == user.dispatcher);
+            }
+            Operation::UpdateChannel(update) => {
+                update.name.take_if(|name| *name == update.channel);
+                let channel =
+                    after.find_channel(&update.channel).or(channels.remove(&update.channel));
+                let Some(channel) = channel else { continue };
+                channels.extend(update.name.clone().map(|name| (name, channel)));
+                update.site.take_if(|site| site == get_site_name(channel.site));
+                update.priority.take_if(|value| *value == channel.priority);
+                update.safety_critical.take_if(|value| *value == channel.safety_critical);
+            }
+            _ => {}
+        }
+    }
+}
+
+/// Describes a user whose mute or membership `inverse` reverts, and a later operation has set again.
+/// If that operation repeated the value, the routes show no trace of it.
+fn find_repeated_operation(
+    state: &NodeState,
+    record: &AuditRecord,
+    inverse: &[Operation],
+) -> Option<String> {
+    let snapshot = &state.snapshot;
+    let find_field = |operation: &Operation| {
+        let channel = match operation {
+            Operation::Mute(_) | Operation::Unmute(_) => None,
+            Operation::Join(Join { channel, .. }) | Operation::Leave(Leave { channel, .. }) => {
+                Some(snapshot.find_channel(channel)?.id)
+            }
+            _ => return None,
+        };
+        Some((snapshot.find_user(operation.get_user_name()?)?.id, channel))
+    };
+    let fields = BTreeSet::from_iter(inverse.iter().filter_map(find_field));
+    let mut later_fields =
+        iter_later_changes(state, record).flatten().filter_map(|later| find_field(&later));
+    let (id, _) = later_fields.find(|field| fields.contains(field))?;
+    Some(format!("user {:?}", snapshot.users[&id].name))
 }
 
 /// Describes the first user or channel on which `inverse`, the operations that revert `record`,
@@ -39,6 +116,9 @@ pub fn find_undo_conflict(
     record: &AuditRecord,
     inverse: &[Operation],
 ) -> Option<String> {
+    if let Some(user) = find_repeated_operation(state, record, inverse) {
+        return Some(user);
+    }
     let suspect = inverse.iter().find_map(|operation| match operation {
         Operation::UpdateChannel(update) => Some(format!("channel {:?}", update.channel)),
         Operation::RemoveChannel(removal) => Some(format!("channel {:?}", removal.channel)),
@@ -102,21 +182,25 @@ impl UndoneChange {
     }
 
     fn has_channel_conflict(&self, id: ChannelId, later: &Snapshot) -> bool {
-        let is_removed_by_undo = !self.before.channels.contains_key(&id);
-        let [before, after, later] = [&self.before, &self.after, later].map(|snapshot| {
-            let channel = snapshot.channels.get(&id)?;
-            let members = is_removed_by_undo.then_some(&channel.listeners);
-            Some((channel.collect_settings(), members))
-        });
-        before != after && after != later
+        match [&self.before, &self.after, later].map(|snapshot| snapshot.channels.get(&id)) {
+            [Some(before), Some(after), Some(later)] => {
+                has_common_change([before, later].map(|other| compare_channels(after, other)))
+            }
+            // The undo removes the channel.
+            [None, Some(after), Some(later)] => {
+                compare_channels(after, later).contains(&true) || after.listeners != later.listeners
+            }
+            [before, Some(after), None] => {
+                before.is_none_or(|before| compare_channels(before, after).contains(&true))
+            }
+            [_, None, _] => false,
+        }
     }
 
     fn has_user_conflict(&self, id: UserId, later: &Snapshot) -> bool {
         let (Some(after), Some(user)) = (self.after.users.get(&id), later.users.get(&id)) else {
             return true;
         };
-        let get_settings = |user: &User| (user.build_reference(), user.site, user.dispatcher);
-        let has_new_settings = get_settings(after) != get_settings(user);
         let get_membership = |snapshot: &Snapshot, channel: &ChannelId| {
             let channel = snapshot.channels.get(channel)?;
             channel.listeners.contains(&id).then(|| channel.speakers.contains_key(&id))
@@ -127,7 +211,7 @@ impl UndoneChange {
         let Some(before) = self.before.users.get(&id) else {
             // The undo removes the user, which overwrites everything but a mute.
             let mut channels = after.channels.iter().chain(&user.channels);
-            return has_new_settings
+            return compare_users(after, user).contains(&true)
                 || (&after.headsets, after.device, after.badge_serial)
                     != (&user.headsets, user.device, user.badge_serial)
                 || channels.any(|channel| differs_from_after(later, channel));
@@ -135,9 +219,36 @@ impl UndoneChange {
         let mut channels = before.channels.iter().chain(&after.channels);
         // A later change may rely on a mute.
         (before.muted != after.muted && user.get_edit_version() > after.get_edit_version())
-            || (get_settings(before) != get_settings(after) && has_new_settings)
+            || has_common_change([before, user].map(|other| compare_users(after, other)))
             || channels.any(|channel| {
                 differs_from_after(&self.before, channel) && differs_from_after(later, channel)
             })
     }
+}
+
+/// Returns whether each independent setting differs.
+fn compare_channels(left: &Channel, right: &Channel) -> [bool; 6] {
+    let [left_patch, right_patch] =
+        [left, right].map(|side| side.patches.iter().map(|link| link.channel));
+    [
+        left.name != right.name,
+        left.site != right.site,
+        (left.priority, left.evacuation) != (right.priority, right.evacuation),
+        left.safety_critical != right.safety_critical,
+        left.recorded != right.recorded,
+        left_patch.ne(right_patch),
+    ]
+}
+
+/// Returns whether each independent setting differs.
+fn compare_users(left: &User, right: &User) -> [bool; 3] {
+    [
+        left.build_reference() != right.build_reference(),
+        left.site != right.site,
+        left.dispatcher != right.dispatcher,
+    ]
+}
+
+fn has_common_change<const N: usize>([undone, later]: [[bool; N]; 2]) -> bool {
+    undone.into_iter().zip(later).any(|(is_undone, is_changed)| is_undone && is_changed)
 }

@@ -8,4 +8,4 @@ raft 0.7.0 is its newest release. Two of its dependencies have advisories, and n
 | RUSTSEC-2024-0437: `protobuf` 2 recurses without limit when it parses unknown fields | Network and disk bytes are parsed by `prost`, into the mirrored types of `wire.rs`. The library parses in two places (`raft.rs`, lines 2047 and 2054), both the `data` of a configuration change in a `MsgPropose`. `RaftMessage::into_raft` refuses that type and never sets `data`, so the only input is what `propose_conf_change` has just encoded |
 | RUSTSEC-2025-0057: `fxhash` is unmaintained | It names no defect. The library hashes node ids, which come from certificates, and our own round numbers |
 
-These come from reading the dependency tree; `cargo audit` was not run. Only `node/consensus.rs` and `node/election_timer.rs` drive the library.
+A comparison of `Cargo.lock` with the RustSec database of 2027-01-01 finds no others. Only `node/consensus.rs` and `node/election_timer.rs` drive the library.

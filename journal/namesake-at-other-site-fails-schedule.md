@@ -9,3 +9,5 @@
 - **Rejected:** Comparing only settings would let a dispatcher change the members of another site's channel.
 - **Cost:** None.
 - **Test:** `site_limit_ignores_side_effects_on_namesakes_and_speaker_entries` in `crates/control/src/state/changes.rs`.
+- **Same mistake:** a new name that equals another row's number also passed the preview, and failed the whole roster. The
+  plan now tries its names and numbers. See `a_row_that_could_mean_two_people_is_an_issue`.

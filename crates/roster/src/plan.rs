@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, HashMap};
 
 use quayvox_routing::operation::{AddChannel, AddUser, UpdateUser};
 use quayvox_routing::{
-    EntityKind, MAX_CHANNELS_PER_USER, MAX_OPERATION_COUNT, NameResolver, Operation, Snapshot,
-    User, UserKind, fold_name, fold_number, normalize_name, qualify_name,
+    ApplyChangeError, EntityKind, MAX_CHANNELS_PER_USER, MAX_OPERATION_COUNT, NameResolver,
+    Operation, Snapshot, User, UserKind, fold_name, fold_number, normalize_name, qualify_name,
 };
 use serde::{Deserialize, Serialize};
 
@@ -49,6 +49,25 @@ impl Roster {
         options: PlanOptions,
         authorize_operation: impl Fn(&Operation) -> Result<(), String>,
     ) -> Plan {
+        let plan = self.plan_rows(snapshot, options, &authorize_operation);
+        if assign_names(&mut snapshot.clone(), &plan.operations).is_ok() {
+            return plan;
+        }
+        drop(plan);
+        // Applying each row by itself is slower, but finds every row that clashes.
+        let mut renamed = snapshot.clone();
+        self.plan_rows(snapshot, options, |operation| {
+            authorize_operation(operation)?;
+            assign_names(&mut renamed, std::slice::from_ref(operation))
+        })
+    }
+
+    fn plan_rows(
+        &self,
+        snapshot: &Snapshot,
+        options: PlanOptions,
+        mut check_operation: impl FnMut(&Operation) -> Result<(), String>,
+    ) -> Plan {
         let resolver = NameResolver::new(snapshot);
         let identities = Vec::from_iter(
             self.entries
@@ -87,7 +106,7 @@ impl Roster {
         for (entry, identity) in &identities {
             let Some(change) = planner.resolve_entry(entry, identity) else { continue };
             let operations = derive_operations(&change, identity, snapshot);
-            if let Err(message) = operations.iter().try_for_each(&authorize_operation) {
+            if let Err(message) = operations.iter().try_for_each(&mut check_operation) {
                 planner.report_issue::<()>(entry.row, message, None);
                 continue;
             }
@@ -326,6 +345,18 @@ impl Planner<'_> {
             _ => sites.suggest_name(name, snapshot.topology.sites.values().map(|site| &*site.name)),
         }
     }
+}
+
+/// Applies those of `operations` that assign a name or a number, which may clash with another user's.
+fn assign_names(snapshot: &mut Snapshot, operations: &[Operation]) -> Result<(), String> {
+    let assignments =
+        operations.iter().filter(|operation| !operation.list_changed_names().is_empty());
+    match snapshot.apply_change(&assignments.cloned().collect()) {
+        Ok(applied) => *snapshot = applied.snapshot,
+        Err(ApplyChangeError::Operation { error, .. }) => return Err(error.to_string()),
+        Err(ApplyChangeError::OperationCount(_)) => {}
+    }
+    Ok(())
 }
 
 pub(crate) fn list_memberships(snapshot: &Snapshot, user: &User) -> Vec<Membership> {

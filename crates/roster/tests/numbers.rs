@@ -67,6 +67,7 @@ fn a_row_that_could_mean_two_people_is_an_issue() {
         ("Jan;7;B\n;007;A", CREATE, "already in row 2"),
         ("Ib;9;B\nEva;09;A", CREATE, "already in row 2"),
         ("Ib;9;B\nIb;;A", CREATE, "each needs a number"),
+        ("Ib;9;B\n9;;A", CREATE, r#"row 3: "9" cannot be both"#),
         ("Unit;;B", CREATE, "pooled device"),
     ] {
         let file = format!("Name;Number;Channel\n{rows}");

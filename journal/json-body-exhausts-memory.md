@@ -12,3 +12,5 @@
 - **Cost:** A large body is scanned twice.
 - **Test:** `oversized_json_structures_are_refused_before_they_are_parsed_or_replicated` in
   `crates/quayvox/tests/ctl/routing.rs`.
+- **Failed attempt:** a budget of body bytes alone let four bodies of long patches take 2.5 GB. A body is now also charged
+  for its values. See the tests in `crates/control-server/src/http/body_budget.rs`.

@@ -33,7 +33,7 @@ pub fn raise_file_limit() -> io::Result<u64> {
 }
 
 /// Returns the allocator's free pages to the kernel. Otherwise glibc keeps the peak of each burst.
-pub(crate) fn release_free_memory() {
+pub fn release_free_memory() {
     // SAFETY: `malloc_trim` takes no pointer, and locks each arena.
     #[cfg(target_env = "gnu")]
     unsafe {

@@ -245,7 +245,10 @@ fn parse_entry(
     Row { number: row, cells }: Row,
     header: &Header,
 ) -> Result<Entry, ParseRosterError> {
-    let mut entry = Entry { row, ..Entry::default() };
+    let is_channel =
+        |cell: &&Cell| matches!(header.columns.get(&cell.column), Some(Column::Channel { .. }));
+    let memberships = Vec::with_capacity(cells.iter().filter(is_channel).count());
+    let mut entry = Entry { row, memberships, ..Entry::default() };
     // The kind of the column that has already used the value of the current merged range.
     let mut used_as = None;
     let mut previous_text = String::new();

@@ -9,6 +9,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// In bytes: one body of the maximum size, and several ordinary rosters.
 const BUDGET_SIZE: usize = 80 << 20;
+const MAX_RESERVATION_SIZE: usize = 64 << 20;
 
 #[derive(Clone)]
 pub struct BodyBudget(Arc<Semaphore>);
@@ -27,6 +28,7 @@ impl BodyReservation {
     /// Reserves `size` more bytes. If they are not available, it releases all and returns false.
     pub fn reserve_bytes(&self, size: usize) -> bool {
         let mut permit = self.0.lock().expect("no panic while locked");
+        let size = size.min(MAX_RESERVATION_SIZE - permit.num_permits());
         let Ok(addition) = permit.semaphore().clone().try_acquire_many_owned(size as u32) else {
             let reserved_size = permit.num_permits();
             drop(permit.split(reserved_size));
@@ -56,8 +58,20 @@ mod tests {
     use axum::middleware::from_fn_with_state;
 
     use super::*;
-    use crate::http::Body;
     use crate::http::extract::Authenticated;
+    use crate::http::{Body, Json};
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_json_body_is_also_charged_for_its_values() {
+        let handler = (|_: Json<serde::de::IgnoredAny>| tokio::task::yield_now())
+            .layer(from_fn_with_state(BodyBudget::default(), attach_reservation))
+            .layer(Extension(Authenticated));
+        let body = format!("[{}0]", "[0,0,0,0,0,0,0],".repeat(499_999));
+        let requests = [body.clone(), body]
+            .map(|body| handler.clone().call(Request::post("/").body(body.into()).unwrap(), ()));
+        let responses = futures_util::future::join_all(requests).await;
+        assert_eq!([responses[0].status(), responses[1].status()], [200, 503]);
+    }
 
     #[tokio::test]
     async fn a_large_body_is_refused_while_others_fill_the_budget() {

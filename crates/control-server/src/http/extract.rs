@@ -80,12 +80,20 @@ impl<S: Sync, T: DeserializeOwned> FromRequest<S> for Json<T> {
     type Rejection = HttpError;
 
     async fn from_request(request: Request, state: &S) -> HttpResult<Self> {
+        let reservation = request.extensions().get::<BodyReservation>().cloned();
         let Body(body) = Body::from_request(request, state).await?;
         let parse_body = || axum::Json::from_bytes(&body);
         let result = match body.len() {
             ..=MAX_INLINE_PARSE_SIZE => parse_body(),
-            _ => tokio::task::block_in_place(|| check_json_limits(&body).map(|()| parse_body()))
-                .map_err(|error| HttpError::invalid(format!("invalid JSON body: {error}")))?,
+            _ => tokio::task::block_in_place(|| {
+                let parsed_size = check_json_limits(&body)
+                    .map_err(|error| HttpError::invalid(format!("invalid JSON body: {error}")))?;
+                if reservation.is_some_and(|reservation| !reservation.reserve_bytes(parsed_size)) {
+                    return Err(HttpError::new(ErrorCode::Refused, Refusal::Overloaded));
+                }
+                quayvox_node::process::release_free_memory();
+                Ok(parse_body())
+            })?,
         };
         result.map(|json| Self(json.0)).map_err(|error| HttpError::invalid(error.body_text()))
     }

@@ -8,10 +8,14 @@ use serde::de::{DeserializeSeed, Deserializer, Error, IgnoredAny, MapAccess, Seq
 const MAX_VALUE_COUNT: usize = 9 * MAX_OPERATION_COUNT;
 /// For an entry of a body's list, such as one operation.
 const MAX_NESTED_VALUE_COUNT: usize = 1000;
+/// Each entry of a list within an operation, such as a patch's channels, counts as this many values.
+const NESTED_ENTRY_WEIGHT: usize = 8;
+const PARSED_VALUE_SIZE: usize = 32;
 
-pub fn check_json_limits(body: &[u8]) -> serde_json::Result<()> {
+/// Returns the approximate size of the parsed values, in bytes.
+pub fn check_json_limits(body: &[u8]) -> serde_json::Result<usize> {
     let mut deserializer = serde_json::Deserializer::from_slice(body);
-    ValueCounter { depth: 0 }.deserialize(&mut deserializer).map(drop)
+    ValueCounter { depth: 0 }.deserialize(&mut deserializer).map(|count| count * PARSED_VALUE_SIZE)
 }
 
 /// Counts a value and those within it.
@@ -71,7 +75,10 @@ impl<'de> Visitor<'de> for ValueCounter {
     }
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut list: A) -> Result<usize, A::Error> {
-        self.count_entries(|counter| list.next_element_seed(counter))
+        let weight = if self.depth > 2 { NESTED_ENTRY_WEIGHT } else { 1 };
+        self.count_entries(|counter| {
+            Ok(list.next_element_seed(counter)?.map(|count| count * weight))
+        })
     }
 
     fn visit_map<A: MapAccess<'de>>(self, mut object: A) -> Result<usize, A::Error> {

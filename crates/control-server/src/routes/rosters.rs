@@ -77,15 +77,18 @@ impl RosterQuery {
     async fn parse_roster(
         &self,
         file: &[u8],
-    ) -> HttpResult<(Roster, Option<SemaphorePermit<'static>>)> {
+    ) -> HttpResult<(Option<SemaphorePermit<'static>>, Roster)> {
         let permit = PARSER.acquire().await.expect("the semaphore is never closed");
-        let result = block_in_place(|| Roster::parse(file, self.sheet.as_deref()));
+        let result = block_in_place(|| {
+            quayvox_node::process::release_free_memory();
+            Roster::parse(file, self.sheet.as_deref())
+        });
         let roster = result.map_err(|error| match error {
             ParseRosterError::TooLarge { .. } => HttpError::new(ErrorCode::TooLarge, error),
             _ => HttpError::invalid(error),
         })?;
         let is_large = roster.iter_names().nth(MAX_CONCURRENT_NAME_COUNT).is_some();
-        Ok((roster, is_large.then_some(permit)))
+        Ok((is_large.then_some(permit), roster))
     }
 
     fn require_matching_names(&self, preview: &RosterPreview) -> HttpResult<()> {
@@ -160,7 +163,7 @@ async fn preview_roster(
     Query(query): Query<RosterQuery>,
     Body(file): Body,
 ) -> HttpResult<Response> {
-    let (roster, _permit) = query.parse_roster(&file).await?;
+    let (_permit, roster) = query.parse_roster(&file).await?;
     let state = caller.read_state().await?;
     block_in_place(|| caller.server.previews.record_snapshot(&state.snapshot));
     let mut plan = query.plan_change(&caller, &roster, &state);
@@ -191,7 +194,7 @@ async fn apply_roster(
     if query.at.is_some() {
         return Err(HttpError::invalid("at is a parameter of /v1/rosters/schedule"));
     }
-    let (roster, _permit) = query.parse_roster(&file).await?;
+    let (_permit, roster) = query.parse_roster(&file).await?;
     // A retry can derive other operations than the first attempt, so the file identifies it.
     let digest = ring::digest::digest(&ring::digest::SHA256, &file);
     let key = query.key.clone().unwrap_or_else(generate_key);
@@ -270,7 +273,7 @@ async fn schedule_roster(
 ) -> JsonResult<Schedule> {
     let at = query.at.as_deref().ok_or_else(|| HttpError::invalid("at is required"))?;
     let at = parse_time(at, query.time_zone.as_deref()).map_err(HttpError::invalid)?;
-    let (roster, _permit) = query.parse_roster(&file).await?;
+    let (_permit, roster) = query.parse_roster(&file).await?;
     let (state, key) = (caller.read_state().await?, query.key.clone().unwrap_or_else(generate_key));
     let preview = query.plan_change(&caller, &roster, &state).preview;
     if !state.has_key(&caller.actor, &key) {

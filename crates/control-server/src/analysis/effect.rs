@@ -13,7 +13,14 @@ pub fn create_tracker(state: &NodeState, version: Version) -> Option<EffectTrack
     let delta = &state.find_audit_record(version)?.delta;
     let before = state.snapshot_cache.rebuild_snapshot(state, delta.get_base_revision())?;
     let after = state.snapshot_cache.rebuild_snapshot(state, delta.get_revision())?;
-    Some(EffectTracker::new(&before, &after, &delta.decode_change().ok()?, &state.evidence))
+    let mut tracker =
+        EffectTracker::new(&before, &after, &delta.decode_change().ok()?, &state.evidence);
+    tracker.include_revoked(
+        state.enrolments.headsets.keys().copied(),
+        &state.snapshot,
+        &state.evidence,
+    );
+    Some(tracker)
 }
 
 pub fn build_effect(state: &NodeState, version: Version, mut tracker: EffectTracker) -> Effect {

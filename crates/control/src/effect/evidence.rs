@@ -9,6 +9,8 @@ use quayvox_protocol::distribution::{RelayToControl, STATUS_TIMEOUT, SessionRepo
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{HeadsetId, NodeId, Revision, Role, SiteId, Snapshot, Topology, UserId};
 
+use super::former_headsets::FormerHeadsets;
+
 /// No frame plays later than this after its capture.
 const MAX_FRAME_AGE: Duration = Duration::from_millis(300);
 /// A running headset returns to a restarted relay within this time.
@@ -77,6 +79,8 @@ pub(super) struct HeadsetEvidence {
     last_report: LastContact,
     /// Its session ended with a relay's process, and no relay has reported it since.
     is_absent: bool,
+    /// It fell silent without ending its last session, so it may still run with its old view.
+    pub has_timed_out: bool,
 }
 
 /// What is known of a headset's sessions, from the least to the most certain sign of one.
@@ -99,6 +103,7 @@ pub struct Evidence {
     headsets: OrdMap<HeadsetKey, std::sync::Arc<HeadsetEvidence>>,
     /// The size of `headsets` after revoked ones were last removed.
     retained_count: usize,
+    pub(super) former_headsets: FormerHeadsets,
 }
 
 impl Evidence {
@@ -170,12 +175,13 @@ impl Evidence {
         }
         if is_heard {
             headset.relays.push(relay);
-            headset.is_absent = false;
+            (headset.is_absent, headset.has_timed_out) = (false, false);
             // A new session may belong to a headset that has restarted.
             headset.applied =
                 report.applied.map(Into::into).max(headset.applied.filter(|_| was_heard));
             headset.last_report = LastContact { time: now, relay, site: SiteId(report.site) };
         } else if was_heard {
+            headset.has_timed_out = report.is_attached && headset.relays.is_empty();
             headset.last_report = LastContact { time: now, relay, ..headset.last_report };
         }
         match (was_heard, is_heard) {
@@ -195,6 +201,9 @@ impl Evidence {
 
     /// Takes constant time on average. A revoked headset stays while a relay may still serve it.
     pub(crate) fn remove_revoked(&mut self, snapshot: &Snapshot) {
+        let mut former_headsets = self.former_headsets.clone();
+        former_headsets.record_snapshot(snapshot, || self.get_oldest_revision(snapshot));
+        self.former_headsets = former_headsets;
         if self.headsets.len() > 2 * self.retained_count.max(snapshot.users.len()) {
             let headsets = std::mem::take(&mut self.headsets).into_iter();
             self.headsets = headsets
@@ -204,6 +213,13 @@ impl Evidence {
                 .collect();
             self.retained_count = self.headsets.len();
         }
+    }
+
+    /// Returns the revision that every relay of `snapshot` has stored; `None` if one's is unknown.
+    pub(super) fn get_oldest_revision(&self, snapshot: &Snapshot) -> Option<Revision> {
+        let relays = snapshot.topology.iter_nodes(Role::Relay);
+        let revisions = relays.map(|relay| self.get_relay_revisions(relay.id)?.get_newest());
+        revisions.min().unwrap_or(Some(snapshot.revision))
     }
 
     pub fn is_reachable(&self, relay: NodeId) -> bool {

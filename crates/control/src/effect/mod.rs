@@ -2,6 +2,7 @@
 //! `journal/in-effect.md`.
 
 mod evidence;
+mod former_headsets;
 #[cfg(test)]
 mod tests;
 mod tracker;

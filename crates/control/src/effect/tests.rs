@@ -52,6 +52,7 @@ impl Fixture {
     fn apply_change(&mut self, change: impl Into<Change>) -> EffectTracker {
         let (before, change) = (self.snapshot.clone(), change.into());
         self.snapshot = before.apply_change(&change).unwrap().snapshot;
+        self.evidence.remove_revoked(&self.snapshot);
         self.advance_ms(0);
         EffectTracker::new(&before, &self.snapshot, &change, &self.evidence)
     }
@@ -253,4 +254,69 @@ fn a_pooled_device_confirms_its_sign_in_and_the_changes_of_its_holder() {
     fixture.report_session(2, DEVICE, Some((4, 4)));
     fixture.advance_ms(300);
     assert_eq!(fixture.check_effect(&mut handover), Ok(()));
+}
+
+#[test]
+fn a_change_waits_for_the_headsets_that_an_earlier_lagging_change_has_not_reached() {
+    use quayvox_routing::operation::{AddDevice, RemoveChannel, SignIn, SignOut};
+    let revoke = |user: &str| Operation::from(RevokeHeadset { user: user.into(), headset: 7 });
+    let leave = |user| Operation::leave_channel(user, "Crane");
+    let (mute, unmute) = (Operation::mute_user("Anna"), Operation::unmute_user("Anna"));
+    let join = Operation::join_channel("Bo", "Crane", false);
+    let sign_in = vec![
+        revoke("Anna"),
+        AddDevice { label: "A17".into(), site: None }.into(),
+        AddHeadset { user: "A17".into(), headset: 7 }.into(),
+        SignIn { device: "A17".into(), user: "Anna".into() }.into(),
+    ];
+    let removal = RemoveChannel { channel: "Crane".into() }.into();
+    for (setup, first, second, expected_user) in [
+        (sign_in, vec![SignOut { device: "A17".into() }.into()], mute.clone(), 3),
+        (vec![unmute.clone()], vec![revoke("Anna")], mute.clone(), ANNA),
+        (vec![unmute.clone()], vec![leave("Anna"), leave("Bo")], removal, BO),
+        (vec![leave("Bo")], vec![join.clone()], join, BO),
+        (vec![mute], vec![unmute.clone()], unmute, BO),
+    ] {
+        let mut fixture = Fixture::new();
+        (1..=2).for_each(|relay| fixture.report_session(relay, ANNA, None));
+        fixture.apply_change(Change { operations: setup });
+        fixture.cut_off_relay(&[BO]);
+        fixture.apply_change(Change { operations: first });
+        let mut tracker = fixture.apply_change(second.clone());
+        fixture.advance_ms(1000);
+        let result = fixture.check_effect(&mut tracker);
+        assert!(result.is_err_and(|users| users.contains(&expected_user)), "{second:?}");
+        fixture.reachable_relays.push(1);
+        fixture.report_session(1, BO, None);
+        fixture.advance_ms(300);
+        assert_eq!(fixture.check_effect(&mut tracker), Ok(()));
+    }
+}
+
+#[test]
+fn a_mute_waits_for_a_relay_of_unknown_version_if_its_user_had_another_headset() {
+    let mut fixture = Fixture::new();
+    fixture.apply_change(Operation::from(RevokeHeadset { user: "Anna".into(), headset: 7 }));
+    (fixture.evidence, fixture.reachable_relays) = (Evidence::default(), vec![2, 3]);
+    let mut mute = fixture.apply_change(Operation::mute_user("Anna"));
+    let recorded = [ANNA, BO].map(|user| (UserId(user), HeadsetId(7)));
+    mute.include_revoked(recorded.into_iter(), &fixture.snapshot, &fixture.evidence);
+    fixture.advance_ms(1000);
+    assert_eq!(fixture.check_effect(&mut mute), Err(vec![ANNA]));
+}
+
+#[test]
+fn a_mute_waits_for_a_talker_who_fell_silent_without_leaving() {
+    let mut fixture = Fixture::new();
+    let silent = SessionReport { user: ANNA, headset: 7, is_attached: true, ..Default::default() };
+    for relay in 1..=2 {
+        fixture.send_reports(relay, vec![silent.clone()]);
+        fixture.report_session(relay, ANNA, None);
+    }
+    let mut mute = fixture.apply_change(Operation::mute_user("Anna"));
+    fixture.report_session(1, BO, Some((2, 1)));
+    fixture.advance_ms(60_000);
+    assert_eq!(fixture.check_effect(&mut mute), Err(vec![ANNA]));
+    fixture.report_session(1, ANNA, Some((2, 2)));
+    assert_eq!(fixture.check_effect(&mut mute), Ok(()));
 }

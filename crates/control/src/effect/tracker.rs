@@ -3,7 +3,7 @@
 //! A relay that is cut off looks like a dead one, and any headset may start on it. So a lost right
 //! is enforced either by every relay, or by every headset of the user who lost it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use imbl::ordmap::DiffItem;
@@ -11,7 +11,8 @@ use quayvox_protocol::access::SESSION_TIMEOUT;
 use quayvox_routing::operation::Join;
 use quayvox_routing::*;
 
-use super::evidence::{Contact, Evidence};
+use super::evidence::{Contact, Evidence, HeadsetKey};
+use super::former_headsets::{FormerHeadset, Subject};
 
 pub struct TrackedHeadset {
     pub user: Arc<User>,
@@ -22,6 +23,8 @@ pub struct TrackedHeadset {
     rights_revision: Option<Revision>,
     /// Its view gains something, for which no other headset's confirmation can stand in.
     has_gain: bool,
+    /// It can never confirm the change.
+    is_revoked: bool,
     is_lagging: bool,
 }
 
@@ -32,15 +35,31 @@ pub struct EffectTracker {
     /// may still hold that user's frames from before an earlier move of either of them.
     previous_revision: Option<Revision>,
     topology: Arc<Topology>,
-    headsets: Vec<TrackedHeadset>,
+    headsets: BTreeMap<HeadsetKey, TrackedHeadset>,
+    /// The users and channels whose rights the change ends.
+    subjects: BTreeSet<Subject>,
+    /// A lagging relay may serve a subject through a headset that is not in `headsets`.
+    has_unknown_headsets: bool,
 }
 
 impl EffectTracker {
     pub fn new(before: &Snapshot, after: &Snapshot, change: &Change, evidence: &Evidence) -> Self {
         let mut affected = after.diff(before);
-        let mut gains = affected.clone();
+        let (mut gains, mut granted) = (affected.clone(), Affected::default());
         gains.users.retain(|id| has_fewer_rights(after, before, *id));
         gains.slices.retain(|id| !has_only_lost_speakers(before, after, *id));
+        // A repeated grant alters nothing, and waits for the first.
+        for operation in &change.operations {
+            let (users, slices) = collect_granted(operation, after);
+            for target in [&mut gains, &mut granted] {
+                target.users.extend(users);
+                target.slices.extend(&slices);
+            }
+        }
+        for target in [&mut gains, &mut granted] {
+            target.slices.sort_unstable();
+            target.slices.dedup();
+        }
         let gaining_users = after.include_devices(gains.collect_view_users(after));
 
         // A repeated mute alters nothing, and waits for the first.
@@ -60,12 +79,17 @@ impl EffectTracker {
             let channels = before.iter_user_channels(&before.users[id]);
             channels.filter(|channel| channel.speakers.contains_key(id)).map(|channel| channel.id)
         }));
-        affected.slices.extend(talk_channels);
+        affected.slices.extend(talk_channels.into_iter().chain(granted.slices));
+        let ended = change.operations.iter().flat_map(|operation| collect_ended(operation, before));
+        let mut subjects =
+            BTreeSet::from_iter(restricted.iter().copied().map(Subject::User).chain(ended));
+        // A repeated revocation has no operation, and so names no user.
+        subjects.extend(change.operations.is_empty().then_some(Subject::Cluster));
         let names = change.operations.iter().filter_map(Operation::get_user_name);
         affected.users.extend(names.filter_map(|name| Some(before.find_user(name)?.id)));
 
         // `before` has the headsets that the change revokes; one that it enrols holds no older view.
-        let mut headsets = Vec::new();
+        let mut headsets = BTreeMap::new();
         let restricted = before.include_devices(restricted);
         let view_users = after.include_devices(affected.collect_view_users(after));
         for user in view_users.iter().filter_map(|id| before.users.get(id)) {
@@ -76,23 +100,83 @@ impl EffectTracker {
                     user.headsets.contains(&headset) && !after.is_enrolled(user.id, headset);
                 let rights_revision =
                     view.as_ref().map_or(after.revision, View::get_rights_revision);
-                headsets.push(TrackedHeadset {
-                    user: user.clone(),
-                    headset,
-                    view_revision: view.as_ref().map_or(after.revision, |view| view.revision),
-                    rights_revision: (is_revoked || restricted.contains(&user.id))
-                        .then_some(rights_revision),
-                    has_gain: gaining_users.contains(&user.id),
-                    is_lagging: true,
-                });
+                headsets.insert(
+                    (user.id, headset),
+                    TrackedHeadset {
+                        user: user.clone(),
+                        headset,
+                        view_revision: view.as_ref().map_or(after.revision, |view| view.revision),
+                        rights_revision: (is_revoked || restricted.contains(&user.id))
+                            .then_some(rights_revision),
+                        has_gain: gaining_users.contains(&user.id),
+                        is_revoked: !after.is_enrolled(user.id, headset),
+                        is_lagging: true,
+                    },
+                );
             }
         }
-        Self {
+        let (oldest, mut former) =
+            (evidence.get_oldest_revision(after), evidence.former_headsets.clone());
+        former.record_snapshot(before, || oldest);
+        let mut tracker = Self {
+            has_unknown_headsets: subjects
+                .iter()
+                .any(|subject| former.is_incomplete(*subject, oldest)),
+            subjects: subjects.clone(),
             revision: after.revision,
             previous_revision: (!restricted.is_empty()).then_some(before.revision),
             topology: after.topology.clone(),
             headsets,
+        };
+        for record in subjects.into_iter().flat_map(|subject| former.iter_headsets(subject, oldest))
+        {
+            if record.ended_at <= after.revision {
+                tracker.track_former_headset(
+                    record,
+                    !after.is_enrolled(record.owner.id, record.headset),
+                );
+            }
         }
+        tracker
+    }
+
+    /// Adds the headsets that were revoked before this node started, if a relay's revision is unknown.
+    /// `recorded` has every headset that was ever enrolled.
+    pub fn include_revoked(
+        &mut self,
+        recorded: impl Iterator<Item = HeadsetKey>,
+        snapshot: &Snapshot,
+        evidence: &Evidence,
+    ) {
+        if evidence.former_headsets.covers_revision(evidence.get_oldest_revision(snapshot)) {
+            return;
+        }
+        for (id, headset) in recorded.filter(|(id, headset)| !snapshot.is_enrolled(*id, *headset)) {
+            if let Some(owner) = snapshot.users.get(&id).cloned()
+                && [Subject::User(id), Subject::Cluster]
+                    .iter()
+                    .any(|subject| self.subjects.contains(subject))
+            {
+                self.track_former_headset(
+                    &FormerHeadset { owner, headset, ended_at: self.revision },
+                    true,
+                );
+            }
+        }
+    }
+
+    fn track_former_headset(&mut self, record: &FormerHeadset, is_revoked: bool) {
+        let tracked =
+            self.headsets.entry((record.owner.id, record.headset)).or_insert(TrackedHeadset {
+                user: record.owner.clone(),
+                headset: record.headset,
+                view_revision: record.ended_at,
+                rights_revision: None,
+                has_gain: false,
+                is_revoked,
+                is_lagging: true,
+            });
+        tracked.rights_revision = tracked.rights_revision.max(Some(record.ended_at));
     }
 
     /// Returns whether the change is in effect. `topology` is the present one.
@@ -103,15 +187,16 @@ impl EffectTracker {
         let settled =
             relays.map(|relay| evidence.get_relay_revisions(relay.id)?.get_settled(now)).min();
         let settled = settled.unwrap_or(Some(self.revision));
-        let is_enforced_by_headsets = self.headsets.iter().all(|tracked| {
-            let headset = || evidence.get_headset((tracked.user.id, tracked.headset));
-            tracked.rights_revision.is_none()
-                || tracked.rights_revision
-                    <= headset().and_then(|headset| headset.stored.get_settled(now))
-        });
+        let is_enforced_by_headsets = !self.has_unknown_headsets
+            && self.headsets.values().all(|tracked| {
+                let headset = || evidence.get_headset((tracked.user.id, tracked.headset));
+                tracked.rights_revision.is_none()
+                    || tracked.rights_revision
+                        <= headset().and_then(|headset| headset.stored.get_settled(now))
+            });
         let unreachable_sites = evidence.collect_unreachable_sites(topology);
         let mut may_hold_old_frames = settled < self.previous_revision;
-        for tracked in &mut self.headsets {
+        for tracked in self.headsets.values_mut() {
             let headset = evidence.get_headset((tracked.user.id, tracked.headset));
             let has_stored =
                 tracked.rights_revision <= headset.and_then(|headset| headset.stored.get_newest());
@@ -124,6 +209,13 @@ impl EffectTracker {
                     // Its relay may return with an older disk.
                     Contact::CutOff => needs_view || !has_stored,
                     Contact::Moved if needs_view && !is_enforced_by_headsets => true,
+                    // Any relay may return with an older disk, and only the headset's view stops it then.
+                    _ if !has_stored
+                        && !tracked.is_revoked
+                        && headset.is_some_and(|headset| headset.has_timed_out) =>
+                    {
+                        true
+                    }
                     // The headset may have been switched on after its site was cut off.
                     Contact::Moved | Contact::None => {
                         let is_home =
@@ -146,7 +238,7 @@ impl EffectTracker {
 
     /// Reflects the last call of [`Self::check_effect`].
     pub fn iter_lagging_headsets(&self) -> impl Iterator<Item = &TrackedHeadset> {
-        self.headsets.iter().filter(|tracked| tracked.is_lagging)
+        self.headsets.values().filter(|tracked| tracked.is_lagging)
     }
 
     /// Returns the relays that have not confirmed the change, reachable or not.
@@ -165,6 +257,46 @@ impl EffectTracker {
     fn iter_relays<'a>(&self, topology: &'a Topology) -> impl Iterator<Item = &'a Node> {
         topology.iter_nodes(Role::Relay).filter(|relay| self.topology.nodes.contains_key(&relay.id))
     }
+}
+
+/// Returns the user and the channels whose views must have what `operation` grants.
+fn collect_granted(operation: &Operation, after: &Snapshot) -> (Option<UserId>, Vec<ChannelId>) {
+    let user = operation.get_user_name().and_then(|name| after.find_user(name));
+    let channels = match operation {
+        Operation::Join(Join { listen_only: true, .. }) | Operation::UpdateUser(_) => Vec::new(),
+        Operation::Join(_) | Operation::UpdateChannel(_) | Operation::AddPatch(_) => {
+            collect_named_channels(operation, after)
+        }
+        Operation::Unmute(_) => Vec::from_iter(user.into_iter().flat_map(|user| {
+            user.iter_memberships().filter(|id| after.get_speak_right(user.id, *id).is_some())
+        })),
+        _ => return (None, Vec::new()),
+    };
+    (user.map(|user| user.id), channels)
+}
+
+/// Returns what `operation` ends, even where no present user loses a right by it.
+fn collect_ended(operation: &Operation, before: &Snapshot) -> Vec<Subject> {
+    match operation {
+        Operation::RemoveChannel(_) | Operation::RemovePatch(_) => {
+            let named = collect_named_channels(operation, before);
+            let links = named.iter().flat_map(|id| &before.channels[id].patches);
+            links.map(|link| link.channel).chain(named.clone()).map(Subject::Channel).collect()
+        }
+        Operation::RevokeHeadset(revocation) => {
+            Vec::from_iter(before.find_user(&revocation.user).map(|user| Subject::User(user.id)))
+        }
+        _ => Vec::new(),
+    }
+}
+
+fn collect_named_channels(operation: &Operation, snapshot: &Snapshot) -> Vec<ChannelId> {
+    let mut ids = Vec::new();
+    operation.visit_names(|kind, _, name| {
+        let channel = snapshot.find_channel(name).filter(|_| kind == EntityKind::Channel);
+        ids.extend(channel.map(|channel| channel.id));
+    });
+    ids
 }
 
 /// Returns whether user `id` may hear or speak somewhere in `old`, and not in `new`.

@@ -171,8 +171,12 @@ impl Client {
                 if health.ready || health.read_only && request.kind != RequestKind::Write {
                     return index;
                 }
-                if request.kind == RequestKind::StaleRead && !health.recovering {
-                    fallback.get_or_insert((index, Instant::now() + PROBE_GRACE_PERIOD));
+                if request.kind == RequestKind::StaleRead {
+                    let chosen =
+                        fallback.get_or_insert((index, Instant::now() + PROBE_GRACE_PERIOD));
+                    if !health.recovering {
+                        chosen.0 = index;
+                    }
                 }
                 *refusal_reason = health.message;
             } else if let Err(RequestError::Refused(cause)) = health

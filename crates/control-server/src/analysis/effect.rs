@@ -10,6 +10,13 @@ const MAX_LISTED_COUNT: usize = 100;
 
 /// Returns `None` if the audit log does not cover `version`.
 pub fn create_tracker(state: &NodeState, version: Version) -> Option<EffectTracker> {
+    let revision = state.resolve_version(version);
+    if state.snapshot.recovery.replaced_revisions.contains_key(&revision) {
+        return Some(EffectTracker::from_restore(
+            &state.rebuild_revision(revision)?,
+            &state.evidence,
+        ));
+    }
     let delta = &state.find_audit_record(version)?.delta;
     let before = state.snapshot_cache.rebuild_snapshot(state, delta.get_base_revision())?;
     let after = state.snapshot_cache.rebuild_snapshot(state, delta.get_revision())?;

@@ -62,6 +62,18 @@ pub fn authenticate_token(server: &Arc<Server>, state: &State, text: &str) -> Ht
     Ok(Caller { server, actor, permissions, session: Some(session), credential, bearer_token })
 }
 
+impl NodeState {
+    /// Returns whether the node may authenticate with no majority. Each revocation takes a version, so
+    /// a disk that may be old knows every revocation that its relays know, unless one is ahead of it.
+    pub fn has_current_credentials(&self) -> bool {
+        !self.status.may_be_rolled_back()
+            || self
+                .evidence
+                .find_newest_revision()
+                .is_some_and(|newest| newest <= self.snapshot.revision)
+    }
+}
+
 /// Lists `session` in the replicated state, and returns whether that was decided.
 pub async fn record_session(server: Arc<Server>, session: SignInSession) -> bool {
     let key = format!("session {} {}", session.id, server.control.get_state().snapshot.revision);
@@ -79,7 +91,7 @@ impl FromRequestParts<Arc<Server>> for Caller {
         // A recovering node's disk may hold revoked tokens, and a follower may lack a new one.
         let state = server.control.get_state();
         let mut caller = match authenticate_token(server, &state, &bearer_token) {
-            Ok(caller) if !state.status.may_be_rolled_back() => caller,
+            Ok(caller) if state.has_current_credentials() => caller,
             _ => authenticate_token(
                 server,
                 &*server.control.read_state_anonymously().await?,

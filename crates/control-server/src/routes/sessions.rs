@@ -38,7 +38,7 @@ async fn sign_in(
 ) -> JsonResult<IssuedToken> {
     let local_state = server.control.get_state();
     let (state, has_majority) = match server.control.read_state_anonymously().await {
-        Err(_) if !local_state.status.may_be_rolled_back() => (local_state, false),
+        Err(_) if local_state.has_current_credentials() => (local_state, false),
         result => (result?, true),
     };
     let account = state.find_account(&resolve_account_name(&state, &request.name));

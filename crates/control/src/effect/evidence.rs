@@ -222,6 +222,12 @@ impl Evidence {
         revisions.min().unwrap_or(Some(snapshot.revision))
     }
 
+    /// Returns the newest revision that a reachable relay has stored.
+    pub fn find_newest_revision(&self) -> Option<Revision> {
+        let relays = self.relays.iter().filter(|(id, _)| self.is_reachable(**id));
+        relays.filter_map(|(_, relay)| relay.stored.get_newest()).max()
+    }
+
     pub fn is_reachable(&self, relay: NodeId) -> bool {
         let relay = self.relays.get(&relay);
         relay.is_some_and(|relay| {

@@ -320,3 +320,37 @@ fn a_mute_waits_for_a_talker_who_fell_silent_without_leaving() {
     fixture.report_session(1, ANNA, Some((2, 2)));
     assert_eq!(fixture.check_effect(&mut mute), Ok(()));
 }
+
+#[test]
+fn a_change_of_who_gets_emergencies_waits_for_a_cut_off_headset() {
+    let mut fixture = Fixture::new();
+    fixture.cut_off_relay(&[BO]);
+    for (dispatcher, site) in [(true, None), (true, Some("North".into())), (false, None)] {
+        let (user, dispatcher) = ("Bo".into(), Some(dispatcher));
+        let update = operation::UpdateUser { user, dispatcher, site, ..Default::default() };
+        let mut tracker = fixture.apply_change(Operation::from(update));
+        fixture.advance_ms(1000);
+        assert_eq!(fixture.check_effect(&mut tracker), Err(vec![BO]));
+    }
+    // A headset that is off could start on the lagging relay.
+    (1..=2).for_each(|relay| fixture.report_session(relay, ANNA, None));
+    let [_, mut revocation] = [true, false].map(|dispatcher| {
+        let (user, dispatcher) = ("Anna".into(), Some(dispatcher));
+        let update = operation::UpdateUser { user, dispatcher, ..Default::default() };
+        fixture.apply_change(Operation::from(update))
+    });
+    fixture.advance_ms(1000);
+    assert_eq!(fixture.check_effect(&mut revocation), Err(vec![ANNA]));
+}
+
+#[test]
+fn a_drain_waits_for_its_own_relay_only() {
+    let mut fixture = Fixture::new();
+    fixture.cut_off_relay(&[]);
+    for (node, expected) in [("relay-1", false), ("relay-2", true)] {
+        let (node, draining) = (node.into(), Some(true));
+        let drain = operation::UpdateNode { node, draining, ..Default::default() };
+        let mut tracker = fixture.apply_change(Operation::from(drain));
+        assert_eq!(fixture.check_effect(&mut tracker).is_ok(), expected);
+    }
+}

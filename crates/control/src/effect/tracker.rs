@@ -40,6 +40,8 @@ pub struct EffectTracker {
     subjects: BTreeSet<Subject>,
     /// A lagging relay may serve a subject through a headset that is not in `headsets`.
     has_unknown_headsets: bool,
+    /// The relays that the change drains or undrains, for which no headset can confirm it.
+    drained_relays: Vec<NodeId>,
 }
 
 impl EffectTracker {
@@ -123,6 +125,14 @@ impl EffectTracker {
                 .iter()
                 .any(|subject| former.is_incomplete(*subject, oldest)),
             subjects: subjects.clone(),
+            drained_relays: Vec::from_iter(change.operations.iter().filter_map(|operation| {
+                match operation {
+                    Operation::UpdateNode(update) if update.draining.is_some() => {
+                        Some(after.topology.find_node(&update.node)?.id)
+                    }
+                    _ => None,
+                }
+            })),
             revision: after.revision,
             previous_revision: (!restricted.is_empty()).then_some(before.revision),
             topology: after.topology.clone(),
@@ -137,6 +147,16 @@ impl EffectTracker {
                 );
             }
         }
+        tracker
+    }
+
+    /// Tracks the restore that produced `restored`. It may have ended any right, so it waits for
+    /// every relay, and for each online headset.
+    pub fn from_restore(restored: &Snapshot, evidence: &Evidence) -> Self {
+        let mut before = restored.clone();
+        before.revision = Revision::default();
+        let mut tracker = Self::new(&before, restored, &Change::default(), evidence);
+        (tracker.has_unknown_headsets, tracker.previous_revision) = (true, Some(restored.revision));
         tracker
     }
 
@@ -233,6 +253,9 @@ impl EffectTracker {
         let is_enforced_by_relays =
             settled >= Some(self.revision) || (is_on_all_relays && !may_hold_old_frames);
         self.iter_lagging_headsets().next().is_none()
+            && !self
+                .iter_lagging_relays(evidence, topology)
+                .any(|relay| self.drained_relays.contains(&relay.id))
             && (is_enforced_by_relays || is_enforced_by_headsets)
     }
 
@@ -310,7 +333,10 @@ fn has_fewer_rights(old: &Snapshot, new: &Snapshot, id: UserId) -> bool {
             || (old.get_speak_right(id, *channel).is_some()
                 && new.get_speak_right(id, *channel).is_none())
     };
+    let loses_emergencies = old_user.dispatcher
+        && (!new_user.dispatcher || (new_user.site.is_some() && new_user.site != old_user.site));
     (new_user.muted && !old_user.muted)
+        || loses_emergencies
         || old_user.holder.is_some_and(|holder| new_user.holder != Some(holder))
         || old.collect_heard_channels(old_user).iter().any(loses_channel)
 }

@@ -9,6 +9,7 @@ use quayvox_routing::{Applied, Change, Revision, Snapshot, UserId};
 use super::alert_log::AlertEvent;
 use super::changes::prepare_change;
 use super::digests::{compute_fingerprint, digest_key};
+use super::enrolments::build_revocations;
 use super::inverse::build_inverse;
 use super::keys::KeyResult;
 use super::revocations::build_recovery_update;
@@ -202,7 +203,26 @@ impl State {
         let recovery = build_recovery_update(self, request, is_revocation);
         let mut applied = prepare_change(self, request, command, recovery.clone())?;
         if request.has_version_3_rules() {
-            applied = self.enrolments.replace_units(&self.snapshot, applied, recovery)?;
+            let mut operations = self.enrolments.replace_units(&self.snapshot, &applied);
+            // The command lacks a headset that was enrolled after its sender read the routes.
+            if let Some(user) =
+                command.revoked_user.and_then(|id| applied.snapshot.users.get(&UserId(id)))
+            {
+                operations.extend(build_revocations(user, &user.headsets));
+            }
+            if !operations.is_empty() {
+                let mut change = applied.delta.decode_change().map_err(reject_as_invalid)?;
+                change.operations.extend(operations);
+                applied = self
+                    .snapshot
+                    .apply_requested_change(&change, Some(recovery), true)
+                    .map_err(reject_as_invalid)?;
+            }
+            if applied.affected.topology {
+                let ids = applied.snapshot.topology.nodes.keys().copied();
+                self.upgraded_nodes
+                    .extend(ids.filter(|id| !self.snapshot.topology.nodes.contains_key(id)));
+            }
         }
         let badges = self.badges.apply_change(
             &applied,

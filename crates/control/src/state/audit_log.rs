@@ -103,7 +103,9 @@ impl AuditLog {
 
     /// Replays the records up to `revision`, so its time is linear in the log's length.
     pub(super) fn rebuild_revision(&self, revision: Revision) -> Option<Snapshot> {
-        let mut snapshot = self.bases.get_prev(&revision)?.1.clone();
+        let base =
+            self.bases.get_prev(&revision).filter(|(base, _)| base.lineage == revision.lineage);
+        let mut snapshot = base?.1.clone();
         let base = snapshot.revision;
         let mut records = self.iter_from(base).filter(|record| record.get_revision() > base);
         while snapshot.revision != revision {

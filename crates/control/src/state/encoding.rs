@@ -83,6 +83,8 @@ struct StateRecord {
     displaced_schedules: BTreeMap<String, i64>,
     #[prost(uint32, tag = 91)]
     rules_version: u32,
+    #[prost(uint32, repeated, tag = 92)]
+    upgraded_nodes: Vec<u32>,
 }
 
 /// One more protobuf field of a backup's `StateRecord`, from format 3 on.
@@ -160,6 +162,7 @@ impl State {
             administration_log: clone_records(self.administration_log.iter()),
             results: Vec::new(),
             alerts: self.alerts.iter_records().cloned().collect(),
+            upgraded_nodes: self.upgraded_nodes.iter().map(|node| node.0).collect(),
             removed_nodes: self.removed_nodes.iter().map(|node| node.0).collect(),
         };
         let mut bytes = [MAGIC, &[FORMAT_VERSION]].concat();
@@ -214,6 +217,7 @@ impl State {
             usage: Default::default(),
             administration_log: AdministrationLog::new(record.administration_log),
             alerts: record.alerts.iter().collect(),
+            upgraded_nodes: record.upgraded_nodes.into_iter().map(NodeId).collect(),
             removed_nodes: record.removed_nodes.into_iter().map(NodeId).collect(),
         };
         for base in record.audit_bases {

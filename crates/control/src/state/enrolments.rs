@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use imbl::OrdMap;
 use quayvox_routing::operation::{RevokeHeadset, SignOut};
-use quayvox_routing::{Applied, HeadsetId, NodeId, RecoveryUpdate, Snapshot, UserId, UserKind};
+use quayvox_routing::{Applied, HeadsetId, NodeId, Operation, Snapshot, User, UserId, UserKind};
 
 use super::changes::{SiteLimit, reject_browser_enrolment};
 use super::revocations::retain_records;
@@ -134,12 +134,7 @@ impl Enrolments {
     /// A pooled device is one unit, because each of its headsets acts as its holder. If `applied`
     /// enrols one, the same version revokes the earlier unit and the spare tokens, and signs out the
     /// earlier unit's holder.
-    pub(super) fn replace_units(
-        &mut self,
-        before: &Snapshot,
-        applied: Applied,
-        recovery: RecoveryUpdate,
-    ) -> Result<Applied, Rejection> {
+    pub(super) fn replace_units(&mut self, before: &Snapshot, applied: &Applied) -> Vec<Operation> {
         let (mut operations, mut enrolled_ids) = (Vec::new(), BTreeSet::new());
         let users = applied.affected.users.iter().filter_map(|id| applied.snapshot.users.get(id));
         for device in users.filter(|user| user.kind == UserKind::Device) {
@@ -147,12 +142,9 @@ impl Enrolments {
                 && !before.is_enrolled(device.id, *newest)
             {
                 enrolled_ids.insert(Some(device.id.0));
-                let label = device.name.to_string();
-                let revocations =
-                    earlier.iter().map(|id| RevokeHeadset { user: label.clone(), headset: id.0 });
-                operations.extend(revocations.map(Into::into));
+                operations.extend(build_revocations(device, earlier));
                 if device.holder.is_some() && !earlier.is_empty() {
-                    operations.push(SignOut { device: label }.into());
+                    operations.push(SignOut { device: device.name.to_string() }.into());
                 }
             }
         }
@@ -163,12 +155,7 @@ impl Enrolments {
                 }
             }
         }
-        if operations.is_empty() {
-            return Ok(applied);
-        }
-        let mut change = applied.delta.decode_change().map_err(reject_as_invalid)?;
-        change.operations.append(&mut operations);
-        before.apply_requested_change(&change, Some(recovery), true).map_err(reject_as_invalid)
+        operations
     }
 
     /// Records the headsets that `applied` adds to `before`. Fails if one was revoked earlier.
@@ -206,6 +193,11 @@ impl Enrolments {
         self.headsets = records;
         Ok(())
     }
+}
+
+pub(super) fn build_revocations(user: &User, headsets: &[HeadsetId]) -> Vec<Operation> {
+    let ids = headsets.iter();
+    ids.map(|id| RevokeHeadset { user: user.name.to_string(), headset: id.0 }.into()).collect()
 }
 
 impl EnrolmentToken {

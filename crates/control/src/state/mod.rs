@@ -84,6 +84,8 @@ pub struct State {
     pub administration_log: AdministrationLog,
     /// Their certificates are no longer accepted.
     pub removed_nodes: OrdSet<NodeId>,
+    /// Added under rules version 3 or later, so they never ran version 0.1.0.
+    upgraded_nodes: OrdSet<NodeId>,
     pub(crate) results: keys::KeyResults,
     usage: limits::UsageCache,
 }
@@ -124,7 +126,8 @@ impl State {
         let outdated = self.snapshot.topology.iter_nodes(Role::Relay).find(|relay| {
             let mut tokens = self.enrolments.tokens.values();
             !evidence.is_upgraded(relay.id).unwrap_or_else(|| {
-                self.certificates.find_record((*relay).into()).is_some()
+                self.upgraded_nodes.contains(&relay.id)
+                    || self.certificates.find_record((*relay).into()).is_some()
                     || tokens.any(|token| token.node == Some(relay.id.0) && token.origin.is_some())
             })
         });
@@ -136,15 +139,30 @@ impl State {
         })
     }
 
-    /// Searches the current lineage.
+    /// Returns the revision that `version` denotes since the last restore. A forced recovery starts a
+    /// lineage, but keeps the versions.
+    pub fn resolve_version(&self, version: Version) -> Revision {
+        let mut revision = Revision { version, ..self.snapshot.revision };
+        for (first, replaced) in self.snapshot.recovery.replaced_revisions.iter().rev() {
+            if first.lineage == revision.lineage
+                && first.version == replaced.version
+                && version <= first.version
+            {
+                revision.lineage = replaced.lineage;
+            }
+        }
+        revision
+    }
+
     pub fn find_audit_record(&self, version: Version) -> Option<Arc<AuditRecord>> {
-        let revision = Revision { version, ..self.snapshot.revision };
+        let revision = self.resolve_version(version);
         self.audit.iter_from(revision).next().filter(|record| record.get_revision() == revision)
     }
 
-    /// Returns the current lineage's snapshot at `version`, if the audit log reaches back that far.
+    /// Returns the snapshot at `version`, if the audit log reaches back that far.
     pub fn rebuild_snapshot(&self, version: Version) -> Option<Snapshot> {
         self.rebuild_revision(Revision { version, ..self.snapshot.revision })
+            .or_else(|| self.rebuild_revision(self.resolve_version(version)))
     }
 
     pub fn rebuild_revision(&self, revision: Revision) -> Option<Snapshot> {

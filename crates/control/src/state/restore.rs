@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use quayvox_protocol::distribution::Update;
-use quayvox_routing::{Lineage, Revision, SiteId, Snapshot, UserId, Version};
+use quayvox_routing::{Lineage, NodeId, Revision, SiteId, Snapshot, UserId, Version};
 
 use super::revocations::{adopt_revocations, build_recovery_update, retain_records};
 use super::validation::reject_as_invalid;
@@ -76,6 +76,7 @@ impl State {
         if request.has_format_3_rules() {
             restored.administration_log.merge_records(&self.administration_log);
         }
+        restored.upgraded_nodes = self.upgraded_nodes.clone();
         restored.removed_nodes = self.removed_nodes.clone();
         // A restore must not revive a revoked or used token, or repeat a schedule that has run.
         restored.principals.tokens = self.principals.tokens.clone();
@@ -235,6 +236,8 @@ impl State {
         let base = self.snapshot.clone();
         let snapshot = update.snapshot.as_ref().and_then(|bytes| Snapshot::decode(bytes).ok());
         if let Some(snapshot) = snapshot.filter(|snapshot| snapshot.revision > base.revision) {
+            let ids = (1..).map(NodeId).filter(|id| !snapshot.topology.nodes.contains_key(id));
+            self.removed_nodes.extend(ids.take_while(|id| snapshot.has_removed_node(*id)));
             self.replace_snapshot(snapshot);
         }
         for delta in &update.deltas {

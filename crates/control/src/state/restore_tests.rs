@@ -230,3 +230,65 @@ fn a_restore_entry_of_rules_version_2_keeps_the_backups_version() {
     let revision = port.apply_request(Request { rules_version: 2, ..request }).unwrap();
     assert_eq!([revision.version, port.get_user("Anna").holding_changed_at], [version; 2]);
 }
+
+#[test]
+fn a_revocation_includes_a_headset_that_was_enrolled_after_its_read() {
+    let mut port = Port::new();
+    let change = Change::from_iter([RevokeHeadset { user: "Anna".into(), headset: 1 }]);
+    let revoked_user = Some(port.get_user("Anna").id.0);
+    port.apply_operation(AddHeadset { user: "Anna".into(), headset: 2 });
+    port.apply_command(ChangeCommand { revoked_user, ..ChangeCommand::new(&change) }).unwrap();
+    assert_eq!(port.get_user("Anna").headsets, []);
+}
+
+#[test]
+fn a_node_stays_removed_after_a_rollback() {
+    let mut port = Port::new();
+    port.state = super::tests::create_state();
+    let old = port.state.clone();
+    port.apply_operation(crate::tests::cluster::build_add_node(2, Role::Relay));
+    port.apply_operation(RemoveNode { node: "node2".into() });
+    for state in adopt_state(&old, &port.state) {
+        assert!(state.removed_nodes.iter().eq([&NodeId(2)]));
+    }
+}
+
+#[test]
+fn a_relay_that_this_release_added_is_upgraded_with_no_enrolment_token() {
+    let mut port = Port::new();
+    port.state = super::tests::create_state();
+    let backup = port.take_backup();
+    port.apply_operation(crate::tests::cluster::build_add_node(2, Role::Relay));
+    port.restore_backup(&backup, false);
+    assert_eq!(port.state.require_upgraded_relays(&Evidence::default()), Ok(()));
+}
+
+#[test]
+fn a_restore_keeps_the_enrolment_tokens_that_are_valid_now() {
+    let mut port = Port::new();
+    for (text, name) in [("valid", "Anna"), ("revoked", "Anna"), ("removed", "Bo")] {
+        let (hash, user) = (hash_token(text), Some(port.get_user(name).id.0));
+        let token = EnrolmentToken { hash, user, expires_at_ms: i64::MAX, ..Default::default() };
+        port.apply_command(Command::AddEnrolmentToken(token)).unwrap();
+    }
+    let backup = port.take_backup();
+    port.apply_command(Command::RevokeEnrolmentToken(hash_token("revoked"))).unwrap();
+    port.apply_operation(RemoveUser { user: "Bo".into() });
+    port.restore_backup(&backup, true);
+    assert!(port.state.enrolments.tokens.keys().eq([&hash_token("valid")]));
+}
+
+#[test]
+fn versions_keep_their_audit_records_through_a_forced_recovery_but_not_a_restore() {
+    let mut port = Port::new();
+    let (backup, revision) = (port.take_backup(), port.state.snapshot.revision);
+    let find_revision =
+        |port: &Port| Some(port.state.find_audit_record(revision.version)?.get_revision());
+    for name in ["Carl", "Dora"] {
+        port.state.start_lineage(0);
+        port.apply_operation(Operation::add_user(name));
+        assert_eq!(find_revision(&port), Some(revision));
+    }
+    port.restore_backup(&backup, false);
+    assert_eq!(find_revision(&port), None);
+}

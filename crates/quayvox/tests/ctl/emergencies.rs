@@ -47,3 +47,21 @@ fn an_emergency_outlives_its_sender_and_restarts_and_stays_on_record() {
         alerts[0]["acknowledged_by"] == "Dora"
     });
 }
+
+#[test]
+fn a_rebooted_control_node_with_no_majority_lists_and_acknowledges_an_emergency() {
+    let mut cluster = DevCluster::start(&[]);
+    cluster.run_line("user add Anna");
+    let mut anna = cluster.start_headset("Anna");
+    cluster.wait_until_healthy();
+    let survivor = &cluster.kill_majority()[0];
+    cluster.kill_node(survivor);
+    let config_path = cluster.get_log_path(survivor).with_file_name("node.toml");
+    std::fs::remove_dir_all(quayvox_node::NodeConfig::load(&config_path).unwrap().runtime_dir)
+        .unwrap();
+    cluster.restart_node(survivor);
+    send_command(&mut anna, "emergency");
+    let alerts = cluster.wait_for_result("alert list", |alerts| alerts[0]["user_name"] == "Anna");
+    cluster.run_line(&format!("alert acknowledge {}", get_text(&alerts[0]["id"])));
+    cluster.wait_for_headset_event("Anna", "emergency_acknowledged");
+}

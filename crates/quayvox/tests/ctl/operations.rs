@@ -204,3 +204,16 @@ fn changes_that_relays_return_after_a_rollback_have_unknown_times() {
     let explanation = cluster.run_line(&format!("explain Anna Anna --at {since}"));
     assert!(explanation["reasons"].to_string().contains("another version may have held"));
 }
+
+#[test]
+fn restore_waits_for_each_relay_and_ignores_no_precondition() {
+    let cluster = DevCluster::start(&[]);
+    cluster.run_lines(&["user add Anna", "backup --output backup"]);
+    for line in ["restore backup --confirm", "undo 2"] {
+        cluster.expect_failure(&format!("{line} --expected-version 1"), 2, "--expected-version");
+    }
+    assert_eq!(cluster.run_line("restore backup --confirm --wait")["in_effect"], true);
+    let relay = &cluster.list_node_names(Role::Relay)[0];
+    cluster.kill_node(relay);
+    cluster.expect_failure("restore backup --confirm --wait --timeout-ms 8000", 5, "version");
+}

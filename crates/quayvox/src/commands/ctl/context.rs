@@ -27,7 +27,7 @@ pub struct GlobalOptions {
     /// Print JSON
     #[arg(long, global = true)]
     pub json: bool,
-    /// Return once each affected online headset has applied the change
+    /// Return once the change is in effect: no headset can use the old routes
     #[arg(long, global = true)]
     pub wait: bool,
     /// Allow ending someone's speech or hearing in a safety-critical channel that is in use

@@ -117,9 +117,32 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let key = arguments.options.key.clone().unwrap_or_else(quayvox_api::generate_key);
     let is_json = arguments.options.json;
-    let context = Context::new(arguments.options, key.clone());
+    let context = check_preconditions(&arguments.command, &arguments.options)
+        .and_then(|()| Context::new(arguments.options, key.clone()));
     let result = runtime.block_on(dispatch_command(arguments.command, context, is_json));
     Ok(result.map_or_else(|error| report_error(&error, &key), |()| ExitCode::SUCCESS))
+}
+
+/// Refuses a version precondition that `command` would change the cluster without checking.
+fn check_preconditions(command: &Command, options: &GlobalOptions) -> anyhow::Result<()> {
+    let (takes_expected_version, takes_base_version) = match command {
+        Command::Change(changes::ChangeCommand::Undo { .. })
+        | Command::Recovery(_)
+        | Command::Enrolment(_)
+        | Command::Ca(_)
+        | Command::Recording(_) => (false, false),
+        Command::Access(_) | Command::Schedule(_) => (false, true),
+        _ => (true, true),
+    };
+    if options.expected_version.is_some() && !takes_expected_version {
+        return Err(
+            CommandError::Usage("this command cannot check --expected-version; omit it").into()
+        );
+    }
+    if options.base_version.is_some() && !takes_base_version {
+        return Err(CommandError::Usage("this command cannot check --base-version; omit it").into());
+    }
+    Ok(())
 }
 
 async fn dispatch_command(

@@ -71,7 +71,7 @@ async fn restore_backup(
     let backup = std::fs::read(path).with_context(|| format!("cannot read {path:?}"))?;
     ensure!(
         context.options.confirm,
-        "a restore discards every change since the backup, and their audit records; \
+        "a restore discards every change since the backup; \
          take a new backup, then pass --confirm"
     );
     let request = Request::post_bytes("/v1/restore", "application/octet-stream", backup.into());
@@ -80,6 +80,9 @@ async fn restore_backup(
         revive_removed_users,
         confirmed: true,
     });
+    if context.options.wait {
+        return context.report_change(context.get_client().fetch_json(request).await?).await;
+    }
     context
         .print_response(request, |restored: &Acknowledgement| {
             format!("acknowledged: version {} of lineage {}", restored.version, restored.lineage)

@@ -310,7 +310,7 @@ fn a_mute_waits_for_a_talker_who_fell_silent_without_leaving() {
     let mut fixture = Fixture::new();
     let silent = SessionReport { user: ANNA, headset: 7, is_attached: true, ..Default::default() };
     for relay in 1..=2 {
-        fixture.send_reports(relay, vec![silent.clone()]);
+        fixture.send_reports(relay, vec![silent]);
         fixture.report_session(relay, ANNA, None);
     }
     let mut mute = fixture.apply_change(Operation::mute_user("Anna"));

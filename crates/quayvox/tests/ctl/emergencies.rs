@@ -56,9 +56,7 @@ fn a_rebooted_control_node_with_no_majority_lists_and_acknowledges_an_emergency(
     cluster.wait_until_healthy();
     let survivor = &cluster.kill_majority()[0];
     cluster.kill_node(survivor);
-    let config_path = cluster.get_log_path(survivor).with_file_name("node.toml");
-    std::fs::remove_dir_all(quayvox_node::NodeConfig::load(&config_path).unwrap().runtime_dir)
-        .unwrap();
+    std::fs::remove_dir_all(&cluster.get_node(survivor).runtime_dir).unwrap();
     cluster.restart_node(survivor);
     send_command(&mut anna, "emergency");
     let alerts = cluster.wait_for_result("alert list", |alerts| alerts[0]["user_name"] == "Anna");

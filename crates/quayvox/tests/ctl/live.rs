@@ -259,5 +259,18 @@ fn with_one_relay_unreachable_a_mute_needs_each_headset_of_its_user() {
     drop(headsets);
     cluster.expect_failure("mute Bo --confirm --wait --timeout-ms 4500", 5, "Bo (last seen");
     cluster.signal_node("relay-0-0", libc::SIGCONT);
+    // Bo's headset was killed, which looks like one that is out of range and still has its old view.
+    let version = cluster.run_line("mute Bo --confirm")["version"].clone();
+    let effect = cluster.wait_for_result(&format!("effect {version}"), |effect| {
+        effect["lagging_relays"] == json!([]) && effect["lagging_headset_count"] == 1
+    });
+    assert_eq!(effect["in_effect"], false);
+    assert_eq!(effect["lagging_headsets"][0]["user"], "Bo");
+    let mut command =
+        create_command(&["headset", "--input", "none", "--output", "none", "--credentials"]);
+    command.arg(cluster.get_path("Bo.json")).stdin(std::process::Stdio::piped());
+    let mut headset = ChildGuard::spawn(command.stdout(std::process::Stdio::null()));
+    cluster.run_lines(&["mute Bo --confirm --wait", "unmute Bo --wait"]);
+    headset.stop_with_signal(libc::SIGTERM);
     cluster.run_line("mute Bo --confirm --wait");
 }

@@ -111,6 +111,8 @@ fn prepare_run(state: &NodeState, schedule: &ScheduledChange) -> anyhow::Result<
             return Ok(ScheduledRun { error, report: encode_json(&report), ..run });
         }
     };
+    let mut command = ChangeCommand::new(&change);
+    SafetyRisks::from_snapshot(state, &after).guard_command(&mut command);
     if !held_back.is_empty() {
         report.record_held_back(&held_back, snapshot, after);
         run.held_back = Some(Change { operations: held_back }.encode().into());
@@ -118,7 +120,7 @@ fn prepare_run(state: &NodeState, schedule: &ScheduledChange) -> anyhow::Result<
     run.change = (!change.operations.is_empty()).then(|| ChangeCommand {
         base_version: Some(snapshot.revision.version.0),
         conflict_rule: conflict_rule.into(),
-        ..ChangeCommand::new(&change)
+        ..command
     });
     Ok(ScheduledRun { report: encode_json(&report), ..run })
 }

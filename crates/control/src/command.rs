@@ -241,6 +241,12 @@ pub struct ChangeCommand {
     pub confirmed_schedule: Option<String>,
     #[prost(message, optional, boxed, tag = 15)]
     pub badges: Option<Box<crate::BadgeHashes>>,
+    /// A conflict if `change` causes a loss in a safety-critical channel outside `idle_channels`.
+    #[prost(bool, tag = 16)]
+    pub is_unconfirmed: bool,
+    /// The ids of the channels with a loss that were not in use when `change` was checked.
+    #[prost(uint32, repeated, tag = 17)]
+    pub idle_channels: Vec<u32>,
 }
 
 /// Which changes to a named user, after `base_version`, are conflicts.

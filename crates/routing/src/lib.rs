@@ -15,6 +15,7 @@ mod editor;
 mod entities;
 mod gate;
 mod ids;
+mod losses;
 mod names;
 mod numbers;
 pub mod operation;
@@ -43,6 +44,7 @@ pub use editor::{
 pub use entities::{Call, Channel, ChannelSlice, PatchLink, Speaker, User, UserKind};
 pub use gate::{Denial, Route, SpeakRight, Verdict, evaluate_gate};
 pub use ids::*;
+pub use losses::{Loss, collect_route_losses};
 pub use names::{EntityKind, MAX_NAME_LENGTH, fold_name, normalize_name};
 pub use numbers::{MAX_NUMBER_LENGTH, fold_number, fold_reference, normalize_number, qualify_name};
 pub use operation::{Change, Operation, PublicOperation};

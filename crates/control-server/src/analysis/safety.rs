@@ -3,8 +3,10 @@
 
 use std::collections::BTreeSet;
 
+use quayvox_control::ChangeCommand;
 use quayvox_routing::{
-    Change, Channel, ChannelId, HeadsetId, Operation, SiteId, Snapshot, User, UserId,
+    Change, Channel, ChannelId, HeadsetId, Loss, Operation, SiteId, Snapshot, User, UserId,
+    collect_route_losses,
 };
 
 use super::held_back::HeldBackOperations;
@@ -12,24 +14,29 @@ use crate::state::NodeState;
 
 const MAX_DESCRIBED_LOSS_COUNT: usize = 50;
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Loss {
-    /// The channel is no longer safety-critical, so its members get no alarms.
-    Supervision,
-    Membership(UserId),
-    Speech(UserId),
-    Headset(UserId),
-}
-
 /// The losses that need a dispatcher's confirmation.
 pub struct SafetyRisks<'a> {
     state: &'a NodeState,
     losses: BTreeSet<(ChannelId, Loss)>,
+    /// The channels whose losses need none, because nobody uses the channel or the lost headset.
+    idle_channels: BTreeSet<ChannelId>,
 }
 
 impl<'a> SafetyRisks<'a> {
     pub fn from_snapshot(state: &'a NodeState, after: &Snapshot) -> Self {
-        Self { state, losses: collect_losses(state, &state.snapshot, after) }
+        let before = &state.snapshot;
+        let all_losses =
+            collect_route_losses(before, [before, after], &after.diff(before), |_, _, _| true);
+        let losses = collect_losses(state, before, after);
+        let [all_channels, used_channels] = [&all_losses, &losses]
+            .map(|losses| BTreeSet::from_iter(losses.iter().map(|(id, _)| *id)));
+        Self { state, losses, idle_channels: &all_channels - &used_channels }
+    }
+
+    /// Makes `command` a conflict if a concurrent change gives it a loss in another channel.
+    pub fn guard_command(&self, command: &mut ChangeCommand) {
+        command.is_unconfirmed = true;
+        command.idle_channels = self.idle_channels.iter().map(|id| id.0).collect();
     }
 
     /// An invalid change has no risk, because it never applies.
@@ -38,7 +45,7 @@ impl<'a> SafetyRisks<'a> {
             .then(|| state.snapshot.apply_change(&Change { operations: operations.into() }));
         match applied {
             Some(Ok(applied)) => Self::from_snapshot(state, &applied.snapshot),
-            _ => Self { state, losses: BTreeSet::new() },
+            _ => Self { state, losses: BTreeSet::new(), idle_channels: BTreeSet::new() },
         }
     }
 
@@ -90,7 +97,7 @@ impl<'a> SafetyRisks<'a> {
         };
         let (mut snapshot, mut accepted) = (self.state.snapshot.clone(), Vec::new());
         let mut held_back = HeldBackOperations::default();
-        for operation in operations {
+        for operation in operations.iter().cloned() {
             let after = snapshot.apply_change(&operation.clone().into()).ok();
             let is_independent = !held_back.blocks_operation(&snapshot, &operation);
             let after = after.filter(|_| is_independent).map(|applied| applied.snapshot);
@@ -106,6 +113,10 @@ impl<'a> SafetyRisks<'a> {
                 }
                 None => held_back.push_operation(&snapshot, operation),
             }
+        }
+        // A loss that the batch reverts remains if the operation that reverts it is held back.
+        if !collect_losses(self.state, &self.state.snapshot, &snapshot).is_empty() {
+            return (Vec::new(), operations);
         }
         (accepted, held_back.operations)
     }
@@ -123,39 +134,13 @@ fn collect_losses(
 ) -> BTreeSet<(ChannelId, Loss)> {
     let affected = after.diff(before);
     let unreachable_sites = state.evidence.collect_unreachable_sites(&state.snapshot.topology);
-    let is_safety_critical = |snapshot: &Snapshot, id: &ChannelId| {
-        snapshot.channels.get(id).is_some_and(|channel| channel.safety_critical)
-    };
-    let unsupervised = affected
-        .channels
-        .iter()
-        .filter(|id| is_safety_critical(before, id) && !is_safety_critical(after, id));
-    let mut losses: BTreeSet<_> = unsupervised.map(|id| (*id, Loss::Supervision)).collect();
-    for user in affected.users.iter().filter_map(|id| before.users.get(id)) {
-        for &id in user.channels.iter().filter(|id| is_safety_critical(&state.snapshot, id)) {
-            let can_speak = |snapshot: &Snapshot| {
-                snapshot.get_speak_right(user.id, id).is_some_and(|right| !right.muted)
-            };
-            if after.channels.get(&id).is_none_or(|channel| !channel.listeners.contains(&user.id)) {
-                losses.insert((id, Loss::Membership(user.id)));
-            } else if can_speak(before) && !can_speak(after) {
-                losses.insert((id, Loss::Speech(user.id)));
-            }
-            let channel = &state.snapshot.channels[&id];
-            let loses_headset = iter_possible_headsets(state, &unreachable_sites, user, channel)
-                .any(|(owner, headset)| {
-                    let [old, new] =
-                        [before, after].map(|side| side.resolve_headset(owner, headset));
-                    old == Some(user.id) && new != old
-                });
-            losses.extend(loses_headset.then_some((id, Loss::Headset(user.id))));
-        }
-    }
+    let mut losses =
+        collect_route_losses(&state.snapshot, [before, after], &affected, |user, channel, lost| {
+            iter_possible_headsets(state, &unreachable_sites, user, channel)
+                .any(|headset| headset == lost)
+        });
     let mut channels: BTreeSet<_> = losses.iter().map(|(id, _)| *id).collect();
-    channels.retain(|id| {
-        is_safety_critical(&state.snapshot, id)
-            && is_in_use(state, &unreachable_sites, &state.snapshot.channels[id])
-    });
+    channels.retain(|id| is_in_use(state, &unreachable_sites, &state.snapshot.channels[id]));
     losses.retain(|(id, _)| channels.contains(id));
     losses
 }

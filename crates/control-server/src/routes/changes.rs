@@ -43,7 +43,7 @@ async fn post_change(
 pub async fn submit_change(
     caller: &Dispatcher,
     request: ChangeRequest,
-    template: ChangeCommand,
+    mut template: ChangeCommand,
 ) -> HttpResult<Acknowledgement> {
     let ChangeRequest { key, mut operations, badges, expected_version, base_version, confirmed } =
         request;
@@ -71,7 +71,9 @@ pub async fn submit_change(
                     .try_for_each(|version| state.check_base_version(*version))
                     .map_err(reject_as_conflict)?;
                 if !confirmed {
-                    require_no_risk(&SafetyRisks::from_operations(&state, &change.operations))?;
+                    let risks = SafetyRisks::from_operations(&state, &change.operations);
+                    require_no_risk(&risks)?;
+                    risks.guard_command(&mut template);
                 }
             }
         }

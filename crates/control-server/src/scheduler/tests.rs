@@ -235,6 +235,13 @@ fn held_back_operations_keep_the_crew_and_then_give_the_result_of_the_batch() {
         vec![remove_user("Bo"), add_person("Bo", "9"), join_channel("Bo", "Gate")],
         vec![departure(), add_listener("Anna", "Yard")],
         vec![departure(), remove_channel("Yard")],
+        vec![
+            Operation::move_user("Bo", "Lift", "Gate"),
+            Operation::move_user("Anna", "Lift", "Yard"),
+            remove_channel("Yard"),
+            rename_channel("Gate", "Yard"),
+            Operation::move_user("Bo", "Yard", "Lift"),
+        ],
         vec![departure(), add_person("Anna", "9")],
         vec![departure(), rename_channel("Yard", "Old"), rename_channel("Gate", "Yard")],
     ] {

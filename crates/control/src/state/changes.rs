@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use quayvox_routing::{
     Applied, ApplyChangeError, Change, Channel, EntityKind, NameUse, Operation, RecoveryUpdate,
-    SiteId, Snapshot, User, UserKind, Version, describe_operation, fold_name,
+    SiteId, Snapshot, User, UserKind, Version, collect_route_losses, describe_operation, fold_name,
 };
 
 use super::merge::rebase_change;
@@ -69,6 +69,9 @@ pub(super) fn prepare_change(
         .apply_requested_change(&change, Some(recovery), request.has_format_3_rules())
         .map_err(|error| reject_as_invalid(describe_change_error(&change, error)))?;
     check_sites(request, &change, before, &applied)?;
+    if command.is_unconfirmed && request.has_version_3_rules() {
+        check_losses(command, before, &applied)?;
+    }
     if !matches!(request.command, Some(Command::StartVoice(_))) {
         let is_new = |user: &User| user.headsets.iter().any(|id| !before.is_enrolled(user.id, *id));
         if let Some(user) = applied.snapshot.iter_browser_users().find(|user| is_new(user)) {
@@ -77,6 +80,26 @@ pub(super) fn prepare_change(
     }
     check_nodes(&before.topology, &applied.snapshot.topology, request.availability.as_ref())?;
     Ok(applied)
+}
+
+/// Fails if a change that committed after the risk check of `command` has given it a new risk.
+fn check_losses(
+    command: &ChangeCommand,
+    before: &Snapshot,
+    applied: &Applied,
+) -> Result<(), Rejection> {
+    let losses =
+        collect_route_losses(before, [before, &applied.snapshot], &applied.affected, |_, _, _| {
+            true
+        });
+    let idle_channels = BTreeSet::from_iter(&command.idle_channels);
+    match losses.iter().find(|(id, _)| !idle_channels.contains(&id.0)) {
+        Some((id, _)) => Err(RejectionKind::Conflict.with_message(format!(
+            "safety-critical channel {:?} has just changed, so this may need confirmation; review that change first",
+            before.channels[id].name
+        ))),
+        None => Ok(()),
+    }
 }
 
 pub(super) fn reject_browser_enrolment(user: &User) -> Rejection {

@@ -20,6 +20,7 @@ pub(super) fn compute_fingerprint(request: &Request) -> u32 {
         }
         Command::Change(change) => {
             (change.expected_version, change.base_version) = (None, None);
+            (change.is_unconfirmed, change.idle_channels) = Default::default();
             change.change = change.unresolved_change.take().unwrap_or(change.change.clone());
         }
         // Its key holds a random nonce, and its versions depend on the relay that passed it on.

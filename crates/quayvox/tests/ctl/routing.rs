@@ -70,10 +70,17 @@ fn undo_reverts_a_change_unless_it_would_overwrite_a_later_one() {
     assert_eq!(cluster.run_line("user show Åse")["listen_only_channels"], json!(["Kaj"]));
     for (first, second) in [
         ("mute Åse", "leave Åse Kaj"),
-        ("channel update Kaj --priority true", "channel update Kaj --safety-critical true"),
+        ("channel update Kaj --priority true", "channel update Kaj --evacuation true"),
+        (
+            "channel update Kaj --safety-critical true",
+            "channel update Kaj --safety-critical false|channel update Kaj --safety-critical true",
+        ),
         ("channel add Port", "join Søren Port"),
         ("move Søren --from Kaj --to Kran", "join Søren Kran --listen-only"),
-        ("user update Søren --dispatcher true", "user update Søren --site site-0"),
+        (
+            "user update Søren --dispatcher true",
+            "user update Søren --dispatcher false|user update Søren --dispatcher true",
+        ),
         ("leave Søren Port", "join Søren Port|leave Søren Port"),
         ("user add Bo", "user credentials Bo --output bo.json"),
     ] {
@@ -253,4 +260,55 @@ fn times_mean_the_zone_that_is_named() {
         "audit --since {since} --until {until} --time-zone Asia/Kathmandu --output audit.csv"
     ));
     assert!(std::fs::read_to_string(cluster.get_path("audit.csv")).unwrap().contains("Søren"));
+}
+
+#[test]
+fn undo_conflicts_with_a_later_mute_or_join_that_repeats_the_change() {
+    let cluster = start_cluster();
+    for line in ["mute Åse", "unmute Åse", "join Åse Kran"] {
+        let undo = format!("undo {}", cluster.run_line(line)["version"]);
+        cluster.run_line(line);
+        cluster.expect_failure(&undo, 1, "was changed");
+    }
+}
+
+#[test]
+fn undo_of_a_setting_keeps_later_changes_to_other_settings() {
+    let cluster = start_cluster();
+    let get_undo = |line| format!("undo {}", cluster.run_line(line)["version"]);
+    let undo = get_undo("channel update Kaj --priority true");
+    cluster.run_lines(&["channel update Kaj --safety-critical true --name Skib", &undo]);
+    let channel = cluster.run_line("channel show Skib");
+    assert_eq!([&channel["priority"], &channel["safety_critical"]], [false, true]);
+
+    let undo = get_undo("user update Søren --dispatcher true");
+    cluster.run_lines(&["user update Søren --site site-0", &undo]);
+    let user = cluster.run_line("user show Søren");
+    assert_eq!([&user["dispatcher"], &user["site"]], [&json!(false), &json!("site-0")]);
+}
+
+#[test]
+#[cfg(feature = "sound")]
+fn unconfirmed_mute_never_commits_after_a_concurrent_join_to_a_lift() {
+    let cluster = start_cluster();
+    cluster.run_lines(&["channel update Kaj --safety-critical true", "user add Bo"]);
+    let _headsets = ["Søren", "Åse"].map(|user| cluster.start_headset(user));
+    let client = cluster.create_client();
+    let post_change = async |operations: Value, confirmed: bool| {
+        let body = json!({"key": quayvox_api::generate_key(), "operations": operations, "confirmed": confirmed});
+        let reply =
+            client.fetch_json::<Value>(quayvox_api::Request::post_json("/v1/changes", &body));
+        reply.await.ok()?["version"].as_u64()
+    };
+    let [join, leave] =
+        ["join", "leave"].map(|op| json!({"op": op, "user": "Bo", "channel": "Kaj"}));
+    let [mute, unmute] = ["mute", "unmute"].map(|op| json!({"op": op, "user": "Bo"}));
+    block_on(async {
+        for _ in 0..30 {
+            let (join_version, mute_version) =
+                tokio::join!(post_change(json!([join]), false), post_change(json!([mute]), false));
+            assert!(mute_version < join_version, "mute {mute_version:?}, join {join_version:?}");
+            post_change(json!([leave, unmute]), true).await.unwrap();
+        }
+    });
 }

@@ -2,8 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use quayvox_routing::operation::{Join, Move};
-use quayvox_routing::{Change, EntityKind, NameKey, Operation, fold_name};
+use quayvox_routing::{Change, EntityKind, NameKey, Operation};
 
 use super::{fold_channel_names, search_recent_changes};
 use crate::{Rejection, RejectionKind, State};
@@ -16,9 +15,6 @@ pub struct LaterEdits {
     base_version: u64,
     changed_names: BTreeSet<NameKey>,
     fields: BTreeSet<Field>,
-    /// Each user who joined a safety-critical channel, with the channel's folded name.
-    safety_critical_joins: BTreeSet<(NameKey, String)>,
-    has_new_safety_critical_channel: bool,
 }
 
 impl LaterEdits {
@@ -27,18 +23,6 @@ impl LaterEdits {
         search_recent_changes(state, base_version, |operation| {
             edits.changed_names.extend(operation.list_changed_names());
             edits.fields.extend(list_fields(operation));
-            match operation {
-                Operation::Join(Join { user, channel: name, .. })
-                | Operation::Move(Move { user, to: name, .. })
-                    if state.snapshot.find_channel(name).is_some_and(|to| to.safety_critical) =>
-                {
-                    edits.safety_critical_joins.insert((build_user_key(user), fold_name(name)));
-                }
-                Operation::UpdateChannel(update) if update.safety_critical == Some(true) => {
-                    edits.has_new_safety_critical_channel = true;
-                }
-                _ => {}
-            }
             None
         })?;
         Ok(edits)
@@ -60,37 +44,11 @@ impl LaterEdits {
                 }
             });
         }
-        changed.map_or(Ok(()), |(kind, name)| Err(self.build_conflict(&format!("{kind} {name:?}"))))
-    }
-
-    /// Fails if `change` may need a confirmation that it did not need at the base version.
-    pub fn check_safety(&self, change: &Change) -> Result<(), Rejection> {
-        let joins = &self.safety_critical_joins;
-        let (users, channels): (BTreeSet<_>, BTreeSet<_>) = joins.iter().cloned().unzip();
-        let is_new_risk = |operation: &Operation| match operation {
-            Operation::Mute(_) | Operation::RemoveUser(_) | Operation::RevokeHeadset(_) => {
-                operation.get_user_name().is_some_and(|name| users.contains(&build_user_key(name)))
-            }
-            Operation::Join(Join { user, channel, listen_only: true }) => {
-                joins.contains(&(build_user_key(user), fold_name(channel)))
-            }
-            Operation::RemoveChannel(removal) => channels.contains(&fold_name(&removal.channel)),
-            Operation::UpdateChannel(update) if update.safety_critical == Some(false) => {
-                channels.contains(&fold_name(&update.channel))
-            }
-            _ => false,
-        };
-        if self.has_new_safety_critical_channel || change.operations.iter().any(is_new_risk) {
-            return Err(self.build_conflict("a safety-critical channel"));
-        }
-        Ok(())
-    }
-
-    fn build_conflict(&self, subject: &str) -> Rejection {
-        RejectionKind::Conflict.with_message(format!(
-            "{subject} was changed after version {}; review that change first",
+        let Some((kind, name)) = changed else { return Ok(()) };
+        Err(RejectionKind::Conflict.with_message(format!(
+            "{kind} {name:?} was changed after version {}; review that change first",
             self.base_version
-        ))
+        )))
     }
 }
 

@@ -70,10 +70,7 @@ impl ScheduledWork {
     fn list_references(&self) -> Vec<Reference<'_>> {
         match self {
             Self::Operations(operations) => Reference::collect_from(operations),
-            Self::Roster(roster, _) => {
-                let names = roster.iter_names();
-                names.map(|(kind, name, number)| Reference { kind, name, number }).collect()
-            }
+            Self::Roster(roster, _) => Reference::collect_from_roster(roster),
         }
     }
 
@@ -107,7 +104,7 @@ fn collect_replaced_names(state: &NodeState, due_at_ms: i64) -> HashSet<(EntityK
 }
 
 /// Gives a roster's cells the current name and number of the entity that they were bound to.
-fn update_listed_name(
+pub fn update_listed_name(
     ids: &NameIds,
     snapshot: &Snapshot,
     kind: EntityKind,

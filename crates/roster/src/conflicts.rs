@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use quayvox_routing::{ChannelId, SiteId, Snapshot, qualify_name};
+use quayvox_routing::{ChannelId, SiteId, Snapshot, UserId, qualify_name};
 
 use crate::{Plan, PlanOptions, Roster, UserChange};
 
@@ -18,8 +18,10 @@ impl Plan {
     ) -> Vec<UserChange> {
         let is_concurrent = |change: &mut UserChange| {
             let user = current.find_user(&change.user);
-            user.is_none_or(|user| user.changed_at > base.revision.version)
-                && get_assignment(base, &change.user) != get_assignment(current, &change.user)
+            user.is_some_and(|user| {
+                user.changed_at > base.revision.version
+                    && get_assignment(base, user.id) != get_assignment(current, user.id)
+            })
         };
         let mut removed: Vec<_> = self.preview.changes.extract_if(.., is_concurrent).collect();
         let users: HashSet<_> = removed.iter().map(|change| change.user.as_str()).collect();
@@ -48,8 +50,8 @@ fn collect_rows(changes: &[UserChange]) -> HashSet<usize> {
 /// What a roster can set: the home site, and each channel with its speak right.
 type Assignment = (Option<SiteId>, Vec<(ChannelId, bool)>);
 
-fn get_assignment(snapshot: &Snapshot, name: &str) -> Option<Assignment> {
-    let user = snapshot.find_user(name)?;
+fn get_assignment(snapshot: &Snapshot, id: UserId) -> Option<Assignment> {
+    let user = snapshot.users.get(&id)?;
     let channels = snapshot.iter_user_channels(user);
     let rights = channels.map(|channel| (channel.id, channel.speakers.contains_key(&user.id)));
     Some((user.site, rights.collect()))

@@ -173,7 +173,7 @@ impl Roster {
     /// fails, and returns one line for each.
     pub fn update_names(
         &mut self,
-        update_name: impl Fn(EntityKind, &mut String, &mut Option<String>) -> Result<(), String>,
+        mut update_name: impl FnMut(EntityKind, &mut String, &mut Option<String>) -> Result<(), String>,
     ) -> Vec<String> {
         let mut removed_rows = Vec::new();
         self.entries.retain_mut(|Entry { row, name, number, memberships, .. }| {
@@ -227,10 +227,14 @@ fn split_text(text: &str) -> Result<Table, ParseRosterError> {
 }
 
 /// Returns whether two cells of `row`, one of them the name's or number's, are among `header_texts`,
-/// or whether it is a header with no digit.
+/// or whether it is a header with a channel column and no digit.
 /// [`Column::from_header`] alone would also match the user `User 1` in the channel `Channel 2`.
 fn is_header_row(row: &Row, header_texts: &HashSet<&str>) -> bool {
     if !row.cells.iter().any(|cell| cell.text.contains(char::is_numeric))
+        && row
+            .cells
+            .iter()
+            .any(|cell| matches!(Column::from_header(&cell.text), Column::Channel { .. }))
         && Header::is_complete(row)
     {
         return true;

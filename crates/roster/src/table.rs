@@ -52,9 +52,7 @@ pub struct Cell {
 
 impl Cell {
     pub fn new(column: usize, text: &str, defect: Option<CellDefect>) -> Self {
-        let text = clip_text(text);
-        let defect = defect.or(is_formula_error(text).then_some(CellDefect::FormulaError));
-        Self { column, text: text.into(), defect, is_continuation: false }
+        Self { column, text: clip_text(text).into(), defect, is_continuation: false }
     }
 }
 
@@ -93,7 +91,7 @@ pub fn clip_text(text: &str) -> &str {
 
 /// Recognizes error values as a CSV file holds them, in any language: `#N/A`, `#VÆRDI!`, `Err:502`,
 /// and the `###` of a narrow column.
-fn is_formula_error(text: &str) -> bool {
+pub fn is_formula_error(text: &str) -> bool {
     if let Some(code) = text.strip_prefix("Err:").or(text.strip_prefix("Fejl:")) {
         return code.parse::<u16>().is_ok();
     }
@@ -106,13 +104,15 @@ fn is_formula_error(text: &str) -> bool {
 }
 
 /// Returns whether `text` takes a leading apostrophe in a CSV file, because a spreadsheet would
-/// evaluate it, or rewrite it as it does `07` and `1-2`.
+/// evaluate it, or rewrite it as it does `07` and `1-2`, or because it resembles an error value.
 pub fn needs_formula_escape(text: &str) -> bool {
     let text = text.trim_start_matches('\'');
     let is_numeric = text.starts_with(char::is_numeric)
         && text.chars().all(|character| character.is_numeric() || ".,-/:eE%".contains(character));
     let is_plain_integer = || text.parse::<u32>().is_ok_and(|number| number.to_string() == text);
-    text.starts_with(FORMULA_PREFIXES) || (is_numeric && !is_plain_integer())
+    text.starts_with(FORMULA_PREFIXES)
+        || is_formula_error(text)
+        || (is_numeric && !is_plain_integer())
 }
 
 pub fn check_limit(count: usize, limit: usize, unit: &'static str) -> Result<(), ParseRosterError> {
@@ -184,7 +184,8 @@ pub fn read_csv(
             unclosed_quote_row.get_or_insert(number);
         }
         for (column, cell) in record.iter().enumerate() {
-            table.add_cell(number, Cell::new(column, unescape_field(cell), None))?;
+            let defect = is_formula_error(cell.trim()).then_some(CellDefect::FormulaError);
+            table.add_cell(number, Cell::new(column, unescape_field(cell), defect))?;
         }
     }
     Ok(Table { rows: table.rows, unclosed_quote_row, ..Table::default() })

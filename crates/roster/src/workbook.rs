@@ -12,6 +12,7 @@ use crate::sheet_layout::{
 };
 use crate::table::{
     Cell, CellDefect, MAX_CELL_LENGTH, Row, Table, TableBuilder, check_limit, clip_text,
+    is_formula_error,
 };
 use crate::workbook_limits::check_workbook_limits;
 use crate::{MAX_ROW_COUNT, ParseRosterError};
@@ -101,6 +102,9 @@ fn format_cell(value: &DataRef, style: Option<&Style>) -> (String, Option<CellDe
     let defect = match value {
         _ if font.is_some_and(|font| font.strikethrough) => Some(CellDefect::Strikethrough),
         DataRef::DateTime(_) | DataRef::DateTimeIso(_) => Some(CellDefect::Date),
+        _ if format_code != Some("@") && shown.as_deref().is_ok_and(is_formula_error) => {
+            Some(CellDefect::FormulaError)
+        }
         _ => shown.is_err().then_some(CellDefect::AmbiguousFormat),
     };
     (shown.unwrap_or_else(|stored| stored), defect)

@@ -281,3 +281,16 @@ fn a_merged_range_that_multiplies_a_cell_is_refused() {
         assert_refused(&append_to_sheet(&workbook, &xml), "at most");
     }
 }
+
+#[test]
+fn export_of_names_that_resemble_errors_or_headers_imports_unchanged() {
+    let (name, site) = ("User".into(), Some("Terminal".into()));
+    let user = quayvox_routing::operation::AddUser { name, site, ..Default::default() };
+    let mut operations = Vec::from(["#KRAN/2", "Err:502"].map(Operation::add_user));
+    operations.extend([Operation::add_site("Terminal"), user.into()]);
+    let snapshot = create_port().apply_change(&Change { operations }).unwrap().snapshot;
+    for format in [ExportFormat::Csv, ExportFormat::Xlsx] {
+        let plan = plan_file(&snapshot, &export_roster(&snapshot, format).unwrap());
+        assert_eq!(plan.into_operations().unwrap(), []);
+    }
+}

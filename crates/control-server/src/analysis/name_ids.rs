@@ -35,6 +35,10 @@ impl<'a> Reference<'a> {
         references
     }
 
+    pub fn collect_from_roster(roster: &'a quayvox_roster::Roster) -> Vec<Self> {
+        roster.iter_names().map(|(kind, name, number)| Self { kind, name, number }).collect()
+    }
+
     fn build_key(self) -> String {
         match self.number {
             Some(number) => fold_name(&qualify_name(self.name, number)),

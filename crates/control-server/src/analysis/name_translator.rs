@@ -34,8 +34,7 @@ impl<'a> NameTranslator<'a> {
             }
         });
         self.resolver.resolve_operation(operation);
-        if matches!(operation, Operation::AddSite(_)) || !operation.list_changed_names().is_empty()
-        {
+        if affects_names(operation) {
             let kind = operation.get_name_change().map_or(EntityKind::User, |(kind, ..)| kind);
             let id = result.is_ok().then(|| self.apply_operation(kind, operation)).flatten();
             self.record_assignments(kind, operation, id.unwrap_or(UNCREATED_ID));
@@ -102,6 +101,11 @@ impl<'a> NameTranslator<'a> {
             self.ids.set_id(reference, (id == UNCREATED_ID).then_some(id));
         }
     }
+}
+
+/// Returns whether `operation` must apply for the names in later operations to resolve.
+pub fn affects_names(operation: &Operation) -> bool {
+    matches!(operation, Operation::AddSite(_)) || !operation.list_changed_names().is_empty()
 }
 
 fn build_key(kind: EntityKind, name: &str) -> (EntityKind, String) {

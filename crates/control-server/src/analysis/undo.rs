@@ -152,13 +152,19 @@ fn replay_later_changes(
         before.apply_delta(&record.delta).or(Err(IncompleteHistory))?;
     let undone = UndoneChange { before, after: snapshot.clone(), affected };
     for later in state.audit.iter_from(record.get_revision()).skip(1) {
+        // A forced recovery starts a lineage with the same routes.
+        if later.get_revision().lineage != snapshot.revision.lineage {
+            snapshot = snapshot.start_lineage(later.get_revision().lineage);
+        }
         let applied = snapshot.apply_delta(&later.delta).or(Err(IncompleteHistory))?;
         if let Some(conflict) = undone.find_conflict(&applied) {
             return Ok(Some(conflict));
         }
         snapshot = applied.snapshot;
     }
-    (snapshot.revision == state.snapshot.revision).then_some(None).ok_or(IncompleteHistory)
+    (snapshot.revision.version == state.snapshot.revision.version)
+        .then_some(None)
+        .ok_or(IncompleteHistory)
 }
 
 struct UndoneChange {

@@ -6,13 +6,15 @@ use quayvox_api::types::*;
 use quayvox_control::{ChangeCommand, ConflictRule, State};
 use quayvox_routing::operation::{ChangeBadge, RevokeHeadset};
 use quayvox_routing::{
-    Change, NameResolver, Operation, Revision, Snapshot, User, Version, describe_operation,
+    Change, EntityKind, NameResolver, NameUse, Operation, Revision, Snapshot, User, Version,
+    describe_operation, normalize_number, normalize_spacing,
 };
 use tokio::task::block_in_place;
 
 use super::directory::require_user;
 use super::prelude::*;
 use crate::analysis::effect::{build_effect, create_tracker};
+use crate::analysis::name_translator::affects_names;
 use crate::analysis::safety::SafetyRisks;
 use crate::analysis::undo::{find_undo_conflict, translate_inverse};
 
@@ -59,8 +61,7 @@ pub async fn submit_change(
     let build_command = || {
         let mut change = Change { operations };
         let unresolved_change = change.encode();
-        let resolver = NameResolver::new(&state.snapshot);
-        change.operations.iter_mut().for_each(|operation| resolver.resolve_operation(operation));
+        resolve_operations(&state.snapshot, &mut change.operations);
         follow_renames(&mut change.operations, badges.len(), &state.snapshot);
         match state.get_key_result(&caller.actor, &key) {
             Some(Ok(revision)) => authorize_retry(caller, &state, revision.version)?,
@@ -97,6 +98,30 @@ pub async fn submit_change(
     Ok(Acknowledgement { version, lineage, key })
 }
 
+/// Resolves typed names. A number denotes whoever has it after the preceding operations.
+pub fn resolve_operations(snapshot: &Snapshot, operations: &mut [Operation]) {
+    let resolver = NameResolver::new(snapshot);
+    let (mut current, mut name_changes) = (snapshot.clone(), Change::default());
+    for operation in operations {
+        operation.visit_names_mut(|kind, name_use, name| {
+            if (kind, name_use) != (EntityKind::User, NameUse::Reference) {
+                return;
+            }
+            let Ok(number) = normalize_number(&normalize_spacing(name)) else { return };
+            if let Ok(applied) = current.apply_change(&std::mem::take(&mut name_changes)) {
+                current = applied.snapshot;
+            }
+            if let Some(user) = current.find_user_by_number(&number)
+                && current.collect_namesakes(&number).is_empty()
+            {
+                *name = user.build_reference();
+            }
+        });
+        resolver.resolve_operation(operation);
+        name_changes.operations.extend(affects_names(operation).then(|| operation.clone()));
+    }
+}
+
 /// Gives the last `badge_count` operations the names that their users have after the others.
 fn follow_renames(operations: &mut [Operation], badge_count: usize, snapshot: &Snapshot) {
     let (others, assignments) = operations.split_at_mut(operations.len() - badge_count);
@@ -106,6 +131,7 @@ fn follow_renames(operations: &mut [Operation], badge_count: usize, snapshot: &S
     for assignment in assignments {
         assignment.visit_names_mut(|_, _, name| {
             let user = snapshot.find_user(name).and_then(|old| applied.snapshot.users.get(&old.id));
+            let user = applied.snapshot.find_user(name).or(user);
             // A name that a namesake has made ambiguous stays, and so fails.
             if let Some(user) = user.filter(|_| applied.snapshot.collect_namesakes(name).len() < 2)
             {

@@ -8,11 +8,11 @@ use quayvox_api::types::{
     Acknowledgement, ChangeRequest, ErrorCode, RosterAcknowledgement, Schedule,
 };
 use quayvox_api::{generate_key, parse_time};
-use quayvox_control::{ChangeCommand, ConflictRule};
+use quayvox_control::{ChangeCommand, Command, ConflictRule};
 use quayvox_roster::{
     ExportFormat, ParseRosterError, Plan, PlanOptions, Roster, RosterPreview, UserChange,
 };
-use quayvox_routing::{Operation, Revision, Version};
+use quayvox_routing::{Operation, Revision, Snapshot, Version};
 use serde::Deserialize;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::task::block_in_place;
@@ -21,12 +21,14 @@ use utoipa::IntoParams;
 use super::changes::{authorize_retry, reject_as_conflict, submit_change};
 use super::prelude::*;
 use super::schedules::add_schedule;
+use crate::analysis::name_ids::{NameIds, Reference, find_entity_id, require_entity_name};
 use crate::analysis::safety::SafetyRisks;
 use crate::http::Body;
-use crate::previews::PreviewSnapshots;
-use crate::scheduled_work::ScheduledWork;
+use crate::scheduled_work::{ScheduledWork, update_listed_name};
 
 const MAX_LISTED_CONFLICT_COUNT: usize = 10;
+/// In characters: a digest, and the name of a sheet.
+const MAX_FILE_ID_LENGTH: usize = 100;
 /// A roster with more names keeps its [`PARSER`] permit until its request ends.
 const MAX_CONCURRENT_NAME_COUNT: usize = 50_000;
 
@@ -92,14 +94,12 @@ impl RosterQuery {
     }
 
     fn require_matching_names(&self, preview: &RosterPreview) -> HttpResult<()> {
-        let mut mismatches = preview.changes.iter().filter_map(UserChange::describe_name_mismatch);
-        let mut listed = Vec::from_iter(mismatches.by_ref().take(MAX_LISTED_CONFLICT_COUNT));
-        if listed.is_empty() || self.confirmed {
+        let mismatches = preview.changes.iter().filter_map(UserChange::describe_name_mismatch);
+        let message = join_first_items(mismatches, "; ");
+        if message.is_empty() || self.confirmed {
             return Ok(());
         }
-        let omitted_count = mismatches.count();
-        listed.extend((omitted_count > 0).then(|| format!("and {omitted_count} more")));
-        Err(HttpError::new(ErrorCode::ConfirmationRequired, listed.join("; ")))
+        Err(HttpError::new(ErrorCode::ConfirmationRequired, message))
     }
 
     fn plan_change(&self, caller: &Caller, roster: &Roster, state: &NodeState) -> Plan {
@@ -118,40 +118,70 @@ impl RosterQuery {
         })
     }
 
-    /// Removes from `plan` the users who were reassigned after `base_version`, and returns those
-    /// whose rows conflict.
-    fn remove_conflicts(
+    /// Plans `roster` for the users and channels that it denoted in `base`. Also returns the users
+    /// whose rows conflict with a later change; the plan omits them.
+    fn plan_previewed_change(
         &self,
-        plan: &mut Plan,
+        caller: &Caller,
         roster: &Roster,
+        base: &Snapshot,
         state: &NodeState,
-        previews: &PreviewSnapshots,
-    ) -> HttpResult<Vec<UserChange>> {
-        let Some(version) = self.base_version.map(Version) else { return Ok(Vec::new()) };
-        state.check_base_version(version).map_err(reject_as_conflict)?;
-        let revision = Revision { version, ..state.snapshot.revision };
-        let base = previews
-            .find_snapshot(state, version)
-            .or_else(|| state.snapshot_cache.rebuild_snapshot(state, revision));
-        let base = base.ok_or_else(|| {
-            let message = format!("base_version {version} is not in the audit log; preview again");
-            HttpError::new(ErrorCode::Conflict, message)
-        })?;
-        let conflicts = plan.remove_concurrent_changes(roster, &base, &state.snapshot);
+    ) -> HttpResult<(Plan, BTreeSet<String>)> {
+        let (ids, current) =
+            (NameIds::new(base, &Reference::collect_from_roster(roster)), &state.snapshot);
+        let (mut renamed, mut row_user, mut users) =
+            (roster.clone(), String::new(), BTreeSet::new());
+        let mut conflicts = renamed.update_names(|kind, name, number| {
+            if kind == quayvox_routing::EntityKind::User {
+                row_user.clone_from(number.as_ref().filter(|_| name.is_empty()).unwrap_or(name));
+            }
+            let was_new = number.is_none() && ids.get_id(Reference::new(kind, name)).is_none();
+            let owner = find_entity_id(current, kind, name).filter(|_| was_new);
+            let result = match owner.map(|id| require_entity_name(base, kind, id, name)) {
+                Some(Ok(old_name)) => Err(format!("{kind} {old_name:?} was renamed to {name:?}")),
+                _ => update_listed_name(&ids, current, kind, name, number),
+            };
+            users.extend(result.is_err().then(|| row_user.clone()));
+            result
+        });
+        let mut plan = self.plan_change(caller, &renamed, state);
+        plan.preview.check_issues().map_err(HttpError::invalid)?;
+        for UserChange { row, user, .. } in plan.remove_concurrent_changes(roster, base, current) {
+            conflicts.push(format!("row {row}: {user}"));
+            users.insert(user);
+        }
         if conflicts.is_empty() || self.skip_conflicts {
-            return Ok(conflicts);
+            return Ok((plan, users));
         }
-        let mut message = format!(
-            "these users were reassigned after version {version}; preview again, or skip the conflicts:"
-        );
-        for UserChange { row, user, .. } in conflicts.iter().take(MAX_LISTED_CONFLICT_COUNT) {
-            message += &format!("\nrow {row}: {user}");
-        }
-        if conflicts.len() > MAX_LISTED_CONFLICT_COUNT {
-            message += &format!("\nand {} more", conflicts.len() - MAX_LISTED_CONFLICT_COUNT);
-        }
-        Err(HttpError::new(ErrorCode::Conflict, message))
+        Err(reject_as_conflict(format!(
+            "these users were reassigned after version {}; preview again, or skip the conflicts:\n{}",
+            base.revision.version,
+            join_first_items(conflicts.into_iter(), "\n")
+        )))
     }
+}
+
+fn join_first_items(mut items: impl Iterator<Item = String>, separator: &str) -> String {
+    let mut listed = Vec::from_iter(items.by_ref().take(MAX_LISTED_CONFLICT_COUNT));
+    let omitted_count = items.count();
+    listed.extend((omitted_count > 0).then(|| format!("and {omitted_count} more")));
+    listed.join(separator)
+}
+
+fn find_base_snapshot(
+    caller: &Caller,
+    state: &NodeState,
+    version: Version,
+) -> HttpResult<Snapshot> {
+    state.check_base_version(version).map_err(reject_as_conflict)?;
+    let revision = Revision { version, ..state.snapshot.revision };
+    (caller.server.previews.find_snapshot(state, version))
+        .or_else(|| state.snapshot_cache.rebuild_snapshot(state, revision))
+        .ok_or_else(|| {
+            reject_as_conflict(format!(
+                "base_version {version} is not in the audit log; preview again"
+            ))
+        })
 }
 
 /// Compare a roster with the current routes
@@ -198,58 +228,79 @@ async fn apply_roster(
     // A retry can derive other operations than the first attempt, so the file identifies it.
     let digest = ring::digest::digest(&ring::digest::SHA256, &file);
     let key = query.key.clone().unwrap_or_else(generate_key);
-    let key = format!(
-        "{key}:{}{}",
-        HEXLOWER.encode(&digest.as_ref()[..8]),
-        query.sheet.as_deref().unwrap_or_default()
+    let file_id =
+        HEXLOWER.encode(&digest.as_ref()[..8]) + query.sheet.as_deref().unwrap_or_default();
+    let intent = format!(
+        "apply roster {}",
+        file_id.escape_debug().take(MAX_FILE_ID_LENGTH).collect::<String>()
     );
+    // A roster that changes nothing takes no version, but its key needs a result too.
+    let empty_command = Command::LogAdministration(format!("{intent}, which changes nothing"));
+    let template = ChangeCommand { intent: Some(intent), ..Default::default() };
     let hidden_row_count = roster.get_hidden_row_count();
     let acknowledge = |Revision { lineage, version }, skipped_users| {
         let acknowledgement = Acknowledgement { version, lineage, key: key.clone() };
         RosterAcknowledgement { acknowledgement, is_empty: false, skipped_users, hidden_row_count }
     };
-    let find_earlier_result = |state: &NodeState| {
-        let revision = state.get_key_result(&caller.actor, &key)?.clone().ok()?;
-        Some(Json(acknowledge(revision, None)))
+    let submit_empty_roster = async |skipped_users| {
+        let revision = caller.submit_command(&key, empty_command.clone()).await?;
+        Ok(Json(RosterAcknowledgement { is_empty: true, ..acknowledge(revision, skipped_users) }))
+    };
+    // Both commands only return the key's stored result, if they match it.
+    let fetch_earlier_result = async || match caller.submit_command(&key, template.clone()).await {
+        Ok(revision) => {
+            authorize_retry(&caller, &caller.get_state(), revision.version)?;
+            Ok(Json(acknowledge(revision, None)))
+        }
+        Err(error) => submit_empty_roster(None).await.or(Err(error)),
     };
 
     let state = caller.read_state().await?;
-    if let Some(acknowledgement) = find_earlier_result(&state) {
-        authorize_retry(&caller, &state, acknowledgement.0.acknowledgement.version)?;
-        return Ok(acknowledgement);
+    // Release 0.2.0 appended the file's digest to the key.
+    if let Some(Ok(revision)) = state.get_key_result(&caller.actor, &format!("{key}:{file_id}")) {
+        authorize_retry(&caller, &state, revision.version)?;
+        return Ok(Json(acknowledge(*revision, None)));
+    }
+    if state.has_key(&caller.actor, &key) {
+        return fetch_earlier_result().await;
     }
     let revision = state.snapshot.revision;
-    let mut plan = query.plan_change(&caller, &roster, &state);
-    plan.preview.check_issues().map_err(HttpError::invalid)?;
-    let conflicts = block_in_place(|| {
-        query.remove_conflicts(&mut plan, &roster, &state, &caller.server.previews)
-    })?;
-    query.require_matching_names(&plan.preview)?;
-    let mut skipped_users: BTreeSet<_> = conflicts.into_iter().map(|change| change.user).collect();
-    let operations = plan.into_operations().map_err(HttpError::invalid)?;
-    if operations.is_empty() {
-        let acknowledgement = acknowledge(revision, Some(skipped_users));
-        return Ok(Json(RosterAcknowledgement { is_empty: true, ..acknowledgement }));
-    }
-    let request = ChangeRequest {
-        key: key.clone(),
-        operations: operations.clone(),
-        badges: Vec::new(),
-        expected_version: query.expected_version.map(Version),
-        base_version: Some(revision.version),
-        confirmed: query.confirmed,
-    };
-    let conflict_rule = match query.base_version {
-        Some(_) if !query.skip_conflicts => ConflictRule::SameMembership,
-        _ => ConflictRule::SkipSuperseded,
-    };
-    let template = ChangeCommand { conflict_rule: conflict_rule.into(), ..Default::default() };
-    match submit_change(&caller, request, template).await {
-        Ok(Acknowledgement { version, lineage, .. }) => {
-            skipped_users.extend(list_omitted_users(&caller.get_state(), version, &operations));
-            Ok(Json(acknowledge(Revision { lineage, version }, Some(skipped_users))))
+    let (plan, mut skipped_users) = block_in_place(|| match query.base_version.map(Version) {
+        Some(version) => {
+            let base = find_base_snapshot(&caller, &state, version)?;
+            query.plan_previewed_change(&caller, &roster, &base, &state)
         }
-        Err(error) => find_earlier_result(&caller.get_state()).ok_or(error),
+        None => Ok((query.plan_change(&caller, &roster, &state), BTreeSet::new())),
+    })?;
+    plan.preview.check_issues().map_err(HttpError::invalid)?;
+    query.require_matching_names(&plan.preview)?;
+    let operations = plan.into_operations().map_err(HttpError::invalid)?;
+    let submission = async {
+        if operations.is_empty() {
+            return submit_empty_roster(Some(skipped_users)).await;
+        }
+        let request = ChangeRequest {
+            key: key.clone(),
+            operations: operations.clone(),
+            badges: Vec::new(),
+            expected_version: query.expected_version.map(Version),
+            base_version: Some(revision.version),
+            confirmed: query.confirmed,
+        };
+        let conflict_rule = match query.base_version {
+            Some(_) if !query.skip_conflicts => ConflictRule::SameMembership,
+            _ => ConflictRule::SkipSuperseded,
+        };
+        let template = ChangeCommand { conflict_rule: conflict_rule.into(), ..template.clone() };
+        let Acknowledgement { version, lineage, .. } =
+            submit_change(&caller, request, template).await?;
+        skipped_users.extend(list_omitted_users(&caller.get_state(), version, &operations));
+        Ok(Json(acknowledge(Revision { lineage, version }, Some(skipped_users))))
+    };
+    match submission.await {
+        // A concurrent attempt may have used the other command.
+        Err(_) if caller.get_state().has_key(&caller.actor, &key) => fetch_earlier_result().await,
+        result => result,
     }
 }
 

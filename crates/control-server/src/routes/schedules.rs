@@ -7,12 +7,10 @@ use quayvox_api::types::*;
 use quayvox_control::{
     ChangeCommand, Command, ConflictRule, ScheduledChange, describe_change_error,
 };
-use quayvox_routing::{
-    Change, NameResolver, SiteId, Version, describe_operation, summarize_operations,
-};
+use quayvox_routing::{Change, SiteId, Version, describe_operation, summarize_operations};
 use tokio::task::block_in_place;
 
-use super::changes::submit_change;
+use super::changes::{resolve_operations, submit_change};
 use super::prelude::*;
 use super::to_timestamp;
 use crate::scheduled_work::{RunReport, ScheduledWork, list_outstanding_operations};
@@ -77,8 +75,7 @@ async fn post_schedule(
     let state = caller.read_state().await?;
     block_in_place(|| {
         let mut change = Change { operations: operations.clone() };
-        let resolver = NameResolver::new(&state.snapshot);
-        change.operations.iter_mut().for_each(|operation| resolver.resolve_operation(operation));
+        resolve_operations(&state.snapshot, &mut change.operations);
         caller.authorize_sites(&state.snapshot, &change.operations)?;
         // A change that depends on an earlier schedule cannot be validated yet.
         let has_predecessor = state.schedules.iter_due(at.as_millisecond()).next().is_some();

@@ -209,3 +209,56 @@ fn roster_row_whose_number_belongs_to_a_person_of_another_name_needs_confirmatio
     cluster.run_line("roster apply night.csv --confirm");
     assert_eq!(cluster.run_line("user show Bo")["channels"], json!(["Kran"]));
 }
+
+#[test]
+fn previewed_roster_keeps_the_people_and_channels_of_its_preview() {
+    let cluster = start_crew();
+    cluster.run_line("user update Bo --number 7");
+    std::fs::write(cluster.get_path("day.csv"), "Navn;Lønnr.;Kanal\n;7;Kran\nSøren;;Kaj").unwrap();
+    let version = &cluster.run_line("roster preview day.csv")["version"];
+    let line =
+        format!("roster apply day.csv --create-channels --create-users --base-version {version}");
+    cluster.run_lines(&["user update Bo --number 8", "user update Åse --number 7"]);
+    cluster.run_lines(&["channel update Kaj --name Skib", &line]);
+    let channels = collect_field(&cluster.run_line("user list"), "channels");
+    assert_eq!(channels, [json!(["Skib"]), json!(["Skib"]), json!(["Kran"])]);
+
+    cluster.run_line("user remove Søren");
+    cluster.expect_failure(&line, 1, r#"row 3 (Søren): user "Søren" was removed"#);
+    cluster.run_line(&format!("{line} --skip-conflicts"));
+    assert_eq!(collect_field(&cluster.run_line("user list"), "name"), ["Åse", "Bo"]);
+}
+
+#[test]
+fn roster_key_has_one_result_even_if_the_roster_changes_nothing() {
+    let cluster = start_crew();
+    for channel in ["Kaj", "Kran"] {
+        std::fs::write(cluster.get_path(channel), format!("Navn;Kanal\nBo;{channel}")).unwrap();
+    }
+    for key in ["unchanged", "changed"] {
+        let line = format!("roster apply Kaj --key {key}");
+        let result = cluster.run_line(&line);
+        cluster.run_line("move Bo --from Kaj --to Kran");
+        assert_eq!(cluster.run_line(&line), result);
+        assert_eq!(cluster.run_line("user show Bo")["channels"], json!(["Kran"]));
+        cluster.expect_failure(&format!("roster apply Kran --key {key}"), 1, "different request");
+    }
+}
+
+#[test]
+fn number_in_a_batch_denotes_its_owner_after_the_earlier_operations() {
+    let cluster = start_crew();
+    cluster.run_line("user update Bo --number 7");
+    let operations = json!([
+        {"op": "update_user", "user": "7", "number": "8"},
+        {"op": "add_user", "name": "Cy", "number": "7"},
+        {"op": "update_user", "user": "Åse", "name": "Di"},
+        {"op": "add_user", "name": "Åse"},
+    ]);
+    let badges = json!([{"user": "7", "badge": "B1"}, {"user": "Åse", "badge": "B2"}]);
+    cluster.post_json("/v1/changes", json!({"operations": operations, "badges": badges})).unwrap();
+    let list_badges = || collect_field(&cluster.run_line("user list"), "has_badge");
+    assert_eq!(list_badges(), [false, false, false, true, true]);
+    cluster.run_line("user update 8 --number 9 --badge B3");
+    assert_eq!(list_badges(), [false, false, true, true, true]);
+}

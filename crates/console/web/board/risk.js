@@ -18,8 +18,11 @@ export const describeRisk = ({ id }) => {
  * A channel that is not in use is not at risk.
  * @param {import("../store.js").Channel} channel
  */
-export function listMembersAtRisk({ safetyCritical, members }) {
-  const users = safetyCritical ? [...members] : [];
+export function listMembersAtRisk({ id: channelId, safetyCritical, members }) {
+  // A browser that only listens is not part of the crew.
+  const users = (safetyCritical ? [...members] : []).filter(
+    (user) => !(user.isBrowser && (user.muted || user.listenOnly.includes(channelId))),
+  );
   const isInUse = users.some(
     ({ id }) => store.presence.has(id) || Date.now() - (store.faultTimes.get(id) ?? 0) < IN_USE_DURATION_MS,
   );

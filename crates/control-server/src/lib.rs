@@ -37,7 +37,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use quayvox_control::{Config, Control};
-use quayvox_node::config::find_local_address;
+use quayvox_node::config::is_local_address;
 use quayvox_node::disk::DiskOwner;
 use quayvox_node::monitoring::spawn_monitoring_server;
 use quayvox_node::process::{abort_on_panic, raise_file_limit, register_shutdown_flag};
@@ -100,9 +100,11 @@ pub fn run_control_node(config: &NodeConfig, mut api_hosts: Vec<String>) -> anyh
     let control = Control::new(control_config, disk_state, rand::random(), clock.now())
         .with_context(|| format!("cannot use data_dir {}", config.data_dir.display()))?;
     let (listed, mut api_address) = control.get_addresses().unwrap_or((node.address, api_address));
-    let address = find_local_address(&Node { address: listed, ..node.clone() });
+    let address = config.find_node_address(&Node { address: listed, ..node.clone() });
     if api_address.ip() == listed.ip() {
-        api_address.set_ip(address.ip());
+        // `listen` names the new address of a host that has moved while the node was down.
+        let moved = config.listen.filter(|_| !is_local_address(&address));
+        api_address.set_ip(moved.unwrap_or(address).ip());
     }
     let socket =
         enable_reply_addresses(bind_server_socket(config.resolve_listen_address(address))?)?;

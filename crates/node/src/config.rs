@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 use crate::files::{FileError, get_parent_directory, parse_file, write_private_file};
 use crate::logging::LogConfig;
 
+const LOOKUP_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(1);
+
 /// The node's id, role, site and peers come from its credentials file.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -98,17 +100,44 @@ fn is_default<T: Default + PartialEq>(value: &T) -> bool {
     *value == T::default()
 }
 
-/// Returns the address of `node`, or that of its DNS name if only that is on this host.
+/// Returns the address of `node`, or that of its DNS name if only that is on this host. A hosts file
+/// often maps the host's own name to loopback, which no other host reaches.
 pub fn find_local_address(node: &quayvox_routing::Node) -> SocketAddr {
     let resolved = std::iter::once_with(|| crate::renewal::resolve_host(node)).flatten();
+    let resolved = resolved.filter(|address| !address.ip().is_loopback());
     std::iter::once(node.address).chain(resolved).find(is_local_address).unwrap_or(node.address)
 }
 
-fn is_local_address(address: &SocketAddr) -> bool {
+/// A successful `bind` alone proves nothing under `ip_nonlocal_bind`.
+pub fn is_local_address(address: &SocketAddr) -> bool {
+    let has_address = |interface: nix::ifaddrs::InterfaceAddress| {
+        interface.address.is_some_and(|own| match address {
+            SocketAddr::V4(address) => {
+                own.as_sockaddr_in().is_some_and(|own| own.ip() == *address.ip())
+            }
+            SocketAddr::V6(address) => {
+                own.as_sockaddr_in6().is_some_and(|own| own.ip() == *address.ip())
+            }
+        })
+    };
+    // A service that may not use netlink cannot list the interfaces.
     std::net::UdpSocket::bind((address.ip(), 0)).is_ok()
+        && (address.ip().is_loopback()
+            || nix::ifaddrs::getifaddrs()
+                .map_or(true, |mut interfaces| interfaces.any(has_address)))
 }
 
 impl NodeConfig {
+    /// Like [`find_local_address`]. With `listen`, the node can start without an answer from DNS.
+    pub fn find_node_address(&self, node: &quayvox_routing::Node) -> SocketAddr {
+        if self.listen.is_none() || node.host.is_none() {
+            return find_local_address(node);
+        }
+        let ((sender, receiver), own_node) = (std::sync::mpsc::channel(), node.clone());
+        std::thread::spawn(move || sender.send(find_local_address(&own_node)));
+        receiver.recv_timeout(LOOKUP_TIMEOUT).unwrap_or(node.address)
+    }
+
     /// Returns the UDP address to bind. A wildcard socket may reply from any of the host's addresses,
     /// which peers ignore, so it is replaced by `advertised`'s IP address if the host has that.
     pub fn resolve_listen_address(&self, advertised: SocketAddr) -> SocketAddr {

@@ -8,6 +8,7 @@ pub mod disk;
 pub mod event_loop;
 pub mod logging;
 pub mod monitoring;
+pub mod ownership;
 pub mod panics;
 pub mod process;
 pub mod side_output;

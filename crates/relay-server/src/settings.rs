@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use quayvox_node::config::{Backend, find_local_address};
+use quayvox_node::config::Backend;
 use quayvox_node::{ClusterKeyring, Credentials, NodeConfig};
 use quayvox_protocol::transport::Identity;
 use quayvox_relay::RelayConfig;
@@ -48,7 +48,7 @@ impl Settings {
         );
         let listed = topology.nodes.get(&node);
         let listen = (listed
-            .map(|node| config.resolve_listen_address(find_local_address(node)))
+            .map(|node| config.resolve_listen_address(config.find_node_address(node)))
             .or(config.listen))
         .with_context(|| format!("the credentials list no address of node {node}; set listen"))?;
         Ok(Self {

@@ -60,3 +60,12 @@ fn headsets_leave_a_retiring_sites_last_relay() {
     cluster.run_line("apply retire.json --wait");
     cluster.wait_for_headset_event("Anna", r#""site":"site-0","is_fallback":false"#);
 }
+
+#[test]
+fn a_node_with_a_routable_address_never_follows_its_name_to_loopback() {
+    let cluster = DevCluster::start(&["--control-nodes", "1"]);
+    let topology = block_on(cluster.create_client().get_snapshot()).unwrap().topology;
+    let mut node = topology.find_node("relay-0-0").unwrap().clone();
+    (node.address, node.host) = ("203.0.113.1:7400".parse().unwrap(), Some("localhost".into()));
+    assert_eq!(quayvox_node::config::find_local_address(&node), node.address);
+}

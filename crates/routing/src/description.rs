@@ -22,7 +22,14 @@ pub fn describe_operation(operation: &Operation) -> String {
             format!("update site {site}{}", format_field("active_relays", &Some(active_relays)))
         }
         O::RemoveSite(RemoveSite { site }) => format!("remove site {site}"),
-        O::AddNode(add) => format!("add {} node {} at {}", add.role(), add.name, add.site),
+        O::AddNode(add) => format!(
+            "add {} node {} at {}{}{}",
+            add.role(),
+            add.name,
+            add.site,
+            format_field("address", &Some(&add.address)),
+            format_field("api_address", &add.api_address)
+        ),
         O::UpdateNode(UpdateNode { node, address, api_address, draining }) => format!(
             "update node {node}{}{}{}",
             format_field("address", address),
@@ -40,11 +47,12 @@ pub fn describe_operation(operation: &Operation) -> String {
             )
         }
         O::RemoveNode(RemoveNode { node }) => format!("remove node {node}"),
-        O::AddUser(AddUser { name, site, number, .. }) => {
+        O::AddUser(AddUser { name, site, number, dispatcher }) => {
             format!(
-                "add user {name}{}{}",
+                "add user {name}{}{}{}",
                 format_field("site", site),
-                format_field("number", number)
+                format_field("number", number),
+                format_field("dispatcher", &dispatcher.then_some(true))
             )
         }
         O::UpdateUser(UpdateUser { user, name, site, dispatcher, number }) => format!(
@@ -56,9 +64,12 @@ pub fn describe_operation(operation: &Operation) -> String {
         ),
         O::RemoveUser(RemoveUser { user }) => format!("remove user {user}"),
         O::AddChannel(add) => format!(
-            "add channel {}{}{}",
+            "add channel {}{}{}{}{}{}",
             add.name,
             format_field("site", &add.site),
+            format_field("priority", &add.priority.then_some(true)),
+            format_field("safety_critical", &add.safety_critical.then_some(true)),
+            format_field("evacuation", &add.evacuation.then_some(true)),
             format_field("recorded", &add.recorded.then_some(true)),
         ),
         O::UpdateChannel(update) => format!(

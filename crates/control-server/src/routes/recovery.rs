@@ -88,7 +88,9 @@ impl FromRequestParts<Arc<Server>> for Operator {
             get_bearer_token(parts).and_then(|token| authenticate_token(server, &state, token));
         let is_admin =
             caller.is_ok_and(|caller| caller.permissions.role() == control::AccessRole::Admin);
-        if is_admin || matches!(identity, Some(Identity::Control(_))) {
+        if is_admin
+            || matches!(identity, Some(Identity::Control(node)) if !state.removed_nodes.contains(&node))
+        {
             return Ok(Self);
         }
         let message = "recovery needs an admin token that is on this node's disk, or a control node's \

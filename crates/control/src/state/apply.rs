@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use quayvox_routing::operation::AddHeadset;
-use quayvox_routing::{Applied, Change, Revision, Snapshot, UserId};
+use quayvox_routing::{Applied, Change, Revision, RotationPhase, Snapshot, UserId};
 
 use super::alert_log::AlertEvent;
 use super::changes::prepare_change;
@@ -217,6 +217,12 @@ impl State {
                     .snapshot
                     .apply_requested_change(&change, Some(recovery), true)
                     .map_err(reject_as_invalid)?;
+            }
+            let rotation = &applied.snapshot.topology.rotation;
+            if *rotation != self.snapshot.topology.rotation
+                && rotation.as_ref().is_some_and(|step| step.phase() == RotationPhase::Finished)
+            {
+                self.enrolments.revoke_tokens(|_| true);
             }
             if applied.affected.topology {
                 let ids = applied.snapshot.topology.nodes.keys().copied();

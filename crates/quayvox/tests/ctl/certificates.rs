@@ -258,3 +258,15 @@ fn rotation_waits_for_headsets_and_ends_the_old_authoritys_trust() {
         cluster.wait_for_headset_event(name, "credentials_refused");
     }
 }
+
+#[test]
+fn an_interrupted_rotation_exits_with_5_and_its_end_revokes_enrolment_tokens() {
+    let cluster = DevCluster::start(&[]);
+    cluster.run_lines(&["user add Anna", "user enrol Anna"]);
+    expect_success(cluster.run_with_input("account add Mette --role admin", "a long password"));
+    let session = expect_success(cluster.run_with_input("sign-in Mette", "a long password"));
+    let output = cluster.run_with_input(&format!("--token {} ca rotate", session.trim()), "");
+    assert_failure(output, 5, "repeat this command");
+    cluster.run_line("ca rotate");
+    assert_eq!(cluster.run_line("enrolment list"), json!([]));
+}

@@ -217,3 +217,47 @@ fn restore_waits_for_each_relay_and_ignores_no_precondition() {
     cluster.kill_node(relay);
     cluster.expect_failure("restore backup --confirm --wait --timeout-ms 8000", 5, "version");
 }
+
+#[test]
+fn a_removed_control_nodes_credentials_force_no_recovery() {
+    let cluster = DevCluster::start(&[]);
+    cluster.run_line("node remove control-2");
+    wait_for_voter_count(&cluster, 2);
+    wait_until_applied(&cluster, &cluster.run_line("user add Anna")["version"]);
+    cluster.kill_node("control-2");
+    let line = "--token invalid recover --node-credentials nodes/control-2/credentials.json";
+    cluster.expect_failure(line, 1, "recovery needs an admin token");
+}
+
+#[test]
+fn root_enrols_a_node_for_the_owner_of_its_directory() {
+    use std::os::unix::fs::{MetadataExt, chown};
+    let cluster = DevCluster::start(&["--control-nodes", "1"]);
+    let directory = cluster.get_path("new");
+    std::fs::create_dir(&directory).unwrap();
+    let get_owner = |name: &str| std::fs::metadata(directory.join(name)).unwrap().uid();
+    if get_owner("") == 0 {
+        chown(&directory, Some(65534), Some(65534)).unwrap();
+    }
+    let added =
+        cluster.run_line("node add new --role control --site site-0 --address 127.0.0.9:7400");
+    cluster.run_line(&format!("node enrol {} --directory new", get_text(&added["token"])));
+    assert_eq!(["node.toml", "credentials.json", "ca-key.pem"].map(get_owner), [get_owner(""); 3]);
+}
+
+#[test]
+fn the_audit_export_has_the_settings_of_what_is_added() {
+    let cluster = DevCluster::start(&["--control-nodes", "1"]);
+    cluster.run_lines(&[
+        "channel add Crane --priority --safety-critical",
+        "user add Dana --dispatcher",
+        "node add new --role relay --site site-0 --address 127.0.0.9:7400",
+        "audit --output audit.csv",
+    ]);
+    let text = std::fs::read_to_string(cluster.get_path("audit.csv")).unwrap();
+    for field in
+        ["priority = true", "safety_critical = true", "dispatcher = true", "127.0.0.9:7400"]
+    {
+        assert!(text.contains(field), "{field} is not in {text}");
+    }
+}

@@ -43,12 +43,25 @@ pub async fn run_command(command: AuthorityCommand, context: &Context) -> anyhow
         AuthorityCommand::Status => {
             context.print_response(Request::get(ROTATION_PATH), format_status).await
         }
-        AuthorityCommand::Rotate => rotate_authority(context).await,
+        AuthorityCommand::Rotate => {
+            let config = context.client_config.clone();
+            let mut client = RotationClient { context, config, has_begun_phase: false };
+            match rotate_authority(&mut client).await {
+                Err(error) if client.has_begun_phase && !error.is::<CommandError>() => {
+                    Err(CommandError::NotInEffect(format!(
+                        "the rotation has begun, and was interrupted: {error:#}; check `ctl ca status`, \
+                         and repeat this command with an API token, because the new CA ends each session"
+                    ))
+                    .into())
+                }
+                result => result,
+            }
+        }
     }
 }
 
-async fn rotate_authority(context: &Context) -> anyhow::Result<()> {
-    let mut client = RotationClient { context, config: context.client_config.clone() };
+async fn rotate_authority(client: &mut RotationClient<'_>) -> anyhow::Result<()> {
+    let context = client.context;
     let mut status = client.wait_for_devices().await?;
     // The only control node that held the new key may be lost.
     if context.options.confirm
@@ -82,13 +95,16 @@ async fn rotate_authority(context: &Context) -> anyhow::Result<()> {
 struct RotationClient<'a> {
     context: &'a Context,
     config: ClientConfig,
+    has_begun_phase: bool,
 }
 
 impl RotationClient<'_> {
     async fn begin_phase(&mut self, phase: RotationPhase) -> anyhow::Result<RotationStatus> {
         let key = format!("{}/{}", self.context.key, phase as i32);
         let body = RotationRequest { key, phase, confirmed: self.context.options.confirm };
-        self.fetch_status(Request::post_json(ROTATION_PATH, &body)).await
+        let status = self.fetch_status(Request::post_json(ROTATION_PATH, &body)).await?;
+        self.has_begun_phase = true;
+        Ok(status)
     }
 
     async fn fetch_status(&mut self, request: Request) -> anyhow::Result<RotationStatus> {

@@ -292,3 +292,19 @@ fn versions_keep_their_audit_records_through_a_forced_recovery_but_not_a_restore
     port.restore_backup(&backup, false);
     assert_eq!(find_revision(&port), None);
 }
+
+#[test]
+fn a_cluster_whose_users_were_all_removed_keeps_its_cancellations() {
+    for (rules_version, expected_count) in [(2, 1), (3, 0)] {
+        let mut port = Port::new();
+        port.apply_command(build_schedule("night")).unwrap();
+        let restore = Restore { backup: port.take_backup(), ..Default::default() };
+        port.apply_command(Command::CancelScheduled("night".into())).unwrap();
+        for user in ["Anna", "Bo", "unit 1", "unit 2"] {
+            port.apply_operation(RemoveUser { user: user.into() });
+        }
+        let request = Request { rules_version, ..Request::new("key", Command::Restore(restore)) };
+        port.apply_request(request).unwrap();
+        assert_eq!(port.state.schedules.records.len(), expected_count);
+    }
+}

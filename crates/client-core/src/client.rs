@@ -110,6 +110,11 @@ impl ClientCore {
             has_files.then(|| StateFile::open(settings.state_path, wake_shell)).unzip();
         let state = state.unwrap_or(settings.host_state);
         let mut engine = Headset::with_state(engine, Some(state), rand::random(), now);
+        // A browser stores no receipts.
+        if cfg!(not(target_family = "wasm")) {
+            let unix_time = std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
+            engine.set_wall_clock(now, unix_time.as_millis() as i64);
+        }
         if channel.is_some() {
             engine.suspend_selection();
         }

@@ -3,7 +3,7 @@
 use std::num::NonZeroU32;
 use std::str::FromStr;
 
-use quayvox_headset::{TalkMode, Volume};
+use quayvox_headset::{Headset, TalkMode, Volume};
 use serde::Deserialize;
 use serde::de::value::{Error as ValueError, StringDeserializer};
 
@@ -66,6 +66,8 @@ pub enum Command {
     /// Answers the call or, if there is none, the newest emergency.
     Answer,
     HangUp,
+    /// Like `HangUp`, but ends no call.
+    LeaveEmergency,
     /// With a badge.
     SignIn(String),
     SignOut,
@@ -96,12 +98,29 @@ impl Command {
                 | Call(_)
                 | Answer
                 | AnswerEmergency(_)
+                | LeaveEmergency
                 | RaiseEmergency
                 | ReportFall
                 | AcknowledgeAlarms
                 | AcknowledgeEmergency(_)
                 | SetLoneWorkerInterval(_)
         )
+    }
+
+    /// Returns whether the queued commands must apply first, without their audio: the lock cannot
+    /// wait, and they are the present holder's.
+    pub fn locks_device(&self, engine: &Headset) -> bool {
+        match self {
+            Self::SignIn(badge) => engine.would_lock(Some(badge)),
+            Self::SignOut => engine.would_lock(None),
+            _ => false,
+        }
+    }
+
+    /// Returns whether the command's target depends on `queued`, so that it must wait for it.
+    pub fn depends_on(&self, queued: &Self) -> bool {
+        use Command::*;
+        matches!((self, queued), (AcknowledgeEmergency(_), Answer | AnswerEmergency(_)))
     }
 
     /// Returns whether the command changes where captured audio goes.
@@ -115,6 +134,7 @@ impl Command {
                 | SelectNextChannel
                 | SetTalkMode(_)
                 | StartRadioCheck
+                | LeaveEmergency
                 | AnswerEmergency(_)
                 | Call(_)
                 | Answer
@@ -177,6 +197,7 @@ impl FromStr for Command {
                 Self::SetBatteryLevel(percent.ok_or_else(create_error)?)
             }
             ("hang-up", "") => Self::HangUp,
+            ("hang-up", text) if text.eq_ignore_ascii_case("emergency") => Self::LeaveEmergency,
             ("fall", "") => Self::ReportFall,
             ("lone-worker", text) if text.eq_ignore_ascii_case("off") => {
                 Self::SetLoneWorkerInterval(None)

@@ -40,7 +40,11 @@ impl Controls {
 
     /// Returns the reply for a command that applies much later. A later failure is an `error` event.
     pub fn check_command(command: &Command, engine: &Headset) -> Notice {
-        let result = match command {
+        Self::validate_command(command, engine).map_or_else(Notice::from_error, |()| Notice::Done)
+    }
+
+    pub(crate) fn validate_command(command: &Command, engine: &Headset) -> anyhow::Result<()> {
+        match command {
             Command::SelectChannel(name) => find_channel(engine, name).map(drop),
             Command::PressTalk => match get_view(engine) {
                 _ if engine.is_signed_out() => Err(TalkError::SignedOut),
@@ -49,8 +53,7 @@ impl Controls {
             }
             .context("cannot talk"),
             _ => Ok(()),
-        };
-        result.map_or_else(Notice::from_error, |()| Notice::Done)
+        }
     }
 
     /// Returns `Done` or `Status`.
@@ -97,6 +100,7 @@ impl Controls {
             Command::SignOut => engine.sign_out(now).context("cannot sign out")?,
             Command::SetBatteryLevel(percent) => engine.set_battery_percent(Some(percent)),
             Command::HangUp => engine.hang_up(now),
+            Command::LeaveEmergency => engine.leave_emergency(),
             Command::ReportFall => engine.report_fall(now),
             Command::SetLoneWorkerInterval(seconds) => {
                 engine.set_lone_worker_interval(now, seconds)
@@ -150,9 +154,9 @@ impl Controls {
         let alerts = engine.get_status(now).alerts;
         let find_alert = |sender: UserId| alerts.iter().find(|alert| alert.id.user == sender.0);
         let alert = match (user_name, engine.get_answered_sender()) {
-            (Some(name), _) => alerts
-                .iter()
-                .find(|alert| self.matches_sender(name, UserId(alert.id.user), &alert.user_name)),
+            (Some(name), _) => {
+                alerts.iter().find(|alert| self.matches_sender(name, UserId(alert.id.user)))
+            }
             (None, Some(sender)) => Some(find_alert(sender).context(
                 "the answered emergency is already acknowledged; answer or name another one",
             )?),
@@ -172,11 +176,8 @@ impl Controls {
     ) -> anyhow::Result<()> {
         let senders =
             get_view(engine)?.iter_talk_channels().filter_map(|slice| slice.id.get_alert_sender());
-        let is_named = |sender: &UserId| {
-            user_name.is_none_or(|name| {
-                self.matches_sender(name, *sender, &self.directory.get_user_name(*sender))
-            })
-        };
+        let is_named =
+            |sender: &UserId| user_name.is_none_or(|name| self.matches_sender(name, *sender));
         let alerts = engine.get_status(now).alerts;
         let sender = senders.filter(is_named).max_by_key(|sender| {
             let open = alerts.iter().find(|alert| alert.id.user == sender.0);
@@ -189,14 +190,16 @@ impl Controls {
         Ok(())
     }
 
-    /// `reference` is a name, an employee number, or both as in `Anna (4711)`.
-    fn matches_sender(&self, reference: &str, sender: UserId, name: &str) -> bool {
+    /// `reference` is the present name or that at the press, an employee number, or `Anna (4711)`.
+    fn matches_sender(&self, reference: &str, sender: UserId) -> bool {
         let is_name = |name: &str| fold_reference(reference) == fold_reference(name);
-        let number = self.directory.sender_numbers.get(&sender).and_then(Option::as_deref);
-        is_name(name)
-            || number.is_some_and(|number| {
+        let (name, alert) =
+            (self.directory.get_user_name(sender), self.directory.last_alerts.get(&sender));
+        is_name(&name)
+            || alert.is_some_and(|alert| is_name(&alert.user_name))
+            || alert.and_then(|alert| alert.user_number.as_deref()).is_some_and(|number| {
                 fold_number(reference) == fold_number(number)
-                    || is_name(&qualify_name(name, number))
+                    || is_name(&qualify_name(&name, number))
             })
     }
 

@@ -11,12 +11,18 @@ use quayvox_headset::{DeviceFaults, LinkIndex};
 use quayvox_protocol::machine::{DatagramEndpoint, MAX_DATAGRAM_SIZE, Timed};
 use quayvox_protocol::time::LocalTime;
 
+use crate::capture::{CapturedBlock, InputMark, convert_time_to_position};
 use crate::command::{Command, TalkOption};
+use crate::command_queue::{CommandQueue, Step};
 use crate::notice::{DeviceStatus, Notice, convert_to_millis};
-use crate::{ClientCore, ClientSettings, DeviceClock, DeviceMonitor, InputKind};
+use crate::{ClientCore, ClientSettings, Controls, DeviceClock, DeviceMonitor, InputKind};
 
 const NOTICE_CAPACITY: usize = 1024;
 const MAX_LATENCY_MICROS: u32 = 1_000_000;
+/// With more input latency, a talk command waits for the audio that was captured before it.
+const MAX_IMMEDIATE_LATENCY: Duration = Duration::from_millis(15);
+/// With more, frames expire on their way, so the microphone counts as lost.
+const MAX_USABLE_INPUT_LATENCY: Duration = Duration::from_millis(250);
 
 fn convert_time(now_us: u64) -> Result<LocalTime> {
     ensure!(now_us < 1 << 62, "now_us must be below 2^62, got {now_us}");
@@ -81,6 +87,8 @@ pub struct HostedClient {
     rendered_block_length: usize,
     sample_buffer: Vec<f32>,
     datagram_buffer: Vec<u8>,
+    /// Each with the time of its arrival.
+    commands: CommandQueue<(LocalTime, Command)>,
     notices: VecDeque<Notice>,
     event_json: CString,
 }
@@ -104,6 +112,7 @@ impl HostedClient {
             rendered_block_length: 0,
             sample_buffer: Vec::new(),
             datagram_buffer: Vec::new(),
+            commands: CommandQueue::default(),
             notices: VecDeque::new(),
             event_json: CString::default(),
         })
@@ -134,9 +143,14 @@ impl HostedClient {
     }
 
     pub fn poll_datagram(&mut self) -> Option<OutgoingDatagram> {
+        while let Some(queued) = self.commands.pop_overdue(self.now, self.get_input_mark()) {
+            self.apply_queued_command(queued);
+        }
         let (now, core) = (self.now, &mut self.core);
-        let faults = self.monitor.add_stalls(now, self.reported_faults);
-        let talk_mode = core.stack.engine.get_talk_mode().into();
+        let mut faults = self.monitor.add_stalls(now, self.reported_faults);
+        let talk_mode = TalkOption::from(core.stack.engine.get_talk_mode());
+        faults.is_microphone_lost |=
+            talk_mode != TalkOption::Off && self.input.latency > MAX_USABLE_INPUT_LATENCY;
         self.monitor.update_faults(now, faults, talk_mode, &mut core.stack.engine);
         if self.phase != Phase::Stopped {
             core.handle_timeout(now);
@@ -170,7 +184,15 @@ impl HostedClient {
         self.sample_buffer.extend(samples.iter().map(limit_sample));
         self.monitor.record_input(self.now, &self.sample_buffer);
         let end_time = self.input.advance_position(self.now, samples.len()) - self.input.latency;
-        self.core.stack.engine.capture(end_time, &self.sample_buffer);
+        let (mut commands, samples) =
+            (std::mem::take(&mut self.commands), std::mem::take(&mut self.sample_buffer));
+        let (latency, end_position) = (self.input.latency, convert_time_to_position(end_time));
+        let block = CapturedBlock { samples: &samples, end_time, latency, end_position };
+        commands.merge_block(block, |step| match step {
+            Step::Capture(end_time, samples) => self.core.stack.engine.capture(end_time, samples),
+            Step::Execute(queued) => self.apply_queued_command(queued),
+        });
+        (self.commands, self.sample_buffer) = (commands, samples);
     }
 
     pub fn render_audio(&mut self, samples: &mut [f32]) {
@@ -187,6 +209,36 @@ impl HostedClient {
 
     pub fn execute_command(&mut self, command: Command) -> Result<()> {
         ensure!(self.phase == Phase::Running, "no command is accepted after quit");
+        if command == Command::Quit || command.locks_device(&self.core.stack.engine) {
+            while let Some(queued) = self.commands.pop_command() {
+                self.apply_queued_command(queued);
+            }
+        }
+        let is_audio_pending =
+            self.input.latency > MAX_IMMEDIATE_LATENCY || self.commands.get_last().is_some();
+        let must_wait = is_audio_pending && command.affects_talk()
+            || self.commands.iter_commands().any(|(_, queued)| command.depends_on(queued));
+        if !must_wait {
+            return self.apply_command(self.now, command);
+        } else if command == Command::PressTalk {
+            self.core.stack.engine.record_activity(self.now);
+        }
+        let result = Controls::validate_command(&command, &self.core.stack.engine);
+        self.commands.push_command(self.now, self.get_input_mark(), (self.now, command));
+        result
+    }
+
+    fn get_input_mark(&self) -> InputMark {
+        InputMark { position: convert_time_to_position(self.now), delay: self.input.latency }
+    }
+
+    fn apply_queued_command(&mut self, (received_at, command): (LocalTime, Command)) {
+        if let Err(error) = self.apply_command(received_at, command) {
+            push_notice(&mut self.notices, Notice::from_error(error));
+        }
+    }
+
+    fn apply_command(&mut self, received_at: LocalTime, command: Command) -> Result<()> {
         if command == Command::Quit {
             self.phase = Phase::PoweringOff;
             self.core.start_power_off(self.now);
@@ -198,7 +250,7 @@ impl HostedClient {
         };
         self.queue_notices();
         let ClientCore { controls, stack, .. } = &mut self.core;
-        match controls.execute_command(&mut stack.engine, self.now, command, devices)? {
+        match controls.execute_command(&mut stack.engine, received_at, command, devices)? {
             Notice::Done => {}
             reply => push_notice(&mut self.notices, reply),
         }

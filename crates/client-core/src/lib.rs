@@ -2,8 +2,10 @@
 //! the text commands and JSON events, and the sample clock. A shell adds sockets, a clock and sound
 //! devices. `docs/embedding.md` shows how.
 
+pub mod capture;
 mod client;
 pub mod command;
+pub mod command_queue;
 mod controls;
 mod device_clock;
 mod device_monitor;

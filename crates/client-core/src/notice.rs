@@ -258,8 +258,8 @@ pub(crate) fn is_recorded(view: &View, channel: &ChannelSlice) -> bool {
 pub struct Directory {
     pub topology: Arc<Topology>,
     pub last_alert_sender: Option<UserId>,
-    /// The employee numbers of the senders of alerts.
-    pub sender_numbers: std::collections::BTreeMap<UserId, Option<String>>,
+    /// Of each sender, for the employee number and the name at the press.
+    pub last_alerts: std::collections::BTreeMap<UserId, quayvox_protocol::access::Alert>,
     /// The current routes, then earlier ones, which name what has been removed since.
     views: [Option<Arc<View>>; 3],
 }
@@ -269,7 +269,7 @@ impl Directory {
         Self {
             topology,
             last_alert_sender: None,
-            sender_numbers: Default::default(),
+            last_alerts: Default::default(),
             views: Default::default(),
         }
     }
@@ -409,7 +409,7 @@ impl Directory {
                 }
                 None => {
                     self.last_alert_sender = Some(UserId(alert.id.user));
-                    self.sender_numbers.insert(UserId(alert.id.user), alert.user_number);
+                    self.last_alerts.insert(UserId(alert.id.user), alert.clone());
                     let site = self.get_site_name(SiteId(alert.site));
                     Notice::Emergency { user: alert.user_name, site }
                 }

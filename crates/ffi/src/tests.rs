@@ -125,3 +125,20 @@ fn depends_on_no_server_or_linux_crate() {
         assert!(!packages.contains(package), "quayvox-ffi depends on {package}");
     }
 }
+
+#[test]
+fn a_talk_command_waits_for_the_input_latency_and_an_unusable_latency_is_a_fault() {
+    for latency_us in [120_000, 400_000] {
+        let directory = tempfile::tempdir().unwrap();
+        let mut headset = open_headset(&directory);
+        headset.set_latencies(latency_us, 0).unwrap();
+        headset.execute_command("mode open".parse().unwrap()).unwrap();
+        let applied_at_us = (0..1_000_000).step_by(5_000).find(|now_us| {
+            headset.advance_time(*now_us).unwrap();
+            headset.capture_audio(&[0.1, -0.1].repeat(120));
+            get_status(&mut headset)["talk_mode"] == "open"
+        });
+        assert!(applied_at_us.unwrap().abs_diff(latency_us.into()) <= 5_000, "{applied_at_us:?}");
+        assert_eq!(get_status(&mut headset)["is_microphone_lost"], latency_us == 400_000);
+    }
+}

@@ -81,7 +81,7 @@ impl Headset {
         let (transmitter, mut context) = self.borrow_transmitter();
         transmitter.select_channel(channel, &view, &mut context)?;
         if self.transmitter.get_diversion().is_some() {
-            self.hang_up(self.listener.input_at);
+            self.end_conversations(self.listener.input_at);
         }
         Ok(())
     }
@@ -186,7 +186,10 @@ impl Headset {
             return Err(RequestError::SignedOut);
         }
         self.divert_talk(Some(Diversion::Pending));
-        self.end_call(now);
+        // The control group answers a ringing call if `user` is its caller, and otherwise replaces it.
+        if !self.is_ringing() {
+            self.end_call(now);
+        }
         self.call.restart_idle_timer(now);
         self.submit_request(now, action);
         Ok(())
@@ -204,8 +207,26 @@ impl Headset {
     }
 
     /// Leaves or declines the call, and returns the next bursts to the selected channel. It needs no
-    /// control majority.
+    /// control majority. Declining a call does not end the answer to an emergency.
     pub fn hang_up(&mut self, now: LocalTime) {
+        if self.is_ringing() && self.get_answered_sender().is_some() {
+            return self.end_call(now);
+        }
+        self.end_conversations(now);
+    }
+
+    /// Ends the effect of `answer_emergency`, and no call.
+    pub fn leave_emergency(&mut self) {
+        if self.get_answered_sender().is_some() {
+            self.divert_talk(None);
+        }
+    }
+
+    fn is_ringing(&self) -> bool {
+        self.call.get_status().is_some_and(|call| call.state == CallState::Ringing)
+    }
+
+    fn end_conversations(&mut self, now: LocalTime) {
         self.divert_talk(None);
         self.end_call(now);
     }
@@ -273,7 +294,9 @@ impl Headset {
         self.lock.record_sign_out();
         self.requests.cancel_unsent(RequestKind::SignIn);
         self.end_activities(now);
-        self.submit_request(now, RequestAction::SignOut(()));
+        if !self.requests.has_request(RequestKind::SignOut) {
+            self.submit_request(now, RequestAction::SignOut(()));
+        }
         Ok(())
     }
 
@@ -286,7 +309,7 @@ impl Headset {
         if self.wearer.is_some() {
             self.announce_sign_out(now, self.is_talking());
         }
-        self.hang_up(now);
+        self.end_conversations(now);
     }
 
     fn submit_request(&mut self, now: LocalTime, action: RequestAction) {
@@ -324,7 +347,7 @@ impl Headset {
     }
 
     pub(crate) fn update_lone_worker(&mut self, now: LocalTime) {
-        if self.lone_worker.handle_timeout(now, !self.is_signed_out()) {
+        if self.lone_worker.handle_timeout(now, self.may_have_wearer) {
             self.raise_emergency(now);
         }
         let timer = self.lone_worker.get_record();

@@ -11,7 +11,7 @@ use crate::requests::RequestResult;
 
 /// Takes well under one audio block, because the engine's thread runs it.
 const DIGEST_ITERATION_COUNT: NonZeroU32 = NonZeroU32::new(256).unwrap();
-/// Stands for the badge of a holder whom an operator has signed in.
+/// Stands for the badge of a holder whom an operator has signed in, or has given a new badge.
 const OPERATOR_DIGEST: [u8; 1] = [0];
 
 #[derive(Clone, PartialEq, prost::Message)]
@@ -35,6 +35,9 @@ pub(crate) struct LockRecord {
     /// The holder has signed out, whichever other badges were read since.
     #[prost(bool, tag = 7)]
     has_signed_out: bool,
+    /// `User::badge_serial` of the last view.
+    #[prost(uint32, optional, tag = 8)]
+    badge_serial: Option<u32>,
 }
 
 impl LockRecord {
@@ -147,10 +150,28 @@ impl DeviceLock {
         }
     }
 
+    /// The badge may now be another person's. Its former owner stays signed in.
+    fn invalidate_accepted_badge(&mut self) {
+        let record = &mut self.record;
+        if record.last_digest == record.accepted_digest {
+            record.last_digest = OPERATOR_DIGEST.into();
+        }
+        record.accepted_digest = OPERATOR_DIGEST.into();
+    }
+
     /// Returns whether someone has signed in or out. `is_signing_in` is whether a request is queued.
     pub fn apply_view(&mut self, view: &View, is_signing_in: bool) -> bool {
         let version = view.user.holding_changed_at;
-        if !self.is_pooled(view) || version.0 == self.record.applied_version {
+        if !self.is_pooled(view) {
+            return false;
+        }
+        let previous_serial = self.record.badge_serial.replace(view.user.badge_serial);
+        if version.0 == self.record.applied_version {
+            if previous_serial.is_some_and(|serial| serial != view.user.badge_serial)
+                && version.0 == self.record.accepted_version
+            {
+                self.invalidate_accepted_badge();
+            }
             return false;
         }
         let is_by_operator =

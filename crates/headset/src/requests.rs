@@ -1,5 +1,5 @@
 //! This headset's requests to the control group. They are sent one at a time, so they apply in order.
-//! A sign-in or a call is prepared before it is committed, so that a refusal is final.
+//! A sign-in, sign-out or call is prepared before it is committed, so that a refusal is final.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -57,7 +57,9 @@ impl RequestQueue {
     pub fn push_request(&mut self, now: LocalTime, nonce: u64, action: RequestAction) {
         self.cancel_unsent(action.get_kind());
         let phase = match action.get_kind() {
-            RequestKind::SignIn | RequestKind::StartCall => RequestPhase::Prepare,
+            RequestKind::SignIn | RequestKind::SignOut | RequestKind::StartCall => {
+                RequestPhase::Prepare
+            }
             _ => RequestPhase::Single,
         };
         self.queue.push_back(PendingRequest {

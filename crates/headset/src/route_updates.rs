@@ -66,6 +66,7 @@ impl Headset {
         let view = self.views.applied.clone().or_else(|| decode_view(&self.store).map(Arc::new));
         if let Some(view) = view {
             self.emergencies.set_user(self.lock.get_alert_sender(&view));
+            self.may_have_wearer = self.lock.get_wearer(&view).is_some();
         }
     }
 
@@ -190,7 +191,7 @@ impl Headset {
             let slice = routes.call.as_ref().filter(|slice| match restored {
                 Some(channel) => slice.id == channel,
                 None => {
-                    slice.call.is_some_and(|call| call.caller == user)
+                    slice.call.is_some_and(|call| call.caller == user || call.is_answered)
                         && slice.changed_at >= version
                 }
             });
@@ -299,6 +300,9 @@ impl Headset {
     }
 
     pub(crate) fn handle_alert(&mut self, now: LocalTime, alert: Alert) {
+        if self.emergencies.restore_voice(now, &alert) {
+            self.update_routes(now);
+        }
         if self.emergencies.merge_alert(now, &alert) {
             self.outputs.emit_event(Event::Alert(alert.clone()));
             let sender = Some(UserId(alert.id.user));

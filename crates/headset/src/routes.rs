@@ -9,7 +9,11 @@ use quayvox_routing::{AlertChannelUpdate, AlertChannels, ChannelId, User, UserId
 
 /// The alert channels that each relay has reported.
 #[derive(Default)]
-pub(crate) struct AlertChannelTable(BTreeMap<ConnectionId, AlertChannels>);
+pub(crate) struct AlertChannelTable {
+    reports: BTreeMap<ConnectionId, AlertChannels>,
+    /// The last report before a change of lineage. It serves until that lineage's view follows.
+    previous_lineage_report: AlertChannels,
+}
 
 impl AlertChannelTable {
     /// Keeps the report of a closed connection while it is the newer one, so that no mute is undone.
@@ -19,10 +23,15 @@ impl AlertChannelTable {
         update: &AlertChannelUpdate,
         is_open: impl Fn(ConnectionId) -> bool,
     ) {
-        let report = self.0.entry(connection).or_default();
+        let report = self.reports.entry(connection).or_default();
+        let previous = report.clone();
         report.apply_update(update);
         let revision = report.revision;
-        self.0.retain(|connection, report| is_open(*connection) || report.revision > revision);
+        if previous.revision.lineage != revision.lineage && !previous.slices.is_empty() {
+            self.previous_lineage_report = previous;
+        }
+        self.reports
+            .retain(|connection, report| is_open(*connection) || report.revision > revision);
     }
 
     /// Adds the channel of each sender who satisfies `holds_alert`. A report that is older than `view`
@@ -31,7 +40,8 @@ impl AlertChannelTable {
         let is_current = |report: &&AlertChannels| {
             report.revision.lineage == view.revision.lineage && report.revision >= view.revision
         };
-        let mut reports = Vec::from_iter(self.0.values().filter(is_current));
+        let reports = self.reports.values().chain([&self.previous_lineage_report]);
+        let mut reports = Vec::from_iter(reports.filter(is_current));
         reports.sort_by_key(|report| std::cmp::Reverse(report.revision));
         for slice in reports.iter().flat_map(|report| report.slices.values()) {
             if slice.id.get_alert_sender().is_some_and(&holds_alert)
@@ -59,5 +69,22 @@ pub(crate) fn remove_call(view: &mut Arc<View>, left_call: Option<ChannelId>) {
     if left_call.is_some() && view.user.call == left_call {
         let view = Arc::make_mut(view);
         (view.call, Arc::make_mut(&mut view.user).call) = (None, None);
+    }
+}
+
+#[test]
+fn an_alert_channel_stays_while_a_new_lineages_report_precedes_its_view() {
+    use quayvox_routing::{Lineage, Operation, Snapshot};
+    let (user, mut table, mut applied) = (UserId(1), AlertChannelTable::default(), None);
+    for lineage in [1, 2] {
+        let change = Operation::add_user("anna").into();
+        let mut snapshot = Snapshot::new(Lineage(lineage)).apply_change(&change).unwrap().snapshot;
+        let mut view = Arc::new(applied.get_or_insert(snapshot.build_view(user).unwrap()).clone());
+        snapshot.add_alert_channel(user, &[user].into());
+        let update =
+            snapshot.collect_alert_channels(&snapshot.users[&user]).diff(&Default::default());
+        table.apply_update(ConnectionId(1), &update, |_| true);
+        table.extend_view(&mut view, |_| true);
+        assert_eq!(view.user.channels, [ChannelId::from_alert_sender(user)]);
     }
 }

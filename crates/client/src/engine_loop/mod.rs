@@ -1,6 +1,5 @@
 //! The thread that drives the engine with datagrams, audio blocks, commands and timers.
 
-mod command_queue;
 mod devices;
 mod requests;
 mod socket;
@@ -15,6 +14,7 @@ use std::time::Duration;
 use anyhow::bail;
 use crossbeam_channel::Receiver;
 use quayvox_audio::EchoCanceller;
+use quayvox_client_core::command_queue::{CommandQueue, Step};
 use quayvox_client_core::{ClientCore, ClientSettings, Controls};
 use quayvox_headset::TalkMode;
 use quayvox_node::process::register_shutdown_flag;
@@ -30,7 +30,6 @@ use crate::network::links::open_links;
 use crate::network::radio::spawn_radio_monitor;
 use crate::notice::Notice;
 use crate::options::Options;
-use command_queue::{CommandQueue, Step};
 use devices::Devices;
 use requests::{Request, Responder};
 use socket::ClientSockets;
@@ -102,7 +101,7 @@ impl EngineLoop {
             sockets: ClientSockets::new(sockets, context.clock),
             wake_planner: WakePlanner::default(),
             devices,
-            requests: CommandQueue::new(),
+            requests: CommandQueue::default(),
             end_time: options.duration.map(|seconds| now + Duration::from_secs(seconds.into())),
             is_stopping: register_shutdown_flag()?,
         })
@@ -182,13 +181,7 @@ impl EngineLoop {
 
     /// Queues a talk command at its position in the audio, and executes any other at once.
     fn handle_request(&mut self, mut request: Request) {
-        // The lock cannot wait for the audio, and the queued commands are the present holder's.
-        let locks_device = match &request.command {
-            Command::SignIn(badge) => self.core.stack.engine.would_lock(Some(badge)),
-            Command::SignOut => self.core.stack.engine.would_lock(None),
-            _ => false,
-        };
-        if locks_device {
+        if request.command.locks_device(&self.core.stack.engine) {
             self.execute_queued_requests();
         }
         let (now, engine) = (request.received_at, &mut self.core.stack.engine);
@@ -198,10 +191,10 @@ impl EngineLoop {
         self.is_stopping.fetch_or(request.command == Command::Quit, Ordering::Relaxed);
         let follows_request = match request.command {
             Command::GetStatus => self.requests.get_last().is_some_and(|last| last.reply.is_some()),
-            Command::AcknowledgeEmergency(_) => self.requests.iter_commands().any(|queued| {
-                matches!(queued.command, Command::Answer | Command::AnswerEmergency(_))
-            }),
-            _ => false,
+            _ => self
+                .requests
+                .iter_commands()
+                .any(|queued| request.command.depends_on(&queued.command)),
         };
         if !request.command.affects_talk() && !follows_request {
             return self.responder.execute_request(

@@ -20,7 +20,7 @@ use std::path::PathBuf;
 use std::str::FromStr;
 
 pub use device::{DeviceOptions, DeviceSummary};
-pub use stream::{CapturedBlock, InputMark, Sink, Source};
+pub use stream::{CapturedBlock, Sink, Source};
 pub use wav::WavReader;
 
 use crate::context::Context;

@@ -47,6 +47,7 @@ impl AlertRecord {
             is_logged: false,
             raised_at_ms: None,
             is_age_measured: false,
+            later_sites: Vec::new(),
             ..alert
         };
         Self { raised_at_ms, alert, is_correction: false }

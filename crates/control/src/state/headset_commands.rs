@@ -193,7 +193,9 @@ impl HeadsetCommand {
             Some(_) if acting.kind == UserKind::Device => {
                 reject(Cause::NoHolder, "the device has no holder")
             }
-            Some(LoggedAction::StartCall(callee)) => derive_call(snapshot, user, callee),
+            Some(LoggedAction::StartCall(callee)) => {
+                derive_call(snapshot, acting, callee, self.prepared_version.is_some())
+            }
             Some(LoggedAction::AnswerCall(id) | LoggedAction::EndCall(id))
                 if acting.call != Some(ChannelId(*id)) =>
             {
@@ -205,9 +207,22 @@ impl HeadsetCommand {
     }
 }
 
-fn derive_call(snapshot: &Snapshot, caller: String, callee: &str) -> Result<Operation, Rejection> {
+/// With `answers_crossed_call`, a call to the user who is calling `caller` answers that call.
+fn derive_call(
+    snapshot: &Snapshot,
+    caller: &User,
+    callee: &str,
+    answers_crossed_call: bool,
+) -> Result<Operation, Rejection> {
     let name = NameResolver::new(snapshot).resolve_reference(EntityKind::User, callee);
     let id = snapshot.get_acting_user(snapshot.require_user(&name).map_err(convert_error)?.id);
+    let call = caller.call.and_then(|channel| snapshot.channels[&channel].slice.call);
+    let is_crossed =
+        call.is_some_and(|call| (call.caller, call.callee) == (id, caller.id) && !call.is_answered);
+    let caller = caller.name.to_string();
+    if answers_crossed_call && is_crossed {
+        return check_operation(snapshot, AnswerCall { user: caller });
+    }
     check_operation(snapshot, StartCall { caller, callee: snapshot.users[&id].name.to_string() })
 }
 

@@ -158,6 +158,16 @@ impl Emergencies {
             || self.iter_open().any(|alert| alert.id.user == sender.0)
     }
 
+    /// Returns whether `alert` makes `carries_voice` true although it is acknowledged, as it does after
+    /// a restart.
+    pub fn restore_voice(&mut self, now: LocalTime, alert: &Alert) -> bool {
+        let sender = UserId(alert.id.user);
+        let deadline = HeldAlert::new(now, alert.clone()).get_voice_deadline();
+        let deadline = deadline.filter(|time| now < *time && !self.carries_voice(sender));
+        self.voice_deadlines.extend(deadline.map(|time| (sender, time)));
+        deadline.is_some()
+    }
+
     pub fn get_voice_timeout(&self) -> Option<LocalTime> {
         self.voice_deadlines.values().copied().min()
     }

@@ -214,3 +214,24 @@ fn a_late_copy_of_a_rejected_or_finished_call_starts_no_call() {
     });
     assert_eq!(call_counts, [0, 0]);
 }
+
+#[test]
+fn two_users_who_call_each_other_share_one_call() {
+    let mut testbed = start_testbed();
+    testbed.clients[CALLER].engine.call_user(testbed.now, "user-1").unwrap();
+    testbed.advance_millis(500);
+    testbed.clients[CALLEE].engine.call_user(testbed.now, "user-0").unwrap();
+    testbed.advance_millis(500);
+    assert_eq!([CALLER, CALLEE].map(|index| testbed.find_listeners(index)), [[CALLEE], [CALLER]]);
+}
+
+#[test]
+fn a_call_that_is_hung_up_ends_although_the_next_one_is_rejected() {
+    let mut testbed = start_testbed();
+    let caller = &mut testbed.clients[CALLER].engine;
+    caller.call_user(testbed.now, "user-1").unwrap();
+    caller.hang_up(testbed.now);
+    caller.call_user(testbed.now, "nobody").unwrap();
+    testbed.advance_millis(1000);
+    assert_eq!(count_calls(&testbed), 0);
+}

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use quayvox_headset::{Cue, DeviceFaults, Event, RequestError, TalkMode};
 use quayvox_routing::Operation;
-use quayvox_routing::operation::{SignIn, SignOut, UpdateUser};
+use quayvox_routing::operation::{ChangeBadge, SignIn, SignOut, UpdateUser};
 
 use crate::testbed::*;
 
@@ -408,4 +408,102 @@ fn a_relay_that_missed_an_acknowledgement_starts_no_siren_after_a_restart() {
     testbed.advance_millis(3000);
     assert!(testbed.clients[DRIVER].engine.is_link_up(testbed.now));
     assert_eq!(testbed.clients[DRIVER].find_cue_times(Cue::Emergency), []);
+}
+
+#[test]
+fn a_replaced_badge_no_longer_stands_for_the_holder() {
+    let mut testbed = start_testbed();
+    testbed.apply_change([ChangeBadge { user: "anna".into() }.into()]);
+    assert_eq!(find_partners(&mut testbed), [DRIVER]);
+    present_badge(&mut testbed, "anna", 500);
+    assert_eq!(testbed.clients[UNIT].find_cue_times(Cue::RequestRefused).len(), 1);
+    assert_eq!(find_partners(&mut testbed), [0; 0]);
+}
+
+#[test]
+fn a_sign_out_that_waited_out_an_outage_does_not_override_a_later_badge() {
+    let mut testbed = start_testbed();
+    testbed.set_link_state(UNIT, LinkState::Down);
+    testbed.clients[UNIT].engine.sign_out(testbed.now).unwrap();
+    testbed.advance_millis(1000);
+    present_badge(&mut testbed, "anna", 4000);
+    testbed.set_link_state(UNIT, LinkState::Up);
+    testbed.advance_millis(10_000);
+    assert_eq!(get_holder_name(&testbed), Some("anna"));
+}
+
+#[test]
+fn a_sign_out_takes_one_version() {
+    let mut testbed = start_testbed();
+    let version = testbed.control.get_state().snapshot.revision.version.0;
+    testbed.clients[UNIT].engine.sign_out(testbed.now).unwrap();
+    testbed.advance_millis(1000);
+    assert_eq!(testbed.control.get_state().snapshot.revision.version.0, version + 1);
+}
+
+#[test]
+fn after_a_start_out_of_coverage_inactivity_counts_only_with_a_holder() {
+    let has_warning = [true, false].map(|has_holder| {
+        let mut testbed = start_testbed();
+        if !has_holder {
+            testbed.apply_change([SignOut { device: "unit".into() }.into()]);
+        }
+        testbed.restart_client(UNIT);
+        testbed.set_link_state(UNIT, LinkState::Down);
+        testbed.clients[UNIT].engine.set_lone_worker_interval(testbed.now, Some(5));
+        testbed.advance_millis(7000);
+        testbed.get_alarms(UNIT).contains(&Cue::EmergencyWarning)
+    });
+    assert_eq!(has_warning, [true, false]);
+}
+
+/// Returns once the lasher, as a dispatcher, has answered the driver's emergency.
+fn start_answered_emergency() -> Testbed {
+    let mut testbed = start_testbed();
+    make_dispatcher(&mut testbed, "user-0");
+    testbed.clients[DRIVER].engine.raise_emergency(testbed.now);
+    testbed.advance_millis(11_000);
+    testbed.clients[LASHER]
+        .engine
+        .answer_emergency(testbed.now, quayvox_routing::UserId(2))
+        .unwrap();
+    testbed
+}
+
+#[test]
+fn a_sender_who_restarts_after_the_acknowledgement_hears_the_answer() {
+    let mut testbed = start_answered_emergency();
+    let dispatcher = &mut testbed.clients[LASHER].engine;
+    dispatcher.acknowledge_alert(testbed.now, dispatcher.get_status(testbed.now).alerts[0].id);
+    testbed.advance_millis(1000);
+    testbed.restart_client(DRIVER);
+    testbed.advance_millis(2000);
+    assert_eq!(testbed.find_listeners(LASHER), [DRIVER, UNIT]);
+}
+
+#[test]
+fn declining_a_call_leaves_the_talk_button_with_the_answered_emergency() {
+    let mut testbed = start_answered_emergency();
+    testbed.clients[UNIT].engine.call_user(testbed.now, "user-0").unwrap();
+    testbed.advance_millis(500);
+    for expected in [&[DRIVER, UNIT][..], &[]] {
+        testbed.clients[LASHER].engine.hang_up(testbed.now);
+        assert_eq!(testbed.find_listeners(LASHER), expected);
+        assert_eq!(testbed.control.get_state().snapshot.iter_calls().count(), 0);
+    }
+}
+
+#[test]
+fn an_open_emergency_follows_its_sender_to_another_site() {
+    let mut testbed = start_testbed();
+    make_dispatcher(&mut testbed, "user-0");
+    let site = Some("site-1".into());
+    testbed.apply_change([UpdateUser { user: "user-0".into(), site, ..Default::default() }.into()]);
+    testbed.clients[DRIVER].engine.raise_emergency(testbed.now);
+    testbed.advance_millis(1000);
+    assert_eq!(collect_alert_senders(&testbed, LASHER), [""; 0]);
+    testbed.clients[DRIVER].site = quayvox_routing::SiteId(1);
+    testbed.restart_client(DRIVER);
+    testbed.advance_millis(3000);
+    assert_eq!(collect_alert_senders(&testbed, LASHER), ["user-1"]);
 }

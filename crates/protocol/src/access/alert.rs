@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use quayvox_routing::SiteId;
+
 use crate::datagram::MAX_CLOCK_DRIFT_PPM;
 use crate::time::LocalTime;
 
@@ -65,6 +67,10 @@ pub struct Alert {
     #[prost(bool, tag = "22")]
     #[serde(skip)]
     pub is_age_measured: bool,
+    /// The other sites at which the sender has been while the alert was open. Only relays keep them.
+    #[prost(uint32, repeated, tag = "23")]
+    #[serde(skip)]
+    pub later_sites: Vec<u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -79,6 +85,17 @@ pub enum AlertProgress {
 impl Alert {
     pub fn is_open(&self) -> bool {
         self.acknowledged_by.is_none()
+    }
+
+    pub fn iter_sites(&self) -> impl Iterator<Item = SiteId> {
+        [self.site].into_iter().chain(self.later_sites.iter().copied()).map(SiteId)
+    }
+
+    /// Returns whether `site` is new.
+    fn add_site(&mut self, site: SiteId) -> bool {
+        let is_new = self.iter_sites().all(|known| known != site);
+        self.later_sites.extend(is_new.then_some(site.0));
+        is_new
     }
 
     pub fn get_progress(&self) -> AlertProgress {
@@ -153,6 +170,11 @@ impl HeldAlert {
         (!self.is_open()).then(|| self.received_at + VOICE_RETENTION.saturating_sub(elapsed))
     }
 
+    /// Returns whether any of `sites` is new.
+    pub fn merge_sites(&mut self, sites: impl IntoIterator<Item = SiteId>) -> bool {
+        sites.into_iter().filter(|site| self.alert.add_site(*site)).count() > 0
+    }
+
     /// Keeps the greatest measured age. Returns whether that corrects the held one.
     pub fn merge_age(&mut self, now: LocalTime, other: &Alert) -> bool {
         let mut held = self.build_message(now);
@@ -182,6 +204,7 @@ impl HeldAlert {
                 (other.age_ms, other.is_age_measured) = (other.age_ms.max(held.age_ms), false);
             }
             *self = Self::new(now, other);
+            self.merge_sites(held.iter_sites());
         }
         has_advanced
     }

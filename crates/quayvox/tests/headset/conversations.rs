@@ -202,6 +202,12 @@ fn a_dispatcher_acknowledges_the_answered_emergency_and_answers_an_open_one() {
         let selection = dora.wait_for_event(json!({"event": "channel_selected"}));
         assert!(selection["channel"].as_str().unwrap().contains(expected), "{selection}");
     }
+    run_ctl(&cluster, "user add anna --number 4712");
+    wait_until("the sender is renamed", || dora.get_status().to_string().contains("anna (4711)"));
+    dora.send_command("hang-up emergency\nanswer-emergency anna");
+    dora.wait_for_event(
+        json!({"event": "channel_selected", "channel": "emergency of anna (4711)"}),
+    );
     dora.send_command("acknowledge-emergency 4711");
     dora.wait_for_event(json!({"event": "emergency_acknowledged", "user": "anna"}));
 }

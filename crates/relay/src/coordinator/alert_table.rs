@@ -132,6 +132,7 @@ impl AlertTable {
             let sounds_at = (alert.age_ms >= STALE_ALERT_AGE_MS).then(|| now + LOG_ANSWER_TIMEOUT);
             self.insert_alert(now, alert.clone(), sounds_at);
         }
+        self.merge_sites(id, alert.iter_sites(), cause);
         let entry = self.entries.get_mut(&id)?;
         if entry.alert.merge_alert(now, alert) || was_open.is_none() {
             (entry.changed_at, self.has_unwritten_change) = (now, true);
@@ -152,6 +153,22 @@ impl AlertTable {
         {
             // `run_maintenance` sends it, so a queue of offers causes one correction.
             entry.pending_offer = Some(OfferCause::Originated);
+        }
+    }
+
+    /// Alerts the dispatchers of `sites` too, if the alert is open.
+    pub fn merge_sites(
+        &mut self,
+        id: AlertId,
+        sites: impl IntoIterator<Item = SiteId>,
+        cause: OfferCause,
+    ) {
+        if let Some(entry) = self.entries.get_mut(&id).filter(|entry| entry.alert.is_open())
+            && entry.alert.merge_sites(sites)
+        {
+            entry.pending_offer = entry.pending_offer.max(Some(cause));
+            self.pending_ids.insert(id);
+            self.has_unwritten_change = true;
         }
     }
 
@@ -227,7 +244,7 @@ impl AlertTable {
             for Entry { alert, recipients, .. } in self.entries.values() {
                 if alert.get_voice_deadline().is_none_or(|deadline| now < deadline) {
                     let audience = audiences.entry(UserId(alert.id.user)).or_default();
-                    audience.sites.insert(SiteId(alert.site));
+                    audience.sites.extend(alert.iter_sites());
                     audience.recipients.extend(recipients);
                 }
             }
@@ -265,10 +282,10 @@ impl AlertTable {
                 continue;
             }
             entry.sounds_at = None;
-            let (sender, site) = (UserId(id.user), SiteId(alert.site));
-            let alerted = dispatchers
-                .iter()
-                .filter(|user| snapshot.is_dispatcher_alerted(user, sender, site));
+            let sender = UserId(id.user);
+            let alerted = dispatchers.iter().filter(|user| {
+                alert.iter_sites().any(|site| snapshot.is_dispatcher_alerted(user, sender, site))
+            });
             entry
                 .recipients
                 .extend(alerted.map(|user| user.id).chain(snapshot.collect_crew(sender)));

@@ -30,6 +30,8 @@ impl Coordinator {
         let is_dispatcher = snapshot.users.get(&holder).is_some_and(|user| user.dispatcher);
         if is_sender {
             self.alerts.merge_age(now, &offer);
+            let site = Some(session.site).filter(|site| snapshot.topology.sites.contains_key(site));
+            self.alerts.merge_sites(id, site, OfferCause::Originated);
         }
         if self.alerts.get_alert(now, id).is_none()
             && (offer.is_open() || is_sender || is_dispatcher)
@@ -44,6 +46,7 @@ impl Coordinator {
                 acknowledged_by: offer.acknowledged_by.as_deref().map(truncate_name),
                 site: if has_site { offer.site } else { session.site.0 },
                 user_number: None,
+                later_sites: Vec::new(),
                 is_logged: false,
                 raised_at_ms: None,
                 ..offer

@@ -6,7 +6,7 @@ use std::time::Duration;
 use quayvox_audio::convert_samples_to_duration;
 use quayvox_protocol::time::LocalTime;
 
-use crate::sound::{CapturedBlock, InputMark};
+use crate::capture::{CapturedBlock, InputMark};
 
 /// A command waits for a stalled source this much longer than the source's own estimate.
 const SOURCE_TIMEOUT: Duration = Duration::from_millis(150);
@@ -26,12 +26,14 @@ pub enum Step<'a, Command> {
 
 pub struct CommandQueue<Command>(VecDeque<Entry<Command>>);
 
-impl<Command> CommandQueue<Command> {
-    pub const CAPACITY: usize = 1024;
-
-    pub fn new() -> Self {
+impl<Command> Default for CommandQueue<Command> {
+    fn default() -> Self {
         Self(VecDeque::new())
     }
+}
+
+impl<Command> CommandQueue<Command> {
+    pub const CAPACITY: usize = 1024;
 
     pub fn get_last(&self) -> Option<&Command> {
         self.0.back().map(|entry| &entry.command)
@@ -89,7 +91,7 @@ mod tests {
 
     #[test]
     fn executes_each_command_between_the_samples_around_its_position() {
-        let mut queue = CommandQueue::new();
+        let mut queue = CommandQueue::default();
         for (position, command) in [(102, -1.0), (102, -2.0), (104, -3.0), (105, -4.0)] {
             queue.push_command(NOW, InputMark { position, delay: Duration::ZERO }, command);
         }

@@ -85,6 +85,18 @@ impl NodeState {
                 .into()
         } else if *is_recovering {
             Refusal::Recovering.to_string()
+        } else if let Some(revision) = self.status.removed_at {
+            format!(
+                "relays hold {revision}, in which this control node is removed or replaced, so they \
+                 refuse it; restore a newer backup, or stop every relay, run `quayvox ctl recover \
+                 --confirm`, and replace each relay"
+            )
+        } else if !self.status.unpolled_nodes.is_empty() {
+            format!(
+                "the control disks are older than the addition or replacement of {}; start those \
+                 nodes, or make sure that they stay down and run `quayvox ctl recover --confirm`",
+                self.status.unpolled_nodes.join(", ")
+            )
         } else if !awaited_sites.is_empty() {
             Refusal::AwaitingRelays.to_string()
         } else {

@@ -403,7 +403,9 @@ pub enum Refusal {
         "this control node is recovering from an old or empty disk; if that lasts, see `quayvox ctl recover --help`"
     )]
     Recovering = 1,
-    #[error("a majority of control nodes rebooted, and a site has not yet reported its version")]
+    #[error(
+        "a majority of control nodes rebooted, and a relay has not yet reported its version; if that lasts, see `quayvox ctl recover --help`"
+    )]
     AwaitingRelays = 2,
     #[error("the control node cannot write to its disk; free some space")]
     DiskFailure = 3,

@@ -1,6 +1,7 @@
 //! One connection to each other control node.
 //!
 //! The node with the greater id connects, because it knows the other's address: it was added later.
+//! After a long silence the other node connects too, in case its own address has changed.
 //! Only the active connection is read, and the initiator sends only heartbeats until it gets an
 //! answer. So no Raft message of an earlier incarnation can follow one of a later incarnation.
 
@@ -23,6 +24,8 @@ const CONNECT_INTERVAL: Duration = Duration::from_millis(300);
 /// After an outage, the earlier connection has this long to answer before a new one replaces it. A
 /// transfer then continues where it stopped.
 const RESUMPTION_TIMEOUT: Duration = Duration::from_millis(250);
+/// The silence after which the node with the lesser id connects, and its pause between attempts.
+const REVERSE_CONNECT_INTERVAL: Duration = Duration::from_secs(3);
 
 struct Link {
     connection: ConnectionId,
@@ -44,6 +47,11 @@ struct Peer {
 }
 
 impl Peer {
+    /// `node` is this peer's id.
+    fn is_usual_initiator(&self, node: NodeId, local: NodeId) -> bool {
+        node > local && !self.is_expelled
+    }
+
     fn get_live_link(&self, now: LocalTime) -> Option<&Link> {
         self.link.as_ref().filter(|link| now - link.last_received < SILENCE_TIMEOUT)
     }
@@ -105,6 +113,11 @@ impl Peers {
         self.peers.get(&node)?.get_live_link(now)?.heartbeat
     }
 
+    /// Returns the heartbeats of the reachable peers.
+    pub fn iter_heartbeats(&self, now: LocalTime) -> impl Iterator<Item = (NodeId, Heartbeat)> {
+        self.iter_nodes().filter_map(move |node| Some((node, self.get_heartbeat(now, node)?)))
+    }
+
     pub fn has_answered_probe(&self, node: NodeId, number: u64) -> bool {
         let link = self.peers.get(&node).and_then(|peer| peer.link.as_ref());
         link.is_some_and(|link| link.answered_probe >= number)
@@ -118,13 +131,18 @@ impl Peers {
 
     pub fn connect_silent_peers(&mut self, now: LocalTime) {
         for (node, peer) in &mut self.peers {
+            let (is_reverse, is_live) =
+                (peer.is_usual_initiator(*node, self.local), peer.get_live_link(now).is_some());
+            let interval = if is_reverse { REVERSE_CONNECT_INTERVAL } else { CONNECT_INTERVAL };
+            if is_reverse && (is_live || peer.next_connect_at == LocalTime::default()) {
+                peer.next_connect_at = now + interval;
+            }
             if let Some(address) = peer.address
-                && (*node < self.local || peer.is_expelled)
-                && peer.get_live_link(now).is_none()
+                && !is_live
                 && peer.successor.is_none()
                 && now >= peer.next_connect_at
             {
-                peer.next_connect_at = now + CONNECT_INTERVAL;
+                peer.next_connect_at = now + interval;
                 self.commands.push_back(TransportCommand::Connect {
                     peer: Identity::Control(*node),
                     address,
@@ -144,7 +162,10 @@ impl Peers {
         match self.peers.get_mut(&node) {
             _ if !is_initiator => {}
             Some(peer) if peer.successor.is_none() => {
-                peer.successor = Some((connection, now + RESUMPTION_TIMEOUT))
+                // If both nodes connect, the connection of the greater id wins.
+                let is_reverse = peer.is_usual_initiator(node, self.local);
+                let timeout = if is_reverse { SILENCE_TIMEOUT } else { RESUMPTION_TIMEOUT };
+                peer.successor = Some((connection, now + timeout))
             }
             _ => self.close_connection(connection),
         }
@@ -154,7 +175,8 @@ impl Peers {
     pub fn poll_activation(&mut self, now: LocalTime) -> Option<ConnectionId> {
         loop {
             let (node, connection, is_live) = self.peers.iter_mut().find_map(|(node, peer)| {
-                let (is_live, is_closed) = (peer.get_live_link(now).is_some(), peer.link.is_none());
+                let is_live = peer.get_live_link(now).is_some();
+                let is_closed = peer.link.is_none() && !peer.is_usual_initiator(*node, self.local);
                 let (connection, _) = peer
                     .successor
                     .take_if(|(_, deadline)| is_live || is_closed || now >= *deadline)?;

@@ -31,6 +31,12 @@ struct RelayLink {
     connection: ConnectionId,
     report: Option<(RelayReport, LocalTime)>,
     heard_control_nodes: Vec<u32>,
+    /// Each node that `heard_control_nodes` has listed on this connection.
+    once_heard_control_nodes: BTreeSet<u32>,
+    /// When the unanswered `Fetch` was sent. There is at most one, so an answer needs no id.
+    fetch_sent_at: Option<LocalTime>,
+    /// It runs version 0.1.0, which refuses a delta with no operations.
+    refuses_empty_deltas: bool,
     is_subscribed: bool,
     /// The newest revision that a subscriber holds or has been sent.
     sent: Option<Revision>,
@@ -38,6 +44,13 @@ struct RelayLink {
     sent_rejection: Option<u64>,
     /// The value of `Relays::bulk_count` at this relay's last paced update.
     bulk_sequence: u64,
+}
+
+impl RelayLink {
+    fn can_take_deltas(&self, deltas: &DeltaLog) -> bool {
+        deltas.has_successor(self.sent)
+            && !(self.refuses_empty_deltas && deltas.has_empty_change_after(self.sent))
+    }
 }
 
 #[derive(Default)]
@@ -114,6 +127,29 @@ impl Relays {
         links.flat_map(|link| &link.heard_control_nodes).copied().map(NodeId).collect()
     }
 
+    /// Returns whether a relay reports, and has not stopped hearing `local`.
+    pub fn has_two_way_link(&self, now: LocalTime, local: NodeId) -> bool {
+        self.iter_reports(now).map(|(relay, _)| &self.links[&relay]).any(|link| {
+            link.heard_control_nodes.contains(&local.0)
+                || !link.once_heard_control_nodes.contains(&local.0)
+        })
+    }
+
+    /// Asks `relay` for what follows `revision`. Returns false if it has not answered the last fetch.
+    pub fn start_fetch(&mut self, now: LocalTime, relay: NodeId, revision: Revision) -> bool {
+        let link = self.links.get_mut(&relay).filter(|link| link.fetch_sent_at.is_none());
+        let Some(link) = link else { return false };
+        link.fetch_sent_at = Some(now);
+        let request = CatchUpRequest { revision: Some(revision.into()) };
+        self.send_message(relay, ControlToRelay::Fetch(request));
+        true
+    }
+
+    /// Returns when the fetch that `relay` has just answered was sent.
+    pub fn finish_fetch(&mut self, relay: NodeId) -> Option<LocalTime> {
+        self.links.get_mut(&relay)?.fetch_sent_at.take()
+    }
+
     pub fn iter_connections(&self) -> impl Iterator<Item = (ConnectionId, NodeId)> {
         self.connections.iter().map(|(connection, (relay, _))| (*connection, *relay))
     }
@@ -139,6 +175,9 @@ impl Relays {
                 connection,
                 report: None,
                 heard_control_nodes: Vec::new(),
+                once_heard_control_nodes: BTreeSet::new(),
+                fetch_sent_at: None,
+                refuses_empty_deltas: false,
                 is_subscribed: false,
                 sent: None,
                 sent_rejection: None,
@@ -154,7 +193,11 @@ impl Relays {
         match &message {
             Ok(RelayToControl::Status(report)) => link.report = Some((*report, now)),
             Ok(RelayToControl::Health(health)) => {
-                link.heard_control_nodes.clone_from(&health.heard_control_nodes)
+                link.heard_control_nodes.clone_from(&health.heard_control_nodes);
+                link.once_heard_control_nodes.extend(&health.heard_control_nodes);
+            }
+            Ok(RelayToControl::Sessions(reports)) => {
+                link.refuses_empty_deltas = reports.stored.is_none()
             }
             Ok(RelayToControl::Subscribe(request)) => {
                 (link.is_subscribed, link.sent) = (true, request.revision.map(Into::into));
@@ -256,9 +299,11 @@ impl Relays {
             .filter(|link| link.is_subscribed && link.sent < revision)
             .collect();
         links.sort_by_key(|link| link.bulk_sequence);
-        let needs_snapshot = links.iter().any(|link| !self.deltas.has_successor(link.sent));
+        let needs_snapshot = links.iter().any(|link| !link.can_take_deltas(&self.deltas));
         self.snapshot_message.take_if(|(encoded, _)| {
-            !needs_snapshot
+            !links
+                .iter()
+                .any(|link| link.sent < Some(*encoded) && !link.can_take_deltas(&self.deltas))
                 || (*encoded != head.revision && !self.deltas.has_successor(Some(*encoded)))
         });
         let mut updates = BTreeMap::new();
@@ -272,11 +317,11 @@ impl Relays {
                 ControlToRelay::Update(update).into_bytes()
             };
             let (sent, message) = match &self.snapshot_message {
-                _ if self.deltas.has_successor(link.sent) => {
+                _ if link.can_take_deltas(&self.deltas) => {
                     (head.revision, updates.entry(link.sent).or_insert_with(build_update).clone())
                 }
-                Some(encoded) => encoded.clone(),
-                None => continue,
+                Some(encoded) if link.sent < Some(encoded.0) => encoded.clone(),
+                _ => continue,
             };
             if message.len() >= MIN_BULK_SIZE {
                 if !has_budget {

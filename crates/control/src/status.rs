@@ -17,8 +17,15 @@ pub struct Status {
     pub is_unverified: bool,
     /// Another voter's routes differ at the same revision, and neither side has a majority.
     pub has_disputed_routes: bool,
-    /// The voters whose answer a recovering node needs, if no leader admits it.
+    /// The voters whose answer a recovering node needs, if no leader admits it. Afterwards, the
+    /// relays whose version the leader needs, outside `awaited_sites`.
     pub awaited_nodes: Vec<NodeId>,
+    /// The names of the control nodes that relays list, and that the leader's old log predates.
+    pub unpolled_nodes: Vec<String>,
+    /// The newer revision of a relay that refuses this unverified node as removed.
+    pub removed_at: Option<Revision>,
+    /// The reachable relays and control nodes that have stopped applying changes.
+    pub stalled_nodes: Vec<NodeId>,
     /// The sites from which the leader needs a relay's version before it accepts changes.
     pub awaited_sites: Vec<SiteId>,
     /// While there is no leader, the control nodes that a relay hears and this node does not.

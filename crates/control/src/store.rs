@@ -12,7 +12,7 @@ use raft::eraftpb::{self, ConfState, Entry, HardState};
 use raft::{GetEntriesContext, RaftState, StorageError};
 
 use crate::checkpoint::{CheckpointSource, DiskCheckpoint};
-use crate::wire::{Checkpoint, EntryRecord, Fence, LogCommand, LogPosition, NodeAddress};
+use crate::wire::{BackupId, Checkpoint, EntryRecord, Fence, LogCommand, LogPosition, NodeAddress};
 use crate::{AuditSegment, FORMAT_VERSION, State, StoredDataError};
 
 const GENESIS_TERM: u64 = 2;
@@ -216,6 +216,42 @@ impl Store {
         self.metadata.rollback_epoch > self.verified_epoch
     }
 
+    /// Returns whether the state is the cluster's first, and no relay has had a newer one.
+    pub fn is_first_start(&self) -> bool {
+        self.verified_epoch == 0
+            && self.state.audit.last().is_none()
+            && self.state.administration_log.iter().next().is_none()
+    }
+
+    pub fn has_applied_commits(&self) -> bool {
+        self.applied.index >= self.metadata.commit
+    }
+
+    /// Returns `None` unless the log holds only a restored backup.
+    pub fn compute_backup_id(&self) -> Option<BackupId> {
+        let revision = self.state.snapshot.revision;
+        (self.get_last_position().term == RESTORED_TERM).then(|| BackupId {
+            lineage: revision.lineage.0,
+            version: revision.version.0,
+            administration_record_count: self.state.administration_log.iter().count() as u64,
+            digest: ring::digest::digest(&ring::digest::SHA256, &self.state.encode())
+                .as_ref()
+                .into(),
+        })
+    }
+
+    /// Returns the topology's control nodes, except expelled ones.
+    pub fn iter_listed_nodes(&self) -> impl Iterator<Item = NodeId> {
+        let nodes = self.state.snapshot.topology.iter_nodes(Role::Control).map(|node| node.id);
+        nodes.filter(|node| !self.metadata.is_expelled(*node))
+    }
+
+    /// Returns whether `node` was added to the cluster after the applied state.
+    pub fn predates_node(&self, node: NodeId) -> bool {
+        let snapshot = &self.state.snapshot;
+        !snapshot.topology.nodes.contains_key(&node) && !snapshot.has_removed_node(node)
+    }
+
     /// Returns the applied voters, and those that unapplied entries add.
     pub fn collect_possible_voters(&self) -> Vec<u32> {
         let unapplied =
@@ -304,6 +340,13 @@ impl Store {
         };
         *self = Self { metadata, ..Self::default() };
         self.clear_disk();
+    }
+
+    /// Like `discard_log`, but the disk still counts as old instead of empty.
+    pub fn discard_superseded_log(&mut self) {
+        let has_lost_data = self.metadata.has_lost_data;
+        self.discard_log();
+        self.metadata.has_lost_data = has_lost_data;
     }
 
     /// Takes constant time.

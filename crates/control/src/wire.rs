@@ -125,11 +125,43 @@ pub(crate) struct Heartbeat {
     /// Unix time.
     #[prost(int64, optional, tag = 30)]
     pub wall_clock_ms: Option<i64>,
-    /// The sender has no reason to suspect a rebuild without it.
+    /// The sender itself has present evidence that no rebuild has expelled it.
     #[prost(bool, tag = 20)]
     pub has_witness: bool,
     #[prost(uint64, tag = 21)]
     pub applied_index: u64,
+    /// Present while the sender is unverified.
+    #[prost(message, optional, tag = 22)]
+    pub relay_contact: Option<RelayContact>,
+    /// The newest `Request::rules_version` that the sender implements; 0 before version 3.
+    #[prost(uint32, tag = 23)]
+    pub rules_version: u32,
+}
+
+/// What one node hears from the relays. The node with the greatest should lead a verification.
+#[derive(Clone, Copy, PartialEq, Message)]
+pub(crate) struct RelayContact {
+    /// The newest that a reachable relay reports.
+    #[prost(message, required, tag = 1)]
+    pub revision: WireRevision,
+    #[prost(uint32, tag = 2)]
+    pub relay_count: u32,
+    /// The revision of a relay that refuses the node, because its topology has removed it.
+    #[prost(message, optional, tag = 3)]
+    pub removed_at: Option<WireRevision>,
+}
+
+/// Distinguishes restored backups, which all have one log position. A newer one is greater.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Message)]
+pub(crate) struct BackupId {
+    #[prost(uint32, tag = 1)]
+    pub lineage: u32,
+    #[prost(uint64, tag = 2)]
+    pub version: u64,
+    #[prost(uint64, tag = 3)]
+    pub administration_record_count: u64,
+    #[prost(bytes, tag = 4)]
+    pub digest: Vec<u8>,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -188,6 +220,12 @@ pub(crate) struct PollReply {
     pub is_damaged: bool,
     #[prost(uint32, tag = 10)]
     pub lost_segment_count: u32,
+    /// The topology's control nodes. Those that are no voters may have become voters since.
+    #[prost(uint32, repeated, tag = 11)]
+    pub listed_nodes: Vec<u32>,
+    /// Present from a restore of the disk until the node has a longer log.
+    #[prost(message, optional, tag = 12)]
+    pub backup: Option<BackupId>,
 }
 
 #[derive(Clone, PartialEq, Message)]

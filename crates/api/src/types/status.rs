@@ -97,6 +97,8 @@ pub enum ProblemKind {
     /// A recorder stores nothing.
     RecorderDiskFull,
     Forked,
+    /// A reachable relay or control node has stopped applying changes.
+    NodeStalled,
     /// The answering node refuses changes.
     ChangesRefused,
     /// A safety-critical channel has too many headsets online for each pair to be supervised.
@@ -152,6 +154,7 @@ impl ProblemKind {
             | Self::DiskFailing
             | Self::DiskDamaged
             | Self::RecorderDiskFull
+            | Self::NodeStalled
             | Self::Forked => Severity::Critical,
             _ => Severity::Warning,
         }

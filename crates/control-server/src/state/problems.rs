@@ -61,9 +61,11 @@ pub fn collect_problems(state: &NodeState, nodes: &[NodeStatus]) -> Vec<Problem>
     problems
 }
 
-/// Returns whether a reachable node has a slow, damaged or failing disk, or lacks a trunk to a running relay.
+/// Returns whether a reachable node has a slow, damaged or failing disk, lacks a trunk to a running
+/// relay, or has stopped applying changes.
 pub fn is_node_degraded(state: &NodeState, node: NodeId) -> bool {
     get_disk_health(state, node) >= DiskHealth::Slow
+        || state.status.stalled_nodes.contains(&node)
         || !list_unreachable_peers(state, node).is_empty()
         || state.recorders.load().get(&node).is_some_and(|health| health.write_error.is_some())
 }
@@ -105,6 +107,10 @@ fn check_node(state: &NodeState, node: &NodeStatus, problems: &mut Vec<Problem>)
         NodeHealth::Unreachable => add_problem(Kind::NodeUnreachable, "is unreachable"),
         NodeHealth::Recovering => add_problem(Kind::NodeRecovering, "has not caught up yet"),
         NodeHealth::Forked => add_problem(Kind::Forked, "was offered two histories of the routes"),
+        _ if state.status.stalled_nodes.contains(&node.id) => add_problem(
+            Kind::NodeStalled,
+            "has stopped applying changes; check its log and its network",
+        ),
         NodeHealth::Healthy | NodeHealth::Draining | NodeHealth::Degraded => {}
     }
     match get_disk_health(state, node.id) {

@@ -147,3 +147,11 @@ fn safety_critical_channel_is_unsupervised_past_32_online_headsets() {
         assert_problems(&state, expected);
     }
 }
+
+#[test]
+fn stalled_node_is_degraded_and_a_problem() {
+    let mut state = create_state();
+    state.status.stalled_nodes = vec![NodeId(1)];
+    assert_problems(&state, &[(Kind::NodeStalled, "relay-1")]);
+    assert_eq!(state.build_status().nodes[0].health, NodeHealth::Degraded);
+}

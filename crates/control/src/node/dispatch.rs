@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use quayvox_protocol::distribution::{ControlToRelay, DeltaLog, RelayToControl};
 use quayvox_protocol::machine::{MessageEndpoint, Persistent, Timed};
-use quayvox_protocol::storage::{WriteBatch, WriteError};
+use quayvox_protocol::storage::{DiskHealth, WriteBatch, WriteError};
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::{ConnectionId, Identity, TransportCommand, TransportEvent};
 use quayvox_routing::NodeId;
@@ -168,10 +168,12 @@ impl Control {
         );
         match message {
             RelayToControl::Update(update) => {
-                if let Some((verification, base)) = verification.zip(self.application.get_hashed())
+                if let Some(fetched_at) = self.relays.finish_fetch(relay)
+                    && let Some((verification, base)) =
+                        verification.zip(self.application.get_hashed())
                 {
                     verification.check_update(
-                        relay,
+                        (relay, fetched_at),
                         update,
                         base,
                         &self.keyring,
@@ -207,6 +209,11 @@ impl Control {
         {
             return;
         }
+        let is_superseded = self.is_superseded_by(node);
+        if is_superseded && self.consensus.get_store().has_applied_commits() {
+            let change = self.recovery.yield_to_added_node(node, &mut self.consensus);
+            self.handle_raft_change(change);
+        }
         let (now, consensus, peers) = (self.now, &mut self.consensus, &mut self.peers);
         match envelope.message {
             Some(PeerMessage::Heartbeat(heartbeat)) => {
@@ -218,6 +225,7 @@ impl Control {
                 self.announcer.events.extend(clock);
                 self.consensus.observe_follower(node, heartbeat);
                 if self.consensus.can_propose()
+                    && !is_superseded
                     && !self.agreement.is_disputed()
                     && let Some((nonce, leadership)) =
                         heartbeat.admission_nonce.zip(self.leadership.as_mut())
@@ -239,8 +247,9 @@ impl Control {
             }
             Some(PeerMessage::ForwardReply(reply)) => self.requests.handle_reply(reply),
             Some(PeerMessage::Poll(nonce)) => {
-                let reply = self.recovery.build_poll_reply(nonce, consensus);
-                consensus.send_after_sync(peers, node, PeerMessage::PollReply(reply));
+                if let Some(reply) = self.recovery.build_poll_reply(nonce, consensus) {
+                    consensus.send_after_sync(peers, node, PeerMessage::PollReply(reply));
+                }
             }
             Some(PeerMessage::PollReply(reply)) => {
                 let change = self.recovery.handle_poll_reply(now, node, reply, consensus, peers);
@@ -256,6 +265,19 @@ impl Control {
             }
             Some(PeerMessage::ProbeReply(_)) | None => {}
         }
+    }
+
+    /// Returns whether this node runs Raft on a log that may be old, and `node` proves that it is.
+    fn is_superseded_by(&self, node: NodeId) -> bool {
+        let store = self.consensus.get_store();
+        store.is_unverified()
+            && self.recovery.get_admission_nonce().is_none()
+            && !store.voters.is_empty()
+            && store.predates_node(node)
+            && self.peers.get_heartbeat(self.now, node).is_some_and(|peer| {
+                peer.disk_health() != DiskHealth::Damaged
+                    && store.state.snapshot.revision < peer.revision.into()
+            })
     }
 
     /// Returns false if `node` was excluded from a forced recovery, and has not learned of it.
@@ -312,6 +334,10 @@ impl Control {
         self.lag.handle_tick(membership);
         self.expulsion.check_witnesses(membership, self.addresses.get_topology(), &self.relays);
         self.expulsion.dial_relays(self.now, self.addresses.get_topology(), &mut self.relays);
+        self.stalls.handle_tick(membership, &self.relays, self.is_ready());
+        if self.get_leader().is_some() || !self.collect_partitioned_nodes().is_empty() {
+            self.majority_seen_at = self.now;
+        }
         self.relays.replenish_budget();
         self.relays.close_removed_connections(self.now);
         if self.announcer.poll_heartbeat(self.now) {
@@ -471,8 +497,16 @@ impl Control {
         if let Some(change) = self.get_membership().find_next_change() {
             change.start_change(&mut self.consensus);
         }
-        if let Some(leadership) = &mut self.leadership {
-            leadership.verification.handle_tick(self.now, &mut self.consensus, &mut self.relays);
+        if let Some((contact, leadership)) =
+            self.build_relay_contact().zip(self.leadership.as_mut())
+        {
+            leadership.verification.handle_tick(
+                self.now,
+                contact,
+                &mut self.consensus,
+                &mut self.peers,
+                &mut self.relays,
+            );
         }
     }
 
@@ -532,6 +566,7 @@ impl Control {
     fn build_heartbeat(&self) -> PeerEnvelope {
         let (rate_per_s, wall_clock_ms) = (self.requests.rate_per_s, self.announcer.wall_clock_ms);
         let heartbeat = self.get_readiness().build_heartbeat(rate_per_s, wall_clock_ms);
+        let heartbeat = Heartbeat { relay_contact: self.build_relay_contact(), ..heartbeat };
         self.consensus.build_envelope(PeerMessage::Heartbeat(heartbeat))
     }
 

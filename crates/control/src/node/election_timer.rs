@@ -18,8 +18,10 @@ pub(super) struct ElectionTimer {
     rng: SmallRng,
     jitter_ticks: usize,
     tick_count: u64,
-    /// The first term since this node last knew a leader.
+    /// The last counted term since this node knew a leader.
     leaderless_term: Option<u64>,
+    /// The later terms in which it voted. Recovery polls raise the term with no election.
+    failure_count: u64,
     /// Recovery polls have shown that there is no leader, and that this node has the best log.
     pub is_expedited: bool,
 }
@@ -27,7 +29,14 @@ pub(super) struct ElectionTimer {
 impl ElectionTimer {
     pub fn new(seed: u64) -> Self {
         let rng = SmallRng::seed_from_u64(seed);
-        Self { rng, jitter_ticks: 0, tick_count: 0, leaderless_term: None, is_expedited: false }
+        Self {
+            rng,
+            jitter_ticks: 0,
+            tick_count: 0,
+            leaderless_term: None,
+            failure_count: 0,
+            is_expedited: false,
+        }
     }
 
     pub fn reset(&mut self) {
@@ -51,13 +60,17 @@ impl ElectionTimer {
     /// with each failed election, until one outlasts the syncs of slow disks.
     pub fn advance_tick(&mut self, raft: &raft::Raft<Store>) -> Option<usize> {
         self.tick_count += 1;
-        self.leaderless_term =
-            self.leaderless_term.or(Some(raft.term)).filter(|_| raft.leader_id == raft::INVALID_ID);
-        let failure_count = self.leaderless_term.map_or(0, |term| raft.term - term);
+        if raft.leader_id != raft::INVALID_ID {
+            (self.leaderless_term, self.failure_count) = (None, 0);
+        } else if *self.leaderless_term.get_or_insert(raft.term) < raft.term
+            && raft.vote != raft::INVALID_ID
+        {
+            (self.leaderless_term, self.failure_count) = (Some(raft.term), self.failure_count + 1);
+        }
         let slowdown = if raft.state == StateRole::PreCandidate {
             1
         } else {
-            failure_count.clamp(1, MAX_SLOWDOWN)
+            self.failure_count.clamp(1, MAX_SLOWDOWN)
         };
         if raft.election_elapsed == 0 {
             self.jitter_ticks = self.rng.random_range(0..2);

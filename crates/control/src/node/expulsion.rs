@@ -4,13 +4,14 @@
 
 use std::time::Duration;
 
-use quayvox_protocol::distribution::RelayToControl;
+use quayvox_protocol::distribution::{RelayToControl, STATUS_TIMEOUT};
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::{Identity, TransportCommand};
 use quayvox_routing::{Lineage, Revision, Role, Topology};
 
 use super::membership::Membership;
 use crate::relays::Relays;
+use crate::wire::RelayContact;
 
 const DIAL_INTERVAL: Duration = Duration::from_millis(500);
 const RELAYS_PER_INTERVAL: usize = 2;
@@ -20,9 +21,14 @@ pub(super) struct Expulsion {
     /// It is not stored, and any relay that accepts the node clears it, so one faulty relay cannot
     /// stop a group.
     pub is_reported: bool,
-    /// Since this process started, a relay, every voter or an operator has shown that no rebuild has
-    /// expelled the node. A voter that has a witness counts as one.
+    /// A relay, every voter or an operator shows that no rebuild has expelled the node. A voter
+    /// that has a direct witness counts as one. The evidence expires before a rebuild can start.
     pub has_witness: bool,
+    pub has_direct_witness: bool,
+    /// An operator is the witness, until there is another.
+    pub is_confirmed: bool,
+    /// The revision of the last relay that refused this node as removed, and when it did.
+    removal: Option<(Revision, LocalTime)>,
     next_dial_at: LocalTime,
     dial_count: usize,
 }
@@ -34,17 +40,28 @@ impl Expulsion {
         topology: &Topology,
         relays: &Relays,
     ) {
-        let Membership { now, peers, .. } = membership;
+        let Membership { now, consensus, peers } = membership;
         let has_witness =
             |voter| peers.get_heartbeat(now, voter).is_some_and(|peer| peer.has_witness);
         // An empty disk lists no voter.
         let reaches_all =
             membership.iter_voters().map(|voter| membership.is_reachable(voter)).min();
-        self.has_witness = self.has_witness
-            || reaches_all == Some(true)
-            || membership.iter_voters().any(has_witness)
-            || relays.iter_reports(now).next().is_some()
+        let has_evidence = reaches_all == Some(true)
+            || relays.has_two_way_link(now, consensus.get_node())
             || topology.iter_nodes(Role::Relay).next().is_none();
+        self.is_confirmed &= !has_evidence;
+        self.has_direct_witness = has_evidence || self.is_confirmed;
+        self.has_witness = self.has_direct_witness || membership.iter_voters().any(has_witness);
+    }
+
+    pub fn build_relay_contact(&self, now: LocalTime, relays: &Relays) -> RelayContact {
+        let revisions = relays.iter_reports(now).filter_map(|(_, report)| report.revision);
+        let removal = self.removal.filter(|(_, reported_at)| now - *reported_at < STATUS_TIMEOUT);
+        RelayContact {
+            revision: revisions.map(Revision::from).max().unwrap_or_default().into(),
+            relay_count: relays.iter_reports(now).count() as u32,
+            removed_at: removal.map(|(revision, _)| revision.into()),
+        }
     }
 
     /// Relays dial only the nodes in their topology, so a node that hears none dials them.
@@ -73,6 +90,7 @@ impl Expulsion {
         match *message {
             RelayToControl::Removed(revision) => {
                 let revision = Revision::from(revision);
+                self.removal = Some((revision, now));
                 if revision.lineage > lineage
                     && relays.iter_reports(now).next().is_none()
                     && !std::mem::replace(&mut self.is_reported, true)

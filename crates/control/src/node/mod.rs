@@ -16,6 +16,7 @@ mod proposer;
 mod readiness;
 mod recovery;
 mod requests;
+mod stalls;
 mod verification;
 
 use std::collections::BTreeSet;
@@ -45,25 +46,34 @@ use rand::{RngExt, SeedableRng};
 use readiness::Readiness;
 use recovery::Recovery;
 use requests::Requests;
+use stalls::StallDetector;
 use verification::Verification;
 
 use crate::agreement::Agreement;
+use crate::command::RULES_VERSION;
 use crate::peers::Peers;
 use crate::poll::Confirmation;
 use crate::relays::Relays;
 use crate::store::Store;
+use crate::wire::RelayContact;
 use crate::*;
 
 /// A node that has run for less may not have heard from every live voter yet.
 const MIN_UPTIME_FOR_REBUILD: Duration = Duration::from_secs(3);
 /// After this uptime, a rebuild no longer waits for the first relay to report whom it hears.
 const RELAY_REPORT_TIMEOUT: Duration = Duration::from_secs(15);
+/// The witnesses of missing voters expire within this time after this node and its relays lose them.
+const WITNESS_EXPIRY_DELAY: Duration = Duration::from_secs(3);
+/// A node that has run for less may not have heard from every running relay yet.
+const MIN_UPTIME_TO_OMIT_RELAYS: Duration = Duration::from_secs(5);
 
 pub struct Control {
     keyring: Arc<dyn Keyring>,
     now: LocalTime,
     started_at: LocalTime,
     next_tick_at: LocalTime,
+    /// When there last was a leader, or a relay heard a control node that this one did not.
+    majority_seen_at: LocalTime,
     consensus: Consensus,
     recovery: Recovery,
     application: Application,
@@ -76,6 +86,7 @@ pub struct Control {
     addresses: Addresses,
     expulsion: Expulsion,
     lag: LagDetector,
+    stalls: StallDetector,
     peers: Peers,
     relays: Relays,
     announcer: Announcer,
@@ -97,6 +108,7 @@ impl Control {
             now,
             started_at: now,
             next_tick_at: now,
+            majority_seen_at: now,
             recovery: Recovery::new(&store, is_current, rng.random()),
             consensus: Consensus::new(node, store, rng.random())?,
             application: Application::new(&config),
@@ -108,6 +120,7 @@ impl Control {
             addresses: Addresses::new(config.topology),
             expulsion: Expulsion::default(),
             lag: LagDetector::default(),
+            stalls: StallDetector::default(),
             peers: Peers::new(node),
             relays: Relays::default(),
             announcer: Announcer::default(),
@@ -121,8 +134,26 @@ impl Control {
     }
 
     /// Yields exactly one response.
-    pub fn submit(&mut self, now: LocalTime, request: Request) -> RequestId {
+    pub fn submit(&mut self, now: LocalTime, mut request: Request) -> RequestId {
+        if !self.may_use_newest_rules(now) {
+            request.rules_version = request.rules_version.min(RULES_VERSION - 1);
+        }
         self.add_request(now, Some(request))
+    }
+
+    /// An older build would apply an entry under its own rules, and replay it under the newer ones.
+    fn may_use_newest_rules(&self, now: LocalTime) -> bool {
+        let store = self.consensus.get_store();
+        let is_upgraded = |node| {
+            node == self.consensus.get_node()
+                || self
+                    .peers
+                    .get_heartbeat(now, node)
+                    .is_some_and(|peer| peer.rules_version >= RULES_VERSION)
+        };
+        // A recovering node's disk may list too few nodes.
+        store.state.rules_version >= RULES_VERSION
+            || (!self.is_recovering() && store.iter_listed_nodes().all(is_upgraded))
     }
 
     /// After its acknowledgement, `get_state` includes each change acknowledged before this call.
@@ -185,7 +216,7 @@ impl Control {
         self.process_pending_work();
     }
 
-    /// Stops waiting for the voters and sites that are unreachable now, and for lost data. If no
+    /// Stops waiting for the voters and relays that are unreachable now, and for lost data. If no
     /// majority is reachable, it rebuilds the group without the others, unless a relay hears one.
     /// Acknowledged changes may be lost, so a new lineage starts, of at least `min_lineage`. Call it
     /// on each reachable node until the group is ready.
@@ -195,15 +226,17 @@ impl Control {
         if self.agreement.is_disputed() && self.get_leader().is_some() && !self.is_leader() {
             self.discard_log();
         }
-        self.expulsion.has_witness |= self.get_leader().is_some();
+        self.expulsion.is_confirmed |= self.get_leader().is_some();
         let excluded = self.collect_unreachable_voters();
         tracing::warn!(?excluded, "forcing recovery");
-        let needs_rebuild = excluded.len() * 2 >= self.collect_voters().len();
+        let voters = self.collect_voters();
+        let needs_rebuild = excluded.intersection(&voters).count() * 2 >= voters.len();
         let is_accepted = if needs_rebuild {
             let has_report = self.relays.iter_reports(now).next().is_some();
             let min_uptime = if has_report { MIN_UPTIME_FOR_REBUILD } else { RELAY_REPORT_TIMEOUT };
             self.get_leader().is_none()
                 && now - self.started_at >= min_uptime
+                && now - self.majority_seen_at >= WITNESS_EXPIRY_DELAY
                 && self.collect_partitioned_nodes().is_empty()
         } else {
             self.is_recovering()
@@ -214,7 +247,9 @@ impl Control {
                 Confirmation { excluded, min_lineage, allows_rebuild: needs_rebuild },
             );
         }
-        if let Some(leadership) = &mut self.leadership {
+        if let Some(leadership) = &mut self.leadership
+            && now - self.started_at >= MIN_UPTIME_TO_OMIT_RELAYS
+        {
             leadership.verification.force_completion(self.consensus.get_store(), min_lineage);
         }
     }
@@ -278,7 +313,11 @@ impl Control {
         let verification =
             self.leadership.as_ref().map_or(&unstarted, |leadership| &leadership.verification);
         let revision = store.state.snapshot.revision;
-        let awaited_nodes = self.is_recovering().then(|| self.collect_unreachable_voters());
+        let awaited_nodes = match self.is_recovering() {
+            true => Vec::from_iter(self.collect_unreachable_voters()),
+            false => verification.collect_awaited_relays(self.now, store, &self.relays),
+        };
+        let removed_at = self.build_relay_contact().and_then(|contact| contact.removed_at);
         Status {
             node,
             leader: self.get_leader(),
@@ -288,7 +327,13 @@ impl Control {
             is_unverified: store.is_unverified(),
             is_expelled: store.metadata.is_expelled(node) || self.expulsion.is_reported,
             has_disputed_routes: self.agreement.is_disputed(),
-            awaited_nodes: awaited_nodes.into_iter().flatten().collect(),
+            awaited_nodes,
+            unpolled_nodes: verification
+                .iter_unpolled_nodes()
+                .map(|node| node.name.to_string())
+                .collect(),
+            removed_at: removed_at.map(Into::into).filter(|removed_at| *removed_at > revision),
+            stalled_nodes: self.stalls.collect_stalled_nodes(self.now),
             awaited_sites: verification.collect_awaited_sites(self.now, store, &self.relays),
             partitioned_nodes: self.collect_partitioned_nodes(),
             voters: store.voters.iter().copied().collect(),
@@ -301,6 +346,11 @@ impl Control {
             needs_backup: self.recovery.needs_backup(node, &self.peers),
             refusal: self.get_readiness().find_refusal(),
         }
+    }
+
+    fn build_relay_contact(&self) -> Option<RelayContact> {
+        let is_unverified = self.consensus.get_store().is_unverified();
+        is_unverified.then(|| self.expulsion.build_relay_contact(self.now, &self.relays))
     }
 
     fn get_membership(&self) -> Membership<'_> {
@@ -335,8 +385,9 @@ impl Control {
         voters
     }
 
+    /// Includes the polled nodes that may have become voters.
     fn collect_unreachable_voters(&self) -> BTreeSet<NodeId> {
-        let voters = self.collect_voters().into_iter();
+        let voters = self.collect_voters().into_iter().chain(self.recovery.collect_listed_nodes());
         voters.filter(|node| !self.get_membership().is_reachable(*node)).collect()
     }
 

@@ -98,7 +98,9 @@ impl<'a> Readiness<'a> {
             disk_health: self.get_disk_health().into(),
             is_receiver_silent: false,
             applied_index: self.consensus.get_store().applied.index,
-            has_witness: self.expulsion.has_witness,
+            has_witness: self.expulsion.has_direct_witness,
+            relay_contact: None,
+            rules_version: crate::command::RULES_VERSION,
             wall_clock_ms,
         }
     }

@@ -12,8 +12,8 @@ use rand::{RngExt, SeedableRng};
 use super::consensus::{Consensus, Participation};
 use crate::peers::Peers;
 use crate::poll::{Confirmation, PollProgress, PollResult, Poller};
-use crate::store::Store;
-use crate::wire::{Admission, Fence, NodeAddress, PeerMessage, PollReply};
+use crate::store::{RESTORED_TERM, Store};
+use crate::wire::{Admission, BackupId, Fence, NodeAddress, PeerMessage, PollReply};
 
 /// The pause between a finished pair of polls and the next, while there is no leader.
 const REPOLL_INTERVAL: Duration = Duration::from_millis(300);
@@ -37,6 +37,8 @@ pub(super) struct Recovery {
     next_poll_at: LocalTime,
     confirmation: Option<Confirmation>,
     confirmed_at: LocalTime,
+    /// The backup with which the process started.
+    backup: Option<BackupId>,
     /// The last polls found a majority of empty or damaged disks.
     pub needs_confirmation: bool,
     pub has_found_damage: bool,
@@ -52,6 +54,7 @@ impl Recovery {
             next_poll_at: LocalTime::default(),
             confirmation: None,
             confirmed_at: LocalTime::default(),
+            backup: store.compute_backup_id(),
             needs_confirmation: false,
             has_found_damage: store.is_damaged,
             rng,
@@ -74,6 +77,11 @@ impl Recovery {
     /// Returns the voters according to the best log that has answered the current poll.
     pub fn collect_polled_voters(&self) -> BTreeSet<NodeId> {
         self.poller.collect_voters()
+    }
+
+    /// Returns the control nodes in the topology of the best log that has answered the current poll.
+    pub fn collect_listed_nodes(&self) -> BTreeSet<NodeId> {
+        self.poller.collect_listed_nodes()
     }
 
     /// Returns whether every node has answered, and none has a checkpoint.
@@ -101,9 +109,10 @@ impl Recovery {
         (self.confirmation, self.confirmed_at) = (Some(confirmation), now);
     }
 
-    pub fn build_poll_reply(&self, nonce: u64, consensus: &Consensus) -> PollReply {
+    /// Returns `None` while committed entries, which may add or remove nodes, have not applied.
+    pub fn build_poll_reply(&self, nonce: u64, consensus: &Consensus) -> Option<PollReply> {
         let store = consensus.get_store();
-        PollReply {
+        store.has_applied_commits().then(|| PollReply {
             nonce,
             incarnation: self.incarnation,
             term: consensus.get_term(),
@@ -114,7 +123,9 @@ impl Recovery {
             has_lost_data: store.metadata.has_lost_data,
             is_damaged: store.is_damaged,
             lost_segment_count: store.metadata.lost_segment_count,
-        }
+            listed_nodes: store.iter_listed_nodes().map(|node| node.0).collect(),
+            backup: self.backup.clone().filter(|_| store.get_last_position().term <= RESTORED_TERM),
+        })
     }
 
     /// Sends the current poll to each peer that has not answered it.
@@ -136,7 +147,7 @@ impl Recovery {
         {
             consensus.send_message(peers, node, PeerMessage::Poll(nonce));
         }
-        let reply = self.build_poll_reply(nonce, consensus);
+        let Some(reply) = self.build_poll_reply(nonce, consensus) else { return RaftChange::None };
         self.handle_poll_reply(now, consensus.get_node(), reply, consensus, peers)
     }
 
@@ -160,7 +171,14 @@ impl Recovery {
             });
         }
         self.poller.record_reply(node, reply);
-        match self.poller.evaluate_replies(consensus.get_node(), self.confirmation.as_ref()) {
+        let metadata = &consensus.get_store().metadata;
+        let reachable = peers.iter_heartbeats(now).map(|(node, _)| node);
+        let reachable = reachable.filter(|node| !metadata.is_expelled(*node));
+        match self.poller.evaluate_replies(
+            consensus.get_node(),
+            reachable,
+            self.confirmation.as_ref(),
+        ) {
             PollProgress::Waiting => RaftChange::None,
             PollProgress::NextPollStarted => self.send_polls(now, consensus, peers),
             PollProgress::Finished(result) => {
@@ -193,6 +211,12 @@ impl Recovery {
                 store.discard_log();
             }
         }
+        // Raft would take different backups for equal logs.
+        let is_superseded = result.has_superseded_backup;
+        if is_superseded {
+            tracing::warn!("another node's state replaces the backup that this node restored");
+            store.discard_superseded_log();
+        }
         let previous =
             std::mem::replace(&mut self.participation, Participation::Bounded(result.bound));
         let is_new_result = previous != self.participation || result.needs_rebuild;
@@ -203,7 +227,7 @@ impl Recovery {
                 store.set_fence(build_fence(store, confirmation, result.needs_rebuild, peers));
             }
         }
-        if previous != Participation::None && !result.needs_rebuild {
+        if previous != Participation::None && !result.needs_rebuild && !is_superseded {
             return RaftChange::None;
         }
         store.metadata.term = store.metadata.term.max(result.highest_term) + 1;
@@ -224,6 +248,8 @@ impl Recovery {
             return false;
         }
         self.set_participation(Participation::Full);
+        // The leader's checkpoint may have replaced the backup.
+        self.backup = store.compute_backup_id();
         (store.metadata.has_lost_data, store.metadata.lost_segment_count) = (false, 0);
         consensus.write_metadata();
         true
@@ -273,6 +299,18 @@ impl Recovery {
     pub fn discard_log(&mut self, consensus: &mut Consensus) -> RaftChange {
         tracing::error!("this node's log may differ from the leader's; recovering from the leader");
         consensus.get_store_mut().discard_log();
+        self.start_incarnation(consensus)
+    }
+
+    /// Undoes polls that missed a voter which was added later. That voter's log has every request
+    /// of this one, whose later entries only began a verification.
+    pub fn yield_to_added_node(&mut self, node: NodeId, consensus: &mut Consensus) -> RaftChange {
+        tracing::warn!(%node, "a control node that was added after this disk has a newer log");
+        consensus.get_store_mut().discard_superseded_log();
+        self.start_incarnation(consensus)
+    }
+
+    fn start_incarnation(&mut self, consensus: &mut Consensus) -> RaftChange {
         self.incarnation = self.rng.random();
         self.set_participation(Participation::None);
         consensus.restart_raft();
@@ -280,7 +318,7 @@ impl Recovery {
     }
 }
 
-fn build_fence(
+pub(super) fn build_fence(
     store: &Store,
     confirmation: &Confirmation,
     needs_rebuild: bool,

@@ -1,5 +1,6 @@
 //! After a majority has recovered together, every control disk may be old. The leader then commits
-//! what relays hold before it assigns another version.
+//! what relays hold before it assigns another version. Any one relay may hold the only copy of a
+//! version, so each must answer a request of this epoch, unless an operator starts a new lineage.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -7,34 +8,51 @@ use std::time::Duration;
 
 use quayvox_protocol::access::AlertId;
 use quayvox_protocol::distribution::{
-    CatchUpRequest, ClosedAlerts, ControlToRelay, RejectionDigests, Update, VerifyUpdateError,
+    ClosedAlerts, ControlToRelay, RejectionDigests, Update, VerifyUpdateError,
 };
 use quayvox_protocol::signing::Keyring;
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::operation::{RemoveNode, UpdateNode};
 use quayvox_routing::{
-    Change, HashedSnapshot, Node, NodeId, Operation, Revision, Role, SiteId, Snapshot,
+    Change, HashedSnapshot, Node, NodeId, Operation, Revision, Role, SiteId, Snapshot, Topology,
 };
 
 use super::consensus::Consensus;
 use super::jobs::{JobOutput, Jobs};
+use super::membership::Membership;
+use super::recovery::build_fence;
+use crate::peers::Peers;
+use crate::poll::Confirmation;
 use crate::relays::Relays;
 use crate::store::Store;
-use crate::wire::{Fence, LogCommand, LogPosition};
+use crate::wire::{Fence, LogCommand, LogPosition, RelayContact};
 use crate::{AlertRecord, AlertRecords, Command, Request};
 
-/// How long the leader waits for the remaining relays once each site has reported.
+/// How long the leader waits for the remaining relays at a first start, or in a forced recovery.
 const REPORT_GRACE_PERIOD: Duration = Duration::from_secs(1);
 const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Verification {
-    /// The rollback epoch for which an operator has stopped the wait for sites.
+    epoch: u64,
+    /// Answers to earlier fetches prove nothing about `epoch`.
+    started_at: Option<LocalTime>,
+    /// The rollback epoch for which an operator has stopped the wait for relays.
     forced_epoch: u64,
     forced_min_lineage: u32,
     sites_reported_at: Option<LocalTime>,
+    /// Since when another voter has had better contact with the relays.
+    outranked_since: Option<LocalTime>,
     /// The open request for routes: when it was sent, its relay, and that relay's revision.
     fetch: Option<(LocalTime, NodeId, Revision)>,
+    /// When each relay was last asked to confirm that it is not ahead.
+    confirmation_fetches: BTreeMap<NodeId, LocalTime>,
+    confirmed_relays: BTreeSet<NodeId>,
+    /// The control nodes in a relay's routes that the log lacks. They were not polled, so they
+    /// may hold a longer log, or serve as a majority.
+    unpolled_nodes: BTreeMap<NodeId, Node>,
+    /// The polled nodes are no majority of the control nodes in those routes.
+    needs_rebuild: bool,
     is_checking_update: bool,
     /// Relays whose routes failed verification, with the revision that they reported.
     refused: BTreeMap<NodeId, (Revision, VerifyUpdateError)>,
@@ -54,11 +72,11 @@ pub(super) struct CheckedUpdate {
     reported: Revision,
     /// Of the state that the update was checked against.
     position: LogPosition,
-    result: Result<Update, VerifyUpdateError>,
+    result: Result<(Update, Arc<Topology>), VerifyUpdateError>,
 }
 
 impl Verification {
-    /// Stops waiting for sites, and accepts unsigned routes, in the present rollback epoch.
+    /// Stops waiting for relays, and accepts unsigned routes, in the present rollback epoch.
     pub fn force_completion(&mut self, store: &Store, min_lineage: u32) {
         (self.forced_epoch, self.forced_min_lineage) = (store.metadata.rollback_epoch, min_lineage);
     }
@@ -75,7 +93,11 @@ impl Verification {
         self.refused.get(&relay).is_some_and(|(refused, _)| Some(*refused) == revision)
     }
 
-    /// Returns the relays that have reported a credible revision, and those that have not.
+    pub fn iter_unpolled_nodes(&self) -> impl Iterator<Item = &Node> {
+        self.unpolled_nodes.values()
+    }
+
+    /// Returns the relays that have confirmed or reported a credible revision, and the others.
     fn partition_relays<'a>(
         &self,
         now: LocalTime,
@@ -87,7 +109,8 @@ impl Verification {
             let reported = report.revision.map(Into::into);
             reported <= Some(snapshot.revision) || !self.is_refused(*relay, reported)
         });
-        let reported: BTreeSet<_> = reports.map(|(relay, _)| relay).collect();
+        let reported: BTreeSet<_> =
+            reports.map(|(relay, _)| relay).chain(self.confirmed_relays.iter().copied()).collect();
         snapshot.topology.iter_nodes(Role::Relay).partition(|relay| reported.contains(&relay.id))
     }
 
@@ -106,55 +129,174 @@ impl Verification {
         silent.difference(&reported).copied().collect()
     }
 
-    pub fn handle_tick(&mut self, now: LocalTime, consensus: &mut Consensus, relays: &mut Relays) {
+    /// Returns the silent relays of the sites that have reported.
+    pub fn collect_awaited_relays(
+        &self,
+        now: LocalTime,
+        store: &Store,
+        relays: &Relays,
+    ) -> Vec<NodeId> {
+        if !store.is_unverified() || store.is_first_start() {
+            return Vec::new();
+        }
+        let (reported, silent) = self.partition_relays(now, store, relays);
+        let sites = BTreeSet::from_iter(reported.iter().map(|relay| relay.site));
+        silent.iter().filter(|relay| sites.contains(&relay.site)).map(|relay| relay.id).collect()
+    }
+
+    /// `contact` is this node's.
+    pub fn handle_tick(
+        &mut self,
+        now: LocalTime,
+        contact: RelayContact,
+        consensus: &mut Consensus,
+        peers: &mut Peers,
+        relays: &mut Relays,
+    ) {
         let store = consensus.get_store();
         if !store.is_unverified() || store.applied != store.get_last_position() {
             return;
         }
         let (epoch, revision) = (store.metadata.rollback_epoch, store.state.snapshot.revision);
+        if std::mem::replace(&mut self.epoch, epoch) != epoch {
+            self.started_at = Some(now);
+            (self.confirmation_fetches, self.confirmed_relays) = Default::default();
+        }
         let has_all_rejections = self.fetch_rejections(now, relays);
-        let has_all_sites = self.collect_awaited_sites(now, store, relays).is_empty();
-        let has_all_relays = self.partition_relays(now, store, relays).1.is_empty();
         if self.is_checking_update {
             return;
+        }
+        if !self.unpolled_nodes.is_empty() {
+            return self.exclude_unpolled_nodes(now, consensus, peers, relays);
         }
         let is_forced = self.forced_epoch == epoch;
         if is_forced {
             self.refused.retain(|_, (_, error)| *error != VerifyUpdateError::Unsigned);
         }
-        let newest = relays
-            .iter_reports(now)
-            .filter_map(|(relay, report)| Some((report.revision?.into(), relay)))
-            .filter(|(reported, relay)| {
-                revision < *reported && !self.is_refused(*relay, Some(*reported))
-            })
-            .max();
-        if let Some((reported, relay)) = newest {
-            if self.fetch.is_none_or(|(sent_at, ..)| now - sent_at >= FETCH_TIMEOUT) {
-                self.fetch = Some((now, relay, reported));
-                let request = CatchUpRequest { revision: Some(revision.into()) };
-                relays.send_message(relay, ControlToRelay::Fetch(request));
-            }
-        } else if is_forced || (has_all_sites && !self.needs_confirmation(revision)) {
+        if self.fetch_routes(now, revision, relays) {
+            return;
+        }
+        let (confirmed, unconfirmed): (Vec<_>, Vec<_>) = (store.state.snapshot.topology)
+            .iter_nodes(Role::Relay)
+            .partition(|relay| self.confirmed_relays.contains(&relay.id));
+        let sites = BTreeSet::from_iter(confirmed.iter().map(|relay| relay.site));
+        let has_all_relays = unconfirmed.is_empty();
+        let keeps_lineage =
+            unconfirmed.iter().all(|relay| store.is_first_start() && sites.contains(&relay.site));
+        let membership = Membership { now, consensus, peers };
+        if !has_all_relays && self.knows_newer_relay(revision, contact, membership) {
+            // A confirmation that stayed could take effect much later, unattended.
+            self.forced_epoch = 0;
+        } else if is_forced || (keeps_lineage && !self.needs_confirmation(revision)) {
             let is_overdue =
                 now - *self.sites_reported_at.get_or_insert(now) >= REPORT_GRACE_PERIOD;
-            if (has_all_rejections && (has_all_relays || is_overdue)) || (is_forced && is_overdue) {
-                let commands = std::mem::take(self).into_commands(store, has_all_sites);
+            let awaits_answer = relays.iter_reports(now).any(|(relay, _)| {
+                !self.confirmed_relays.contains(&relay) && !self.refused.contains_key(&relay)
+            });
+            let is_complete =
+                (has_all_rejections && (has_all_relays || is_overdue)) || (is_forced && is_overdue);
+            if is_complete && !awaits_answer {
+                let commands = std::mem::take(self).into_commands(store, keeps_lineage);
                 consensus.propose_commands(commands);
             }
+            return;
+        }
+        self.sites_reported_at = None;
+        let successor = find_better_verifier(revision, contact, membership);
+        self.outranked_since = successor.and(self.outranked_since.or(Some(now)));
+        if self.outranked_since.is_some_and(|since| now - since >= REPORT_GRACE_PERIOD) {
+            consensus.transfer_leadership(Vec::from_iter(successor));
         }
     }
 
+    /// Returns whether a running relay, from which this node cannot fetch, is ahead of `revision`.
+    fn knows_newer_relay(
+        &self,
+        revision: Revision,
+        own: RelayContact,
+        membership: Membership,
+    ) -> bool {
+        let heartbeats = membership.peers.iter_heartbeats(membership.now);
+        let contacts = heartbeats.filter_map(|(_, heartbeat)| heartbeat.relay_contact).chain([own]);
+        let reported = contacts.flat_map(|contact| [Some(contact.revision), contact.removed_at]);
+        reported.flatten().map(Revision::from).any(|reported| {
+            reported > revision && self.refused.values().all(|(refused, _)| *refused != reported)
+        })
+    }
+
+    /// Fetches from the newest relay, and returns true, if one is ahead of `revision`. Otherwise it
+    /// asks the relays to confirm that, because a report can be older than the rollback.
+    fn fetch_routes(&mut self, now: LocalTime, revision: Revision, relays: &mut Relays) -> bool {
+        let reports = relays
+            .iter_reports(now)
+            .map(|(relay, report)| (report.revision.map(Revision::from), relay));
+        let credible = Vec::from_iter(reports.filter(|(reported, relay)| {
+            *reported <= Some(revision) || !self.is_refused(*relay, *reported)
+        }));
+        if let Some(&(Some(reported), relay)) = credible.iter().max()
+            && reported > revision
+        {
+            if self.fetch.is_none_or(|(sent_at, ..)| now - sent_at >= FETCH_TIMEOUT)
+                && relays.start_fetch(now, relay, revision)
+            {
+                self.fetch = Some((now, relay, reported));
+            }
+            self.confirmation_fetches.clear();
+            return true;
+        }
+        for (_, relay) in credible {
+            if !self.confirmed_relays.contains(&relay)
+                && self
+                    .confirmation_fetches
+                    .get(&relay)
+                    .is_none_or(|sent_at| now - *sent_at >= FETCH_TIMEOUT)
+                && relays.start_fetch(now, relay, revision)
+            {
+                self.confirmation_fetches.insert(relay, now);
+            }
+        }
+        false
+    }
+
+    /// On an operator's confirmation, fences off the unpolled nodes as the polls do for missing voters.
+    fn exclude_unpolled_nodes(
+        &mut self,
+        now: LocalTime,
+        consensus: &mut Consensus,
+        peers: &mut Peers,
+        relays: &Relays,
+    ) {
+        let heard = relays.collect_heard_control_nodes(now);
+        let is_partitioned =
+            |node: &NodeId| heard.contains(node) && peers.get_heartbeat(now, *node).is_none();
+        if std::mem::take(&mut self.forced_epoch) != self.epoch
+            || self.unpolled_nodes.keys().any(is_partitioned)
+        {
+            return;
+        }
+        let (store, unpolled) =
+            (consensus.get_store_mut(), std::mem::take(&mut self.unpolled_nodes));
+        unpolled.values().for_each(|node| peers.set_address(node.id, node.address));
+        let earlier = get_open_fence(store).into_iter().flat_map(|fence| &fence.excluded);
+        let excluded = earlier.copied().map(NodeId).chain(unpolled.into_keys()).collect();
+        tracing::warn!(?excluded, "continuing without control nodes that the relays list");
+        let confirmation =
+            Confirmation { excluded, min_lineage: self.forced_min_lineage, allows_rebuild: true };
+        // A fence replaces only one of an earlier epoch.
+        store.metadata.rollback_epoch += 1;
+        self.forced_epoch = store.metadata.rollback_epoch;
+        let mut fence = build_fence(store, &confirmation, self.needs_rebuild, peers);
+        // Raft keeps running, so its voters leave through the log.
+        fence.expelled.retain(|node| !store.voters.contains(&node.get_node()));
+        store.set_fence(fence);
+    }
+
     /// Returns the entries that end the rollback epoch.
-    fn into_commands(self, store: &Store, has_all_sites: bool) -> Vec<LogCommand> {
-        let fence = store
-            .metadata
-            .fence
-            .as_ref()
-            .filter(|fence| fence.rollback_epoch > store.verified_epoch);
+    fn into_commands(self, store: &Store, keeps_lineage: bool) -> Vec<LogCommand> {
+        let fence = get_open_fence(store);
         let min_lineage = fence
             .map(|fence| fence.min_lineage)
-            .max((!has_all_sites).then_some(self.forced_min_lineage));
+            .max((!keeps_lineage).then_some(self.forced_min_lineage));
         let digests = Vec::from_iter(self.rejections);
         let records = Vec::from_iter(self.closed_alerts.into_values());
         let alerts =
@@ -202,34 +344,41 @@ impl Verification {
         self.rejections.extend(store.state.results.select_unknown(rejections.digests));
     }
 
-    /// Starts a job that verifies `update` against `base`, if `relay` was asked for it.
+    /// Takes the answer to the fetch that was sent to `relay` at `fetched_at`. If that asked for
+    /// newer routes, it starts a job that verifies `update` against `base`.
     pub fn check_update(
         &mut self,
-        relay: NodeId,
+        (relay, fetched_at): (NodeId, LocalTime),
         update: Update,
         base: &HashedSnapshot,
         keyring: &Arc<dyn Keyring>,
         store: &Store,
         jobs: &mut Jobs,
     ) {
-        let Some((.., reported)) = self.fetch.take_if(|(_, asked, _)| *asked == relay) else {
-            return;
-        };
+        let fetch = self.fetch.take_if(|(_, asked, _)| *asked == relay);
+        if update == Update::default() {
+            return self.confirm_relay(relay, fetched_at);
+        }
+        let Some((.., reported)) = fetch else { return };
         self.is_checking_update = true;
         let accepts_unsigned = self.forced_epoch == store.metadata.rollback_epoch;
         let (base, keyring, position) = (base.clone(), keyring.clone(), store.applied);
         let verify_update = move || {
-            let deltas = match update.apply_verified(Some(&base), &*keyring) {
-                Ok(verified) => {
-                    verified.steps.map(|(deltas, _)| deltas.to_vec()).unwrap_or_default()
-                }
+            let (deltas, topology) = match update.apply_verified(Some(&base), &*keyring) {
+                Ok(verified) => (
+                    verified.steps.map(|(deltas, _)| deltas.to_vec()).unwrap_or_default(),
+                    verified.head.topology.clone(),
+                ),
                 Err(VerifyUpdateError::Unsigned) if accepts_unsigned => match &update.snapshot {
-                    Some(encoded) => Snapshot::decode(encoded).map(|_| Vec::new())?,
-                    None => base.apply_deltas(&update.deltas).map(|_| update.deltas.clone())?,
+                    Some(encoded) => (Vec::new(), Snapshot::decode(encoded)?.topology),
+                    None => (
+                        update.deltas.clone(),
+                        base.apply_deltas(&update.deltas)?.snapshot.topology,
+                    ),
                 },
                 Err(error) => return Err(error),
             };
-            Ok(Update { deltas, ..update })
+            Ok((Update { deltas, ..update }, topology))
         };
         jobs.start_job(move || {
             JobOutput::Checked(
@@ -238,13 +387,34 @@ impl Verification {
         });
     }
 
+    fn confirm_relay(&mut self, relay: NodeId, fetched_at: LocalTime) {
+        if self.started_at.is_some_and(|started_at| fetched_at >= started_at) {
+            self.confirmed_relays.insert(relay);
+        }
+    }
+
     pub fn adopt_update(&mut self, checked: CheckedUpdate, consensus: &mut Consensus) {
         let CheckedUpdate { relay, reported, position, result } = checked;
         self.is_checking_update = false;
         match result {
             // The next fetch starts from the newer state.
             _ if consensus.get_store().get_last_position() != position => {}
-            Ok(update) => {
+            Ok((update, topology)) => {
+                let store = consensus.get_store();
+                let excluded = get_open_fence(store).map_or(&[][..], |fence| &fence.excluded);
+                let included = topology
+                    .iter_nodes(Role::Control)
+                    .filter(|node| !excluded.contains(&node.id.0));
+                let (polled, unpolled): (Vec<_>, Vec<_>) = included
+                    .partition(|node| store.state.snapshot.topology.nodes.contains_key(&node.id));
+                if !unpolled.is_empty() {
+                    tracing::warn!(%relay, "a relay lists control nodes that this log predates; waiting for them");
+                    self.needs_rebuild =
+                        polled.len() * 2 <= topology.iter_nodes(Role::Control).count();
+                    return self
+                        .unpolled_nodes
+                        .extend(unpolled.into_iter().map(|node| (node.id, node.clone())));
+                }
                 tracing::warn!(%relay, "a relay is ahead of every control disk; committing its routes");
                 consensus.propose_commands(vec![LogCommand::Adopt(update)]);
             }
@@ -254,6 +424,26 @@ impl Verification {
             }
         }
     }
+}
+
+/// Returns the fence of a forced recovery that has not ended.
+fn get_open_fence(store: &Store) -> Option<&Fence> {
+    store.metadata.fence.as_ref().filter(|fence| fence.rollback_epoch > store.verified_epoch)
+}
+
+/// Returns a voter that hears a newer relay than this node, whose contact is `own`, or more relays.
+fn find_better_verifier(
+    revision: Revision,
+    own: RelayContact,
+    membership: Membership,
+) -> Option<NodeId> {
+    let get_rank =
+        |contact: RelayContact| (revision.max(contact.revision.into()), contact.relay_count);
+    let ranks = membership.collect_successors().into_iter().filter_map(|node| {
+        let contact = membership.peers.get_heartbeat(membership.now, node)?.relay_contact?;
+        Some((get_rank(contact), node))
+    });
+    ranks.max().filter(|(rank, _)| *rank > get_rank(own)).map(|(_, node)| node)
 }
 
 /// Returns the change that removes the control nodes that a rebuild left out, so that relays refuse
@@ -278,7 +468,9 @@ fn build_topology_change(store: &Store, fence: Option<&Fence>) -> Option<Change>
 }
 
 fn build_entry(store: &Store, key_prefix: &str, command: Command) -> LogCommand {
-    let Request { actor, time_ms, .. } = store.state.build_recovery_request();
+    let Request { actor, time_ms, rules_version, .. } = store.state.build_recovery_request();
     let key = format!("{key_prefix}-{}-{}", store.applied.term, store.applied.index);
-    LogCommand::Request(Request { actor, time_ms, ..Request::new(key, command) }.into())
+    LogCommand::Request(
+        Request { actor, time_ms, rules_version, ..Request::new(key, command) }.into(),
+    )
 }

@@ -1,10 +1,12 @@
 //! Real control nodes on a scripted network and scripted disks, in steps of 1 ms.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use quayvox_protocol::distribution::{ControlToRelay, RelayToControl, Update};
 use quayvox_protocol::machine::{MessageEndpoint, Persistent, Timed};
 use quayvox_protocol::signing::{Signer, SimulatedKeyring};
 use quayvox_protocol::storage::{DiskState, Entries, WriteBatch, WriteError};
@@ -14,6 +16,7 @@ use quayvox_routing::operation::AddNode;
 use quayvox_routing::*;
 use quayvox_virtual_network::{Endpoint, VirtualNetwork};
 
+use super::mock_relay::MockRelay;
 use crate::wire::PeerMessage;
 use crate::*;
 
@@ -37,6 +40,10 @@ pub fn build_request(name: &str) -> Request {
 pub struct Host {
     pub control: Option<Control>,
     pub disk: DiskState,
+    /// If set, connections to any other address fail.
+    pub address: Option<SocketAddr>,
+    /// Its heartbeats arrive without `rules_version`.
+    pub has_old_rules: bool,
     pub is_paused: bool,
     pub is_disk_stalled: bool,
     pub is_disk_full: bool,
@@ -64,6 +71,9 @@ pub struct Cluster {
     pub hashes: BTreeMap<Revision, ChainHash>,
     /// What was sent on connections that [`Cluster::connect_relay`] opened.
     pub relay_messages: Vec<Bytes>,
+    pub mock_relays: BTreeMap<u32, MockRelay>,
+    /// The revision in the last report on each connection of a relay.
+    reported_revisions: BTreeMap<ConnectionId, Option<Revision>>,
     relay_connections: BTreeSet<ConnectionId>,
     network: VirtualNetwork<u32>,
     /// With the connection count, it gives each start of a node its own seed.
@@ -115,6 +125,7 @@ impl Cluster {
         (host.control, host.write, host.is_paused) = (None, None, false);
         host.jobs.clear();
         self.network.disconnect_host(id);
+        self.mock_relays.values_mut().for_each(|relay| _ = relay.connections.remove(&id));
     }
 
     /// Starts the node on `entries`, with no runtime record.
@@ -159,10 +170,41 @@ impl Cluster {
         connection
     }
 
+    pub fn deliver_relay_message(
+        &mut self,
+        control: u32,
+        connection: ConnectionId,
+        message: RelayToControl,
+    ) {
+        if let RelayToControl::Status(report) = &message {
+            self.reported_revisions.insert(connection, report.revision.map(Into::into));
+        }
+        let (now, message) = (self.now, message.into_bytes());
+        self.get_node(control)
+            .handle_transport(now, TransportEvent::Message { connection, message });
+    }
+
+    /// Returns the answer to a fetch, unless the relay is ahead and its test supplies the routes.
+    fn find_fetch_answer(
+        &self,
+        control: u32,
+        connection: ConnectionId,
+        bytes: &[u8],
+    ) -> Option<Update> {
+        let Ok(ControlToRelay::Fetch(request)) = ControlToRelay::decode(bytes) else { return None };
+        let mut relays = self.mock_relays.values();
+        match relays.find(|relay| relay.connections.get(&control) == Some(&connection)) {
+            Some(relay) => relay.controls.contains(&control).then(|| relay.build_answer(request)),
+            None => (self.reported_revisions[&connection] <= request.revision.map(Into::into))
+                .then(Update::default),
+        }
+    }
+
     pub fn advance_ms(&mut self, duration_ms: u64) {
         for _ in 0..duration_ms {
             self.now += Duration::from_millis(1);
             self.deliver_events();
+            self.send_mock_reports();
             for id in Vec::from_iter(self.hosts.keys().copied()) {
                 self.run_node(id).into_iter().for_each(|command| self.execute_command(id, command));
             }
@@ -236,29 +278,46 @@ impl Cluster {
         std::iter::from_fn(|| control.poll_transport()).collect()
     }
 
-    fn execute_command(&mut self, from: u32, command: TransportCommand) {
+    fn execute_command(&mut self, from: u32, mut command: TransportCommand) {
+        if self.hosts[&from].has_old_rules
+            && let TransportCommand::Send { message, .. } = &mut command
+            && let Ok(mut envelope) = PeerEnvelope::from_bytes(message)
+            && let Some(PeerMessage::Heartbeat(heartbeat)) = &mut envelope.message
+        {
+            heartbeat.rules_version = 0;
+            *message = envelope.into_bytes();
+        }
         match command {
             TransportCommand::Send { connection, message }
             | TransportCommand::SendBulk { connection, message }
                 if self.relay_connections.contains(&connection) =>
             {
-                self.relay_messages.push(message)
+                match self.find_fetch_answer(from, connection, &message) {
+                    Some(update) => {
+                        self.deliver_relay_message(from, connection, RelayToControl::Update(update))
+                    }
+                    None => self.relay_messages.push(message),
+                }
             }
             TransportCommand::Close { connection }
                 if self.relay_connections.contains(&connection) => {}
             command => {
-                if let Some((peer, _)) = self.network.execute_command(self.now, from, command) {
-                    self.connect_nodes(from, peer);
+                if let Some((peer, address)) = self.network.execute_command(self.now, from, command)
+                {
+                    self.connect_nodes(from, peer, address);
                 }
             }
         }
     }
 
-    fn connect_nodes(&mut self, from: u32, peer: Identity) {
+    fn connect_nodes(&mut self, from: u32, peer: Identity, address: SocketAddr) {
         // A test connects its own relays.
         let Identity::Control(NodeId(to)) = peer else { return };
-        let is_running =
-            self.hosts.get(&to).is_some_and(|host| host.control.is_some() && !host.is_paused);
+        let is_running = self.hosts.get(&to).is_some_and(|host| {
+            host.control.is_some()
+                && !host.is_paused
+                && host.address.is_none_or(|own| own == address)
+        });
         if !is_running || self.isolated.contains(&from) != self.isolated.contains(&to) {
             return;
         }

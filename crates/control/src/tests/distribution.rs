@@ -2,16 +2,14 @@
 
 use quayvox_protocol::access::Alert;
 use quayvox_protocol::distribution::*;
-use quayvox_protocol::machine::MessageEndpoint;
-use quayvox_protocol::transport::{ConnectionId, TransportEvent};
-use quayvox_routing::{Change, Operation, Revision, Role, SiteId};
+use quayvox_protocol::transport::ConnectionId;
+use quayvox_routing::{Change, NodeId, Operation, Revision, Role, SiteId};
 
 use super::cluster::{Cluster, build_add_node, build_request};
 use crate::{AlertRecord, AlertRecords, Command, Outcome, Refusal, Request};
 
 pub fn send_message(cluster: &mut Cluster, connection: ConnectionId, message: RelayToControl) {
-    let (now, message) = (cluster.now, message.into_bytes());
-    cluster.get_node(1).handle_transport(now, TransportEvent::Message { connection, message });
+    cluster.deliver_relay_message(1, connection, message);
     cluster.advance_ms(100);
 }
 
@@ -292,4 +290,48 @@ fn recovering_node_supplies_its_last_signed_revision() {
         assert_eq!((status.is_current, status.revision.into()), (false, expected));
         assert_eq!(update.signature.as_ref().unwrap().get_revision(), expected);
     }
+}
+
+#[test]
+fn relay_of_version_0_1_0_gets_a_snapshot_for_a_delta_with_no_operations() {
+    for is_upgraded in [false, true] {
+        let (mut cluster, revision) = (Cluster::start(1, 1), Some(Revision::new(1, 1).into()));
+        let connection = cluster.connect_relay(2, 1);
+        let stored = revision.filter(|_| is_upgraded);
+        for message in [
+            RelayToControl::Sessions(SessionReports { stored, ..Default::default() }),
+            RelayToControl::Subscribe(CatchUpRequest { revision }),
+        ] {
+            send_message(&mut cluster, connection, message);
+        }
+        cluster.execute_request(1, Request::new("revocation", Command::EndVoices(())));
+        cluster.advance_ms(100);
+        cluster.add_user(1, "anna");
+        let has_snapshots = take_messages(&mut cluster).into_iter().map(|message| {
+            matches!(message, ControlToRelay::Update(Update { snapshot: Some(_), .. }))
+        });
+        assert_eq!(Vec::from_iter(has_snapshots), [!is_upgraded, false]);
+    }
+}
+
+#[test]
+fn relay_and_follower_that_stop_applying_changes_are_reported_by_every_node() {
+    let mut cluster = Cluster::start(3, 1);
+    let [leader, follower, stalled] = cluster.get_roles();
+    cluster.commit_operation(leader, build_add_node(4, Role::Relay));
+    // A relay that always lags by one change is not stalled.
+    for index in 0..8 {
+        cluster.update_mock_relay(4, leader);
+        cluster.add_user(leader, &format!("user{index}"));
+        cluster.advance_ms(1000);
+        assert_eq!(cluster.get_node(follower).get_status().stalled_nodes, []);
+    }
+    cluster.get_host(stalled).job_duration = std::time::Duration::from_secs(10);
+    cluster.add_user(leader, "anna");
+    cluster.advance_ms(6000);
+    for node in 1..=3 {
+        assert_eq!(cluster.get_node(node).get_status().stalled_nodes, [stalled, 4].map(NodeId));
+    }
+    cluster.update_mock_relay(4, leader);
+    cluster.wait_until(|cluster| cluster.get_node(follower).get_status().stalled_nodes.is_empty());
 }

@@ -1,10 +1,8 @@
 //! Forced recoveries by a minority of the voters.
 
-use quayvox_protocol::distribution::{RelayReport, RelayToControl};
 use quayvox_routing::{NodeId, Role};
 
 use super::cluster::{Cluster, build_add_node, build_request};
-use super::distribution::send_message;
 use crate::{Outcome, Refusal};
 
 #[test]
@@ -91,8 +89,8 @@ fn isolated_majority_serves_after_a_relays_report_or_a_confirmation() {
     for has_relay in [false, true] {
         let mut cluster = start_isolated_majority(false);
         if has_relay {
-            let connection = cluster.connect_relay(4, 1);
-            send_message(&mut cluster, connection, RelayToControl::Status(RelayReport::default()));
+            cluster.update_mock_relay(4, 1);
+            cluster.set_reachable_controls(4, &[1]);
         } else {
             cluster.force_recovery();
         }

@@ -2,6 +2,7 @@
 
 use quayvox_protocol::storage::Entries;
 use quayvox_routing::NodeId;
+use quayvox_routing::operation::UpdateNode;
 use raft::eraftpb::MessageType::{self, *};
 
 use super::cluster::{Cluster, build_request};
@@ -249,4 +250,52 @@ fn early_campaign_waits_for_a_voter_that_is_still_polling() {
     cluster.advance_ms(350);
     assert!(!cluster.get_node(1).is_recovering() && !cluster.get_node(1).is_leader());
     cluster.wait_until_converged();
+}
+
+#[test]
+fn node_that_missed_a_peers_move_is_dialled_by_that_peer() {
+    let mut cluster = Cluster::start(5, 1);
+    cluster.crash_node(5);
+    let address = "192.0.2.99:7400";
+    let update =
+        UpdateNode { node: "node1".into(), address: Some(address.into()), ..Default::default() };
+    cluster.commit_operation(2, update);
+    cluster.get_host(1).address = address.parse().ok();
+    assert!(cluster.get_node(1).is_leader());
+    cluster.start_node(5);
+    cluster.wait_until_converged();
+    cluster.add_user(5, "anna");
+}
+
+#[test]
+fn terms_that_polls_raised_do_not_slow_the_election() {
+    let (mut cluster, [leader, follower, lagging]) = start_with_lagging_node();
+    cluster.discard = Some(Box::new(|_, _, message| matches!(message, PeerMessage::Raft(_))));
+    cluster.start_node(leader);
+    cluster.replace_disk(follower, cluster.copy_disk(lagging));
+    for _ in 0..10 {
+        [follower, lagging].into_iter().for_each(|node| cluster.reboot_node(node));
+        cluster.advance_ms(500);
+    }
+    cluster.discard = None;
+    // Two election timeouts: the first pre-vote only learns the term.
+    cluster.advance_ms(2000);
+    assert!(cluster.get_node(leader).is_leader());
+}
+
+#[test]
+fn newest_rules_wait_until_every_control_node_reports_them() {
+    let mut cluster = Cluster::start(3, 1);
+    let (mut state, mut disk) = (cluster.get_node(1).get_state().clone(), Entries::new());
+    state.rules_version = 2;
+    crate::create_genesis_from_backup(state, &[]).apply_to(&mut disk);
+    (1..=3).for_each(|node| cluster.replace_disk(node, disk.clone()));
+    cluster.get_host(3).has_old_rules = true;
+    for expected in [2, 3] {
+        cluster.advance_ms(1000);
+        cluster.wait_until_converged();
+        cluster.add_user(1, &format!("user{expected}"));
+        assert_eq!(cluster.get_node(1).get_state().rules_version, expected);
+        cluster.get_host(3).has_old_rules = false;
+    }
 }

@@ -110,6 +110,13 @@ impl DeltaLog {
         self.find_successor(base).is_some()
     }
 
+    /// Returns whether a delta after `base` has no operations.
+    pub fn has_empty_change_after(&self, base: Option<Revision>) -> bool {
+        let mut deltas =
+            self.deltas.iter().rev().take_while(|delta| Some(delta.get_revision()) > base);
+        deltas.any(|delta| delta.decode_change().is_ok_and(|change| change.operations.is_empty()))
+    }
+
     fn find_successor(&self, base: Option<Revision>) -> Option<usize> {
         self.deltas.binary_search_by_key(&base, |delta| Some(delta.get_base_revision())).ok()
     }

@@ -114,6 +114,9 @@ impl Replica {
         };
         if let Some(routes) = routes {
             replica.replace_routes(now, routes, RevisionSource::Disk);
+            // A control group that recovers from deltas can audit each change.
+            let deltas = std::mem::take(&mut replica.store.loaded_deltas);
+            deltas.into_iter().for_each(|delta| replica.log.push(delta));
         }
         replica
     }

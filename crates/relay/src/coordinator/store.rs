@@ -54,6 +54,8 @@ struct SignatureTrailer {
 #[derive(Default)]
 pub(super) struct Store {
     pub has_found_damage: bool,
+    /// The stored deltas that lead to the loaded routes.
+    pub loaded_deltas: Vec<Delta>,
     unwritten_deltas: Vec<Delta>,
     rejections: RejectionDigests,
     has_unwritten_rejections: bool,
@@ -122,6 +124,8 @@ impl Store {
         };
         self.rejections =
             RejectionDigests::decode(entries.get(REJECTIONS_KEY).cloned().unwrap_or_default())?;
+        deltas.retain(|delta| delta.get_revision() <= routes.revision);
+        self.loaded_deltas = deltas;
         Ok(Some(routes))
     }
 

@@ -164,3 +164,17 @@ fn an_unapplied_view_is_sent_again() {
     cluster.run_for_ms(1300);
     assert_views_are_current(&cluster);
 }
+
+#[test]
+fn restarted_relay_supplies_its_stored_deltas() {
+    let mut cluster = Cluster::start(2, 1, &[("a", &[2])]);
+    cluster.get_host(2).is_paused = true;
+    cluster.restart_relay(1);
+    cluster.commit_to(&[1], Operation::mute_user("user0"));
+    cluster.run_for_ms(500);
+    cluster.restart_relay(1);
+    cluster.get_host(2).is_paused = false;
+    cluster.run_for_ms(5000);
+    let expected = [(1, RevisionSource::Snapshot), (2, RevisionSource::Delta)];
+    assert_eq!(list_applied_versions(&mut cluster, 2), expected);
+}

@@ -12,6 +12,10 @@ use super::status::format_status;
 use super::{CommandError, Context};
 
 const RECOVERY_REQUEST_TIMEOUT: Duration = Duration::from_millis(1500);
+/// The nodes may first wait this long for missing ones to answer or to stop serving, so the command's
+/// timeout starts afterwards.
+const RECOVERY_SAFETY_DELAY: Duration = Duration::from_secs(8);
+const CONFIRMATION_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Subcommand)]
 pub enum RecoveryCommand {
@@ -121,9 +125,17 @@ async fn recover_cluster(client: &Client, context: &Context) -> anyhow::Result<(
         let statuses = collect_statuses(client, Request::post_json("/v1/recovery", &())).await;
         statuses.is_ok_and(|statuses| is_any_ready(&statuses))
     };
-    if !context.wait_until(force_recovery).await {
+    let first_attempts = tokio::time::timeout(RECOVERY_SAFETY_DELAY, async {
+        while !force_recovery().await {
+            tokio::time::sleep(CONFIRMATION_INTERVAL).await;
+        }
+    });
+    if first_attempts.await.is_err() && !context.wait_until(force_recovery).await {
         let statuses = collect_statuses(client, Request::get("/v1/recovery")).await?;
-        let ClusterStatus { node, message, .. } = &statuses[0].status;
+        let leader = statuses
+            .iter()
+            .find(|recovery| recovery.status.leader.as_ref() == Some(&recovery.status.node));
+        let ClusterStatus { node, message, .. } = &leader.unwrap_or(&statuses[0]).status;
         let message =
             format!("changes are still refused; repeat the command. {node} reports: {message}");
         return Err(CommandError::NotInEffect(message).into());

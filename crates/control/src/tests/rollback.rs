@@ -1,0 +1,254 @@
+//! A group whose disks may all be old gives no version twice.
+
+use quayvox_protocol::distribution::{RelayReport, RelayToControl};
+use quayvox_protocol::storage::Entries;
+use quayvox_routing::operation::RemoveNode;
+use quayvox_routing::{NodeId, Role};
+
+use super::cluster::{Cluster, build_add_node, build_request};
+use crate::{Command, Outcome, Request, create_genesis_from_backup};
+
+/// The two relays have the ids after the control nodes'.
+fn start_with_relays(control_count: u32) -> Cluster {
+    let mut cluster = Cluster::start(control_count, 1);
+    let relays = [control_count + 1, control_count + 2];
+    relays.iter().for_each(|id| cluster.commit_operation(1, build_add_node(*id, Role::Relay)));
+    relays.iter().for_each(|id| cluster.update_mock_relay(*id, 1));
+    cluster.wait_until_converged();
+    cluster
+}
+
+fn add_voter(cluster: &mut Cluster, id: u32) {
+    let leader = cluster.wait_until_converged()[0];
+    cluster.commit_operation(leader, build_add_node(id, Role::Control));
+    let topology = cluster.get_node(leader).get_state().snapshot.topology.clone();
+    let old_topology = std::mem::replace(&mut cluster.topology, topology);
+    cluster.start_node(id);
+    cluster.topology = old_topology;
+    cluster.wait_until(|cluster| cluster.get_node(id).get_status().voters.contains(&NodeId(id)));
+}
+
+fn replace_voter(cluster: &mut Cluster, old: u32, new: u32) {
+    add_voter(cluster, new);
+    cluster.commit_operation(new, RemoveNode { node: format!("node{old}") });
+    cluster.wait_until(|cluster| !cluster.get_node(new).get_status().voters.contains(&NodeId(old)));
+    cluster.crash_node(old);
+}
+
+fn add_distributed_user(cluster: &mut Cluster, name: &str) {
+    let leader = cluster.wait_until_converged()[0];
+    cluster.add_user(leader, name);
+    for relay in Vec::from_iter(cluster.mock_relays.keys().copied()) {
+        cluster.update_mock_relay(relay, leader);
+    }
+}
+
+fn create_restored_disk(cluster: &mut Cluster) -> Entries {
+    let mut disk = Entries::new();
+    create_genesis_from_backup(cluster.get_node(1).get_state().clone(), &[]).apply_to(&mut disk);
+    disk
+}
+
+/// Commits an entry that takes no version, so that no relay can restore it.
+fn log_note(cluster: &mut Cluster) {
+    let request = Request::new("note", Command::LogAdministration("note".into()));
+    assert!(matches!(cluster.execute_request(1, request), Outcome::Acknowledged(_)));
+}
+
+/// Repeats the confirmation for up to 30 s, and returns whether `node` became ready.
+fn confirm_recovery(cluster: &mut Cluster, node: u32) -> bool {
+    (0..150).any(|_| {
+        cluster.force_recovery();
+        cluster.advance_ms(200);
+        cluster.get_node(node).is_ready()
+    })
+}
+
+#[track_caller]
+fn assert_refuses_changes(cluster: &mut Cluster, node: u32) {
+    let outcome = cluster.execute_request(node, build_request("refused"));
+    assert!(matches!(outcome, Outcome::Refused(_)), "{outcome:?}");
+}
+
+#[test]
+fn relay_report_from_before_the_rollback_ends_no_epoch() {
+    let mut cluster = start_with_relays(3);
+    let [leader, follower, lagging] = cluster.get_roles();
+    let old_disks = [leader, follower].map(|node| (node, cluster.copy_disk(node)));
+    add_distributed_user(&mut cluster, "bo");
+    cluster.advance_ms(1100);
+    cluster.isolated.insert(lagging);
+    (4..=5).for_each(|relay| cluster.set_reachable_controls(relay, &[]));
+    add_distributed_user(&mut cluster, "anna");
+    for (node, disk) in old_disks {
+        cluster.drop_messages(node, lagging);
+        cluster.replace_disk(node, disk);
+    }
+    cluster.isolated.clear();
+    cluster.wait_until(|cluster| cluster.get_node(lagging).is_leader());
+    // The network has delayed these reports since before the change.
+    let revision = Some(cluster.get_node(lagging).get_status().revision.into());
+    for relay in 4..=5 {
+        let connection = cluster.mock_relays[&relay].connections[&lagging];
+        let report = RelayReport { revision, is_current: true, ..RelayReport::default() };
+        cluster.deliver_relay_message(lagging, connection, RelayToControl::Status(report));
+    }
+    cluster.advance_ms(5000);
+    assert_refuses_changes(&mut cluster, lagging);
+    (4..=5).for_each(|relay| cluster.set_reachable_controls(relay, &[1, 2, 3]));
+    cluster.wait_until_converged();
+    assert!(cluster.has_user(lagging, "anna"));
+}
+
+#[test]
+fn rollback_waits_for_every_relay_or_starts_a_lineage_on_confirmation() {
+    for is_forced in [false, true] {
+        let mut cluster = start_with_relays(3);
+        let old_disks = [1, 2, 3].map(|node| (node, cluster.copy_disk(node)));
+        cluster.add_user(1, "anna");
+        cluster.update_mock_relay(4, 1);
+        cluster.set_reachable_controls(4, &[]);
+        old_disks.into_iter().for_each(|(node, disk)| cluster.replace_disk(node, disk));
+        cluster.advance_ms(20_000);
+        assert_refuses_changes(&mut cluster, 1);
+        assert_eq!(cluster.get_node(1).get_status().awaited_nodes, [NodeId(4)]);
+        if is_forced {
+            assert!(confirm_recovery(&mut cluster, 1));
+        }
+        cluster.set_reachable_controls(4, &[1, 2, 3]);
+        cluster.wait_until_converged();
+        cluster.add_user(1, "bo");
+        assert_eq!(cluster.has_user(1, "anna"), !is_forced);
+        assert_eq!(cluster.get_node(1).get_status().revision.lineage.0 > 1, is_forced);
+    }
+}
+
+#[test]
+fn disks_from_before_added_voters_yield_to_those_voters() {
+    for (old_count, is_rebooted) in [(1, false), (1, true), (3, false), (3, true)] {
+        let mut cluster = start_with_relays(old_count);
+        let old_disks = Vec::from_iter((1..=old_count).map(|node| (node, cluster.copy_disk(node))));
+        let added = [old_count + 3, old_count + 4];
+        added.iter().for_each(|node| add_voter(&mut cluster, *node));
+        log_note(&mut cluster);
+        add_distributed_user(&mut cluster, "anna");
+        cluster.wait_until_converged();
+        cluster.isolated = added.into();
+        old_disks.into_iter().for_each(|(node, disk)| cluster.replace_disk(node, disk));
+        added.iter().filter(|_| is_rebooted).for_each(|node| cluster.reboot_node(*node));
+        cluster.advance_ms(6000);
+        assert_refuses_changes(&mut cluster, 1);
+        cluster.isolated.clear();
+        cluster.wait_until_converged();
+        assert!(cluster.has_user(1, "anna") && cluster.get_node(1).get_state().has_key("", "note"));
+        cluster.add_user(added[0], "bo");
+    }
+}
+
+#[test]
+fn confirmation_excludes_added_voters_only_if_no_relay_hears_them() {
+    for old_count in [1, 3] {
+        let mut cluster = start_with_relays(old_count);
+        let old_disks = Vec::from_iter((1..=old_count).map(|node| (node, cluster.copy_disk(node))));
+        let added = [old_count + 3, old_count + 4];
+        added.iter().for_each(|node| add_voter(&mut cluster, *node));
+        add_distributed_user(&mut cluster, "anna");
+        cluster.isolated = added.into();
+        old_disks.into_iter().for_each(|(node, disk)| cluster.replace_disk(node, disk));
+        cluster.advance_ms(2000);
+        assert!(!confirm_recovery(&mut cluster, 1));
+        added.iter().for_each(|node| cluster.crash_node(*node));
+        assert!(confirm_recovery(&mut cluster, 1));
+        assert!(cluster.has_user(1, "anna"));
+        cluster.add_user(1, "bo");
+        cluster.isolated.clear();
+        added.iter().for_each(|node| cluster.start_node(*node));
+        cluster.wait_until(|cluster| {
+            added.iter().all(|node| match old_count {
+                1 => cluster.get_node(*node).get_status().is_expelled,
+                _ => cluster.get_node(*node).is_ready() && cluster.has_user(*node, "bo"),
+            })
+        });
+    }
+}
+
+#[test]
+fn disk_that_lists_a_node_before_it_became_a_voter_polls_it() {
+    let mut cluster = Cluster::start(1, 1);
+    (2..=3).for_each(|node| cluster.commit_operation(1, build_add_node(node, Role::Control)));
+    cluster.wait_until_converged();
+    let old_disk = cluster.copy_disk(1);
+    cluster.topology = cluster.get_node(1).get_state().snapshot.topology.clone();
+    (2..=3).for_each(|node| cluster.start_node(node));
+    cluster.wait_until(|cluster| cluster.get_node(3).get_status().voters.len() == 3);
+    cluster.add_user(1, "anna");
+    cluster.isolated.insert(1);
+    cluster.replace_disk(1, old_disk);
+    cluster.advance_ms(5000);
+    assert_refuses_changes(&mut cluster, 1);
+    cluster.isolated.clear();
+    cluster.wait_until_converged();
+    assert!(cluster.has_user(1, "anna"));
+}
+
+#[test]
+fn forced_recovery_adopts_routes_that_only_a_follower_hears() {
+    let mut cluster = start_with_relays(3);
+    let disk = create_restored_disk(&mut cluster);
+    add_distributed_user(&mut cluster, "anna");
+    cluster.set_reachable_controls(4, &[3]);
+    cluster.set_reachable_controls(5, &[]);
+    (1..=3).for_each(|node| cluster.replace_disk(node, disk.clone()));
+    cluster.advance_ms(500);
+    assert!(confirm_recovery(&mut cluster, 1));
+    assert!(cluster.has_user(1, "anna"));
+}
+
+#[test]
+fn recovery_cannot_be_forced_while_relays_refuse_every_restored_node() {
+    let mut cluster = start_with_relays(1);
+    let disk = create_restored_disk(&mut cluster);
+    replace_voter(&mut cluster, 1, 4);
+    add_distributed_user(&mut cluster, "anna");
+    cluster.crash_node(4);
+    cluster.replace_disk(1, disk);
+    assert!(!confirm_recovery(&mut cluster, 1));
+    (2..=3).for_each(|relay| cluster.set_reachable_controls(relay, &[]));
+    cluster.advance_ms(10_000);
+    assert_refuses_changes(&mut cluster, 1);
+    assert!(confirm_recovery(&mut cluster, 1));
+}
+
+#[test]
+fn newest_of_different_backups_replaces_the_others() {
+    for (newer_node, has_same_routes) in [(1, false), (3, false), (1, true), (2, true)] {
+        let mut cluster = Cluster::start(3, 1);
+        let older = create_restored_disk(&mut cluster);
+        log_note(&mut cluster);
+        if !has_same_routes {
+            cluster.add_user(1, "anna");
+        }
+        let newer = create_restored_disk(&mut cluster);
+        for node in 1..=3 {
+            cluster.replace_disk(node, if node == newer_node { &newer } else { &older }.clone());
+        }
+        cluster.wait_until_converged();
+        assert!(cluster.get_node(1).get_state().has_key("", "note"));
+        cluster.add_user(2, "bo");
+    }
+}
+
+#[test]
+fn running_voters_stop_serving_before_a_rebuild_without_them_ends() {
+    let mut cluster = start_with_relays(3);
+    cluster.advance_ms(20_000);
+    cluster.isolated.insert(1);
+    (4..=5).for_each(|relay| cluster.set_reachable_controls(relay, &[1]));
+    cluster.wait_until(|cluster| {
+        let now = cluster.now;
+        cluster.get_node(1).force_recovery(now, 0);
+        cluster.advance_ms(100);
+        cluster.get_node(1).get_status().voters.len() == 1
+    });
+    (2..=3).for_each(|node| assert_refuses_changes(&mut cluster, node));
+}

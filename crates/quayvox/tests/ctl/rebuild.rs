@@ -147,9 +147,10 @@ fn rebuild_is_refused_while_a_relay_hears_an_excluded_node() {
     let mut cluster = DevCluster::start(&[]);
     cluster.run_line("backup --output port.backup");
     let names = cluster.list_node_names(Role::Control);
-    names[..2].iter().for_each(|name| cluster.kill_node(name));
-    // `control-2` dials the old address, so the two nodes reach only the relays.
+    names.iter().for_each(|name| cluster.kill_node(name));
+    // Each dials the other's old address, so the two nodes reach only the relays.
     restore_at_new_addresses(&mut cluster, &names[..1]);
+    restore_at_new_addresses(&mut cluster, &names[2..]);
     cluster.wait_for_result("recover", |statuses| {
         let messages = (0..2).filter_map(|index| statuses[index]["status"]["message"].as_str());
         messages.filter(|message| message.contains("relays still hear")).count() == 2

@@ -32,9 +32,9 @@ pub enum AuditCommand {
         /// Only lesser versions
         #[arg(long, value_name = "VERSION")]
         before: Option<u64>,
-        /// The most records to print, up to 10000 [default: 100]
-        #[arg(long, conflicts_with = "output")]
-        limit: Option<usize>,
+        /// The most records to print, up to 10000
+        #[arg(long, conflicts_with = "output", default_value_t = 100)]
+        limit: usize,
         /// Write every matching operation to this CSV file, with commas and UTC
         #[arg(long, value_name = "FILE")]
         output: Option<PathBuf>,
@@ -83,7 +83,7 @@ pub async fn run_command(command: AuditCommand, context: &Context) -> anyhow::Re
                 since: since.map(|text| parse_time(&text, time_zone.as_deref())).transpose()?,
                 until: until.map(|text| parse_end_time(&text, time_zone.as_deref())).transpose()?,
                 search,
-                limit,
+                limit: Some(limit),
                 newest_first: true,
                 stale: false,
                 key: None,
@@ -98,7 +98,13 @@ pub async fn run_command(command: AuditCommand, context: &Context) -> anyhow::Re
                 }
                 None if administration => {
                     let request = Request::get("/v1/administration-log").with_query(&query);
-                    context.print_response(request, |log: &Vec<_>| format_administration(log)).await
+                    let log: Vec<_> = context.get_client().fetch_json(request).await?;
+                    if log.len() == limit {
+                        eprintln!(
+                            "--limit {limit} is reached, so older records may exist; raise it, or use --until"
+                        );
+                    }
+                    context.print_value(&log, |log| format_administration(log))
                 }
                 None => context
                     .print_value(&context.get_client().search_audit(&query).await?, format_page),

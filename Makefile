@@ -35,6 +35,7 @@ demo: build-packages $(if $(HAS_VOICE_MODULE),voice-module)
 test: voice-module lint
 	cargo test --locked --workspace --no-fail-fast
 	$(PYTHON) -m pytest --quiet crates/console/tests
+	$(PYTHON) -m pytest --quiet --numprocesses $$((($$(nproc) + 3) / 4)) --dist worksteal testing/processes
 
 lint: test-packages .venv/test.installed crates/console/node_modules
 	cargo fmt --all --check

@@ -108,6 +108,19 @@ impl Recorder {
         &self.topology
     }
 
+    /// Ignores a `topology` that is not newer.
+    pub fn adopt_topology(&mut self, now: LocalTime, topology: Arc<Topology>) {
+        if topology.revision > self.topology.revision {
+            self.relay_deadlines = collect_relay_deadlines(self.node, &topology, now);
+            self.topology = topology;
+            self.close_unlisted_connections();
+        }
+    }
+
+    pub fn has_control_connection(&self) -> bool {
+        self.peers.values().any(|peer| matches!(peer.identity, Identity::Control(_)))
+    }
+
     pub fn get_health(&self, now: LocalTime) -> RecorderHealth {
         let StoreHealth { write_error, is_full, is_nearly_full, free_bytes } =
             self.store_health.clone();
@@ -226,12 +239,8 @@ impl Recorder {
         if let Some(sent_at) = request.echoed_micros.map(LocalTime::from_micros) {
             self.confirm_time(sent_at, now, request.time_ms);
         }
-        if let Some(topology) = request.topology.and_then(|bytes| Topology::decode(&bytes).ok())
-            && topology.revision > self.topology.revision
-        {
-            self.relay_deadlines = collect_relay_deadlines(self.node, &topology, now);
-            self.topology = topology.into();
-            self.close_unlisted_connections();
+        if let Some(topology) = request.topology.and_then(|bytes| Topology::decode(&bytes).ok()) {
+            self.adopt_topology(now, topology.into());
         }
         self.send_message(connection, FromRecorder::Health(self.get_health(now)));
     }

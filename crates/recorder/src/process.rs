@@ -5,14 +5,14 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use anyhow::{Context, bail};
-use quayvox_node::config::find_local_address;
 use quayvox_node::monitoring::spawn_monitoring_server;
 use quayvox_node::process::{abort_on_panic, register_shutdown_flag};
+use quayvox_node::renewal::{ControlApi, collect_api_addresses};
 use quayvox_node::udp::bind_server_socket;
 use quayvox_node::{Clock, Credentials, EventLoop, NodeConfig, QuicTransport, Renewal};
 use quayvox_protocol::diskless::Diskless;
 use quayvox_protocol::transport::Identity;
-use quayvox_routing::Node;
+use quayvox_routing::{Node, Topology};
 
 use crate::monitor::RecorderMonitor;
 use crate::store::SegmentKeys;
@@ -20,6 +20,18 @@ use crate::{Job, JobResult, Recorder, Store};
 
 /// Bounds the delay of a signal.
 const MAX_WAIT: Duration = Duration::from_millis(250);
+/// A recorder refuses control nodes that its topology lacks, so without any it asks at this interval.
+const TOPOLOGY_POLL_INTERVAL: Duration = Duration::from_secs(10);
+
+/// The saved topology can lack a new address of this recorder, and every present control node.
+fn fetch_newest_topology(Credentials { topology, tls, .. }: &Credentials) -> Arc<Topology> {
+    let fetched =
+        quayvox_node::HttpsControlApi.fetch_topology(&collect_api_addresses(topology, false), tls);
+    fetched
+        .ok()
+        .filter(|fetched| fetched.revision > topology.revision)
+        .map_or(topology.clone(), Arc::new)
+}
 
 fn load_credentials(config: &NodeConfig) -> anyhow::Result<(Credentials, Option<Node>)> {
     let credentials = Credentials::load(&config.credentials)?;
@@ -42,16 +54,18 @@ pub fn open_store(config: &NodeConfig) -> anyhow::Result<Store> {
 pub fn run_recorder(config: &NodeConfig) -> anyhow::Result<()> {
     let shutdown_flag = register_shutdown_flag()?;
     let (credentials, node) = load_credentials(config)?;
+    let topology = fetch_newest_topology(&credentials);
+    let node = node.and_then(|node| topology.nodes.get(&node.id).cloned());
     let node = node.context("the recorder was removed from its cluster")?;
-    let socket = bind_server_socket(config.resolve_listen_address(find_local_address(&node)))?;
+    let socket =
+        bind_server_socket(config.resolve_listen_address(config.find_node_address(&node)))?;
     let store = open_store(config)?;
     abort_on_panic();
     let clock = Clock::new();
     let transport = QuicTransport::new(&credentials.tls, clock.now())?;
     let mut event_loop = EventLoop::without_disk(clock, socket, transport)?;
     let wall_time_ms = jiff::Timestamp::now().as_millisecond();
-    let mut machine =
-        Diskless(Recorder::new(node.id, credentials.topology.clone(), clock.now(), wall_time_ms));
+    let mut machine = Diskless(Recorder::new(node.id, topology, clock.now(), wall_time_ms));
     let mut renewal = Renewal::spawn(
         config.credentials.clone(),
         credentials,
@@ -73,11 +87,18 @@ pub fn run_recorder(config: &NodeConfig) -> anyhow::Result<()> {
         })
     })?;
     tracing::info!(name = &*node.name, address = %node.address, "recorder started");
+    let mut next_poll_at = clock.now() + TOPOLOGY_POLL_INTERVAL;
     while !shutdown_flag.load(Ordering::Relaxed) {
         let Diskless(recorder) = &mut machine;
         results.try_iter().for_each(|result| recorder.handle_job_result(result));
         while let Some(job) = recorder.poll_job() {
             job_sender.send(job).ok().context("the store's thread has ended")?;
+        }
+        if !recorder.has_control_connection() && clock.now() >= next_poll_at {
+            next_poll_at = clock.now() + TOPOLOGY_POLL_INTERVAL;
+            if let Some(topology) = renewal.poll_topology() {
+                recorder.adopt_topology(clock.now(), topology);
+            }
         }
         renewal.synchronize(clock.now(), recorder.get_topology(), event_loop.get_transport());
         let mut report = monitor.lock_report();

@@ -33,8 +33,8 @@ use discovery::Discovery;
 use file::CredentialsFile;
 use prompter::Prompter;
 pub use proof::{build_check, sign_update, verify_check};
-pub use resolver::resolve_host;
-use resolver::{Lookup, spawn_resolver};
+use resolver::{Lookup, request_redirects, spawn_resolver};
+pub use resolver::{NodeResolver, collect_api_addresses, resolve_host};
 use worker::{Input, Worker};
 
 /// After a CA is retired, the connections that it may have authenticated close one at a time over
@@ -164,11 +164,7 @@ impl Renewal {
                 transport.handle_command(now, reply.to_command(connection));
             }
         }
-        while let Some(id) = transport.poll_unreachable_node() {
-            if let Some(node) = self.topology.nodes.get(&id).filter(|node| node.host.is_some()) {
-                let _ = self.lookups.try_send((Lookup::Redirect, node.clone()));
-            }
-        }
+        request_redirects(&self.lookups, &self.topology, transport);
         while let Ok(output) = self.outputs.try_recv() {
             self.handle_output(now, output, transport);
         }
@@ -208,6 +204,12 @@ impl Renewal {
                 }
             }
         }
+        self.discovered_topology.take()
+    }
+
+    /// Asks the control nodes for their topology. Returns an earlier call's answer, if it is newer.
+    pub fn poll_topology(&mut self) -> Option<Arc<Topology>> {
+        let _ = self.inputs.send(Input::FetchTopology);
         self.discovered_topology.take()
     }
 

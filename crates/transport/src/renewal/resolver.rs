@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
-use std::sync::mpsc::{Sender, SyncSender, sync_channel};
+use std::sync::mpsc::{Receiver, Sender, SyncSender, channel, sync_channel};
 use std::time::Duration;
 
-use quayvox_routing::{Node, NodeId};
+use quayvox_routing::{Node, NodeId, Topology};
 
 use super::Output;
+use crate::QuicTransport;
 
 const MAX_QUEUED_LOOKUP_COUNT: usize = 64;
 const MIN_LOOKUP_INTERVAL: Duration = Duration::from_millis(500);
@@ -26,6 +27,51 @@ pub fn resolve_host(node: &Node) -> Vec<SocketAddr> {
     let addresses =
         node.host.iter().flat_map(|host| (&**host, node.address.port()).to_socket_addrs());
     addresses.flatten().filter(|address| address.is_ipv4() == node.address.is_ipv4()).collect()
+}
+
+/// With `uses_dns`, it blocks, and adds the addresses of the control nodes' names.
+pub fn collect_api_addresses(topology: &Topology, uses_dns: bool) -> Vec<SocketAddr> {
+    let mut addresses = Vec::new();
+    for node in topology.nodes.values() {
+        let Some(listed) = node.api_address else { continue };
+        let resolved = uses_dns.then(|| resolve_host(node)).into_iter().flatten();
+        let resolved = resolved.map(|address| SocketAddr::new(address.ip(), listed.port()));
+        addresses.extend(resolved.filter(|address| *address != listed).chain([listed]));
+    }
+    addresses
+}
+
+/// Follows nodes' DNS names for a transport that has no `Renewal`.
+pub struct NodeResolver {
+    lookups: SyncSender<(Lookup, Node)>,
+    outputs: Receiver<Output>,
+}
+
+impl NodeResolver {
+    pub fn spawn() -> io::Result<Self> {
+        let (sender, outputs) = channel();
+        Ok(Self { lookups: spawn_resolver(sender)?, outputs })
+    }
+
+    /// Never blocks.
+    pub fn update_addresses(&self, topology: &Topology, transport: &mut QuicTransport) {
+        request_redirects(&self.lookups, topology, transport);
+        while let Ok(Output::Redirect { node, listed, next }) = self.outputs.try_recv() {
+            transport.replace_address(node, listed, next);
+        }
+    }
+}
+
+pub(super) fn request_redirects(
+    lookups: &SyncSender<(Lookup, Node)>,
+    topology: &Topology,
+    transport: &mut QuicTransport,
+) {
+    while let Some(id) = transport.poll_unreachable_node() {
+        if let Some(node) = topology.nodes.get(&id).filter(|node| node.host.is_some()) {
+            let _ = lookups.try_send((Lookup::Redirect, node.clone()));
+        }
+    }
 }
 
 /// The thread exits when the returned sender is dropped.

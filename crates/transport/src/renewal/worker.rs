@@ -92,7 +92,12 @@ impl Worker {
         loop {
             std::thread::sleep(BATCH_INTERVAL);
             let mut forwarded = Vec::new();
-            for input in first_input.into_iter().chain(inputs.try_iter()) {
+            let mut batch = Vec::from_iter(first_input.into_iter().chain(inputs.try_iter()));
+            // Requests accumulate while a fetch blocks.
+            batch.dedup_by(|next, last| {
+                matches!((next, last), (Input::FetchTopology, Input::FetchTopology))
+            });
+            for input in batch {
                 self.handle_input(input, &mut forwarded);
             }
             self.save_file();
@@ -278,16 +283,8 @@ impl Worker {
         }
     }
 
-    /// With `uses_dns`, it blocks, and adds the addresses of the control nodes' names.
     fn collect_api_addresses(&self, uses_dns: bool) -> Vec<SocketAddr> {
-        let mut addresses = Vec::new();
-        for node in self.file.credentials.topology.nodes.values() {
-            let Some(listed) = node.api_address else { continue };
-            let resolved = uses_dns.then(|| super::resolve_host(node)).into_iter().flatten();
-            let resolved = resolved.map(|address| SocketAddr::new(address.ip(), listed.port()));
-            addresses.extend(resolved.filter(|address| *address != listed).chain([listed]));
-        }
-        addresses
+        super::collect_api_addresses(&self.file.credentials.topology, uses_dns)
     }
 
     fn send_checks(

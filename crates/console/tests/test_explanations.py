@@ -53,15 +53,14 @@ def test_end_of_a_patch_is_given_with_the_missed_burst(console, cluster, crew, o
 
 
 def test_each_offline_user_is_named(console, crew):
-    form = explain_route(console, crew.talker, crew.listener, time.time())
-
     def fetch_reasons() -> str:
         with console.page.expect_response("**/v1/explain*") as response:
-            form.get_by_role("button", name="Explain", exact=True).click()
+            explain_route(console, crew.talker, crew.listener, time.time() - 3)
         return response.value.text()
 
-    # The relays' records of the present second are still on their way.
+    # The users must exist at that time, and its records must have arrived from every relay.
     wait_until(lambda: "was offline" in fetch_reasons())
+    form = console.find_region("Who hears whom")
     for user in [crew.talker, crew.listener]:
         expect(form).to_contain_text(f"{user}'s headset was offline")
 

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use quayvox_evidence::{Burst, assemble_bursts, intersect_intervals};
+use quayvox_node::renewal::NodeResolver;
 use quayvox_node::udp::bind_server_socket;
 use quayvox_node::{Clock, Credentials, EventLoop, QuicTransport, Waker};
 use quayvox_protocol::diskless::Diskless;
@@ -31,6 +32,10 @@ const MAX_SPAN_MS: i64 = Span::MAX_FRAME_COUNT as i64 * FRAME_MS;
 /// A long burst is followed through further queries of these lengths, on each side.
 const EXTENSION_MINUTES: [i64; 4] = [2, 4, 8, 16];
 
+const UNREACHABLE_CAUSE: &str = "it is unreachable";
+/// A query to a recorder that had already stopped fails within this time.
+const MAX_DETECTION_DELAY: Duration = Duration::from_secs(4);
+
 type Submission = (NodeId, Query, oneshot::Sender<QueryResult>);
 
 pub struct RecorderClient {
@@ -46,6 +51,8 @@ pub struct Answers {
     /// Sentences about recorders that did not answer, and about damaged files.
     pub warnings: Vec<String>,
     pub has_damage: bool,
+    /// A recorder that was reachable gave no records.
+    pub has_interrupted_query: bool,
 }
 
 impl RecorderClient {
@@ -131,16 +138,21 @@ impl RecorderClient {
             // If the thread has ended, `receiver` reports it.
             let _ = self.submissions.send((recorder.id, query.clone(), sender));
             self.waker.wake();
+            let started_at = Instant::now();
             let result = match tokio::time::timeout(timeout, receiver).await {
                 Ok(Ok(QueryResult { error: Some(error), .. })) => Err(error),
-                Ok(result) => result.map_err(|_| "it is unreachable".into()),
+                Ok(result) => result.map_err(|_| UNREACHABLE_CAUSE.into()),
                 Err(_) => Err(format!("it did not answer within {timeout:?}")),
             };
-            (recorder.name.clone(), result)
+            let is_interrupted = result.as_ref().is_err_and(|cause| {
+                cause != UNREACHABLE_CAUSE || started_at.elapsed() > MAX_DETECTION_DELAY
+            });
+            (recorder.name.clone(), result, is_interrupted)
         };
         let requests = Vec::from_iter(topology.iter_nodes(Role::Recorder).map(&ask_recorder));
         let mut answers = Answers::default();
-        for (name, result) in join_all(requests).await {
+        for (name, result, is_interrupted) in join_all(requests).await {
+            answers.has_interrupted_query |= is_interrupted;
             match result {
                 Ok(QueryResult { is_too_large: true, .. }) => {
                     let message = "the interval has too much speech for one request; shorten it";
@@ -187,6 +199,7 @@ impl ClientThread {
 
     fn serve_queries(mut self, control: &ControlHandle) -> anyhow::Result<Infallible> {
         let mut machine = Diskless(RecorderConnections::default());
+        let resolver = NodeResolver::spawn()?;
         let (mut checked_at, mut modified_at) = (Instant::now(), None);
         loop {
             let Diskless(connections) = &mut machine;
@@ -205,6 +218,7 @@ impl ClientThread {
                 }
             }
             let state = control.get_state();
+            resolver.update_addresses(state.get_topology(), self.event_loop.get_transport());
             connections.request_statuses(self.clock.now(), state.get_topology(), &state.clock);
             state.recorders.store(connections.collect_reports().into());
             drop(state);

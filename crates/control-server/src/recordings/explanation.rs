@@ -8,7 +8,7 @@ use quayvox_protocol::recording::EvidenceLevel;
 use quayvox_routing::{Role, Snapshot, User, UserId};
 use tokio::task::block_in_place;
 
-use super::narrator::{Narrator, collect_site_relays, get_route};
+use super::narrator::{Narrator, collect_incomplete_sites, get_route};
 use super::route_window::{RouteWindow, WINDOW_S, collect_used_revisions};
 use super::{Answers, RecorderClient};
 use crate::analysis::audit_format::describe_record;
@@ -159,7 +159,7 @@ impl PairEvidence {
 
     /// Says what follows from finding no burst of the talker.
     fn describe_absence(&self) -> String {
-        let (talker, coverage) = (&self.users[0], &self.answers.evidence.coverage);
+        let talker = &self.users[0];
         let channels = self.window.channels.values();
         let (kept, unkept): (Vec<_>, Vec<_>) = channels.partition(|channel| {
             let patched =
@@ -173,10 +173,10 @@ impl PairEvidence {
                 .into();
         }
         let (name, instant) = (&talker.name, self.time_ms - 1000..self.time_ms + 1);
-        let mut sites = collect_site_relays(&self.snapshot.topology);
-        sites.retain(|_, relays| !find_site_holes(coverage, relays, &instant).is_empty());
+        let sites =
+            collect_incomplete_sites(&self.snapshot.topology, &self.answers.evidence, &instant);
         if !sites.is_empty() {
-            let sites = Vec::from_iter(sites.into_keys()).join(", ");
+            let sites = Vec::from_iter(sites).join(", ");
             return format!(
                 "No receipt was found, and whether {name} spoke is not known: the records of {sites} are missing."
             );

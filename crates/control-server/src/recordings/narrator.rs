@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use jiff::tz::Offset;
 use quayvox_api::types::ListenerReceipt;
 use quayvox_evidence::{
-    Burst, Interval, PlayedCount, find_link_outages, find_presence_holes, intersect_intervals,
+    Burst, Interval, PlayedCount, find_link_outages, find_presence_holes, find_site_holes,
+    intersect_intervals,
 };
 use quayvox_protocol::recording::{Evidence, Source};
 use quayvox_routing::{ChannelId, Lineage, Role, Route, Topology, UserId, Version};
@@ -16,13 +17,32 @@ use crate::http::{HttpError, HttpResult};
 /// The newest records of two relays are at most this far apart.
 const ARRIVAL_SPREAD_MS: i64 = 2000;
 
-/// Returns the ids of each site's relays, by the site's name.
-pub fn collect_site_relays(topology: &Topology) -> BTreeMap<&str, Vec<u32>> {
+/// Returns each site's name with the ids of its relays. Headsets leave a draining relay, so its site
+/// is listed again without it.
+pub fn collect_site_relays(topology: &Topology) -> Vec<(&str, Vec<u32>)> {
     let mut sites = BTreeMap::<_, Vec<_>>::new();
     for relay in topology.iter_nodes(Role::Relay) {
-        sites.entry(&*topology.sites[&relay.site].name).or_default().push(relay.id.0);
+        let site = &*topology.sites[&relay.site].name;
+        for group_index in 0..if relay.draining { 1 } else { 2 } {
+            sites.entry((site, group_index)).or_default().push(relay.id.0);
+        }
     }
-    sites
+    let mut groups = Vec::from_iter(sites.into_iter().map(|((site, _), relays)| (site, relays)));
+    groups.dedup();
+    groups
+}
+
+/// Returns the names of the sites whose speech may be missing at some time in `interval`.
+pub fn collect_incomplete_sites<'a>(
+    topology: &'a Topology,
+    evidence: &Evidence,
+    interval: &Interval,
+) -> BTreeSet<&'a str> {
+    let groups = collect_site_relays(topology).into_iter();
+    groups
+        .filter(|(_, relays)| !find_site_holes(&evidence.coverage, relays, interval).is_empty())
+        .map(|(site, _)| site)
+        .collect()
 }
 
 pub fn parse_utc_offset(seconds: i32) -> HttpResult<Offset> {
@@ -55,7 +75,7 @@ impl Narrator {
         utc_offset: Offset,
     ) -> Self {
         let newest_ms = evidence.coverage.iter().map(|coverage| coverage.until_ms).max();
-        let sites = collect_site_relays(topology).into_values();
+        let sites = collect_site_relays(topology).into_iter().map(|(_, relays)| relays);
         let presence_holes =
             find_presence_holes(&evidence.coverage, sites, &(interval.start..i64::MAX));
         // An outage that lasts as long as the records has no known end.

@@ -8,7 +8,9 @@ use quayvox_evidence::{
     Interval, collect_heard_users, intersect_intervals, iter_applied_revisions,
 };
 use quayvox_protocol::recording::Coverage;
-use quayvox_routing::{Channel, EntityKind, NameResolver, NodeId, Revision, Snapshot, UserId};
+use quayvox_routing::{
+    Channel, ChannelId, EntityKind, Lineage, NameResolver, NodeId, Revision, Snapshot, UserId,
+};
 
 use crate::state::NodeState;
 
@@ -113,6 +115,28 @@ impl RouteHistory {
     /// Follows each channel that had `name` in the interval through any renaming; if none had it, the
     /// channel that has it now.
     pub fn from_audit_log(state: &NodeState, name: &str, interval: &Interval) -> Self {
+        let name = NameResolver::new(&state.snapshot).resolve_name(EntityKind::Channel, name);
+        let find_id = |snapshot: &Snapshot| {
+            Some((snapshot.revision.lineage, snapshot.find_channel(&name)?.id))
+        };
+        let history = Self::follow_channel(state, &name, find_id(&state.snapshot), interval);
+        let first_id = history.epochs[0].channel.as_ref().map(|channel| channel.id);
+        match history.epochs.iter().find_map(|epoch| find_id(&epoch.snapshot)) {
+            // It got the name within the interval.
+            Some(named) if Some(named.1) != first_id => {
+                Self::follow_channel(state, &name, Some(named), interval)
+            }
+            _ => history,
+        }
+    }
+
+    /// `followed` is the channel to follow until one has `name`.
+    fn follow_channel(
+        state: &NodeState,
+        name: &str,
+        mut followed: Option<(Lineage, ChannelId)>,
+        interval: &Interval,
+    ) -> Self {
         // Recovered changes that may precede the interval become empty epochs at its start.
         let last_earlier = find_dated_revision(state, interval.start);
         let first_revision =
@@ -120,13 +144,10 @@ impl RouteHistory {
         let rebuild = |revision| state.snapshot_cache.rebuild_snapshot(state, revision);
         let mut snapshot = first_revision.and_then(rebuild).unwrap_or(state.snapshot.clone());
 
-        let name = NameResolver::new(&state.snapshot).resolve_name(EntityKind::Channel, name);
-        let current = state.snapshot.find_channel(&name);
-        let mut followed = current.map(|channel| (state.snapshot.revision.lineage, channel.id));
         let mut find_channel = |snapshot: &Snapshot| {
             let lineage = snapshot.revision.lineage;
             let id = followed.filter(|(followed, _)| *followed == lineage).map(|(_, id)| id);
-            let channel = snapshot.find_channel(&name).or_else(|| snapshot.channels.get(&id?))?;
+            let channel = snapshot.find_channel(name).or_else(|| snapshot.channels.get(&id?))?;
             followed = Some((lineage, channel.id));
             Some(channel.clone())
         };

@@ -16,7 +16,7 @@ use tokio::task::block_in_place;
 use super::prelude::*;
 use super::to_timestamp;
 use crate::recordings::archive::{write_archive, write_mix};
-use crate::recordings::narrator::parse_utc_offset;
+use crate::recordings::narrator::{collect_incomplete_sites, parse_utc_offset};
 use crate::recordings::route_history::RouteHistory;
 use crate::recordings::timeline::{Incident, build_query};
 
@@ -158,6 +158,18 @@ async fn fetch_incident(
     }
     if answers.answer_count == 0 {
         let message = format!("no recorder answers. {}", answers.warnings.join(" "));
+        return Err(HttpError::new(ErrorCode::Refused, message));
+    }
+    // A timeline needs far less time, so it would not list the holes of such an export.
+    let past_topology = &history.find_epoch(interval.start).snapshot.topology;
+    if includes_audio
+        && answers.has_interrupted_query
+        && !collect_incomplete_sites(past_topology, &answers.evidence, &interval).is_empty()
+    {
+        let message = format!(
+            "the audio was not read whole; try again, or shorten the interval. {}",
+            answers.warnings.join(" ")
+        );
         return Err(HttpError::new(ErrorCode::Refused, message));
     }
     Ok(Incident { state, history, answers, interval, utc_offset })

@@ -533,3 +533,28 @@ fn slow_downloads_block_no_timeline() {
         }
     });
 }
+
+#[test]
+fn a_drained_relay_does_not_stand_in_for_its_missing_partner() {
+    let (cluster, [anna]) = start_recorded_crew(1, ["anna"]);
+    record_tone(&cluster, "crew", &anna);
+    run_ctl(&cluster, "node drain relay-0-0");
+    cluster.kill_node("relay-0-1");
+    let interval = get_unix_ms()..get_unix_ms() + 500;
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    let timeline = wait_for_value("the drained relay's records are stored", || {
+        Some(fetch_timeline(&cluster, "crew", &interval))
+            .filter(|timeline| !timeline.warnings.concat().contains("relay-0-0"))
+    });
+    assert!(timeline.events.iter().any(|event| event.text.contains("lacks any speech")));
+}
+
+#[test]
+fn a_recorder_that_missed_its_move_starts_at_the_new_address() {
+    let (mut cluster, [anna]) = start_recorded_crew(1, ["anna"]);
+    let address = std::net::UdpSocket::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    cluster.kill_node("recorder-0");
+    run_ctl(&cluster, &format!("node update recorder-0 --address {address} --confirm"));
+    cluster.restart_node("recorder-0");
+    record_tone(&cluster, "crew", &anna);
+}

@@ -110,10 +110,10 @@ async fn export_recording(
         tempfile::NamedTempFile::new_in(get_parent_directory(path)).with_context(describe_error)?;
     let (client, query) =
         (create_client(context).await?, TimelineQuery { holes_only: true, ..query });
-    let Timeline { until, events: holes, warnings, damaged, .. } =
-        fetch_timeline(&client, &query).await?;
+    let before = fetch_timeline(&client, &query).await?;
+    let query = TimelineQuery { until: before.until, ..query };
     let request = Request::get(&format!("/v1/recording.{extension}"));
-    let request = request.with_query(&TimelineQuery { until, ..query });
+    let request = request.with_query(&query);
     let mut chunks = std::pin::pin!(client.open_stream(&request).await?);
     while let Some(chunk) = chunks.next().await {
         file.write_all(&chunk).with_context(describe_error)?;
@@ -125,6 +125,10 @@ async fn export_recording(
     );
     file.as_file().sync_all().with_context(describe_error)?;
     file.persist(path).with_context(describe_error)?;
+    // A recorder can fail, or return, between two requests.
+    let after = fetch_timeline(&client, &query).await.ok();
+    let Timeline { until, events: holes, warnings, damaged, .. } =
+        after.filter(|after| after.warnings.len() > before.warnings.len()).unwrap_or(before);
     let report = serde_json::json!({
         "output": path.to_string_lossy(),
         "size": size,

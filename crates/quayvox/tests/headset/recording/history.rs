@@ -31,6 +31,8 @@ fn changes_that_are_recovered_without_their_times_hide_no_recording() {
     let backup = cluster.get_path("backup");
     run_ctl(&cluster, &format!("backup --output {}", backup.display()));
     let interval = record_tone(&cluster, "crew", &anna);
+    // `--wait` would wait for a headset that has just stopped.
+    let _headset = HeadsetProcess::start(&anna, "none", "--no-cues");
     run_ctl(&cluster, "channel update crew --recorded false --wait");
     run_ctl(&cluster, "channel remove crew --wait");
     let names = cluster.list_node_names(Role::Control);
@@ -88,4 +90,14 @@ fn a_receipt_is_found_after_both_users_have_left_its_channel() {
         run_ctl(&cluster, &format!("move {user} --from crew --to yard --wait"));
     }
     wait_for_explanation(&cluster, "anna ben", get_unix_ms(), "In crew, ben's headset played");
+}
+
+#[test]
+fn a_channel_is_followed_to_before_it_got_a_name_that_it_no_longer_has() {
+    let (cluster, [anna]) = start_recorded_crew(1, ["anna"]);
+    let start_ms = record_tone(&cluster, "crew", &anna).start;
+    run_ctl(&cluster, "channel update crew --name crane");
+    let interval = start_ms..get_unix_ms();
+    run_ctl(&cluster, "channel update crane --name yard");
+    assert_exported_tone(&cluster, "crane", &interval);
 }

@@ -15,6 +15,7 @@ mod membership;
 mod proposer;
 mod readiness;
 mod recovery;
+mod removals;
 mod requests;
 mod stalls;
 mod verification;
@@ -45,6 +46,7 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use readiness::Readiness;
 use recovery::Recovery;
+use removals::Removals;
 use requests::Requests;
 use stalls::StallDetector;
 use verification::Verification;
@@ -82,6 +84,7 @@ pub struct Control {
     leadership: Option<Leadership>,
     proposer: Proposer,
     requests: Requests,
+    removals: Removals,
     jobs: Jobs,
     addresses: Addresses,
     expulsion: Expulsion,
@@ -116,6 +119,7 @@ impl Control {
             leadership: None,
             proposer: Proposer::default(),
             requests: Requests::new(rng.random()),
+            removals: Removals::default(),
             jobs: Jobs::default(),
             addresses: Addresses::new(config.topology),
             expulsion: Expulsion::default(),
@@ -138,7 +142,10 @@ impl Control {
         if !self.may_use_newest_rules(now) {
             request.rules_version = request.rules_version.min(RULES_VERSION - 1);
         }
-        self.add_request(now, Some(request))
+        let may_remove_node = proposer::may_alter_nodes(&request);
+        let id = self.add_request(now, Some(request));
+        self.removals.request_ids.extend(may_remove_node.then_some(id));
+        id
     }
 
     /// An older build would apply an entry under its own rules, and replay it under the newer ones.
@@ -169,7 +176,7 @@ impl Control {
     }
 
     pub fn poll_response(&mut self) -> Option<Response> {
-        self.requests.poll_response()
+        self.removals.poll_response(self.now, self.consensus.get_store(), &mut self.requests)
     }
 
     pub fn poll_event(&mut self) -> Option<Event> {

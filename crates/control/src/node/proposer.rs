@@ -48,7 +48,7 @@ fn can_serve(consensus: &Consensus) -> bool {
     consensus.can_propose() && !consensus.get_store().is_unverified()
 }
 
-fn may_alter_nodes(request: &Request) -> bool {
+pub(super) fn may_alter_nodes(request: &Request) -> bool {
     let alters_node = |operation: &Operation| {
         matches!(operation, Operation::UpdateNode(_) | Operation::RemoveNode(_))
     };

@@ -113,8 +113,17 @@ fn voter_is_neither_moved_nor_removed_at_the_instant_of_anothers_death() {
         cluster.get_host(follower).is_paused = false;
         cluster.wait_until_converged();
         let started_at = cluster.now;
-        cluster.commit_operation(follower, operation);
+        let is_removal = matches!(operation, Operation::RemoveNode(_));
+        let id =
+            cluster.submit_request(follower, Request::new("accepted", &Change::from(operation)));
+        // A removal's acknowledgement also waits for the voter change.
+        cluster.wait_until(|cluster| match is_removal {
+            true => cluster.get_node(follower).get_state().has_key("", "accepted"),
+            false => cluster.outcomes.contains_key(&id),
+        });
         assert!(cluster.now - started_at < Duration::from_millis(50));
+        assert!(matches!(cluster.wait_for_outcome(id), Outcome::Acknowledged(_)));
+        assert!(cluster.now - started_at < Duration::from_millis(500));
     }
 }
 

@@ -100,3 +100,18 @@ fn isolated_majority_serves_after_a_relays_report_or_a_confirmation() {
         assert_eq!((status.voters.len(), status.revision.lineage.0), (3, 1));
     }
 }
+
+#[test]
+fn removed_node_may_stop_as_soon_as_its_removal_is_acknowledged() {
+    for (removed_index, origin_index) in [(0, 0), (0, 1), (1, 0), (1, 1), (1, 2)] {
+        let mut cluster = Cluster::start(3, 1);
+        let nodes = cluster.wait_until_converged();
+        let removed = nodes[removed_index];
+        let removal = quayvox_routing::operation::RemoveNode { node: format!("node{removed}") };
+        cluster.commit_operation(nodes[origin_index], removal);
+        cluster.crash_node(removed);
+        nodes.iter().filter(|node| **node != removed).for_each(|node| cluster.reboot_node(*node));
+        let leader = cluster.wait_until_converged()[0];
+        cluster.add_user(leader, "anna");
+    }
+}

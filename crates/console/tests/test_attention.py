@@ -149,3 +149,30 @@ def test_safety_critical_channel_with_over_32_headsets_is_marked(browser, tmp_pa
         )
         page.goto(f"{cluster.url}/#token={cluster.token}")
         expect(page.get_by_role("region", name="All cranes")).to_contain_text("Not supervised")
+
+
+def test_a_page_with_throttled_timers_fails_over_and_sounds(console, cluster, crew, talker):
+    # Playwright turns off Chromium's throttling of hidden pages, so this imitates it.
+    console.page.add_init_script("""
+      for (const name of ["setTimeout", "setInterval"]) {
+        const startTimer = window[name];
+        window[name] = (callback, delayMs) => startTimer(callback, delayMs ? 60_000 : 0);
+      }
+    """)
+    console.page.reload()
+    expect(console.connection).to_have_text("Live")
+    console.page.evaluate(f"() => {{ {AUDIO_METER} }}")
+    console.open_page("Cluster")
+    with pause_processes(cluster.control_nodes[0]["pid"]):
+        talker.send_command("emergency")
+        expect(console.page).to_have_title(f"EMERGENCY: {crew.talker}")
+        wait_until(lambda: console.page.evaluate("getAudioPeak()") > 0.5)
+
+
+def test_an_acknowledged_row_holds_one_acknowledgement(console, crew, talker):
+    for count in [1, 2]:
+        talker.send_command("emergency")
+        console.click_button("Acknowledge")
+        wait_until(lambda count=count: len(talker.find_events("emergency_acknowledged")) == count)
+    row = console.page.locator(".alerts .banner", has_text=f"{crew.talker}: acknowledged")
+    assert "pressed 2 times" not in row.inner_text()

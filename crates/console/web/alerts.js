@@ -5,6 +5,7 @@ import { createButton, createElement, createRow, createTime } from "./dom.js";
 import { showOnBoard } from "./pages/board.js";
 import { TOUCH_REACTION_MS } from "./pointer.js";
 import { canChangeEntity, listOpenAlerts, publishUpdate, store } from "./store.js";
+import { startInterval } from "./timers.js";
 import { isPlayingEmergency } from "./voice/client.js";
 import { createAnswerButton } from "./voice/panel.js";
 
@@ -76,7 +77,9 @@ export function listEmergencies() {
   return [...new Set([...openAlerts, ...shown].map((alert) => alert.user))].map((userId) => {
     const user = store.users.get(userId);
     const [open, all] = [openAlerts, shown].map((list) => list.filter((alert) => alert.user === userId));
-    const alerts = (open.length ? open : all).map((alert) => ({
+    // A row names one acknowledgement. Dismissing it shows the previous one.
+    const acknowledged = all.filter((alert) => alert.acknowledged_at === all.at(-1)?.acknowledged_at);
+    const alerts = (open.length ? open : acknowledged).map((alert) => ({
       ...alert,
       user_name: user?.name ?? alert.user_name,
     }));
@@ -94,7 +97,7 @@ export function startAlertTone() {
   /** @type {AudioContext | undefined} */
   let audio;
   const button = createElement("button", { className: "badge warning", hidden: true }, "Enable sound");
-  setInterval(() => {
+  startInterval(() => {
     audio ??= new AudioContext();
     button.hidden = audio.state === "running" || navigator.userActivation.hasBeenActive;
     // The tone would mask the sender's speech, so the headset's own siren replaces it.

@@ -2,6 +2,7 @@
 
 import { sendRequest, server } from "./api.js";
 import { applyMessage, publishUpdate, store } from "./store.js";
+import { startInterval, startTimeout } from "./timers.js";
 
 /** @typedef {import("./pages/cluster.js").ClusterStatus} ClusterStatus */
 
@@ -68,11 +69,11 @@ function findBetterOrigin(limitations) {
  */
 async function readStream(origin) {
   const controller = new AbortController();
-  const startWatchdog = () => setTimeout(() => controller.abort(), STREAM_TIMEOUT_MS);
-  let watchdog = startWatchdog();
+  const startWatchdog = () => startTimeout(() => controller.abort(), STREAM_TIMEOUT_MS);
+  let cancelWatchdog = startWatchdog();
   let betterOrigin = /** @type {string | null} */ (null);
   let limitedProbeCount = 0;
-  const probeTimer = setInterval(async () => {
+  const cancelProbes = startInterval(async () => {
     const limitations = store.isLive && store.status ? listLimitations(store.status) : [];
     limitedProbeCount = limitations.length ? limitedProbeCount + 1 : 0;
     if (limitedProbeCount < MIN_LIMITED_PROBE_COUNT) return;
@@ -86,17 +87,17 @@ async function readStream(origin) {
     const reader = response.body?.pipeThrough(new TextDecoderStream()).getReader();
     let partialLine = "";
     for (let chunk; (chunk = (await reader?.read())?.value);) {
-      clearTimeout(watchdog);
+      cancelWatchdog();
       const lines = chunk.split("\n");
       lines[0] = partialLine + lines[0];
       partialLine = lines.pop() ?? "";
       lines.forEach((line) => applyMessage(JSON.parse(line)));
-      watchdog = startWatchdog();
+      cancelWatchdog = startWatchdog();
     }
   } catch (error) {
     console.warn(`board stream from ${origin} ended:`, error);
   }
-  clearInterval(probeTimer);
+  cancelProbes();
   return betterOrigin;
 }
 
@@ -113,6 +114,6 @@ export async function followStream() {
     store.isLive = false;
     readyOrigins.clear();
     publishUpdate("status");
-    if (!betterOrigin) await new Promise((resolve) => setTimeout(resolve, RECONNECT_DELAY_MS));
+    if (!betterOrigin) await new Promise((resolve) => startTimeout(() => resolve(null), RECONNECT_DELAY_MS));
   }
 }

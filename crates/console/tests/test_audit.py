@@ -98,3 +98,16 @@ def test_lost_time_is_marked_as_unknown(console, cluster):
     console.page.route("**/v1/changes?*", lambda route: route.fulfill(json=page))
     console.open_page("Audit")
     expect(console.find_region("Audit log").locator("time")).to_contain_text("Unknown, after")
+
+
+def test_search_by_employee_number_finds_moves(console, cluster, crew):
+    number = f"77{crew.suffix}"
+    name = f"Ida {crew.suffix}"
+    cluster.apply_operations({"op": "add_user", "name": name, "number": number})
+    cluster.run_ctl("join", name, crew.other_channel)
+    for text in [number, f"{name} ({number})"]:
+        assert crew.other_channel in cluster.capture_ctl_output("audit", f"--search={text}")
+    console.open_page("Audit")
+    console.page.get_by_label("Name or account").fill(number)
+    console.click_button("Search")
+    expect(console.find_region("Audit log").locator("tbody tr")).to_have_count(2)

@@ -74,9 +74,10 @@ const LISTS = [
   {
     title: "Accounts",
     path: "/v1/accounts",
-    headings: ["Name", "Role", "Sites", "Recordings", ""],
+    headings: ["Name", "Role", "Sites", "Recordings", "Created by", ""],
     createCells: (account) => [
       ...createPrincipalCells(account, account.name),
+      createCreatorCell(account),
       createRow(
         createButton("Edit", () => showAccountEditor(account)),
         createRemovalButton(

@@ -36,11 +36,16 @@ impl AuditFilter {
         filter
     }
 
-    /// Selects each operation that contains `text`, and each entity that ever had it in its name.
+    /// Selects each operation that contains `text`, and each entity that ever had it in its name
+    /// or employee number.
     pub fn from_search(text: &str, histories: &[EntityHistory]) -> Self {
         let search = TextSearch::new(text);
         let renamed = histories.iter().filter(|EntityHistory { aliases, .. }| {
-            aliases.len() > 1 && aliases.iter().any(|alias| search.matches_text(&alias.name))
+            // Operations mostly use the plain name, which the search finds without an alias.
+            aliases.iter().any(|alias| {
+                search.matches_text(&alias.name)
+                    && (aliases.len() > 1 || !search.matches_text(&alias.plain_name))
+            })
         });
         Self { aliases: Self::from_histories(renamed).aliases, search: Some(search) }
     }

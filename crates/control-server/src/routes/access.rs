@@ -18,6 +18,8 @@ use crate::secrets::hash_password;
 
 pub const API_TOKEN_PREFIX: &str = "qvt1_";
 const MAX_TOKEN_LIFETIME_S: u64 = 10 * 365 * 24 * 3600;
+/// The audit log puts these before the names of API tokens and headsets.
+const RESERVED_PREFIXES: [&str; 2] = [TOKEN_ACTOR_PREFIX, "headset:"];
 const PASSWORD_LENGTHS: RangeInclusive<usize> = 8..=1024;
 const ROLES: [(AccessRole, control::AccessRole); 3] = [
     (AccessRole::Viewer, control::AccessRole::Viewer),
@@ -152,8 +154,9 @@ async fn build_account(caller: &Caller, request: &AccountRequest) -> HttpResult<
     let (role, sites) = resolve_permissions(caller, request.role, &request.sites).await?;
     let state = caller.get_state();
     let name = resolve_account_name(&state, &request.name);
-    if name.starts_with(TOKEN_ACTOR_PREFIX) && state.find_account(&name).is_none() {
-        let message = format!("name must not start with {TOKEN_ACTOR_PREFIX:?}, got {name:?}");
+    let prefix = RESERVED_PREFIXES.iter().find(|prefix| fold_name(&name).starts_with(**prefix));
+    if let Some(prefix) = prefix.filter(|_| state.find_account(&name).is_none()) {
+        let message = format!("name must not start with {prefix:?}, got {name:?}");
         return Err(HttpError::invalid(message));
     }
     let password_hash = password_hash.unwrap_or_default();
@@ -210,8 +213,21 @@ pub fn describe_origin(state: &NodeState, origin: Option<&control::Origin>) -> O
     origin.map_or_else(Origin::default, |control::Origin { actor, time_ms }| Origin {
         creator: Some(actor.clone()),
         created_at: Some(to_timestamp(*time_ms)),
-        creator_removed: actor != RECOVERY_ACTOR && state.principals.find_rights(actor).is_none(),
+        creator_removed: actor != RECOVERY_ACTOR
+            && (state.principals.find_rights(actor).is_none()
+                || find_creation_time_ms(state, actor) > Some(*time_ms)),
     })
+}
+
+/// An actor that is newer than a record has only reused the name of that record's creator.
+fn find_creation_time_ms(state: &NodeState, actor: &str) -> Option<i64> {
+    let origin = match actor.strip_prefix(TOKEN_ACTOR_PREFIX).map(fold_name) {
+        Some(name) => {
+            &state.principals.tokens.values().find(|token| fold_name(&token.name) == name)?.origin
+        }
+        None => &state.principals.find_account(actor)?.origin,
+    };
+    origin.as_ref().map(|origin| origin.time_ms)
 }
 
 pub fn describe_account(state: &NodeState, account: &Account) -> Principal {

@@ -219,3 +219,29 @@ def test_add_and_remove_names_with_markup(console: Console) -> None:
         console.click_button("Confirm")
         console.expect_change(f"Remove {kind}")
     expect(console.page.get_by_text("Nothing matches")).to_be_visible()
+
+
+def test_state_counts_follow_the_site_filter(console: Console, talker: Headset) -> None:
+    button = console.page.get_by_label("State").get_by_role("button", name="Online")
+    expect(button).to_have_text("Online 1")
+    console.page.get_by_label("Site").select_option(label="site-1")
+    expect(button).to_have_text("Online 0")
+
+
+def test_add_buttons_are_in_view(console: Console) -> None:
+    for width in [1366, 1024, 390]:
+        console.page.set_viewport_size({"width": width, "height": 768})
+        expect(console.page.get_by_role("button", name="Add channel")).to_be_in_viewport(ratio=0.9)
+
+
+def test_another_sites_channel_is_named_as_forbidden(
+    cluster: Cluster, crew: Crew, open_console: Callable[[str], Console]
+) -> None:
+    channel = f"Yard {crew.suffix}"
+    cluster.apply_operations({"op": "add_channel", "name": channel, "site": "site-1"})
+    principal = {"name": f"desk{crew.suffix}", "role": "dispatcher", "sites": ["site-0"]}
+    console = open_console(cluster.call_api("/v1/tokens", principal)["token"])
+    console.search_board(crew.suffix)
+    console.find_member(crew.channel, crew.talker).click()
+    console.move_selection(channel)
+    expect(console.dialog.get_by_role("alert")).to_contain_text("outside the sites")

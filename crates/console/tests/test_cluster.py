@@ -194,3 +194,47 @@ def test_headsets_behind_a_partitioned_relay_are_named(
         console.click_button("Mute")
         console.expect_change(f"{crew.talker} (last seen", "Acknowledged")
     console.expect_change("Mute")
+
+
+def test_routes_older_than_the_relays_are_marked(console, cluster, crew):
+    first, *others = cluster.control_nodes
+    for node in others:
+        console.page.route(f"https://{node['api_address']}/**", lambda route: route.abort())
+    with block_udp([first], others):
+        cluster.run_ctl("mute", crew.talker)
+        expect(console.connection).to_have_text("Out of date")
+        expect(console.page.locator("main")).to_have_css("filter", "grayscale(1)")
+        console.open_page("Cluster")
+        lag_cell = console.find_row(first["name"]).get_by_role("cell").nth(4)
+        expect(lag_cell).to_have_text(re.compile("^[1-9]"))
+    expect(console.connection).to_have_text("Live")
+
+
+def test_an_unknown_outcome_moves_to_another_nodes_console(console, cluster, crew):
+    console.page.route("**/v1/changes", lambda route: route.abort())
+    console.find_member(crew.channel, crew.talker).click()
+    console.click_button("Mute")
+    console.expect_change("Mute", "Outcome unknown")
+    console.page.route("**/v1/board", lambda route: route.abort())
+    with pause_processes(cluster.control_nodes[0]["pid"]):
+        console.click_button(f"Open {cluster.control_nodes[1]['name']}")
+        console.page.wait_for_url(f"https://{cluster.control_nodes[1]['api_address']}/")
+    console.expect_change("Mute", "Outcome unknown")
+    expect(console.last_change.get_by_role("button", name="Retry")).to_be_visible()
+
+
+def test_a_late_period_that_fills_the_window_has_no_start_or_end(console):
+    def fulfill_quality(route):
+        start, last, end = (
+            time.strftime("%FT%TZ", time.gmtime(time.time() - age_s)) for age_s in [600, 5, 0]
+        )
+        site = {
+            "site": "site-0",
+            "samples": [{"time": last, "frame_count": 100, "on_time_percent": 50}],
+            "late_periods": [{"from": start, "until": end, "on_time_percent": 50}],
+        }
+        route.fulfill(json={"interval_s": 10, "sites": [site], "gaps": [], "access_points": []})
+
+    console.page.route("**/v1/quality?*", fulfill_quality)
+    console.open_page("Cluster")
+    assert "or earlier, and still at" in console.page.get_by_text("Under 99% from").inner_text()

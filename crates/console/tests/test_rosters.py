@@ -165,3 +165,29 @@ def test_file_that_changed_on_disk_must_be_chosen_again(console, crew, tmp_path)
     expect(console.find_region("Import")).to_contain_text(
         "night.csv has changed since you chose it"
     )
+
+
+def test_a_row_with_another_persons_number_needs_confirmation(console, cluster, crew):
+    cluster.apply_operations({"op": "update_user", "user": crew.talker, "number": crew.suffix})
+    console.open_page("Rosters")
+    row = f"Carl Holm;{crew.suffix};{crew.other_channel}"
+    console.preview_roster(f"Name;Employee number;Channel\n{row}".encode())
+    expect(console.find_row(crew.talker)).to_contain_text("The row names Carl Holm")
+    console.click_button("Schedule")
+    console.submit_dialog(at="2047-01-10T06:00")
+    expect(console.dialog).to_contain_text("Carl Holm")
+    assert cluster.call_api("/v1/schedules") == []
+    console.click_button("Change anyway")
+    expect(console.find_row("pending")).to_be_visible()
+
+
+def test_a_past_time_is_reported_in_the_local_zone(console, crew):
+    preview_rows(console, (crew.talker, crew.other_channel))
+    console.click_button("Schedule")
+    console.submit_dialog(at="2020-01-10T06:00")
+    expect(console.dialog.get_by_role("alert")).to_contain_text("10 Jan 2020, 06:00")
+
+
+def test_a_truncated_list_of_errors_says_so(console, crew):
+    preview_rows(console, *((f"Unknown {index}", crew.channel) for index in range(150)))
+    expect(console.find_region("Import")).to_contain_text("150 errors; the first 100 are listed")

@@ -127,3 +127,71 @@ def test_restore_discards_the_selection(console, cluster, crew, tmp_path):
     cluster.run_ctl("restore", f"{tmp_path}/port.backup", "--confirm")
     expect(console.toast).to_contain_text("restored")
     expect(console.toolbar).to_be_hidden()
+
+
+@pytest.mark.parametrize("key", ["m", "l"])
+@pytest.mark.parametrize("leaves_evacuation", [False, True])
+def test_leaving_an_evacuation_channel_is_explicit(console, cluster, crew, key, leaves_evacuation):
+    evacuation = f"Evacuation {crew.suffix}"
+    cluster.apply_operations(
+        {"op": "add_channel", "name": evacuation, "priority": True, "evacuation": True},
+        {"op": "join", "user": crew.listener, "channel": evacuation, "listen_only": True},
+    )
+    expect(console.find_member(evacuation, crew.listener)).to_be_visible()
+    console.search_board(crew.listener)
+    console.page.keyboard.type(f"\n{key}")
+    if leaves_evacuation:
+        console.dialog.get_by_label(f"off {evacuation}").check()
+    console.submit_dialog(**({"name": crew.other_channel} if key == "m" else {}))
+    console.expect_change(crew.listener)
+    expected = [evacuation] * (not leaves_evacuation) + [crew.other_channel] * (key == "m")
+    assert sorted(cluster.run_ctl("user", "show", crew.listener)["channels"]) == expected
+    if key == "m":
+        expect(console.find_member(crew.other_channel, crew.listener)).not_to_contain_text(
+            "listens"
+        )
+
+
+def test_moving_a_crew_leaves_its_listeners(console, cluster, crew):
+    join = {"op": "join", "user": crew.listener, "channel": crew.channel, "listen_only": True}
+    cluster.apply_operations(join)
+    expect(console.find_member(crew.channel, crew.listener)).to_contain_text("listens")
+    console.click_button(crew.channel)
+    console.move_selection(crew.other_channel)
+    console.expect_change("Move")
+    assert cluster.run_ctl("user", "show", crew.listener)["channels"] == [crew.channel]
+
+
+def test_moving_a_filtered_crew_names_those_who_stay(console, crew, talker):
+    console.page.get_by_label("State").get_by_role("button", name="Online").click()
+    expect(console.page.locator(".member .name")).to_have_text([crew.talker])
+    console.click_button(crew.channel)
+    console.click_button("Move")
+    expect(console.dialog).to_contain_text(f"Not moved: {crew.listener}")
+
+
+def test_a_join_asks_before_it_changes_a_speak_right(console, crew):
+    console.find_member(crew.channel, crew.talker).click()
+    console.click_button("Join")
+    console.dialog.get_by_label("Listen only").check()
+    console.submit_dialog(name=crew.channel)
+    expect(console.dialog).to_contain_text(f"lose the right to speak there: {crew.talker}")
+    console.click_button("Confirm")
+    expect(console.find_member(crew.channel, crew.talker)).to_contain_text("listens")
+
+
+def test_a_badge_change_has_no_undo(console, crew):
+    console.find_member(crew.channel, crew.talker).click()
+    console.click_button("Details")
+    console.submit_dialog(badge=f"B{crew.suffix}")
+    console.expect_change("Edit user")
+    assert console.page.get_by_role("button", name="Undo").count() == 0
+
+
+def test_a_change_before_a_restore_has_no_undo(console, cluster, crew, tmp_path):
+    console.find_member(crew.channel, crew.talker).click()
+    console.click_button("Mute")
+    console.expect_change("Mute")
+    cluster.capture_ctl_output("backup", f"--output={tmp_path}/port.backup")
+    cluster.run_ctl("restore", f"{tmp_path}/port.backup", "--confirm")
+    expect(console.page.get_by_role("button", name="Undo")).to_have_count(0)

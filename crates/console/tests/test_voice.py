@@ -4,6 +4,7 @@ import copy
 import json
 import os
 import re
+import time
 from contextlib import ExitStack, contextmanager
 from subprocess import CalledProcessError
 from urllib.error import HTTPError
@@ -360,3 +361,39 @@ def test_voice_starts_after_the_pages_control_node_has_failed(cluster, voice, so
         expect(voice.talk_button).to_contain_text("Hold to talk")
         native.send_command("mode open")
         wait_until_heard(sound, BROWSER, NATIVE)
+
+
+def test_the_talk_button_says_that_there_is_no_microphone(open_voice, crew):
+    voice = open_voice(permissions=[])
+    voice.listen_to(crew.channel)
+    voice.select_channel(crew.channel)
+    with hold_talk_button(voice):
+        expect(voice.talk_button).to_contain_text("Cannot talk: no microphone")
+        expect(voice.talk_button).to_have_attribute("aria-pressed", "false")
+
+
+def test_the_talk_button_says_that_the_callee_is_offline(voice, crew, other_native):
+    voice.click_button("Call…")
+    Console(voice.page).submit_dialog(name=crew.listener)
+    expect(voice.talk_button).to_contain_text(re.compile(f"Hold to talk.*Call: {crew.listener}"))
+    other_native.process.kill()
+    with hold_talk_button(voice):
+        expect(voice.talk_button).to_contain_text(f"Cannot talk: {crew.listener} is offline")
+
+
+def test_the_voice_bar_shows_an_acknowledgement(voice, crew, other_native):
+    other_native.send_command("emergency")
+    expect(voice.controls).to_contain_text(f"EMERGENCY: {crew.listener}")
+    voice.click_button("Acknowledge")
+    expect(voice.controls).to_contain_text(f"Acknowledged: {crew.listener}")
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="failed handshakes delay later ones by up to 60 s")
+def test_voice_returns_promptly_after_repeated_outages(cluster, voice, relays):
+    for _ in range(3):
+        with block_udp(relays, cluster.nodes, invert_peers=True):
+            voice.page.wait_for_timeout(40_000)
+        healed_at = time.monotonic()
+        while not voice.get_status()["is_link_up"]:
+            assert time.monotonic() - healed_at < 10
+            voice.page.wait_for_timeout(200)

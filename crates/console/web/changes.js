@@ -1,6 +1,6 @@
 // Submits routing changes, and shows each one's progress until it is in effect.
 
-import { ApiError, getJson, postJson, session } from "./api.js";
+import { ApiError, getJson, getToken, linkParameters, postJson, session } from "./api.js";
 import {
   createBadge,
   createButton,
@@ -10,11 +10,13 @@ import {
   formatCount,
   formatError,
 } from "./dom.js";
-import { createNameList, showConfirmation, showDialog } from "./forms.js";
+import { createNameList, replaceDialogs, showConfirmation, showDialog } from "./forms.js";
 import { createValueRow, LiveList } from "./live_list.js";
-import { store } from "./store.js";
+import { store, subscribeTo } from "./store.js";
 
 const MAX_ENTRY_COUNT = 30;
+/** Browsers refuse a URL of over 1 MB. */
+const MAX_LINK_LENGTH = 500_000;
 const EFFECT_POLL_MS = 1000;
 /** @type {Record<string, string>} */
 const FAILURE_STATES = { conflict: "Conflict", refused: "Refused", forbidden: "Not permitted" };
@@ -57,6 +59,21 @@ let entries = [];
 const callbacks = new WeakMap();
 const getStorageKey = () => `quayvox-changes-1:${session.name}`;
 
+const link = new URLSearchParams(location.hash.slice(1));
+/** The entries of a session that has moved here from another control node. */
+const movedEntriesJson = link.get("changes");
+
+/** Returns the JSON of as many entries as fit a link. Those that are in effect are omitted first. */
+function serializeForLink() {
+  const kept = [...entries];
+  while (String(new URLSearchParams({ changes: JSON.stringify(kept) })).length > MAX_LINK_LENGTH)
+    kept.splice(
+      kept.findLastIndex(({ state }) => state === "In effect"),
+      1,
+    );
+  return JSON.stringify(kept);
+}
+
 const list = new LiveList(createElement("ol", { className: "changes", ariaLive: "polite" }), {
   getKey: ({ entry }) => entry.key,
   createRow: () => createValueRow(createElement("li", {}), createEntryContent),
@@ -67,7 +84,11 @@ const isUndone = ({ version }) =>
   entries.some((other) => other.revertedVersion === version && other.state in STATE_TONES);
 
 /** @type {(entry: Entry) => boolean} */
-const canUndo = (entry) => entry.version !== undefined && !entry.isPermanent && !isUndone(entry);
+const canUndo = (entry) =>
+  entry.version !== undefined &&
+  (!store.status || entry.lineage === store.status.lineage) &&
+  !entry.isPermanent &&
+  !isUndone(entry);
 
 /** @type {(entry: Entry) => SendChange | undefined} */
 const findSender = (entry) => {
@@ -96,8 +117,10 @@ function createEntryContent({ entry, isUndoable }) {
   ];
 }
 
+const renderList = () => list.renderItems(entries.map((entry) => ({ entry, isUndoable: canUndo(entry) })));
+
 function renderEntries() {
-  list.renderItems(entries.map((entry) => ({ entry, isUndoable: canUndo(entry) })));
+  renderList();
   try {
     sessionStorage.setItem(getStorageKey(), JSON.stringify(entries));
   } catch (error) {
@@ -114,13 +137,22 @@ const updateEntry = (entry, progress) => {
 
 /** Restores this tab's changes from before a reload. */
 export function createChangePane() {
-  entries = JSON.parse(sessionStorage.getItem(getStorageKey()) ?? "[]");
+  // A link's requests may be retried only with that link's token.
+  const isMoved = movedEntriesJson && link.get("token") === getToken();
+  entries = JSON.parse((isMoved ? movedEntriesJson : sessionStorage.getItem(getStorageKey())) ?? "[]");
+  Object.defineProperty(linkParameters, "changes", {
+    get: serializeForLink,
+    enumerable: true,
+    configurable: true,
+  });
   for (const entry of entries) {
     const detail = "The page was reloaded before the answer came. The audit log shows whether it applied.";
     if (entry.state === "Sending") updateEntry(entry, { state: "Outcome unknown", detail });
     if (entry.state === "Acknowledged") followEffect(entry);
   }
   renderEntries();
+  // A restore ends every undo.
+  subscribeTo("status", renderList);
   const heading = createElement("div", "pane-heading", createElement("h2", {}, "Your changes"));
   return createElement("section", { className: "history", ariaLabel: "Your changes" }, heading, list.element);
 }
@@ -133,22 +165,41 @@ export const submitChange = (description, operations, baseVersion, badges = []) 
   const [path, body] = ["/v1/changes", { operations, base_version: baseVersion }];
   // `request` is written to session storage, where a badge must not be.
   return badges.length
-    ? trackChange(description, (options) => postJson(path, { ...body, badges, ...options }))
+    ? trackChange({ ...description, isPermanent: true }, (options) =>
+        postJson(path, { ...body, badges, ...options }),
+      )
     : trackChange({ ...description, request: { path, body } });
 };
 
 /**
  * Returns a function that submits a dialog's change, and throws if that is rejected, so that the dialog
- * stays open. Once the dialog has shown a conflict, the dispatcher has seen the newer version.
+ * stays open. Only a new dialog, which shows the current values, gets a newer `baseVersion`.
  * @param {number} baseVersion
+ * @param {() => unknown} [reopenDialog] Called after a conflict. It opens nothing if the subject is gone.
  * @returns {(description: ChangeDescription, operations: object[], badges?: object[]) => Promise<void>}
  */
-export const createDialogSubmitter = (baseVersion) => async (description, operations, badges) => {
-  const currentVersion = store.version;
-  const { rejection } = await submitChange(description, operations, baseVersion, badges);
-  if (rejection?.code === "conflict") baseVersion = currentVersion;
-  if (rejection) throw rejection;
-};
+export const createDialogSubmitter =
+  (baseVersion, reopenDialog) => async (description, operations, badges) => {
+    const { rejection } = await submitChange(description, operations, baseVersion, badges);
+    if (rejection?.code === "conflict" && reopenDialog)
+      await replaceDialogs(
+        reopenDialog,
+        `${formatError(rejection)}. Nothing was saved; these are the current values.`,
+      );
+    if (rejection) throw rejection;
+  };
+
+/**
+ * An addition overwrites nothing, so it needs no version from when its dialog opened.
+ * @type {ReturnType<typeof createDialogSubmitter>}
+ */
+export const submitAddition = (...parameters) => createDialogSubmitter(store.version)(...parameters);
+
+/** @param {string} message Of a `confirmation_required` error. */
+export function confirmChange(message) {
+  const title = /safety-critical/i.test(message) ? "Safety-critical channel in use" : "Confirm this change";
+  return showConfirmation(title, message, "Change anyway");
+}
 
 /** @type {(change: {version?: number, lineage?: number, summary: string, names?: string[]}) => Promise<Outcome>} */
 export const undoChange = async ({ version, lineage, summary, names }) => {
@@ -216,10 +267,7 @@ async function sendAttempt(entry, mayHaveApplied = entry.state === "Outcome unkn
     const message = formatError(cause);
     const error = cause instanceof ApiError ? cause : new ApiError({ code: "unknown", message });
     const needsConfirmation = error.code === "confirmation_required";
-    if (
-      needsConfirmation &&
-      (await showConfirmation("Safety-critical channel in use", message, "Change anyway"))
-    ) {
+    if (needsConfirmation && (await confirmChange(message))) {
       entry.confirmed = true;
       return sendAttempt(entry, mayHaveApplied);
     }

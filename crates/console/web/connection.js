@@ -3,7 +3,7 @@
 import { moveSession } from "./api.js";
 import { createButton, createElement, createRow } from "./dom.js";
 import { createValueRow } from "./live_list.js";
-import { listOpenAlerts, store, subscribeTo } from "./store.js";
+import { hasOutdatedRoutes, listOpenAlerts, store, subscribeTo } from "./store.js";
 import { listUsableControlNodes } from "./stream.js";
 import { findAlarm } from "./voice/alarm.js";
 
@@ -26,6 +26,12 @@ function describeConnection() {
       "Disk failure",
       "danger",
       `${node} cannot write its disk, so these routes may be out of date, and ${VOICE_TEXT} ${siteText}`,
+    ];
+  if (hasOutdatedRoutes())
+    return [
+      "Out of date",
+      "danger",
+      `These routes are out of date: other nodes use routes that ${node} lacks. It has no control majority, so ${VOICE_TEXT} ${siteText}`,
     ];
   return leader
     ? ["Read-only", "warning", `At ${node}, ${VOICE_TEXT} Cause: ${message}. ${siteText}`]
@@ -60,6 +66,7 @@ export function createConnectionState(signal) {
     const nodes = store.isLive && store.status?.has_majority ? [] : listUsableControlNodes();
     banner.renderItem({ text, nodes });
     document.body.classList.toggle("disconnected", !store.isLive);
+    document.body.classList.toggle("outdated", hasOutdatedRoutes());
   }
   subscribeTo("status", renderState, signal);
   subscribeTo("alerts", renderState, signal);

@@ -137,13 +137,13 @@ export const TIME_ZONE = Intl.DateTimeFormat().resolvedOptions().timeZone;
 export const formatCount = (count, noun) => `${count.toLocaleString()} ${noun}${count === 1 ? "" : "s"}`;
 
 /**
- * Capitalizes a first word of plain letters.
+ * Capitalizes a first word of plain letters, and converts UTC timestamps to local time.
  * @type {(error: unknown) => string}
  */
 export const formatError = (error) =>
-  (error instanceof Error ? error.message : String(error)).replace(/^[a-z](?=[a-z]* )/, (letter) =>
-    letter.toUpperCase(),
-  );
+  (error instanceof Error ? error.message : String(error))
+    .replace(/\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d(\.\d+)?Z/g, (time) => formatTime(time))
+    .replace(/^[a-z](?=[a-z]* )/, (letter) => letter.toUpperCase());
 
 /** @type {(element: Element, text: string) => void} */
 export const setText = (element, text) => {

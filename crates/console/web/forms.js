@@ -35,6 +35,7 @@ export const createForm = (fields, label, handleSubmit, extraButton) => {
   const message = createElement("p", { className: "error", role: "alert" });
   const button = createElement("button", "primary", label);
   const form = createElement("form", {}, ...fields, createRow(button, extraButton), message);
+  form.addEventListener("input", () => (form.dataset.edited = "true"));
   form.onsubmit = async (event) => {
     event.preventDefault();
     if (button.ariaBusy) return;
@@ -75,6 +76,23 @@ export const showDialog = (title, fields, label, handleSubmit) => {
     };
   });
 };
+
+/**
+ * Replaces the open dialogs with the one that `openDialog` opens, if any. `message` takes the focus, so
+ * that a repeated Enter does nothing.
+ * @param {() => unknown} openDialog
+ * @param {string} message
+ */
+export async function replaceDialogs(openDialog, message) {
+  const previousDialogs = [...document.querySelectorAll("dialog")];
+  if (previousDialogs.length === 0) return;
+  await openDialog();
+  const dialog = [...document.querySelectorAll("dialog")].find((other) => !previousDialogs.includes(other));
+  const alert = dialog?.querySelector(/** @type {"p"} */ ("[role=alert]"));
+  if (!alert) return;
+  previousDialogs.forEach((previous) => previous.close());
+  Object.assign(alert, { textContent: message, tabIndex: -1 }).focus();
+}
 
 /** @type {(title: string, text: string) => void} */
 export const showMessage = (title, text) => showDialog(title, [createElement("p", {}, text)], "Close");

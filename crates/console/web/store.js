@@ -16,6 +16,8 @@ const LOST_LINKS = ["", "first link down", "second link down", "one link down"];
 export const store = {
   isLive: false,
   version: 0,
+  /** The highest version of the current lineage that any node has reported to this page. */
+  newestVersion: 0,
   sites: /** @type {Record<number, string>} */ ({}),
   users: /** @type {Map<number, User>} */ (new Map()),
   channels: /** @type {Map<number, Channel>} */ (new Map()),
@@ -93,6 +95,14 @@ export const canChangeEntity = (entity) => canChangeSite(getSiteName(entity));
  */
 export const canChangeMembers = (channel) => channel.site === null || canChangeEntity(channel);
 
+/** @type {(node: import("./pages/cluster.js").NodeStatus) => boolean} */
+const hasOtherLineage = (node) => node.applied_version !== null && node.version_lag === null;
+
+/** A control node with a majority trails a relay only for a moment. */
+export const hasOutdatedRoutes = () =>
+  store.status?.has_majority === false &&
+  (store.newestVersion > store.version || store.status.nodes.some(hasOtherLineage));
+
 export const listOpenAlerts = () => store.alerts.filter((alert) => alert.acknowledged_by === null);
 
 /** @type {(user: User) => Channel[]} */
@@ -119,6 +129,10 @@ export function applyMessage(message) {
   const hasRouteChange = isFirst || version !== store.version || message.users;
   const isNewLineage = store.status && store.status.lineage !== status.lineage;
   Object.assign(store, { isLive: true, version, sites, alerts, status });
+  const versions = (store.status?.nodes ?? []).map((node) =>
+    hasOtherLineage(node) ? 0 : (node.applied_version ?? 0),
+  );
+  store.newestVersion = Math.max(isNewLineage ? 0 : store.newestVersion, version, ...versions);
   for (const [id, name, site, flags, patches] of message.channels ?? []) {
     const members = store.channels.get(id)?.members ?? new Set();
     store.channels.set(id, {

@@ -134,8 +134,8 @@ export class Card {
   }
 
   /** @param {User[]} users */
-  #toggleUsers(users) {
-    this.#selection.toggleAll(users.map((user) => ({ user, channel: this.#group.channel })));
+  #toggleUsers(users, isExplicit = false) {
+    this.#selection.toggleAll(users.map((user) => ({ user, channel: this.#group.channel, isExplicit })));
   }
 
   /**
@@ -148,7 +148,10 @@ export class Card {
     const indexes = [firstRow, row].map((end) => rows.indexOf(end));
     this.#lastClickedRow = row;
     const range = rows.slice(Math.min(...indexes), Math.max(...indexes) + 1);
-    this.#toggleUsers(range.flatMap((element) => this.#usersByRow.get(element) ?? []));
+    this.#toggleUsers(
+      range.flatMap((element) => this.#usersByRow.get(element) ?? []),
+      range.length === 1,
+    );
   }
 
   /** @returns {import("../live_list.js").Row<User>} */

@@ -24,6 +24,10 @@ export class ChannelPicker {
     const isOwnName = first && foldCase(first.name) === text;
     const exactCount = matches.filter((channel) => hasExactName(channel, text)).length;
     if (isOwnName || exactCount === 1) return first;
+    const forbidden = store.sortedChannels.find(
+      (channel) => hasExactName(channel, text) && !canChangeMembers(channel),
+    );
+    if (forbidden) throw new Error(`Channel "${forbidden.name}" is outside the sites that you may change.`);
     throw new Error(`No channel is named "${this.#input.value}". Select one from the list.`);
   }
 

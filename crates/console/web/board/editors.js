@@ -1,7 +1,7 @@
 // Dialogs that add, edit and remove users and channels, and enrol or revoke headsets.
 
 import { getJson, postJson, session } from "../api.js";
-import { createDialogSubmitter } from "../changes.js";
+import { createDialogSubmitter, submitAddition } from "../changes.js";
 import {
   createButton,
   createCheckbox,
@@ -12,7 +12,7 @@ import {
   createTable,
   formatTime,
 } from "../dom.js";
-import { createNameList, showDialog, showSecret } from "../forms.js";
+import { createNameList, showDialog, showMessage, showSecret } from "../forms.js";
 import { getSiteName, store } from "../store.js";
 
 /** @typedef {ReturnType<typeof createDialogSubmitter>} Submitter */
@@ -77,7 +77,10 @@ function createRemovalButton(
 
 /** @param {import("../store.js").Channel} [channel] Absent for a new channel. */
 export function showChannelDialog(channel) {
-  const submitFromDialog = createDialogSubmitter(store.version);
+  const submitFromDialog = createDialogSubmitter(store.version, () => {
+    const current = channel && store.channels.get(channel.id);
+    return current && showChannelDialog(current);
+  });
   const fields = [
     ...createCommonFields(channel),
     createCheckbox("Priority: lowers other audio", "priority", channel?.priority),
@@ -101,6 +104,10 @@ export function showChannelDialog(channel) {
     fields,
     "Save",
     ({ name, site, priority, safety, evacuation, recorded }) => {
+      if (evacuation && channel?.priority && !priority)
+        throw new Error(
+          "An evacuation channel always has priority. Untick Evacuation too, or keep Priority.",
+        );
       const values = {
         name,
         site,
@@ -110,7 +117,7 @@ export function showChannelDialog(channel) {
         ...(session.role === "admin" && { recorded: !!recorded }),
       };
       if (!channel)
-        return submitFromDialog({ summary: `Add channel ${name}` }, [{ op: "add_channel", ...values }]);
+        return submitAddition({ summary: `Add channel ${name}` }, [{ op: "add_channel", ...values }]);
       const previous = { ...channel, site: getSiteName(channel), safety_critical: channel.safetyCritical };
       const edited = selectEditedValues(values, previous);
       const operation = { op: "update_channel", channel: channel.name, ...edited };
@@ -121,7 +128,10 @@ export function showChannelDialog(channel) {
 
 /** @param {import("../store.js").User} [user] Absent for a new user. */
 export async function showUserDialog(user) {
-  const submitFromDialog = createDialogSubmitter(store.version);
+  const submitFromDialog = createDialogSubmitter(store.version, () => {
+    const current = user && store.users.get(user.id);
+    return current && showUserDialog(current);
+  });
   // The store updates `user` in place.
   const previous = user && { ...user, site: getSiteName(user), number: user.details.number ?? "" };
   const fields = [
@@ -131,19 +141,21 @@ export async function showUserDialog(user) {
     user && createCheckbox("Block the present badge", "blocksBadge"),
     user?.details.device && createElement("p", {}, `Signed in on ${user.details.device}.`),
     createCheckbox("Receives the site's emergency alerts", "dispatcher", user?.dispatcher),
-    ...(user ? await createUserActions(user.name, submitFromDialog) : []),
+    ...(user ? await createUserActions(user, submitFromDialog) : []),
   ];
   showDialog(
     user ? "Edit user" : "Add user",
     fields,
     "Save",
     ({ name, site, number, badge, blocksBadge, dispatcher }) => {
+      if (badge && !badge.trim())
+        throw new Error("The badge has only spaces. Enter a badge, or empty the field.");
       const values = { name, site, number, dispatcher: !!dispatcher };
       const reference = previous?.name ?? (number ? `${name} (${number})` : name);
       const badges = badge || blocksBadge ? [{ user: reference, badge }] : [];
       if (!previous) {
         const operation = { op: "add_user", ...values, number: number || undefined };
-        return submitFromDialog({ summary: `Add user ${name}` }, [operation], badges);
+        return submitAddition({ summary: `Add user ${name}` }, [operation], badges);
       }
       const edited = selectEditedValues(values, previous);
       const operations = edited ? [{ op: "update_user", user: previous.name, ...edited }] : [];
@@ -156,10 +168,10 @@ export async function showUserDialog(user) {
 }
 
 /**
- * @param {string} user
+ * @param {import("../store.js").User} user
  * @param {Submitter} submitFromDialog
  */
-async function createUserActions(user, submitFromDialog) {
+async function createUserActions({ id, name: user }, submitFromDialog) {
   /** @type {{headsets: number[]}} */
   const { headsets } = await getJson("/v1/user", { name: user, stale: true });
   const rows = headsets.map((headset) => [
@@ -173,8 +185,11 @@ async function createUserActions(user, submitFromDialog) {
     }),
   ]);
   const enrolButton = createButton("Enrol a headset", async () => {
-    await showEnrolmentToken(`Enrol a headset for ${user}`, user);
-    enrolButton.closest("dialog")?.close();
+    // Another person may have the former name by now.
+    const name = store.users.get(id)?.name;
+    if (!name) return showMessage("Not enrolled", `${user} has been removed.`);
+    await showEnrolmentToken(`Enrol a headset for ${name}`, name);
+    if (!enrolButton.form?.dataset.edited) enrolButton.closest("dialog")?.close();
   });
   const removeButton = createRemovalButton(submitFromDialog, {
     label: "Remove user",

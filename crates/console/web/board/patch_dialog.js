@@ -2,7 +2,7 @@
 
 import { createDialogSubmitter } from "../changes.js";
 import { createButton, createElement, createRow } from "../dom.js";
-import { showDialog } from "../forms.js";
+import { showConfirmation, showDialog } from "../forms.js";
 import { store } from "../store.js";
 import { ChannelPicker } from "./channel_picker.js";
 
@@ -27,27 +27,40 @@ const listAffectedNames = (...channels) => {
 
 /** @param {Channel} channel */
 export function showPatchDialog(channel) {
-  const submitFromDialog = createDialogSubmitter(store.version);
+  const submitFromDialog = createDialogSubmitter(store.version, () => {
+    const current = store.channels.get(channel.id);
+    return current && showPatchDialog(current);
+  });
   const picker = new ChannelPicker();
   const removeButton = createButton("Leave patch", async () => {
     const description = {
       summary: `Take ${channel.name} out of its patch`,
       names: listAffectedNames(channel),
     };
-    await submitFromDialog(description, [{ op: "remove_patch", channel: channel.name }]);
-    removeButton.closest("dialog")?.close();
+    const dialog = removeButton.closest("dialog");
+    await submitFromDialog(description, [{ op: "remove_patch", channel: channel.name }]).catch((error) => {
+      // After a conflict, the replacing dialog shows the error.
+      if (dialog?.open) throw error;
+    });
+    dialog?.close();
   });
   const fields = [
     createElement("p", {}, "The members of patched channels hear each other."),
     ...picker.fields,
     channel.patches.length > 0 && createRow(describePatch(channel), removeButton),
   ];
-  showDialog(`Patch ${channel.name}`, fields, "Patch", () => {
+  showDialog(`Patch ${channel.name}`, fields, "Patch", async () => {
     const other = picker.getChannel();
+    const joined = [other, ...[other, channel].flatMap(listPatchedChannels)].filter(
+      ({ id }) => id !== channel.id,
+    );
+    const names = [...new Set(joined.map(({ name }) => name))];
     const description = {
-      summary: `Patch ${channel.name} with ${other.name}`,
+      summary: `Patch ${channel.name} with ${names.join(", ") || other.name}`,
       names: listAffectedNames(channel, other),
     };
+    const text = `This extends a patch. All of these will hear each other: ${[channel.name, ...names].join(", ")}.`;
+    if (names.length > 1 && !(await showConfirmation(description.summary, text, "Patch all"))) return;
     return submitFromDialog(description, [{ op: "add_patch", channels: [channel.name, other.name] }]);
   });
 }

@@ -2,22 +2,27 @@
 
 import { canChange, session } from "../api.js";
 import { createDialogSubmitter, submitChange } from "../changes.js";
-import { createButton, createCheckbox, createElement, createRow, formatCount, showToast } from "../dom.js";
+import { createButton, createCheckbox, createElement, createRow, showToast } from "../dom.js";
 import { createNameList, MAX_NAME_COUNT, showDialog } from "../forms.js";
 import { canChangeEntity, canChangeMembers, store, unassigned } from "../store.js";
 import { ChannelPicker } from "./channel_picker.js";
 import { showUserDialog } from "./editors.js";
+import {
+  confirmRightChanges,
+  createSourceFields,
+  describeChange,
+  describeChannels,
+  isRetainedByDefault,
+  listNames,
+  listUnselectedNames,
+  planMove,
+  selectLeaving,
+} from "./memberships.js";
 
-/** @typedef {{user: import("../store.js").User, channel: import("../store.js").Channel}} Membership */
-
-const MAX_SUMMARY_NAME_COUNT = 3;
+/** @typedef {import("./memberships.js").Membership} Membership */
 
 /** @type {(membership: Membership) => string} */
 export const getMembershipKey = ({ user, channel }) => `${channel.id}/${user.id}`;
-
-/** @type {(names: string[], noun: string) => string} */
-const describeNames = (names, noun) =>
-  names.length <= MAX_SUMMARY_NAME_COUNT ? names.join(", ") : formatCount(names.length, noun);
 
 export class Selection {
   /** @type {Map<string, Membership>} */
@@ -99,24 +104,7 @@ export class Selection {
   }
 
   #listNames() {
-    return [...new Set([...this.memberships.values()].map(({ user }) => user.name))];
-  }
-
-  #describeChannels() {
-    const memberships = [...this.memberships.values()].filter(({ channel }) => channel !== unassigned);
-    return (
-      describeNames([...new Set(memberships.map(({ channel }) => channel.name))], "channel") || "no channel"
-    );
-  }
-
-  /**
-   * @param {string} verb
-   * @param {string} suffix Follows the users in the summary.
-   */
-  #describeChange(verb, suffix = "") {
-    const names = this.#listNames();
-    const summary = `${verb} ${describeNames(names, "user")}${suffix}`;
-    return { summary, names: names.length > MAX_SUMMARY_NAME_COUNT ? names : undefined };
+    return listNames([...this.memberships.values()]);
   }
 
   /**
@@ -143,45 +131,86 @@ export class Selection {
   /** @param {"Mute" | "Unmute"} verb */
   #setMuted(verb) {
     this.#submitOperations(
-      this.#describeChange(verb),
+      describeChange(verb, [...this.memberships.values()]),
       this.#listNames().map((user) => ({ op: verb.toLowerCase(), user })),
     );
   }
 
   #leaveChannels() {
     const memberships = [...this.memberships.values()].filter(({ channel }) => channel !== unassigned);
-    const operations = memberships.map(({ user, channel }) => ({
-      op: "leave",
-      user: user.name,
-      channel: channel.name,
-    }));
-    this.#submitOperations(this.#describeChange("Remove", ` from ${this.#describeChannels()}`), operations);
+    /** @type {(leaving: Membership[]) => [import("../changes.js").ChangeDescription, object[]]} */
+    const buildChange = (leaving) => [
+      describeChange("Remove", leaving, ` from ${describeChannels(leaving)}`),
+      leaving.map(({ user, channel }) => ({ op: "leave", user: user.name, channel: channel.name })),
+    ];
+    if (!memberships.some(isRetainedByDefault)) return this.#submitOperations(...buildChange(memberships));
+    const submitFromDialog = this.#createSubmitter(() => this.#leaveChannels(), isRetainedByDefault);
+    const { summary, names } = describeChange("Remove", memberships, " from channels");
+    const fields = [
+      names && createNameList(names, "This affects ", Infinity),
+      ...createSourceFields(memberships),
+    ];
+    showDialog(summary, fields, "Leave", async (_, data) => {
+      const leaving = selectLeaving(memberships, data);
+      if (leaving.length === 0) throw new Error("Tick a channel to leave.");
+      await submitFromDialog(...buildChange(leaving));
+      this.clearAll();
+    });
+  }
+
+  /**
+   * After a conflict, the memberships that still exist are selected at the current version.
+   * @param {() => void} reopenDialog
+   * @param {(membership: Membership) => boolean} needsDialog
+   */
+  #createSubmitter(reopenDialog, needsDialog = () => true) {
+    return createDialogSubmitter(this.#baseVersion, () => {
+      const current = [...this.memberships.values()].flatMap((old) => {
+        const user = store.users.get(old.user.id);
+        const channel = old.channel === unassigned ? unassigned : store.channels.get(old.channel.id);
+        return user && channel?.members.has(user) ? { ...old, user, channel } : [];
+      });
+      if (!current.some(needsDialog)) return;
+      this.clearAll();
+      this.toggleAll(current);
+      reopenDialog();
+    });
   }
 
   /** @param {"Move" | "Join"} verb */
   #chooseChannel(verb) {
     const picker = new ChannelPicker();
-    const submitFromDialog = createDialogSubmitter(this.#baseVersion);
-    const { summary, names } = this.#describeChange(verb);
+    const submitFromDialog = this.#createSubmitter(() => this.#chooseChannel(verb));
+    const memberships = [...this.memberships.values()];
+    const { summary, names } = describeChange(verb, memberships);
     const fields = [
       ...picker.fields,
       names && createNameList(names, "This affects ", Infinity),
-      verb === "Join"
-        ? createCheckbox("Listen only", "listenOnly")
-        : createElement("p", {}, `From ${this.#describeChannels()}.`),
+      ...(verb === "Join"
+        ? [createCheckbox("Listen only", "listenOnly")]
+        : [
+            ...createSourceFields(memberships),
+            createNameList(listUnselectedNames(memberships), "Not moved: "),
+          ]),
     ];
-    showDialog(summary, fields, verb, async ({ listenOnly }) => {
+    showDialog(summary, fields, verb, async ({ listenOnly }, data) => {
       const to = picker.getChannel();
-      const memberships = [...this.memberships.values()].filter(
-        ({ channel }) => verb === "Join" || channel.id !== to.id,
-      );
-      const operations = memberships.map(({ user, channel }) =>
-        verb === "Move" && channel !== unassigned
-          ? { op: "move", user: user.name, from: channel.name, to: to.name }
-          : { op: "join", user: user.name, channel: to.name, listen_only: !!listenOnly },
-      );
+      if (verb === "Join" && !(await confirmRightChanges(memberships, to, !!listenOnly))) return;
+      const operations =
+        verb === "Move"
+          ? planMove(memberships, selectLeaving(memberships, data), to)
+          : listNames(memberships).map((user) => ({
+              op: "join",
+              user,
+              channel: to.name,
+              listen_only: !!listenOnly,
+            }));
+      const changedNames = new Set(operations.map(({ user }) => user));
+      const changed = memberships.filter(({ user }) => changedNames.has(user.name));
       if (operations.length > 0)
-        await submitFromDialog(this.#describeChange(verb, ` to ${to.name}`), operations);
+        await submitFromDialog(describeChange(verb, changed, ` to ${to.name}`), operations);
+      else if (memberships.some(({ user }) => !user.channels.includes(to.id)))
+        throw new Error("Tick a channel to leave, or use Join.");
       this.clearAll();
     });
   }

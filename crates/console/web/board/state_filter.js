@@ -68,8 +68,8 @@ export class StateFilter {
     return !this.isActive || !!this.#selected.hasState(user, store.presence.get(user.id), channel.id);
   }
 
-  renderCounts() {
-    const users = [...store.users.values()];
+  /** @param {import("../store.js").User[]} users */
+  renderCounts(users) {
     const presences = users.map((user) => store.presence.get(user.id));
     STATES.forEach(({ hasState, tone = "" }, index) => {
       const count = users.filter((user, userIndex) => hasState(user, presences[userIndex])).length;

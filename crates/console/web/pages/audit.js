@@ -99,6 +99,7 @@ const createCells = (record) => [
   ),
   canChange() &&
     record.undoable &&
+    (!store.status || record.lineage === store.status.lineage) &&
     isWithinSites(record) &&
     createButton("Undo", () => confirmUndo(record), "link"),
 ];

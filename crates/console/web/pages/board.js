@@ -64,6 +64,15 @@ function findGroups(limit) {
   return groups;
 }
 
+/** Counts the users that the site filter shows. */
+function renderCounts() {
+  if (!siteFilter.value) return stateFilter.renderCounts([...store.users.values()]);
+  const users = [...store.sortedChannels, unassigned].flatMap((channel) =>
+    [...channel.members].filter(matchChannel(channel, "").includesUser),
+  );
+  stateFilter.renderCounts([...new Set(users)]);
+}
+
 function renderSites() {
   const sites = [["", "All sites"], ...Object.entries(store.sites)];
   const { options, value } = siteFilter;
@@ -170,12 +179,13 @@ export function createBoardPage(signal) {
   const filters = createElement(
     "div",
     "filters",
-    createRow(search, siteFilter),
     createRow(
-      stateFilter.element,
+      search,
+      siteFilter,
       canChange() && createButton("Add user", () => showUserDialog()),
       canChange() && createButton("Add channel", () => showChannelDialog()),
     ),
+    createRow(stateFilter.element),
   );
   filters.oninput = () => {
     scroller.scrollTop = 0;
@@ -184,6 +194,7 @@ export function createBoardPage(signal) {
     if (stateFilter.isTransient) cards.clearRows();
     renderCards();
     selection.renderToolbar();
+    renderCounts();
   };
   document.addEventListener("keydown", handleKey, { signal });
   subscribeTo("routes", renderRoutes, signal);
@@ -191,10 +202,10 @@ export function createBoardPage(signal) {
   const tileTimer = setInterval(() => stateFilter.isTransient && renderCards(), TILE_INTERVAL_MS);
   signal.addEventListener("abort", () => clearInterval(tileTimer));
   // Counting visits every user, so it follows the status, which comes once a second.
-  subscribeTo("status", () => stateFilter.renderCounts(), signal);
+  subscribeTo("status", renderCounts, signal);
   subscribeTo("status", () => cards.renderRows(), signal);
   renderRoutes();
-  stateFilter.renderCounts();
+  renderCounts();
   // The toolbar has its own area of the frame, at the bottom edge.
   document.body.append(selection.toolbar);
   signal.addEventListener("abort", () => selection.toolbar.remove());

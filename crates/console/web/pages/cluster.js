@@ -12,7 +12,7 @@ import {
 } from "../dom.js";
 import { createPlot } from "../plot.js";
 import { Poller } from "../poller.js";
-import { store, subscribeTo } from "../store.js";
+import { hasOutdatedRoutes, store, subscribeTo } from "../store.js";
 
 /**
  * @typedef {object} NodeStatus
@@ -67,13 +67,18 @@ const HEALTH_KINDS = { healthy: "success", unreachable: "danger", degraded: "dan
  */
 function createNodeTable(role, heading, loadColumns) {
   const nodes = store.status?.nodes.filter((node) => node.role === role) ?? [];
+  /** @type {(version: number | null, lag: number | null) => number | null} */
+  const computeLag = (version, lag) =>
+    version !== null && lag !== null && hasOutdatedRoutes() ? store.newestVersion - version : lag;
   const rows = nodes.map(({ name, leader, site, health, applied_version, version_lag, load }) => [
     leader ? `${name} (leader)` : name,
     site,
     createBadge(health, HEALTH_KINDS[health] ?? "warning"),
-    ...[applied_version, version_lag, ...Object.values(loadColumns).map((field) => load?.[field])].map(
-      (value) => value?.toLocaleString([], { maximumFractionDigits: 0 }),
-    ),
+    ...[
+      applied_version,
+      computeLag(applied_version, version_lag),
+      ...Object.values(loadColumns).map((field) => load?.[field]),
+    ].map((value) => value?.toLocaleString([], { maximumFractionDigits: 0 })),
   ]);
   const headings = [heading, "Site", "Health", "Version", "Version lag", ...Object.keys(loadColumns)];
   return createTable(headings, rows, `There is no ${heading.toLowerCase()}.`);
@@ -107,9 +112,16 @@ function createSiteFigure({ site, samples, late_periods }, { interval_s, gaps },
   const frameCount = samples.reduce((sum, sample) => sum + sample.frame_count, 0);
   const percent =
     samples.reduce((sum, sample) => sum + sample.frame_count * sample.on_time_percent, 0) / frameCount;
+  /** @param {Period} period */
+  function describeLatePeriod({ from, until }) {
+    const [start, end] = [from, until].map((time) => Date.parse(time));
+    const isTruncated = start <= Date.now() - (windowS - interval_s) * 1000;
+    const hasRecovered = samples.some((sample) => Date.parse(sample.time) >= end);
+    return `from ${formatClockTime(start)}${isTruncated ? " or earlier" : ""}${hasRecovered ? " to" : ", and still at"} ${formatClockTime(end)}`;
+  }
   const periods = late_periods
     .slice(-MAX_PERIOD_COUNT)
-    .map((period) => `${formatPeriod(period)} (${period.on_time_percent.toFixed(2)}%)`);
+    .map((period) => `${describeLatePeriod(period)} (${period.on_time_percent.toFixed(2)}%)`);
   const prefix = late_periods.length > periods.length ? `${late_periods.length} times, most recently ` : "";
   return createElement(
     "figure",

@@ -2,7 +2,7 @@
 
 import { canChange, canChangeSite, getJson } from "../api.js";
 import { createSiteField, showEnrolmentToken } from "../board/editors.js";
-import { createDialogSubmitter, submitChange, trackChange } from "../changes.js";
+import { submitAddition, submitChange, trackChange } from "../changes.js";
 import {
   createBadge,
   createButton,
@@ -17,7 +17,6 @@ import {
 import { showConfirmation, showDialog } from "../forms.js";
 import { LiveTable } from "../live_list.js";
 import { Poller } from "../poller.js";
-import { store } from "../store.js";
 
 /**
  * @typedef {object} Device
@@ -83,9 +82,8 @@ function createLastSeenCell({ enrolled, online, last_seen, last_site }) {
 }
 
 function showNewDeviceDialog() {
-  const submitFromDialog = createDialogSubmitter(store.version);
   showDialog("Add device", [createField("Label", "label"), createSiteField()], "Save", ({ label, site }) =>
-    submitFromDialog({ summary: `Add device ${label}` }, [{ op: "add_device", label, site }]),
+    submitAddition({ summary: `Add device ${label}` }, [{ op: "add_device", label, site }]),
   );
 }
 

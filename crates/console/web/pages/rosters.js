@@ -1,7 +1,7 @@
 // Roster preview, application and export, and scheduled changes.
 
-import { appendQuery, canChange, downloadFile, sendRequest } from "../api.js";
-import { trackChange } from "../changes.js";
+import { ApiError, appendQuery, canChange, downloadFile, postJson, sendRequest } from "../api.js";
+import { confirmChange, trackChange } from "../changes.js";
 import {
   createBadge,
   createButton,
@@ -12,6 +12,8 @@ import {
   createRow,
   createTable,
   formatCount,
+  formatError,
+  formatTime,
   TIME_ZONE,
 } from "../dom.js";
 import { createForm, showDialog } from "../forms.js";
@@ -26,7 +28,7 @@ import { createSchedulePanel, schedulePoller } from "../schedules.js";
  * @property {string[]} ignored_columns
  * @property {string[]} hidden_columns
  * @property {number} hidden_row_count
- * @property {{row: number, user: string, is_new: boolean, number?: string, site: string | null, before: Assignment[], after: Assignment[], needs_confirmation: boolean}[]} changes
+ * @property {{row: number, user: string, is_new: boolean, number?: string, mismatched_name?: string, site: string | null, before: Assignment[], after: Assignment[], needs_confirmation: boolean}[]} changes
  * @property {number} issue_count
  * @property {{row: number, message: string, suggestion: string | null}[]} issues
  */
@@ -90,19 +92,11 @@ function createImportPanel() {
       );
     }
     const applyButton = createButton("Apply now", () => applyRoster(false), "primary");
-    const scheduleButton = createButton("Schedule", () => {
-      const key = crypto.randomUUID();
-      const field = createField(`Apply at (${TIME_ZONE})`, "at", {
-        type: "datetime-local",
-        step: "1",
-        required: true,
-      });
-      showDialog(`Schedule ${file.name}`, [field], "Schedule roster", async ({ at }) => {
-        await sendRoster("schedule", { key, at, time_zone: TIME_ZONE, file_name: file.name });
-        await schedulePoller.refreshData();
-        result.replaceChildren();
-      });
-    });
+    const scheduleButton = createButton("Schedule", () =>
+      showScheduleDialog(file.name, (query) =>
+        sendRoster("schedule", { ...query, time_zone: TIME_ZONE, file_name: file.name }),
+      ).then((isScheduled) => isScheduled && result.replaceChildren()),
+    );
     applyButton.disabled = preview.changes.length === 0;
     result.replaceChildren(
       ...(preview.issue_count
@@ -120,13 +114,61 @@ function createImportPanel() {
   return createPanel("Import", createElement("p", "secondary", help), form, result);
 }
 
+/**
+ * @param {string} fileName
+ * @param {(query: import("../api.js").Query) => Promise<{id: string}>} sendSchedule
+ */
+function showScheduleDialog(fileName, sendSchedule) {
+  /** @type {{key: string, at: string, confirmed: boolean} | undefined} A request whose outcome is unknown. */
+  let unresolved;
+  /** Repeating the request settles its outcome, and returns the id to cancel. */
+  async function cancelUnresolved() {
+    const schedule = await sendSchedule({ ...unresolved }).catch((error) => {
+      if (!error.committed && !["invalid", "confirmation_required"].includes(error.code)) throw error;
+    });
+    if (schedule) await postJson("/v1/schedules/cancel", { id: schedule.id });
+    unresolved = undefined;
+  }
+  /** @type {(at: string, confirmed?: boolean) => Promise<void>} */
+  async function submitSchedule(at, confirmed = false) {
+    if (unresolved && unresolved.at !== at) await cancelUnresolved();
+    const request = {
+      key: unresolved?.key ?? crypto.randomUUID(),
+      at,
+      confirmed: confirmed || !!unresolved?.confirmed,
+    };
+    try {
+      await sendSchedule(request);
+    } catch (error) {
+      const { code, committed } = error instanceof ApiError ? error : { code: "unknown", committed: false };
+      if (code === "confirmation_required" && (await confirmChange(formatError(error))))
+        return submitSchedule(at, true);
+      if (committed) unresolved = undefined;
+      if (code !== "unknown") throw error;
+      unresolved = request;
+      throw new Error(
+        `${formatError(error)} It may be scheduled for ${formatTime(at)}. Submit again; another time replaces that one.`,
+      );
+    }
+  }
+  const field = createField(`Apply at (${TIME_ZONE})`, "at", {
+    type: "datetime-local",
+    step: "1",
+    required: true,
+  });
+  return showDialog(`Schedule ${fileName}`, [field], "Schedule roster", async ({ at }) => {
+    await submitSchedule(at);
+    await schedulePoller.refreshData();
+  });
+}
+
 /** @param {Preview} preview */
 function describeIssues({ issue_count, issues }) {
   return [
     createElement(
       "p",
       "banner danger",
-      `${formatCount(issue_count, "error")}. Nothing was applied; correct the file, choose it again, and preview it.`,
+      `${formatCount(issue_count, "error")}${issues.length < issue_count ? `; the first ${issues.length} are listed` : ""}. Nothing was applied; correct the file, choose it again, and preview it.`,
     ),
     createTable(
       ["Row", "Error", "Suggestion"],
@@ -150,19 +192,22 @@ function describeChanges(
   buttons,
 ) {
   const sorted = changes.toSorted(
-    (left, right) => Number(right.needs_confirmation) - Number(left.needs_confirmation),
+    (left, right) =>
+      Number(!!right.mismatched_name) - Number(!!left.mismatched_name) ||
+      Number(right.needs_confirmation) - Number(left.needs_confirmation),
   );
   const table = createElement("div", "stack");
   /** @param {number} count */
   function renderRows(count) {
     const rows = sorted
       .slice(0, count)
-      .map(({ row, user, is_new, number, site, before, after, needs_confirmation }) => [
+      .map(({ row, user, is_new, number, mismatched_name, site, before, after, needs_confirmation }) => [
         String(row),
         user,
         formatAssignments(before),
         formatAssignments(after),
         createRow(
+          mismatched_name && createBadge(`The row names ${mismatched_name}`, "danger"),
           is_new && createBadge("New user", "accent"),
           number && createBadge(`Number ${number}`),
           site && createBadge(site),

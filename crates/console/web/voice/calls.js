@@ -28,13 +28,20 @@ export function showCallDialog() {
  * @param {import("./client.js").HeadsetStatus} status
  * @returns {Conversation[]}
  */
-export function listConversations({ channels, call }) {
+export function listConversations({ channels, call, emergencies }) {
+  /** @param {string | null} name */
+  function isAcknowledged(name) {
+    const alerts = store.alerts.filter((alert) => store.users.get(alert.user)?.name === name);
+    return (
+      alerts.length > 0 && alerts.every((alert) => alert.acknowledged_by) && !emergencies.includes(name ?? "")
+    );
+  }
   const conversations = channels
     .filter(({ emergency_of }) => emergency_of)
     .map(({ emergency_of, is_selected }) => ({
       key: `emergency ${emergency_of}`,
-      text: `EMERGENCY: ${emergency_of}`,
-      className: "danger",
+      text: `${isAcknowledged(emergency_of) ? "Acknowledged" : "EMERGENCY"}: ${emergency_of}`,
+      className: isAcknowledged(emergency_of) ? "accent" : "danger",
       actions: {
         [is_selected ? "Hang up" : "Answer"]: is_selected ? "hang-up" : `answer-emergency ${emergency_of}`,
       },

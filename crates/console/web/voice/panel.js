@@ -1,11 +1,13 @@
 // The voice controls. They are a bar above every page, and fill the Voice page, which suits a phone.
 
 import { createButton, createElement, setText } from "../dom.js";
+import { store } from "../store.js";
 import { createAlarmBanner, startVoiceAlarm } from "./alarm.js";
 import { showCallDialog } from "./calls.js";
 import { createChannelList, showListenDialog } from "./channels.js";
 import {
   explainUnavailability,
+  findProblem,
   publishVoiceUpdate,
   startVoice,
   stopVoice,
@@ -36,6 +38,19 @@ function describeTalkTarget({ channels, call }) {
     : channel && [channel.name, ...channel.patched_with].join(" + ");
 }
 
+/**
+ * Returns why a press would reach nobody although there is a link and a target, or the empty string.
+ * @param {import("./client.js").HeadsetStatus} status
+ */
+function explainTalkFailure({ is_microphone_lost, channels, call }) {
+  if (findProblem()?.title === "Cannot hear or talk") return "Cannot talk: voice has stopped";
+  if (is_microphone_lost || voice.client?.devices.microphoneProblem) return "Cannot talk: no microphone";
+  if (!call?.has_talk_button || channels.some((channel) => channel.is_selected && channel.emergency_of))
+    return "";
+  const isOnline = [...store.presence.keys()].some((id) => store.users.get(id)?.name === call.user);
+  return store.isLive && !isOnline ? `Cannot talk: ${call.user} is offline` : "";
+}
+
 /** @param {AbortSignal} signal */
 function createTalkButton(signal) {
   const [action, target, key] = [
@@ -54,7 +69,9 @@ function createTalkButton(signal) {
         ? "You are muted"
         : isSelectionPending() && !status.is_talking
           ? "Changing target"
-          : !channel && "No talk channel";
+          : channel
+            ? explainTalkFailure(status)
+            : "No talk channel";
     const isTalking = !obstacle && !!status?.is_talking;
     setText(action, obstacle || (isTalking ? "Talking" : "Hold to talk"));
     setText(key, obstacle ? "" : getTalkControlName());

@@ -9,7 +9,8 @@ use std::collections::BTreeMap;
 
 use quayvox_routing::operation::{Join, Leave, Move};
 use quayvox_routing::{
-    Change, EntityKind, Operation, Snapshot, User, Version, fold_name, summarize_operations,
+    Change, EntityKind, Operation, Snapshot, User, UserKind, Version, fold_name,
+    summarize_operations,
 };
 
 use self::later_edits::LaterEdits;
@@ -44,7 +45,39 @@ pub(super) fn rebase_change(
         }
     }
     edits.iter().try_for_each(|edits| edits.check_names(&change))?;
+    if request.has_version_3_rules() {
+        check_holders_and_patches(state, &change, Version(base_version))?;
+    }
     Ok(change)
+}
+
+/// Fails if `change` names a pooled device whose holder changed after `base_version`, or edits a
+/// patch that gained a channel after it. Neither advances an edit version.
+fn check_holders_and_patches(
+    state: &State,
+    change: &Change,
+    base_version: Version,
+) -> Result<(), Rejection> {
+    let snapshot = &state.snapshot;
+    let check_version = |entity: Entity, version: Version| {
+        if version <= base_version {
+            return Ok(());
+        }
+        Err(describe_conflict(entity, version, state.find_audit_record(version).as_deref()))
+    };
+    for operation in &change.operations {
+        let user = operation.get_user_name().and_then(|name| snapshot.find_user(name));
+        if let Some(device) = user.filter(|user| user.kind == UserKind::Device) {
+            check_version((EntityKind::User, &device.name), device.holding_changed_at)?;
+        }
+        if matches!(operation, Operation::AddPatch(_) | Operation::RemovePatch(_)) {
+            let names = fold_channel_names(operation);
+            for channel in names.iter().filter_map(|name| snapshot.find_channel(name)) {
+                check_version((EntityKind::Channel, &channel.name), channel.patched_at)?;
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Returns the operations of `change` that `rule` lets apply to `state`. `may_overlap` decides
@@ -222,7 +255,9 @@ fn describe_conflict(
                 || operation.has_name(kind, &folded_name)
         });
         author = format!(" by {}", record.actor);
-        action = format!(" ({})", summarize_operations(&operations));
+        if !operations.is_empty() {
+            action = format!(" ({})", summarize_operations(&operations));
+        }
     }
     RejectionKind::Conflict.with_message(format!(
         "{kind} {name:?} was changed{author} at version {version}{action}; review that change first"

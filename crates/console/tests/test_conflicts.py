@@ -1,0 +1,131 @@
+"""A dialog changes only what it has shown, whatever others change while it is open."""
+
+import pytest
+from playwright.sync_api import expect
+
+
+def open_user_dialog(console, crew):
+    console.find_member(crew.channel, crew.talker).click()
+    console.click_button("Details")
+    expect(console.dialog).to_be_visible()
+
+
+def test_a_conflict_shows_the_current_values_and_ignores_a_second_enter(console, cluster, crew):
+    open_user_dialog(console, crew)
+    number = f"1{crew.suffix}"
+    cluster.apply_operations({"op": "update_user", "user": crew.talker, "number": number})
+    cluster.run_ctl("join", crew.talker, crew.other_channel)
+    expect(console.page.locator(".member")).to_have_count(3)
+    console.dialog.get_by_label("Employee number").fill(f"2{crew.suffix}")
+    console.page.keyboard.press("Enter")
+    expect(console.dialog.get_by_role("alert")).to_contain_text("was changed")
+    console.page.keyboard.press("Enter")
+    expect(console.dialog.get_by_label("Employee number")).to_have_value(number)
+    assert console.write_paths == ["/v1/changes"]
+    console.submit_dialog(number=f"3{crew.suffix}")
+    console.expect_change("Edit user")
+
+
+def test_a_dialog_stays_with_a_renamed_user(console, cluster, crew):
+    open_user_dialog(console, crew)
+    new_name, number = f"Ida {crew.suffix}", f"1{crew.suffix}"
+    cluster.apply_operations(
+        {"op": "update_user", "user": crew.talker, "name": new_name},
+        {"op": "add_user", "name": crew.talker},
+    )
+    expect(console.page.locator(".member")).to_have_count(3)
+    console.submit_dialog(number=number)
+    expect(console.dialog.get_by_role("alert")).to_contain_text("was changed")
+    console.submit_dialog(number=number)
+    console.expect_change("Edit user")
+    assert cluster.run_ctl("user", "show", new_name).get("number") == number
+
+
+@pytest.mark.parametrize("is_concurrent", [False, True])
+def test_a_patch_names_every_channel_first(console, cluster, crew, is_concurrent):
+    third_channel = f"Yard {crew.suffix}"
+    cluster.apply_operations({"op": "add_channel", "name": third_channel})
+    button = console.find_region(crew.channel).get_by_role("button", name="Patch")
+    if is_concurrent:
+        button.click()
+    cluster.apply_operations({"op": "add_patch", "channels": [crew.other_channel, third_channel]})
+    expect(console.page.locator(".badge.patch")).to_have_count(2)
+    if is_concurrent:
+        console.submit_dialog(name=crew.other_channel)
+        console.click_button("Patch all")
+        console.expect_change("Patch", "Conflict")
+        expect(console.dialog.get_by_role("alert")).to_contain_text(third_channel)
+    else:
+        button.click()
+    console.submit_dialog(name=crew.other_channel)
+    expect(console.dialog.get_by_role("heading")).to_contain_text(third_channel)
+    assert crew.channel not in str(cluster.call_api("/v1/patches"))
+    console.click_button("Patch all")
+    console.expect_change(f"with {crew.other_channel}, {third_channel}")
+
+
+@pytest.mark.parametrize("verb", ["Sign out", "Revoke", "Remove"])
+def test_a_new_holder_of_a_device_is_a_conflict(console, cluster, crew, verb):
+    label = f"Unit {crew.suffix}"
+    users = [crew.talker, crew.listener]
+    badges = [{"user": user, "badge": f"B{index}{crew.suffix}"} for index, user in enumerate(users)]
+    operations = [{"op": "add_device", "label": label, "site": "site-0"}]
+    cluster.call_api("/v1/changes", {"operations": operations, "badges": badges})
+    token = cluster.call_api("/v1/enrolment-tokens", {"user": label})["token"]
+    console.open_page("Devices")
+    row = console.find_row(label)
+    with cluster.run_headset(label, token) as device:
+        device.send_command(f"sign-in {badges[0]['badge']}")
+        expect(row).to_contain_text(crew.talker)
+        row.get_by_role("button", name=verb).click()
+        device.send_command(f"sign-in {badges[1]['badge']}")
+        expect(row).to_contain_text(crew.listener)
+        console.submit_dialog()
+        console.expect_change(f"{verb} {label}", "Conflict")
+        expect(row).to_contain_text(crew.listener)
+
+
+@pytest.mark.parametrize("is_delivered", [True, False])
+def test_a_corrected_time_replaces_an_unanswered_schedule(console, cluster, crew, is_delivered):
+    roster = f"Name;Channel\n{crew.talker};{crew.other_channel}".encode()
+
+    def drop_response(route):
+        if is_delivered:
+            cluster.call_api(route.request.url.removeprefix(cluster.url), roster)
+        route.abort()
+
+    console.open_page("Rosters")
+    console.preview_roster(roster)
+    console.click_button("Schedule")
+    console.page.route(lambda url: "/v1/rosters/schedule" in url, drop_response, times=1)
+    console.submit_dialog(at="2047-01-10T06:00")
+    expect(console.dialog.get_by_role("alert")).to_contain_text("did not answer")
+    console.submit_dialog(at="2047-01-10T22:00")
+    expect(console.dialog).to_be_hidden()
+    assert [item["at"] for item in cluster.call_api("/v1/schedules")] == ["2047-01-10T21:00:00Z"]
+
+
+def test_enrolling_a_headset_keeps_the_edits(console, crew):
+    open_user_dialog(console, crew)
+    console.dialog.get_by_label("Employee number").fill(crew.suffix)
+    console.click_button("Enrol a headset")
+    console.click_button("Done")
+    expect(console.dialog.get_by_label("Employee number")).to_have_value(crew.suffix)
+
+
+def test_a_badge_of_spaces_is_an_error(console, crew):
+    open_user_dialog(console, crew)
+    console.submit_dialog(badge="  ")
+    expect(console.dialog.get_by_role("alert")).to_contain_text("only spaces")
+    assert console.write_paths == []
+
+
+def test_an_evacuation_channel_says_that_it_keeps_priority(console, cluster, crew):
+    settings = {"priority": True, "evacuation": True}
+    cluster.apply_operations({"op": "update_channel", "channel": crew.channel, **settings})
+    card = console.find_region(crew.channel)
+    expect(card).to_contain_text("Evacuation")
+    card.get_by_role("button", name="Edit").click()
+    console.dialog.get_by_label("Priority").uncheck()
+    console.submit_dialog()
+    expect(console.dialog.get_by_role("alert")).to_contain_text("always has priority")

@@ -43,7 +43,9 @@ export function listConversations({ channels, call, emergencies }) {
       text: `${isAcknowledged(emergency_of) ? "Acknowledged" : "EMERGENCY"}: ${emergency_of}`,
       className: isAcknowledged(emergency_of) ? "accent" : "danger",
       actions: {
-        [is_selected ? "Hang up" : "Answer"]: is_selected ? "hang-up" : `answer-emergency ${emergency_of}`,
+        [is_selected ? "Hang up" : "Answer"]: is_selected
+          ? "hang-up emergency"
+          : `answer-emergency ${emergency_of}`,
       },
     }));
   if (!call) return conversations;

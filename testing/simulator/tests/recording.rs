@@ -69,12 +69,15 @@ fn the_crash_of_a_relay_loses_no_played_frame_and_leaves_no_hole() {
 
 #[test]
 fn each_receipt_equals_the_count_of_played_frames() {
-    assert!(check_receipts(15) + check_receipts(30) > 3);
+    // Repair leaves about two partly played bursts in a run at 15% loss.
+    assert!((0..12).map(|seed| check_receipts(15, seed)).sum::<usize>() > 3);
+    assert!(check_receipts(30, 0) > 3);
 }
 
 /// Returns how many of the checked receipts are for a partly played burst.
-fn check_receipts(loss_percent: u32) -> usize {
-    let history = run_scenario(&[&format!("network.wifi.loss_percent={loss_percent}")]);
+fn check_receipts(loss_percent: u32, seed: u64) -> usize {
+    let loss = format!("network.wifi.loss_percent={loss_percent}");
+    let history = run_scenario(&[&loss, &format!("seed={seed}")]);
     let mut partial_count = 0;
     let bursts = &history.recording.as_ref().unwrap().bursts;
     // The receipts of later bursts are still on their headsets.

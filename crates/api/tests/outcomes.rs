@@ -25,6 +25,8 @@ enum Reply {
     Hang,
     /// Acknowledges after one second, and answers probes meanwhile.
     Delay,
+    /// Fails after a third of the client's timeout, like a node that has just lost its majority.
+    DelayedError(ErrorCode),
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -53,11 +55,14 @@ async fn answer_change(script: Arc<Script>, lock: NodeLock, key: String) -> Resp
     if matches!(reply, Reply::Delay) {
         tokio::time::sleep(Duration::from_secs(1)).await;
     }
+    if matches!(reply, Reply::DelayedError(_)) {
+        tokio::time::sleep(Duration::from_secs(2)).await;
+    }
     match reply {
         Reply::Acknowledge | Reply::Delay => {
             Json(Acknowledgement { version: Version(7), lineage: Lineage(1), key }).into_response()
         }
-        Reply::Error(code) | Reply::CommittedError(code) => {
+        Reply::Error(code) | Reply::CommittedError(code) | Reply::DelayedError(code) => {
             let committed = matches!(reply, Reply::CommittedError(_));
             let status = StatusCode::from_u16(code.get_http_status()).unwrap();
             (status, Json(ApiError { code, message: "scripted".into(), committed })).into_response()
@@ -198,4 +203,13 @@ async fn tries_another_node_while_one_hangs() {
 async fn does_not_duplicate_a_slow_attempt_on_a_responsive_node() {
     let outcome = submit_change(&[Ready, Ready], &[Delay]).await;
     assert!(matches!(outcome, (Ok(_), 1)), "{outcome:?}");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue:")]
+async fn tries_the_majority_after_a_late_refusal() {
+    match submit_change(&[Ready; 3], &[Reply::DelayedError(Refused), Acknowledge]).await.0 {
+        Err(RequestError::Refused(reason)) => panic!("known issue: refused with {reason:?}"),
+        result => drop(result.unwrap()),
+    }
 }

@@ -99,20 +99,32 @@ fn voice_activation_closes_in_loud_noise() {
     }
 }
 
-#[test]
-fn voice_activation_separates_speech_from_noise_of_the_same_level() {
+/// Returns the shares of all frames, and of the speech, that are sent in `noise` of the same level.
+fn measure_voice_activation(noise: Noise) -> (f32, f32) {
     let mut speech = vec![0.0; 80 * SECOND];
     for (index, name) in RECORDINGS.into_iter().enumerate() {
         add_samples(&mut speech[(10 + 15 * index) * SECOND..], &load_speech(name, 2, -26.0));
     }
+    let mut samples = noise.generate_samples(80, -26.0);
+    add_samples(&mut samples, &speech);
+    let sent_flags = process_frames(&samples).0.into_iter();
+    let frames = sent_flags.clone().zip(speech.chunks(FRAME_SAMPLE_COUNT));
+    let speech_frames = frames.filter(|(_, frame)| convert_to_db(measure_rms(frame)) > -36.0);
+    let sent_share = compute_share(speech_frames.map(|(is_sent, _)| is_sent));
+    (compute_share(sent_flags), sent_share)
+}
+
+#[test]
+#[should_panic(expected = "known issue:")]
+fn voice_activation_sends_speech_in_gusts() {
+    let (_, sent_share) = measure_voice_activation(NOISES[4]);
+    assert!(sent_share > 0.9, "known issue: sent_share is {sent_share}");
+}
+
+#[test]
+fn voice_activation_separates_speech_from_noise_of_the_same_level() {
     for noise in NOISES {
-        let mut samples = noise.generate_samples(80, -26.0);
-        add_samples(&mut samples, &speech);
-        let sent_flags = process_frames(&samples).0.into_iter();
-        let frames = sent_flags.clone().zip(speech.chunks(FRAME_SAMPLE_COUNT));
-        let speech_frames = frames.filter(|(_, frame)| convert_to_db(measure_rms(frame)) > -36.0);
-        let sent_share = compute_share(speech_frames.map(|(is_sent, _)| is_sent));
-        let open_share = compute_share(sent_flags);
+        let (open_share, sent_share) = measure_voice_activation(noise);
         println!("measured: {noise:?}: open {open_share:.3}, speech sent {sent_share:.3}");
         // Gusts that reach 800 Hz mask a whole phrase; `docs/headset.md` states this limit.
         let min_sent_share = if noise.corner_hz == 800.0 { 0.75 } else { 0.9 };

@@ -6,6 +6,7 @@ mod duplicates;
 mod emergency_voice;
 mod failover;
 mod faulty_talker;
+mod known_issues;
 mod memory;
 mod outages;
 mod patches;

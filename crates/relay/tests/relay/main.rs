@@ -5,6 +5,7 @@ mod detour;
 mod failover;
 mod faulty_headset;
 mod forwarding;
+mod known_issues;
 mod limits;
 mod overload;
 mod patches;

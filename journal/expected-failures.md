@@ -1,0 +1,29 @@
+# Open bugs as expected failures in the Rust suites
+
+**Problem.** A review found open bugs with no test, and tests that ran only a seed that passes: the full-line test ran one seed while 12 of 32
+fail, and the tests of a site's loss ran one and three while 4 of 24 fail.
+
+**Design.** Each open bug's test asserts the correct behaviour, with a message that starts with `known issue:`. Its set-up has ordinary
+assertions, so a broken set-up still fails. A deterministic case has `#[should_panic(expected = "known issue:")]`, and fails once the bug is
+fixed. A case that depends on the seed runs many seeds inside `allow_failure`, in `testing/simulator/tests/known_issues.rs`. It may also pass,
+because any change of timing redraws the failing seeds; a violation or an invalid run still fails it. `#[ignore]` was rejected, since CI would not run it.
+
+**Found on the way.** With 5% loss added to `cell-hidden`, repair leaves 5 to 8% of frames on time, where no repair leaves 78 to 81%. The
+sweep's worst point was 6.7 below repair off. Hidden talkers on MCS 0 to 1 lose 0.8 to 1.2 s in a row in 3 of 24 seeds.
+
+**Not reproduced** in small simulations, so these have no test: a relay's overload that outlasts its cause (120 headsets, 1.5 to 4% of a core,
+2 s of 25% loss); a slow return after a relay stalls and restarts (at most 0.5 s); changes that take over 5 s behind transfers (at most 3.5 s with
+300 headsets on 1 Mbit/s).
+
+## Cases that the present information cannot decide
+
+| Case | Argument |
+| --- | --- |
+| A control node resumes from a memory snapshot | Its disk and memory equal those of a node that was only paused. With the other holder of a change down, the remaining majority cannot tell the two apart, and must serve in the second case. It needs a counter outside the machine |
+| A majority reboots while a voter stays down | The converse: a reboot leaves the same evidence as a rollback, and the absent voter may hold the only copy of a change. Serving would break promise 1 |
+| Two control nodes start with different clocks | One slow clock and one fast clock give the same two samples. Taking the later one would run schedules early |
+| A directory of 0.1.0 from another cluster, with equal names and addresses | Formats 1 and 2 store no cluster id |
+| A pooled device has lost its state, with no majority | Nothing on it says whether its holder had signed out, and sign-ins need a majority |
+| A crash before a selection is stored | The restarted headset has the same state as one whose user never selected. The alternative is no speech until the write ends, which a failing disk makes permanent |
+| 5% loss as 40 ms outages, on site with one link | The network has 28 ms of the 60, so a frame sent early in an outage cannot be on time. Between sites there is room, and that case has a test |
+| An unplugged analogue jack with no detection | The device reports nothing. A muted mixer and a suspended page could be detected, and remain open |

@@ -1,0 +1,220 @@
+//! Open bugs whose result depends on the seed. Each test asserts the promised behaviour inside
+//! `allow_failure`. Run with `--nocapture` to see which seeds fail.
+
+use std::ops::RangeInclusive;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+
+use quayvox_harness::history::DeviceKind;
+use quayvox_harness::report::{GroupReport, Quantiles};
+use quayvox_harness::{History, Report, Scenario, analyze};
+use quayvox_simulator::simulate_scenario;
+use rayon::prelude::*;
+
+/// Like `#[should_panic(expected = "known issue:")]`, but `check` may also pass.
+fn allow_failure(check: impl FnOnce()) {
+    if let Err(payload) = catch_unwind(AssertUnwindSafe(check))
+        && !payload.downcast_ref::<String>().is_some_and(|text| text.starts_with("known issue:"))
+    {
+        resume_unwind(payload);
+    }
+}
+
+/// Runs `scenarios/{name}.toml`. Panics on a violation or an invalid run.
+fn run_seed(name: &str, seed: u64, overrides: &[&str]) -> (History, Report) {
+    let path = format!("{}/../../scenarios/{name}.toml", env!("CARGO_MANIFEST_DIR"));
+    let overrides = Vec::from_iter(overrides.iter().map(|text| text.to_string()));
+    let scenario = Scenario::parse(&std::fs::read_to_string(path).unwrap(), &overrides).unwrap();
+    let history = simulate_scenario(&Scenario { seed, ..scenario }).unwrap();
+    let report = analyze(&history);
+    assert!(report.is_success(), "{}", report.format_summary());
+    (history, report)
+}
+
+/// Passes the run of each of `seeds` to `check`, which may fail as a known issue.
+fn check_seeds(
+    name: &str,
+    seeds: RangeInclusive<u64>,
+    overrides: &[&str],
+    check: impl Fn(&History, &Report),
+) {
+    let runs: Vec<_> = seeds.into_par_iter().map(|seed| run_seed(name, seed, overrides)).collect();
+    for (history, report) in runs {
+        allow_failure(|| check(&history, &report));
+    }
+}
+
+fn assert_on_time(report: &Report, on_time_percent: Option<f64>) {
+    let (seed, percent) = (report.seed, on_time_percent.unwrap());
+    assert!(percent >= 99.0, "known issue: seed {seed} has {percent:.1}% on time, expected 99%");
+}
+
+fn assert_max_ms(report: &Report, durations_ms: Option<Quantiles>, limit_ms: f64) {
+    let (seed, max_ms) = (report.seed, durations_ms.map_or(0.0, |quantiles| quantiles.max));
+    assert!(max_ms <= limit_ms, "known issue: seed {seed} takes {max_ms} ms, limit {limit_ms} ms");
+}
+
+fn find_group<'a>(report: &'a Report, name: &str) -> &'a GroupReport {
+    report.groups.iter().find(|group| group.name == name).unwrap()
+}
+
+/// One copy of its speech takes about 0.7 Mbit/s in each direction.
+const SMALL_WAN_LIMITED: &[&str] = &[
+    "warm_up_s=5",
+    "population.enrolled_users=160",
+    "population.online_users=160",
+    "channel_groups.team.channel_count=32",
+    "channel_groups.team.member_count=128",
+    "channel_groups.team.active_talkers=26",
+    "channel_groups.lift.active_talkers=3",
+    "channel_groups.all_call.member_count=20",
+];
+
+const SMALL_SWEEP: &[&str] = &[
+    "duration_s=12",
+    "population.enrolled_users=120",
+    "population.online_users=120",
+    "channel_groups.team.channel_count=30",
+    "channel_groups.team.member_count=120",
+    "channel_groups.team.active_talkers=20",
+    "channel_groups.team.cross_site_percent=40",
+    "channel_groups.dispatch.member_count=4",
+];
+
+#[test]
+fn a_receipt_omits_the_frames_of_a_short_earpiece_failure() {
+    let overrides = [
+        "duration_s=24",
+        "cluster.recorders_per_site=1",
+        "channel_groups.team.recorded=true",
+        "events=[{at_s=1, action='fail_devices', count=40, over_s=3, for_s=0.8}]",
+    ];
+    check_seeds("sweep", 1..=1, &[SMALL_SWEEP, &overrides].concat(), |history, _| {
+        let mut failures = history.headsets.iter().flat_map(|headset| &headset.device_failures);
+        assert!(failures.any(|failure| failure.device == DeviceKind::Earpiece));
+        for burst in &history.recording.as_ref().unwrap().bursts {
+            for &(user, claimed_count) in &burst.receipts {
+                let headsets = history.headsets.iter().filter(|headset| headset.user == user);
+                let runs = headsets.flat_map(|headset| &headset.plays).filter(|run| {
+                    let stamp = run.first_stamp;
+                    (stamp.talker, stamp.stream) == (burst.talker, burst.stream)
+                        && stamp.sequence.wrapping_sub(burst.first_sequence) < burst.frame_count
+                });
+                let played_count: u32 = runs.map(|run| run.count_frames()).sum();
+                assert!(
+                    claimed_count <= played_count,
+                    "known issue: a receipt has {claimed_count} frames, but {played_count} played"
+                );
+            }
+        }
+    });
+}
+
+#[test]
+fn a_full_line_keeps_important_speech_on_time() {
+    let overrides = [SMALL_WAN_LIMITED, &["network.wan.capacity_mbit_s=0.5", "duration_s=20"]];
+    check_seeds("wan-limited", 1..=32, &overrides.concat(), |_, report| {
+        for name in ["lift", "all_call"] {
+            assert_on_time(report, find_group(report, name).on_time_percent);
+        }
+    });
+}
+
+#[test]
+fn audio_resumes_within_a_second_when_a_site_loses_both_relays() {
+    let overrides = ["warm_up_s=3", "duration_s=6", "network.wan.capacity_mbit_s=0"];
+    check_seeds("wan-fallback", 1..=24, &overrides, |_, report| {
+        assert_max_ms(report, report.silence_ms, 1000.0);
+    });
+}
+
+#[test]
+fn a_lift_resumes_within_a_second_when_a_site_on_a_slow_line_loses_both_relays() {
+    check_seeds("wan-fallback", 1..=24, &["warm_up_s=3", "duration_s=10"], |_, report| {
+        assert_max_ms(report, find_group(report, "lift").silence_ms, 1000.0);
+    });
+}
+
+#[test]
+fn a_lift_stays_on_time_at_a_site_without_relays_on_a_slow_line() {
+    check_seeds("wan-fallback", 1..=2, &["warm_up_s=3", "duration_s=60"], |_, report| {
+        assert_on_time(report, find_group(report, "lift").on_time_percent);
+    });
+}
+
+#[test]
+fn a_lift_stays_on_time_when_the_capacity_of_a_line_falls() {
+    let overrides = [
+        "duration_s=10",
+        "network.wan.capacity_mbit_s=0",
+        "events=[{at_s=0, action='set_network', link='wan', capacity_mbit_s=0.6, for_s=9}]",
+    ];
+    check_seeds("wan-limited", 1..=2, &[SMALL_WAN_LIMITED, &overrides].concat(), |_, report| {
+        assert_on_time(report, find_group(report, "lift").on_time_percent);
+    });
+}
+
+#[test]
+fn speech_between_sites_stays_on_time_when_loss_comes_as_outages() {
+    let overrides = [SMALL_SWEEP, &["network.wifi.loss_burst_ms=40"]];
+    check_seeds("sweep", 1..=2, &overrides.concat(), |_, report| {
+        assert_on_time(report, report.on_time_percent.cross_site);
+    });
+}
+
+#[test]
+fn speech_stays_on_time_with_a_wan_delay_of_100_ms() {
+    let overrides = ["network.wan.delay_median_ms=100", "network.wan.delay_p99_ms=133"];
+    check_seeds("sweep", 1..=2, &[SMALL_SWEEP, &overrides].concat(), |_, report| {
+        assert_on_time(report, report.on_time_percent.cross_site);
+    });
+}
+
+#[test]
+fn a_cell_of_the_documented_size_stays_on_time() {
+    check_seeds("cell-dispatch-lossy", 1..=20, &["duration_s=20"], |_, report| {
+        assert_on_time(report, report.on_time_percent.all);
+    });
+}
+
+#[test]
+fn a_cell_recovers_within_2_s_after_all_of_its_headsets_restart() {
+    let events = "events=[{at_s=1, action='restart_headsets', count=72, for_s=1}]";
+    check_seeds("cell-flood", 1..=2, &["warm_up_s=0", "duration_s=25", events], |_, report| {
+        report.timeline[4..].iter().for_each(|entry| assert_on_time(report, entry.on_time_percent));
+    });
+}
+
+#[test]
+fn repair_does_no_harm_in_a_cell_past_its_capacity() {
+    let overrides =
+        ["duration_s=10", "network.wifi={loss_percent=5, delay_median_ms=2, delay_p99_ms=8}"];
+    let repair_off = "repair={dual_uplink=false, uplink_nacks=false, downlink_nacks=false, \
+        redundancy=false, start_copies=false, slow_link_copies=false}";
+    check_seeds("cell-hidden", 1..=3, &overrides, |_, report| {
+        let (_, baseline) =
+            run_seed("cell-hidden", report.seed, &[&overrides[..], &[repair_off]].concat());
+        let [percent, baseline_percent] =
+            [report, &baseline].map(|report| report.on_time_percent.all.unwrap());
+        assert!(
+            percent >= baseline_percent,
+            "known issue: {percent:.1}% on time with repair, {baseline_percent:.1}% without"
+        );
+    });
+}
+
+#[test]
+fn hidden_talkers_lose_no_half_second_of_speech_to_collisions() {
+    let overrides = [
+        "warm_up_s=0",
+        "duration_s=20",
+        "population.enrolled_users=8",
+        "population.online_users=8",
+        "channel_groups.team.channel_count=4",
+        "channel_groups.team.member_count=8",
+        "channel_groups.team.active_talkers=3",
+        "network.access_points.mcs=[0,1]",
+    ];
+    check_seeds("cell-hidden", 1..=24, &overrides, |_, report| {
+        assert_max_ms(report, report.silence_ms, 500.0);
+    });
+}

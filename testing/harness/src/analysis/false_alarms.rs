@@ -1,4 +1,4 @@
-//! Finds the link and member alarms for which the history shows no cause.
+//! Finds the link, device and member alarms for which the history shows no cause.
 
 use std::time::Duration;
 
@@ -30,7 +30,14 @@ pub(super) fn list_false_alarms(index: &HistoryIndex) -> Vec<String> {
             let mut ends = vec![headset];
             let is_justified = match alarm.kind {
                 _ if !index.history.measured.contains(time) => continue,
-                AlarmKind::Device | AlarmKind::Partition => continue,
+                AlarmKind::Partition => continue,
+                AlarmKind::Device => {
+                    // Only a failed device is a cause.
+                    ends.clear();
+                    let mut failures = headset.record.device_failures.iter();
+                    failures
+                        .any(|failure| failure.interval.extend_end(DETECTION_TIME).contains(time))
+                }
                 AlarmKind::Link => false,
                 AlarmKind::Member { channel, user } => {
                     ends.extend(index.iter_user_headsets(user));

@@ -7,7 +7,7 @@ use std::time::Duration;
 use crate::analysis::statistics::Violations;
 use crate::history::{AlarmKind, AlertEvent, FaultTarget, HeadsetRecord, History};
 use crate::report::ViolationKind;
-use crate::scenario::{DiskMode, Event, EventAction, NodeRole};
+use crate::scenario::{DiskMode, EventAction, NodeRole};
 use crate::time::HarnessTime;
 
 /// The time without a fault in which a press or an acknowledgement must arrive.
@@ -40,7 +40,7 @@ pub fn check_alerts(history: &History, violations: &mut Violations) {
         return;
     }
     let is_reachable = |headset: &&HeadsetRecord| {
-        !is_unserved(history, headset, cutoff)
+        !(has_link_alarm(headset, cutoff) && has_lost_all_routes(history))
             && headset.power_offs.last().is_none_or(|off| off.end <= cutoff)
     };
     let dispatcher_ids: Vec<_> = history
@@ -87,24 +87,37 @@ pub fn check_alerts(history: &History, violations: &mut Violations) {
     }
 }
 
+fn has_link_alarm(headset: &HeadsetRecord, after: HarnessTime) -> bool {
+    headset.alarms.iter().any(|alarm| alarm.kind == AlarmKind::Link && alarm.interval.end > after)
+}
+
+/// Returns whether there is no majority, and each relay has restarted on an empty or damaged disk.
+fn has_lost_all_routes(history: &History) -> bool {
+    let events = history.scenario.expand_events();
+    let has_lost_routes = |node_index| {
+        events.iter().zip(&history.events).any(|(event, record)| {
+            matches!(
+                event.action,
+                EventAction::KillRelay { disk: DiskMode::Empty | DiskMode::Corrupt, .. }
+            ) && record.faults.iter().any(|fault| fault.target == FaultTarget::Node { node_index })
+        })
+    };
+    history.final_state.is_none() && iter_remaining_relays(history).all(has_lost_routes)
+}
+
 /// Returns whether `headset` sounds its link alarm after `time` because no node can vouch for its
-/// rights: there is no majority, each relay has rebooted or restarted behind a revision that it had
-/// applied, and the headset or a relay lost its routes.
+/// rights: there is no majority, and either no relay has routes, or the headset has restarted and
+/// each relay has rebooted or restarted behind a revision that it had applied.
 pub(super) fn is_unserved(history: &History, headset: &HeadsetRecord, time: HarnessTime) -> bool {
-    let loses_routes = |event: &Event| matches!(event.action, EventAction::KillRelay { disk, .. } if !matches!(disk, DiskMode::Intact | DiskMode::Rebooted));
     let has_old_disk = |node_index| {
         let applied = history.relay_revisions.iter().filter(|entry| entry.node_index == node_index);
         history.rebooted_nodes.contains(&node_index)
             || !applied.map(|entry| entry.revision).is_sorted()
     };
     history.final_state.is_none()
-        && iter_remaining_relays(history).all(has_old_disk)
-        && headset
-            .alarms
-            .iter()
-            .any(|alarm| alarm.kind == AlarmKind::Link && alarm.interval.end > time)
-        && (!headset.power_offs.is_empty()
-            || history.scenario.expand_events().iter().any(loses_routes))
+        && has_link_alarm(headset, time)
+        && (has_lost_all_routes(history)
+            || !headset.power_offs.is_empty() && iter_remaining_relays(history).all(has_old_disk))
 }
 
 /// Returns whether each fault has ended by `time`, and a relay remains.

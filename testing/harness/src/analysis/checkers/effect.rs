@@ -4,10 +4,8 @@ use std::collections::BTreeMap;
 
 use crate::analysis::model::{Right, RoutingModel};
 use crate::analysis::statistics::Violations;
-use crate::history::{HeadsetRecord, History, OperationRecord};
+use crate::history::{History, OperationRecord};
 use crate::report::ViolationKind;
-use crate::scenario::{DiskMode, EventAction};
-use crate::time::HarnessTime;
 
 pub fn check_effects(history: &History, model: &RoutingModel, violations: &mut Violations) {
     let mut effect_times = BTreeMap::new();
@@ -15,7 +13,6 @@ pub fn check_effects(history: &History, model: &RoutingModel, violations: &mut V
         let earliest = effect_times.entry(effect.revision).or_insert(effect.reported_at);
         *earliest = effect.reported_at.min(*earliest);
     }
-    let rollback_times = collect_unrepaired_rollbacks(history);
     for listener in history.headsets.iter().filter(|_| !effect_times.is_empty()) {
         for run in &listener.plays {
             let Some(view) = run.view_index.and_then(|index| listener.views.get(index as usize))
@@ -47,17 +44,7 @@ pub fn check_effects(history: &History, model: &RoutingModel, violations: &mut V
                                 matches!(*operation, OperationRecord::Move { user: moved, to, .. } if (moved, to) == (user, stamp.channel))
                             })
                     });
-                let has_missed_change = |headset: &HeadsetRecord| {
-                    let mut views = headset.views.iter();
-                    !views.any(|view| view.revision >= *revision && view.applied_at <= reported_at)
-                };
-                let is_rolled_back =
-                    rollback_times.iter().any(|time| (reported_at..played_at).contains(time))
-                        && has_missed_change(listener)
-                        && (history.headsets.iter())
-                            .filter(|headset| headset.user == stamp.talker && !headset.is_second)
-                            .all(has_missed_change);
-                if !may_have_returned && !is_rolled_back {
+                if !may_have_returned {
                     violations.record_violation(ViolationKind::FalseEffect, || {
                         format!(
                             "user {} played user {} {:?} after {revision}, which ended {right:?} of user {user}, was in effect",
@@ -68,16 +55,4 @@ pub fn check_effects(history: &History, model: &RoutingModel, violations: &mut V
             }
         }
     }
-}
-
-/// Returns when relays restarted from an older copy of their disk, if no majority remained to update
-/// them. Only a headset that has the change can then enforce it.
-fn collect_unrepaired_rollbacks(history: &History) -> Vec<HarnessTime> {
-    let events =
-        history.scenario.expand_events().into_iter().filter(|_| history.final_state.is_none());
-    let restart_times = events.filter_map(|event| match event.action {
-        EventAction::KillRelay { disk: DiskMode::Stale, for_s, .. } => Some(event.at_s + for_s?),
-        _ => None,
-    });
-    restart_times.map(|time_s| history.measured.start.add_seconds(time_s)).collect()
 }

@@ -27,17 +27,15 @@ fn is_awaiting_operator(history: &History) -> bool {
         })
 }
 
-/// Returns whether a change to the right of `headset` in `channel` cannot reach it, or `listener`,
-/// until an operator acts. A mute concerns only a talker.
+/// Returns whether a change to the right of `headset` in `channel` cannot reach it until an operator
+/// acts. A mute concerns only a talker.
 fn has_undelivered_change(
     history: &History,
-    [headset, listener]: [&HeadsetRecord; 2],
+    headset: &HeadsetRecord,
     channel: ChannelId,
+    is_talker: bool,
 ) -> bool {
-    let is_talker = headset.user != listener.user;
-    let [applied, listener_applied] =
-        [headset, listener].map(|end| end.views.last().map(|view| view.revision));
-    let applied = applied.min(listener_applied);
+    let applied = headset.views.last().map(|view| view.revision);
     // A revision that a relay still holds can be delivered.
     let relay_revisions: BTreeMap<_, _> =
         history.relay_revisions.iter().map(|entry| (entry.node_index, entry.revision)).collect();
@@ -85,9 +83,11 @@ pub fn check_route_liveness(index: &HistoryIndex, route: &Route, violations: &mu
     let Some(phase) = index.history.get_liveness_phase() else { return };
     let pair_count = route.count_channel_pairs(phase, |channel| {
         !(is_awaiting_operator(index.history)
-            && [route.talker, route.listener].iter().any(|end| {
-                has_undelivered_change(index.history, [end.record, route.listener.record], channel)
-            }))
+            && [(route.talker, true), (route.listener, false)].into_iter().any(
+                |(end, is_talker)| {
+                    has_undelivered_change(index.history, end.record, channel, is_talker)
+                },
+            ))
     });
     if pair_count >= MIN_PAIR_COUNT
         && route.played.last().is_none_or(|frame| frame.played_at < phase.start)

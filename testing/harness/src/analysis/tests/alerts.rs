@@ -5,7 +5,7 @@ use quayvox_protocol::access::AlertId;
 use super::*;
 use crate::analyze;
 use crate::report::ViolationKind;
-use crate::scenario::NodeRole;
+use crate::scenario::{DiskMode, Event, EventAction, NodeRole};
 
 const DISPATCHER: UserId = LOCAL_LISTENER;
 
@@ -56,23 +56,27 @@ fn a_majority_must_have_logged_the_acknowledgement() {
 }
 
 #[test]
-fn a_link_alarm_excuses_a_lost_alert_only_if_its_headset_and_every_relay_have_restarted() {
-    let count_with = |user, has_restarted: bool, rebooted_relay_count| {
+fn a_link_alarm_excuses_a_lost_alert_only_if_every_relay_has_lost_its_routes() {
+    let count_with = |user, disks: [DiskMode; 2]| {
         let mut history = build_alert_history();
         let population = Arc::get_mut(&mut history.population).unwrap();
         population.users[REMOTE_LISTENER.0 as usize - 1].dispatcher = true;
         let nodes = population.nodes.iter().enumerate();
         let relays = nodes.filter(|(_, node)| node.role == NodeRole::Relay);
-        history.rebooted_nodes =
-            relays.map(|(index, _)| index).take(rebooted_relay_count).collect();
+        history.rebooted_nodes = relays.map(|(index, _)| index).collect();
+        for (site, disk) in disks.into_iter().enumerate() {
+            let action = EventAction::KillRelay { site, for_s: Some(0.02), disk };
+            history.scenario.events.push(Event { at_s: 0.0, repeat_every_s: None, action });
+            history.add_fault(0..1, FaultTarget::Node { node_index: history.rebooted_nodes[site] });
+        }
         history.get_headset(DISPATCHER).emergencies.starts.clear();
         let headset = history.get_headset(user);
         headset.alarms.push(AlarmRecord { kind: AlarmKind::Link, interval: get_interval(0..500) });
-        headset.power_offs.extend(has_restarted.then(|| get_interval(0..1)));
+        headset.power_offs.push(get_interval(0..1));
         count_violations(&history)
     };
-    assert_eq!(count_with(DISPATCHER, true, 2), 0);
-    assert_eq!(count_with(DISPATCHER, true, 1), 1);
-    assert_eq!(count_with(DISPATCHER, false, 2), 1);
-    assert_eq!(count_with(REMOTE_LISTENER, true, 2), 1);
+    assert_eq!(count_with(DISPATCHER, [DiskMode::Empty, DiskMode::Corrupt]), 0);
+    assert_eq!(count_with(DISPATCHER, [DiskMode::Empty, DiskMode::Rebooted]), 1);
+    assert_eq!(count_with(DISPATCHER, [DiskMode::Stale, DiskMode::Rebooted]), 1);
+    assert_eq!(count_with(REMOTE_LISTENER, [DiskMode::Empty; 2]), 1);
 }

@@ -2,6 +2,7 @@
 
 mod alerts;
 mod figures;
+mod recording;
 mod scale;
 mod violations;
 mod warnings;

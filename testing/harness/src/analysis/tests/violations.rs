@@ -211,7 +211,7 @@ fn detects_speech_on_a_channel_that_was_announced_after_its_burst_began() {
 }
 
 #[test]
-fn a_relay_rollback_excuses_a_false_effect_only_if_both_headsets_missed_the_change() {
+fn a_relay_rollback_excuses_no_false_effect() {
     let count_violations = |history: &History| analyze(history).violations[&FalseEffect];
     let mut history = build_silent_history();
     history.add_change(10..12, build_mute(true), acknowledge_version(3));
@@ -220,7 +220,7 @@ fn a_relay_rollback_excuses_a_false_effect_only_if_both_headsets_missed_the_chan
     assert_eq!(count_violations(&history), 1);
     let action = EventAction::KillRelay { site: 0, for_s: Some(1.0), disk: DiskMode::Stale };
     history.scenario.events.push(Event { at_s: 1.0, repeat_every_s: None, action });
-    assert_eq!(count_violations(&history), 0);
+    assert_eq!(count_violations(&history), 1);
     history.apply_view(TALKER, 13, 3).muted = true;
     assert_eq!(count_violations(&history), 1);
 }

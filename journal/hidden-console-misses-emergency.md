@@ -15,6 +15,8 @@ once a minute in a hidden, silent page.
 They use `timers.js`, which a Worker wakes every 100 ms. The page's own timer wakes it too, because the Worker loads from a
 control node that may fail first. The cost is one Worker, and up to 100 ms more per timer.
 
+Browser voice's restart and its check of the Worker had the same mistake, and use it too.
+
 Playwright turns throttling off, so the test imitates it.
 
 ## Tests
@@ -22,3 +24,4 @@ Playwright turns throttling off, so the test imitates it.
 In `crates/console/tests`:
 
 - `test_a_page_with_throttled_timers_fails_over_and_sounds`
+- `test_a_page_with_throttled_timers_restarts_its_voice`

@@ -58,6 +58,16 @@ class Console:
         """Stops the pointer's timeouts from expiring, however slowly the test runs."""
         self.page.evaluate("() => { const time = performance.now(); performance.now = () => time }")
 
+    def reload_with_throttled_timers(self) -> None:
+        """Imitates Chromium's throttling of hidden pages, which Playwright turns off."""
+        self.page.add_init_script("""
+          for (const name of ["setTimeout", "setInterval"]) {
+            const startTimer = window[name];
+            window[name] = (callback, delayMs) => startTimer(callback, delayMs ? 60_000 : 0);
+          }
+        """)
+        self.page.reload()
+
     def open_page(self, name: str) -> None:
         link = self.page.get_by_role("navigation").get_by_role("link", name=name)
         link.click()

@@ -152,14 +152,7 @@ def test_safety_critical_channel_with_over_32_headsets_is_marked(browser, tmp_pa
 
 
 def test_a_page_with_throttled_timers_fails_over_and_sounds(console, cluster, crew, talker):
-    # Playwright turns off Chromium's throttling of hidden pages, so this imitates it.
-    console.page.add_init_script("""
-      for (const name of ["setTimeout", "setInterval"]) {
-        const startTimer = window[name];
-        window[name] = (callback, delayMs) => startTimer(callback, delayMs ? 60_000 : 0);
-      }
-    """)
-    console.page.reload()
+    console.reload_with_throttled_timers()
     expect(console.connection).to_have_text("Live")
     console.page.evaluate(f"() => {{ {AUDIO_METER} }}")
     console.open_page("Cluster")

@@ -247,6 +247,15 @@ def test_a_failed_worker_is_reported_and_restarted(voice, sound, native):
         wait_until_heard(sound, NATIVE, BROWSER)
 
 
+def test_a_page_with_throttled_timers_restarts_its_voice(voice):
+    Console(voice.page).reload_with_throttled_timers()
+    expect(voice.talk_button).to_contain_text("Hold to talk")
+    worker = [worker for worker in voice.page.workers if "/voice/" in worker.url][-1]
+    worker.evaluate("setTimeout(() => { throw new WebAssembly.RuntimeError('seeded') })")
+    expect(voice.alarm).to_contain_text("seeded")
+    expect(voice.alarm).to_be_hidden()
+
+
 def test_listening_is_visible_and_ends_with_the_site_or_the_session(
     cluster, console, voice, sound, account, crew, native
 ):

@@ -2,6 +2,7 @@
 
 import { ApiError, canChange, getJson, getToken, moveSession, postJson, server } from "../api.js";
 import { formatError, showToast } from "../dom.js";
+import { startInterval, startTimeout } from "../timers.js";
 import { HAS_VOICE_MODULE } from "./build.js";
 import { AudioDevices } from "./devices.js";
 import { getSettings } from "./settings.js";
@@ -191,7 +192,7 @@ function restartVoice(cause) {
   voice.client?.stopWorker();
   Object.assign(voice, { client: undefined, failure: cause });
   publishVoiceUpdate();
-  setTimeout(() => voice.isOn && (voice.client ??= new WorkerClient()), RETRY_INTERVAL_MS);
+  startTimeout(() => voice.isOn && (voice.client ??= new WorkerClient()), RETRY_INTERVAL_MS);
 }
 
 /** @type {(command: string) => void} */
@@ -230,7 +231,7 @@ addEventListener("pagehide", () => {
   while (performance.now() < deadline);
 });
 
-setInterval(() => {
+startInterval(() => {
   if (!voice.isOn) return;
   if (voice.client?.status && ++voice.client.missedCheckCount > 4 * MAX_MISSED_CHECK_COUNT)
     restartVoice("the voice module does not respond");

@@ -2,7 +2,6 @@
 
 import time
 from datetime import UTC, datetime
-from urllib.parse import urlencode
 
 import pytest
 from local_cluster import pause_processes, run_cluster, wait_until
@@ -67,23 +66,6 @@ def test_an_emergency_keeps_the_channel_where_it_was_raised(console, cluster, cr
     cluster.run_ctl("move", crew.talker, f"--from={crew.channel}", f"--to={crew.other_channel}")
     console.click_button("Acknowledge")
     assert crew.channel in row.filter(has_text="acknowledged by").inner_text()
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="emergency speech is unlabelled in a timeline")
-def test_a_timeline_marks_emergency_speech_as_not_recorded(cluster, crew, talker, listener):
-    cluster.run_ctl("channel", "update", crew.channel, "--recorded=true")
-    # The period must not include the time before the recording.
-    time.sleep(3)
-    start = format_timestamp(time.time())
-    talker.send_command("emergency")
-    wait_until(lambda: listener.find_events("talker_started"))
-
-    def fetch_events():
-        query = {"channel": crew.channel, "from": start, "until": format_timestamp(time.time())}
-        events = cluster.call_api(f"/v1/timeline?{urlencode(query)}")["events"]
-        return any(event["kind"] == "emergency" for event in events) and events
-
-    assert any("not recorded" in event["text"] for event in wait_until(fetch_events))
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="the administration log omits an account's sites")

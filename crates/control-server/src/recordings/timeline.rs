@@ -304,7 +304,10 @@ impl Incident {
             .map(|user| narrator.describe_listener(burst, user, get_name(user)));
         let origin =
             match (route.channel.get_alert_sender(), epoch.snapshot.channels.get(&route.channel)) {
-                (Some(sender), _) => format!(", in the emergency of {}", get_name(sender)),
+                (Some(sender), _) => format!(
+                    ", in the emergency of {}. Emergency speech is not recorded",
+                    get_name(sender)
+                ),
                 (_, origin) if origin != epoch.channel.as_ref() => {
                     format!(", patched from {}", origin?.name)
                 }
@@ -405,7 +408,7 @@ impl Incident {
                 Kind::Emergency,
                 alert.raised_at.as_millisecond()..end_ms,
                 alert.user.0,
-                text,
+                text + " Its speech is not recorded.",
             );
         }
         events
